@@ -1,0 +1,111 @@
+//! Ed25519 keys that name and sign, and HPKE keys that receive parcels for one epoch.
+
+use std::fmt;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ed25519_dalek::Signer;
+use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
+use ledgerline_sharing::{Digest, Prg, Seed};
+
+type Kem = hpke::kem::X25519HkdfSha256;
+type Kdf = hpke::kdf::HkdfSha256;
+type Aead = hpke::aead::AesGcm128;
+
+/// Names a node, a driver, an analyst or a member group, and checks its signatures.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct PublicKey(pub [u8; 32]);
+
+/// A signature on a [`Digest`], whose domain says what it means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Signature(pub [u8; 64]);
+
+/// The secret half of a [`PublicKey`].
+#[derive(Clone)]
+pub struct SigningKey(ed25519_dalek::SigningKey);
+
+impl SigningKey {
+    /// The key whose RFC 8032 private form is `seed`.
+    pub fn new(seed: &Seed) -> Self {
+        Self(ed25519_dalek::SigningKey::from_bytes(&seed.0))
+    }
+
+    /// The public half.
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
+    }
+
+    /// Signs a digest.
+    pub fn sign(&self, digest: &Digest) -> Signature {
+        Signature(self.0.sign(&digest.0).to_bytes())
+    }
+}
+
+impl PublicKey {
+    /// Whether this key signed `digest`. The check is strict, so that all who make it agree.
+    pub fn signed(&self, digest: &Digest, signature: &Signature) -> bool {
+        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
+        ed25519_dalek::VerifyingKey::from_bytes(&self.0)
+            .is_ok_and(|key| key.verify_strict(&digest.0, &signature).is_ok())
+    }
+}
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Digest(self.0).fmt(f)
+    }
+}
+
+impl fmt::Debug for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Digest(self.0).fmt(f)
+    }
+}
+
+impl FromStr for PublicKey {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self)
+    }
+}
+
+/// The key to which a member's parcels are encrypted during one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochKey(pub [u8; 32]);
+
+/// The secret half of an [`EpochKey`]. It is never revealed, and is wiped when dropped.
+#[derive(Clone)]
+pub struct EpochSecret(<Kem as hpke::Kem>::PrivateKey);
+
+impl EpochKey {
+    /// Encrypts `plaintext` for use in `context` alone. The result is a function of `randomness`, so revealing that
+    /// shows what one ciphertext holds, and nothing about any other. `None` means that the key is degenerate.
+    pub fn encrypt(&self, context: &Digest, plaintext: &[u8], randomness: &Seed) -> Option<Vec<u8>> {
+        let key = Deserializable::from_bytes(&self.0).ok()?;
+        let mut coins = Prg::new(randomness);
+        let (ephemeral, ciphertext) =
+            hpke::single_shot_seal::<Aead, Kdf, Kem, _>(&OpModeS::Base, &key, &context.0, plaintext, &[], &mut coins)
+                .ok()?;
+        Some([ephemeral.to_bytes().as_slice(), &ciphertext].concat())
+    }
+}
+
+impl EpochSecret {
+    /// Derives a key from a seed, which must itself be erased with the epoch.
+    pub fn new(seed: &Seed) -> Self {
+        Self(Kem::derive_keypair(&seed.0).0)
+    }
+
+    /// The public half.
+    pub fn public(&self) -> EpochKey {
+        EpochKey(Kem::sk_to_pk(&self.0).to_bytes().into())
+    }
+
+    /// Decrypts what was encrypted to this key in `context`.
+    pub fn decrypt(&self, context: &Digest, ciphertext: &[u8]) -> Option<Vec<u8>> {
+        let (ephemeral, ciphertext) = ciphertext.split_at_checked(32)?;
+        let ephemeral = Deserializable::from_bytes(ephemeral).ok()?;
+        hpke::single_shot_open::<Aead, Kdf, Kem>(&OpModeR::Base, &self.0, &ephemeral, &context.0, ciphertext, &[]).ok()
+    }
+}

@@ -1,0 +1,43 @@
+//! Who takes part in a task.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{EpochKey, PublicKey};
+
+/// One seat's holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Member {
+    /// Its name.
+    pub id: PublicKey,
+    /// Its key for this epoch.
+    pub epoch_key: EpochKey,
+}
+
+/// The n = 3t+1 members that hold one sharing, in the order of their seats.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Committee {
+    /// Seat i holds the value of each polynomial at i+1.
+    pub members: Vec<Member>,
+}
+
+impl Committee {
+    /// The number of seats.
+    pub fn n(&self) -> usize {
+        self.members.len()
+    }
+
+    /// How many members may lie.
+    pub fn t(&self) -> usize {
+        self.n().saturating_sub(1) / 3
+    }
+
+    /// 2t+1.
+    pub fn quorum(&self) -> usize {
+        2 * self.t() + 1
+    }
+
+    /// Where a node sits, if it does.
+    pub fn seat_of(&self, id: &PublicKey) -> Option<usize> {
+        self.members.iter().position(|member| member.id == *id)
+    }
+}

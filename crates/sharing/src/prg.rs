@@ -1,0 +1,106 @@
+//! AES-256 in counter mode, as the source of every seeded share, challenge and local coin.
+
+use aes::cipher::{KeyIvInit, StreamCipher};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Digest, Ext, Fp};
+
+/// 256 bits that determine a stream. It may be secret, so it does not print.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seed(pub [u8; 32]);
+
+impl Seed {
+    /// Draws a seed from the operating system.
+    pub fn fresh() -> Self {
+        let mut seed = Self([0; 32]);
+        getrandom::fill(&mut seed.0).expect("the operating system gives randomness");
+        seed
+    }
+
+    /// An independent seed for each `label`.
+    pub fn derive(&self, label: &impl BorshSerialize) -> Self {
+        Digest::of("derived seed", &(self, label)).into()
+    }
+}
+
+impl From<Digest> for Seed {
+    fn from(digest: Digest) -> Self {
+        Self(digest.0)
+    }
+}
+
+impl Drop for Seed {
+    fn drop(&mut self) {
+        zeroize::Zeroize::zeroize(&mut self.0);
+    }
+}
+
+/// A pseudorandom stream.
+pub struct Prg(ctr::Ctr64LE<aes::Aes256>);
+
+impl Prg {
+    /// Starts the stream of `seed`.
+    pub fn new(seed: &Seed) -> Self {
+        Self(KeyIvInit::new((&seed.0).into(), &Default::default()))
+    }
+
+    /// The next `N` bytes.
+    pub fn bytes<const N: usize>(&mut self) -> [u8; N] {
+        let mut bytes = [0; N];
+        self.0.apply_keystream(&mut bytes);
+        bytes
+    }
+
+    /// A seed for an independent stream.
+    pub fn seed(&mut self) -> Seed {
+        Seed(self.bytes())
+    }
+
+    /// A number in `0..bound`, with a bias of at most `bound / 2^128`.
+    pub fn below(&mut self, bound: u64) -> u64 {
+        (u128::from_le_bytes(self.bytes()) % u128::from(bound)) as u64
+    }
+
+    /// A uniform field element.
+    pub fn element(&mut self) -> Fp {
+        loop {
+            let word = u64::from_le_bytes(self.bytes());
+            if word < Fp::MODULUS {
+                return Fp::new(word);
+            }
+        }
+    }
+
+    /// Uniform field elements. Words of p or more are skipped, so this equals `count` calls of [`Prg::element`].
+    pub fn elements(&mut self, count: usize) -> Vec<Fp> {
+        let mut words = vec![0u64; count];
+        self.0.apply_keystream(bytemuck::cast_slice_mut(&mut words));
+        if words.iter().fold(false, |over, &word| over | (word >= Fp::MODULUS)) {
+            words.retain(|&word| word < Fp::MODULUS);
+            words.resize_with(count, || self.element().value());
+        }
+        words.into_iter().map(Fp::new).collect()
+    }
+
+    /// A uniform element of the extension.
+    pub fn ext(&mut self) -> Ext {
+        Ext { re: self.element(), im: self.element() }
+    }
+}
+
+impl rand_core::RngCore for Prg {
+    fn next_u32(&mut self) -> u32 {
+        u32::from_le_bytes(self.bytes())
+    }
+
+    fn next_u64(&mut self) -> u64 {
+        u64::from_le_bytes(self.bytes())
+    }
+
+    fn fill_bytes(&mut self, bytes: &mut [u8]) {
+        bytes.fill(0);
+        self.0.apply_keystream(bytes);
+    }
+}
+
+impl rand_core::CryptoRng for Prg {}
