@@ -39,14 +39,27 @@ impl SigningKey {
     pub fn sign(&self, digest: &Digest) -> Signature {
         Signature(self.0.sign(&digest.0).to_bytes())
     }
+
+    /// Signs a TLS 1.3 handshake. That is always longer than a digest, so neither signature can pass for the other.
+    pub fn sign_handshake(&self, message: &[u8]) -> Option<Signature> {
+        (message.len() > size_of::<Digest>()).then(|| Signature(self.0.sign(message).to_bytes()))
+    }
 }
 
 impl PublicKey {
     /// Whether this key signed `digest`. The check is strict, so that all who make it agree.
     pub fn signed(&self, digest: &Digest, signature: &Signature) -> bool {
+        self.signed_bytes(&digest.0, signature)
+    }
+
+    /// Whether this key signed the TLS 1.3 handshake `message`.
+    pub fn signed_handshake(&self, message: &[u8], signature: &Signature) -> bool {
+        message.len() > size_of::<Digest>() && self.signed_bytes(message, signature)
+    }
+
+    fn signed_bytes(&self, message: &[u8], signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        ed25519_dalek::VerifyingKey::from_bytes(&self.0)
-            .is_ok_and(|key| key.verify_strict(&digest.0, &signature).is_ok())
+        ed25519_dalek::VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.verify_strict(message, &signature).is_ok())
     }
 }
 
