@@ -1,0 +1,104 @@
+//! What a peer may use.
+
+use std::time::Duration;
+
+const KB: usize = 1 << 10;
+const MB: usize = 1 << 20;
+
+/// How well the host knows a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Standing {
+    /// A node on the roster.
+    Node,
+    /// A driver or an analyst.
+    Client,
+    /// Anybody else.
+    Stranger,
+}
+
+/// A bound on one resource.
+#[derive(Clone, Copy, Debug)]
+pub struct Cap {
+    /// For one key.
+    pub each: usize,
+    /// For all keys of one standing together.
+    pub all: usize,
+}
+
+/// The bounds on peers of one standing.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The longest message or request, in bytes.
+    pub frame: usize,
+    /// Bytes received and not yet dropped by the host, and as many again of replies not yet sent. The allocation that
+    /// crosses this bound is the last one granted.
+    pub memory: Cap,
+    /// Requests being answered.
+    pub requests: Cap,
+    /// Open links. One too many closes the oldest.
+    pub links: Cap,
+}
+
+/// An endpoint's bounds and timeouts.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// For [`Standing::Node`]. Its frame and memory also bound the replies that this endpoint takes.
+    pub node: Limits,
+    /// For [`Standing::Client`].
+    pub client: Limits,
+    /// For [`Standing::Stranger`].
+    pub stranger: Limits,
+    /// Incoming handshakes in progress. One too many ends the oldest.
+    pub handshakes: usize,
+    /// Bytes waiting for one peer, in each of the three lanes, beyond which messages are dropped.
+    pub queue: usize,
+    /// How long connecting and the handshake may take.
+    pub connect: Duration,
+    /// How long a link stays open unused.
+    pub idle: Duration,
+    /// How long 64 kB may take to cross a link before the link counts as dead.
+    pub stall: Duration,
+    /// How long a frame waits for memory before it is shed.
+    pub patience: Duration,
+}
+
+impl Config {
+    pub(crate) fn limits(&self, standing: Standing) -> &Limits {
+        match standing {
+            Standing::Node => &self.node,
+            Standing::Client => &self.client,
+            Standing::Stranger => &self.stranger,
+        }
+    }
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            node: Limits {
+                frame: 64 * MB,
+                memory: Cap { each: 128 * MB, all: 1536 * MB },
+                requests: Cap { each: 1024, all: 16_384 },
+                links: Cap { each: 4, all: 2048 },
+            },
+            client: Limits {
+                frame: 8 * MB,
+                memory: Cap { each: 64 * MB, all: 256 * MB },
+                requests: Cap { each: 1024, all: 8192 },
+                links: Cap { each: 64, all: 1024 },
+            },
+            stranger: Limits {
+                frame: 64 * KB,
+                memory: Cap { each: MB, all: 64 * MB },
+                requests: Cap { each: 64, all: 2048 },
+                links: Cap { each: 16, all: 512 },
+            },
+            handshakes: 256,
+            queue: 128 * MB,
+            connect: Duration::from_secs(10),
+            idle: Duration::from_secs(120),
+            stall: Duration::from_secs(30),
+            patience: Duration::from_secs(5),
+        }
+    }
+}

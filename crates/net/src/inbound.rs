@@ -1,0 +1,164 @@
+//! The end of a link that accepted it: it hands messages and requests to the host, and sends replies.
+
+use std::collections::HashMap;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_committee::PublicKey;
+use tokio::io::AsyncRead;
+use tokio::net::TcpListener;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{sleep, timeout};
+
+use crate::endpoint::Shared;
+use crate::frame::Kind;
+use crate::outbox::{Outbox, Outgoing};
+use crate::reader::{Incoming, Reader, Shed};
+use crate::seats::Seats;
+use crate::tls::Stream;
+use crate::{Cap, Standing};
+
+/// Accepting fails when descriptors run out; trying again at once would spin.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// The bytes of refusals that may wait for a peer, on top of its replies. One that lets more pile up is not reading.
+const REFUSALS: usize = 1 << 20;
+
+pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener) {
+    let config = &shared.config;
+    let handshakes = Seats::new(Cap { each: config.handshakes, all: config.handshakes });
+    let standings = [Standing::Node, Standing::Client, Standing::Stranger];
+    let links = Arc::new(standings.map(|standing| Seats::new(config.limits(standing).links)));
+    loop {
+        let Ok((socket, address)) = listener.accept().await else {
+            sleep(ACCEPT_PAUSE).await;
+            continue;
+        };
+        let (seat, links, task) = (handshakes.take(()), links.clone(), shared.clone());
+        shared.spawn(async move {
+            match seat.hold(timeout(task.config.connect, Box::pin(task.tls.accept(socket)))).await {
+                Some(Ok(Ok((peer, stream)))) => {
+                    let seat = links[task.host.standing(&peer) as usize].take(peer);
+                    let ended = seat.hold(serve(task, peer, stream)).await;
+                    tracing::trace!(?peer, ?ended, "link closed");
+                }
+                Some(Ok(Err(error))) => tracing::debug!(%address, %error, "handshake failed"),
+                Some(Err(_)) | None => tracing::debug!(%address, "handshake too slow"),
+            }
+        });
+    }
+}
+
+async fn serve(shared: Arc<Shared>, peer: PublicKey, stream: Stream) -> io::Result<()> {
+    let (read, mut write) = tokio::io::split(stream);
+    let outbox = Arc::<Outbox>::default();
+    let server =
+        Server { shared: shared.clone(), peer, outbox: outbox.clone(), tasks: JoinSet::new(), calls: HashMap::new() };
+    tokio::select! {
+        ended = outbox.drain(&mut write, &shared, || false) => ended,
+        ended = server.run(Reader::new(read, peer, &shared)) => ended,
+    }
+}
+
+/// One peer's requests. They are all cancelled when this is dropped.
+struct Server {
+    shared: Arc<Shared>,
+    peer: PublicKey,
+    outbox: Arc<Outbox>,
+    /// Each task returns its call and the frame that ends it.
+    tasks: JoinSet<(u64, Outgoing)>,
+    calls: HashMap<u64, AbortHandle>,
+}
+
+impl Server {
+    async fn run(mut self, mut reader: Reader<'_, impl AsyncRead + Unpin>) -> io::Result<()> {
+        let (host, peer) = (self.shared.host.clone(), self.peer);
+        loop {
+            let Some(frame) = self.replying_during(reader.chunk(|| host.standing(&peer))).await?? else { continue };
+            match frame.header.kind {
+                Kind::Message => match frame.body {
+                    Ok(body) => self.replying_during(host.message(peer, body.charged())).await?,
+                    Err(why) => {
+                        tracing::debug!(?peer, ?why, "message shed");
+                        self.shared.dropped.fetch_add(1, Relaxed);
+                    }
+                },
+                Kind::Request => self.start(frame)?,
+                Kind::Cancel => {
+                    reader.cancel(frame.header.call);
+                    self.calls.remove(&frame.header.call).inspect(AbortHandle::abort);
+                }
+                Kind::Reply | Kind::Busy | Kind::TooLarge => return Err(io::ErrorKind::InvalidData.into()),
+            }
+        }
+    }
+
+    /// Awaits `work`, and queues replies meanwhile. Fails if the link falls idle, or the host panics.
+    async fn replying_during<T>(&mut self, work: impl Future<Output = T>) -> io::Result<T> {
+        let mut work = pin!(work);
+        loop {
+            tokio::select! {
+                biased;
+                Some(ended) = self.tasks.join_next() => match ended {
+                    Ok((call, frame)) => {
+                        self.calls.remove(&call);
+                        self.reply(frame)?;
+                    }
+                    Err(error) if error.is_cancelled() => {}
+                    Err(panic) => return Err(panic.into()),
+                },
+                output = &mut work => return Ok(output),
+                // The other end should be the one to close: only it knows that no frame is on its way.
+                () = sleep(2 * self.shared.config.idle), if self.calls.is_empty() => {
+                    if self.outbox.is_empty() {
+                        return Err(io::ErrorKind::TimedOut.into());
+                    }
+                }
+            }
+        }
+    }
+
+    fn start(&mut self, request: Incoming) -> io::Result<()> {
+        let (call, standing, peer) = (request.header.call, request.standing, self.peer);
+        let limits = *self.shared.config.limits(standing);
+        let mut in_flight = self.shared.requests.claim(peer, standing, limits.requests);
+        let body = match request.body {
+            _ if self.calls.contains_key(&call) => return Err(io::ErrorKind::InvalidData.into()),
+            Ok(body) if in_flight.try_grow(1) => body.charged(),
+            Ok(_) | Err(Shed::NoMemory) => return self.reply(busy(call)),
+            Err(Shed::TooLarge { limit }) => return self.reply(too_large(call, limit)),
+            Err(Shed::Cancelled) => return Ok(()),
+        };
+        let shared = self.shared.clone();
+        let task = self.tasks.spawn(async move {
+            let _in_flight = in_flight;
+            let reply = shared.host.clone().request(peer, body).await;
+            let mut memory = shared.replies.claim(peer, standing, limits.memory);
+            if reply.len() > shared.config.node.frame {
+                (call, too_large(call, shared.config.node.frame))
+            } else if memory.grow(reply.len() + size_of::<Outgoing>(), shared.config.patience).await {
+                (call, Outgoing::new(Kind::Reply, call, reply).holding(memory))
+            } else {
+                (call, busy(call))
+            }
+        });
+        self.calls.insert(call, task);
+        Ok(())
+    }
+
+    fn reply(&self, frame: Outgoing) -> io::Result<()> {
+        if self.outbox.offer(frame, REFUSALS) { Ok(()) } else { Err(io::ErrorKind::QuotaExceeded.into()) }
+    }
+}
+
+fn busy(call: u64) -> Outgoing {
+    Outgoing::new(Kind::Busy, call, Bytes::new())
+}
+
+fn too_large(call: u64, limit: usize) -> Outgoing {
+    Outgoing::new(Kind::TooLarge, call, Bytes::copy_from_slice(&(limit as u64).to_le_bytes()))
+}

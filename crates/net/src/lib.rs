@@ -1,0 +1,31 @@
+//! Links between nodes, and between clients and nodes.
+//!
+//! A link is one TCP connection under TLS 1.3, on which both ends prove an Ed25519 key. The end that has something to
+//! say opens it, and closes it when idle. It carries *messages*, which may be lost, and *calls*, which end in a reply or
+//! an error. Nothing here retries: the protocols above know what is still worth sending.
+//!
+//! Anyone may connect. The [`Host`] gives each key a [`Standing`], and each standing has [`Limits`] of its own, so a
+//! flood of strangers takes nothing that nodes need.
+
+mod config;
+mod endpoint;
+mod error;
+mod frame;
+mod host;
+mod inbound;
+mod outbound;
+mod outbox;
+mod quota;
+mod reader;
+mod seats;
+mod tls;
+
+pub use config::{Cap, Config, Limits, Standing};
+pub use endpoint::{Endpoint, Peer, Traffic};
+pub use error::CallError;
+pub use host::{BoxFuture, Host};
+
+/// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}

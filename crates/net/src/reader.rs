@@ -1,0 +1,142 @@
+//! Puts frames together from their chunks, in memory that grows only as their bytes arrive.
+
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use ledgerline_committee::PublicKey;
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::time::{Instant, timeout};
+
+use crate::Standing;
+use crate::endpoint::Shared;
+use crate::frame::{CHUNK, Header, Kind, LANES};
+use crate::quota::Claim;
+
+/// The room that a header alone earns. After that, a frame's buffer doubles each time that it is full.
+const FIRST_ROOM: usize = 4 << 10;
+/// A whole frame may take this many times as long as one chunk, so that a trickle cannot hold memory for ever.
+const STALLS_PER_FRAME: u32 = 20;
+
+/// A frame's bytes, which keep their memory claimed.
+pub(crate) struct Body {
+    bytes: Vec<u8>,
+    memory: Claim,
+}
+
+impl Body {
+    /// The bytes, still counted against their sender.
+    pub fn charged(self) -> Bytes {
+        Bytes::from_owner(self)
+    }
+
+    /// The bytes, no longer counted.
+    pub fn released(self) -> Bytes {
+        self.bytes.into()
+    }
+}
+
+impl AsRef<[u8]> for Body {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Why a frame was read and not kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Shed {
+    TooLarge { limit: usize },
+    NoMemory,
+    Cancelled,
+}
+
+/// A frame, whole or in the making.
+pub(crate) struct Incoming {
+    pub header: Header,
+    pub body: Result<Body, Shed>,
+    pub standing: Standing,
+    missing: usize,
+    began: Instant,
+}
+
+pub(crate) struct Reader<'a, R> {
+    stream: R,
+    peer: PublicKey,
+    shared: &'a Shared,
+    unfinished: [Option<Incoming>; LANES],
+}
+
+impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
+    pub fn new(stream: R, peer: PublicKey, shared: &'a Shared) -> Self {
+        Self { stream, peer, shared, unfinished: Default::default() }
+    }
+
+    /// Reads one chunk, and returns its frame if that is now whole. The link is unusable if this is dropped half way.
+    pub async fn chunk(&mut self, standing: impl FnOnce() -> Standing) -> io::Result<Option<Incoming>> {
+        let config = &self.shared.config;
+        let mut header = [0; Header::SIZE];
+        self.stream.read_exact(&mut header).await?;
+        let header = Header::decode(&header).ok_or(io::ErrorKind::InvalidData)?;
+        if self.unfinished.iter().flatten().any(|frame| frame.began.elapsed() > config.stall * STALLS_PER_FRAME) {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        let mut frame = match self.unfinished[header.lane()].take() {
+            Some(frame) if frame.header == header => frame,
+            Some(_) => return Err(io::ErrorKind::InvalidData.into()),
+            None => self.begin(header, standing()),
+        };
+        let length = frame.missing.min(CHUNK);
+        timeout(config.stall + config.patience, self.fill(&mut frame, length)).await??;
+        self.shared.received.fetch_add((Header::SIZE + length) as u64, Relaxed);
+        frame.missing -= length;
+        if frame.missing == 0 {
+            return Ok(Some(frame));
+        }
+        self.unfinished[header.lane()] = Some(frame);
+        Ok(None)
+    }
+
+    /// Sheds the request of `call`, if its cancellation has overtaken it.
+    pub fn cancel(&mut self, call: u64) {
+        for frame in self.unfinished.iter_mut().flatten() {
+            if (frame.header.kind, frame.header.call) == (Kind::Request, call) {
+                frame.body = Err(Shed::Cancelled);
+            }
+        }
+    }
+
+    fn begin(&self, header: Header, standing: Standing) -> Incoming {
+        let limits = self.shared.config.limits(standing);
+        let missing = header.length as usize;
+        let body = if missing > limits.frame {
+            Err(Shed::TooLarge { limit: limits.frame })
+        } else {
+            Ok(Body { bytes: Vec::new(), memory: self.shared.incoming.claim(self.peer, standing, limits.memory) })
+        };
+        Incoming { header, body, standing, missing, began: Instant::now() }
+    }
+
+    /// Reads `length` bytes into the frame, or past it if it is shed.
+    async fn fill(&mut self, frame: &mut Incoming, length: usize) -> io::Result<()> {
+        let mut chunk = (&mut self.stream).take(length as u64);
+        while chunk.limit() > 0 {
+            let read = match &mut frame.body {
+                Ok(Body { bytes, memory }) if bytes.len() == bytes.capacity() => {
+                    let more = bytes.len().max(FIRST_ROOM).min(frame.header.length as usize - bytes.len());
+                    if memory.grow(more, self.shared.config.patience).await {
+                        bytes.reserve_exact(more);
+                    } else {
+                        frame.body = Err(Shed::NoMemory);
+                    }
+                    continue;
+                }
+                Ok(body) => chunk.read_buf(&mut body.bytes).await? as u64,
+                Err(_) => tokio::io::copy(&mut chunk, &mut tokio::io::sink()).await?,
+            };
+            if read == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(())
+    }
+}

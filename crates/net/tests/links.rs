@@ -1,0 +1,257 @@
+//! Endpoints talking over loopback.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_committee::{PublicKey, SigningKey};
+use ledgerline_net::{BoxFuture, CallError, Cap, Config, Endpoint, Host, Peer, Standing};
+use ledgerline_sharing::Seed;
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+const MB: usize = 1 << 20;
+const DEADLINE: Duration = Duration::from_secs(60);
+const NODE: u8 = 1;
+const STRANGER: u8 = 2;
+const HANG: Bytes = Bytes::from_static(b"hang");
+
+fn key(index: u8) -> SigningKey {
+    SigningKey::new(&Seed([index; 32]))
+}
+
+fn pattern(length: usize) -> Bytes {
+    (0..length).map(|index| (index % 251) as u8).collect()
+}
+
+async fn until(condition: impl Fn() -> bool) {
+    let wait = async {
+        while !condition() {
+            sleep(Duration::from_millis(2)).await;
+        }
+    };
+    timeout(DEADLINE, wait).await.expect("the condition comes true");
+}
+
+/// Keeps messages, and echoes requests other than [`HANG`], which it never answers.
+struct Echo {
+    inbox: mpsc::UnboundedSender<(PublicKey, Bytes)>,
+    begun: AtomicUsize,
+    hanging: AtomicUsize,
+}
+
+struct Hanging(Arc<Echo>);
+
+impl Drop for Hanging {
+    fn drop(&mut self) {
+        self.0.hanging.fetch_sub(1, SeqCst);
+    }
+}
+
+impl Host for Echo {
+    fn standing(&self, peer: &PublicKey) -> Standing {
+        if *peer == key(NODE).public() { Standing::Node } else { Standing::Stranger }
+    }
+
+    fn message(&self, from: PublicKey, message: Bytes) -> BoxFuture<'_, ()> {
+        let _ = self.inbox.send((from, message));
+        Box::pin(async {})
+    }
+
+    fn request(self: Arc<Self>, _: PublicKey, request: Bytes) -> BoxFuture<'static, Bytes> {
+        Box::pin(async move {
+            if request == HANG {
+                self.begun.fetch_add(1, SeqCst);
+                self.hanging.fetch_add(1, SeqCst);
+                let _hanging = Hanging(self);
+                std::future::pending::<()>().await;
+            }
+            request
+        })
+    }
+}
+
+struct Server {
+    endpoint: Endpoint,
+    peer: Peer,
+    host: Arc<Echo>,
+    inbox: mpsc::UnboundedReceiver<(PublicKey, Bytes)>,
+    /// Keeps the port while no endpoint listens on it.
+    socket: std::net::TcpListener,
+}
+
+impl Server {
+    fn start(config: Config) -> Self {
+        Self::on(std::net::TcpListener::bind("127.0.0.1:0").unwrap(), config)
+    }
+
+    fn on(socket: std::net::TcpListener, config: Config) -> Self {
+        let (host, inbox) = echo();
+        let endpoint = Endpoint::new(&key(0), config, host.clone());
+        socket.set_nonblocking(true).unwrap();
+        endpoint.listen(TcpListener::from_std(socket.try_clone().unwrap()).unwrap());
+        Self {
+            peer: Peer { key: endpoint.key(), address: socket.local_addr().unwrap() },
+            endpoint,
+            host,
+            inbox,
+            socket,
+        }
+    }
+
+    async fn next(&mut self) -> (PublicKey, Bytes) {
+        timeout(DEADLINE, self.inbox.recv()).await.unwrap().unwrap()
+    }
+
+    /// Starts a call that is never answered, and waits until the host has it.
+    async fn hang(&self, caller: &Endpoint) -> tokio::task::JoinHandle<Result<Bytes, CallError>> {
+        let (caller, peer, before) = (caller.clone(), self.peer, self.host.begun.load(SeqCst));
+        let call = tokio::spawn(async move { caller.call(peer, HANG).await });
+        until(|| self.host.begun.load(SeqCst) > before).await;
+        call
+    }
+}
+
+fn echo() -> (Arc<Echo>, mpsc::UnboundedReceiver<(PublicKey, Bytes)>) {
+    let (sender, inbox) = mpsc::unbounded_channel();
+    (Arc::new(Echo { inbox: sender, begun: AtomicUsize::new(0), hanging: AtomicUsize::new(0) }), inbox)
+}
+
+#[tokio::test]
+async fn short_messages_arrive_in_order_with_their_senders_key() {
+    let (mut server, node) = (Server::start(Config::default()), Endpoint::client(&key(NODE)));
+    (0..1000).for_each(|length| node.send(server.peer, pattern(length)));
+    for length in 0..1000 {
+        assert_eq!(server.next().await, (node.key(), pattern(length)));
+    }
+    assert_eq!(node.traffic().sent, (0..1000).map(|length| 13 + length).sum::<u64>());
+    assert_eq!(server.endpoint.traffic().received, node.traffic().sent);
+}
+
+#[tokio::test]
+async fn concurrent_calls_of_every_length_get_their_own_replies() {
+    let (server, node) = (Server::start(Config::default()), Endpoint::client(&key(NODE)));
+    let mut calls = tokio::task::JoinSet::new();
+    for length in [64 * MB, 0, 1, 4096, 4097, 65_535, 65_536, 65_537, 131_072, MB, MB + 1, 3 * MB] {
+        let node = node.clone();
+        calls.spawn(async move { assert!(node.call(server.peer, pattern(length)).await == Ok(pattern(length))) });
+    }
+    calls.join_all().await;
+}
+
+#[tokio::test]
+async fn short_frames_overtake_a_long_one() {
+    let (mut server, node) = (Server::start(Config::default()), Endpoint::client(&key(NODE)));
+    [8 * MB, MB / 2, 10].into_iter().for_each(|length| node.send(server.peer, pattern(length)));
+    for length in [10, MB / 2, 8 * MB] {
+        assert_eq!(server.next().await.1.len(), length);
+    }
+}
+
+#[tokio::test]
+async fn a_call_reaches_only_the_key_that_it_names() {
+    let (server, node) = (Server::start(Config::default()), Endpoint::client(&key(NODE)));
+    assert_eq!(node.call(Peer { key: key(9).public(), ..server.peer }, HANG).await, Err(CallError::WrongKey));
+    assert_eq!(server.endpoint.traffic().received, 0);
+}
+
+#[tokio::test]
+async fn a_strangers_long_request_is_refused_and_its_link_lives_on() {
+    let (server, stranger) = (Server::start(Config::default()), Endpoint::client(&key(STRANGER)));
+    let waiting = server.hang(&stranger).await;
+    assert_eq!(stranger.call(server.peer, pattern(MB)).await, Err(CallError::TooLarge { limit: 65_536 }));
+    assert_eq!(stranger.call(server.peer, pattern(9)).await, Ok(pattern(9)));
+    assert!(!waiting.is_finished());
+}
+
+#[tokio::test]
+async fn strangers_use_up_their_own_requests_only_and_cancelling_frees_them() {
+    let mut config = Config::default();
+    config.stranger.requests = Cap { each: 1, all: 2 };
+    let server = Server::start(config);
+    let [node, first, second, third] = [NODE, 2, 3, 4].map(|index| Endpoint::client(&key(index)));
+    let waiting = server.hang(&first).await;
+    assert_eq!(first.call(server.peer, pattern(1)).await, Err(CallError::Busy));
+    server.hang(&second).await;
+    assert_eq!(third.call(server.peer, pattern(1)).await, Err(CallError::Busy));
+    assert_eq!(node.call(server.peer, pattern(1)).await, Ok(pattern(1)));
+    waiting.abort();
+    until(|| server.host.hanging.load(SeqCst) == 1).await;
+    assert_eq!(third.call(server.peer, pattern(1)).await, Ok(pattern(1)));
+}
+
+#[tokio::test]
+async fn messages_that_the_host_keeps_count_against_their_sender() {
+    let mut config = Config { patience: Duration::from_millis(10), ..Config::default() };
+    config.node.memory.each = 2 * MB;
+    let (mut server, node) = (Server::start(config), Endpoint::client(&key(NODE)));
+    (0..5).for_each(|_| node.send(server.peer, pattern(MB)));
+    until(|| server.endpoint.traffic().dropped == 3).await;
+    assert_eq!(node.call(server.peer, pattern(1)).await, Err(CallError::Busy));
+    drop(server.next().await);
+    assert_eq!(node.call(server.peer, pattern(1)).await, Ok(pattern(1)));
+}
+
+#[tokio::test]
+async fn the_queue_for_a_silent_peer_is_bounded() {
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let peer = Peer { key: key(0).public(), address: silent.local_addr().unwrap() };
+    let node = Endpoint::new(&key(NODE), Config { queue: 4 * MB, ..Config::default() }, echo().0);
+    (0..10).for_each(|_| node.send(peer, pattern(MB)));
+    assert_eq!(node.traffic().dropped, 6);
+}
+
+#[tokio::test]
+async fn a_restarted_peer_fails_old_calls_and_answers_new_ones() {
+    let (server, node) = (Server::start(Config::default()), Endpoint::client(&key(NODE)));
+    let waiting = server.hang(&node).await;
+    drop(server.endpoint);
+    assert_eq!(waiting.await.unwrap(), Err(CallError::Closed));
+    let server = Server::on(server.socket, Config::default());
+    assert_eq!(node.call(server.peer, pattern(5)).await, Ok(pattern(5)));
+}
+
+#[tokio::test]
+async fn a_long_poll_outlasts_the_idle_time_and_an_idle_link_is_opened_again() {
+    let config = Config { idle: Duration::from_millis(50), ..Config::default() };
+    let server = Server::start(Config::default());
+    let node = Endpoint::new(&key(NODE), config, echo().0);
+    let waiting = server.hang(&node).await;
+    sleep(Duration::from_millis(200)).await;
+    assert!(!waiting.is_finished());
+    waiting.abort();
+    // Each open link holds the host.
+    let open = Arc::strong_count(&server.host) - 1;
+    until(|| Arc::strong_count(&server.host) < open).await;
+    assert_eq!(node.call(server.peer, pattern(5)).await, Ok(pattern(5)));
+}
+
+#[tokio::test]
+async fn stalled_handshakes_make_way_for_a_real_one() {
+    let server = Server::start(Config { handshakes: 4, connect: 10 * DEADLINE, ..Config::default() });
+    let mut stalled = Vec::new();
+    for _ in 0..10 {
+        stalled.push(TcpStream::connect(server.peer.address).await.unwrap());
+    }
+    assert_eq!(Endpoint::client(&key(NODE)).call(server.peer, pattern(5)).await, Ok(pattern(5)));
+    for socket in &mut stalled[..7] {
+        assert!(timeout(DEADLINE, socket.read_u8()).await.unwrap().is_err());
+    }
+}
+
+#[tokio::test]
+async fn too_many_strangers_close_the_oldest_strangers_link_and_no_nodes() {
+    let mut config = Config::default();
+    config.stranger.links.all = 2;
+    let server = Server::start(config);
+    let mut calls = Vec::new();
+    for index in [NODE, 2, 3, 4] {
+        calls.push(server.hang(&Endpoint::client(&key(index))).await);
+    }
+    assert_eq!(calls.remove(1).await.unwrap(), Err(CallError::Closed));
+    assert!(calls.iter().all(|call| !call.is_finished()));
+}
