@@ -1,0 +1,36 @@
+//! What an analyst asks, as it stands in the log.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// The public text of a job. With the schema, it determines the plan.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Question {
+    /// One `SELECT` over the table `trips`.
+    Sql(String),
+    /// Least squares.
+    Regression {
+        /// A formula as R writes it, such as `tip_cents ~ distance_m + factor(platform)`.
+        formula: String,
+        /// An SQL condition that chooses the trips.
+        filter: Option<String>,
+        /// How to estimate the standard errors.
+        errors: StandardErrors,
+    },
+}
+
+/// The kinds of standard error that a regression can ask for.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum StandardErrors {
+    /// Assumes independent errors of one variance.
+    #[default]
+    Classical,
+    /// Robust to unequal variances.
+    Hc1,
+    /// Clustered by driver.
+    Cluster,
+}

@@ -1,0 +1,126 @@
+//! The part of the charter that says what trips look like.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Attribute, Layout, Trip, TripError};
+
+/// The most cities that a charter may list.
+pub const MAX_CITIES: usize = 512;
+/// The most platforms that a charter may list.
+pub const MAX_PLATFORMS: usize = 16;
+const MAX_SLUG_BYTES: usize = 64;
+
+/// The lists and the layout. It is valid however it was made or decoded.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(try_from = "Unchecked")]
+pub struct Schema {
+    cities: Vec<String>,
+    platforms: Vec<String>,
+    layout: Layout,
+}
+
+#[derive(BorshDeserialize, Deserialize)]
+struct Unchecked {
+    cities: Vec<String>,
+    platforms: Vec<String>,
+    layout: Layout,
+}
+
+/// Why some lists and a layout make no schema.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum SchemaError {
+    #[error("the list of {list} has {found} entries, and must have 1 to {max}")]
+    ListLength { list: &'static str, found: usize, max: usize },
+    #[error("{0:?} is no slug: it must have 1 to {MAX_SLUG_BYTES} bytes, and no spaces, commas or quotes")]
+    BadSlug(String),
+    #[error("{0:?} is listed twice")]
+    Repeated(String),
+    #[error("the layout must give every attribute once, in order")]
+    IncompleteLayout,
+    #[error("the layout's storage cannot hold {0:?}")]
+    UnfitStorage(Attribute),
+}
+
+impl Schema {
+    /// A schema with the standard layout.
+    pub fn new(cities: Vec<String>, platforms: Vec<String>) -> Result<Self, SchemaError> {
+        let layout = Layout::standard(platforms.len());
+        Self::with_layout(cities, platforms, layout)
+    }
+
+    /// A schema that indexes other columns, or in other digits.
+    pub fn with_layout(cities: Vec<String>, platforms: Vec<String>, layout: Layout) -> Result<Self, SchemaError> {
+        check_list("cities", &cities, MAX_CITIES)?;
+        check_list("platforms", &platforms, MAX_PLATFORMS)?;
+        layout.check(platforms.len())?;
+        Ok(Self { cities, platforms, layout })
+    }
+
+    /// The cities, in the order of a logbook's header.
+    pub fn cities(&self) -> &[String] {
+        &self.cities
+    }
+
+    /// The platforms, in the order of their codes.
+    pub fn platforms(&self) -> &[String] {
+        &self.platforms
+    }
+
+    /// How trips are stored.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// A city's place in the list.
+    pub fn city(&self, slug: &str) -> Result<usize, TripError> {
+        self.cities.iter().position(|city| city == slug).ok_or_else(|| TripError::UnknownCity(slug.to_owned()))
+    }
+
+    /// A platform's place in the list.
+    pub fn platform(&self, slug: &str) -> Result<usize, TripError> {
+        self.platforms.iter().position(|known| known == slug).ok_or_else(|| TripError::UnknownPlatform(slug.to_owned()))
+    }
+
+    /// Whether a trip may be contributed under this charter.
+    pub fn check(&self, trip: &Trip) -> Result<(), TripError> {
+        self.city(&trip.city)?;
+        self.platform(&trip.platform)?;
+        trip.check_ranges()
+    }
+}
+
+fn check_list(list: &'static str, slugs: &[String], max: usize) -> Result<(), SchemaError> {
+    if !(1..=max).contains(&slugs.len()) {
+        return Err(SchemaError::ListLength { list, found: slugs.len(), max });
+    }
+    let awkward = |c: char| c.is_whitespace() || c.is_control() || matches!(c, ',' | '"' | '\'');
+    let mut seen = BTreeSet::new();
+    for slug in slugs {
+        if !(1..=MAX_SLUG_BYTES).contains(&slug.len()) || slug.contains(awkward) {
+            return Err(SchemaError::BadSlug(slug.clone()));
+        }
+        if !seen.insert(slug) {
+            return Err(SchemaError::Repeated(slug.clone()));
+        }
+    }
+    Ok(())
+}
+
+impl TryFrom<Unchecked> for Schema {
+    type Error = SchemaError;
+
+    fn try_from(Unchecked { cities, platforms, layout }: Unchecked) -> Result<Self, SchemaError> {
+        Self::with_layout(cities, platforms, layout)
+    }
+}
+
+impl BorshDeserialize for Schema {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Unchecked::deserialize_reader(reader)?.try_into().map_err(|why| io::Error::new(io::ErrorKind::InvalidData, why))
+    }
+}

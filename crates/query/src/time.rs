@@ -1,0 +1,90 @@
+//! When a trip started.
+
+use std::fmt;
+use std::str::FromStr;
+
+use chrono::{DateTime, FixedOffset, NaiveDateTime, SecondsFormat};
+use serde::{Deserialize, Serialize};
+
+use crate::TripError;
+
+/// A moment, with the offset that the driver's clock had. Queries see the wall clock, in whole seconds.
+///
+/// One instant under two offsets is two timestamps, since queries tell them apart.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Timestamp(DateTime<FixedOffset>);
+
+impl Timestamp {
+    /// The moment `unix_seconds` on a clock `offset_seconds` east of UTC, if RFC 3339 can write it.
+    pub fn from_unix(unix_seconds: i64, offset_seconds: i32) -> Option<Self> {
+        let offset = FixedOffset::east_opt(offset_seconds)?;
+        let utc = DateTime::from_timestamp(unix_seconds, 0)?;
+        let writable = offset_seconds % 60 == 0 && (0..=9999).contains(&chrono::Datelike::year(&utc));
+        writable.then(|| Self(utc.with_timezone(&offset)))
+    }
+
+    /// What the driver's clock showed.
+    pub fn local(self) -> NaiveDateTime {
+        self.0.naive_local()
+    }
+
+    fn identity(self) -> (DateTime<FixedOffset>, i32) {
+        (self.0, self.0.offset().local_minus_utc())
+    }
+}
+
+impl PartialEq for Timestamp {
+    fn eq(&self, other: &Self) -> bool {
+        self.identity() == other.identity()
+    }
+}
+
+impl Eq for Timestamp {}
+
+impl std::hash::Hash for Timestamp {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.identity().hash(state);
+    }
+}
+
+impl FromStr for Timestamp {
+    type Err = TripError;
+
+    fn from_str(text: &str) -> Result<Self, TripError> {
+        DateTime::parse_from_rfc3339(text).map(Self).map_err(|_| TripError::BadTimestamp(text.to_owned()))
+    }
+}
+
+impl fmt::Display for Timestamp {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.0.to_rfc3339_opts(SecondsFormat::AutoSi, false))
+    }
+}
+
+impl TryFrom<String> for Timestamp {
+    type Error = TripError;
+
+    fn try_from(text: String) -> Result<Self, TripError> {
+        text.parse()
+    }
+}
+
+impl From<Timestamp> for String {
+    fn from(timestamp: Timestamp) -> Self {
+        timestamp.to_string()
+    }
+}
+
+/// The canonical text, so that a trip's digest does not depend on how its file spelt the time.
+impl borsh::BorshSerialize for Timestamp {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        borsh::BorshSerialize::serialize(&self.to_string(), writer)
+    }
+}
+
+impl borsh::BorshDeserialize for Timestamp {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        String::deserialize_reader(reader)?.parse().map_err(std::io::Error::other)
+    }
+}
