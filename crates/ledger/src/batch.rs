@@ -1,0 +1,122 @@
+//! What a committee says about the data that it holds.
+
+use std::ops::Add;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::PublicKey;
+use ledgerline_sharing::Digest;
+
+use crate::{PartitionId, Position, Ranges, Statement};
+
+/// The rows that an upload adds to one logbook.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Run {
+    /// Which of the driver's logbooks, counted from 0 in the order in which they were opened.
+    pub logbook: u32,
+    /// How many rows, padding included.
+    pub rows: u32,
+}
+
+/// All that is public about an upload.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Upload {
+    /// The driver's pseudonym.
+    pub driver: PublicKey,
+    /// Counts the driver's uploads. The committee, which keeps the partition's history, signs for each number once.
+    pub sequence: u64,
+    /// The hash of what the driver signed.
+    pub digest: Digest,
+    /// How many logbooks it opens.
+    pub opened: u32,
+    /// Its rows, logbook by logbook.
+    pub runs: Vec<Run>,
+}
+
+/// Uploads that a committee has tested, sealed and written to disk together.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Batch {
+    /// Whose it is.
+    pub partition: PartitionId,
+    /// How many batches the partition had before it.
+    pub number: u64,
+    /// The digest of the batch before it, which is [`crate::Partition::head`]. The log takes one successor.
+    pub previous: Digest,
+    /// The name of the sharing that the signers hold.
+    pub sharing: Digest,
+    /// In the order of their rows.
+    pub uploads: Vec<Upload>,
+}
+
+impl Statement for Batch {
+    const DOMAIN: &'static str = "batch";
+}
+
+impl Batch {
+    /// How much it adds.
+    pub fn extent(&self) -> Extent {
+        let runs = self.uploads.iter().flat_map(|upload| &upload.runs);
+        Extent {
+            batches: 1,
+            uploads: self.uploads.len() as u64,
+            logbooks: self.uploads.iter().map(|upload| u64::from(upload.opened)).sum(),
+            rows: runs.map(|run| u64::from(run.rows)).sum(),
+        }
+    }
+}
+
+/// The public size of some data.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct Extent {
+    pub batches: u64,
+    pub uploads: u64,
+    pub logbooks: u64,
+    /// Padding included.
+    pub rows: u64,
+}
+
+impl Add for Extent {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            batches: self.batches.saturating_add(other.batches),
+            uploads: self.uploads.saturating_add(other.uploads),
+            logbooks: self.logbooks.saturating_add(other.logbooks),
+            rows: self.rows.saturating_add(other.rows),
+        }
+    }
+}
+
+/// A member's word on which batches it holds. It replaces all that the member said of them before, so one entry serves
+/// both a member that has caught up and one that has lost its disk.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Holding {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The position of the state that the member looked at. A re-sharing, or its own earlier claim, after this voids it.
+    pub as_of: Position,
+    /// It speaks of the batches numbered below this.
+    pub batches: u64,
+    /// Those of them whose current sharing it lacks.
+    pub missing: Ranges,
+}
+
+impl Statement for Holding {
+    const DOMAIN: &'static str = "holding";
+}
+
+/// New sharings of some batches, which the signers hold. The log takes them only if each has more holders than the old.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Resharing {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The partition's last re-sharing, which is [`crate::Partition::reshared`]. The log takes one successor.
+    pub previous: Position,
+    /// Batch numbers, ascending, each with the name of its new sharing.
+    pub sharings: Vec<(u64, Digest)>,
+}
+
+impl Statement for Resharing {
+    const DOMAIN: &'static str = "resharing";
+}

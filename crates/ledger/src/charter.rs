@@ -1,0 +1,135 @@
+//! The genesis file: all that anybody has to take on trust.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::PublicKey;
+use ledgerline_query::Schema;
+use ledgerline_sharing::Digest;
+
+use crate::Seats;
+
+/// The numbers that a cooperative chooses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Parameters {
+    /// n = 3t+1, the seats of a committee.
+    pub committee_size: u32,
+    /// How long an epoch lasts. Clients refuse a view of the log that is older.
+    pub epoch_ms: u64,
+    /// How many distinct drivers must feed a published cell.
+    pub min_drivers: u32,
+    /// How many distinct drivers must contribute between two versions that differ.
+    pub version_gap: u32,
+    /// The roster is fixed for the first draw when it has this many nodes.
+    pub founding_nodes: u32,
+}
+
+/// A member of the council, which orders the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CouncilSeat {
+    /// The node.
+    pub id: PublicKey,
+    /// Where it serves nodes and clients.
+    pub address: SocketAddr,
+}
+
+/// What a network is founded on.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Charter {
+    /// What a trip is.
+    pub schema: Schema,
+    /// The cooperative's choices.
+    pub parameters: Parameters,
+    /// The member groups, which vouch for nodes and analysts.
+    pub groups: Vec<PublicKey>,
+    /// The one key under which all drivers enrol. A group's signature would give away a driver's city.
+    pub enrolment: PublicKey,
+    /// The founding council.
+    pub council: Vec<CouncilSeat>,
+    /// The council's threshold key, under which blocks and the beacon are checked.
+    pub council_key: [u8; 96],
+}
+
+/// Why no network can be founded on a charter.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum CharterError {
+    #[error("a committee has 3t+1 seats, from 4 to 64, such as 4, 7, 13 or 31; {0} is not one of those")]
+    CommitteeSize(u32),
+    #[error("{nodes} nodes are too few to fill a committee of {committee}")]
+    TooFewNodes { nodes: u32, committee: u32 },
+    #[error("the council needs at least as many distinct members as a committee, which has {0}")]
+    CouncilTooSmall(u32),
+    #[error("the charter names no member group")]
+    NoGroups,
+    #[error("an epoch must last at least a second")]
+    EpochTooShort,
+    #[error("a published cell needs at least one driver")]
+    NoMinimum,
+}
+
+impl Parameters {
+    /// Checks that a network can run on these numbers.
+    pub fn check(&self) -> Result<(), CharterError> {
+        let committee = self.committee_size;
+        if committee % 3 != 1 || !(4..=Seats::MAX as u32).contains(&committee) {
+            Err(CharterError::CommitteeSize(committee))
+        } else if self.founding_nodes < committee {
+            Err(CharterError::TooFewNodes { nodes: self.founding_nodes, committee })
+        } else if self.epoch_ms < 1000 {
+            Err(CharterError::EpochTooShort)
+        } else if self.min_drivers == 0 {
+            Err(CharterError::NoMinimum)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// A charter that has been checked, with its hash. Every signature covers that hash, so none is good elsewhere.
+#[derive(Debug)]
+pub struct Network {
+    charter: Charter,
+    id: Digest,
+}
+
+impl Network {
+    /// Checks a charter.
+    pub fn new(charter: Charter) -> Result<Self, CharterError> {
+        charter.parameters.check()?;
+        let council: BTreeSet<_> = charter.council.iter().map(|seat| seat.id).collect();
+        if council.len() != charter.council.len() || council.len() < charter.parameters.committee_size as usize {
+            return Err(CharterError::CouncilTooSmall(charter.parameters.committee_size));
+        }
+        if charter.groups.is_empty() {
+            return Err(CharterError::NoGroups);
+        }
+        Ok(Self { id: Digest::of("charter", &charter), charter })
+    }
+
+    /// The charter.
+    pub fn charter(&self) -> &Charter {
+        &self.charter
+    }
+
+    /// The charter's parameters.
+    pub fn parameters(&self) -> &Parameters {
+        &self.charter.parameters
+    }
+
+    /// The charter's hash.
+    pub fn id(&self) -> Digest {
+        self.id
+    }
+
+    /// Whether a node sits on the council.
+    pub fn in_council(&self, id: &PublicKey) -> bool {
+        self.charter.council.iter().any(|seat| seat.id == *id)
+    }
+
+    /// How many council members must endorse a snapshot for one of them to be honest.
+    pub fn endorsements_needed(&self) -> usize {
+        (self.charter.council.len() - 1) / 3 + 1
+    }
+}

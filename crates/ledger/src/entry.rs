@@ -1,0 +1,117 @@
+//! What may be written in the log, and why it may not count.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Attested, Batch, Checkpoint, Contact, Holding, JobRequest, Outcome, PartitionId, Resharing, Reveal, Signed, Vouch,
+};
+
+/// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Position(pub u64);
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// When an entry was ordered, as its block says.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Moment {
+    /// The round of consensus that proposed the block.
+    pub round: u64,
+    /// The council's clock, in Unix time.
+    pub time_ms: u64,
+}
+
+/// What the bytes in a block decode to.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "items are decoded and used one at a time")]
+pub enum Item {
+    /// A change to the state.
+    Entry(Entry),
+    /// A council member's word on what the state was. The log only carries it: if it changed the state, each snapshot
+    /// would call for another.
+    Endorsement(Signed<Checkpoint>),
+}
+
+/// A change to the state.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Entry {
+    /// A node joins the roster, or says where it has moved to.
+    Node {
+        /// A member group's word for it.
+        vouch: Signed<Vouch>,
+        /// Its own word on how to reach it.
+        contact: Signed<Contact>,
+    },
+    /// A member group vouches for an analyst.
+    Analyst(Signed<Vouch>),
+    /// The beacon's value for the round that the log named, from which committees are drawn.
+    Draw(Reveal),
+    /// 2t+1 members or more hold a batch. This acknowledges its uploads.
+    Batch(Attested<Batch>),
+    /// A member says which batches it holds.
+    Holding(Signed<Holding>),
+    /// New sharings of some batches take the place of the old.
+    Resharing(Attested<Resharing>),
+    /// An analyst asks for a job.
+    Job(Signed<JobRequest>),
+    /// t+1 members of a job's home committee give its answer, or refuse it.
+    Outcome(Attested<Outcome>),
+}
+
+/// Why an entry changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum Rejection {
+    #[error("the entry is malformed")]
+    Malformed,
+    #[error("the entry is larger than the log allows")]
+    TooLarge,
+    #[error("the log already has this entry, or a later one that replaces it")]
+    Repeated,
+    #[error("a signature is forged, doubled or meant for another network")]
+    BadSignature,
+    #[error("{given} members signed, and {needed} must")]
+    TooFewSignatures { given: usize, needed: usize },
+    #[error("the voucher is not a member group of this cooperative")]
+    UnknownGroup,
+    #[error("the vouch is for another key or another role")]
+    WrongVouch,
+    #[error("the driver is not enrolled with this cooperative")]
+    NotEnrolled,
+    #[error("no member group has vouched for this analyst")]
+    UnknownAnalyst,
+    #[error("the signer has no seat on that committee")]
+    NotAMember,
+    #[error("no committees have been drawn yet")]
+    NoCommittees,
+    #[error("no draw is due on that round of the beacon")]
+    DrawNotDue,
+    #[error("the beacon's proof is forged")]
+    BadBeacon,
+    #[error("there is no partition {0}")]
+    UnknownPartition(PartitionId),
+    #[error("an upload's driver belongs to another partition")]
+    WrongPartition,
+    #[error("the batch does not follow the partition's last one")]
+    NotTheSuccessor,
+    #[error("it names a batch or a position that the log does not have")]
+    Premature,
+    #[error("the partition's sharings have changed since this was signed")]
+    Outdated,
+    #[error("a new sharing must have more holders than the old one")]
+    NoMoreHolders,
+    #[error("the request's time is more than an hour from the log's; check the clock")]
+    Expired,
+    #[error("{0} is not the version of an earlier job")]
+    UnknownVersion(Position),
+    #[error("the analyst already has too many jobs that are not finished")]
+    TooManyJobs,
+    #[error("no such job is running on that version")]
+    NotRunning,
+}

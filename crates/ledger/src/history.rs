@@ -1,0 +1,81 @@
+//! The parts of the log that grow without bound, and that only some nodes keep.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_sharing::Digest;
+
+use crate::{Accumulator, Batch, JobRequest, Outcome, PartitionId, Position, Resharing, Seats, Signed};
+
+/// Names a list of [`Record`]s.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum History {
+    /// Every question and answer. All nodes keep it.
+    Public,
+    /// A partition's batches and re-sharings. Its committee and the council keep it.
+    Partition(PartitionId),
+}
+
+impl fmt::Display for History {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Public => f.write_str("public"),
+            Self::Partition(id) => write!(f, "partition-{id}"),
+        }
+    }
+}
+
+/// What is remembered of an entry that counted.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum Event {
+    Saved { batch: Batch, signers: Seats },
+    Reshared { resharing: Resharing, signers: Seats },
+    Asked(Signed<JobRequest>),
+    Answered(Outcome),
+}
+
+/// An event, and when it happened.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    /// Its entry's position.
+    pub position: Position,
+    /// Its block's time.
+    pub time_ms: u64,
+    /// What happened.
+    pub event: Event,
+}
+
+impl Record {
+    /// Its leaf in its history's Merkle forest.
+    pub fn leaf(&self) -> Digest {
+        Digest::of("record", self)
+    }
+}
+
+/// A record, and where it belongs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Filed {
+    /// In which history.
+    pub history: History,
+    /// How many records come before it there.
+    pub index: u64,
+    /// The record.
+    pub record: Record,
+}
+
+/// A record with the proof that a history holds it. For a batch, this is its uploads' receipt.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proved {
+    /// The record.
+    pub record: Record,
+    /// From [`crate::Tree::path`].
+    pub path: Vec<Digest>,
+}
+
+impl Proved {
+    /// The record, if it is number `index` of that history.
+    pub fn verify(self, history: &Accumulator, index: u64) -> Option<Record> {
+        history.contains(index, self.record.leaf(), &self.path).then_some(self.record)
+    }
+}

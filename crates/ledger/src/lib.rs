@@ -1,0 +1,37 @@
+//! The log's entries, and the state that they add up to. Nothing here does I/O or reads a clock.
+//!
+//! The council orders bytes and judges none of them. Every node and client feeds those bytes to [`State::apply`] and
+//! arrives at the same [`State`]. An entry that is invalid or repeated changes nothing and yields a [`Rejection`]; every
+//! other entry takes the next [`Position`].
+//!
+//! The state is what *everybody* keeps, so it does not grow with drivers, trips or batches. Whatever does grow goes into
+//! a [`History`], of which the state keeps only an [`Accumulator`]. The nodes that need a history keep it on disk, and
+//! can prove any [`Record`] of it to anybody who has the state.
+
+mod batch;
+mod charter;
+mod draw;
+mod entry;
+mod history;
+mod job;
+mod merkle;
+mod partition;
+mod ranges;
+mod roster;
+mod signed;
+mod snapshot;
+mod state;
+
+pub use batch::{Batch, Extent, Holding, Resharing, Run, Upload};
+pub use charter::{Charter, CharterError, CouncilSeat, Network, Parameters};
+pub use draw::{Beacon, Draw, Reveal, draw, partition_count};
+pub use entry::{Entry, Item, Moment, Position, Rejection};
+pub use history::{Event, Filed, History, Proved, Record};
+pub use job::{Answer, Finished, Job, JobId, JobRequest, Jobs, Outcome, Stage, Version};
+pub use merkle::{Accumulator, Tree};
+pub use partition::{Partition, PartitionId, Seats};
+pub use ranges::Ranges;
+pub use roster::{Contact, Enrolment, Node, Role, Roster, Vouch};
+pub use signed::{Attested, Signed, Statement};
+pub use snapshot::{CertifiedSnapshot, Checkpoint, Snapshot, SnapshotError, Tip};
+pub use state::{Accepted, State};

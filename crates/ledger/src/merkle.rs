@@ -1,0 +1,106 @@
+//! An append-only Merkle forest: one perfect tree for each set bit of the number of leaves.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_sharing::Digest;
+
+fn parent(left: &Digest, right: &Digest) -> Digest {
+    Digest::of("merkle branch", &(left, right))
+}
+
+/// The roots of the forest, tallest first. They commit to every leaf and its index, in logarithmic space.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Accumulator {
+    count: u64,
+    roots: Vec<Digest>,
+}
+
+impl Accumulator {
+    /// How many leaves.
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    pub(crate) fn push(&mut self, leaf: Digest) {
+        let merged = self.roots.len() - self.count.trailing_ones() as usize;
+        let root = self.roots.drain(merged..).rev().fold(leaf, |right, left| parent(&left, &right));
+        self.roots.push(root);
+        self.count += 1;
+    }
+
+    /// Whether `path` leads from `leaf`, at `index`, to the root above it.
+    pub(crate) fn contains(&self, index: u64, leaf: Digest, path: &[Digest]) -> bool {
+        let Some(height) = height_above(index, self.count).filter(|&height| height == path.len()) else { return false };
+        let root = path.iter().enumerate().fold(leaf, |node, (level, sibling)| match index >> level & 1 {
+            0 => parent(&node, sibling),
+            _ => parent(sibling, &node),
+        });
+        self.roots.get((self.count >> height).count_ones() as usize - 1) == Some(&root)
+    }
+}
+
+/// The height of the tree that holds leaf `index` of `count`.
+fn height_above(index: u64, count: u64) -> Option<usize> {
+    (index < count).then(|| (index ^ count).ilog2() as usize)
+}
+
+/// The whole forest, at two hashes a leaf. It answers for every size that it has had.
+#[derive(Debug, Default)]
+pub struct Tree {
+    levels: Vec<Vec<Digest>>,
+}
+
+impl Tree {
+    /// How many leaves.
+    pub fn count(&self) -> u64 {
+        self.levels.first().map_or(0, |leaves| leaves.len() as u64)
+    }
+
+    /// Appends a leaf.
+    pub fn push(&mut self, leaf: Digest) {
+        let mut node = leaf;
+        for level in &mut self.levels {
+            level.push(node);
+            match level.as_slice() {
+                [.., left, right] if level.len() % 2 == 0 => node = parent(left, right),
+                _ => return,
+            }
+        }
+        self.levels.push(vec![node]);
+    }
+
+    /// The accumulator of the first `count` leaves, if there are so many.
+    pub fn accumulator(&self, count: u64) -> Option<Accumulator> {
+        let heights = (0..self.levels.len()).rev().filter(|height| count >> height & 1 == 1);
+        let roots = heights.map(|height| self.levels[height][(count >> height) as usize - 1]);
+        (count <= self.count()).then(|| Accumulator { count, roots: roots.collect() })
+    }
+
+    /// The siblings from leaf `index` up to its root among the first `count` leaves.
+    pub fn path(&self, index: u64, count: u64) -> Option<Vec<Digest>> {
+        let height = height_above(index, count).filter(|_| count <= self.count())?;
+        Some((0..height).map(|level| self.levels[level][(index >> level) as usize ^ 1]).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_proves_one_leaf_at_one_index_for_every_past_size() {
+        let leaf = |index: u64| Digest::of("leaf", &index);
+        let mut tree = Tree::default();
+        (0..40).for_each(|index| tree.push(leaf(index)));
+        let mut accumulator = Accumulator::default();
+        for count in 1..=40 {
+            accumulator.push(leaf(count - 1));
+            assert_eq!(tree.accumulator(count).as_ref(), Some(&accumulator));
+            for index in 0..count {
+                let path = tree.path(index, count).unwrap();
+                assert!((0..=40).all(|other| accumulator.contains(other, leaf(index), &path) == (other == index)));
+                assert!(!accumulator.contains(index, leaf(99), &path));
+            }
+        }
+        assert_eq!((tree.accumulator(41), tree.path(3, 41), tree.path(7, 7)), (None, None, None));
+    }
+}

@@ -1,0 +1,106 @@
+//! Sets of batch numbers that come in long runs.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// A set of numbers, kept as ascending ranges with gaps between them. A member that is away for a million batches
+/// costs one range.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ranges(Vec<Range<u64>>);
+
+impl Ranges {
+    /// The ranges, in order.
+    pub fn as_slice(&self) -> &[Range<u64>] {
+        &self.0
+    }
+
+    /// Whether the set is empty.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether a number is in the set.
+    pub fn contains(&self, number: u64) -> bool {
+        self.0.get(self.0.partition_point(|range| range.end <= number)).is_some_and(|range| range.start <= number)
+    }
+
+    /// Adds all of `new`.
+    pub fn insert(&mut self, new: Range<u64>) {
+        if new.is_empty() {
+            return;
+        }
+        let first = self.0.partition_point(|range| range.end < new.start);
+        let after = self.0.partition_point(|range| range.start <= new.end);
+        let merged = self.0[first..after].iter().fold(new, |all, one| all.start.min(one.start)..all.end.max(one.end));
+        self.0.splice(first..after, [merged]);
+    }
+
+    /// Takes out all of `old`.
+    pub fn remove(&mut self, old: Range<u64>) {
+        if old.is_empty() {
+            return;
+        }
+        let first = self.0.partition_point(|range| range.end <= old.start);
+        let after = self.0.partition_point(|range| range.start < old.end);
+        if first < after {
+            let rims = [self.0[first].start..old.start, old.end..self.0[after - 1].end];
+            self.0.splice(first..after, rims.into_iter().filter(|rim| !rim.is_empty()));
+        }
+    }
+
+    /// Fills the narrowest gaps until at most `limit` ranges are left.
+    pub(crate) fn coarsen(&mut self, limit: usize) {
+        while self.0.len() > limit {
+            let gaps = self.0.windows(2).map(|pair| pair[0].end..pair[1].start);
+            let Some(narrowest) = gaps.min_by_key(|gap| gap.end - gap.start) else { return };
+            self.insert(narrowest);
+        }
+    }
+
+    /// Whether ranges that came from a peer are in order and all below `bound`.
+    pub(crate) fn is_tidy_below(&self, bound: u64) -> bool {
+        self.0.iter().all(|range| range.start < range.end && range.end <= bound)
+            && self.0.windows(2).all(|pair| pair[0].end < pair[1].start)
+    }
+}
+
+impl FromIterator<u64> for Ranges {
+    fn from_iter<I: IntoIterator<Item = u64>>(numbers: I) -> Self {
+        let mut ranges = Self::default();
+        numbers.into_iter().for_each(|number| ranges.insert(number..number.saturating_add(1)));
+        ranges
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_sharing::{Prg, Seed};
+
+    use super::*;
+
+    #[test]
+    fn ranges_behave_like_a_set() {
+        let mut coins = Prg::new(&Seed([1; 32]));
+        let (mut ranges, mut model) = (Ranges::default(), [false; 48]);
+        for _ in 0..5000 {
+            let start = coins.below(42);
+            let (range, present) = (start..start + coins.below(6), coins.below(2) == 1);
+            range.clone().for_each(|number| model[number as usize] = present);
+            if present {
+                ranges.insert(range)
+            } else {
+                ranges.remove(range)
+            }
+            assert!(ranges.is_tidy_below(48));
+            assert!((0..48).all(|number| ranges.contains(number) == model[number as usize]));
+        }
+    }
+
+    #[test]
+    fn coarsening_fills_the_narrowest_gaps_and_loses_nothing() {
+        let mut ranges: Ranges = [0, 2, 10, 13, 30].into_iter().collect();
+        ranges.coarsen(3);
+        assert_eq!(ranges.as_slice(), [0..3, 10..14, 30..31]);
+    }
+}

@@ -1,0 +1,144 @@
+//! Who is in: nodes, analysts and drivers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::{EpochKey, Member, PublicKey, Signature, SigningKey};
+use ledgerline_sharing::Digest;
+
+use crate::{Network, Position, Rejection, Signed, Statement};
+
+/// What a member group vouches for somebody to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Role {
+    /// A volunteer's node.
+    Node,
+    /// Somebody who may ask for jobs.
+    Analyst,
+}
+
+/// A member group's word for a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vouch {
+    /// Whom it is for.
+    pub key: PublicKey,
+    /// As what.
+    pub role: Role,
+}
+
+impl Statement for Vouch {
+    const DOMAIN: &'static str = "vouch";
+}
+
+impl Signed<Vouch> {
+    /// Checks that a group of the charter vouches for `key` in `role`.
+    pub(crate) fn admits(&self, network: &Network, key: PublicKey, role: Role) -> Result<(), Rejection> {
+        if !network.charter().groups.contains(&self.signer) {
+            return Err(Rejection::UnknownGroup);
+        }
+        if self.statement != (Vouch { key, role }) {
+            return Err(Rejection::WrongVouch);
+        }
+        self.verify(network)
+    }
+}
+
+/// A node's word on how to reach it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Contact {
+    /// Where it listens.
+    pub address: SocketAddr,
+    /// The key for its parcels, from the next draw on.
+    pub epoch_key: EpochKey,
+    /// Counts up, so that nobody can bring back an old contact.
+    pub serial: u64,
+}
+
+impl Statement for Contact {
+    const DOMAIN: &'static str = "contact";
+}
+
+/// The cooperative's signature on a driver's pseudonym. The driver shows it with each upload, so the log lists no drivers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Enrolment {
+    /// The pseudonym.
+    pub driver: PublicKey,
+    /// By the charter's enrolment key.
+    pub signature: Signature,
+}
+
+impl Enrolment {
+    /// Enrols a driver.
+    pub fn new(network: &Network, enrolment_key: &SigningKey, driver: PublicKey) -> Self {
+        Self { driver, signature: enrolment_key.sign(&Self::digest(network, &driver)) }
+    }
+
+    /// Checks it against the charter.
+    pub fn verify(&self, network: &Network) -> Result<(), Rejection> {
+        let genuine = network.charter().enrolment.signed(&Self::digest(network, &self.driver), &self.signature);
+        genuine.then_some(()).ok_or(Rejection::NotEnrolled)
+    }
+
+    fn digest(network: &Network, driver: &PublicKey) -> Digest {
+        Digest::of("enrolment", &(network.id(), driver))
+    }
+}
+
+/// A node on the roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Node {
+    /// Its name.
+    pub id: PublicKey,
+    /// The member group that vouched for it.
+    pub group: PublicKey,
+    /// How to reach it.
+    pub contact: Contact,
+    /// When it joined.
+    pub joined: Position,
+}
+
+impl Node {
+    /// The node as a committee knows it.
+    pub fn member(&self) -> Member {
+        Member { id: self.id, epoch_key: self.contact.epoch_key }
+    }
+}
+
+/// The nodes and analysts that member groups have vouched for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Roster {
+    nodes: BTreeMap<PublicKey, Node>,
+    analysts: BTreeSet<PublicKey>,
+}
+
+impl Roster {
+    /// Every node, in the order of their ids.
+    pub fn nodes(&self) -> impl ExactSizeIterator<Item = &Node> {
+        self.nodes.values()
+    }
+
+    /// One node.
+    pub fn node(&self, id: &PublicKey) -> Option<&Node> {
+        self.nodes.get(id)
+    }
+
+    /// Whether a key may ask for jobs.
+    pub fn is_analyst(&self, key: &PublicKey) -> bool {
+        self.analysts.contains(key)
+    }
+
+    /// A node that is already known keeps its group, so that it cannot choose which cap it counts against.
+    pub(crate) fn add_node(&mut self, node: Node) -> Result<(), Rejection> {
+        match self.nodes.get_mut(&node.id) {
+            Some(known) if node.contact.serial <= known.contact.serial => return Err(Rejection::Repeated),
+            Some(known) => known.contact = node.contact,
+            None => _ = self.nodes.insert(node.id, node),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn add_analyst(&mut self, key: PublicKey) -> Result<(), Rejection> {
+        self.analysts.insert(key).then_some(()).ok_or(Rejection::Repeated)
+    }
+}

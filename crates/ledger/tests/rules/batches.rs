@@ -1,0 +1,112 @@
+use ledgerline_ledger::*;
+use ledgerline_sharing::Digest;
+
+use crate::fixture::*;
+
+fn holding(log: &Log, seat: u8, missing: &[u64]) -> Entry {
+    let (as_of, batches) = (log.state.position(), log.first().extent.batches);
+    let claim = Holding { partition: FIRST, as_of, batches, missing: missing.iter().copied().collect() };
+    Entry::Holding(Signed::new(&log.network, &log.member(FIRST, seat), claim))
+}
+
+fn resharing(log: &Log, batch: u64, seats: &[u8]) -> Entry {
+    let sharings = vec![(batch, Digest([7; 32]))];
+    Entry::Resharing(log.attest(FIRST, seats, Resharing { partition: FIRST, previous: log.first().reshared, sharings }))
+}
+
+fn holders(log: &Log) -> Vec<usize> {
+    log.first().holders().iter().collect()
+}
+
+#[test]
+fn a_batch_needs_a_quorum_of_distinct_genuine_signatures() {
+    let mut log = Log::founded(4, 0);
+    let signed_by = |seats: &[u8]| log.attest(FIRST, seats, log.batch(0..2));
+    let (few, doubled, mut altered) = (signed_by(&[0, 1]), signed_by(&[0, 1, 1]), signed_by(&[0, 1, 2]));
+    altered.statement.uploads.pop();
+    assert_eq!(log.apply(&Entry::Batch(few)), Err(Rejection::TooFewSignatures { given: 2, needed: 3 }));
+    assert_eq!(log.apply(&Entry::Batch(doubled)), Err(Rejection::BadSignature));
+    assert_eq!(log.apply(&Entry::Batch(altered)), Err(Rejection::BadSignature));
+    log.save(0..2, &[0, 1, 2]);
+    assert_eq!(log.state.extent(), Extent { batches: 1, uploads: 2, logbooks: 2, rows: 16 });
+}
+
+#[test]
+fn the_log_takes_one_successor_once() {
+    let mut log = Log::founded(4, 0);
+    let [one, rival] = [0..1, 1..2].map(|drivers| Entry::Batch(log.attest(FIRST, &[0, 1, 2], log.batch(drivers))));
+    log.apply(&one).unwrap();
+    assert_eq!(log.apply(&one), Err(Rejection::Repeated));
+    assert_eq!(log.apply(&rival), Err(Rejection::NotTheSuccessor));
+    log.save(1..2, &[0, 1, 2]);
+    assert_eq!(log.apply(&one), Err(Rejection::NotTheSuccessor));
+}
+
+#[test]
+fn a_committee_saves_only_for_its_own_partition() {
+    let mut log = Log::founded(14, 0);
+    let strays = Entry::Batch(log.attest(FIRST, &[0, 1, 2], log.batch(0..20)));
+    assert_eq!(log.apply(&strays), Err(Rejection::WrongPartition));
+    let usurped = Entry::Batch(log.attest(PartitionId(1), &[0, 1, 2], log.batch(0..0)));
+    assert_eq!(log.apply(&usurped), Err(Rejection::BadSignature));
+}
+
+#[test]
+fn a_member_becomes_a_holder_by_catching_up_and_stops_by_losing_its_disk() {
+    let mut log = Log::founded(4, 0);
+    log.save(0..1, &[0, 1, 2]);
+    let caught_up = holding(&log, 3, &[]);
+    log.save(1..2, &[1, 2, 3]);
+    assert_eq!(holders(&log), [1, 2]);
+    log.apply(&caught_up).unwrap();
+    assert_eq!(holders(&log), [1, 2, 3]);
+    log.apply(&holding(&log, 3, &[0, 1])).unwrap();
+    assert_eq!(log.apply(&caught_up), Err(Rejection::Repeated));
+    assert_eq!(holders(&log), [1, 2]);
+}
+
+#[test]
+fn a_claim_says_nothing_of_batches_that_came_after_it() {
+    let mut log = Log::founded(4, 0);
+    log.save(0..1, &[0, 1, 2]);
+    let caught_up = holding(&log, 3, &[]);
+    log.save(1..2, &[0, 1, 2]);
+    log.apply(&caught_up).unwrap();
+    assert_eq!([0, 1].map(|batch| log.first().holders_of(batch).count()), [4, 3]);
+}
+
+#[test]
+fn a_new_sharing_needs_more_holders_and_voids_claims_on_the_old() {
+    let mut log = Log::founded(4, 0);
+    log.save(0..1, &[0, 1, 2]);
+    assert_eq!(log.apply(&resharing(&log, 0, &[1, 2, 3])), Err(Rejection::NoMoreHolders));
+    assert_eq!(log.apply(&resharing(&log, 1, &[0, 1, 2, 3])), Err(Rejection::Premature));
+    log.apply(&holding(&log, 0, &[0])).unwrap();
+    let (on_the_old, new) = (holding(&log, 0, &[]), resharing(&log, 0, &[1, 2, 3]));
+    log.apply(&new).unwrap();
+    assert_eq!(log.apply(&on_the_old), Err(Rejection::Outdated));
+    assert_eq!(log.apply(&new), Err(Rejection::Outdated));
+    assert_eq!(holders(&log), [1, 2, 3]);
+}
+
+#[test]
+fn the_state_does_not_grow_with_drivers_or_with_a_fickle_member() {
+    let mut log = Log::founded(4, 10);
+    for batch in 0..400 {
+        log.save(batch * 5..batch * 5 + 5, &[0, 1, 2, 3][..3 + batch as usize % 2]);
+    }
+    assert!(borsh::object_length(&log.state).unwrap() < 4000);
+    assert_eq!(holders(&log), [0, 1, 2]);
+}
+
+#[test]
+fn a_receipt_proves_its_position_against_any_later_state() {
+    let mut log = Log::founded(4, 0);
+    let positions: Vec<_> = (0..6).map(|driver| log.save(driver..driver + 1, &[0, 1, 2])).collect();
+    let mut tree = Tree::default();
+    log.filed.iter().for_each(|filed| tree.push(filed.record.leaf()));
+    let mut receipt = Proved { record: log.filed[2].record.clone(), path: tree.path(2, 6).unwrap() };
+    assert_eq!(receipt.clone().verify(&log.first().history, 2).unwrap().position, positions[2]);
+    receipt.record.position = positions[1];
+    assert_eq!(receipt.verify(&log.first().history, 2), None);
+}

@@ -1,0 +1,120 @@
+//! A log with known keys, for tests to write in.
+
+use std::ops::Range;
+
+use ledgerline_committee::{EpochKey, PublicKey, SigningKey};
+use ledgerline_ledger::*;
+use ledgerline_query::Schema;
+use ledgerline_sharing::Digest;
+
+pub const FIRST: PartitionId = PartitionId(0);
+
+pub fn key(kind: &str, index: u32) -> SigningKey {
+    SigningKey::new(&Digest::of(kind, &index).into())
+}
+
+pub fn charter(nodes: u32, version_gap: u32) -> Charter {
+    let parameters =
+        Parameters { committee_size: 4, epoch_ms: 60_000, min_drivers: 10, version_gap, founding_nodes: nodes };
+    let seat = |index| CouncilSeat { id: key("node", index).public(), address: ([127, 0, 0, 1], 1).into() };
+    Charter {
+        schema: Schema::new(vec!["oakland".into()], vec!["lyft".into()]).unwrap(),
+        parameters,
+        groups: (0..4).map(|index| key("group", index).public()).collect(),
+        enrolment: key("enrolment", 0).public(),
+        council: (0..4).map(seat).collect(),
+        council_key: [0; 96],
+    }
+}
+
+/// A beacon whose proof of a round is the round itself.
+struct Plain;
+
+impl Beacon for Plain {
+    fn value(&self, round: u64, proof: &[u8]) -> Option<Digest> {
+        (proof == round.to_le_bytes()).then(|| Digest::of("beacon", &round))
+    }
+}
+
+pub fn reveal(round: u64) -> Entry {
+    Entry::Draw(Reveal { round, proof: round.to_le_bytes().into() })
+}
+
+pub struct Log {
+    pub network: Network,
+    pub state: State,
+    pub now: Moment,
+    pub filed: Vec<Filed>,
+}
+
+impl Log {
+    pub fn empty(nodes: u32, version_gap: u32) -> Self {
+        let network = Network::new(charter(nodes, version_gap)).unwrap();
+        Self { network, state: State::default(), now: Moment { round: 1, time_ms: 10_000_000 }, filed: Vec::new() }
+    }
+
+    /// With its nodes, its committees and one analyst.
+    pub fn founded(nodes: u32, version_gap: u32) -> Self {
+        let mut log = Self::empty(nodes, version_gap);
+        (0..nodes).for_each(|index| _ = log.apply(&log.join(index, 0)).unwrap());
+        log.apply(&reveal(3)).unwrap();
+        log.apply(&Entry::Analyst(log.vouch(0, key("analyst", 0).public(), Role::Analyst))).unwrap();
+        log
+    }
+
+    /// Applies an entry, and checks that a rejected one changes nothing.
+    pub fn apply(&mut self, entry: &Entry) -> Result<Position, Rejection> {
+        let before = self.state.clone();
+        let outcome = self.state.apply(&self.network, &Plain, self.now, entry);
+        let accepted = outcome.inspect_err(|_| assert_eq!(self.state, before))?;
+        assert_eq!(accepted.position.0, before.position().0 + 1);
+        self.filed.extend(accepted.filed);
+        Ok(accepted.position)
+    }
+
+    pub fn vouch(&self, group: u32, key: PublicKey, role: Role) -> Signed<Vouch> {
+        Signed::new(&self.network, &self::key("group", group), Vouch { key, role })
+    }
+
+    pub fn contact(&self, index: u32, serial: u64) -> Signed<Contact> {
+        let contact = Contact { address: ([127, 0, 0, 1], serial as u16).into(), epoch_key: EpochKey([9; 32]), serial };
+        Signed::new(&self.network, &key("node", index), contact)
+    }
+
+    pub fn join(&self, index: u32, serial: u64) -> Entry {
+        let vouch = self.vouch(index % 4, key("node", index).public(), Role::Node);
+        Entry::Node { vouch, contact: self.contact(index, serial) }
+    }
+
+    pub fn first(&self) -> &Partition {
+        self.state.partition(FIRST).unwrap()
+    }
+
+    pub fn member(&self, partition: PartitionId, seat: u8) -> SigningKey {
+        let id = self.state.partition(partition).unwrap().committee.members[usize::from(seat)].id;
+        (0..).map(|index| key("node", index)).find(|key| key.public() == id).unwrap()
+    }
+
+    pub fn attest<T: Statement>(&self, partition: PartitionId, seats: &[u8], statement: T) -> Attested<T> {
+        let digest = statement.digest(&self.network);
+        let signatures = seats.iter().map(|&seat| (seat, self.member(partition, seat).sign(&digest))).collect();
+        Attested { statement, signatures }
+    }
+
+    /// The first partition's next batch.
+    pub fn batch(&self, drivers: Range<u32>) -> Batch {
+        let upload = |index| Upload {
+            driver: key("driver", index).public(),
+            sequence: 0,
+            digest: Digest::default(),
+            opened: 1,
+            runs: vec![Run { logbook: 0, rows: 8 }],
+        };
+        let (number, previous) = (self.first().extent.batches, self.first().head);
+        Batch { partition: FIRST, number, previous, sharing: Digest::default(), uploads: drivers.map(upload).collect() }
+    }
+
+    pub fn save(&mut self, drivers: Range<u32>, seats: &[u8]) -> Position {
+        self.apply(&Entry::Batch(self.attest(FIRST, seats, self.batch(drivers)))).unwrap()
+    }
+}

@@ -1,0 +1,112 @@
+use ledgerline_ledger::*;
+use ledgerline_query::Question;
+
+use crate::fixture::*;
+
+const QUORUM: &[u8] = &[0, 1, 2];
+
+fn request(log: &Log, analyst: u32, version: Option<Position>) -> Signed<JobRequest> {
+    let question = Question::Sql("SELECT count(*) FROM trips".into());
+    let request = JobRequest { question, version, made_ms: log.now.time_ms, nonce: log.state.position().0 };
+    Signed::new(&log.network, &key("analyst", analyst), request)
+}
+
+fn ask(log: &mut Log, version: Option<Position>) -> JobId {
+    let request = request(log, 0, version);
+    log.apply(&Entry::Job(request.clone())).unwrap();
+    request.id(&log.network)
+}
+
+fn admission(log: &Log, job: JobId) -> Option<(Version, PartitionId)> {
+    match log.state.jobs().get(&job).unwrap().stage {
+        Stage::Waiting => None,
+        Stage::Running { version, home } => Some((version, home)),
+    }
+}
+
+fn version(log: &Log, job: JobId) -> Option<Position> {
+    admission(log, job).map(|(version, _)| version.position)
+}
+
+fn outcome(log: &Log, job: JobId) -> Outcome {
+    Outcome { job, version: version(log, job).unwrap(), answer: Answer::Published(vec![1]) }
+}
+
+#[test]
+fn a_jobs_version_is_its_position_and_holds_what_came_before() {
+    let mut log = Log::founded(4, 0);
+    log.save(0..3, QUORUM);
+    let job = ask(&mut log, None);
+    let position = log.state.position();
+    log.save(3..4, QUORUM);
+    let (version, _) = admission(&log, job).unwrap();
+    assert_eq!((version.position, version.extent.uploads), (position, 3));
+    let again = ask(&mut log, Some(position));
+    assert_eq!(admission(&log, again).unwrap().0, version);
+}
+
+#[test]
+fn a_job_waits_until_enough_distinct_drivers_have_contributed() {
+    let mut log = Log::founded(4, 3);
+    log.save(0..1, QUORUM);
+    let first = ask(&mut log, None);
+    let unchanged = ask(&mut log, None);
+    assert!(version(&log, first).is_some() && version(&log, unchanged).is_some());
+
+    log.save(0..2, QUORUM);
+    let waiting = ask(&mut log, None);
+    let named = version(&log, first);
+    let earlier = ask(&mut log, named);
+    log.save(0..2, QUORUM);
+    assert_eq!((version(&log, waiting), version(&log, earlier)), (None, named));
+
+    let enough = log.save(2..3, QUORUM);
+    assert_eq!(version(&log, waiting), Some(enough));
+    log.save(3..4, QUORUM);
+    let next = ask(&mut log, None);
+    assert_eq!(version(&log, next), None);
+}
+
+#[test]
+fn only_an_earlier_jobs_version_can_be_named() {
+    let mut log = Log::founded(4, 3);
+    let saved = log.save(0..1, QUORUM);
+    assert_eq!(log.apply(&Entry::Job(request(&log, 0, Some(saved)))), Err(Rejection::UnknownVersion(saved)));
+}
+
+#[test]
+fn an_unknown_analyst_is_refused() {
+    let mut log = Log::founded(4, 0);
+    assert_eq!(log.apply(&Entry::Job(request(&log, 1, None))), Err(Rejection::UnknownAnalyst));
+}
+
+#[test]
+fn a_request_counts_once_even_after_its_job_is_forgotten() {
+    let mut log = Log::founded(4, 0);
+    let replay = Entry::Job(request(&log, 0, None));
+    let mut jobs = Vec::new();
+    for _ in 0..300 {
+        let job = ask(&mut log, None);
+        log.apply(&Entry::Outcome(log.attest(FIRST, &[0, 1], outcome(&log, job)))).unwrap();
+        log.now.time_ms += 13_000;
+        assert!(matches!(log.apply(&replay), Err(Rejection::Repeated | Rejection::Expired)));
+        jobs.push(job);
+    }
+    assert_eq!(log.state.jobs().finished(&jobs[0]), None);
+}
+
+#[test]
+fn only_its_home_answers_a_job_once_and_for_its_version() {
+    let mut log = Log::founded(14, 0);
+    ask(&mut log, None);
+    let job = ask(&mut log, None);
+    let (right, home) = (outcome(&log, job), admission(&log, job).unwrap().1);
+    let mut post = |partition, seats: &[u8], outcome| log.apply(&Entry::Outcome(log.attest(partition, seats, outcome)));
+    assert_eq!(post(FIRST, &[0, 1], right.clone()), Err(Rejection::BadSignature));
+    assert_eq!(post(home, &[0], right.clone()), Err(Rejection::TooFewSignatures { given: 1, needed: 2 }));
+    assert_eq!(post(home, &[0, 1], Outcome { version: Position(1), ..right.clone() }), Err(Rejection::NotRunning));
+    post(home, &[0, 1], right.clone()).unwrap();
+    assert_eq!(post(home, &[2, 3], right.clone()), Err(Rejection::Repeated));
+    let record = log.state.jobs().finished(&job).unwrap().record;
+    assert_eq!(log.filed[record as usize].record.event, Event::Answered(right));
+}

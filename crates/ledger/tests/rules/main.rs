@@ -1,0 +1,7 @@
+//! The log's rules, each held by a test that plays entries into a state.
+
+mod batches;
+mod fixture;
+mod jobs;
+mod membership;
+mod snapshots;
