@@ -1,0 +1,122 @@
+//! Where things lie in a segment.
+//!
+//! ```text
+//! head        format (8 bytes), salt (32), length of the directory (8)
+//! directory   one piece: an entry for each batch, in order of sequence
+//! metadata    one piece for each batch
+//! sections    one for each table and width, column after column; a column runs through all the batches, in pieces of
+//!             8,192 rows
+//! ```
+//!
+//! A piece is encrypted and authenticated on its own, under a key derived from the head, with its offset as the nonce.
+//! So a piece that is changed, moved or taken from another file fails. Every offset follows from the directory.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_sharing::Digest;
+
+use crate::Shape;
+
+pub(crate) const FORMAT: [u8; 8] = *b"ledgseg1";
+pub(crate) const TAG: usize = 16;
+pub(crate) const ELEMENT: usize = 8;
+/// 64 kB, which stays in the processor's cache between being read, decrypted and copied.
+pub(crate) const BLOCK_ROWS: usize = 8192;
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Head {
+    pub format: [u8; 8],
+    pub salt: [u8; 32],
+    pub directory: usize,
+}
+
+impl Head {
+    pub const SIZE: usize = 48;
+}
+
+/// One batch in a directory.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Entry {
+    pub name: Digest,
+    /// Its sequence number and log position. A batch as it was staged has them in its file's name.
+    pub place: Option<(u64, u64)>,
+    pub shapes: Vec<Shape>,
+    pub metadata: usize,
+}
+
+impl Entry {
+    /// Roughly the bytes that it takes.
+    pub fn weight(&self) -> usize {
+        size_of::<Self>() + self.metadata + self.shapes.iter().map(|s| s.rows * s.columns * ELEMENT).sum::<usize>()
+    }
+}
+
+/// A piece's offset, and its length without the tag.
+#[derive(Clone, Copy)]
+pub(crate) struct Piece {
+    pub offset: u64,
+    pub length: usize,
+}
+
+impl Piece {
+    pub fn end(&self) -> u64 {
+        self.offset + (self.length + TAG) as u64
+    }
+}
+
+/// A segment's rows of one table at one width.
+#[derive(Clone, Copy)]
+pub(crate) struct Section {
+    pub offset: u64,
+    pub shape: Shape,
+}
+
+impl Section {
+    pub fn block(&self, column: usize, block: usize) -> Piece {
+        let within = column * self.column_length() + block * (BLOCK_ROWS * ELEMENT + TAG);
+        let rows = BLOCK_ROWS.min(self.shape.rows - block * BLOCK_ROWS);
+        Piece { offset: self.offset + within as u64, length: rows * ELEMENT }
+    }
+
+    fn column_length(&self) -> usize {
+        self.shape.rows * ELEMENT + self.shape.rows.div_ceil(BLOCK_ROWS) * TAG
+    }
+}
+
+/// Where one batch lies.
+pub(crate) struct Location {
+    pub metadata: Piece,
+    /// For each of its shapes, the section and its first row there.
+    pub tables: Vec<(Section, usize)>,
+}
+
+/// The shapes of the sections that hold `entries`, in the order in which they lie.
+pub(crate) fn sections<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<Shape> {
+    let mut rows = BTreeMap::new();
+    for shape in entries.into_iter().flat_map(|entry| &entry.shapes) {
+        *rows.entry((shape.table, shape.columns)).or_default() += shape.rows;
+    }
+    rows.into_iter().map(|((table, columns), rows)| Shape { table, columns, rows }).collect()
+}
+
+/// Locates each of a directory's entries, given where the directory ends.
+pub(crate) fn locate(entries: &[Entry], mut metadata_offset: u64) -> Vec<Location> {
+    let mut offset = metadata_offset + entries.iter().map(|entry| (entry.metadata + TAG) as u64).sum::<u64>();
+    let mut next_rows = BTreeMap::new();
+    for shape in sections(entries) {
+        let section = Section { offset, shape };
+        offset += (section.column_length() * shape.columns) as u64;
+        next_rows.insert((shape.table, shape.columns), (section, 0));
+    }
+    let locate_one = |entry: &Entry| {
+        let metadata = Piece { offset: metadata_offset, length: entry.metadata };
+        metadata_offset = metadata.end();
+        let tables = entry.shapes.iter().map(|shape| {
+            let (section, next) = next_rows.get_mut(&(shape.table, shape.columns)).expect("each shape has a section");
+            (*section, std::mem::replace(next, *next + shape.rows))
+        });
+        Location { metadata, tables: tables.collect() }
+    };
+    entries.iter().map(locate_one).collect()
+}

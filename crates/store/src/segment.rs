@@ -1,0 +1,112 @@
+//! A committed segment, and reading from it.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use crate::disk::DiskFile;
+use crate::error::Fault;
+use crate::file_name::{Contents, FileName, SegmentName};
+use crate::layout::{self, Entry, Head, Location, Piece, TAG};
+use crate::vault::{Cipher, Vault};
+use crate::{BatchId, Held};
+
+/// Keeps its file in being, though not open: a snapshot may span more files than a process has descriptors.
+pub(crate) struct Segment {
+    pub name: SegmentName,
+    pub length: u64,
+    /// A newer segment may have taken over some of its batches since it was last looked at.
+    pub overlapped: AtomicBool,
+    /// Rot stopped a merge of it, and nothing in its range has been repaired since.
+    pub stuck: AtomicBool,
+    /// Its file is to be deleted, once nobody reads it.
+    pub retired: AtomicBool,
+    vault: Arc<Vault>,
+}
+
+/// A batch, and where it is.
+pub(crate) struct Stored {
+    pub id: BatchId,
+    pub position: u64,
+    pub entry: Entry,
+    pub location: Location,
+    pub segment: Arc<Segment>,
+}
+
+impl Stored {
+    pub fn held(&self) -> Held {
+        Held { id: self.id, position: self.position, shapes: self.entry.shapes.clone() }
+    }
+}
+
+impl Segment {
+    pub fn new(vault: Arc<Vault>, name: SegmentName, length: u64) -> Self {
+        Self { name, length, overlapped: false.into(), stuck: false.into(), retired: false.into(), vault }
+    }
+
+    pub fn overlaps(&self, sequences: &RangeInclusive<u64>) -> bool {
+        let own = self.name.sequences();
+        own.start() <= sequences.end() && sequences.start() <= own.end()
+    }
+
+    pub fn open(&self) -> Result<Reader, Fault> {
+        self.vault.check_alive()?;
+        let file = self.vault.disk.open(&FileName::Committed(self.name).to_string())?;
+        let mut head = [0; Head::SIZE];
+        file.read(0, &mut head)?;
+        let head: Head = borsh::from_slice(&head).map_err(|_| Fault::Rot)?;
+        if head.directory as u64 > self.length {
+            return Err(Fault::Rot);
+        }
+        let directory = Piece { offset: Head::SIZE as u64, length: head.directory };
+        Ok(Reader { file, cipher: self.vault.cipher(&head)?, directory })
+    }
+
+    /// Every batch in the file, whether or not a newer segment has taken it over.
+    pub fn batches(self: &Arc<Self>) -> Result<Vec<Stored>, Fault> {
+        let reader = self.open()?;
+        let entries: Vec<Entry> = borsh::from_slice(&reader.read(reader.directory)?).map_err(|_| Fault::Rot)?;
+        let locations = layout::locate(&entries, reader.directory.end());
+        let stored = |(entry, location): (Entry, Location)| {
+            let (sequence, position) = match self.name.contents {
+                Contents::Batch { sequence, position } => (sequence, position),
+                Contents::Merged { .. } => entry.place.ok_or(Fault::Rot)?,
+            };
+            Ok(Stored { id: BatchId { sequence, name: entry.name }, position, entry, location, segment: self.clone() })
+        };
+        entries.into_iter().zip(locations).map(stored).collect()
+    }
+}
+
+impl Drop for Segment {
+    fn drop(&mut self) {
+        if self.retired.load(SeqCst) {
+            // A file that survives this holds nothing that counts, and is retired again after the next start.
+            let _ = self.vault.disk.remove(&FileName::Committed(self.name).to_string());
+        }
+    }
+}
+
+/// An open segment.
+pub(crate) struct Reader {
+    file: Box<dyn DiskFile>,
+    cipher: Cipher,
+    directory: Piece,
+}
+
+impl Reader {
+    pub fn read(&self, piece: Piece) -> Result<Vec<u8>, Fault> {
+        let mut bytes = Vec::new();
+        self.read_into(piece, &mut bytes)?;
+        Ok(bytes)
+    }
+
+    pub fn read_into(&self, piece: Piece, bytes: &mut Vec<u8>) -> Result<(), Fault> {
+        bytes.resize(piece.length + TAG, 0);
+        self.file.read(piece.offset, bytes)?;
+        self.cipher.decrypt(piece.offset, bytes)?;
+        bytes.truncate(piece.length);
+        Ok(())
+    }
+}

@@ -1,0 +1,185 @@
+//! Staging, committing and finding batches.
+
+use std::ops::{Bound, RangeBounds, RangeInclusive};
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+use ledgerline_sharing::Digest;
+
+use crate::catalogue::{Catalogue, Survey};
+use crate::disk::{Disk, Folder, if_found};
+use crate::file_name::{Contents, FileName, SegmentName};
+use crate::layout::Entry;
+use crate::segment::{Segment, Stored};
+use crate::vault::{self, Vault};
+use crate::writer::Writer;
+use crate::{BatchId, Error, Held, Snapshot, Table, lock, snapshot};
+
+/// One member's shares of one partition. Clones are handles on the same store.
+#[derive(Clone)]
+pub struct Store {
+    pub(crate) vault: Arc<Vault>,
+    /// Never held while the disk is at work, so readers do not wait for writers.
+    pub(crate) catalogue: Arc<Mutex<Catalogue>>,
+    /// Held from changing a name until that is durable and in the catalogue.
+    pub(crate) naming: Arc<Mutex<()>>,
+    pub(crate) tidying: Arc<Mutex<()>>,
+}
+
+impl Store {
+    /// Opens the store in `folder`, or makes an empty one with a fresh key.
+    pub fn open(folder: impl AsRef<Path>) -> Result<Self, Error> {
+        Self::on(Arc::new(Folder::open(folder.as_ref())?))
+    }
+
+    pub(crate) fn on(disk: Arc<dyn Disk>) -> Result<Self, Error> {
+        let (mut segments, mut empty) = (Vec::new(), true);
+        for (name, length) in disk.list()? {
+            match FileName::parse(&name) {
+                Some(FileName::Partial(_)) => disk.remove(&name)?,
+                Some(FileName::Committed(segment)) => segments.push((segment, length)),
+                Some(FileName::Key | FileName::Staged(_)) => empty = false,
+                None => {}
+            }
+        }
+        let vault = Arc::new(Vault::open(disk, empty && segments.is_empty())?);
+        // After a kill, a name may be visible and not yet durable. Nobody may rely on it until it is.
+        vault.disk.sync()?;
+        let mut catalogue = Catalogue::default();
+        for (name, length) in segments {
+            catalogue.insert(Segment::new(vault.clone(), name, length));
+        }
+        Ok(Self { vault, catalogue: Arc::new(catalogue.into()), naming: Arc::default(), tidying: Arc::default() })
+    }
+
+    /// Writes a batch under the name of its sharing. Once this returns, the batch survives a power cut.
+    pub fn stage(&self, name: &Digest, metadata: &[u8], tables: &[Table<'_>]) -> Result<(), Error> {
+        let mut tables: Vec<_> = tables.iter().collect();
+        tables.sort_by_key(|table| table.id);
+        if let Some(pair) = tables.windows(2).find(|pair| pair[0].id == pair[1].id) {
+            return Err(Error::BadTable(pair[0].id));
+        }
+        let shapes = tables.iter().map(|table| table.shape().ok_or(Error::BadTable(table.id)));
+        let entry =
+            Entry { name: *name, place: None, shapes: shapes.collect::<Result<_, _>>()?, metadata: metadata.len() };
+        let mut writer = Writer::begin(&self.vault, &[entry])?;
+        writer.piece(metadata)?;
+        tables.iter().flat_map(|table| &table.columns).try_for_each(|column| writer.rows(column))?;
+        let (partial, _) = writer.finish()?;
+
+        let (_naming, disk, staged) = (self.naming()?, &self.vault.disk, FileName::Staged(*name));
+        let repeated = if_found(disk.open(&staged.to_string()))?.is_some();
+        partial.rename(staged)?;
+        let synced = disk.sync();
+        if synced.is_err() && !repeated {
+            let _ = disk.remove(&staged.to_string());
+        }
+        Ok(synced?)
+    }
+
+    /// The names of the batches that are staged, and neither committed nor discarded.
+    pub fn staged(&self) -> Result<Vec<Digest>, Error> {
+        let _naming = self.naming()?;
+        let names = self.vault.disk.list()?.into_iter().filter_map(|(name, _)| match FileName::parse(&name)? {
+            FileName::Staged(name) => Some(name),
+            _ => None,
+        });
+        Ok(names.collect())
+    }
+
+    /// Deletes a staged batch that the log will never take, if it is there. A power cut may bring it back.
+    pub fn discard(&self, name: &Digest) -> Result<(), Error> {
+        let _naming = self.naming()?;
+        if_found(self.vault.disk.remove(&FileName::Staged(*name).to_string()))?;
+        Ok(())
+    }
+
+    /// Makes a staged batch the one at its sequence number, in place of any that was there. Doing so again is harmless.
+    /// `position` is the log position that saved its rows.
+    pub fn commit(&self, batch: BatchId, position: u64) -> Result<(), Error> {
+        let (_naming, disk, staged) = (self.naming()?, &self.vault.disk, FileName::Staged(batch.name).to_string());
+        if let Some(file) = if_found(disk.open(&staged))? {
+            let length = file.length()?;
+            let contents = Contents::Batch { sequence: batch.sequence, position };
+            let name = SegmentName { generation: lock(&self.catalogue).next_generation(), contents };
+            disk.rename(&staged, &FileName::Committed(name).to_string())?;
+            lock(&self.catalogue).insert(Segment::new(self.vault.clone(), name, length));
+        } else if !self.batches(batch.sequence..=batch.sequence)?.iter().any(|held| held.id == batch) {
+            return Err(Error::NotStaged(batch.name));
+        }
+        Ok(disk.sync()?)
+    }
+
+    /// The committed batches among `sequences`, in order. One whose segment cannot be read at all is left out, like a hole.
+    pub fn batches(&self, sequences: impl RangeBounds<u64>) -> Result<Vec<Held>, Error> {
+        Ok(self.current(sequences)?.iter().map(Stored::held).collect())
+    }
+
+    /// Takes hold of exactly these sharings of these batches, each named once, for reading.
+    pub fn snapshot(&self, batches: &[BatchId]) -> Result<Snapshot, Error> {
+        let sequences = batches.iter().map(|batch| batch.sequence);
+        let mut survey = self.survey(&(sequences.clone().min().unwrap_or(0)..=sequences.max().unwrap_or(0)))?;
+        let find = |&id: &BatchId| {
+            if survey.in_doubt(id.sequence) {
+                return Err(Error::Damaged(id));
+            }
+            survey.batches.remove(&id.sequence).filter(|found| found.id == id).ok_or(Error::Missing(id))
+        };
+        Ok(Snapshot { batches: batches.iter().map(find).collect::<Result<_, _>>()? })
+    }
+
+    /// Reads every byte of the batches that [`Store::batches`] lists, and returns those that have rotted.
+    pub fn scrub(&self, sequences: impl RangeBounds<u64>) -> Result<Vec<BatchId>, Error> {
+        rotten(&self.current(sequences)?)
+    }
+
+    /// Destroys the key and deletes every file. Other handles and snapshots fail from then on.
+    pub fn erase(&self) -> Result<(), Error> {
+        self.vault.forget_key();
+        let _naming = lock(&self.naming);
+        vault::erase(&*self.vault.disk)
+    }
+
+    /// Erases a store that is not open, or cannot be, and removes its folder.
+    pub fn erase_folder(folder: impl AsRef<Path>) -> Result<(), Error> {
+        vault::erase(&Folder::open(folder.as_ref())?)?;
+        Ok(std::fs::remove_dir(folder)?)
+    }
+
+    /// The right to change names, which ends with erasure.
+    pub(crate) fn naming(&self) -> Result<std::sync::MutexGuard<'_, ()>, Error> {
+        let naming = lock(&self.naming);
+        self.vault.check_alive().map(|()| naming)
+    }
+
+    pub(crate) fn survey(&self, sequences: &RangeInclusive<u64>) -> Result<Survey, Error> {
+        let segments = lock(&self.catalogue).overlapping(sequences);
+        let survey = Survey::of(&segments, sequences)?;
+        self.vault.check_alive().map(|()| survey)
+    }
+
+    fn current(&self, sequences: impl RangeBounds<u64>) -> Result<Vec<Stored>, Error> {
+        let bound = |bound: Bound<&u64>, open| match bound {
+            Bound::Included(&sequence) | Bound::Excluded(&sequence) => sequence,
+            Bound::Unbounded => open,
+        };
+        let mut survey = self.survey(&(bound(sequences.start_bound(), 0)..=bound(sequences.end_bound(), u64::MAX)))?;
+        let keys = survey.batches.keys().copied();
+        let sure: Vec<_> =
+            keys.filter(|&sequence| sequences.contains(&sequence) && !survey.in_doubt(sequence)).collect();
+        Ok(sure.iter().filter_map(|sequence| survey.batches.remove(sequence)).collect())
+    }
+}
+
+/// Halves `batches` until the damage is found. Reading each alone would decrypt a block once for every batch in it.
+fn rotten(batches: &[Stored]) -> Result<Vec<BatchId>, Error> {
+    let metadata = batches.iter().try_for_each(|batch| snapshot::metadata(batch).map(drop));
+    match metadata.and_then(|()| snapshot::read_through(batches, |_| Ok(()))) {
+        Err(Error::Damaged(batch)) if batches.len() == 1 => Ok(vec![batch]),
+        Err(Error::Damaged(_)) => {
+            let (left, right) = batches.split_at(batches.len() / 2);
+            Ok([rotten(left)?, rotten(right)?].concat())
+        }
+        other => other.map(|()| Vec::new()),
+    }
+}

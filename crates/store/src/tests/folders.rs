@@ -1,0 +1,124 @@
+//! Everyday behaviour, on real folders.
+
+use super::*;
+
+fn fresh() -> (tempfile::TempDir, Store) {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(&folder).unwrap();
+    (folder, store)
+}
+
+fn files(folder: &tempfile::TempDir) -> usize {
+    std::fs::read_dir(folder).unwrap().count()
+}
+
+#[test]
+fn any_range_of_rows_reads_the_same_before_and_after_merging_and_reopening() {
+    let (folder, store) = fresh();
+    let samples =
+        fill(&store, [20, 0, 8192, 1, 150_000, 8191, 40, 8193, 20, 20_000, 7, 20_000, 20_000, 20_000, 20_000, 20_000]);
+    let expected = column_of(&samples, TRIPS, 1);
+    let check = |store: &Store| {
+        read_back(store, &samples).unwrap();
+        let (snapshot, mut coins) = (store.snapshot(&ids(&samples)).unwrap(), Prg::new(&Seed([1; 32])));
+        for _ in 0..50 {
+            let end = coins.below(expected.len() as u64 + 1);
+            let rows = coins.below(end + 1) as usize..end as usize;
+            assert!(snapshot.select(TRIPS, rows.clone()).unwrap().column(1).unwrap() == expected[rows]);
+        }
+    };
+    check(&store);
+    store.tidy().unwrap();
+    assert_eq!(files(&folder), 3);
+    drop(store);
+    check(&Store::open(&folder).unwrap());
+}
+
+#[test]
+fn only_the_committed_one_of_two_rivals_can_be_read() {
+    let (_folder, store) = fresh();
+    let [winner, loser] = [0, 1].map(|sharing| Sample::new(0, sharing, 5));
+    loser.stage(&store).unwrap();
+    winner.stage(&store).unwrap();
+    assert!(matches!(read_back(&store, &[winner]), Err(Error::Missing(_))));
+    for _ in 0..2 {
+        store.commit(winner.id, winner.position()).unwrap();
+    }
+    assert_eq!(store.staged().unwrap(), [loser.id.name]);
+    store.discard(&loser.id.name).unwrap();
+    assert!(matches!(store.commit(loser.id, 0), Err(Error::NotStaged(_))));
+    assert!(matches!(read_back(&store, &[loser]), Err(Error::Missing(id)) if id == loser.id));
+    read_back(&store, &[winner]).unwrap();
+}
+
+#[test]
+fn a_snapshot_outlives_merges_and_replacements_and_then_frees_its_files() {
+    let (folder, store) = fresh();
+    let samples = fill(&store, [5; 10]);
+    let snapshot = store.snapshot(&ids(&samples)).unwrap();
+    Sample::new(3, 1, 5).save(&store).unwrap();
+    store.tidy().unwrap();
+    assert_eq!(snapshot.select(TRIPS, 0..50).unwrap().column(0).unwrap(), column_of(&samples, TRIPS, 0));
+    assert!(matches!(read_back(&store, &samples), Err(Error::Missing(id)) if id == samples[3].id));
+    drop(snapshot);
+    assert_eq!(files(&folder), 2);
+}
+
+#[test]
+fn readers_see_every_committed_batch_while_others_write_and_merge() {
+    let (_folder, store) = fresh();
+    let samples: Vec<_> = (0..150).map(|sequence| Sample::new(sequence, 0, 300)).collect();
+    std::thread::scope(|threads| {
+        let writer = threads.spawn(|| {
+            for sample in &samples {
+                sample.save(&store).unwrap();
+                threads.spawn(|| store.tidy().unwrap());
+            }
+        });
+        while !writer.is_finished() {
+            read_back(&store, &samples[..held(&store).len()]).unwrap();
+        }
+    });
+    read_back(&store, &samples).unwrap();
+}
+
+#[test]
+fn a_table_may_change_its_width_between_batches() {
+    let (_folder, store) = fresh();
+    let batches: Vec<_> = (0..8).map(|sequence| Sample::new(sequence, 0, 1).id).collect();
+    for batch in &batches {
+        let column = [Fp::new(batch.sequence)];
+        let table = Table { id: TRIPS, columns: vec![&column; 1 + batch.sequence as usize % 2] };
+        store.stage(&batch.name, &[], &[table]).unwrap();
+        store.commit(*batch, 0).unwrap();
+    }
+    store.tidy().unwrap();
+    let snapshot = store.snapshot(&batches).unwrap();
+    let selection = snapshot.select(TRIPS, 0..8).unwrap();
+    assert_eq!(selection.column(0).unwrap(), (0..8).map(Fp::new).collect::<Vec<_>>());
+    assert!(matches!(selection.column(1), Err(Error::OutOfRange(TRIPS))));
+    assert!(matches!(snapshot.select(TRIPS, 0..9), Err(Error::OutOfRange(TRIPS))));
+    assert_eq!(store.batches(2..5).unwrap().iter().map(|held| held.id).collect::<Vec<_>>(), batches[2..5]);
+}
+
+#[test]
+fn ragged_empty_and_repeated_tables_are_refused() {
+    let (_folder, store) = fresh();
+    let column = [Fp::new(1); 2];
+    let table = |lengths: &[usize]| Table { id: 4, columns: lengths.iter().map(|&rows| &column[..rows]).collect() };
+    for tables in [vec![table(&[1, 2])], vec![table(&[])], vec![table(&[1]), table(&[1])]] {
+        assert!(matches!(store.stage(&Digest::default(), &[], &tables), Err(Error::BadTable(4))));
+    }
+}
+
+#[test]
+fn a_folder_has_one_store_at_a_time_and_can_be_erased_without_its_key() {
+    let (folder, store) = fresh();
+    fill(&store, [5]);
+    assert!(matches!(Store::open(&folder), Err(Error::InUse)));
+    drop(store);
+    std::fs::remove_file(folder.path().join("key")).unwrap();
+    assert!(matches!(Store::open(&folder), Err(Error::KeyLost)));
+    Store::erase_folder(&folder).unwrap();
+    assert_eq!(held(&Store::open(&folder).unwrap()), []);
+}

@@ -1,0 +1,134 @@
+//! Merging small segments, and winning back the space of replaced batches.
+//!
+//! Segments of like size are merged eight or more at a time, so a row is rewritten only a few times, and at most 21
+//! segments are short of full. The result takes its generation before its inputs are read: a batch that is replaced
+//! during the merge has a higher one, and still counts.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, TryLockError};
+
+use crate::catalogue::Survey;
+use crate::error::Fault;
+use crate::file_name::{Contents, FileName, SegmentName};
+use crate::layout::Entry;
+use crate::segment::{Segment, Stored};
+use crate::writer::Writer;
+use crate::{Error, Store, lock, snapshot};
+
+/// A segment's tier is the first of these lengths that it is under. One that is under none is full.
+const TIERS: [u64; 3] = [512 << 10, 4 << 20, 32 << 20];
+const FAN_IN: usize = 8;
+const MOST_INPUTS: usize = 512;
+const MOST_BYTES: u64 = 256 << 20;
+
+impl Store {
+    /// Merges until there is nothing worth merging, which may take seconds, and holds up no other call. It returns at
+    /// once if another thread is at it. Rotten segments are left alone until their batches have been committed afresh.
+    pub fn tidy(&self) -> Result<(), Error> {
+        let tidying = self.tidying.try_lock();
+        if matches!(tidying, Err(TryLockError::WouldBlock)) {
+            return Ok(());
+        }
+        loop {
+            let segments = lock(&self.catalogue).overlapping(&(0..=u64::MAX));
+            if let Some(inputs) = mergeable(&segments) {
+                self.merge(&inputs)?;
+            } else if let Some(segment) = segments.iter().find(|segment| segment.overlapped.swap(false, SeqCst)) {
+                self.review(segment).inspect_err(|_| segment.overlapped.store(true, SeqCst))?;
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Rewrites or deletes a segment of which half or more no longer counts.
+    fn review(&self, segment: &Arc<Segment>) -> Result<(), Error> {
+        let mut sequences = segment.name.sequences();
+        let survey = self.survey(&sequences)?;
+        match segment.batches() {
+            Ok(all) => {
+                let live = survey.batches.values().filter(|batch| Arc::ptr_eq(&batch.segment, segment));
+                let live: usize = live.map(|batch| batch.entry.weight()).sum();
+                if 2 * live <= all.iter().map(|batch| batch.entry.weight()).sum() {
+                    self.merge(std::slice::from_ref(segment))?;
+                }
+            }
+            Err(Fault::Rot) => {
+                let newer = |batch: &Stored| batch.segment.name.generation > segment.name.generation;
+                if sequences.all(|sequence| survey.batches.get(&sequence).is_some_and(newer)) {
+                    self.retire(std::slice::from_ref(segment))?;
+                }
+            }
+            Err(Fault::Other(error)) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// Puts one segment in the place of `inputs`, or else marks as stuck an input that stands in the way.
+    fn merge(&self, inputs: &[Arc<Segment>]) -> Result<(), Error> {
+        let ends = inputs.iter().flat_map(|input| <[u64; 2]>::from(input.name.sequences().into_inner()));
+        let sequences = ends.clone().min().unwrap_or(0)..=ends.max().unwrap_or(0);
+        let (generation, segments) = {
+            let _naming = self.naming()?;
+            let mut catalogue = lock(&self.catalogue);
+            (catalogue.next_generation(), catalogue.overlapping(&sequences))
+        };
+        let survey = Survey::of(&segments, &sequences)?;
+        let is_input = |segment: &Arc<Segment>| inputs.iter().any(|input| Arc::ptr_eq(input, segment));
+        // Moving a doubtful batch would lift it above a newer sharing that may yet become readable again.
+        let doubtful = survey.batches.values().filter(|batch| survey.in_doubt(batch.id.sequence));
+        let unreadable = inputs.iter().filter(|input| survey.unreadable.contains(&input.name));
+        if let Some(input) = unreadable.chain(doubtful.map(|batch| &batch.segment)).find(|segment| is_input(segment)) {
+            input.stuck.store(true, SeqCst);
+            return Ok(());
+        }
+        let live: Vec<_> = survey.batches.into_values().filter(|batch| is_input(&batch.segment)).collect();
+        match self.rewrite(&live, generation) {
+            Err(Error::Damaged(id)) => {
+                live.iter().filter(|batch| batch.id == id).for_each(|batch| batch.segment.stuck.store(true, SeqCst));
+                Ok(())
+            }
+            written => written.and_then(|()| self.retire(inputs)),
+        }
+    }
+
+    fn rewrite(&self, batches: &[Stored], generation: u64) -> Result<(), Error> {
+        let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return Ok(()) };
+        let entry = |batch: &Stored| Entry { place: Some((batch.id.sequence, batch.position)), ..batch.entry.clone() };
+        let mut writer = Writer::begin(&self.vault, &batches.iter().map(entry).collect::<Vec<_>>())?;
+        batches.iter().try_for_each(|batch| writer.piece(&snapshot::metadata(batch)?))?;
+        snapshot::read_through(batches, |rows| writer.rows(rows))?;
+        let (partial, length) = writer.finish()?;
+
+        let contents = Contents::Merged { first: first.id.sequence, last: last.id.sequence };
+        let name = SegmentName { generation, contents };
+        let _naming = self.naming()?;
+        partial.rename(FileName::Committed(name))?;
+        lock(&self.catalogue).insert(Segment::new(self.vault.clone(), name, length));
+        Ok(())
+    }
+
+    /// Lets go of segments, once the names of those that took over their batches are durable.
+    fn retire(&self, segments: &[Arc<Segment>]) -> Result<(), Error> {
+        self.vault.disk.sync()?;
+        let mut catalogue = lock(&self.catalogue);
+        segments.iter().for_each(|segment| catalogue.retire(segment));
+        Ok(())
+    }
+}
+
+/// The earliest segments of the lowest tier that has enough.
+fn mergeable(segments: &[Arc<Segment>]) -> Option<Vec<Arc<Segment>>> {
+    let tier_of = |segment: &Segment| TIERS.iter().position(|&bound| segment.length < bound);
+    let in_tier = |tier| -> Vec<_> {
+        segments.iter().filter(|segment| tier_of(segment) == Some(tier) && !segment.stuck.load(SeqCst)).collect()
+    };
+    let mut peers = (0..TIERS.len()).map(in_tier).find(|peers| peers.len() >= FAN_IN)?;
+    peers.sort_by_key(|segment| *segment.name.sequences().start());
+    let mut bytes = 0;
+    let fits = |segment: &&Arc<Segment>| {
+        bytes += segment.length;
+        bytes <= MOST_BYTES
+    };
+    Some(peers.into_iter().take(MOST_INPUTS).take_while(fits).cloned().collect())
+}
