@@ -1,0 +1,124 @@
+//! Proof that a block is final, for anybody who holds the group key.
+
+use std::fmt;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::{Copying, DecodeExt, EncodeFixed};
+use commonware_consensus::simplex::types::Proposal;
+use commonware_consensus::types::{Epoch, Round, View};
+use commonware_cryptography::blake3;
+use commonware_parallel::Sequential;
+use commonware_utils::sys_rng;
+use ledgerline_sharing::Digest;
+
+use crate::chain::Finalization;
+use crate::keys::{Scheme, VOTE_NAMESPACE};
+use crate::{Block, Header};
+
+/// The public key of the whole council: a BLS12-381 point of G2, compressed.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct GroupKey(pub [u8; 96]);
+
+impl fmt::Display for GroupKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for GroupKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(&self.0[..6]))
+    }
+}
+
+impl FromStr for GroupKey {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self)
+    }
+}
+
+/// Why a block is not to be believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Forged {
+    /// The header commits to other entries.
+    #[error("the block's entries are not those that its header commits to")]
+    Entries,
+    /// The certificate's descendants are not this header's.
+    #[error("the certificate's headers do not descend from the block")]
+    Ancestry,
+    /// The signature is wrong, or is of another block or council.
+    #[error("the council did not sign this block")]
+    Signature,
+}
+
+/// Proves one header final. Members may hold different certificates for the same header.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Certificate {
+    /// Leads from the header to the one that was signed. Mostly empty: they are the same.
+    descendants: Vec<Header>,
+    epoch: u64,
+    view: u64,
+    parent_view: u64,
+    /// The threshold signatures on the vote to finalize, and on the view alone.
+    signatures: [[u8; 48]; 2],
+}
+
+impl Certificate {
+    pub(crate) fn new(finalization: &Finalization, descendants: Vec<Header>) -> Self {
+        let Proposal { round, parent, .. } = finalization.proposal;
+        let pair: [u8; 96] = finalization.certificate.encode_fixed();
+        let signatures = [0, 48].map(|start| std::array::from_fn(|i| pair[start + i]));
+        Self {
+            descendants,
+            epoch: round.epoch().get(),
+            view: round.view().get(),
+            parent_view: parent.get(),
+            signatures,
+        }
+    }
+
+    /// Checks that the council of `group` finalized `header`.
+    pub fn verify(&self, group: &GroupKey, header: &Header) -> Result<(), Forged> {
+        let signed = self.descendants.iter().try_fold(header.digest(), |parent, child| {
+            if child.parent == parent { Ok(child.digest()) } else { Err(Forged::Ancestry) }
+        })?;
+        let round = Round::new(Epoch::new(self.epoch), View::new(self.view));
+        let finalization = Finalization {
+            proposal: Proposal::new(round, View::new(self.parent_view), blake3::Digest(signed.0)),
+            certificate: DecodeExt::decode(Copying(self.signatures.as_flattened())).map_err(|_| Forged::Signature)?,
+        };
+        let group = DecodeExt::decode(Copying(&group.0)).map_err(|_| Forged::Signature)?;
+        let scheme = Scheme::certificate_verifier(VOTE_NAMESPACE, group);
+        if finalization.verify(&mut sys_rng(), &scheme, &Sequential) { Ok(()) } else { Err(Forged::Signature) }
+    }
+
+    /// The view that made this certificate, and that view's random value, which nobody knew before its first votes.
+    ///
+    /// A view has one value, but a block may have certificates from several views, and leaders can steer which views
+    /// make certificates. So a draw must name its view in advance, and take the value through an entry.
+    pub fn beacon(&self) -> (u64, Digest) {
+        (self.view, Digest::of("council beacon", &self.signatures[1]))
+    }
+}
+
+/// A final block, with the proof.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedBlock {
+    /// The same at every member.
+    pub block: Block,
+    /// Stands alone: checking it needs no other block.
+    pub certificate: Certificate,
+}
+
+impl CertifiedBlock {
+    /// Checks that the council of `group` finalized this block, entries and all.
+    pub fn verify(&self, group: &GroupKey) -> Result<(), Forged> {
+        if !self.block.is_whole() {
+            return Err(Forged::Entries);
+        }
+        self.certificate.verify(group, &self.block.header)
+    }
+}

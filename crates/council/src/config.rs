@@ -1,0 +1,114 @@
+//! What a member is told, and what can go wrong with it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use commonware_codec::{Copying, DecodeExt};
+use commonware_cryptography::{Signer, ed25519};
+use commonware_p2p::Address;
+use commonware_utils::ordered::{Map, Quorum, Set};
+use commonware_utils::{N3f1, Participant};
+use ledgerline_committee::PublicKey;
+use ledgerline_sharing::Seed;
+
+/// A seat on the council.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Member {
+    /// The node that holds the seat.
+    pub key: PublicKey,
+    /// Where the other members reach it. The council has a TCP port to itself.
+    pub address: SocketAddr,
+}
+
+/// One member's settings.
+#[derive(Clone)]
+pub struct Config {
+    /// Holds this member's share, its votes and every block.
+    pub folder: PathBuf,
+    /// The seed of this node's [`SigningKey`](ledgerline_committee::SigningKey).
+    pub identity: Seed,
+    /// Where to accept the other members' connections.
+    pub listen: SocketAddr,
+    /// The whole council, this member included, in any order.
+    pub members: Vec<Member>,
+    /// The time between the empty blocks of an idle council. It must be the same at every member.
+    pub heartbeat: Duration,
+}
+
+impl Config {
+    /// Settings with a heartbeat of one second.
+    pub fn new(folder: PathBuf, identity: Seed, listen: SocketAddr, members: Vec<Member>) -> Self {
+        Self { folder, identity, listen, members, heartbeat: Duration::from_secs(1) }
+    }
+}
+
+/// Why a member cannot found or start.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A member's key is malformed, or is listed twice.
+    #[error("the council's keys must be distinct Ed25519 keys")]
+    BadMembers,
+    /// This node's key is not listed.
+    #[error("this node has no seat on the council")]
+    NotAMember,
+    /// The folder was founded with other members, or under another group key.
+    #[error("the folder belongs to another council")]
+    OtherCouncil,
+    /// The member sent a bad dealing, or arrived at another key. Found again without it.
+    #[error("founding failed: member {0} dealt badly or arrived at another key")]
+    Dissent(PublicKey),
+    /// Too many of the founders' records were invalid.
+    #[error("founding failed: too few dealings were valid")]
+    TooFewDealings,
+    /// The council's port cannot be had.
+    #[error("cannot listen on {0}")]
+    Listen(SocketAddr, #[source] io::Error),
+    /// The folder cannot be used, or a thread cannot be started.
+    #[error("cannot use the council's folder or start its thread")]
+    Io(#[from] io::Error),
+    /// The engine's thread panicked, and said why as it did.
+    #[error("the council's engine stopped")]
+    Crashed,
+}
+
+/// A member, as the engine names it.
+pub(crate) type Peer = ed25519::PublicKey;
+
+/// A checked [`Config`]'s account of who is who.
+#[derive(Clone)]
+pub(crate) struct Seats {
+    pub signer: ed25519::PrivateKey,
+    pub mine: Participant,
+    pub addresses: Map<Peer, Address>,
+}
+
+impl Seats {
+    pub fn new(config: &Config) -> Result<Self, Error> {
+        let signer = ed25519::PrivateKey::decode(Copying(&config.identity.0)).expect("any 32 bytes are a private key");
+        let seat = |member: &Member| Some((Peer::decode(Copying(&member.key.0)).ok()?, member.address.into()));
+        let seats: Vec<_> = config.members.iter().map(seat).collect::<Option<_>>().ok_or(Error::BadMembers)?;
+        let addresses: Map<Peer, Address> = seats.try_into().map_err(|_| Error::BadMembers)?;
+        let mine = addresses.keys().index(&signer.public_key()).ok_or(Error::NotAMember)?;
+        Ok(Self { signer, mine, addresses })
+    }
+
+    pub fn me(&self) -> Peer {
+        self.signer.public_key()
+    }
+
+    /// Everybody, in the order of their seats.
+    pub fn all(&self) -> &Set<Peer> {
+        self.addresses.keys()
+    }
+
+    pub fn count(&self) -> NonZeroU32 {
+        NonZeroU32::new(self.all().len() as u32).expect("this member has a seat")
+    }
+
+    pub fn quorum(&self) -> usize {
+        self.all().quorum::<N3f1>() as usize
+    }
+}

@@ -1,0 +1,110 @@
+//! Turns the blocks on this member's disk into the stream that the node reads.
+//!
+//! The stream reads the disk at the node's pace, so a slow node never holds up the member's votes, and a node that
+//! has lost its own state can start again from any height.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use commonware_actor::Feedback;
+use commonware_codec::DecodeExt;
+use commonware_consensus::Reporter;
+use commonware_consensus::marshal::Update;
+use commonware_consensus::types::Height;
+use commonware_parallel::Sequential;
+use commonware_utils::{Acknowledgement, sys_rng};
+use tokio::sync::{mpsc, watch};
+
+use crate::chain::{Finalization, Link, Marshal};
+use crate::inquiry::{Inquirer, Question};
+use crate::keys::Scheme;
+use crate::pool::Pool;
+use crate::{Block, Certificate, CertifiedBlock, Header};
+
+/// Blocks that were fetched backwards, by their hashes, come without finalizations. Asking the others for one in this
+/// many keeps their certificates short.
+const RUN: usize = 16;
+const PATIENCE: Duration = Duration::from_millis(500);
+
+/// Hears of each final block once it is safely on disk.
+#[derive(Clone)]
+pub struct Settler {
+    pub pool: Arc<Pool>,
+    pub settled: watch::Sender<u64>,
+}
+
+impl Reporter for Settler {
+    type Activity = Update<Link>;
+
+    fn report(&mut self, update: Update<Link>) -> Feedback {
+        if let Update::Block(link, acknowledgement) = update {
+            self.pool.settle(&link.inner().names());
+            self.settled.send_modify(|settled| *settled = link.inner().block().header.height.max(*settled));
+            acknowledgement.acknowledge();
+        }
+        Feedback::Ok
+    }
+}
+
+pub struct Feed {
+    pub marshal: Marshal,
+    pub settled: watch::Receiver<u64>,
+    pub inquirer: Inquirer,
+    pub scheme: Scheme,
+}
+
+impl Feed {
+    /// Sends every block from `height` on. It returns only if the disk fails it.
+    pub async fn run(mut self, mut height: u64, out: mpsc::Sender<CertifiedBlock>) -> Option<()> {
+        loop {
+            let first = self.block(height).await?;
+            let (headers, finalization) = self.run_from(first.header).await?;
+            let mut first = Some(first);
+            for later in 1..=headers.len() {
+                let block = match first.take() {
+                    Some(block) => block,
+                    None => self.block(height).await?,
+                };
+                let certificate = Certificate::new(&finalization, headers[later..].to_vec());
+                if out.send(CertifiedBlock { block, certificate }).await.is_err() {
+                    // A member votes whether or not anybody reads.
+                    return std::future::pending().await;
+                }
+                height += 1;
+            }
+        }
+    }
+
+    async fn block(&mut self, height: u64) -> Option<Block> {
+        self.settled.wait_for(|settled| *settled >= height).await.ok()?;
+        Some(self.marshal.get_block(Height::new(height)).await?.inner().block().clone())
+    }
+
+    /// The headers from `last` up to the first that has a finalization of its own, and that finalization.
+    async fn run_from(&mut self, mut last: Header) -> Option<(Vec<Header>, Finalization)> {
+        let mut headers = Vec::new();
+        loop {
+            headers.push(last);
+            let finalization = match self.marshal.get_finalization(Height::new(last.height)).await {
+                None if headers.len().is_multiple_of(RUN) => self.fetch_finalization(&last).await,
+                stored => stored,
+            };
+            match finalization {
+                Some(finalization) => return Some((headers, finalization)),
+                None => last = self.block(last.height + 1).await?.header,
+            }
+        }
+    }
+
+    async fn fetch_finalization(&mut self, header: &Header) -> Option<Finalization> {
+        let mut answers = self.inquirer.ask(&Question::Finalization { height: header.height }, PATIENCE);
+        loop {
+            if let Ok(finalization) = Finalization::decode(answers.next().await?.1)
+                && finalization.proposal.payload.0 == header.digest().0
+                && finalization.verify(&mut sys_rng(), &self.scheme, &Sequential)
+            {
+                return Some(finalization);
+            }
+        }
+    }
+}

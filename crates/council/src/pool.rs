@@ -1,0 +1,219 @@
+//! Entries that wait for a block. Each member has a queue and a quota of its own, so none can crowd out another.
+
+use std::collections::{HashSet, VecDeque};
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use ledgerline_sharing::Digest;
+use tokio::sync::Notify;
+
+use crate::block::Room;
+use crate::{MAX_BLOCK_BYTES, MAX_ENTRY_BYTES};
+
+const QUOTA: usize = 4 * MAX_BLOCK_BYTES;
+/// What an entry counts against a quota beyond its length.
+const OVERHEAD: usize = 256;
+/// An entry that comes this soon after its block is a straggling copy. One that comes later is meant.
+const STRAGGLE: Duration = Duration::from_secs(2);
+const MAX_SETTLED: usize = 1 << 16;
+
+/// Why an entry was not taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejected {
+    /// It can never be taken.
+    #[error("the entry is longer than {MAX_ENTRY_BYTES} bytes")]
+    TooLarge,
+    /// Try again later, or through another member.
+    #[error("too many entries are waiting for the council")]
+    Full,
+    /// This member has stopped.
+    #[error("this council member has stopped")]
+    Stopped,
+}
+
+pub fn name(entry: &[u8]) -> Digest {
+    Digest::of("council entry", entry)
+}
+
+pub struct Pool {
+    mine: usize,
+    state: Mutex<State>,
+    /// Wakes all who wait whenever an entry is added.
+    pub grown: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    queues: Vec<Queue>,
+    /// The entries that wait, and those in `settled`.
+    known: HashSet<Digest>,
+    settled: VecDeque<(Instant, Digest)>,
+}
+
+#[derive(Default)]
+struct Queue {
+    entries: VecDeque<Waiting>,
+    used: usize,
+}
+
+struct Waiting {
+    name: Digest,
+    entry: Bytes,
+    spread: Option<Instant>,
+}
+
+impl Pool {
+    /// The pool of the member in seat `mine`, of `seats`.
+    pub fn new(seats: usize, mine: usize) -> Self {
+        let queues = (0..seats).map(|_| Queue::default()).collect();
+        Self { mine, state: Mutex::new(State { queues, ..State::default() }), grown: Notify::new() }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics while it holds the pool")
+    }
+
+    pub fn submit(&self, entry: &[u8]) -> Result<(), Rejected> {
+        self.add(self.mine, entry)
+    }
+
+    /// Takes an entry from the member in `seat`. It is copied, lest a short one keep a long message alive.
+    pub fn add(&self, seat: usize, entry: &[u8]) -> Result<(), Rejected> {
+        if entry.len() > MAX_ENTRY_BYTES {
+            return Err(Rejected::TooLarge);
+        }
+        let name = name(entry);
+        let mut state = self.state();
+        state.forget_settled();
+        if state.known.contains(&name) {
+            return Ok(());
+        }
+        let queue = &mut state.queues[seat];
+        if queue.used + entry.len() + OVERHEAD > QUOTA {
+            return Err(Rejected::Full);
+        }
+        queue.used += entry.len() + OVERHEAD;
+        queue.entries.push_back(Waiting { name, entry: Bytes::copy_from_slice(entry), spread: None });
+        state.known.insert(name);
+        self.grown.notify_waiters();
+        Ok(())
+    }
+
+    /// Fills a block, leaving out `proposed`. The queues take turns, from this member's own on, oldest entries first.
+    pub fn fill(&self, proposed: &HashSet<Digest>) -> Vec<Bytes> {
+        let state = self.state();
+        let mut turns: VecDeque<_> = state.queues.iter().map(|queue| queue.entries.iter()).collect();
+        turns.rotate_left(self.mine);
+        let (mut room, mut entries) = (Room::of_block(), Vec::new());
+        while let Some(mut queue) = turns.pop_front() {
+            if let Some(next) = queue.find(|waiting| !proposed.contains(&waiting.name))
+                && room.take(&next.entry)
+            {
+                entries.push(next.entry.clone());
+                turns.push_back(queue);
+            }
+        }
+        entries
+    }
+
+    /// Up to a block of this member's own entries that the others have not been sent yet.
+    pub fn unspread(&self) -> Vec<Bytes> {
+        self.spread(|spread| spread.is_none())
+    }
+
+    /// Up to a block of this member's own entries that still wait, though they were sent more than `patience` ago.
+    pub fn overdue(&self, patience: Duration) -> Vec<Bytes> {
+        self.spread(|spread| spread.is_some_and(|at| at.elapsed() > patience))
+    }
+
+    fn spread(&self, due: impl Fn(Option<Instant>) -> bool) -> Vec<Bytes> {
+        let mut room = Room::of_block();
+        let mut state = self.state();
+        let due = state.queues[self.mine].entries.iter_mut().filter(|waiting| due(waiting.spread));
+        due.take_while(|waiting| room.take(&waiting.entry))
+            .map(|waiting| {
+                waiting.spread = Some(Instant::now());
+                waiting.entry.clone()
+            })
+            .collect()
+    }
+
+    /// Drops the entries of a final block.
+    pub fn settle(&self, names: &[Digest]) {
+        let mut left: HashSet<_> = names.iter().copied().collect();
+        let state = &mut *self.state();
+        for Queue { entries, used } in &mut state.queues {
+            entries.retain(|waiting| {
+                let keep = !left.remove(&waiting.name);
+                if !keep {
+                    *used -= waiting.entry.len() + OVERHEAD;
+                    state.known.remove(&waiting.name);
+                }
+                keep
+            });
+        }
+        let now = Instant::now();
+        state.settled.extend(names.iter().filter(|name| state.known.insert(**name)).map(|name| (now, *name)));
+        state.forget_settled();
+    }
+}
+
+impl State {
+    fn forget_settled(&mut self) {
+        while let Some(&(at, name)) = self.settled.front()
+            && (self.settled.len() > MAX_SETTLED || at.elapsed() > STRAGGLE)
+        {
+            self.settled.pop_front();
+            self.known.remove(&name);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn flood(pool: &Pool, seat: usize) {
+        let refusal = (0u64..).find_map(|i| pool.add(seat, &i.to_le_bytes().repeat(1000)).err());
+        assert_eq!(refusal, Some(Rejected::Full));
+    }
+
+    #[test]
+    fn a_flooding_member_keeps_nobody_out_of_the_pool_or_of_the_next_block() {
+        let pool = Pool::new(4, 0);
+        flood(&pool, 1);
+        pool.add(2, b"modest").unwrap();
+        let block = pool.fill(&HashSet::new());
+        assert!(block.contains(&Bytes::from("modest")));
+        assert!(block.iter().map(Bytes::len).sum::<usize>() <= MAX_BLOCK_BYTES);
+    }
+
+    #[test]
+    fn settling_frees_the_quota() {
+        let pool = Pool::new(4, 0);
+        flood(&pool, 0);
+        assert_eq!(pool.submit(&[7; 9000]), Err(Rejected::Full));
+        pool.settle(&pool.fill(&HashSet::new()).iter().map(|entry| name(entry)).collect::<Vec<_>>());
+        assert_eq!(pool.submit(&[7; 9000]), Ok(()));
+    }
+
+    #[test]
+    fn an_entry_is_proposed_once_however_many_members_send_it() {
+        let pool = Pool::new(4, 0);
+        (0..4).for_each(|seat| pool.add(seat, b"same").unwrap());
+        assert_eq!(pool.fill(&HashSet::new()), ["same"]);
+        assert!(pool.fill(&[name(b"same")].into()).is_empty());
+    }
+
+    #[test]
+    fn only_own_entries_are_spread_and_again_only_when_overdue() {
+        let pool = Pool::new(4, 0);
+        pool.submit(b"mine").unwrap();
+        pool.add(1, b"theirs").unwrap();
+        assert_eq!(pool.unspread(), ["mine"]);
+        assert!(pool.unspread().is_empty() && pool.overdue(Duration::from_secs(3600)).is_empty());
+        std::thread::sleep(Duration::from_millis(1));
+        assert_eq!(pool.overdue(Duration::ZERO), ["mine"]);
+    }
+}

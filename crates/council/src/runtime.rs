@@ -1,0 +1,66 @@
+//! Runs Commonware's runtime on a thread of its own, so that the caller's can be any tokio runtime.
+
+use std::net::TcpListener;
+use std::time::Duration;
+use std::{fs, thread};
+
+use commonware_runtime::Runner as _;
+use commonware_runtime::tokio::{self as commonware, Runner};
+use tokio::sync::oneshot;
+
+use crate::{Config, Error};
+
+pub type Context = commonware::Context;
+
+/// Signatures are made on one while they are checked on the other.
+const WORKERS: usize = 2;
+/// A link that carries not even a ping for this long is dead, and makes way for a new one.
+const SILENCE: Duration = Duration::from_secs(15);
+
+/// Work in progress on the runtime's thread. Dropping this abandons it.
+pub struct Running<T> {
+    stop: oneshot::Sender<()>,
+    outcome: oneshot::Receiver<Option<T>>,
+}
+
+impl<T: Send + 'static> Running<T> {
+    pub fn start<F>(config: &Config, work: impl FnOnce(Context) -> F + Send + 'static) -> Result<Self, Error>
+    where
+        F: Future<Output = T>,
+    {
+        // The runtime would panic on either of these.
+        let storage = config.folder.join("log");
+        fs::create_dir_all(&storage)?;
+        TcpListener::bind(config.listen).map_err(|error| Error::Listen(config.listen, error))?;
+
+        let settings = commonware::Config::new()
+            .with_worker_threads(WORKERS)
+            .with_storage_directory(storage)
+            .with_tcp_nodelay(Some(true))
+            .with_read_write_timeout(SILENCE);
+        let (stop, stopped) = oneshot::channel();
+        let (report, outcome) = oneshot::channel();
+        thread::Builder::new().name("council".into()).spawn(move || {
+            let output = Runner::new(settings).start(async |context| {
+                tokio::select! {
+                    output = work(context) => Some(output),
+                    _ = stopped => None,
+                }
+            });
+            let _ = report.send(output);
+        })?;
+        Ok(Self { stop, outcome })
+    }
+
+    /// Waits for the work's result. The port and the folder are free by then.
+    pub async fn finish(self) -> Result<T, Error> {
+        let Self { stop: _keep_running, outcome } = self;
+        outcome.await.ok().flatten().ok_or(Error::Crashed)
+    }
+
+    /// Abandons the work, and waits until the port and the folder are free.
+    pub async fn stop(self) {
+        drop(self.stop);
+        let _ = self.outcome.await;
+    }
+}

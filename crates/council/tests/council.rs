@@ -1,0 +1,171 @@
+//! The council's promises, seen from outside.
+
+#[path = "support/plan.rs"]
+mod plan;
+#[path = "support/threads.rs"]
+mod threads;
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_council::{Certificate, Council, Error, Forged, GroupKey, Header, MAX_ENTRY_BYTES, Rejected, found};
+use threads::{DEADLINE, Threads};
+use tokio::time::{sleep, timeout};
+
+#[tokio::test]
+async fn all_members_deliver_every_entry_in_one_order() {
+    let mut council = Threads::found(7).await;
+    let mut entries: Vec<Bytes> = (0..700).map(|index| format!("entry {index}").into()).collect();
+    entries.extend((0..5).map(|byte| vec![byte; MAX_ENTRY_BYTES].into()));
+    for (index, entry) in entries.iter().enumerate() {
+        council.member(index % 7).submit(entry.clone()).unwrap();
+    }
+    for index in 0..7 {
+        council.wait_for(index, &entries).await;
+    }
+    assert_eq!(council.member(0).submit(vec![0; MAX_ENTRY_BYTES + 1].into()), Err(Rejected::TooLarge));
+}
+
+#[tokio::test]
+async fn an_idle_council_of_one_makes_empty_blocks_a_heartbeat_apart() {
+    let mut council = Threads::found(1).await;
+    let (first, second) = (council.next(0).await.block, council.next(0).await.block);
+    assert!(first.entries.is_empty() && second.entries.is_empty());
+    assert!(second.header.time_ms - first.header.time_ms >= 990);
+}
+
+#[tokio::test]
+async fn founding_waits_for_every_member() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let configs = [0, 1, 2, 3].map(|index| plan::config(folder.path(), 4, index));
+    let early = futures::future::try_join_all(configs[..3].iter().map(found));
+    tokio::pin!(early);
+    assert!(timeout(Duration::from_secs(3), &mut early).await.is_err());
+    let (early, late) = timeout(DEADLINE, futures::future::try_join(early, found(&configs[3]))).await.unwrap().unwrap();
+    assert_eq!(early, [late; 3]);
+    assert_eq!(found(&configs[0]).await.unwrap(), late, "a founded folder keeps its key");
+}
+
+#[tokio::test]
+async fn a_member_refuses_settings_that_are_not_its_councils() {
+    let mut council = Threads::found(1).await;
+    let start = async |config, group| Council::start(config, group, 1).await.err().unwrap();
+    council.next(0).await;
+    assert!(matches!(start(council.config(0), council.group).await, Error::Listen(..)));
+    let stopped = council.member(0).clone();
+    council.stop(0).await;
+    assert_eq!(stopped.submit("late".into()), Err(Rejected::Stopped));
+    assert!(matches!(start(council.config(0), GroupKey([0; 96])).await, Error::OtherCouncil));
+    assert!(matches!(start(council.config(1), council.group).await, Error::NotAMember));
+}
+
+#[tokio::test]
+async fn a_forged_block_is_refused() {
+    let (mut council, other) = tokio::join!(Threads::found(4), Threads::found(1));
+    council.commit(0, "true").await;
+    let (real, group) = (council.log.last().unwrap().clone(), council.group);
+    let next = council.next(0).await;
+    assert_eq!(borsh::from_slice(&borsh::to_vec(&real).unwrap()).ok(), Some(real.clone()));
+
+    let mut forged = real.clone();
+    forged.block.entries = vec!["false".into()];
+    assert_eq!(forged.verify(&group), Err(Forged::Entries));
+    forged.block.header.entries = Header::commit(&forged.block.entries);
+    assert!(forged.verify(&group).is_err());
+    assert!(next.certificate.verify(&group, &real.block.header).is_err());
+
+    let mut identity = GroupKey([0; 96]);
+    identity.0[0] = 0xc0;
+    for group in [other.group, identity, GroupKey([0xff; 96])] {
+        assert_eq!(real.verify(&group), Err(Forged::Signature));
+    }
+    let bytes = borsh::to_vec(&real.certificate).unwrap();
+    for place in 0..bytes.len() {
+        let mut bytes = bytes.clone();
+        bytes[place] ^= 1;
+        let forged = borsh::from_slice::<Certificate>(&bytes);
+        assert!(!forged.is_ok_and(|forged| forged.verify(&group, &real.block.header).is_ok()), "byte {place}");
+    }
+}
+
+#[tokio::test]
+async fn the_log_grows_with_a_quorum_and_only_then() {
+    let mut council = Threads::found(4).await;
+    council.commit(0, "all are up").await;
+    council.stop(3).await;
+    for index in 0..10 {
+        council.commit(index % 3, format!("one is down {index}")).await;
+    }
+    council.stop(2).await;
+    let entry = [Bytes::from("two are down")];
+    council.member(0).submit(entry[0].clone()).unwrap();
+    assert!(timeout(Duration::from_secs(4), council.wait_for(0, &entry)).await.is_err());
+    council.start(3, 1).await;
+    council.wait_for(3, &entry).await;
+}
+
+#[tokio::test]
+async fn a_council_that_stops_whole_resumes_and_streams_from_any_height() {
+    let mut council = Threads::found(4).await;
+    for index in 0..5 {
+        council.commit(0, format!("before {index}")).await;
+    }
+    for index in 0..4 {
+        council.stop(index).await;
+    }
+    council.start(0, 3).await;
+    council.wait_for(0, &["before 4".into()]).await;
+    for index in 1..4 {
+        council.start(index, index as u64).await;
+    }
+    for index in 0..4 {
+        council.commit(index, format!("after {index}")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_member_with_an_empty_disk_gets_its_share_and_every_block_back_and_votes() {
+    let mut council = Threads::found(4).await;
+    for index in 0..100 {
+        council.commit(0, format!("entry {index}")).await;
+    }
+    council.stop(3).await;
+    let share_file = council.config(3).folder.join("share");
+    let share = fs::read(&share_file).unwrap();
+    fs::remove_dir_all(council.config(3).folder).unwrap();
+    council.start(3, 1).await;
+    council.commit(3, "caught up").await;
+
+    let rejoined = async {
+        while !share_file.exists() {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(DEADLINE, rejoined).await.unwrap();
+    assert!(fs::read(&share_file).unwrap() == share);
+    council.stop(0).await;
+    council.commit(3, "the quorum needs its vote").await;
+}
+
+#[tokio::test]
+async fn a_member_with_an_old_disk_catches_up_and_votes() {
+    let mut council = Threads::found(4).await;
+    council.commit(3, "early").await;
+    council.stop(3).await;
+    let folder = council.config(3).folder;
+    let backup = folder.with_extension("old");
+    assert!(Command::new("cp").arg("-r").args([&folder, &backup]).status().unwrap().success());
+    council.start(3, 1).await;
+    for index in 0..40 {
+        council.commit(3, format!("entry {index}")).await;
+    }
+    council.stop(3).await;
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(backup, folder).unwrap();
+    council.start(3, 1).await;
+    council.commit(3, "caught up").await;
+    council.stop(0).await;
+    council.commit(3, "the quorum needs its vote").await;
+}

@@ -1,0 +1,60 @@
+//! Members are killed with SIGKILL in the middle of their work, and no block that any of them printed ever changes.
+
+#[path = "support/plan.rs"]
+mod plan;
+#[path = "support/processes.rs"]
+mod processes;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_council::Block;
+use processes::{Printed, Processes};
+
+const SIZE: usize = 4;
+const ALL: &[usize] = &[0, 1, 2, 3];
+const VICTIMS: [&[usize]; 6] = [ALL, &[1], &[0, 2], ALL, &[3], ALL];
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    processes::be_member_if_asked().await;
+    // More rounds make a soak of it.
+    let rounds = std::env::var("COUNCIL_CRASH_ROUNDS").map_or(VICTIMS.len(), |rounds| rounds.parse().unwrap());
+    let blocks = killing_any_or_all_members_under_load_loses_no_final_block(rounds).await;
+    println!(
+        "test killing_any_or_all_members_under_load_loses_no_final_block ... ok ({rounds} rounds, {blocks} blocks)"
+    );
+}
+
+async fn killing_any_or_all_members_under_load_loses_no_final_block(rounds: usize) -> usize {
+    let mut council = Processes::found(SIZE);
+    let mut log = BTreeMap::<u64, Block>::new();
+    let mut witness = |(member, group, certified): &Printed| {
+        let block = &certified.block;
+        let first_seen = log.entry(block.header.height).or_insert_with(|| {
+            certified.verify(group).unwrap();
+            block.clone()
+        });
+        assert_eq!(first_seen, block, "member {member} contradicts an earlier block");
+    };
+    for (round, victims) in VICTIMS.iter().cycle().take(rounds).enumerate() {
+        commit_through_each(&mut council, round, &mut witness).await;
+        for step in 0..40 + round * 7 % 50 {
+            council.submit(step % SIZE, &format!("load {round} {step} {}", "x".repeat(step * 37))).await;
+            tokio::time::sleep(Duration::from_millis(3)).await;
+        }
+        council.kill(victims).await;
+        victims.iter().for_each(|&victim| council.start(victim));
+    }
+    commit_through_each(&mut council, rounds, &mut witness).await;
+    log.len()
+}
+
+/// A restarted member prints its whole log on the way to the new entry, so the witness sees all of it again.
+async fn commit_through_each(council: &mut Processes, round: usize, witness: &mut impl FnMut(&Printed)) {
+    for member in 0..SIZE {
+        let entry = format!("round {round} through {member}");
+        council.submit(member, &entry).await;
+        council.wait_for(member, &entry, &mut *witness).await;
+    }
+}
