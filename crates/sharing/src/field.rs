@@ -194,8 +194,9 @@ pub struct Ext {
 }
 
 impl Ext {
-    /// The square of X.
-    pub(crate) const X_SQUARED: Fp = GENERATOR;
+    /// The element that extends the base field.
+    pub const X: Self = Self { re: Fp::ZERO, im: Fp::ONE };
+    const X_SQUARED: Fp = GENERATOR;
 
     /// Reads consecutive pairs of base elements as extension elements.
     pub fn from_pairs(elements: &[Fp]) -> Vec<Self> {

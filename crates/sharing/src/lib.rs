@@ -1,9 +1,23 @@
 //! The algebra under Ledgerline. Nothing here knows of keys, messages or time.
+//!
+//! The layers, each built on those before it: the [field](Fp), [vectors](vector) of its elements,
+//! [polynomials](polynomial) and their [decoding](decode), [dealings](dealing), [products](Product), and the
+//! [sumcheck] that proves them.
 
+pub mod dealing;
+mod decode;
 mod digest;
 mod field;
+pub mod polynomial;
 mod prg;
+mod product;
+mod shares;
+pub mod sumcheck;
+pub mod vector;
 
+pub use decode::{Decoded, decode};
 pub use digest::Digest;
 pub use field::{Ext, Field, Fp};
 pub use prg::{Prg, Seed};
+pub use product::{Product, Runs};
+pub use shares::Shares;

@@ -1,0 +1,136 @@
+//! Verifiable sharing of a vector, under a public commitment made of hashes.
+//!
+//! The dealer fixes each polynomial by its secret and by t seats' shares, which are expanded from seeds; those seats
+//! get only their seed. It appends a random pad, hashes each salted parcel, derives a [`Fingerprint`] from the hashes,
+//! and publishes the *check polynomial*: the fingerprint of all the polynomials, plus the pad's. Seats whose parcels
+//! pass hold shares of one vector, except with probability about 2^n / p² for each set of hashes that the dealer tries.
+//!
+//! Signing the commitment is the caller's business. So is the `context`, which must name the network, the committee,
+//! the attempt or upload, the step and the dealer.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::polynomial::{Point, Polynomial, lagrange};
+use crate::vector::{Fingerprint, combine};
+use crate::{Digest, Ext, Field, Fp, Prg, Seed, Shares};
+
+/// The pad is one extension element.
+const PAD: usize = 2;
+const SEEDED: u8 = 0;
+const SPELLED_OUT: u8 = 1;
+
+/// A shared vector, as its dealer holds it.
+pub struct Dealing {
+    /// What everybody sees.
+    pub commitment: Commitment,
+    /// What each seat alone sees: its label, a salt, and its seed or its shares.
+    pub parcels: Vec<Bytes>,
+}
+
+/// The public part of a dealing.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Commitment {
+    /// How many elements are shared.
+    pub len: u32,
+    /// The hash of each seat's parcel.
+    pub hashes: Vec<Digest>,
+    /// The check polynomial's t+1 coefficients, lowest first.
+    pub check: Vec<Ext>,
+}
+
+/// Why a parcel cannot be used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ParcelError {
+    /// It is not the parcel that this commitment promised in this context. It may hold somebody else's secrets, so it
+    /// must be dropped and never shown.
+    #[error("the parcel does not belong to this dealing")]
+    Foreign,
+    /// It is the promised parcel, and it fails the check. It is evidence against whoever signed the commitment.
+    #[error("the parcel is off its dealing's check polynomial")]
+    Faulty,
+}
+
+impl Dealing {
+    /// Shares `values` among `n` seats. The t seats that follow `after` get seeds.
+    pub fn new(context: &Digest, n: usize, after: usize, values: &[Fp], coins: &mut Prg) -> Self {
+        let t = (n - 1) / 3;
+        let seeds: Vec<_> = (1..=t).map(|k| ((after + k) % n, coins.seed())).collect();
+        let mut points = vec![Point::SECRET];
+        let mut vectors = vec![[values, &coins.elements(PAD)].concat()];
+        for (seat, seed) in &seeds {
+            points.push(Point::seat(*seat));
+            vectors.push(Prg::new(seed).elements(values.len() + PAD));
+        }
+        let vectors: Vec<&[Fp]> = vectors.iter().map(Vec::as_slice).collect();
+
+        let parcel = |seat| {
+            let head = [label(context, seat).0, coins.bytes()].concat();
+            Bytes::from(match seeds.iter().find(|seeded| seeded.0 == seat) {
+                Some((_, seed)) => [&head, &[SEEDED][..], &seed.0].concat(),
+                None => {
+                    let shares = combine(&lagrange(&points, Point::seat(seat)), &vectors);
+                    [&head, &[SPELLED_OUT][..], Fp::as_bytes(&shares)].concat()
+                }
+            })
+        };
+        let parcels: Vec<_> = (0..n).map(parcel).collect();
+
+        let len = values.len().try_into().expect("a dealing has fewer than 2^32 elements");
+        let mut commitment = Commitment { len, hashes: parcels.iter().map(|p| hash(p)).collect(), check: Vec::new() };
+        let fingerprint = commitment.fingerprint();
+        let checks: Vec<_> = points.into_iter().zip(vectors).map(|(at, v)| (at, padded(&fingerprint, v))).collect();
+        commitment.check = Polynomial::through(&checks).coefficients().to_vec();
+        commitment.check.resize(t + 1, Ext::ZERO);
+        Self { commitment, parcels }
+    }
+}
+
+impl Commitment {
+    /// Whether this is a commitment to `len` elements shared among `n` seats, with degree t and no more.
+    pub fn fits(&self, n: usize, len: usize) -> bool {
+        self.len as usize == len && self.hashes.len() == n && self.check.len() == n.saturating_sub(1) / 3 + 1
+    }
+
+    /// Checks the parcel of `seat` and returns its shares. A seed expands to `self.len` elements, so callers first
+    /// check that the commitment [fits](Self::fits) what they expect.
+    pub fn unpack(&self, context: &Digest, seat: usize, parcel: &[u8]) -> Result<Shares, ParcelError> {
+        let rest = parcel.strip_prefix(&label(context, seat).0).ok_or(ParcelError::Foreign)?;
+        if self.hashes.get(seat) != Some(&hash(parcel)) {
+            return Err(ParcelError::Foreign);
+        }
+        let len = self.len as usize;
+        let shares = match rest.get(32..) {
+            Some([SEEDED, seed @ ..]) => seed.try_into().ok().map(|seed| Prg::new(&Seed(seed)).elements(len + PAD)),
+            Some([SPELLED_OUT, shares @ ..]) => Fp::from_bytes(shares).filter(|shares| shares.len() == len + PAD),
+            _ => None,
+        };
+        let mut shares = shares.ok_or(ParcelError::Faulty)?;
+        if padded(&self.fingerprint(), &shares) != Polynomial::new(self.check.clone()).at(Point::seat(seat)) {
+            return Err(ParcelError::Faulty);
+        }
+        shares.truncate(len);
+        Ok(shares.into())
+    }
+
+    /// The map that the check polynomial is made with. It depends on every parcel, so the dealer learns it too late.
+    pub fn fingerprint(&self) -> Fingerprint {
+        let seed = Digest::of("dealing's weights", &(self.len, &self.hashes));
+        Fingerprint::new(self.len as usize, &mut Prg::new(&seed.into()))
+    }
+}
+
+/// What a parcel for `seat` starts with, and is encrypted under.
+pub fn label(context: &Digest, seat: usize) -> Digest {
+    Digest::of("parcel's label", &(context, seat))
+}
+
+/// The hash that a commitment lists for a parcel.
+pub fn hash(parcel: &[u8]) -> Digest {
+    Digest::of("parcel", &()).keyed(parcel)
+}
+
+fn padded(fingerprint: &Fingerprint, vector: &[Fp]) -> Ext {
+    let (values, pad) = vector.split_at(vector.len() - PAD);
+    fingerprint.of(values) + Ext { re: pad[0], im: pad[1] }
+}

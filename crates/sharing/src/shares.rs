@@ -1,0 +1,121 @@
+//! One member's part of a shared vector.
+
+use std::ops::{Add, Deref, DerefMut, Mul, Sub};
+
+use crate::{Field, Fp, vector};
+
+/// One member's shares of a vector. They never print.
+///
+/// Everything here is local and free. A public number is its own share, so constants need no special form.
+#[derive(Clone, Default)]
+pub struct Shares(Vec<Fp>);
+
+impl Shares {
+    /// Shares of `len` copies of a public number.
+    pub fn constant(value: Fp, len: usize) -> Self {
+        Self(vec![value; len])
+    }
+
+    /// Shares of `len` zeros.
+    pub fn zeros(len: usize) -> Self {
+        Self::constant(Fp::ZERO, len)
+    }
+
+    /// The sum of one or more vectors of one length, under public weights.
+    pub fn combine(weights: &[Fp], vectors: &[impl AsRef<[Fp]>]) -> Self {
+        Self(vector::combine(weights, &vectors.iter().map(AsRef::as_ref).collect::<Vec<_>>()))
+    }
+
+    /// Vectors laid end to end.
+    pub fn concat(vectors: impl IntoIterator<Item = impl AsRef<[Fp]>>) -> Self {
+        let mut all = Vec::new();
+        vectors.into_iter().for_each(|vector| all.extend_from_slice(vector.as_ref()));
+        Self(all)
+    }
+
+    /// Cuts this vector into `count` pieces of one length.
+    pub fn pieces(&self, count: usize) -> Vec<Self> {
+        let len = self.len().checked_div(count).unwrap_or(0);
+        assert_eq!(len * count, self.len());
+        (0..count).map(|k| self[k * len..][..len].into()).collect()
+    }
+
+    /// The product with a public vector, element by element.
+    pub fn times(&self, public: &[Fp]) -> Self {
+        Self(vector::times(self, public))
+    }
+
+    /// Shares of one minus each element.
+    pub fn complement(&self) -> Self {
+        self.iter().map(|&bit| Fp::ONE - bit).collect()
+    }
+
+    /// The elements, for storing.
+    pub fn into_vec(self) -> Vec<Fp> {
+        self.0
+    }
+
+    fn zip_with(mut self, other: &[Fp], operation: impl Fn(Fp, Fp) -> Fp) -> Self {
+        assert_eq!(self.len(), other.len());
+        self.iter_mut().zip(other).for_each(|(a, &b)| *a = operation(*a, b));
+        self
+    }
+}
+
+impl Deref for Shares {
+    type Target = [Fp];
+    fn deref(&self) -> &[Fp] {
+        &self.0
+    }
+}
+
+impl DerefMut for Shares {
+    fn deref_mut(&mut self) -> &mut [Fp] {
+        &mut self.0
+    }
+}
+
+impl AsRef<[Fp]> for Shares {
+    fn as_ref(&self) -> &[Fp] {
+        self
+    }
+}
+
+impl From<Vec<Fp>> for Shares {
+    fn from(elements: Vec<Fp>) -> Self {
+        Self(elements)
+    }
+}
+
+impl From<&[Fp]> for Shares {
+    fn from(elements: &[Fp]) -> Self {
+        Self(elements.to_vec())
+    }
+}
+
+impl FromIterator<Fp> for Shares {
+    fn from_iter<I: IntoIterator<Item = Fp>>(elements: I) -> Self {
+        Self(Vec::from_iter(elements))
+    }
+}
+
+impl<V: AsRef<[Fp]> + ?Sized> Add<&V> for Shares {
+    type Output = Self;
+    fn add(self, other: &V) -> Self {
+        self.zip_with(other.as_ref(), Add::add)
+    }
+}
+
+impl<V: AsRef<[Fp]> + ?Sized> Sub<&V> for Shares {
+    type Output = Self;
+    fn sub(self, other: &V) -> Self {
+        self.zip_with(other.as_ref(), Sub::sub)
+    }
+}
+
+impl Mul<Fp> for Shares {
+    type Output = Self;
+    fn mul(self, scale: Fp) -> Self {
+        Self::combine(&[scale], &[self])
+    }
+}

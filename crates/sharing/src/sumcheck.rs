@@ -1,0 +1,109 @@
+//! A proof that a shared number is the inner product of two vectors that its dealer knows and the committee has shares
+//! of, after Boyle, Gilboa, Ishai and Nof.
+//!
+//! Each round halves the vectors. With `u = (u₀, u₁)` and `v = (v₀, v₁)`, the dealer states `⟨u₀, v₁⟩` and `⟨u₁, v₀⟩`;
+//! then for a challenge r
+//!
+//! ```text
+//! ⟨u₀ + r·u₁, r·v₀ + v₁⟩ = ⟨u₀, v₁⟩ + r·⟨u, v⟩ + r²·⟨u₁, v₀⟩.
+//! ```
+//!
+//! When one element of each is left, a last round adds a pair of blinds, so that both can be opened:
+//!
+//! ```text
+//! (a + r·u)(b + r·v) = ab + r·(av + ub) + r²·uv.
+//! ```
+//!
+//! Every left side is linear in the vectors and every right side in the claim and the statements, so the committee can
+//! follow on shares. A false claim survives a round with probability at most 2/p². Padding the statements and deriving
+//! the challenges are the caller's business.
+
+use crate::vector::{ExtVec, dot};
+use crate::{Ext, Field, Fp};
+
+/// What the dealer states in one round.
+pub type Statement = [Ext; 2];
+
+/// Two vectors of one length, whose inner product is claimed.
+#[derive(Clone, Default)]
+pub struct Claimed {
+    /// The vector u.
+    pub left: ExtVec,
+    /// The vector v.
+    pub right: ExtVec,
+}
+
+impl Claimed {
+    /// How many halvings leave one element.
+    pub fn halvings(&self) -> usize {
+        self.left.len().next_power_of_two().ilog2() as usize
+    }
+
+    /// The statement for the next halving.
+    pub fn statement(&self) -> Statement {
+        let (u, v) = (Halves::of(&self.left), Halves::of(&self.right));
+        [inner(u.low, v.high), inner(u.high, v.low)]
+    }
+
+    /// The vectors after a halving with challenge `r`.
+    pub fn halved(&self, r: Ext) -> Self {
+        Self { left: Halves::of(&self.left).mix(Ext::ONE, r), right: Halves::of(&self.right).mix(r, Ext::ONE) }
+    }
+
+    /// The statement for the last round.
+    pub fn blinding_statement(&self, [a, b]: [Ext; 2]) -> Statement {
+        let [u, v] = self.last();
+        [a * b, a * v + u * b]
+    }
+
+    /// The two values to be opened, after a last round with challenge `r`.
+    pub fn blinded(&self, [a, b]: [Ext; 2], r: Ext) -> [Ext; 2] {
+        let [u, v] = self.last();
+        [a + r * u, b + r * v]
+    }
+
+    fn last(&self) -> [Ext; 2] {
+        assert_eq!(self.halvings(), 0);
+        [&self.left, &self.right].map(|vector| if vector.is_empty() { Ext::ZERO } else { vector.at(0) })
+    }
+}
+
+/// The claim after a halving.
+pub fn halved_claim(claim: Ext, [low, high]: Statement, r: Ext) -> Ext {
+    low + r * (claim + r * high)
+}
+
+/// The claim after the last round.
+pub fn blinded_claim(claim: Ext, [blinds, cross]: Statement, r: Ext) -> Ext {
+    blinds + r * (cross + r * claim)
+}
+
+/// A stretch of an [`ExtVec`].
+type Part<'a> = [&'a [Fp]; 2];
+
+/// The high half of a vector of odd length is one short, and is read as ending in zero.
+struct Halves<'a> {
+    low: Part<'a>,
+    high: Part<'a>,
+}
+
+impl<'a> Halves<'a> {
+    fn of(vector: &'a ExtVec) -> Self {
+        let half = vector.len().div_ceil(2);
+        Self { low: [&vector.re[..half], &vector.im[..half]], high: [&vector.re[half..], &vector.im[half..]] }
+    }
+
+    fn mix(&self, of_low: Ext, of_high: Ext) -> ExtVec {
+        let ([re, im], len) = (self.low, self.high[0].len());
+        let weights = [of_low, of_low * Ext::X, of_high, of_high * Ext::X];
+        let mut mixed = ExtVec::combine(&weights, &[&re[..len], &im[..len], self.high[0], self.high[1]]);
+        mixed.append((len..re.len()).map(|k| Ext { re: re[k], im: im[k] } * of_low).collect());
+        mixed
+    }
+}
+
+fn inner(a: Part, b: Part) -> Ext {
+    let len = a[0].len().min(b[0].len());
+    let with = |a: &[Fp]| Ext { re: dot(&a[..len], &b[0][..len]), im: dot(&a[..len], &b[1][..len]) };
+    with(a[0]) + with(a[1]) * Ext::X
+}

@@ -1,0 +1,116 @@
+//! Arithmetic on long vectors, which is where the time goes.
+
+mod kernels;
+
+pub use kernels::{combine, dot, times};
+
+use crate::{Ext, Field, Fp, Prg};
+
+/// A vector over the extension, kept as two base vectors so that the same kernels serve both fields.
+#[derive(Clone, Default)]
+pub struct ExtVec {
+    /// The coefficients of 1.
+    pub re: Vec<Fp>,
+    /// The coefficients of X.
+    pub im: Vec<Fp>,
+}
+
+impl ExtVec {
+    /// A uniform vector.
+    pub fn random(len: usize, prg: &mut Prg) -> Self {
+        Self { re: prg.elements(len), im: prg.elements(len) }
+    }
+
+    /// The sum of base vectors of one length, under `weights`.
+    pub fn combine(weights: &[Ext], vectors: &[&[Fp]]) -> Self {
+        let (re, im): (Vec<_>, Vec<_>) = weights.iter().map(|weight| (weight.re, weight.im)).unzip();
+        Self { re: combine(&re, vectors), im: combine(&im, vectors) }
+    }
+
+    /// The number of elements.
+    pub fn len(&self) -> usize {
+        self.re.len()
+    }
+
+    /// Whether there are no elements.
+    pub fn is_empty(&self) -> bool {
+        self.re.is_empty()
+    }
+
+    /// The element at `index`.
+    pub fn at(&self, index: usize) -> Ext {
+        Ext { re: self.re[index], im: self.im[index] }
+    }
+
+    /// Moves `other` onto the end.
+    pub fn append(&mut self, other: Self) {
+        if self.is_empty() {
+            *self = other;
+        } else {
+            self.re.extend(other.re);
+            self.im.extend(other.im);
+        }
+    }
+
+    /// The inner product with a base vector, which may be shorter.
+    pub fn dot(&self, other: &[Fp]) -> Ext {
+        Ext { re: dot(&self.re[..other.len()], other), im: dot(&self.im[..other.len()], other) }
+    }
+
+    /// Every element times `scale`.
+    pub fn scaled(&self, scale: Ext) -> Self {
+        Self::combine(&[scale, scale * Ext::X], &[&self.re, &self.im])
+    }
+
+    /// The product with a base vector, element by element.
+    pub fn times(&self, other: &[Fp]) -> Self {
+        Self { re: times(&self.re, other), im: times(&self.im, other) }
+    }
+}
+
+impl FromIterator<Ext> for ExtVec {
+    fn from_iter<I: IntoIterator<Item = Ext>>(elements: I) -> Self {
+        let (re, im) = elements.into_iter().map(|element| (element.re, element.im)).unzip();
+        Self { re, im }
+    }
+}
+
+/// A random linear map from vectors to one extension element. Two different vectors collide with probability 2/p².
+///
+/// The weights are the tensor product of two short random vectors, so they stay in cache however long the input is.
+pub struct Fingerprint {
+    within: ExtVec,
+    between: Vec<Ext>,
+}
+
+impl Fingerprint {
+    const BLOCK: usize = 1024;
+
+    /// Draws a map for vectors of `len` elements.
+    pub fn new(len: usize, prg: &mut Prg) -> Self {
+        let between = Ext::from_pairs(&prg.elements(2 * len.div_ceil(Self::BLOCK)));
+        Self { within: ExtVec::random(len.min(Self::BLOCK), prg), between }
+    }
+
+    /// Applies the map.
+    pub fn of(&self, vector: &[Fp]) -> Ext {
+        assert_eq!(vector.len().div_ceil(Self::BLOCK), self.between.len(), "the map was drawn for another length");
+        vector.chunks(Self::BLOCK).zip(&self.between).map(|(block, &weight)| self.within.dot(block) * weight).sum()
+    }
+}
+
+/// Inverts every element at the cost of one inversion, unless one of them is zero.
+pub fn inverses<F: Field>(elements: &[F]) -> Option<Vec<F>> {
+    let mut running = F::ONE;
+    let mut result = Vec::with_capacity(elements.len());
+    for &element in elements {
+        result.push(running);
+        running *= element;
+    }
+    let mut inverse = running.inverse()?;
+    for (slot, &element) in result.iter_mut().zip(elements).rev() {
+        *slot *= inverse;
+        inverse *= element;
+    }
+    Some(result)
+}
