@@ -1,18 +1,39 @@
-//! What a trip is, how it lies in shares, and what may be asked about it. Nothing here does I/O or sees a share's
-//! owner: it is all public, and the same at every node.
+//! What a trip is, how it lies in shares, and what may be asked about it.
+//!
+//! A [`Schema`] gives a [`Format`], by which drivers encode a [`Trip`]. With a [`Question`] it gives a [`Plan`], which
+//! the engine runs. The plan turns the [`Outputs`] that were opened into an [`Answer`]. All of this is public, does no
+//! I/O, and comes out the same at every node.
 
+mod answer;
 mod encoding;
+mod explain;
+mod filter;
 mod format;
+mod formula;
+mod key;
 mod layout;
+mod least_squares;
+mod plan;
 mod question;
+mod refusal;
+mod regression;
 mod schema;
+mod sql;
+mod table;
 mod time;
 mod trip;
 
+pub use answer::{Answer, Fit, Fraction, Outputs, Rows, Value};
 pub use encoding::{Encoding, Form, PRESENT, padded_rows};
+pub use filter::{Filter, Ranges, Scale};
 pub use format::{Column, Digit, Format, Index, LIMB_BITS, Limb};
+pub use key::{Grouping, Key, Level};
 pub use layout::{Attribute, Layout, Storage, Tier};
+pub use plan::{Analysis, Plan};
 pub use question::{Question, StandardErrors};
+pub use refusal::Refusal;
+pub use regression::Regression;
 pub use schema::{MAX_CITIES, MAX_PLATFORMS, Schema, SchemaError};
+pub use table::{Measure, Quantile, Table};
 pub use time::Timestamp;
 pub use trip::{Service, Trip, TripError};

@@ -1,0 +1,106 @@
+//! What a job opens, and what the analyst makes of it.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use dashu_ratio::RBig;
+use serde::{Serialize, Serializer};
+
+/// All that a job opens. The home signs it and posts it to the log.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Outputs {
+    /// For each cell of a table its measures, or nothing if it is withheld.
+    Cells(Vec<Option<Vec<u64>>>),
+    /// A regression's sums, in the order that [`Regression`](crate::Regression) describes.
+    CrossProducts(Vec<u128>),
+    /// A regression was refused. The cells of its groupings, numbered through, that are neither empty nor have enough
+    /// drivers; or cell 0 alone, if the whole selection has too few.
+    Thin(Vec<u32>),
+}
+
+/// A finished job. As JSON it is the fields of the `done` event.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(untagged)]
+pub enum Answer {
+    /// Of a query.
+    Rows(Rows),
+    /// Of a regression.
+    Fit(Fit),
+}
+
+/// The answer to a query.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Rows {
+    /// The names of the columns.
+    pub columns: Vec<String>,
+    /// A row for each published cell.
+    pub rows: Vec<Vec<Value>>,
+    /// The keys of each cell that has too few drivers, in the order of GROUP BY.
+    pub withheld: Vec<Vec<Value>>,
+}
+
+/// The answer to a regression.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Fit {
+    /// How many trips it rests on.
+    pub n: u64,
+    /// The share of variance explained, or of the squares if there is no intercept. `None` if there is none to explain.
+    pub r2: Option<f64>,
+    /// The coefficient of each term that is not aliased.
+    #[serde(serialize_with = "as_map")]
+    pub coef: Vec<(String, Fraction)>,
+    /// Their standard errors. `None` if no degree of freedom is left.
+    #[serde(serialize_with = "as_map")]
+    pub se: Vec<(String, Option<f64>)>,
+    /// The terms that are combinations of earlier ones.
+    pub aliased: Vec<String>,
+}
+
+fn as_map<S: Serializer>(pairs: &[(String, impl Serialize)], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_map(pairs.iter().map(|(term, value)| (term, value)))
+}
+
+/// One field of a row.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(untagged)]
+pub enum Value {
+    /// A category.
+    Text(String),
+    /// A calendar part, count, sum or quantile.
+    Integer(u64),
+    /// An average.
+    Fraction(Fraction),
+}
+
+impl fmt::Display for Value {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Text(text) => text.fmt(f),
+            Self::Integer(integer) => integer.fmt(f),
+            Self::Fraction(fraction) => fraction.fmt(f),
+        }
+    }
+}
+
+/// An exact number. It is always written `p/q`, in lowest terms.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Fraction(pub(crate) RBig);
+
+impl Fraction {
+    /// The nearest float, for printing.
+    pub fn to_f64(&self) -> f64 {
+        self.0.to_f64().value()
+    }
+}
+
+impl fmt::Display for Fraction {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}/{}", self.0.numerator(), self.0.denominator())
+    }
+}
+
+impl Serialize for Fraction {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}

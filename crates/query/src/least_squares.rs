@@ -1,0 +1,129 @@
+//! The normal equations, solved in exact rationals.
+//!
+//! R drops a column when it is a combination of earlier ones. Eliminating in that order would fill the matrix in at the
+//! intercept, which with 512 cities is 10^7 operations on long fractions. So the sparsest columns go first, and R's
+//! choice is read off the null space afterwards.
+
+use dashu_ratio::RBig;
+
+pub(crate) struct Solution {
+    /// `None` for an aliased column.
+    pub estimates: Vec<Option<Estimate>>,
+    /// The sum of the squares of the fitted values.
+    pub explained: RBig,
+}
+
+#[derive(Clone)]
+pub(crate) struct Estimate {
+    pub coefficient: RBig,
+    /// The coefficient's variance if the errors' is 1. It is a sum of positive terms on its way to a square root, so
+    /// each term is exact and their sum is a float.
+    pub unit_variance: f64,
+}
+
+/// Solves `gram * b = moments`.
+pub(crate) fn solve(gram: &[Vec<u128>], moments: &[u128]) -> Solution {
+    let mut columns: Vec<_> = (0..gram.len()).collect();
+    columns.sort_by_key(|&i| gram[i].iter().filter(|&&entry| entry != 0).count());
+    let mut factors = Factors::new(gram, &columns);
+    let aliased = factors.aliased();
+    if !aliased.is_empty() {
+        columns.retain(|column| !aliased.contains(column));
+        factors = Factors::new(gram, &columns);
+    }
+
+    let reduced = factors.forward(moments.iter().map(|&moment| moment.into()).collect());
+    let (mut scaled, mut explained) = (vec![RBig::ZERO; gram.len()], RBig::ZERO);
+    for step in factors.regular() {
+        scaled[step.column] = &reduced[step.column] / &step.pivot;
+        explained += &scaled[step.column] * &reduced[step.column];
+    }
+    let coefficients = factors.backward(scaled);
+    let mut estimates = vec![None; gram.len()];
+    for &Step { column, .. } in factors.regular() {
+        let spread = factors.forward(factors.unit(column));
+        let terms = factors.regular().filter(|step| !spread[step.column].is_zero());
+        let float = |fraction: &RBig| fraction.to_f64().value();
+        let unit_variance = terms.map(|step| float(&spread[step.column]).powi(2) / float(&step.pivot)).sum();
+        estimates[column] = Some(Estimate { coefficient: coefficients[column].clone(), unit_variance });
+    }
+    Solution { estimates, explained }
+}
+
+/// `L D L^T` of some columns of a positive semidefinite matrix.
+struct Factors {
+    size: usize,
+    steps: Vec<Step>,
+}
+
+struct Step {
+    column: usize,
+    pivot: RBig,
+    /// The nonzero entries of `L` under the pivot.
+    multipliers: Vec<(usize, RBig)>,
+}
+
+impl Factors {
+    fn new(gram: &[Vec<u128>], order: &[usize]) -> Self {
+        let mut rest: Vec<Vec<RBig>> = gram.iter().map(|row| row.iter().map(|&entry| entry.into()).collect()).collect();
+        let mut steps = Vec::new();
+        for (done, &column) in order.iter().enumerate() {
+            let row = std::mem::take(&mut rest[column]);
+            let pivot = row[column].clone();
+            let later = order[done + 1..].iter().filter(|&&i| !pivot.is_zero() && !row[i].is_zero());
+            let multipliers: Vec<_> = later.map(|&i| (i, &row[i] / &pivot)).collect();
+            for (at, (i, multiplier)) in multipliers.iter().enumerate() {
+                for (j, _) in &multipliers[at..] {
+                    rest[*i][*j] -= multiplier * &row[*j];
+                }
+            }
+            steps.push(Step { column, pivot, multipliers });
+        }
+        Self { size: gram.len(), steps }
+    }
+
+    fn regular(&self) -> impl Iterator<Item = &Step> {
+        self.steps.iter().filter(|step| !step.pivot.is_zero())
+    }
+
+    fn unit(&self, column: usize) -> Vec<RBig> {
+        (0..self.size).map(|i| u8::from(i == column).into()).collect()
+    }
+
+    /// Divides by `L`.
+    fn forward(&self, mut vector: Vec<RBig>) -> Vec<RBig> {
+        for step in &self.steps {
+            let value = vector[step.column].clone();
+            for (i, multiplier) in step.multipliers.iter().filter(|_| !value.is_zero()) {
+                vector[*i] -= multiplier * &value;
+            }
+        }
+        vector
+    }
+
+    /// Divides by the transpose of `L`.
+    fn backward(&self, mut vector: Vec<RBig>) -> Vec<RBig> {
+        for step in self.steps.iter().rev() {
+            let known = step.multipliers.iter().fold(RBig::ZERO, |sum, (i, multiplier)| sum + multiplier * &vector[*i]);
+            vector[step.column] -= known;
+        }
+        vector
+    }
+
+    /// A column is a combination of earlier ones just when some null vector ends at it.
+    fn aliased(&self) -> Vec<usize> {
+        let mut basis: Vec<(usize, Vec<RBig>)> = Vec::new();
+        for step in self.steps.iter().filter(|step| step.pivot.is_zero()) {
+            let mut null = self.backward(self.unit(step.column));
+            while let Some(last) = null.iter().rposition(|entry| !entry.is_zero()) {
+                let Some((_, earlier)) = basis.iter().find(|(end, _)| *end == last) else {
+                    basis.push((last, null));
+                    break;
+                };
+                let ratio = &null[last] / &earlier[last];
+                null.iter_mut().zip(earlier).for_each(|(entry, earlier)| *entry -= &ratio * earlier);
+            }
+        }
+        basis.into_iter().map(|(end, _)| end).collect()
+    }
+}

@@ -1,0 +1,61 @@
+//! From a question to a plan, and from a plan's outputs to the answer.
+
+use crate::{Answer, Outputs, Question, Refusal, Regression, Schema, StandardErrors, Table, formula, sql};
+
+/// Enough to list every city.
+const MAX_TEXT_BYTES: usize = 16 << 10;
+
+/// What a job computes. It depends on the schema and the question alone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Plan {
+    pub(crate) analysis: Analysis,
+}
+
+/// The two kinds of plan.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Analysis {
+    /// Aggregates by cell.
+    Table(Table),
+    /// Least squares.
+    Regression(Regression),
+}
+
+impl Plan {
+    /// Plans a question, or says why not.
+    pub fn new(schema: &Schema, question: &Question) -> Result<Self, Refusal> {
+        let analysis = match question {
+            Question::Sql(text) => {
+                Refusal::at_most(MAX_TEXT_BYTES, text.len(), "bytes")?;
+                Analysis::Table(sql::plan(schema, text)?)
+            }
+            Question::Regression { formula, filter, errors } => {
+                Refusal::at_most(MAX_TEXT_BYTES, formula.len() + filter.as_ref().map_or(0, String::len), "bytes")?;
+                match errors {
+                    StandardErrors::Classical => {
+                        Analysis::Regression(formula::plan(schema, formula, filter.as_deref())?)
+                    }
+                    StandardErrors::Hc1 => return Err(Refusal::StandardErrors("hc1")),
+                    StandardErrors::Cluster => return Err(Refusal::StandardErrors("clustered")),
+                }
+            }
+        };
+        Ok(Self { analysis })
+    }
+
+    /// What there is to compute.
+    pub fn analysis(&self) -> &Analysis {
+        &self.analysis
+    }
+
+    /// The answer that some outputs amount to. A regression on too few drivers is refused here.
+    pub fn finish(&self, outputs: &Outputs) -> Result<Answer, Refusal> {
+        match (&self.analysis, outputs) {
+            (Analysis::Table(table), Outputs::Cells(cells)) => table.finish(cells).map(Answer::Rows),
+            (Analysis::Regression(regression), Outputs::CrossProducts(sums)) => {
+                regression.finish(sums).map(Answer::Fit)
+            }
+            (Analysis::Regression(regression), Outputs::Thin(cells)) => Err(regression.refusal(cells)),
+            _ => Err(Refusal::ForeignOutputs),
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! What is planned, what is refused, and how outputs are finished. The engine's tests check plans against real rows.
+
+use ledgerline_query::{Analysis, Answer, Outputs, Plan, Question, Refusal, Schema, StandardErrors};
+use serde_json::json;
+
+fn schema() -> Schema {
+    let list = |names: &[&str]| names.iter().map(ToString::to_string).collect();
+    Schema::new(list(&["oslo", "lima", "pune"]), list(&["uber", "lyft", "bolt"])).unwrap()
+}
+
+fn sql(text: &str) -> Result<Plan, Refusal> {
+    Plan::new(&schema(), &Question::Sql(text.to_owned()))
+}
+
+fn regression(formula: &str) -> Question {
+    Question::Regression { formula: formula.to_owned(), filter: None, errors: StandardErrors::Classical }
+}
+
+fn filter(condition: &str) -> Result<Plan, Refusal> {
+    sql(&format!("SELECT count(*) FROM trips WHERE {condition}"))
+}
+
+#[test]
+fn spellings_of_one_condition_plan_alike() {
+    let spellings: [&[&str]; 5] = [
+        &[
+            "started_at >= '2024-02-01' AND started_at < '2024-03-01'",
+            "started_at BETWEEN DATE '2024-02-01' AND TIMESTAMP '2024-02-29 23:59:59'",
+            "started_at::date BETWEEN '2024-02-01' AND '2024-02-29'::date",
+            "NOT ('2024-02-01T00:00' > started_at OR started_at >= '2024-02-29 23:59:59.5')",
+        ],
+        &["hourly_pay > 1500", "hourly_pay >= 1500.25", "1501 <= HOURLY_PAY", "NOT hourly_pay <= 1500"],
+        &["city IN ('lima', 'atlantis')", "city = 'lima'", "city < 'm'"],
+        &[
+            "isodow(started_at) >= 6",
+            "EXTRACT(dow FROM started_at) IN (0, 6)",
+            "date_part('dow', started_at) IN (6, 0)",
+        ],
+        &["quarter(started_at) = 2", "month(started_at) BETWEEN 4 AND 6"],
+    ];
+    for same in spellings {
+        assert!(same.iter().all(|text| filter(text).unwrap() == filter(same[0]).unwrap()), "{same:?}");
+    }
+    assert_ne!(filter("started_at <= '2024-03-01'"), filter("started_at < '2024-03-01'"));
+}
+
+#[test]
+fn no_clause_is_silently_ignored() {
+    for text in [
+        "SELECT DISTINCT count(*) FROM trips",
+        "SELECT count(*) FROM trips HAVING count(*) > 5",
+        "SELECT count(*) FROM trips TABLESAMPLE (10 PERCENT)",
+        "SELECT count(*) FROM trips, trips",
+        "SELECT count(*) FROM trips QUALIFY 1 = 2",
+        "SELECT count(*) FROM trips FETCH FIRST 1 ROWS ONLY",
+        "SELECT count(*) FROM trips UNION SELECT count(*) FROM trips",
+        "WITH trips AS (SELECT 1) SELECT count(*) FROM trips",
+        "SELECT city FROM trips GROUP BY city ORDER BY sum(tip_cents)",
+        "SELECT count(*) FROM trips; DROP TABLE trips",
+    ] {
+        assert!(matches!(sql(text), Err(Refusal::Clause(_))), "{text}: {:?}", sql(text));
+    }
+    for call in ["count(DISTINCT city)", "sum(tip_cents) FILTER (WHERE true)", "sum(tip_cents) OVER ()", "sum(1 + 1)"] {
+        assert!(matches!(sql(&format!("SELECT {call} FROM trips")), Err(Refusal::Aggregate(_))), "{call}");
+    }
+}
+
+#[test]
+fn refusals_say_what_is_wrong() {
+    assert!(matches!(sql("SELECT * FROM trips"), Err(Refusal::SinglesOut(_))));
+    assert!(matches!(sql("SELECT city, count(*) FROM trips"), Err(Refusal::SinglesOut(_))));
+    assert!(matches!(sql("SELECT count(*) FROM trips GROUP BY driver_id"), Err(Refusal::SinglesOut(_))));
+    assert!(matches!(sql("SELECT count(*) FROM trips GROUP BY ROLLUP (city)"), Err(Refusal::Key(_))));
+    assert!(matches!(sql("SELECT max(hourly_pay) FROM trips"), Err(Refusal::Extreme(_))));
+    assert!(matches!(sql("SELECT quantile_disc(hourly_pay, 1.0) FROM trips"), Err(Refusal::Extreme(_))));
+    assert!(matches!(sql("SELECT median(tip_cents) FROM trips"), Err(Refusal::NotIndexed { .. })));
+    assert!(matches!(sql("SELECT sum(pay) FROM trips"), Err(Refusal::UnknownColumn(_))));
+    assert!(matches!(filter("started_at > '2024-03-01T10:00:00+02:00'"), Err(Refusal::Constant { .. })));
+    assert!(matches!(filter("city = NULL"), Err(Refusal::Constant { .. })));
+    assert!(matches!(filter("city LIKE 'o%'"), Err(Refusal::Condition(_))));
+    let calendar = "SELECT count(*) FROM trips GROUP BY year(started_at), month(started_at), day(started_at)";
+    assert!(matches!(sql(calendar), Err(Refusal::TooLarge { .. })));
+    for formula in ["tip_cents", "tip_cents ~", "tip_cents ~ wait_s * city", "tip_cents ~ log(wait_s)", "city ~ 1"] {
+        assert!(matches!(Plan::new(&schema(), &regression(formula)), Err(Refusal::Term(_))), "{formula}");
+    }
+}
+
+#[test]
+fn the_deepest_text_that_fits_does_not_overflow_the_stack() {
+    for (link, end) in [("1+", "1"), ("true OR ", "true"), ("(", "true"), ("NOT ", "true"), ("-", "1")] {
+        let result = filter(&(link.repeat(16_000 / link.len()) + end));
+        assert_eq!(result.is_ok(), link == "true OR ");
+    }
+    assert!(filter(&("city".to_owned() + &"::a".repeat(5300))).is_err());
+}
+
+#[test]
+fn rows_are_named_sorted_and_cut() {
+    let plan =
+        sql("select city, avg(tip_cents) AS tip, COUNT(*) from trips group by 1 order by tip desc limit 5").unwrap();
+    let answer = plan.finish(&Outputs::Cells(vec![Some(vec![30, 20]), Some(vec![40, 10]), None])).unwrap();
+    let expected = json!({
+        "columns": ["city", "tip", "count_star()"],
+        "rows": [["lima", "4/1", 10], ["oslo", "3/2", 20]],
+        "withheld": [["pune"]],
+    });
+    assert_eq!(serde_json::to_value(answer).unwrap(), expected);
+    assert_eq!(plan.finish(&Outputs::Cells(vec![Some(vec![1, 0]), None, None])), Err(Refusal::ForeignOutputs));
+    assert!(plan.explain().iter().any(|line| line.contains("the sum of tip_cents")));
+}
+
+/// The sums that the engine would open, from rows of numbers and the level of the one factor.
+fn cross_products(plan: &Plan, rows: &[(Vec<u128>, usize)]) -> Outputs {
+    let Analysis::Regression(regression) = plan.analysis() else { panic!("not a regression") };
+    let (width, mut sums) = (regression.numbers.len(), Vec::new());
+    for (grouping, cell) in regression.groupings.iter().flat_map(|g| (0..g.cells()).map(move |cell| (g, cell))) {
+        let inside: Vec<_> = rows.iter().filter(|(_, level)| grouping.keys().is_empty() || *level == cell).collect();
+        sums.push(inside.len() as u128);
+        sums.extend((0..width).map(|i| inside.iter().map(|(row, _)| row[i]).sum::<u128>()));
+    }
+    for (i, j) in (0..width).flat_map(|i| (i..width).map(move |j| (i, j))) {
+        sums.push(rows.iter().map(|(row, _)| row[i] * row[j]).sum());
+    }
+    Outputs::CrossProducts(sums)
+}
+
+#[test]
+fn the_later_of_collinear_terms_is_aliased_and_absent_levels_have_no_term() {
+    // surge_pct is the same on every trip, and wait_s is 7 on uber and 0 on lyft. No trip is on bolt.
+    let plan = Plan::new(&schema(), &regression("tip_cents ~ surge_pct + wait_s + factor(platform)")).unwrap();
+    let rows = [(1, 0), (3, 0), (10, 1), (12, 1), (14, 1)].map(|(tip, p)| (vec![tip, 100, 7 - 7 * p as u128], p));
+    let Ok(Answer::Fit(fit)) = plan.finish(&cross_products(&plan, &rows)) else { panic!("no fit") };
+    assert_eq!(fit.aliased, ["surge_pct", "factor(platform)uber"]);
+    let json = serde_json::to_value(&fit).unwrap();
+    assert_eq!((&json["n"], &json["coef"]), (&json!(5), &json!({"(Intercept)": "12/1", "wait_s": "-10/7"})));
+    // The residual variance is 10/3, and the intercept is the mean of three trips.
+    assert!((fit.se[0].1.unwrap() - (10.0f64 / 9.0).sqrt()).abs() < 1e-12);
+    assert_eq!(fit.r2, Some(12.0 / 13.0));
+}
+
+#[test]
+fn a_factor_of_512_cities_is_solved() {
+    let schema = Schema::new((0..512).map(|i| format!("c{i:03}")).collect(), vec!["uber".into()]).unwrap();
+    let plan = Plan::new(&schema, &regression("tip_cents ~ distance_m + wait_s + surge_pct + city")).unwrap();
+    let row = |city: u128, i: u128| {
+        let (distance, wait, surge) = ((i * i * 7919 + city * 31) % 20_011, (i * 577 + city) % 601, 100 + i * i % 97);
+        (vec![5 + 2 * distance + 3 * city, distance, wait, surge], city as usize)
+    };
+    let rows: Vec<_> = (0..512).flat_map(|city| (0..10 + city).map(move |i| row(city, i))).collect();
+    let Ok(Answer::Fit(fit)) = plan.finish(&cross_products(&plan, &rows)) else { panic!("no fit") };
+    let coef = &serde_json::to_value(&fit).unwrap()["coef"];
+    assert_eq!(
+        [&coef["(Intercept)"], &coef["distance_m"], &coef["wait_s"], &coef["cityc511"]],
+        ["5/1", "2/1", "0/1", "1533/1"]
+    );
+}
+
+#[test]
+fn a_thin_level_is_named() {
+    let plan = Plan::new(&schema(), &regression("tip_cents ~ factor(platform) + service")).unwrap();
+    let thin = plan.finish(&Outputs::Thin(vec![2, 9]));
+    assert_eq!(thin, Err(Refusal::TooFewDrivers("factor(platform)lyft, factor(platform)uber:servicedelivery".into())));
+}
