@@ -43,7 +43,7 @@ pub struct Traffic {
 /// Sends, calls and listens under one key. Its links close when its last clone is dropped.
 #[derive(Clone)]
 pub struct Endpoint {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
     _last: Arc<CloseOnDrop>,
 }
 

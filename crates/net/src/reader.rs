@@ -140,3 +140,64 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_committee::SigningKey;
+    use ledgerline_sharing::{Prg, Seed};
+
+    use super::*;
+    use crate::Endpoint;
+
+    fn endpoint() -> Endpoint {
+        Endpoint::client(&SigningKey::new(&Seed([0; 32])))
+    }
+
+    fn first_chunk(kind: Kind, call: u64, length: usize) -> Vec<u8> {
+        let mut wire = Vec::new();
+        Header { kind, call, length: length as u32 }.encode(&mut wire);
+        wire.resize(Header::SIZE + length.min(CHUNK), 7);
+        wire
+    }
+
+    #[tokio::test]
+    async fn memory_follows_the_bytes_that_came_and_not_the_length_claimed() {
+        let (endpoint, wire) = (endpoint(), first_chunk(Kind::Message, 0, 64 << 20));
+        let mut reader = Reader::new(wire.as_slice(), endpoint.key(), &endpoint.shared);
+        assert!(reader.chunk(|| Standing::Node).await.unwrap().is_none());
+        assert_eq!(reader.unfinished[2].take().unwrap().body.unwrap().bytes.capacity(), CHUNK);
+    }
+
+    #[tokio::test]
+    async fn a_second_frame_in_a_busy_lane_ends_the_link() {
+        let (endpoint, wire) = (endpoint(), [1, 2].map(|call| first_chunk(Kind::Request, call, 2 * CHUNK)).concat());
+        let mut reader = Reader::new(wire.as_slice(), endpoint.key(), &endpoint.shared);
+        assert!(reader.chunk(|| Standing::Node).await.is_ok());
+        assert!(reader.chunk(|| Standing::Node).await.is_err_and(|error| error.kind() == io::ErrorKind::InvalidData));
+    }
+
+    #[tokio::test]
+    async fn a_request_overtaken_by_its_cancellation_is_shed() {
+        let (endpoint, wire) = (endpoint(), first_chunk(Kind::Request, 1, 2 * CHUNK).repeat(2));
+        let mut reader = Reader::new(wire.as_slice(), endpoint.key(), &endpoint.shared);
+        reader.chunk(|| Standing::Node).await.unwrap();
+        reader.cancel(1);
+        assert_eq!(reader.chunk(|| Standing::Node).await.unwrap().unwrap().body.err(), Some(Shed::Cancelled));
+    }
+
+    #[tokio::test]
+    async fn mangled_streams_give_frames_of_their_stated_length_or_an_error() {
+        let (endpoint, mut coins) = (endpoint(), Prg::new(&Seed([1; 32])));
+        let whole = [0, 3, 20, 1, 9].map(|length| first_chunk(Kind::Request, 1, length)).concat();
+        for _ in 0..20_000 {
+            let mut wire = whole.clone();
+            wire[coins.below(whole.len() as u64) as usize] = coins.bytes::<1>()[0];
+            let mut reader = Reader::new(wire.as_slice(), endpoint.key(), &endpoint.shared);
+            while let Ok(frame) = reader.chunk(|| Standing::Stranger).await {
+                if let Some(Incoming { header, body: Ok(body), .. }) = frame {
+                    assert_eq!(body.bytes.len(), header.length as usize);
+                }
+            }
+        }
+    }
+}

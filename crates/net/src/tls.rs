@@ -7,7 +7,8 @@ use std::{fmt, io};
 use ledgerline_committee::{PublicKey, Signature, SigningKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::{CryptoProvider, ring};
+use rustls::crypto::aws_lc_rs::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
@@ -30,7 +31,9 @@ pub(crate) const VERSION: u16 = 1;
 /// The DER that precedes an Ed25519 key in a SubjectPublicKeyInfo (RFC 8410).
 const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
 
-/// The buffer saves system calls: rustls alone reads 4 kB at a time.
+/// Room for one TLS record. It saves system calls: rustls alone reads 4 kB at a time.
+const READ_BUFFER: usize = 17 << 10;
+
 pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
 
 pub(crate) struct Tls {
@@ -47,15 +50,13 @@ impl Tls {
     fn claiming(public: PublicKey, key: &SigningKey, version: u16) -> Self {
         let public = CertificateDer::from([KEY_PREFIX.as_slice(), &public.0].concat());
         let identity = Arc::new(CertifiedKey::new(vec![public], Arc::new(OwnKey(key.clone()))));
-        let cipher_suites =
-            vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256, ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256];
-        #[expect(deprecated, reason = "ring has no post-quantum key exchange, and neither have our parcels")]
-        let provider = Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() });
+        let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256];
+        let provider = Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() });
         let protocols = vec![format!("ledgerline/{version}").into_bytes()];
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
-            .expect("ring has TLS 1.3")
+            .expect("both suites are TLS 1.3")
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(ProvenKey))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity.clone())));
@@ -65,7 +66,7 @@ impl Tls {
 
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])
-            .expect("ring has TLS 1.3")
+            .expect("both suites are TLS 1.3")
             .with_client_cert_verifier(Arc::new(ProvenKey))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
         server.alpn_protocols = protocols;
@@ -119,7 +120,7 @@ fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
         let _ = options.set_tcp_user_timeout(Some(Duration::from_secs(20)));
         let _ = options.set_tcp_notsent_lowat(4 * CHUNK as u32);
     }
-    Ok(BufReader::with_capacity(CHUNK, socket))
+    Ok(BufReader::with_capacity(READ_BUFFER, socket))
 }
 
 /// The key that the peer proved, if it also named the protocol.

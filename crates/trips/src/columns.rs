@@ -1,0 +1,131 @@
+//! The columns of a file, and how their text becomes a trip. Both formats come through here, so both allow the same.
+
+use ledgerline_query::{Attribute, Schema, Trip, TripError};
+
+use crate::{Place, Problem, ReadError};
+
+/// In the order in which they are written. They are read in any order, and others are ignored.
+pub(crate) const COLUMNS: [&str; WIDTH] = [
+    "driver_id",
+    "started_at",
+    "city",
+    "platform",
+    "service",
+    "duration_s",
+    "wait_s",
+    "distance_m",
+    "base_pay_cents",
+    "tip_cents",
+    "bonus_cents",
+    "rider_fare_cents",
+    "surge_pct",
+];
+pub(crate) const WIDTH: usize = 13;
+pub(crate) const DRIVER_ID: usize = 0;
+pub(crate) const STARTED_AT: usize = 1;
+/// The columns before this one are text, and the rest are numbers.
+pub(crate) const FIRST_NUMBER: usize = 5;
+
+/// Where a file has each of [`COLUMNS`].
+pub(crate) type Positions = [Option<usize>; WIDTH];
+
+pub(crate) fn find(header: &[String], needs_driver: bool) -> Result<Positions, ReadError> {
+    let mut positions = [None; WIDTH];
+    for (index, column) in COLUMNS.into_iter().enumerate() {
+        let mut matches = (0..header.len()).filter(|&position| header[position].trim().eq_ignore_ascii_case(column));
+        positions[index] = matches.next();
+        if matches.next().is_some() {
+            return Err(ReadError::RepeatedColumn(column));
+        }
+        if positions[index].is_none() && (index != DRIVER_ID || needs_driver) {
+            return Err(ReadError::MissingColumn(column));
+        }
+    }
+    Ok(positions)
+}
+
+/// One row's values, in the order of [`COLUMNS`]. A missing value is empty.
+pub(crate) struct Record<'a> {
+    pub place: Place,
+    pub cells: [&'a [u8]; WIDTH],
+}
+
+/// A file, row by row.
+pub(crate) trait Source: Send {
+    fn next(&mut self) -> Result<Option<Record<'_>>, ReadError>;
+}
+
+impl Record<'_> {
+    pub fn trip(&self, schema: &Schema) -> Result<Trip, ReadError> {
+        let invalid = |error: TripError| self.error(error.column(), error.into());
+        let trip = Trip {
+            started_at: self.required("started_at")?.parse().map_err(invalid)?,
+            city: self.required("city")?.to_owned(),
+            platform: self.required("platform")?.to_owned(),
+            service: self.required("service")?.parse().map_err(invalid)?,
+            duration_s: self.number(Attribute::Duration)?,
+            wait_s: self.number(Attribute::Wait)?,
+            distance_m: self.number(Attribute::Distance)?,
+            base_pay_cents: self.number(Attribute::BasePay)?,
+            tip_cents: self.number(Attribute::Tip)?,
+            bonus_cents: self.number(Attribute::Bonus)?,
+            rider_fare_cents: match self.text("rider_fare_cents")? {
+                "" => None,
+                _ => Some(self.number(Attribute::RiderFare)?),
+            },
+            surge_pct: self.number(Attribute::Surge)?,
+        };
+        self.text("driver_id")?;
+        schema.check(&trip).map_err(invalid)?;
+        Ok(trip)
+    }
+
+    fn text(&self, column: &'static str) -> Result<&str, ReadError> {
+        let index = COLUMNS.iter().position(|&name| name == column).expect("a trip's attributes are among the columns");
+        str::from_utf8(self.cells[index]).map(str::trim).map_err(|_| self.error(column, Problem::NotText))
+    }
+
+    fn required(&self, column: &'static str) -> Result<&str, ReadError> {
+        Some(self.text(column)?).filter(|text| !text.is_empty()).ok_or_else(|| self.error(column, Problem::Empty))
+    }
+
+    /// Takes "12.0" too, which is how pandas writes a column that has gaps.
+    fn number(&self, attribute: Attribute) -> Result<u32, ReadError> {
+        let (text, (min, max)) = (self.required(attribute.column())?, attribute.range().into_inner());
+        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+        match whole.parse() {
+            Ok(value) if fraction.bytes().all(|digit| digit == b'0') && (min..=max).contains(&u64::from(value)) => {
+                Ok(value)
+            }
+            _ => Err(self.error(attribute.column(), Problem::NotInRange { text: text.to_owned(), min, max })),
+        }
+    }
+
+    fn error(&self, column: &'static str, problem: Problem) -> ReadError {
+        ReadError::Value { place: self.place, column, problem }
+    }
+}
+
+/// A row to be written, in the order of [`COLUMNS`].
+pub(crate) struct Row {
+    pub texts: [String; FIRST_NUMBER],
+    pub numbers: [Option<u32>; WIDTH - FIRST_NUMBER],
+}
+
+impl Row {
+    pub fn new(driver_id: &str, trip: &Trip) -> Self {
+        let texts = [driver_id, &trip.started_at.to_string(), &trip.city, &trip.platform, trip.service.name()]
+            .map(String::from);
+        let numbers = [
+            Some(trip.duration_s),
+            Some(trip.wait_s),
+            Some(trip.distance_m),
+            Some(trip.base_pay_cents),
+            Some(trip.tip_cents),
+            Some(trip.bonus_cents),
+            trip.rider_fare_cents,
+            Some(trip.surge_pct),
+        ];
+        Self { texts, numbers }
+    }
+}

@@ -1,0 +1,68 @@
+//! What can be wrong with a file of trips.
+
+use std::{fmt, io};
+
+use ledgerline_query::TripError;
+
+use crate::columns::COLUMNS;
+
+/// Where in a file, counting from 1 as people do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    /// A line of a CSV file, whose header is line 1.
+    Line(u64),
+    /// A row of a Parquet file.
+    Row(u64),
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Line(line) => write!(f, "line {line}"),
+            Self::Row(row) => write!(f, "row {row}"),
+        }
+    }
+}
+
+/// Why a file, or one run of it, cannot be contributed.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum ReadError {
+    #[error("cannot read the file: {0}")]
+    Io(#[from] io::Error),
+    #[error("cannot read the Parquet file: {0}")]
+    Parquet(#[from] parquet::errors::ParquetError),
+    #[error("the Parquet file is damaged")]
+    Damaged,
+    #[error("there is no column {0}; a file of trips has the columns {all}", all = COLUMNS.join(", "))]
+    MissingColumn(&'static str),
+    #[error("there are two columns named {0}")]
+    RepeatedColumn(&'static str),
+    #[error("column {0} is of a type that cannot be read; store it as text or as whole numbers")]
+    ColumnType(&'static str),
+    #[error(
+        "column started_at holds instants in UTC, so the local time of day is lost; \
+         store it as text with the local offset, such as 2024-03-01T17:30:00-05:00"
+    )]
+    NoLocalTime,
+    #[error("{place}, column {column}: the line ends before this column")]
+    ShortLine { place: Place, column: String },
+    #[error("{place}, column {column}: the header names no such column; put quotes round a value that has a comma")]
+    LongLine { place: Place, column: usize },
+    #[error("{place}, column {column}: {problem}")]
+    Value { place: Place, column: &'static str, problem: Problem },
+}
+
+/// What is wrong with one value.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum Problem {
+    #[error("it is empty, which only rider_fare_cents may be")]
+    Empty,
+    #[error("it is not UTF-8 text")]
+    NotText,
+    #[error("{text:?} is not a whole number from {min} to {max}")]
+    NotInRange { text: String, min: u64, max: u64 },
+    #[error(transparent)]
+    Trip(#[from] TripError),
+}

@@ -1,0 +1,16 @@
+//! Trips in the clear: reading and writing them as CSV and Parquet, and making up believable ones.
+//!
+//! Everything is a stream. Memory holds one driver's trips, and never the file.
+
+mod columns;
+mod csv_file;
+mod error;
+mod parquet_file;
+mod reader;
+mod synth;
+mod writer;
+
+pub use error::{Place, Problem, ReadError};
+pub use reader::{Reader, Run, Totals};
+pub use synth::{Driver, cities, default_cities, default_platforms, synthesize};
+pub use writer::Writer;

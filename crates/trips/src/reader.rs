@@ -1,0 +1,106 @@
+//! A file as a stream of contributions.
+
+use std::fs::File;
+use std::io::{Cursor, Read};
+use std::path::Path;
+
+use ledgerline_query::{Schema, Trip};
+
+use crate::ReadError;
+use crate::columns::{DRIVER_ID, Source};
+use crate::csv_file::CsvSource;
+use crate::parquet_file::ParquetSource;
+
+/// Consecutive rows with one `driver_id`: one contribution.
+#[derive(Debug)]
+pub struct Run {
+    /// Whose they are.
+    pub driver_id: String,
+    /// The index of the first, counting the file's trips from 0.
+    pub first_row: u64,
+    /// How many there are.
+    pub rows: u64,
+    /// All of them, or else the first bad value among them.
+    pub trips: Result<Vec<Trip>, ReadError>,
+}
+
+/// The size of a file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    /// Its contributions.
+    pub runs: u64,
+    /// Its trips.
+    pub rows: u64,
+}
+
+/// Yields a file's runs. A bad value spoils only its own run. An error in the file's structure ends the stream, without
+/// the run that it interrupts, which may not be whole.
+pub struct Reader {
+    source: Option<Box<dyn Source>>,
+    schema: Schema,
+    current: Option<Run>,
+    rows_read: u64,
+}
+
+impl Reader {
+    /// Opens a CSV or Parquet file, whatever its name, whose trips are to be checked against `schema`.
+    pub fn open(path: impl AsRef<Path>, schema: &Schema) -> Result<Self, ReadError> {
+        Self::new(path.as_ref(), schema, true)
+    }
+
+    /// Opens one driver's own file. If it has no `driver_id` column, it is one run with an empty id.
+    pub fn own(path: impl AsRef<Path>, schema: &Schema) -> Result<Self, ReadError> {
+        Self::new(path.as_ref(), schema, false)
+    }
+
+    fn new(path: &Path, schema: &Schema, needs_driver: bool) -> Result<Self, ReadError> {
+        let (file, mut magic) = (File::open(path)?, Vec::new());
+        (&file).take(4).read_to_end(&mut magic)?;
+        let source: Box<dyn Source> = match magic.as_slice() {
+            b"PAR1" => Box::new(ParquetSource::new(file, needs_driver)?),
+            _ => Box::new(CsvSource::new(Cursor::new(magic).chain(file), needs_driver)?),
+        };
+        Ok(Self { source: Some(source), schema: schema.clone(), current: None, rows_read: 0 })
+    }
+
+    /// Reads to the end, so that a bad file can be refused before any of it is sent.
+    pub fn check(mut self) -> Result<Totals, ReadError> {
+        self.try_fold(Totals::default(), |totals, run| {
+            Ok(Totals { runs: totals.runs + 1, rows: totals.rows + run?.trips?.len() as u64 })
+        })
+    }
+
+    fn next_run(&mut self) -> Result<Option<Run>, ReadError> {
+        let Some(source) = &mut self.source else { return Ok(None) };
+        while let Some(record) = source.next()? {
+            let driver_id = String::from_utf8_lossy(record.cells[DRIVER_ID]);
+            let ended = self.current.take_if(|run| run.driver_id != driver_id);
+            let run = self.current.get_or_insert_with(|| Run {
+                driver_id: driver_id.into_owned(),
+                first_row: self.rows_read,
+                rows: 0,
+                trips: Ok(Vec::new()),
+            });
+            run.rows += 1;
+            self.rows_read += 1;
+            if let Ok(trips) = &mut run.trips {
+                match record.trip(&self.schema) {
+                    Ok(trip) => trips.push(trip),
+                    Err(error) => run.trips = Err(error),
+                }
+            }
+            if ended.is_some() {
+                return Ok(ended);
+            }
+        }
+        Ok(self.current.take())
+    }
+}
+
+impl Iterator for Reader {
+    type Item = Result<Run, ReadError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.next_run().inspect_err(|_| self.source = None).transpose()
+    }
+}

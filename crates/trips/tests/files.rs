@@ -1,0 +1,197 @@
+//! Reading and writing files, good and bad.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use ledgerline_query::{Schema, Trip};
+use ledgerline_trips::{ReadError, Reader, Totals, Writer, default_cities, default_platforms, synthesize};
+use parquet::column::writer::ColumnWriter;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
+use tempfile::TempDir;
+
+const HEADER: &str = "driver_id,started_at,city,platform,service,duration_s,wait_s,distance_m,base_pay_cents,\
+                      tip_cents,bonus_cents,rider_fare_cents,surge_pct";
+const ROW: &str = "ann,2024-03-01T17:30:00-05:00,boston,lyft,ride,600,30,4000,900,200,0,1500,100";
+
+fn schema() -> Schema {
+    Schema::new(default_cities(), default_platforms()).unwrap()
+}
+
+fn scratch(name: &str) -> (TempDir, PathBuf) {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join(name);
+    (folder, path)
+}
+
+fn csv(text: impl AsRef<[u8]>) -> Result<Reader, ReadError> {
+    let (_folder, path) = scratch("trips.csv");
+    std::fs::write(&path, text).unwrap();
+    Reader::open(path, &schema())
+}
+
+fn complaint(reader: Result<Reader, ReadError>) -> String {
+    reader.and_then(Reader::check).unwrap_err().to_string()
+}
+
+fn first_trip(reader: Result<Reader, ReadError>) -> Trip {
+    reader.unwrap().next().unwrap().unwrap().trips.unwrap().remove(0)
+}
+
+fn row_with(column: &str, value: &str) -> String {
+    let cells = HEADER.split(',').zip(ROW.split(',')).map(|(name, usual)| if name == column { value } else { usual });
+    cells.collect::<Vec<_>>().join(",")
+}
+
+fn write_synthetic(path: &Path, rows: u64) {
+    let mut writer = Writer::create(path).unwrap();
+    for driver in synthesize(&schema(), rows, 1) {
+        driver.trips.iter().for_each(|trip| writer.write(&driver.id, trip).unwrap());
+    }
+    writer.finish().unwrap();
+}
+
+/// A Parquet file of [`ROW`], all text except for one column of this type and value.
+fn parquet_with(column: &str, physical: &str, logical: &str, value: f64) -> Result<Reader, ReadError> {
+    let field = |name| match name == column {
+        true => format!("required {physical} {name} {logical};"),
+        false => format!("required binary {name} (STRING);"),
+    };
+    let fields = parse_message_type(&format!("message m {{ {} }}", HEADER.split(',').map(field).collect::<String>()));
+    let (_folder, path) = scratch("trips");
+    let file = std::fs::File::create(&path).unwrap();
+    let mut writer = SerializedFileWriter::new(file, Arc::new(fields.unwrap()), Arc::default()).unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    for text in ROW.split(',') {
+        let mut column = group.next_column().unwrap().unwrap();
+        match column.untyped() {
+            ColumnWriter::ByteArrayColumnWriter(writer) => writer.write_batch(&[text.into()], None, None),
+            ColumnWriter::Int32ColumnWriter(writer) => writer.write_batch(&[value as i32], None, None),
+            ColumnWriter::Int64ColumnWriter(writer) => writer.write_batch(&[value as i64], None, None),
+            ColumnWriter::DoubleColumnWriter(writer) => writer.write_batch(&[value], None, None),
+            _ => unreachable!("no test writes another type"),
+        }
+        .unwrap();
+        column.close().unwrap();
+    }
+    group.close().unwrap();
+    writer.close().unwrap();
+    Reader::open(path, &schema())
+}
+
+#[test]
+fn both_formats_give_back_what_was_written() {
+    for (name, rows) in [("a.csv", 0), ("a.parquet", 0), ("a.csv", 5000), ("a.parquet", 70_000)] {
+        let (_folder, path) = scratch(name);
+        write_synthetic(&path, rows);
+        let (mut reader, mut next_row) = (Reader::open(&path, &schema()).unwrap(), 0);
+        for driver in synthesize(&schema(), rows, 1) {
+            let run = reader.next().unwrap().unwrap();
+            assert_eq!((run.driver_id, run.first_row, run.trips.unwrap()), (driver.id, next_row, driver.trips));
+            next_row += run.rows;
+        }
+        assert!(reader.next().is_none());
+    }
+}
+
+#[test]
+fn a_bad_value_is_named_by_line_and_column_with_what_is_allowed() {
+    for (column, value, expected) in [
+        ("duration_s", "0", r#""0" is not a whole number from 1 to 65535"#),
+        ("tip_cents", "131072", r#""131072" is not a whole number from 0 to 131071"#),
+        ("tip_cents", "2.50", r#""2.50" is not a whole number"#),
+        ("wait_s", "-1", r#""-1" is not a whole number"#),
+        ("rider_fare_cents", "99999999999999999999", "is not a whole number"),
+        ("surge_pct", "", "it is empty"),
+        ("city", "atlantis", "atlantis"),
+        ("platform", "zeppelin", "zeppelin"),
+        ("service", "taxi", "ride, delivery, grocery or parcel"),
+        ("started_at", "2024-03-01T17:30:00", "RFC 3339"),
+        ("started_at", "2009-12-31T23:59:59-05:00", "2010 to 2041"),
+    ] {
+        let message = complaint(csv(format!("{HEADER}\n{ROW}\n{}\n", row_with(column, value))));
+        assert!(message.starts_with(&format!("line 3, column {column}: ")) && message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn lines_are_counted_as_an_editor_counts_them() {
+    let (two_lines, bad) = (row_with("driver_id", "\"a\nb\""), row_with("wait_s", "x"));
+    for (ending, last) in [("\n", "\n"), ("\n", ""), ("\r\n", "\r\n"), ("\r\n", "")] {
+        let text = [HEADER, &two_lines, "", ROW, "", &bad].join(ending) + last;
+        assert!(complaint(csv(text)).starts_with("line 7, column wait_s"));
+    }
+}
+
+#[test]
+fn a_bad_value_spoils_only_its_own_run() {
+    let (bob, bad) = (row_with("driver_id", "bob"), row_with("wait_s", "x"));
+    let runs = csv([HEADER, ROW, &bad, ROW, &bob, ROW].join("\n")).unwrap().map(Result::unwrap);
+    let runs: Vec<_> = runs.map(|run| (run.driver_id, run.first_row, run.rows, run.trips.is_ok())).collect();
+    assert_eq!(runs, [("ann".into(), 0, 3, false), ("bob".into(), 3, 1, true), ("ann".into(), 4, 1, true)]);
+}
+
+#[test]
+fn a_run_that_is_cut_short_is_never_yielded() {
+    let mut reader = csv([HEADER, ROW, &ROW[..36], ROW].join("\n")).unwrap();
+    assert!(reader.next().unwrap().unwrap_err().to_string().starts_with("line 3, column platform"));
+    assert!(reader.next().is_none());
+    assert!(complaint(csv(format!("{HEADER}\n{ROW},1"))).starts_with("line 2, column 14"));
+}
+
+#[test]
+fn a_spreadsheets_habits_are_tolerated() {
+    let reversed = |line: &str| line.rsplit(',').collect::<Vec<_>>().join(",");
+    let row = reversed(&row_with("rider_fare_cents", " 1500.0"));
+    let text = format!(
+        "\u{feff}{}\r\n{}\r\n",
+        reversed(HEADER).replace("city", "note,City"),
+        row.replace("boston", "\"a, b\",boston")
+    );
+    assert_eq!(csv(&text).unwrap().next().unwrap().unwrap().driver_id, "ann");
+    assert_eq!(first_trip(csv(text)), first_trip(csv([HEADER, ROW].join("\n"))));
+}
+
+#[test]
+fn every_column_must_come_once_except_a_drivers_own_id() {
+    assert!(complaint(csv("")).starts_with("there is no column driver_id"));
+    assert!(complaint(csv(HEADER.replace("tip_", "tips_"))).starts_with("there is no column tip_cents"));
+    assert_eq!(complaint(csv(format!("{HEADER},city"))), "there are two columns named city");
+    let (_folder, path) = scratch("mine.csv");
+    std::fs::write(&path, [&HEADER[10..], &ROW[4..], &ROW[4..]].join("\n")).unwrap();
+    assert_eq!(Reader::own(&path, &schema()).unwrap().check().unwrap(), Totals { runs: 1, rows: 2 });
+}
+
+#[test]
+fn parquet_numbers_may_be_of_any_type_but_must_be_whole() {
+    let fare = |physical, logical, value| parquet_with("rider_fare_cents", physical, logical, value);
+    assert_eq!(first_trip(fare("int32", "(UINT_16)", 7.0)).rider_fare_cents, Some(7));
+    assert_eq!(first_trip(fare("int64", "(DECIMAL(18, 3))", 7000.0)).rider_fare_cents, Some(7));
+    assert_eq!(first_trip(fare("double", "", 7.0)).rider_fare_cents, Some(7));
+    assert_eq!(first_trip(fare("double", "", f64::NAN)).rider_fare_cents, None);
+    assert!(complaint(fare("double", "", 7.5)).starts_with(r#"row 1, column rider_fare_cents: "7.5" is not"#));
+    assert!(complaint(fare("int64", "(DECIMAL(18, 3))", 7001.0)).contains("7.001"));
+    assert!(complaint(fare("int32", "(DATE)", 7.0)).starts_with("column rider_fare_cents is of a type"));
+}
+
+#[test]
+fn a_parquet_time_is_taken_as_the_wall_clock_unless_that_is_lost() {
+    let time = |logical| parquet_with("started_at", "int64", logical, 1_709_314_200e6);
+    assert_eq!(first_trip(time("(TIMESTAMP(MICROS, false))")).started_at.local().to_string(), "2024-03-01 17:30:00");
+    assert!(complaint(time("(TIMESTAMP(MICROS, true))")).contains("the local time of day is lost"));
+}
+
+#[test]
+fn a_mangled_file_never_causes_a_panic() {
+    for name in ["a.csv", "a.parquet"] {
+        let (_folder, path) = scratch(name);
+        write_synthetic(&path, 12);
+        let (whole, schema) = (std::fs::read(&path).unwrap(), schema());
+        for index in 0..whole.len() {
+            let mut bytes = whole.clone();
+            bytes[index] ^= 1 << (index % 8);
+            std::fs::write(&path, bytes).unwrap();
+            let _ = Reader::open(&path, &schema).and_then(Reader::check);
+        }
+    }
+}
