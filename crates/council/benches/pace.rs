@@ -11,9 +11,11 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use processes::Processes;
-use tokio::time::sleep;
+use tokio::time::{interval, sleep};
 
 const IDLE: Duration = Duration::from_secs(10);
+/// Between one entry's block and the next entry: longer than the spacing of blocks.
+const PAUSE: Duration = Duration::from_millis(60);
 const SECONDS_A_TICK: f64 = 0.01;
 
 #[tokio::main(flavor = "current_thread")]
@@ -37,8 +39,9 @@ async fn measure(size: usize) {
     let share = (cpu_seconds(&council) - before) / IDLE.as_secs_f64() / size as f64;
     println!("  idle: {:.1}% of a core and {} MB each", 100.0 * share, resident_mb(&council) / size);
 
-    waits(&mut council, "short entries", 200, 0).await;
+    waits(&mut council, "short entries", 100, 0).await;
     waits(&mut council, "entries of 1 MB", 10, 1_000_000).await;
+    stream(&mut council).await;
     let down: Vec<_> = (size - (size - 1) / 3..size).collect();
     council.kill(&down).await;
     waits(&mut council, "f neighbours just killed", 2 * size, 0).await;
@@ -50,7 +53,7 @@ async fn waits(council: &mut Processes, label: &str, count: usize, padding: usiz
     let mut waits = Vec::new();
     let before = cpu_seconds(council);
     for index in 0..count {
-        sleep(Duration::from_millis(20)).await;
+        sleep(PAUSE).await;
         let entry = format!("{label} {index} {}", "x".repeat(padding));
         let start = Instant::now();
         council.submit(0, &entry).await;
@@ -61,6 +64,21 @@ async fn waits(council: &mut Processes, label: &str, count: usize, padding: usiz
     waits.sort();
     let [median, p95, max] = [count / 2, count * 95 / 100, count - 1].map(|rank| waits[rank].as_millis());
     println!("  {label} ({count}): median {median} ms, p95 {p95} ms, most {max} ms; {cpu:.1} ms of CPU a member each");
+}
+
+/// Submits 500 entries a second, of 1 kB each, to all members in turn.
+async fn stream(council: &mut Processes) {
+    const COUNT: usize = 2500;
+    let size = council.children.len();
+    let entry = |index: usize| format!("{index:1000}");
+    let (start, before, mut ticks) = (Instant::now(), cpu_seconds(council), interval(Duration::from_millis(2)));
+    for index in 0..COUNT {
+        ticks.tick().await;
+        council.submit(index % size, &entry(index)).await;
+    }
+    let share = (cpu_seconds(council) - before) / start.elapsed().as_secs_f64() / size as f64;
+    council.wait_for(0, &entry(COUNT - 1), |_| ()).await;
+    println!("  500 entries a second: {:.0}% of a core each", 100.0 * share);
 }
 
 /// The sum, over the running members, of the numbers at `places` after the name in `/proc/PID/stat`.

@@ -18,6 +18,8 @@ pub const MAX_BLOCK_ENTRIES: usize = 4096;
 pub struct Header {
     /// Counts from 1, without gaps.
     pub height: u64,
+    /// The round of agreement in which it was proposed. Rounds that fail make no block, so these have gaps.
+    pub round: u64,
     /// The digest of the previous header.
     pub parent: Digest,
     /// The proposer's clock, in milliseconds of Unix time. It is later than the parent's, and honest voters found it

@@ -10,7 +10,6 @@ use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::blake3;
 use commonware_parallel::Sequential;
 use commonware_utils::sys_rng;
-use ledgerline_sharing::Digest;
 
 use crate::chain::Finalization;
 use crate::keys::{Scheme, VOTE_NAMESPACE};
@@ -19,6 +18,12 @@ use crate::{Block, Header};
 /// The public key of the whole council: a BLS12-381 point of G2, compressed.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct GroupKey(pub [u8; 96]);
+
+impl GroupKey {
+    pub(crate) fn verifier(&self) -> Option<Scheme> {
+        Some(Scheme::certificate_verifier(VOTE_NAMESPACE, DecodeExt::decode(Copying(&self.0)).ok()?))
+    }
+}
 
 impl fmt::Display for GroupKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -63,20 +68,18 @@ pub struct Certificate {
     view: u64,
     parent_view: u64,
     /// The threshold signatures on the vote to finalize, and on the view alone.
-    signatures: [[u8; 48]; 2],
+    signatures: [u8; 96],
 }
 
 impl Certificate {
     pub(crate) fn new(finalization: &Finalization, descendants: Vec<Header>) -> Self {
         let Proposal { round, parent, .. } = finalization.proposal;
-        let pair: [u8; 96] = finalization.certificate.encode_fixed();
-        let signatures = [0, 48].map(|start| std::array::from_fn(|i| pair[start + i]));
         Self {
             descendants,
             epoch: round.epoch().get(),
             view: round.view().get(),
             parent_view: parent.get(),
-            signatures,
+            signatures: finalization.certificate.encode_fixed(),
         }
     }
 
@@ -88,19 +91,10 @@ impl Certificate {
         let round = Round::new(Epoch::new(self.epoch), View::new(self.view));
         let finalization = Finalization {
             proposal: Proposal::new(round, View::new(self.parent_view), blake3::Digest(signed.0)),
-            certificate: DecodeExt::decode(Copying(self.signatures.as_flattened())).map_err(|_| Forged::Signature)?,
+            certificate: DecodeExt::decode(Copying(&self.signatures)).map_err(|_| Forged::Signature)?,
         };
-        let group = DecodeExt::decode(Copying(&group.0)).map_err(|_| Forged::Signature)?;
-        let scheme = Scheme::certificate_verifier(VOTE_NAMESPACE, group);
+        let scheme = group.verifier().ok_or(Forged::Signature)?;
         if finalization.verify(&mut sys_rng(), &scheme, &Sequential) { Ok(()) } else { Err(Forged::Signature) }
-    }
-
-    /// The view that made this certificate, and that view's random value, which nobody knew before its first votes.
-    ///
-    /// A view has one value, but a block may have certificates from several views, and leaders can steer which views
-    /// make certificates. So a draw must name its view in advance, and take the value through an entry.
-    pub fn beacon(&self) -> (u64, Digest) {
-        (self.view, Digest::of("council beacon", &self.signatures[1]))
     }
 }
 

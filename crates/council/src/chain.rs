@@ -68,13 +68,13 @@ impl Read for Entries {
 pub struct Link(Block);
 
 impl Link {
-    fn new(height: u64, parent: Digest, time_ms: u64, entries: Vec<Bytes>) -> Self {
-        Self(Block { header: Header { height, parent, time_ms, entries: Header::commit(&entries) }, entries })
+    fn new(height: u64, round: u64, parent: Digest, time_ms: u64, entries: Vec<Bytes>) -> Self {
+        Self(Block { header: Header { height, round, parent, time_ms, entries: Header::commit(&entries) }, entries })
     }
 
     /// The block of height 0, which every member knows and none delivers.
     pub fn genesis(group: &GroupKey) -> Digested<Self> {
-        Self::new(0, Digest::of("council genesis", group), 0, Vec::new()).digested()
+        Self::new(0, 0, Digest::of("council genesis", group), 0, Vec::new()).digested()
     }
 
     fn digested(self) -> Digested<Self> {
@@ -90,8 +90,9 @@ impl Link {
         self.0.entries.iter().map(|entry| pool::name(entry)).collect()
     }
 
-    fn prefix(&self) -> (u64, [u8; 32], u64) {
-        (self.0.header.height, self.0.header.parent.0, self.0.header.time_ms)
+    fn prefix(&self) -> (u64, u64, [u8; 32], u64) {
+        let Header { height, round, parent, time_ms, .. } = self.0.header;
+        (height, round, parent.0, time_ms)
     }
 }
 
@@ -112,14 +113,15 @@ impl Read for Link {
     type Cfg = ();
 
     fn read_cfg(buf: &mut impl Buf, (): &()) -> Result<Self, Error> {
-        Ok(Self::new(u64::read(buf)?, Digest(ReadExt::read(buf)?), u64::read(buf)?, Entries::read(buf)?.0))
+        let (height, round, parent, time_ms) = Read::read_cfg(buf, &Default::default())?;
+        Ok(Self::new(height, round, Digest(parent), time_ms, Entries::read(buf)?.0))
     }
 }
 
 impl BoundedBlock for Link {
     fn max_encode_size((): &()) -> usize {
         // The prefix, then varints of at most three bytes for the count and for each length.
-        48 + 3 * (1 + MAX_BLOCK_ENTRIES) + MAX_BLOCK_BYTES
+        56 + 3 * (1 + MAX_BLOCK_ENTRIES) + MAX_BLOCK_BYTES
     }
 }
 
@@ -150,6 +152,7 @@ pub struct Rules {
     /// The height up to which the pool has been rid of final entries.
     pub settled: watch::Receiver<u64>,
     pub heartbeat: Duration,
+    pub spacing: Duration,
 }
 
 impl Application<Context> for Rules {
@@ -159,7 +162,7 @@ impl Application<Context> for Rules {
     type Input = ();
 
     /// Proposes as soon as there is an entry, and an empty block when the heartbeat is due.
-    async fn propose(&mut self, _: Turn, mut ancestry: impl Ancestry<Link>, (): ()) -> Option<Digested<Link>> {
+    async fn propose(&mut self, (_, turn): Turn, mut ancestry: impl Ancestry<Link>, (): ()) -> Option<Digested<Link>> {
         let parent = ancestry.peek()?.inner().0.header;
         let unsettled = parent.height.saturating_sub(*self.settled.borrow()).min(MAX_UNSETTLED);
         let mut proposed = HashSet::new();
@@ -168,6 +171,9 @@ impl Application<Context> for Rules {
         }
         let age = Duration::from_millis(now_ms().saturating_sub(parent.time_ms));
         let some_entries = async {
+            if age < self.spacing {
+                sleep(self.spacing - age).await;
+            }
             loop {
                 let grown = self.pool.grown.notified();
                 match self.pool.fill(&proposed) {
@@ -177,12 +183,17 @@ impl Application<Context> for Rules {
             }
         };
         let entries = timeout(self.heartbeat.saturating_sub(age), some_entries).await.unwrap_or_default();
-        Some(Link::new(parent.height + 1, parent.digest(), now_ms().max(parent.time_ms + 1), entries).digested())
+        let time_ms = now_ms().max(parent.time_ms + 1);
+        Some(Link::new(parent.height + 1, turn.round.view().get(), parent.digest(), time_ms, entries).digested())
     }
 
-    async fn verify(&mut self, _: Turn, mut ancestry: impl Ancestry<Link>) -> bool {
+    async fn verify(&mut self, (_, turn): Turn, mut ancestry: impl Ancestry<Link>) -> bool {
         let (Some(block), Some(parent)) = (ancestry.next().await, ancestry.next().await) else { return false };
-        match timely(block.inner().0.header.time_ms, parent.inner().0.header.time_ms, now_ms()) {
+        let header = block.inner().0.header;
+        if header.round != turn.round.view().get() {
+            return false;
+        }
+        match timely(header.time_ms, parent.inner().0.header.time_ms, now_ms()) {
             Some(wait) if wait.is_zero() => true,
             // The engine drops this wait when the view times out.
             Some(wait) => sleep(wait).map(|()| true).await,
@@ -221,7 +232,7 @@ mod tests {
     fn a_block_over_any_limit_does_not_decode() {
         let decodes = |lengths: &[usize]| {
             let entries = lengths.iter().map(|&length| vec![0; length].into()).collect();
-            let bytes = Link::new(1, Digest::default(), 1, entries).encode();
+            let bytes = Link::new(1, 1, Digest::default(), 1, entries).encode();
             Link::decode(bytes.clone()).inspect(|_| assert!(bytes.len() <= Link::max_encode_size(&()))).is_ok()
         };
         assert!(decodes(&[MAX_ENTRY_BYTES, MAX_ENTRY_BYTES]));

@@ -36,12 +36,22 @@ pub struct Config {
     pub members: Vec<Member>,
     /// The time between the empty blocks of an idle council. It must be the same at every member.
     pub heartbeat: Duration,
+    /// The least time that this member leaves between a block and its own proposal. A block costs every member the
+    /// same signatures however little it holds, so this caps what a steady trickle of entries costs.
+    pub spacing: Duration,
 }
 
 impl Config {
-    /// Settings with a heartbeat of one second.
+    /// Settings with a heartbeat of one second, and at most twenty blocks a second.
     pub fn new(folder: PathBuf, identity: Seed, listen: SocketAddr, members: Vec<Member>) -> Self {
-        Self { folder, identity, listen, members, heartbeat: Duration::from_secs(1) }
+        Self {
+            folder,
+            identity,
+            listen,
+            members,
+            heartbeat: Duration::from_secs(1),
+            spacing: Duration::from_millis(50),
+        }
     }
 }
 

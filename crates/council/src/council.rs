@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::{Mutex, mpsc, watch};
 
+use crate::beacon::Beacons;
 use crate::config::Seats;
 use crate::engine::Engine;
 use crate::keys::{self, Keys};
@@ -19,6 +20,7 @@ const READ_AHEAD: usize = 8;
 #[derive(Clone)]
 pub struct Council {
     pool: Arc<Pool>,
+    beacons: Beacons,
     /// Closes when the engine ends.
     alive: watch::Receiver<()>,
     running: Arc<Mutex<Option<Running<()>>>>,
@@ -41,14 +43,15 @@ impl Council {
         let pool = Arc::new(Pool::new(seats.all().len(), seats.mine.into()));
         let (out, blocks) = mpsc::channel(READ_AHEAD);
         let (living, alive) = watch::channel(());
-        let engine = Engine { config: config.clone(), seats, group, pool: pool.clone() };
+        let beacons = Beacons::default();
+        let engine = Engine { config: config.clone(), seats, group, pool: pool.clone(), beacons: beacons.clone() };
         let running = Running::start(&config, async move |context| {
             let _living = living;
             if let Err(error) = engine.run(context, stored, (from_height.max(1), out)).await {
                 tracing::error!(?error, "this council member has stopped");
             }
         })?;
-        Ok((Self { pool, alive, running: Arc::new(Mutex::new(Some(running))) }, Blocks(blocks)))
+        Ok((Self { pool, beacons, alive, running: Arc::new(Mutex::new(Some(running))) }, Blocks(blocks)))
     }
 
     /// Offers an entry to the log, through every member.
@@ -59,6 +62,12 @@ impl Council {
     pub fn submit(&self, entry: Bytes) -> Result<(), Rejected> {
         self.alive.has_changed().map_err(|_| Rejected::Stopped)?;
         self.pool.submit(&entry)
+    }
+
+    /// The proof of the beacon's value in `round`, for [`GroupKey::beacon`], if this member saw that round end and
+    /// it is among the last few thousand. A member that was away, or has restarted since, may lack it.
+    pub fn beacon(&self, round: u64) -> Option<Vec<u8>> {
+        self.beacons.proof(round).map(Vec::from)
     }
 
     /// Stops the member, and waits until its port and its folder are free.

@@ -15,6 +15,7 @@ use commonware_utils::NonZeroDuration;
 use futures::FutureExt;
 use tokio::sync::{mpsc, watch};
 
+use crate::beacon::Beacons;
 use crate::chain::{Finalization, Link, Marshal, Rules};
 use crate::config::Seats;
 use crate::feed::{Feed, Settler};
@@ -42,6 +43,7 @@ pub struct Engine {
     pub seats: Seats,
     pub group: GroupKey,
     pub pool: Arc<Pool>,
+    pub beacons: Beacons,
 }
 
 /// What the engine votes with.
@@ -62,7 +64,7 @@ impl Engine {
         stored: Option<Keys>,
         (from_height, out): (u64, mpsc::Sender<CertifiedBlock>),
     ) -> Result<(), Error> {
-        let Self { config, seats, group, pool } = &self;
+        let Self { config, seats, group, pool, .. } = &self;
         let namespace = [b"ledgerline council ", &group.0[..]].concat();
         let mut mesh = Mesh::new(&context, seats, config.listen, &namespace);
         let channels = [Channel::Votes, Channel::Certificates, Channel::MissingCertificates].map(|id| mesh.open(id));
@@ -113,8 +115,8 @@ impl Engine {
     }
 
     fn vote(&self, context: &Context, ballot: Ballot, floor: Option<Finalization>) -> Handle<()> {
-        let heartbeat = self.config.heartbeat;
-        let rules = Rules { pool: self.pool.clone(), settled: ballot.settled, heartbeat };
+        let Config { heartbeat, spacing, .. } = self.config;
+        let rules = Rules { pool: self.pool.clone(), settled: ballot.settled, heartbeat, spacing };
         let automaton = Inline::new(context.child("rules"), rules, ballot.marshal, EPOCHS);
         let config = simplex::Config {
             scheme: ballot.scheme,
@@ -122,7 +124,7 @@ impl Engine {
             blocker: ballot.oracle,
             automaton: automaton.clone(),
             relay: automaton.clone(),
-            reporter: Reporters::from((automaton, ballot.position)),
+            reporter: Reporters::from((Reporters::from((ballot.position, self.beacons.clone())), automaton)),
             track_historical_votes: false,
             strategy: Sequential,
             partition: "votes".into(),

@@ -91,6 +91,28 @@ async fn a_forged_block_is_refused() {
 }
 
 #[tokio::test]
+async fn every_round_has_one_beacon_value_even_if_it_made_no_block() {
+    let mut council = Threads::found(4).await;
+    for index in 0..4 {
+        council.commit(index, format!("member {index} is up")).await;
+    }
+    council.stop(3).await;
+    for index in 0..12 {
+        council.commit(index % 3, format!("entry {index}")).await;
+    }
+    let rounds: Vec<_> = council.log.iter().map(|certified| certified.block.header.round).collect();
+    let failed = rounds.windows(2).rfind(|pair| pair[1] > pair[0] + 1).expect("the stopped member had a turn")[1] - 1;
+    let values = [failed, failed + 1].map(|round| {
+        let proofs: Vec<_> = (0..3).filter_map(|index| council.member(index).beacon(round)).collect();
+        assert!(proofs.iter().all(|proof| *proof == proofs[0]));
+        assert_eq!(council.group.beacon(round + 1, &proofs[0]), None);
+        council.group.beacon(round, &proofs[0]).unwrap()
+    });
+    assert_ne!(values[0], values[1]);
+    assert_eq!(council.member(0).beacon(failed + 1000), None);
+}
+
+#[tokio::test]
 async fn the_log_grows_with_a_quorum_and_only_then() {
     let mut council = Threads::found(4).await;
     council.commit(0, "all are up").await;
