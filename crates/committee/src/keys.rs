@@ -8,6 +8,8 @@ use ed25519_dalek::Signer;
 use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
+use crate::Member;
+
 type Kem = hpke::kem::X25519HkdfSha256;
 type Kdf = hpke::kdf::HkdfSha256;
 type Aead = hpke::aead::AesGcm128;
@@ -80,6 +82,22 @@ impl FromStr for PublicKey {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         hex::FromHex::from_hex(text).map(Self)
+    }
+}
+
+/// The secrets that a member brings to its seat.
+#[derive(Clone)]
+pub struct Keys {
+    /// Signs its notes.
+    pub signing: SigningKey,
+    /// Opens the parcels that reach it through others.
+    pub epoch: EpochSecret,
+}
+
+impl Keys {
+    /// The public halves.
+    pub fn member(&self) -> Member {
+        Member { id: self.signing.public(), epoch_key: self.epoch.public() }
     }
 }
 

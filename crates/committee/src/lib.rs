@@ -1,7 +1,39 @@
-//! What a committee does with its shares.
+//! What a committee does with its shares, with no sockets, disks or clocks. `docs/protocol.md` is the specification.
+//!
+//! A protocol is a plain async function over a [`Context`], which every member runs on its own shares:
+//!
+//! ```
+//! # use ledgerline_committee::{Context, Halt};
+//! # use ledgerline_sharing::{Fp, Product, Shares};
+//! async fn total(cx: &mut Context, price: &Shares, amount: &Shares) -> Result<Fp, Halt> {
+//!     let sums = cx.multiply(&[Product::inner(price, amount)]).await?;
+//!     Ok(cx.open(&sums[0]).await?[0])
+//! }
+//! ```
+//!
+//! A [`Worker`] runs such a [`Program`] for one member, attempt after attempt, until one gives a result. Its host feeds
+//! it messages and the time, and gets back messages to send, the result, and [`Verdict`]s on those who lied.
 
+mod attempt;
+mod conduct;
+mod context;
+pub mod gadget;
 mod keys;
+pub mod message;
+pub mod note;
 mod parties;
+mod protocol;
+mod task;
+mod upload;
+mod verdict;
+mod worker;
 
-pub use keys::{EpochKey, EpochSecret, PublicKey, Signature, SigningKey};
+pub use conduct::{Conduct, Honest, Moment};
+pub use context::{Context, Halt};
+pub use keys::{EpochKey, EpochSecret, Keys, PublicKey, Signature, SigningKey};
 pub use parties::{Committee, Member};
+pub use protocol::{SealKey, SealedTable, rescue, transfer};
+pub use task::{Input, Place, Plan, Program, Task, Ticket, one_of_each};
+pub use upload::{Upload, UploadError};
+pub use verdict::{Evidence, Offence, Verdict};
+pub use worker::{Bench, Event, Host, Worker};

@@ -1,6 +1,7 @@
 //! Who takes part in a task.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_sharing::polynomial::MOST_SEATS;
 
 use crate::{EpochKey, PublicKey};
 
@@ -34,6 +35,11 @@ impl Committee {
     /// 2t+1.
     pub fn quorum(&self) -> usize {
         2 * self.t() + 1
+    }
+
+    /// Whether it has 3t+1 seats for some t of at least one, and no more than the field code allows.
+    pub fn is_sound(&self) -> bool {
+        self.n() % 3 == 1 && (4..=MOST_SEATS).contains(&self.n())
     }
 
     /// Where a node sits, if it does.

@@ -1,0 +1,273 @@
+//! One member's run of one plan: it carries out the steps that its program asks for.
+//!
+//! A step ends when every speaker has been heard, or, in an opening, when 2t+1 shares agree. Only notes that were signed
+//! under this member's own view count. Finished steps are kept, to check latecomers and to help those who fell behind.
+
+mod opening;
+mod step;
+mod witness;
+
+use std::collections::BTreeSet;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Poll, Waker};
+
+use bytes::Bytes;
+use ledgerline_sharing::dealing::ParcelError;
+use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
+
+use self::step::Step;
+use crate::context::{Reply, Round, Slot, Speech};
+use crate::message::{Message, Word};
+use crate::note::{Header, Note, Purpose, Signed};
+use crate::{Conduct, Context, Evidence, Halt, Keys, Moment, Place, Plan, Program, Task, Verdict};
+
+/// What stays fixed through an attempt.
+pub(crate) struct Setting {
+    pub id: Digest,
+    pub task: Arc<Task>,
+    pub plan: Plan,
+    pub me: Place,
+    pub keys: Arc<Keys>,
+    pub conduct: Arc<dyn Conduct>,
+}
+
+/// The result's name, and the result.
+type Ending<O> = Result<(Digest, O), Halt>;
+
+/// What an attempt leaves for its worker to act on.
+pub(crate) struct Effects<O> {
+    pub sends: Vec<(Place, Message)>,
+    pub verdicts: Vec<Verdict>,
+    pub ending: Option<Ending<O>>,
+    /// Something happened that can happen only a bounded number of times, so the clock may start again.
+    pub progress: bool,
+}
+
+impl<O> Default for Effects<O> {
+    fn default() -> Self {
+        Self { sends: Vec::new(), verdicts: Vec::new(), ending: None, progress: false }
+    }
+}
+
+pub(crate) struct Attempt<O> {
+    pub setting: Arc<Setting>,
+    pub effects: Effects<O>,
+    /// Dropping the program drops every pad, blind and mask that it made.
+    program: Option<Pin<Box<dyn Future<Output = Ending<O>> + Send>>>,
+    slot: Arc<Mutex<Slot>>,
+    secret: Seed,
+    view: Digest,
+    steps: Vec<Step>,
+    accused: BTreeSet<Place>,
+}
+
+impl<O: Send> Attempt<O> {
+    pub fn start<P: Program<Output = O>>(setting: Setting, program: Arc<P>, secret: Seed) -> Self {
+        let (setting, slot) = (Arc::new(setting), Arc::<Mutex<Slot>>::default());
+        let mut cx = Context::new(setting.clone(), slot.clone(), Prg::new(&secret.derive(&"program")));
+        let program = Box::pin(async move {
+            let output = program.run(&mut cx).await?;
+            cx.settle().await?;
+            Ok((cx.view(), output))
+        });
+        let mut attempt = Self {
+            view: setting.id,
+            setting,
+            effects: Effects::default(),
+            program: Some(program),
+            slot,
+            secret,
+            steps: Vec::new(),
+            accused: BTreeSet::new(),
+        };
+        attempt.resume();
+        attempt
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.program.is_some()
+    }
+
+    /// Whether `step` has begun here. Words about later steps have to wait.
+    pub fn has_reached(&self, step: usize) -> bool {
+        step < self.steps.len()
+    }
+
+    /// Takes a word about a step that [has begun](Self::has_reached).
+    pub fn receive(&mut self, from: Place, step: usize, word: Word) {
+        match word {
+            Word::Note { note, parcel } => self.take_note(step, note, parcel),
+            Word::Missing(speakers) => self.hear_complaint(step, from, &speakers),
+            Word::Demand(member) => self.hand_over(step, from, member),
+            Word::Handover { note, waybill, ciphertext } => self.take_handover(step, note, waybill, ciphertext),
+            Word::Rejected(rejection) => self.hear_rejection(step, rejection),
+            Word::Differs(headers) => headers.iter().take(MOST_SHOWN).for_each(|theirs| self.compare(theirs)),
+        }
+        while self.is_running() && self.finish_step() {
+            self.resume();
+        }
+    }
+
+    pub fn halt(&mut self, why: Halt) {
+        if self.program.take().is_some() {
+            self.effects.ending = Some(Err(why));
+        }
+    }
+
+    /// Runs the program up to its next step, and begins that.
+    fn resume(&mut self) {
+        let Some(program) = &mut self.program else { return };
+        self.effects.progress = true;
+        if let Poll::Ready(ending) = program.as_mut().poll(&mut std::task::Context::from_waker(Waker::noop())) {
+            (self.program, self.effects.ending) = (None, Some(ending));
+            return;
+        }
+        let request = self.slot.lock().expect("nothing panics while it holds the slot").request.take();
+        let (round, speech) = request.expect("a program waits for nothing but its context");
+        let listens = round.overheard || self.setting.task.computes(self.setting.me);
+        self.steps.push(Step::new(round, self.view));
+        self.speak(speech);
+        if !listens {
+            self.halt(Halt::Dismissed);
+        }
+    }
+
+    fn speak(&mut self, speech: Speech) {
+        let (setting, step) = (self.setting.clone(), self.steps.len() - 1);
+        let (body, parcels) = match speech {
+            Speech::Silence => return,
+            Speech::Elements(elements) => (Bytes::copy_from_slice(Fp::as_bytes(&elements)), Vec::new()),
+            Speech::Dealing(dealing) => {
+                (borsh::to_vec(&dealing.commitment).expect("a vector accepts every write").into(), dealing.parcels)
+            }
+        };
+        let Round { purpose, overheard, .. } = self.steps[step].round;
+        let header =
+            Header { attempt: setting.id, step, speaker: setting.me, purpose, view: self.view, body: self.view };
+        let note = Note::new(header, body, &setting.keys.signing);
+        for place in setting.plan.everybody().filter(|&place| overheard || setting.task.computes(place)) {
+            self.send(place, step, Word::Note { note: note.clone(), parcel: parcels.get(place).cloned() });
+        }
+        self.steps[step].notes.insert(setting.me, note);
+        self.steps[step].parcels = parcels;
+    }
+
+    /// Records a note, and examines it if it is of use.
+    fn take_note(&mut self, step: usize, note: Note, parcel: Option<Bytes>) {
+        if !self.record(step, &note) || self.steps[step].heard.contains(&note.header().speaker) {
+            return;
+        }
+        let Round { purpose, len, .. } = self.steps[step].round;
+        let Setting { task, me, conduct, .. } = &*self.setting.clone();
+        let vector = if purpose.deals() {
+            let Some(commitment) = note.commitment().filter(|c| c.fits(task.committee.n(), len)) else { return };
+            if task.computes(*me) {
+                let Some(parcel) = parcel else { return };
+                match commitment.unpack(&note.header().context(), *me, &parcel) {
+                    Ok(shares) => shares,
+                    Err(ParcelError::Foreign) => return,
+                    Err(ParcelError::Faulty) => {
+                        conduct.examining(note.header());
+                        return self.accuse(note.header().speaker, Evidence::BadParcel { note, member: *me, parcel });
+                    }
+                }
+            } else {
+                Shares::default()
+            }
+        } else {
+            let Some(elements) = Fp::from_bytes(&note.body).filter(|elements| elements.len() == len) else { return };
+            elements.into()
+        };
+        conduct.examining(note.header());
+        self.steps[step].hear(note.header().speaker, vector);
+        if purpose.opens() {
+            self.weigh_share(step, note.header().speaker);
+        }
+    }
+
+    /// Keeps the first genuine note of each speaker. Returns whether this is that note, signed under this member's view.
+    fn record(&mut self, step: usize, note: &Note) -> bool {
+        let (header, here) = (note.header(), &self.steps[step]);
+        if header.attempt != self.setting.id || header.step != step || !here.round.speakers.contains(&header.speaker) {
+            return false;
+        }
+        match here.notes.get(&header.speaker) {
+            Some(first) if first.signed == note.signed && first.body == note.body => {}
+            Some(_) => {
+                self.compare(&note.signed);
+                return false;
+            }
+            None if note.is_genuine(&self.setting.task) => {
+                drop(self.steps[step].notes.insert(header.speaker, note.clone()))
+            }
+            None => return false,
+        }
+        let agrees = header.view == self.steps[step].view && header.purpose == self.steps[step].round.purpose;
+        if !agrees {
+            self.show_view(step);
+        }
+        agrees
+    }
+
+    /// Shows everybody the headers behind this member's view, so that whoever holds a rival one can name its signer.
+    fn show_view(&mut self, step: usize) {
+        if std::mem::replace(&mut self.steps[step].shown, true) {
+            return;
+        }
+        let latest = self.steps[..step].iter().rev().filter(|earlier| !earlier.round.purpose.opens());
+        let headers: Vec<_> = latest.flat_map(|s| s.notes.values().map(|note| note.signed)).take(MOST_SHOWN).collect();
+        for place in self.setting.clone().plan.everybody() {
+            self.send(place, step.saturating_sub(1), Word::Differs(headers.clone()));
+        }
+    }
+
+    /// Names the speaker if it signed both `theirs` and the header that this member holds for that step.
+    fn compare(&mut self, theirs: &Signed) {
+        let Header { attempt, step, speaker, .. } = theirs.header;
+        let Some(mine) = self.steps.get(step).and_then(|step| step.notes.get(&speaker)).map(|note| note.signed) else {
+            return;
+        };
+        if attempt == self.setting.id && mine.header != theirs.header && theirs.is_genuine(&self.setting.task) {
+            self.accuse(speaker, Evidence::TwoVersions([mine, *theirs]));
+        }
+    }
+
+    /// Hands the current step's vectors to the program, if they are all there.
+    fn finish_step(&mut self) -> bool {
+        let index = self.steps.len() - 1;
+        let purpose = self.steps[index].round.purpose;
+        let Some(mut vectors) = self.steps[index].take_vectors() else { return false };
+        self.setting.conduct.heard(Moment { attempt: self.setting.id, step: index, purpose }, &vectors);
+        if purpose.opens() {
+            vectors = vec![self.conclude_opening(index, vectors)];
+        }
+        self.view = self.steps[index].next_view();
+        self.slot.lock().expect("nothing panics while it holds the slot").reply =
+            Some(Reply { view: self.view, vectors });
+        true
+    }
+
+    fn accuse(&mut self, culprit: Place, evidence: Evidence) {
+        if evidence.spoils_attempt() {
+            self.halt(Halt::Spoilt);
+        }
+        if self.accused.insert(culprit) {
+            let (task, plan) = (Task::clone(&self.setting.task), self.setting.plan.clone());
+            self.effects.verdicts.push(Verdict { task, plan, culprit, evidence });
+        }
+    }
+
+    fn send(&mut self, to: Place, step: usize, word: Word) {
+        self.effects.sends.push((to, Message::Step { attempt: self.setting.id, step, word: Box::new(word) }));
+    }
+
+    /// The last note that `place` signed in a step of this kind, which shows that it took part.
+    fn last_signed(&self, place: Place, purposes: &[Purpose]) -> Option<Signed> {
+        let steps = self.steps.iter().rev().filter(|step| purposes.contains(&step.round.purpose));
+        steps.filter_map(|step| step.notes.get(&place)).map(|note| note.signed).next()
+    }
+}
+
+/// Views part at most one step before an honest speaker notices, so the latest few steps' headers are enough.
+const MOST_SHOWN: usize = 256;

@@ -1,0 +1,72 @@
+//! What a member keeps of one step.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use ledgerline_sharing::{Digest, Shares};
+
+use super::opening::Tally;
+use super::witness::Witnessed;
+use crate::Place;
+use crate::context::Round;
+use crate::note::Note;
+
+pub(super) struct Step {
+    pub round: Round,
+    /// The view under which the step's notes must be signed.
+    pub view: Digest,
+    /// Each speaker's first genuine note, whether or not it was of use.
+    pub notes: BTreeMap<Place, Note>,
+    /// The speakers whose notes and parcels were of use.
+    pub heard: BTreeSet<Place>,
+    /// What they gave this member, until the program takes it.
+    pub vectors: BTreeMap<Place, Shares>,
+    /// What this member dealt, for those who say that they never got it.
+    pub parcels: Vec<Bytes>,
+    pub tally: Option<Tally>,
+    pub witnessed: Witnessed,
+    /// Whether this member has shown its view because of this step.
+    pub shown: bool,
+}
+
+impl Step {
+    pub fn new(round: Round, view: Digest) -> Self {
+        Self {
+            round,
+            view,
+            notes: BTreeMap::new(),
+            heard: BTreeSet::new(),
+            vectors: BTreeMap::new(),
+            parcels: Vec::new(),
+            tally: None,
+            witnessed: Witnessed::default(),
+            shown: false,
+        }
+    }
+
+    pub fn hear(&mut self, speaker: Place, vector: Shares) {
+        self.heard.insert(speaker);
+        self.vectors.insert(speaker, vector);
+    }
+
+    pub fn missing(&self) -> Vec<Place> {
+        self.round.speakers.iter().copied().filter(|speaker| !self.heard.contains(speaker)).collect()
+    }
+
+    /// The vectors that end this step: every speaker's, or in an opening those of 2t+1 who agree.
+    pub fn take_vectors(&mut self) -> Option<Vec<Shares>> {
+        let speakers = match &self.tally {
+            Some(tally) => tally.agreeing()?,
+            None if self.heard.len() == self.round.speakers.len() => &self.round.speakers,
+            None => return None,
+        };
+        speakers.iter().map(|speaker| self.vectors.remove(speaker)).collect()
+    }
+
+    /// The view after this step. What an opening gives is fixed by the view before it, whoever was heard.
+    pub fn next_view(&self) -> Digest {
+        let counted = self.notes.values().filter(|_| !self.round.purpose.opens());
+        let bodies: Vec<_> = counted.map(|note| (note.header().speaker, note.header().body)).collect();
+        Digest::of("view", &(self.view, self.round.purpose, self.round.len, bodies))
+    }
+}

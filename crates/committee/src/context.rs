@@ -1,0 +1,194 @@
+//! What a protocol runs over: one member's seat in one attempt.
+//!
+//! A protocol is a coroutine. It leaves a request for its next step in a slot and yields; the attempt, which owns all
+//! the messages and timers, puts the reply there and polls it again.
+
+use std::future::poll_fn;
+use std::sync::{Arc, Mutex};
+use std::task::Poll;
+
+use borsh::BorshSerialize;
+use ledgerline_sharing::dealing::Dealing;
+use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
+
+use crate::attempt::Setting;
+use crate::note::{Purpose, dealing_context};
+use crate::protocol::Unproved;
+use crate::{Input, Moment, Place, Task};
+
+/// Why an attempt's program stopped without a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Halt {
+    /// This member does not hold the inputs, or will not work on them.
+    #[error("this member abstains")]
+    Abstained,
+    /// This sender has done its part.
+    #[error("this sender's part is over")]
+    Dismissed,
+    /// Too few honest senders took part to tell what they hold.
+    #[error("too few of the senders agree")]
+    Inconclusive,
+    /// A liar spoilt the attempt, and has been named.
+    #[error("a liar spoilt the attempt")]
+    Spoilt,
+}
+
+/// The public shape of a step.
+pub(crate) struct Round {
+    pub purpose: Purpose,
+    pub speakers: Vec<Place>,
+    /// How many elements each speaker deals or says.
+    pub len: usize,
+    /// Whether the senders listen too, because they need the challenge that follows.
+    pub overheard: bool,
+}
+
+impl Round {
+    pub fn new(purpose: Purpose, speakers: &[Place], len: usize) -> Self {
+        Self { purpose, speakers: speakers.to_vec(), len, overheard: false }
+    }
+}
+
+/// This member's own part in a step.
+pub(crate) enum Speech {
+    Silence,
+    Elements(Vec<Fp>),
+    Dealing(Dealing),
+}
+
+pub(crate) struct Reply {
+    pub view: Digest,
+    /// What each speaker dealt to this member or said, in order; or the one vector that was opened.
+    pub vectors: Vec<Shares>,
+}
+
+#[derive(Default)]
+pub(crate) struct Slot {
+    pub request: Option<(Round, Speech)>,
+    pub reply: Option<Reply>,
+}
+
+/// One member's seat in one attempt.
+pub struct Context {
+    setting: Arc<Setting>,
+    slot: Arc<Mutex<Slot>>,
+    step: usize,
+    view: Digest,
+    /// Whether the crew has signed everything in the view that its speakers could have told two ways.
+    endorsed: bool,
+    challenges: u64,
+    pub(crate) coins: Prg,
+    pub(crate) unproved: Option<Unproved>,
+}
+
+impl Context {
+    pub(crate) fn new(setting: Arc<Setting>, slot: Arc<Mutex<Slot>>, coins: Prg) -> Self {
+        Self { view: setting.id, setting, slot, step: 0, endorsed: false, challenges: 0, coins, unproved: None }
+    }
+
+    /// The task.
+    pub fn task(&self) -> &Task {
+        &self.setting.task
+    }
+
+    /// This member's place in it.
+    pub fn place(&self) -> Place {
+        self.setting.me
+    }
+
+    /// The inputs that the conductor chose.
+    pub fn inputs(&self) -> &[Input] {
+        &self.setting.plan.inputs
+    }
+
+    /// Public randomness that depends on the plan and on everything dealt so far. Whoever spoke last can try many
+    /// values of it, so a check that uses it must fail only with a probability of the order of 1/p².
+    pub fn challenge(&mut self) -> Prg {
+        self.challenges += 1;
+        self.oracle(&("program", self.view, self.challenges))
+    }
+
+    /// Opens a vector to the committee. Every product so far is proved first.
+    pub async fn open(&mut self, shares: &[Fp]) -> Result<Vec<Fp>, Halt> {
+        self.settle().await?;
+        self.reveal(Purpose::Values, shares.to_vec()).await
+    }
+
+    /// Proves what is unproved, and has the crew sign the view.
+    pub(crate) async fn settle(&mut self) -> Result<(), Halt> {
+        self.prove().await?;
+        self.endorse().await
+    }
+
+    pub(crate) fn attempt(&self) -> Digest {
+        self.setting.id
+    }
+
+    pub(crate) fn view(&self) -> Digest {
+        self.view
+    }
+
+    pub(crate) fn crew(&self) -> Vec<Place> {
+        self.setting.plan.crew(self.task())
+    }
+
+    pub(crate) fn senders(&self) -> Vec<Place> {
+        self.setting.plan.senders(self.task())
+    }
+
+    pub(crate) fn oracle(&self, subject: &impl BorshSerialize) -> Prg {
+        let mut seed = Seed::from(Digest::of("challenge", subject));
+        self.setting.conduct.challenged(&mut seed);
+        Prg::new(&seed)
+    }
+
+    /// Passes what this member is about to utter through its [`Conduct`](crate::Conduct).
+    pub(crate) fn uttered(&self, purpose: Purpose, mut values: Vec<Fp>) -> Vec<Fp> {
+        self.setting.conduct.uttering(Moment { attempt: self.setting.id, step: self.step, purpose }, &mut values);
+        values
+    }
+
+    /// A step in which each speaker deals a vector. Returns this member's shares of each dealing.
+    pub(crate) async fn deal(&mut self, round: Round, values: Option<&[Fp]>) -> Result<Vec<Shares>, Halt> {
+        let (context, n) = (dealing_context(&self.setting.id, self.step, self.place()), self.task().committee.n());
+        let dealing = values.map(|values| Dealing::new(&context, n, self.setting.me, values, &mut self.coins));
+        self.endorsed = false;
+        self.take_step(round, dealing.map_or(Speech::Silence, Speech::Dealing)).await
+    }
+
+    /// A step in which each of the crew says `len` elements in public.
+    pub(crate) async fn state(
+        &mut self,
+        purpose: Purpose,
+        len: usize,
+        mine: Option<Vec<Fp>>,
+    ) -> Result<Vec<Shares>, Halt> {
+        self.endorsed = false;
+        let speech = mine.map_or(Speech::Silence, Speech::Elements);
+        self.take_step(Round::new(purpose, &self.crew(), len), speech).await
+    }
+
+    /// The only way to open anything: never before the whole crew, and so 2t+1 members, have signed this view.
+    pub(crate) async fn reveal(&mut self, purpose: Purpose, shares: Vec<Fp>) -> Result<Vec<Fp>, Halt> {
+        self.endorse().await?;
+        let (members, shares) = (self.setting.plan.members(self.task()), self.uttered(purpose, shares));
+        let mut opened = self.take_step(Round::new(purpose, &members, shares.len()), Speech::Elements(shares)).await?;
+        Ok(opened.remove(0).into_vec())
+    }
+
+    async fn endorse(&mut self) -> Result<(), Halt> {
+        if !self.endorsed {
+            self.state(Purpose::Endorsement, 0, self.crew().contains(&self.place()).then(Vec::new)).await?;
+            self.endorsed = true;
+        }
+        Ok(())
+    }
+
+    async fn take_step(&mut self, round: Round, speech: Speech) -> Result<Vec<Shares>, Halt> {
+        let slot = || self.slot.lock().expect("nothing panics while it holds the slot");
+        slot().request = Some((round, speech));
+        let reply = poll_fn(|_| slot().reply.take().map_or(Poll::Pending, Poll::Ready)).await;
+        (self.view, self.step) = (reply.view, self.step + 1);
+        Ok(reply.vectors)
+    }
+}

@@ -1,0 +1,105 @@
+//! Random bits, and random field elements whose bits are shared.
+
+use ledgerline_sharing::{Digest, Field, Fp, Shares};
+
+use super::open_is_zero;
+use crate::{Context, Halt};
+
+const BITS: usize = 64;
+
+/// Shares `count` uniform bits. The square of a random element is opened; which root that element was is the bit.
+pub async fn random_bits(cx: &mut Context, count: usize) -> Result<Shares, Halt> {
+    let mut bits = Vec::with_capacity(count);
+    while bits.len() < count {
+        let roots = cx.random(count - bits.len()).await?;
+        let squares = cx.times(&roots, &roots).await?;
+        let signs = roots
+            .iter()
+            .zip(cx.open(&squares).await?)
+            .filter_map(|(&root, square)| Some(root * square.inverse_sqrt()?));
+        bits.extend(signs.map(|sign| (sign + Fp::ONE) * Fp::HALF));
+    }
+    Ok(bits.into())
+}
+
+/// Uniform field elements with their binary digits shared. Use consumes them, and they serve only the attempt that made
+/// them. Making many at once saves steps.
+pub struct Masks {
+    attempt: Digest,
+    /// For each binary place, lowest first, that digit of every mask.
+    bits: Vec<Vec<Fp>>,
+}
+
+/// Values that have been hidden under masks and opened.
+pub(super) struct Masked {
+    /// Each value plus its mask, modulo p.
+    pub sums: Vec<u64>,
+    /// For each binary place, lowest first, that digit of every mask.
+    pub bits: Vec<Shares>,
+}
+
+impl Masks {
+    /// Makes `count` masks.
+    pub async fn new(cx: &mut Context, count: usize) -> Result<Self, Halt> {
+        let mut masks = Self { attempt: cx.attempt(), bits: vec![Vec::new(); BITS] };
+        while masks.len() < count {
+            let bits = random_bits(cx, BITS * (count - masks.len())).await?;
+            masks.append(Self::from_bits(cx, bits.pieces(BITS)).await?);
+        }
+        Ok(masks)
+    }
+
+    /// Makes masks of 64 columns of uniform bits that serve nothing else, and throws away those that spell p - 1 or more.
+    ///
+    /// These are the ones whose high half is all ones. What is left is within 1/p of uniform over the field.
+    pub async fn from_bits(cx: &mut Context, bits: Vec<Shares>) -> Result<Self, Halt> {
+        assert_eq!(bits.len(), BITS);
+        let high_ones = Shares::combine(&[Fp::ONE; BITS / 2], &bits[BITS / 2..]);
+        let full = Shares::constant(Fp::new(BITS as u64 / 2), high_ones.len());
+        let too_large = open_is_zero(cx, &(high_ones - &full)).await?;
+        let kept = |column: &Shares| column.iter().zip(&too_large).filter(|bit| !bit.1).map(|bit| *bit.0).collect();
+        Ok(Self { attempt: cx.attempt(), bits: bits.iter().map(kept).collect() })
+    }
+
+    /// How many are left.
+    pub fn len(&self) -> usize {
+        self.bits[0].len()
+    }
+
+    /// Whether none are left.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Spends a mask on each value, and opens the sums. If too few are left, more are made first.
+    pub(super) async fn hide(&mut self, cx: &mut Context, values: &[Fp]) -> Result<Masked, Halt> {
+        if self.attempt != cx.attempt() {
+            // Other members may have spent these in an attempt that this one never saw fail.
+            return Err(Halt::Abstained);
+        }
+        if self.len() < values.len() {
+            self.append(Self::new(cx, values.len() - self.len()).await?);
+        }
+        let rest = self.len() - values.len();
+        let bits: Vec<Shares> = self.bits.iter_mut().map(|column| column.split_off(rest).into()).collect();
+        let sums = cx.open(&(spell(&bits) + values)).await?;
+        Ok(Masked { sums: sums.into_iter().map(Fp::value).collect(), bits })
+    }
+
+    fn append(&mut self, more: Self) {
+        self.bits.iter_mut().zip(more.bits).for_each(|(column, more)| column.extend(more));
+    }
+}
+
+impl Masked {
+    /// For each value, whether the mask's digit at `place` equals that digit of `public`.
+    pub fn matches(&self, place: usize, public: &[u64]) -> Shares {
+        let digits = self.bits[place].iter().zip(public);
+        digits.map(|(&bit, number)| if number >> place & 1 == 1 { bit } else { Fp::ONE - bit }).collect()
+    }
+}
+
+/// The numbers that columns of binary digits spell.
+pub(super) fn spell(bits: &[Shares]) -> Shares {
+    Shares::combine(&Vec::from_iter((0..bits.len()).map(|place| Fp::new(1 << place))), bits)
+}

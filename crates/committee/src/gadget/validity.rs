@@ -1,0 +1,66 @@
+//! The test that an upload is what it claims to be: rows of bits that obey the schema's rules.
+
+use ledgerline_sharing::vector::ExtVec;
+use ledgerline_sharing::{Field, Fp, Prg, Product, Runs, Shares};
+
+use crate::{Context, Halt};
+
+/// A weighted sum of some of a row's elements, as pairs of index and weight. Constants are multiples of `present`.
+pub type Form = Vec<(usize, Fp)>;
+
+/// What every row of one kind must obey.
+#[derive(Clone, Debug, Default)]
+pub struct Rules {
+    /// The number of elements in a row.
+    pub width: usize,
+    /// The element that is one in a real row and zero in padding. Every other is zero or equal to it.
+    pub present: usize,
+    /// Forms that must be zero.
+    pub zeros: Vec<Form>,
+    /// Pairs of forms whose product must be zero.
+    pub exclusions: Vec<(Form, Form)>,
+}
+
+/// Opens whether each upload is valid. An upload is some tables, each a whole number of rows laid end to end, with the
+/// rules for those rows. The attempt's inputs must name the uploads, so that the challenge comes after them.
+///
+/// All of an upload's conditions are summed under random weights, which is one inner product. For a valid upload that is
+/// zero; for any other it is zero with probability 1/p², and tells only of the cheat's own mistakes.
+pub async fn validate(cx: &mut Context, uploads: &[Vec<(&Rules, &[Fp])>]) -> Result<Vec<bool>, Halt> {
+    let mut challenge = cx.challenge();
+    let mut terms = Terms::default();
+    let mut lengths = Vec::new();
+    for upload in uploads {
+        let before = terms.right.len();
+        upload.iter().for_each(|(rules, table)| terms.add(rules, table, &mut challenge));
+        lengths.push(terms.right.len() - before);
+    }
+    let product = Product::new(vec![&terms.left.re, &terms.left.im], vec![&terms.right], Runs::Ragged(&lengths));
+    let sums = cx.product(product).await?;
+    let sums = Shares::from(cx.open(&sums).await?).pieces(2);
+    Ok(sums[0].iter().zip(sums[1].iter()).map(|(&re, &im)| re == Fp::ZERO && im == Fp::ZERO).collect())
+}
+
+/// Pairs whose products must all be zero, the left one of each times a random weight.
+#[derive(Default)]
+struct Terms {
+    left: ExtVec,
+    right: Vec<Fp>,
+}
+
+impl Terms {
+    fn add(&mut self, rules: &Rules, table: &[Fp], challenge: &mut Prg) {
+        assert_eq!(table.len() % rules.width, 0);
+        let mut left = Vec::new();
+        for row in table.chunks(rules.width) {
+            let value = |form: &Form| form.iter().map(|&(index, weight)| row[index] * weight).sum::<Fp>();
+            left.extend_from_slice(row);
+            let bound = |index| if index == rules.present { Fp::ONE } else { row[rules.present] };
+            self.right.extend(row.iter().enumerate().map(|(index, &bit)| bit - bound(index)));
+            left.extend(rules.exclusions.iter().map(|pair| value(&pair.0)).chain(rules.zeros.iter().map(value)));
+            self.right
+                .extend(rules.exclusions.iter().map(|pair| value(&pair.1)).chain(rules.zeros.iter().map(|_| Fp::ONE)));
+        }
+        self.left.append(ExtVec::random(left.len(), challenge).times(&left));
+    }
+}

@@ -1,0 +1,36 @@
+//! The protocols that everything else is made of.
+
+mod multiply;
+mod proof;
+mod random;
+mod seal;
+mod transfer;
+
+use ledgerline_sharing::Fp;
+
+pub(crate) use self::proof::Unproved;
+pub use self::seal::{SealKey, SealedTable, rescue};
+pub use self::transfer::transfer;
+use crate::note::Purpose;
+use crate::{Place, Plan, Task};
+
+/// What the opening of a check shows.
+pub(crate) struct Judgement {
+    pub culprits: Vec<Place>,
+    /// Whether the result rests on one of them.
+    pub spoilt: bool,
+}
+
+/// Judges a check from t+1 right shares of its opening. Members and strangers alike use this, so they cannot disagree.
+pub(crate) fn judge(
+    purpose: Purpose,
+    task: &Task,
+    plan: &Plan,
+    shares: &[(Place, impl AsRef<[Fp]>)],
+) -> Option<Judgement> {
+    match purpose {
+        Purpose::ProofCheck => proof::judge(&plan.crew(task), shares),
+        Purpose::Differences => transfer::judge(task, &plan.senders(task), shares),
+        _ => None,
+    }
+}

@@ -1,0 +1,203 @@
+//! The seal, which lets t+1 honest survivors be told from the liars among them.
+//!
+//! A row's seal is its inner product with a shared key that is never opened. Whoever alters a row, its seal or the key
+//! without knowing them breaks that equation, except with probability 1/p (Cramer, Dodis, Fehr, Padró and Wichs).
+
+use ledgerline_sharing::polynomial::{Point, interpolate, lagrange};
+use ledgerline_sharing::vector::{Fingerprint, dot};
+use ledgerline_sharing::{Field, Fp, Prg, Product, Runs, Shares};
+
+use super::transfer::{holding, seats};
+use crate::context::Round;
+use crate::note::Purpose;
+use crate::{Context, Halt};
+
+/// Shares of a key for rows of one width, and of one sealed, uniformly random row.
+///
+/// Every test includes that row. Without it, an error in the key would pass wherever it met a column of zeros, which
+/// would both spoil the key and tell the liar about the column.
+#[derive(Clone)]
+pub struct SealKey(Shares);
+
+impl SealKey {
+    /// Makes a key for rows of `width` elements.
+    pub async fn generate(cx: &mut Context, width: usize) -> Result<Self, Halt> {
+        let random = cx.random(2 * width).await?;
+        let seal = cx.product(Product::inner(&random[..width], &random[width..])).await?;
+        Ok(Self(Shares::concat([random, seal])))
+    }
+
+    /// How many elements a key for rows of `width` takes to store.
+    pub fn stored_len(width: usize) -> usize {
+        2 * width + 1
+    }
+
+    /// The key, the random row and its seal, for storing or transferring.
+    pub fn stored(&self) -> &[Fp] {
+        &self.0
+    }
+
+    /// Reads what was [stored](Self::stored).
+    pub fn from_stored(shares: Shares) -> Option<Self> {
+        (shares.len() % 2 == 1).then_some(Self(shares))
+    }
+
+    /// The width of the rows that it seals.
+    pub fn width(&self) -> usize {
+        self.0.len() / 2
+    }
+
+    /// The product whose outputs are the seals of one or more rows. Its proof is only as long as a row.
+    pub fn sealing<'a>(&'a self, rows: Vec<&'a [Fp]>) -> Product<'a> {
+        Product::new(rows, vec![&self.0[..self.width()]], Runs::Whole)
+    }
+}
+
+/// Shares of sealed rows, with their key.
+#[derive(Clone)]
+pub struct SealedTable {
+    /// The key.
+    pub key: SealKey,
+    /// The columns, and last the seals.
+    pub columns: Vec<Shares>,
+}
+
+impl SealedTable {
+    /// The key, then the columns, as one vector.
+    pub fn flatten(&self) -> Shares {
+        Shares::concat([&self.key.0].into_iter().chain(&self.columns))
+    }
+
+    /// The length of the [flat](Self::flatten) form.
+    pub fn flat_len(width: usize, rows: usize) -> usize {
+        SealKey::stored_len(width) + (width + 1) * rows
+    }
+
+    /// Reads the [flat](Self::flatten) form.
+    pub fn from_flat(width: usize, flat: &[Fp]) -> Self {
+        let (key, columns) = flat.split_at(SealKey::stored_len(width));
+        Self { key: SealKey(key.into()), columns: Shares::from(columns).pieces(width + 1) }
+    }
+}
+
+/// The most subsets tested in one batch. The first batch has one, since most rescues meet no liar.
+const LARGEST_BATCH: usize = 1 << 14;
+
+/// Gives the committee fresh shares of a sealed table that as few as t+1 honest senders still hold. A sender passes its
+/// own shares, [flat](SealedTable::flatten). The program's [`fewest_holders`](crate::Program::fewest_holders) is t+1.
+///
+/// Every sender deals all that it has. The committee looks for t+1 whose dealings combine into a table that its own key
+/// seals, and opens only "zero or not" of each try. Nobody is named: errors can cancel, and then the table is right.
+pub async fn rescue(cx: &mut Context, width: usize, rows: usize, held: Option<&[Fp]>) -> Result<SealedTable, Halt> {
+    let (senders, needed, len) = (cx.senders(), cx.task().source().t() + 1, SealedTable::flat_len(width, rows));
+    if senders.len() < needed {
+        return Err(Halt::Abstained);
+    }
+    let mine = holding(cx, len, held)?.map(|held| cx.uttered(Purpose::Shares, held.to_vec()));
+    let dealings = cx.deal(Round::new(Purpose::Shares, &senders, len), mine.as_deref()).await?;
+    let gaps = Gaps::new(cx, &dealings, width, rows).await?;
+
+    let points: Vec<_> = seats(cx.task(), &senders).map(Point::seat).collect();
+    let (mut subsets, mut batch_size) = (subsets(senders.len(), needed, &mut cx.challenge()), 1);
+    loop {
+        let batch: Vec<_> = subsets.by_ref().take(batch_size).collect();
+        if batch.is_empty() {
+            return Err(Halt::Inconclusive);
+        }
+        let (re, im): (Vec<_>, Vec<_>) = batch.iter().map(|subset| gaps.of(subset, &points)).unzip();
+        // Opened bare, a gap would be an equation in the key.
+        let blinds = cx.random(2 * batch.len()).await?.pieces(2);
+        let blinded = cx.product(Product::each(&re, &blinds[0]).plus(vec![&im], vec![&blinds[1]])).await?;
+        if let Some(found) = cx.open(&blinded).await?.iter().position(|&gap| gap == Fp::ZERO) {
+            let seats: Vec<_> = seats(cx.task(), &senders).collect();
+            let chosen: Vec<_> = batch[found].iter().map(|&sender| (seats[sender], &dealings[sender])).collect();
+            return Ok(SealedTable::from_flat(width, &interpolate(&chosen, Point::SECRET)));
+        }
+        batch_size = LARGEST_BATCH.min(batch_size * 32);
+    }
+}
+
+/// How far each sender's key is from sealing each sender's rows, folded into one. A subset's gap is linear in these.
+struct Gaps {
+    senders: usize,
+    /// By the key's sender, then by the two coordinates of the fold, then by the rows' sender.
+    products: Shares,
+}
+
+impl Gaps {
+    async fn new(cx: &mut Context, dealings: &[Shares], width: usize, rows: usize) -> Result<Self, Halt> {
+        let mut challenge = cx.challenge();
+        let (fingerprint, by_random_row) = (Fingerprint::new(rows, &mut challenge), challenge.ext());
+        let mut keys = Vec::new();
+        let mut folded = [Vec::new(), Vec::new()];
+        for dealing in dealings {
+            let (key, rest) = dealing.split_at(width);
+            let (random_row, columns) = rest.split_at(width + 1);
+            let fold =
+                |column: usize| by_random_row * random_row[column] + fingerprint.of(&columns[column * rows..][..rows]);
+            let (re, im): (Vec<_>, Vec<_>) = (0..=width).map(fold).map(|sum| (sum.re, sum.im)).unzip();
+            keys.push([key, &[-Fp::ONE]].concat());
+            folded[0].push(re);
+            folded[1].push(im);
+        }
+        let (left, right) = (keys.iter().map(Vec::as_slice), folded.iter().flatten().map(Vec::as_slice));
+        let products = cx.product(Product::new(left.collect(), right.collect(), Runs::Whole)).await?;
+        Ok(Self { senders: dealings.len(), products })
+    }
+
+    /// Shares of the two coordinates of one subset's gap.
+    fn of(&self, subset: &[usize], points: &[Point]) -> (Fp, Fp) {
+        let weights = lagrange(&Vec::from_iter(subset.iter().map(|&sender| points[sender])), Point::SECRET);
+        let mut spread = vec![Fp::ZERO; self.senders];
+        subset.iter().zip(&weights).for_each(|(&sender, &weight)| spread[sender] = weight);
+        let coordinate = |part: usize| {
+            let line = |key: usize| &self.products[(2 * key + part) * self.senders..][..self.senders];
+            subset.iter().zip(&weights).map(|(&key, &weight)| weight * dot(line(key), &spread)).sum()
+        };
+        (coordinate(0), coordinate(1))
+    }
+}
+
+/// Every subset of `size` out of `count`, once each, in a scattered order: where the honest are many, one of theirs
+/// comes early, wherever the liars sit.
+fn subsets(count: usize, size: usize, order: &mut Prg) -> impl Iterator<Item = Vec<usize>> + use<> {
+    let mut pascal = vec![vec![0u128; size + 1]; count + 1];
+    for n in 0..=count {
+        pascal[n][0] = 1;
+        (1..=size.min(n)).for_each(|k| pascal[n][k] = pascal[n - 1][k - 1] + pascal[n - 1][k]);
+    }
+    let total = pascal[count][size];
+    // The total's prime factors are at most `count`, so a stride that is a larger prime meets every rank.
+    let (first, stride) = (u128::from_le_bytes(order.bytes()) % total, ((1 << 127) - 1) % total);
+    let ranks =
+        std::iter::successors(Some(first), move |rank| Some((rank + stride) % total).filter(|&next| next != first));
+    ranks.map(move |mut rank| {
+        let mut subset = Vec::with_capacity(size);
+        for candidate in (0..count).rev() {
+            let left = size - subset.len();
+            if left > 0 && rank >= pascal[candidate][left] {
+                rank -= pascal[candidate][left];
+                subset.push(candidate);
+            }
+        }
+        subset
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use ledgerline_sharing::Seed;
+
+    use super::*;
+
+    #[test]
+    fn every_subset_is_tried_once() {
+        for (count, size, total) in [(2, 2, 1), (3, 2, 3), (9, 5, 126), (12, 5, 792)] {
+            let all: Vec<_> = subsets(count, size, &mut Prg::new(&Seed([3; 32]))).collect();
+            assert!(all.iter().all(|subset| subset.len() == size && subset.is_sorted_by(|a, b| a > b)));
+            assert_eq!((all.len(), BTreeSet::from_iter(all).len()), (total, total));
+        }
+    }
+}

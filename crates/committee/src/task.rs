@@ -1,0 +1,171 @@
+//! What members derive from the log, and the little that a conductor chooses.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_sharing::Digest;
+
+use crate::{Committee, Context, Halt, Member};
+
+/// A part in a task. The committee's seats come first, then the senders'. A node that sits in both has two places.
+pub type Place = usize;
+
+/// One chunk of work, as every member derives it from the log.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Task {
+    /// The hash of the charter.
+    pub network: Digest,
+    /// Commits to everything public that the [`Program`] depends on. Members who disagree on it never meet.
+    pub work: Digest,
+    /// Those who compute, and who end up with the result.
+    pub committee: Committee,
+    /// Those who hold the inputs, if this is a transfer or a rescue. It may be the same committee.
+    pub senders: Option<Committee>,
+}
+
+impl Task {
+    /// What messages about this task are addressed to.
+    pub fn id(&self) -> Digest {
+        Digest::of("task", self)
+    }
+
+    /// The number of places.
+    pub fn places(&self) -> usize {
+        self.committee.n() + self.senders.as_ref().map_or(0, Committee::n)
+    }
+
+    /// Who has a place, if it exists.
+    pub fn member(&self, place: Place) -> Option<&Member> {
+        match self.sender_seat(place) {
+            None => self.committee.members.get(place),
+            Some(seat) => self.senders.as_ref()?.members.get(seat),
+        }
+    }
+
+    /// The place's seat among the senders, unless it is in the committee.
+    pub fn sender_seat(&self, place: Place) -> Option<usize> {
+        place.checked_sub(self.committee.n())
+    }
+
+    /// Whether the place is in the committee.
+    pub fn computes(&self, place: Place) -> bool {
+        place < self.committee.n()
+    }
+
+    /// The committee that holds the inputs.
+    pub fn source(&self) -> &Committee {
+        self.senders.as_ref().unwrap_or(&self.committee)
+    }
+
+    pub(crate) fn is_sound(&self) -> bool {
+        self.committee.is_sound() && self.source().is_sound()
+    }
+}
+
+/// A sharing that a member holds, offered as one of a task's inputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Input {
+    /// Which input it is.
+    pub slot: usize,
+    /// The hash of the transcript that made it.
+    pub name: Digest,
+}
+
+/// What a task computes.
+pub trait Program: Send + Sync + 'static {
+    /// What a member of the committee is left with.
+    type Output: Send;
+
+    /// The sharings that this member could bring. Senders hold a transfer's inputs; otherwise the committee does.
+    fn holdings(&self) -> Vec<Input> {
+        Vec::new()
+    }
+
+    /// As conductor, chooses inputs that at least `quorum` of the offers contain. The offers are in order of trust, and
+    /// up to t of them are lies. See [`one_of_each`].
+    fn choose(&self, _offers: &[&[Input]], _quorum: usize) -> Option<Vec<Input>> {
+        Some(Vec::new())
+    }
+
+    /// The fewest holders of the inputs that an attempt needs. Only a rescue can do with fewer than 2t+1.
+    fn fewest_holders(&self, source: &Committee) -> usize {
+        source.quorum()
+    }
+
+    /// Runs one attempt. The conductor chose [`Context::inputs`], so a member [abstains](Halt::Abstained) unless they are
+    /// what the task calls for and it holds exactly those. Nothing random may outlive the call except in its output.
+    fn run(&self, cx: &mut Context) -> impl Future<Output = Result<Self::Output, Halt>> + Send;
+}
+
+/// Chooses a name for each of `slots` inputs, in order, leaning on the most trusted offers that suffice.
+pub fn one_of_each(slots: usize, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
+    let offers: Vec<BTreeSet<Input>> = offers.iter().map(|offer| offer.iter().copied().collect()).collect();
+    (quorum..=offers.len()).find_map(|trusted| {
+        let mut holders: Vec<_> = offers[..trusted].iter().collect();
+        let most_held = |slot| {
+            let first = |slot| Input { slot, name: Digest::default() };
+            let mut counts = BTreeMap::<Input, usize>::new();
+            for &input in holders.iter().flat_map(|offer| offer.range(first(slot)..first(slot + 1))) {
+                *counts.entry(input).or_default() += 1;
+            }
+            let (input, count) = counts.into_iter().max_by_key(|counted| counted.1)?;
+            holders.retain(|offer| offer.contains(&input));
+            (count >= quorum).then_some(input)
+        };
+        (0..slots).map(most_held).collect()
+    })
+}
+
+/// A member's consent to one attempt: random, known only to the running process, and spent by use.
+///
+/// It is the member's incarnation, renewed for every attempt. No plan can be replayed to a member, before or after a
+/// restart, so no member can be led to sign two versions of one step, whatever its disk remembers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ticket(pub [u8; 16]);
+
+/// All that a conductor chooses.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Plan {
+    /// Who chose.
+    pub conductor: Place,
+    /// How many of its attempts came before. Timeouts grow with this.
+    pub serial: u32,
+    /// Who takes part, most trusted first. The committee's first 2t+1 are the crew; the first t+1 senders deal.
+    pub roll: Vec<(Place, Ticket)>,
+    /// The sharings to work on.
+    pub inputs: Vec<Input>,
+}
+
+impl Plan {
+    /// The name of the attempt that follows this plan.
+    pub fn attempt(&self, task: &Task) -> Digest {
+        Digest::of("attempt", &(task.id(), self))
+    }
+
+    /// Everybody who takes part.
+    pub fn everybody(&self) -> impl Iterator<Item = Place> {
+        self.roll.iter().map(|entry| entry.0)
+    }
+
+    /// The committee's members who take part.
+    pub fn members(&self, task: &Task) -> Vec<Place> {
+        self.everybody().filter(|&place| task.computes(place)).collect()
+    }
+
+    /// The 2t+1 members who deal, prove and endorse. The others follow, and help to open.
+    pub fn crew(&self, task: &Task) -> Vec<Place> {
+        self.members(task).into_iter().take(task.committee.quorum()).collect()
+    }
+
+    /// The senders who take part.
+    pub fn senders(&self, task: &Task) -> Vec<Place> {
+        self.everybody().filter(|&place| !task.computes(place)).collect()
+    }
+
+    pub(crate) fn suits(&self, task: &Task) -> bool {
+        let (mut seen, members) = (BTreeSet::new(), self.members(task));
+        self.everybody().all(|place| place < task.places() && seen.insert(place))
+            && members.len() >= task.committee.quorum()
+            && members.contains(&self.conductor)
+    }
+}

@@ -1,0 +1,211 @@
+//! Naming a liar. Every verdict carries its own evidence, so one honest finder is enough and anybody can check it.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use ledgerline_sharing::dealing::{self, ParcelError};
+use ledgerline_sharing::polynomial::{Point, interpolate};
+use ledgerline_sharing::{Digest, Fp, Seed};
+
+use crate::note::{Excerpt, Header, Note, Purpose, Rejection, Signed};
+use crate::protocol::judge;
+use crate::{Place, Plan, PublicKey, Task};
+
+/// What a node can be named for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Offence {
+    /// It committed to a parcel that is off its own check polynomial.
+    BadParcel,
+    /// Its proof of a product failed.
+    WrongProduct,
+    /// What it dealt in a transfer is off the polynomial of 2t+1 other senders.
+    WrongTransfer,
+    /// Its share in an opening is off the polynomial of 2t+1 other members.
+    WrongOpening,
+    /// It signed two versions of one step.
+    TwoFaced,
+    /// It signed that a good parcel was unusable.
+    FalseComplaint,
+}
+
+impl fmt::Display for Offence {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::BadParcel => "bad-parcel",
+            Self::WrongProduct => "wrong-product",
+            Self::WrongTransfer => "wrong-transfer",
+            Self::WrongOpening => "wrong-opening",
+            Self::TwoFaced => "two-faced",
+            Self::FalseComplaint => "false-complaint",
+        })
+    }
+}
+
+/// A claim that a node lied. It means nothing until it is [checked](Verdict::check).
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Verdict {
+    /// The task in which it lied.
+    pub task: Task,
+    /// The attempt's plan.
+    pub plan: Plan,
+    /// Its place.
+    pub culprit: Place,
+    /// The proof.
+    pub evidence: Evidence,
+}
+
+/// Signed statements that no honest node could have made. They show nothing that the liars did not know already.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Evidence {
+    /// Two headers for one step.
+    TwoVersions([Signed; 2]),
+    /// A dealing, and a parcel of it that fails the check.
+    BadParcel {
+        /// The dealer's note.
+        note: Note,
+        /// Whose parcel it is.
+        member: Place,
+        /// The parcel.
+        parcel: Bytes,
+    },
+    /// A rejection, and the good parcel that the rejected ciphertext holds.
+    FalseComplaint {
+        /// The dealer's note.
+        note: Note,
+        /// The culprit's rejection.
+        rejection: Rejection,
+        /// The culprit's parcel.
+        parcel: Bytes,
+        /// What it was encrypted with.
+        randomness: Seed,
+    },
+    /// One block of an opening.
+    WrongOpening {
+        /// Which block.
+        block: usize,
+        /// The shares of 2t+1 members.
+        agreeing: Vec<Excerpt>,
+        /// The culprit's.
+        off: Excerpt,
+    },
+    /// The opening of a proof's end or of a transfer's differences, which the culprit fails.
+    FailedCheck {
+        /// The shares of 2t+1 members.
+        notes: Vec<Note>,
+        /// Anything that the culprit signed in the attempt.
+        took_part: Signed,
+    },
+}
+
+impl Evidence {
+    /// Whether some honest member may be unable to go on. Each member finds a failed check for itself.
+    pub(crate) fn spoils_attempt(&self) -> bool {
+        matches!(self, Self::TwoVersions(_) | Self::BadParcel { .. })
+    }
+}
+
+impl Verdict {
+    /// Who is guilty, and of what, if the evidence shows it.
+    ///
+    /// The culprit's own signature always binds it to the task, so a made-up committee can frame nobody who never
+    /// worked in it. Callers need check only that `task.network` is theirs.
+    pub fn check(&self) -> Option<(PublicKey, Offence)> {
+        if !self.task.is_sound() || !self.plan.suits(&self.task) {
+            return None;
+        }
+        let trial = Trial { task: &self.task, attempt: self.plan.attempt(&self.task), culprit: self.culprit };
+        let offence = match &self.evidence {
+            Evidence::TwoVersions([a, b]) => {
+                let rivals = a.header.step == b.header.step && a.header != b.header;
+                (rivals && trial.culprit_signed(a) && trial.culprit_signed(b)).then_some(Offence::TwoFaced)
+            }
+            Evidence::BadParcel { note, member, parcel } => {
+                let faulty = trial.culprit_signed(&note.signed)
+                    && trial.unpack(note, *member, parcel)? == Err(ParcelError::Faulty);
+                faulty.then_some(Offence::BadParcel)
+            }
+            Evidence::FalseComplaint { note, rejection, parcel, randomness } => {
+                trial.false_complaint(note, rejection, parcel, randomness)
+            }
+            Evidence::WrongOpening { block, agreeing, off } => trial.wrong_opening(*block, agreeing, off),
+            Evidence::FailedCheck { notes, took_part } => trial.failed_check(&self.plan, notes, took_part),
+        };
+        Some((self.task.member(self.culprit)?.id, offence?))
+    }
+}
+
+/// The longest dealing whose seed a stranger's evidence can make a judge expand.
+const LONGEST_DEALING: usize = 1 << 24;
+
+struct Trial<'a> {
+    task: &'a Task,
+    attempt: Digest,
+    culprit: Place,
+}
+
+impl Trial<'_> {
+    fn culprit_signed(&self, signed: &Signed) -> bool {
+        signed.header.attempt == self.attempt && signed.header.speaker == self.culprit && signed.is_genuine(self.task)
+    }
+
+    fn unpack(&self, note: &Note, member: Place, parcel: &[u8]) -> Option<Result<(), ParcelError>> {
+        let commitment =
+            note.commitment().filter(|_| note.header().attempt == self.attempt && note.is_genuine(self.task))?;
+        let fits = commitment.fits(self.task.committee.n(), LONGEST_DEALING.min(commitment.len as usize));
+        fits.then(|| commitment.unpack(&note.header().context(), member, parcel).map(drop))
+    }
+
+    fn false_complaint(&self, note: &Note, rejection: &Rejection, parcel: &[u8], randomness: &Seed) -> Option<Offence> {
+        let waybill = &rejection.waybill;
+        if waybill.member != self.culprit || waybill.dealing != *note.header() || !rejection.is_genuine(self.task) {
+            return None;
+        }
+        let ciphertext = self.task.member(self.culprit)?.epoch_key.encrypt(&waybill.label(), parcel, randomness)?;
+        let usable =
+            dealing::hash(&ciphertext) == waybill.ciphertext && self.unpack(note, self.culprit, parcel)?.is_ok();
+        usable.then_some(Offence::FalseComplaint)
+    }
+
+    fn wrong_opening(&self, block: usize, agreeing: &[Excerpt], off: &Excerpt) -> Option<Offence> {
+        let header = &off.signed.header;
+        if !self.culprit_signed(&off.signed) || !self.task.computes(self.culprit) {
+            return None;
+        }
+        let base = self.agreement(header, agreeing.iter().map(|e| (e.signed.header, e.elements(self.task, block))))?;
+        (interpolate(&base, Point::seat(self.culprit)) != off.elements(self.task, block)?)
+            .then_some(Offence::WrongOpening)
+    }
+
+    fn failed_check(&self, plan: &Plan, notes: &[Note], took_part: &Signed) -> Option<Offence> {
+        let header = notes.first().filter(|_| self.culprit_signed(took_part))?.header();
+        let elements = |note: &Note| Fp::from_bytes(&note.body).filter(|_| note.is_genuine(self.task));
+        let base = self.agreement(header, notes.iter().map(|note| (*note.header(), elements(note))))?;
+        let offence =
+            if header.purpose == Purpose::ProofCheck { Offence::WrongProduct } else { Offence::WrongTransfer };
+        judge(header.purpose, self.task, plan, &base)?.culprits.contains(&self.culprit).then_some(offence)
+    }
+
+    /// The shares of t+1 members, if 2t+1 distinct ones gave shares that agree in the same opening as `like`.
+    fn agreement(
+        &self,
+        like: &Header,
+        shares: impl Iterator<Item = (Header, Option<Vec<Fp>>)>,
+    ) -> Option<Vec<(Place, Vec<Fp>)>> {
+        let (committee, mut speakers) = (&self.task.committee, BTreeSet::new());
+        let alike = |(header, elements): (Header, Option<Vec<Fp>>)| {
+            let same = (header.attempt, header.step, header.purpose, header.view)
+                == (self.attempt, like.step, like.purpose, like.view);
+            let counts =
+                same && header.purpose.opens() && self.task.computes(header.speaker) && speakers.insert(header.speaker);
+            Some((header.speaker, elements.filter(|_| counts)?))
+        };
+        let mut base = shares.map(alike).collect::<Option<Vec<_>>>()?;
+        if base.len() < committee.quorum() || base.iter().any(|share| share.1.len() != base[0].1.len()) {
+            return None;
+        }
+        let rest = base.split_off(committee.t() + 1);
+        rest.iter().all(|(seat, elements)| interpolate(&base, Point::seat(*seat)) == *elements).then_some(base)
+    }
+}

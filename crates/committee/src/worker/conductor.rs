@@ -1,0 +1,202 @@
+//! Conducting: calling the roll, choosing a plan, and trying again without whoever spoilt the last.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::{Event, Worker, patience};
+use crate::message::Message;
+use crate::{Halt, Input, Place, Plan, Program, PublicKey, Ticket};
+
+/// The most inputs that one member may offer.
+const MOST_HOLDINGS: usize = 1 << 14;
+
+pub(super) struct Conducting {
+    state: State,
+    serial: u32,
+    /// Others may be conducting until then.
+    held_until: Option<Duration>,
+    /// Those whose turn this member has taken. Each can pass it once.
+    passers: BTreeSet<Place>,
+}
+
+enum State {
+    Stopped,
+    /// Waiting for those ahead in turn, or only for `pause` if the turn is already this member's.
+    Waiting {
+        pause: Option<Duration>,
+        since: Option<Duration>,
+    },
+    Calling {
+        at: Duration,
+        again: Duration,
+        present: BTreeMap<Place, (Ticket, Vec<Input>)>,
+    },
+    Running {
+        some_lacked: bool,
+    },
+}
+
+impl Conducting {
+    pub fn new(may_conduct: bool) -> Self {
+        let mut conducting = Self { state: State::Stopped, serial: 0, held_until: None, passers: BTreeSet::new() };
+        conducting.restart(may_conduct);
+        conducting
+    }
+
+    pub fn stop(&mut self) {
+        self.state = State::Stopped;
+    }
+
+    pub fn restart(&mut self, may_conduct: bool) {
+        if may_conduct && matches!(self.state, State::Stopped) {
+            (self.state, self.held_until) = (State::Waiting { pause: None, since: None }, None);
+        }
+    }
+
+    pub fn hold_back(&mut self, until: Duration) {
+        self.held_until = self.held_until.max(Some(until));
+        if matches!(self.state, State::Waiting { .. } | State::Calling { .. }) {
+            self.state = State::Waiting { pause: None, since: None };
+        }
+    }
+
+    pub fn take_turn(&mut self, from: Place) {
+        if matches!(self.state, State::Waiting { .. }) && self.held_until.is_none() && self.passers.insert(from) {
+            self.state = State::Waiting { pause: Some(Duration::ZERO), since: None };
+        }
+    }
+}
+
+impl<P: Program> Worker<P> {
+    /// The members that this one expects to conduct, in turn. Each task starts at another seat.
+    pub(super) fn turns(&self) -> Vec<Place> {
+        let n = self.task.committee.n();
+        let first = usize::from(u16::from_le_bytes([self.id.0[0], self.id.0[1]]));
+        let expected = |&seat: &Place| seat == self.me || self.host.bench.is_expected(&self.node(seat));
+        (first..first + n).map(|seat| seat % n).filter(expected).collect()
+    }
+
+    /// Moves the conducting on. Returns its next deadline.
+    pub(super) fn conduct(&mut self, now: Duration) -> Option<Duration> {
+        let timeout = patience(self.host.timeout, self.conducting.serial);
+        let ahead = self.turns().into_iter().position(|seat| seat == self.me).unwrap_or(0) as u32;
+        match &mut self.conducting.state {
+            State::Stopped | State::Running { .. } => None,
+            State::Waiting { pause, since } => {
+                let since = *since.get_or_insert(now);
+                let in_turn = since.max(self.conducting.held_until.unwrap_or(since)) + self.host.timeout * 2 * ahead;
+                let due = pause.map_or(in_turn, |pause| since + pause);
+                if now < due {
+                    return Some(due);
+                }
+                self.conducting.state = State::Calling { at: now, again: now, present: BTreeMap::new() };
+                self.conduct(now)
+            }
+            State::Calling { at, again, present } => {
+                let (grace, unheard): (_, Vec<_>) =
+                    (*at + timeout, (0..self.task.places()).filter(|p| !present.contains_key(p)).collect());
+                let recall = now >= *again;
+                if recall {
+                    *again = now + timeout.max(now - *at).min(timeout * 4);
+                }
+                let next = if now < grace { grace.min(*again) } else { *again };
+                let waiting =
+                    now < grace && unheard.iter().any(|&place| self.host.bench.is_expected(&self.node(place)));
+                if !waiting && self.send_plan(&unheard, now >= grace && recall) {
+                    return None;
+                }
+                if recall {
+                    // Those who have answered are called too, since what they hold may have changed.
+                    (0..self.task.places())
+                        .for_each(|place| self.send(place, Message::Call { serial: self.conducting.serial }));
+                }
+                Some(next)
+            }
+        }
+    }
+
+    pub(super) fn count_present(&mut self, from: Place, serial: u32, ticket: Ticket, holdings: Vec<Input>) {
+        if let State::Calling { present, .. } = &mut self.conducting.state
+            && serial == self.conducting.serial
+            && holdings.len() <= MOST_HOLDINGS
+        {
+            present.insert(from, (ticket, holdings));
+        }
+    }
+
+    /// Starts an attempt with those present, if they suffice. If only inputs are lacking, and `overdue`, says so.
+    fn send_plan(&mut self, unheard: &[Place], overdue: bool) -> bool {
+        let State::Calling { present, .. } = &self.conducting.state else { return false };
+        let (task, bench, places) = (&self.task, &self.host.bench, self.task.places());
+        let mut order: Vec<_> = present.keys().copied().filter(|&place| !bench.is_named(&self.node(place))).collect();
+        order.sort_by_key(|&place| (place != self.me, bench.latest_strike(&self.node(place)), self.rotated(place)));
+        let is_source = |place: &Place| task.computes(*place) == task.senders.is_none();
+        let (sources, mut roll): (Vec<_>, Vec<_>) = order.into_iter().partition(is_source);
+        let fewest = self.program.fewest_holders(task.source());
+        if !present.contains_key(&self.me)
+            || sources.len() < fewest
+            || (task.senders.is_some() && roll.len() < task.committee.quorum())
+        {
+            return false;
+        }
+
+        let offers: Vec<&[Input]> = sources.iter().map(|place| &present[place].1[..]).collect();
+        let inputs = self.program.choose(&offers, fewest);
+        let holds = |place: &Place| {
+            let held = BTreeSet::from_iter(&present[place].1);
+            inputs.as_ref().is_some_and(|inputs| inputs.iter().all(|input| held.contains(input)))
+        };
+        let mut holders: Vec<_> = sources.iter().copied().filter(holds).collect();
+        let some_lacked = holders.len() < sources.len();
+        let Some(inputs) = inputs.filter(|_| holders.len() >= fewest) else {
+            self.events.extend(overdue.then_some(Event::Lacking));
+            return false;
+        };
+        if task.senders.is_some() {
+            // Every sender in a plan is waited for, so the benched come in only to make up the number.
+            let in_good_standing = holders.iter().filter(|&&place| bench.latest_strike(&self.node(place)) == 0).count();
+            holders.truncate(in_good_standing.max(fewest));
+        }
+        roll.extend(holders);
+        if !roll.contains(&self.me) {
+            self.conducting.state = State::Waiting { pause: Some(self.host.timeout * 2 * places as u32), since: None };
+            self.send(roll[0], Message::YourTurn);
+            return true;
+        }
+
+        let roll = roll.into_iter().map(|place| (place, present[&place].0)).collect();
+        let plan = Plan { conductor: self.me, serial: self.conducting.serial, roll, inputs };
+        unheard.iter().for_each(|&place| self.host.bench.miss(self.node(place)));
+        self.conducting.serial = self.conducting.serial.saturating_add(1);
+        self.conducting.state = State::Running { some_lacked };
+        plan.everybody().for_each(|place| self.send(place, Message::Plan(plan.clone())));
+        true
+    }
+
+    pub(super) fn own_attempt_failed(&mut self, why: Halt) {
+        let State::Running { some_lacked } = self.conducting.state else { return };
+        self.events.extend(some_lacked.then_some(Event::Lacking));
+        if why == Halt::Inconclusive {
+            // The honest senders that were needed may be among the benched.
+            (self.task.committee.n()..self.task.places())
+                .for_each(|sender| self.host.bench.forgive(&self.node(sender)));
+            self.events.push_back(Event::Inconclusive);
+        }
+        let pause =
+            if why == Halt::Spoilt { Duration::ZERO } else { self.host.timeout * self.conducting.serial.min(64) };
+        self.conducting.state = State::Waiting { pause: Some(pause), since: None };
+    }
+
+    /// Orders equals. It differs by task, which spreads the dealing over all the members and senders.
+    fn rotated(&self, place: Place) -> usize {
+        let (seat, n) = match self.task.sender_seat(place) {
+            Some(seat) => (seat, self.task.source().n()),
+            None => (place, self.task.committee.n()),
+        };
+        (seat + usize::from(u16::from_le_bytes([self.id.0[2], self.id.0[3]]))) % n
+    }
+
+    pub(super) fn node(&self, place: Place) -> PublicKey {
+        self.task.member(place).expect("the place is in the task").id
+    }
+}

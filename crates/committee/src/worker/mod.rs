@@ -1,0 +1,330 @@
+//! One member's work on one task: joining the attempts of others, and conducting its own when its turn comes.
+//!
+//! Members need not agree on who conducts. Two conductors at once waste work and harm nothing, so a member serves every
+//! conductor, one attempt of each at a time, and holds back only while another's attempt is getting somewhere.
+
+mod backlog;
+mod bench;
+mod conductor;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_sharing::{Digest, Prg, Seed};
+
+use self::backlog::{Backlog, Early};
+pub use self::bench::Bench;
+use self::conductor::Conducting;
+use crate::attempt::{Attempt, Setting};
+use crate::message::{Envelope, Message};
+use crate::{Conduct, Halt, Keys, Place, Plan, Program, PublicKey, Task, Ticket, Verdict};
+
+/// What a node lends to each of its workers.
+#[derive(Clone)]
+pub struct Host {
+    /// Its secrets.
+    pub keys: Arc<Keys>,
+    /// Its opinion of the others.
+    pub bench: Bench,
+    /// How it behaves.
+    pub conduct: Arc<dyn Conduct>,
+    /// How long a message is waited for before complaining: a few slow round trips. It grows with each failed attempt.
+    pub timeout: Duration,
+}
+
+/// What a worker asks of its host, or tells it.
+pub enum Event<O> {
+    /// Send this to that node, which may be this one in its other place.
+    Send(PublicKey, Envelope),
+    /// An attempt has succeeded. Others may too, each with another sharing of the same values.
+    Done {
+        /// The hash of the transcript, which names the sharing.
+        name: Digest,
+        /// This member's result.
+        output: O,
+    },
+    /// A liar that this node had not yet named. The verdict has been checked, and belongs in the log.
+    Verdict(Box<Verdict>),
+    /// Enough members answer, but too few trusted ones hold the same inputs: have those made again.
+    Lacking,
+    /// The senders who answer include too few honest ones. The worker goes on trying, in case more return.
+    Inconclusive,
+}
+
+/// An attempt with no progress for this many timeouts has stalled: one to complain, two for the witness, one to spare.
+const STALL: u32 = 4;
+
+/// What a member keeps for each conductor.
+struct Following<O> {
+    ticket: Option<(u32, Ticket)>,
+    joined: u32,
+    run: Option<Run<O>>,
+}
+
+struct Run<O> {
+    attempt: Attempt<O>,
+    timeout: Duration,
+    /// When the wait began, or `None` if there has been progress since the last tick.
+    since: Option<Duration>,
+    /// How many timeouts have passed since then.
+    waited: u32,
+}
+
+/// One member's state machine for one task. It touches no socket, disk or clock.
+///
+/// After each call of [`receive`](Self::receive), or each batch of them, call [`tick`](Self::tick) with the time as it is
+/// then, and drain [`next_event`](Self::next_event). Calls may compute for as long as a step of the program takes.
+pub struct Worker<P: Program> {
+    task: Arc<Task>,
+    id: Digest,
+    me: Place,
+    host: Host,
+    program: Arc<P>,
+    coins: Prg,
+    following: BTreeMap<Place, Following<P::Output>>,
+    conducting: Conducting,
+    resting: bool,
+    backlog: Backlog,
+    to_self: VecDeque<Message>,
+    events: VecDeque<Event<P::Output>>,
+    /// When the host began to feed the messages that the next tick follows.
+    busy_since: Option<Duration>,
+}
+
+impl<P: Program> Worker<P> {
+    /// Takes up place `me` in a task. The seed must be [fresh](Seed::fresh): all that this worker hides rests on it.
+    pub fn new(task: Arc<Task>, me: Place, program: P, host: Host, seed: &Seed) -> Self {
+        assert!(task.is_sound() && task.member(me).is_some_and(|member| member.id == host.keys.signing.public()));
+        let mut worker = Self {
+            id: task.id(),
+            conducting: Conducting::new(task.computes(me)),
+            task,
+            me,
+            host,
+            program: Arc::new(program),
+            coins: Prg::new(seed),
+            following: BTreeMap::new(),
+            resting: false,
+            backlog: Backlog::default(),
+            to_self: VecDeque::new(),
+            events: VecDeque::new(),
+            busy_since: None,
+        };
+        // Either this or the conductor's call comes second, so it does not matter who hears of the task first.
+        if let Some(first) = worker.turns().into_iter().next().filter(|&first| first != me) {
+            worker.answer_call(first, 0);
+        }
+        worker
+    }
+
+    /// Takes a message that arrived on an authenticated link from `sender`.
+    pub fn receive(&mut self, now: Duration, sender: &PublicKey, envelope: Envelope) {
+        let genuine = self.task.member(envelope.from).is_some_and(|member| member.id == *sender);
+        if genuine && envelope.task == self.id && envelope.to == self.me {
+            self.busy_since.get_or_insert(now);
+            self.host.bench.hear(sender);
+            let size = envelope.size();
+            self.handle(envelope.from, envelope.message, size);
+        }
+    }
+
+    /// Acts on the time. Returns when to call again at the latest.
+    pub fn tick(&mut self, now: Duration) -> Duration {
+        // The others have the same work to do as this member had, on machines that may be slower.
+        let start = now + 2 * now.saturating_sub(self.busy_since.take().unwrap_or(now));
+        let mut next = now + self.host.timeout * 64;
+        for conductor in self.following.keys().copied().collect::<Vec<_>>() {
+            next = next.min(self.watch(conductor, now, start).unwrap_or(next));
+        }
+        next = next.min(self.conduct(now).unwrap_or(next));
+        // What this member says to itself waits until here, so that the host can first send what it says to others.
+        if self.to_self.is_empty() {
+            return next;
+        }
+        self.busy_since = Some(now);
+        for message in std::mem::take(&mut self.to_self) {
+            self.handle(self.me, message, 0);
+        }
+        now
+    }
+
+    /// The next thing to do or to know.
+    pub fn next_event(&mut self) -> Option<Event<P::Output>> {
+        self.events.pop_front()
+    }
+
+    /// Starts no more attempts and joins none, but still helps those who lag in the present ones.
+    pub fn rest(&mut self) {
+        self.resting = true;
+        self.conducting.stop();
+    }
+
+    /// Works towards another result, because too few members hold the last.
+    pub fn again(&mut self) {
+        self.resting = false;
+        self.conducting.restart(self.task.computes(self.me));
+    }
+
+    /// How many bytes of early messages are being kept. It is bounded for each sender.
+    pub fn backlog(&self) -> usize {
+        self.backlog.bytes()
+    }
+
+    fn handle(&mut self, from: Place, message: Message, size: usize) {
+        match message {
+            Message::Call { serial } => self.answer_call(from, serial),
+            Message::Present { serial, ticket, holdings } => self.count_present(from, serial, ticket, holdings),
+            Message::YourTurn => self.conducting.take_turn(from),
+            Message::Plan(plan) => self.join(from, plan),
+            Message::Verdict(verdict) => self.learn(*verdict),
+            Message::Step { attempt, step, word } => {
+                let early = Early { attempt, step, word, size };
+                let found = self.following.iter_mut().find_map(|(&conductor, following)| {
+                    following.run.as_mut().filter(|run| run.attempt.setting.id == attempt).map(|run| (conductor, run))
+                });
+                match found {
+                    Some((conductor, run)) if run.attempt.has_reached(step) => {
+                        run.attempt.receive(from, step, *early.word);
+                        self.follow_up(conductor);
+                    }
+                    Some((_, run)) if !run.attempt.is_running() => {}
+                    _ => self.backlog.keep(from, early),
+                }
+            }
+        }
+    }
+
+    fn answer_call(&mut self, conductor: Place, serial: u32) {
+        let may_conduct = self.task.computes(conductor) && !self.host.bench.is_named(&self.node(conductor));
+        if self.resting || !may_conduct || self.is_deferring(conductor) {
+            return;
+        }
+        let following = self.following.entry(conductor).or_insert(Following { ticket: None, joined: 0, run: None });
+        let outstanding = following.ticket.filter(|ticket| ticket.0 == serial);
+        let (_, ticket) = *following.ticket.insert(outstanding.unwrap_or_else(|| (serial, Ticket(self.coins.bytes()))));
+        self.send(conductor, Message::Present { serial, ticket, holdings: self.program.holdings() });
+    }
+
+    /// Whether an attempt of somebody other than `conductor` is getting somewhere. Only a conductor's first few attempts
+    /// are deferred to, or a liar could keep the task to itself.
+    fn is_deferring(&self, conductor: Place) -> bool {
+        self.following.iter().filter(|(other, _)| **other != conductor).any(|(_, following)| {
+            let alive = following.run.as_ref().is_some_and(|run| run.attempt.is_running() && run.waited < STALL);
+            alive && following.joined <= self.allowance()
+        })
+    }
+
+    /// An honest conductor loses at most one attempt to each liar.
+    fn allowance(&self) -> u32 {
+        (self.task.committee.t() + self.task.senders.as_ref().map_or(0, |senders| senders.t()) + 1) as u32
+    }
+
+    fn join(&mut self, conductor: Place, plan: Plan) {
+        let Some(following) = self.following.get_mut(&conductor) else { return };
+        let consented = |ticket: &mut (u32, Ticket)| plan.roll.contains(&(self.me, ticket.1));
+        if plan.conductor != conductor || !plan.suits(&self.task) || following.ticket.take_if(consented).is_none() {
+            return;
+        }
+        if let Some(old) = following.run.take() {
+            self.backlog.forget(&old.attempt.setting.id);
+        }
+        let timeout = patience(self.host.timeout, plan.serial.min(following.joined));
+        let Host { keys, conduct, .. } = self.host.clone();
+        let setting =
+            Setting { id: plan.attempt(&self.task), task: self.task.clone(), plan, me: self.me, keys, conduct };
+        let attempt = Attempt::start(setting, self.program.clone(), self.coins.seed());
+        following.joined = following.joined.saturating_add(1);
+        following.run = Some(Run { attempt, timeout, since: None, waited: 0 });
+        self.follow_up(conductor);
+    }
+
+    /// Gives an attempt the early words that it is now ready for, and acts on all that it has done.
+    fn follow_up(&mut self, conductor: Place) {
+        let Some(run) = self.following.get_mut(&conductor).and_then(|following| following.run.as_mut()) else { return };
+        let attempt = &mut run.attempt;
+        while let Some((from, early)) =
+            self.backlog.take(|e| e.attempt == attempt.setting.id && attempt.has_reached(e.step))
+        {
+            attempt.receive(from, early.step, *early.word);
+        }
+        let (effects, setting) = (std::mem::take(&mut attempt.effects), attempt.setting.clone());
+        if effects.progress {
+            (run.since, run.waited) = (None, 0);
+        }
+        effects.sends.into_iter().for_each(|(to, message)| self.send(to, message));
+        for verdict in effects.verdicts {
+            // Everybody is told each time, for a conductor that never hears of a liar would go on choosing it.
+            for place in setting.plan.everybody().filter(|&place| place != setting.me) {
+                self.send(place, Message::Verdict(Box::new(verdict.clone())));
+            }
+            self.learn(verdict);
+        }
+        match effects.ending {
+            Some(Ok((name, output))) => {
+                self.conducting.stop();
+                self.events.push_back(Event::Done { name, output });
+            }
+            Some(Err(why)) if conductor == self.me => self.own_attempt_failed(why),
+            Some(Err(_)) | None => {}
+        }
+    }
+
+    fn learn(&mut self, verdict: Verdict) {
+        let Some(culprit) = self.task.member(verdict.culprit).filter(|_| verdict.task == *self.task) else { return };
+        if self.host.bench.is_named(&culprit.id) || verdict.check().is_none() {
+            return;
+        }
+        self.host.bench.name(culprit.id);
+        let (conductor, spoils) = (verdict.plan.conductor, verdict.evidence.spoils_attempt());
+        let run = self.following.get_mut(&conductor).and_then(|following| following.run.as_mut());
+        let spoilt = run.filter(|run| spoils && run.attempt.setting.plan == verdict.plan);
+        self.events.push_back(Event::Verdict(Box::new(verdict)));
+        if let Some(run) = spoilt {
+            run.attempt.halt(Halt::Spoilt);
+            self.follow_up(conductor);
+        }
+    }
+
+    /// Keeps one attempt's clock. Returns its next deadline.
+    fn watch(&mut self, conductor: Place, now: Duration, start: Duration) -> Option<Duration> {
+        let allowance = self.allowance();
+        let following = self.following.get_mut(&conductor)?;
+        let run = following.run.as_mut()?;
+        if run.since.is_none() && following.joined <= allowance && conductor != self.me {
+            self.conducting.hold_back(start + run.timeout * (STALL + 1));
+        }
+        let due = *run.since.get_or_insert(start) + run.timeout * (run.waited + 1);
+        if run.waited >= STALL || now < due {
+            return (run.waited < STALL).then_some(due);
+        }
+        // After a pause, each timeout still gets its full length.
+        run.since = Some(now - run.timeout * (run.waited + 1));
+        run.waited += 1;
+        let next = now + run.timeout;
+        if run.waited < STALL {
+            run.attempt.grumble();
+        } else if conductor == self.me {
+            // Only a member's own attempts teach it whom to bench: another conductor can make anybody look slow.
+            let id = |place| self.task.member(place).map(|member| member.id);
+            let slow = run.attempt.holding_up(|place| id(place).is_some_and(|id| self.host.bench.is_named(&id)));
+            slow.into_iter().filter_map(id).for_each(|node| self.host.bench.strike(node));
+            run.attempt.halt(Halt::Spoilt);
+        }
+        self.follow_up(conductor);
+        Some(next)
+    }
+
+    fn send(&mut self, to: Place, message: Message) {
+        if to == self.me {
+            self.to_self.push_back(message);
+        } else if let Some(member) = self.task.member(to) {
+            self.events.push_back(Event::Send(member.id, Envelope { task: self.id, from: self.me, to, message }));
+        }
+    }
+}
+
+/// Timeouts grow by half their first length with each failure, so that any network is in the end slow enough for them.
+fn patience(timeout: Duration, failures: u32) -> Duration {
+    timeout * (2 + failures.min(126)) / 2
+}
