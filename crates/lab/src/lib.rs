@@ -1,0 +1,6 @@
+//! Where Ledgerline is attacked and measured. All code that lies lives here.
+
+pub mod liar;
+pub mod sim;
+pub mod sweep;
+pub mod trial;

@@ -1,0 +1,60 @@
+//! The lab's commands.
+
+use std::num::NonZero;
+
+use anyhow::ensure;
+use clap::Parser;
+use ledgerline_lab::sweep::Sweep;
+use ledgerline_lab::trial::Trial;
+
+/// Attacks and measures Ledgerline.
+#[derive(Parser)]
+#[command(name = "ledgerline-lab", version)]
+enum Command {
+    /// Simulate tasks with t liars in bad weather, one for each seed, and check the protocol core's promises
+    Simulate {
+        /// The committee size: 4, 7, 10, ...
+        #[arg(long, default_value_t = 13, value_parser = committee_size)]
+        committee: usize,
+        /// How many seeds
+        #[arg(long, default_value_t = 100)]
+        seeds: u64,
+        /// The first seed
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        /// How many to run at once [default: one for each core]
+        #[arg(long)]
+        threads: Option<NonZero<usize>>,
+    },
+    /// Run one seed again, and show what it is made of
+    Replay {
+        /// The committee size
+        #[arg(long, default_value_t = 13, value_parser = committee_size)]
+        committee: usize,
+        /// The seed
+        seed: u64,
+    },
+}
+
+fn committee_size(text: &str) -> anyhow::Result<usize> {
+    let n: usize = text.parse()?;
+    ensure!(n % 3 == 1 && (4..=127).contains(&n), "a committee has 3t+1 members, from 4 to 127");
+    Ok(n)
+}
+
+fn main() -> anyhow::Result<()> {
+    match Command::parse() {
+        Command::Simulate { committee, seeds, from, threads } => {
+            let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
+            let sweep = Sweep::run(committee, from..from + seeds, threads.get());
+            println!("{sweep}");
+            ensure!(sweep.failures.is_empty(), "a promise was broken");
+        }
+        Command::Replay { committee, seed } => {
+            let trial = Trial::random(seed, committee);
+            println!("{trial:?}");
+            println!("{:?}", trial.run()?);
+        }
+    }
+    Ok(())
+}

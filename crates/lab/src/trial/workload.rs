@@ -1,0 +1,103 @@
+//! The work that trials do, with its answers worked out in the clear.
+
+use ledgerline_committee::gadget::{self, Masks};
+use ledgerline_committee::{Context, Halt, SealedTable, rescue, transfer};
+use ledgerline_sharing::{Field, Fp, Prg, Product, Runs, Shares};
+
+/// What a task computes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Workload {
+    /// Two layers of products, row by row, ragged and as a matrix; an opening; and a product of what was opened.
+    Products {
+        /// The length of each of the three input columns.
+        rows: usize,
+    },
+    /// A comparison, which takes random bits, zero tests and a tree of products.
+    Comparison,
+    /// A transfer.
+    Transfer {
+        /// The number of elements.
+        len: usize,
+    },
+    /// A rescue of a sealed table.
+    Rescue {
+        /// The number of rows.
+        rows: usize,
+    },
+}
+
+/// A member's result.
+#[derive(Clone)]
+pub struct Outcome {
+    /// What was opened.
+    pub opened: Vec<Fp>,
+    /// What stays shared.
+    pub shared: Shares,
+}
+
+/// The width of a rescued table.
+const WIDTH: usize = 3;
+const COMPARED_BITS: u32 = 5;
+
+impl Workload {
+    /// A random input.
+    pub fn input(self, coins: &mut Prg) -> Vec<Fp> {
+        match self {
+            Self::Products { rows } => coins.elements(3 * rows),
+            Self::Comparison => (0..2).map(|_| Fp::new(coins.below(1 << COMPARED_BITS))).collect(),
+            Self::Transfer { len } => coins.elements(len),
+            Self::Rescue { rows } => {
+                let (key, random_row) = (coins.elements(WIDTH), coins.elements(WIDTH));
+                // A column of zeros is where an error in the key could hide.
+                let columns = [coins.elements(rows), vec![Fp::ZERO; rows], coins.elements(rows)];
+                let seals = (0..rows).map(|row| (0..WIDTH).map(|c| key[c] * columns[c][row]).sum()).collect();
+                let random_seal = vec![products(&key, &random_row).sum()];
+                [key, random_row, random_seal, columns.concat(), seals].concat()
+            }
+        }
+    }
+
+    /// What must be opened, and what must stay shared.
+    pub fn answer(self, input: &[Fp]) -> (Vec<Fp>, Vec<Fp>) {
+        match self {
+            Self::Products { rows } => {
+                let [x, y, z] = [0, 1, 2].map(|k| &input[k * rows..][..rows]);
+                let xy: Vec<_> = products(x, y).collect();
+                let xyz: Vec<_> = products(&xy, z).collect();
+                let runs = [&xyz[..rows / 3], &[], &xyz[rows / 3..]].map(|run| run.iter().copied().sum());
+                let cross = [(x, x), (x, &xy), (&xy, &xy)].map(|(a, b)| products(a, b).sum::<Fp>());
+                (cross.to_vec(), runs.iter().map(|&sum: &Fp| sum * (sum + cross[0])).collect())
+            }
+            Self::Comparison => (vec![Fp::from(input[0].value() < input[1].value())], Vec::new()),
+            Self::Transfer { .. } | Self::Rescue { .. } => (Vec::new(), input.to_vec()),
+        }
+    }
+
+    /// One member's part.
+    pub async fn run(self, cx: &mut Context, input: &Shares) -> Result<Outcome, Halt> {
+        let (opened, shared) = match self {
+            Self::Products { rows } => {
+                let [x, y, z] = [0, 1, 2].map(|k| &input[k * rows..][..rows]);
+                let xy = cx.times(x, y).await?;
+                let lengths = [rows / 3, 0, rows - rows / 3];
+                let ragged = Product::new(vec![&xy], vec![z], Runs::Ragged(&lengths));
+                let made = cx.multiply(&[ragged, Product::cross(vec![x, &xy], Runs::Whole)]).await?;
+                let opened = cx.open(&made[1]).await?;
+                let shared = cx.times(&made[0], &(Shares::constant(opened[0], 3) + &made[0])).await?;
+                (opened, shared)
+            }
+            Self::Comparison => {
+                let mut masks = Masks::new(cx, 1).await?;
+                let less = gadget::less_than(cx, &input[..1], &input[1..], COMPARED_BITS, &mut masks).await?;
+                (cx.open(&less).await?, Shares::default())
+            }
+            Self::Transfer { len } => (Vec::new(), transfer(cx, len, Some(input)).await?),
+            Self::Rescue { rows } => (Vec::new(), SealedTable::flatten(&rescue(cx, WIDTH, rows, Some(input)).await?)),
+        };
+        Ok(Outcome { opened, shared })
+    }
+}
+
+fn products<'a>(a: &'a [Fp], b: &'a [Fp]) -> impl Iterator<Item = Fp> + 'a {
+    a.iter().zip(b).map(|(&a, &b)| a * b)
+}

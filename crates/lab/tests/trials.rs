@@ -1,0 +1,139 @@
+//! The core's promises, with t liars, in any weather.
+
+use clap::ValueEnum;
+use ledgerline_committee::Offence;
+use ledgerline_lab::liar::Attack;
+use ledgerline_lab::sim::TIMEOUT;
+use ledgerline_lab::sweep::Sweep;
+use ledgerline_lab::trial::{Running, Trial, Workload};
+
+fn sweep(n: usize, seeds: u64) {
+    let sweep = Sweep::run(n, 0..seeds, std::thread::available_parallelism().map_or(1, usize::from));
+    assert!(sweep.failures.is_empty() && !sweep.named.is_empty(), "{sweep}");
+}
+
+#[test]
+fn four_members_keep_the_promises() {
+    sweep(4, 400);
+}
+
+#[test]
+fn seven_members_keep_the_promises() {
+    sweep(7, 200);
+}
+
+#[test]
+fn thirteen_members_keep_the_promises() {
+    sweep(13, 100);
+}
+
+#[test]
+fn thirty_one_members_keep_the_promises() {
+    sweep(31, 12);
+}
+
+#[test]
+fn a_seed_replays_message_for_message() {
+    let run = |seed| Trial::random(seed, 7).run().unwrap();
+    (0..10).for_each(|seed| assert_eq!(run(seed), run(seed)));
+    assert_ne!(run(0).trace, run(1).trace);
+}
+
+#[test]
+fn each_provable_attack_is_named_for_what_it_is_and_no_other_is_named() {
+    for &attack in Attack::value_variants() {
+        let (offence, workload) = match attack {
+            Attack::WrongProduct | Attack::WrongProof => {
+                (Some(Offence::WrongProduct), Workload::Products { rows: 9000 })
+            }
+            Attack::WrongTransfer => (Some(Offence::WrongTransfer), Workload::Transfer { len: 3000 }),
+            Attack::WrongOpening => (Some(Offence::WrongOpening), Workload::Comparison),
+            Attack::BadParcel => (Some(Offence::BadParcel), Workload::Products { rows: 9 }),
+            Attack::TwoFaced => (Some(Offence::TwoFaced), Workload::Products { rows: 9 }),
+            Attack::FalseAccuser => (Some(Offence::FalseComplaint), Workload::Comparison),
+            _ => (None, Workload::Comparison),
+        };
+        // Three neighbours of ten cannot all stay out of a crew of seven for long.
+        let first = if attack == Attack::WrongTransfer { 10 } else { 0 };
+        let named = (0..4).flat_map(|seed| {
+            let liars = (first..first + 3).map(|place| (place, (attack, 1))).collect();
+            Trial { liars, ..Trial::calm(seed, 10, workload) }.run().unwrap().named
+        });
+        let mut offences: Vec<_> = named.map(|named| named.1).collect();
+        offences.dedup();
+        assert_eq!(offences, Vec::from_iter(offence), "{attack:?}");
+    }
+}
+
+/// Runs for a long while, and checks that nobody got a result and nobody was wrongly named.
+fn waits(trial: &Trial) -> Running {
+    let mut running = trial.start();
+    running.sim.run_for(TIMEOUT * 100);
+    running.judge().unwrap();
+    assert!(running.honest.iter().all(|&place| running.sim.record.results[place].is_empty()));
+    running
+}
+
+fn finishes_once_one_returns(mut running: Running, place: usize) {
+    running.sim.start_at(running.sim.now(), place);
+    assert!(running.sim.finish(&running.honest.clone(), TIMEOUT * 10_000));
+    running.judge().unwrap();
+}
+
+#[test]
+fn with_only_2t_honest_members_a_product_waits_for_one_more() {
+    for n in [4, 7, 13, 31] {
+        let t = n / 3;
+        for attack in [Attack::Mute, Attack::Staller, Attack::WrongProduct].into_iter().take(if n < 31 { 3 } else { 1 })
+        {
+            let liars = (0..t).map(|place| (place, (attack, 1))).collect();
+            let trial = Trial { liars, gone: vec![t], ..Trial::calm(1, n, Workload::Products { rows: 5 }) };
+            finishes_once_one_returns(waits(&trial), t);
+        }
+    }
+}
+
+/// A rescue from the last `honest` senders and the first `liars`, with t liars among the receivers too.
+fn rescue(n: usize, honest: usize, liars: usize) -> Trial {
+    let lying_senders = (n..n + liars).map(|place| (place, (Attack::WrongTransfer, 1)));
+    let liars_in_all = lying_senders.chain((0..n / 3).map(|place| (place, (Attack::WrongOpening, 2)))).collect();
+    Trial {
+        liars: liars_in_all,
+        gone: (n + liars..2 * n - honest).collect(),
+        ..Trial::calm(2, n, Workload::Rescue { rows: 20 })
+    }
+}
+
+#[test]
+fn t_plus_1_honest_survivors_are_rescued_from_among_up_to_t_liars() {
+    for (n, most_liars) in [(4, 1), (7, 2), (13, 4), (31, 3)] {
+        (0..=most_liars).for_each(|liars| drop(rescue(n, n / 3 + 1, liars).run().unwrap()));
+    }
+}
+
+#[test]
+#[ignore = "tries up to 352,716 subsets, which takes about a minute"]
+fn eleven_honest_survivors_are_rescued_from_among_ten_liars() {
+    rescue(31, 11, 10).run().unwrap();
+}
+
+#[test]
+fn t_honest_survivors_are_refused_until_one_more_returns() {
+    for (n, liars) in [(4, 0), (4, 1), (7, 1), (7, 2), (13, 4)] {
+        let running = waits(&rescue(n, n / 3, liars));
+        assert_eq!(
+            running.sim.record.inconclusive.is_empty(),
+            liars == 0,
+            "with no liars there are too few even to try"
+        );
+        finishes_once_one_returns(running, 2 * n - n / 3 - 1);
+    }
+}
+
+#[test]
+fn a_transfer_from_2t_honest_senders_and_t_liars_names_nobody_and_waits() {
+    let liars = (7..9).map(|place| (place, (Attack::WrongTransfer, 1))).collect();
+    let running = waits(&Trial { liars, gone: vec![13], ..Trial::calm(3, 7, Workload::Transfer { len: 10 }) });
+    assert!(running.sim.record.verdicts.is_empty() && !running.sim.record.inconclusive.is_empty());
+    finishes_once_one_returns(running, 13);
+}
