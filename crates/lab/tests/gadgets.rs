@@ -68,7 +68,8 @@ fn splitting_is_exact_whether_or_not_the_masked_sum_wraps() {
             Ok(Shares::concat(parts))
         })
     });
-    let plain = |width| numbers.iter().map(move |x| x % (1 << width)).chain(numbers.iter().map(move |x| x >> width));
+    let plain =
+        |width: u32| numbers.iter().map(move |x| x % (1u64 << width)).chain(numbers.iter().map(move |x| x >> width));
     assert_eq!(split, Vec::from_iter(WIDTHS.into_iter().flat_map(plain)));
 }
 
