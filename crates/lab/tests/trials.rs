@@ -1,5 +1,7 @@
 //! The core's promises, with t liars, in any weather.
 
+use std::collections::BTreeSet;
+
 use clap::ValueEnum;
 use ledgerline_committee::Offence;
 use ledgerline_lab::liar::Attack;
@@ -42,16 +44,15 @@ fn a_seed_replays_message_for_message() {
 #[test]
 fn each_provable_attack_is_named_for_what_it_is_and_no_other_is_named() {
     for &attack in Attack::value_variants() {
-        let (offence, workload) = match attack {
-            Attack::WrongProduct | Attack::WrongProof => {
-                (Some(Offence::WrongProduct), Workload::Products { rows: 9000 })
-            }
-            Attack::WrongTransfer => (Some(Offence::WrongTransfer), Workload::Transfer { len: 3000 }),
-            Attack::WrongOpening => (Some(Offence::WrongOpening), Workload::Comparison),
-            Attack::BadParcel => (Some(Offence::BadParcel), Workload::Products { rows: 9 }),
-            Attack::TwoFaced => (Some(Offence::TwoFaced), Workload::Products { rows: 9 }),
-            Attack::FalseAccuser => (Some(Offence::FalseComplaint), Workload::Comparison),
-            _ => (None, Workload::Comparison),
+        let (offences, workload): (&[_], _) = match attack {
+            Attack::WrongProduct | Attack::WrongProof => (&[Offence::WrongProduct], Workload::Products { rows: 9000 }),
+            Attack::WrongTransfer => (&[Offence::WrongTransfer], Workload::Transfer { len: 3000 }),
+            Attack::WrongOpening => (&[Offence::WrongOpening], Workload::Comparison),
+            Attack::BadParcel => (&[Offence::BadParcel], Workload::Products { rows: 9 }),
+            // Outside the crew it speaks only in openings, where its second version is also a wrong share.
+            Attack::TwoFaced => (&[Offence::WrongOpening, Offence::TwoFaced], Workload::Products { rows: 9 }),
+            Attack::FalseAccuser => (&[Offence::FalseComplaint], Workload::Comparison),
+            _ => (&[], Workload::Comparison),
         };
         // Three neighbours of ten cannot all stay out of a crew of seven for long.
         let first = if attack == Attack::WrongTransfer { 10 } else { 0 };
@@ -59,9 +60,8 @@ fn each_provable_attack_is_named_for_what_it_is_and_no_other_is_named() {
             let liars = (first..first + 3).map(|place| (place, (attack, 1))).collect();
             Trial { liars, ..Trial::calm(seed, 10, workload) }.run().unwrap().named
         });
-        let mut offences: Vec<_> = named.map(|named| named.1).collect();
-        offences.dedup();
-        assert_eq!(offences, Vec::from_iter(offence), "{attack:?}");
+        let found: BTreeSet<_> = named.map(|named| named.1).collect();
+        assert_eq!(Vec::from_iter(found), offences, "{attack:?}");
     }
 }
 
