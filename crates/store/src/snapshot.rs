@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use ledgerline_sharing::Fp;
 
+use crate::error::Fault;
 use crate::layout::{self, BLOCK_ROWS, ELEMENT, Section};
-use crate::segment::{Segment, Stored};
+use crate::segment::{Reader, Segment, Stored};
 use crate::{BatchId, Error, Held, Shape};
 
 /// The rows of one column that a merge or a scrub has in memory at a time.
@@ -67,29 +68,29 @@ pub(crate) fn read_through(batches: &[Stored], mut take: impl FnMut(&[Fp]) -> Re
 
 /// Rows of one table, located on disk.
 pub struct Selection {
+    spans: Vec<Span>,
     sources: Vec<Source>,
     rows: usize,
-}
-
-/// The rows that come from one section of one segment.
-struct Source {
-    segment: Arc<Segment>,
-    section: Section,
-    spans: Vec<Span>,
 }
 
 /// The rows that come from one batch.
 struct Span {
     batch: BatchId,
-    /// In the section.
+    source: usize,
+    /// In the source's section.
     rows: Range<usize>,
-    /// Where the first of them goes in the selection.
-    target: usize,
+}
+
+/// One section of one segment. Its spans may alternate with another's, since only segments of like size are merged.
+struct Source {
+    segment: Arc<Segment>,
+    section: Section,
+    last_span: usize,
 }
 
 impl Selection {
     fn of(batches: &[Stored], belongs: impl Fn(&Shape) -> bool, rows: Range<usize>) -> Self {
-        let mut sources = BTreeMap::new();
+        let (mut spans, mut sources, mut known) = (Vec::new(), Vec::new(), BTreeMap::new());
         let mut next = 0;
         for batch in batches {
             let Some(index) = batch.entry.shapes.iter().position(&belongs) else { continue };
@@ -98,50 +99,67 @@ impl Selection {
             next += batch.entry.shapes[index].rows;
             let (from, to) = (start.max(rows.start), next.min(rows.end));
             if from < to {
-                let new = || Source { segment: batch.segment.clone(), section, spans: Vec::new() };
-                let source = sources.entry((batch.segment.name.generation, section.offset)).or_insert_with(new);
-                let within = first + (from - start)..first + (to - start);
-                source.spans.push(Span { batch: batch.id, rows: within, target: from - rows.start });
+                let source = *known.entry((batch.segment.name.generation, section.offset)).or_insert_with(|| {
+                    sources.push(Source { segment: batch.segment.clone(), section, last_span: 0 });
+                    sources.len() - 1
+                });
+                sources[source].last_span = spans.len();
+                spans.push(Span { batch: batch.id, source, rows: first + (from - start)..first + (to - start) });
             }
         }
-        Self { sources: sources.into_values().collect(), rows: rows.len() }
+        Self { spans, sources, rows: rows.len() }
     }
 
     /// Reads, checks and decrypts one column.
     pub fn column(&self, column: usize) -> Result<Vec<Fp>, Error> {
-        // Zeroed words cost nothing until they are touched, and are collected into elements where they lie.
-        let mut words = vec![0; self.rows];
-        let mut block = Vec::new();
-        for source in &self.sources {
-            source.read(column, &mut block, &mut words)?;
+        if let Some(narrow) = self.sources.iter().find(|source| column >= source.section.shape.columns) {
+            return Err(Error::OutOfRange(narrow.section.shape.table));
         }
-        Ok(words.into_iter().map(Fp::new).collect())
+        let mut elements = Vec::with_capacity(self.rows);
+        let mut cursors: Vec<Option<Box<Cursor>>> = self.sources.iter().map(|_| None).collect();
+        for (index, span) in self.spans.iter().enumerate() {
+            let (source, blame) = (&self.sources[span.source], |fault: Fault| fault.in_batch(span.batch));
+            let mut cursor = match cursors[span.source].take() {
+                Some(cursor) => cursor,
+                None => Box::new(Cursor::open(source, column).map_err(blame)?),
+            };
+            cursor.append(span.rows.clone(), &mut elements).map_err(blame)?;
+            cursors[span.source] = (index < source.last_span).then_some(cursor);
+        }
+        Ok(elements)
     }
 }
 
-impl Source {
-    fn read(&self, column: usize, block: &mut Vec<u8>, words: &mut [u64]) -> Result<(), Error> {
-        if column >= self.section.shape.columns {
-            return Err(Error::OutOfRange(self.section.shape.table));
-        }
-        let reader = self.segment.open().map_err(|fault| fault.in_batch(self.spans[0].batch))?;
-        let mut loaded = None;
-        for span in &self.spans {
-            let mut row = span.rows.start;
-            while row < span.rows.end {
-                let (index, skip) = (row / BLOCK_ROWS, row % BLOCK_ROWS);
-                if loaded.replace(index) != Some(index) {
-                    let piece = self.section.block(column, index);
-                    reader.read_into(piece, block).map_err(|fault| fault.in_batch(span.batch))?;
-                }
-                let count = (BLOCK_ROWS - skip).min(span.rows.end - row);
-                let target = &mut words[span.target + (row - span.rows.start)..][..count];
-                for (word, bytes) in target.iter_mut().zip(&block.as_chunks::<ELEMENT>().0[skip..]) {
-                    *word = u64::from_le_bytes(*bytes);
-                }
-                row += count;
+/// One column of an open source, with the block last read.
+struct Cursor {
+    reader: Reader,
+    section: Section,
+    column: usize,
+    loaded: Option<usize>,
+    block: Vec<u8>,
+}
+
+impl Cursor {
+    fn open(source: &Source, column: usize) -> Result<Self, Fault> {
+        Ok(Self { reader: source.segment.open()?, section: source.section, column, loaded: None, block: Vec::new() })
+    }
+
+    fn append(&mut self, mut rows: Range<usize>, elements: &mut Vec<Fp>) -> Result<(), Fault> {
+        while !rows.is_empty() {
+            let (index, skip) = (rows.start / BLOCK_ROWS, rows.start % BLOCK_ROWS);
+            if self.loaded.replace(index) != Some(index) {
+                self.reader.read_into(self.section.block(self.column, index), &mut self.block)?;
             }
+            let words = &self.block.as_chunks::<ELEMENT>().0[skip..BLOCK_ROWS.min(skip + rows.len())];
+            extend(elements, words);
+            rows.start += words.len();
         }
         Ok(())
     }
+}
+
+/// The baseline instruction set cannot compare 64-bit words in bulk.
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn extend(elements: &mut Vec<Fp>, words: &[[u8; ELEMENT]]) {
+    elements.extend(words.iter().map(|word| Fp::new(u64::from_le_bytes(*word))));
 }
