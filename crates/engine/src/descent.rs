@@ -1,0 +1,232 @@
+//! Quantiles, found a digit at a time, for all cells together. `journal/quantile-descent.md` counts the cost.
+//!
+//! A row is *in play* while its digits match those opened for its cell. Partitions count the rows in play up to each
+//! value of the next digit. The home compares the counts with the rank, and opens only the digit. It keeps, still
+//! shared, what is *wanted*: `numerator * rows`, less `denominator` times the rows that fell below.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ledgerline_committee::gadget::{Masks, WIDEST_SPLIT, is_negative};
+use ledgerline_committee::{Context, Halt};
+use ledgerline_query::{Digit, Format, Index, Quantile};
+use ledgerline_sharing::{Field, Fp, Shares};
+
+use crate::circuit::Wire;
+use crate::groups::Groups;
+use crate::select::{index_of, wires};
+use crate::tally::Tallies;
+
+/// Narrow digits are taken together up to this radix, for fewer rounds.
+const JOINT_RADIX: usize = 8;
+/// With no more comparisons than this to make, round trips cost more than masks, and all are made at once.
+const ALL_AT_ONCE: usize = 48;
+/// How many searches share a batch of masks.
+const BATCH: usize = 1024;
+
+/// The search for the next digit of one quantile of one cell.
+#[derive(Clone)]
+pub(crate) struct Search {
+    pub cell: usize,
+    pub measure: usize,
+    pub quantile: Quantile,
+    /// Where the counts lie. There is one for each value of the digit but the last; in the first round, that too.
+    pub counts: Range<usize>,
+    /// The least that the quantile can be, for each value of the digit.
+    pub floors: Vec<u64>,
+}
+
+/// How one quantile is found.
+pub(crate) struct Descent<'a> {
+    measure: usize,
+    quantile: Quantile,
+    index: &'a Index,
+}
+
+/// Where a value lies in an index.
+struct Path {
+    tier: usize,
+    /// The leading digit, and then the tier's.
+    digits: Vec<usize>,
+}
+
+impl<'a> Descent<'a> {
+    pub fn new(format: &'a Format, measure: usize, quantile: Quantile) -> Self {
+        Self { measure, quantile, index: index_of(format, quantile.attribute) }
+    }
+
+    /// Each bucket's tier and least value.
+    fn buckets(&self) -> impl Iterator<Item = (usize, u64)> {
+        let tiers = self.index.tiers.iter().enumerate();
+        let widths = tiers.flat_map(|(i, (tier, _))| (0..tier.buckets).map(move |_| (i, tier.bucket_width())));
+        widths.scan(*self.quantile.attribute.range().start(), |next, (tier, width)| {
+            Some((tier, std::mem::replace(next, *next + width)))
+        })
+    }
+
+    /// `None` if the index cannot spell the value.
+    fn path(&self, value: u64) -> Option<Path> {
+        let (bucket, (tier, floor)) =
+            self.buckets().enumerate().take_while(|(_, (_, floor))| *floor <= value).last()?;
+        let (mut rest, mut digits) = (value - floor, Vec::new());
+        for radix in self.index.tiers[tier].1.iter().rev().map(|digit| digit.len() as u64) {
+            digits.insert(0, (rest % radix) as usize);
+            rest /= radix;
+        }
+        digits.insert(0, bucket);
+        (rest == 0).then_some(Path { tier, digits })
+    }
+
+    /// Which of a tier's digits a later round finds. `None` if they have all been found.
+    fn step(&self, tier: usize, round: u32) -> Option<Range<usize>> {
+        let (digits, mut step) = (&self.index.tiers[tier].1, 0..0);
+        for _ in 0..round {
+            let mut radix = digits.get(step.end)?.len();
+            let joined = digits[step.end + 1..].iter().take_while(|digit| {
+                radix *= digit.len();
+                radix <= JOINT_RADIX
+            });
+            step = step.end..step.end + 1 + joined.count();
+        }
+        Some(step)
+    }
+
+    /// Whether a quantile that is at least `floor` has a digit to be found in this round. `None` if it cannot be that.
+    pub fn goes_on(&self, floor: u64, round: u32) -> Option<bool> {
+        Some(self.step(self.path(floor)?.tier, round).is_some())
+    }
+
+    /// The first round: every chosen row is in play.
+    pub fn begin(&self, tallies: &mut Tallies, groups: &Groups, chosen: &Wire) -> Vec<Search> {
+        let floors: Vec<_> = self.buckets().map(|(_, floor)| floor).collect();
+        let by_cell = groups.sums(tallies, chosen, &running_sums(wires(&self.index.lead)));
+        by_cell.into_iter().enumerate().map(|(cell, counts)| self.search(cell, counts, floors.clone())).collect()
+    }
+
+    /// A later round, for the published cells, given the least that each one's quantile can be.
+    pub fn resume(
+        &self,
+        tallies: &mut Tallies,
+        groups: &Groups,
+        chosen: &Wire,
+        round: u32,
+        floors: impl Iterator<Item = (usize, u64)>,
+    ) -> Vec<Search> {
+        let mut parties = BTreeMap::<_, Vec<_>>::new();
+        for (cell, floor, path) in floors.filter_map(|(cell, floor)| Some((cell, floor, self.path(floor)?))) {
+            parties.entry((groups.cells[cell].0, path.tier)).or_default().push((cell, floor, path));
+        }
+        let mut searches = Vec::new();
+        for ((lane, tier), cells) in parties {
+            let (Some(step), digits) = (self.step(tier, round), &self.index.tiers[tier].1) else { continue };
+            let paths = Vec::from_iter(cells.iter().map(|(cell, _, path)| (groups.cells[*cell].1, path)));
+            let opened = Vec::from_iter([&self.index.lead].into_iter().chain(&digits[..step.start]));
+            let in_play = in_play(tallies, groups, [chosen, &groups.lanes[lane]], &opened, &paths);
+
+            let mut next = tallies.circuit.joint(digits[step.clone()].iter().map(wires));
+            let (radix, unit) = (next.len() as u64, digits[step.end..].iter().map(|d| d.len() as u64).product::<u64>());
+            next.pop();
+            let axis = groups.axis.only(paths.iter().map(|(entry, _)| *entry));
+            let block = tallies.sums(&axis, &in_play, running_sums(next));
+            searches.extend(cells.iter().enumerate().map(|(i, &(cell, floor, _))| {
+                self.search(cell, block.entry(i), (0..radix).map(|digit| floor + digit * unit).collect())
+            }));
+        }
+        searches
+    }
+
+    fn search(&self, cell: usize, counts: Range<usize>, floors: Vec<u64>) -> Search {
+        Search { cell, measure: self.measure, quantile: self.quantile, counts, floors }
+    }
+}
+
+/// 1 on the rows that meet the conditions and whose `opened` digits follow the path of their entry of the axis.
+///
+/// The digits wanted of a row are linear in its secret entry, so the number that match is a single gate.
+fn in_play(
+    tallies: &mut Tallies,
+    groups: &Groups,
+    conditions: [&Wire; 2],
+    opened: &[&Digit],
+    paths: &[(usize, &Path)],
+) -> Wire {
+    let mut terms = Vec::new();
+    for (place, digit) in opened.iter().enumerate() {
+        for (value, has_it) in wires(digit).into_iter().enumerate() {
+            let wanting = paths.iter().filter(|(_, path)| path.digits[place] == value).map(|(entry, _)| *entry);
+            terms.push((has_it, groups.axis.only(wanting).any(&mut tallies.circuit)));
+        }
+    }
+    let conditions = Vec::from_iter(conditions.into_iter().filter(|condition| !condition.is_present()));
+    let met = tallies.circuit.dot(terms) + &conditions.iter().copied().sum();
+    tallies.circuit.all_counted(&met, (opened.len() + conditions.len()) as u64)
+}
+
+fn running_sums(mut wires: Vec<Wire>) -> Vec<Wire> {
+    for i in 1..wires.len() {
+        wires[i] = wires[i].clone() + &wires[i - 1];
+    }
+    wires
+}
+
+impl Search {
+    /// What is wanted at the start, from the first round's total.
+    pub fn first_wanted(&self, total: &[Fp]) -> Fp {
+        total[self.counts.end - 1] * Fp::new(self.quantile.numerator)
+    }
+
+    /// The rows in play up to a value of the digit, in the units of what is wanted.
+    fn reach(&self, total: &[Fp], digit: usize) -> Fp {
+        total[self.counts.start + digit] * Fp::new(self.quantile.denominator)
+    }
+
+    /// What is still wanted once the digit is known.
+    pub fn still_wanted(&self, total: &[Fp], wanted: Fp, digit: usize) -> Fp {
+        digit.checked_sub(1).map_or(wanted, |below| wanted - self.reach(total, below))
+    }
+}
+
+/// How wide the differences of some searches can be, and how many masks they are sure to spend.
+pub(crate) fn comparisons<'a>(searches: impl Iterator<Item = &'a Search> + Clone, rows: u64) -> (u32, usize, bool) {
+    let widest = searches.clone().map(|search| search.quantile.denominator).max().unwrap_or(1) * rows.max(1);
+    let bits = widest.ilog2() + 1;
+    let exhaustive: usize = searches.clone().map(|search| search.floors.len() - 1).sum();
+    let at_once = exhaustive <= ALL_AT_ONCE;
+    let probes = if at_once { exhaustive } else { searches.map(|search| search.floors.len().ilog2() as usize).sum() };
+    (bits, probes * bits.div_ceil(WIDEST_SPLIT) as usize, at_once)
+}
+
+/// Opens the digit of each search: the first whose count reaches what is wanted. Each comparison that is opened on the
+/// way says only whether the digit is above some value.
+pub(crate) async fn open_digits(
+    cx: &mut Context,
+    total: &[Fp],
+    searches: &[(&Search, Fp)],
+    rows: u64,
+) -> Result<Vec<usize>, Halt> {
+    let mut digits = Vec::new();
+    for batch in searches.chunks(BATCH) {
+        let (bits, masks, at_once) = comparisons(batch.iter().map(|(search, _)| *search), rows);
+        let mut masks = Masks::new(cx, masks).await?;
+        let mut bounds: Vec<_> = batch.iter().map(|(search, _)| (0, search.floors.len() - 1)).collect();
+        loop {
+            let probes =
+                bounds.iter().enumerate().filter(|(_, (low, high))| low < high).flat_map(|(i, &(low, high))| {
+                    let middle = usize::midpoint(low, high);
+                    if at_once { low..high } else { middle..middle + 1 }.map(move |digit| (i, digit))
+                });
+            let probes: Vec<_> = probes.collect();
+            if probes.is_empty() {
+                break;
+            }
+            let spare = Shares::from_iter(probes.iter().map(|&(i, digit)| batch[i].0.reach(total, digit) - batch[i].1));
+            let short = is_negative(cx, &spare, bits, &mut masks).await?;
+            for ((i, digit), short) in probes.into_iter().zip(cx.open(&short).await?) {
+                let (low, high) = bounds[i];
+                bounds[i] = if short == Fp::ONE { (digit + 1, high) } else { (low, high.min(digit)) };
+            }
+        }
+        digits.extend(bounds.into_iter().map(|(digit, _)| digit));
+    }
+    Ok(digits)
+}

@@ -1,0 +1,208 @@
+//! Jobs and their rounds.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::gadget::power_sums_needed;
+use ledgerline_committee::{Context, Halt};
+use ledgerline_query::{Analysis, Format, Outputs, Plan, Refusal};
+use ledgerline_sharing::{Digest, Shares};
+
+use crate::descent::comparisons;
+use crate::regression::RegressionRound;
+use crate::table::TableRound;
+use crate::tally::Tallies;
+use crate::{Chunk, ChunkLimit, Run, evaluate};
+
+/// The most rows that a version may have. Any one column can be summed over so many without wrapping.
+pub const MAX_ROWS: u64 = 1 << 32;
+/// A round's sums are the outputs of one step, and one transfer.
+const MAX_SUMS: usize = 1 << 20;
+
+/// What the log fixes about a job, besides its question.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Terms {
+    /// How many distinct drivers a published cell must have.
+    pub min_drivers: usize,
+    /// At least the number of rows in the version, over all partitions and with their padding. Exactness rests on it.
+    pub rows: u64,
+    /// Gives each driver a point for the enough-drivers test. Nobody may know it before the version is fixed.
+    pub seed: Digest,
+}
+
+/// All that a job has opened so far. It is public, and part of the answer. The default is the start.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    pub(crate) round: u32,
+    /// The outputs, with the least that it can be in place of each quantile.
+    pub(crate) cells: Vec<Option<Vec<u64>>>,
+}
+
+impl Progress {
+    /// How many rounds are done.
+    pub fn rounds_done(&self) -> u32 {
+        self.round
+    }
+}
+
+/// No round of this job leaves that progress.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the progress is not this job's")]
+pub struct ForeignProgress;
+
+/// What the home is left with after a round.
+pub enum Conclusion {
+    /// There is another round.
+    Next {
+        /// For the partitions, and for the home's next round.
+        progress: Progress,
+        /// Secret, for the home's next round.
+        kept: Shares,
+    },
+    /// The job is over.
+    Done(Outputs),
+}
+
+/// What a job costs if every cell is published and its quantiles lie in the usual range.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cost {
+    /// Passes over the rows.
+    pub rounds: usize,
+    /// Products that need traffic, for each row, over all rounds.
+    pub products_per_row: usize,
+    /// The same for each run of a logbook.
+    pub products_per_run: usize,
+    /// Sums that each chunk makes and each partition transfers, over all rounds.
+    pub sums: usize,
+    /// Masks that the home spends at least, on comparisons and carries.
+    pub comparisons: usize,
+}
+
+/// A plan that has been admitted. It is cheap to clone.
+#[derive(Clone)]
+pub struct Job {
+    format: Arc<Format>,
+    plan: Arc<Plan>,
+    terms: Terms,
+}
+
+impl Job {
+    /// The plan must have been made for the format's schema.
+    pub fn new(format: Arc<Format>, plan: Plan, terms: Terms) -> Result<Self, Refusal> {
+        let too_large =
+            |what, found, max| if found > max { Err(Refusal::TooLarge { what, found, max }) } else { Ok(()) };
+        too_large("rows to read", terms.rows as usize, MAX_ROWS as usize)?;
+        too_large("drivers to tell apart in a cell", terms.min_drivers, MAX_SUMS.isqrt())?;
+        let job = Self { format, plan: plan.into(), terms };
+        let first = job.round(&Progress::default()).expect("every job has a first round");
+        too_large("sums to take in one round", first.sums(), MAX_SUMS)?;
+        Ok(job)
+    }
+
+    /// The plan, which finishes the outputs.
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    /// Works out the round that follows some progress.
+    pub fn round(&self, progress: &Progress) -> Result<Round, ForeignProgress> {
+        let mut tallies = Tallies::new(power_sums_needed(self.terms.min_drivers));
+        let home = match self.plan.analysis() {
+            Analysis::Table(table) => Home::Table(TableRound::new(&mut tallies, &self.format, table, progress)?),
+            Analysis::Regression(regression) if *progress == Progress::default() => {
+                Home::Regression(RegressionRound::new(&mut tallies, &self.format, regression, self.terms.rows))
+            }
+            Analysis::Regression(_) => return Err(ForeignProgress),
+        };
+        Ok(Round { job: self.clone(), tallies, home })
+    }
+
+    /// Counts the cost, by working the rounds out for made-up digits.
+    pub fn cost(&self) -> Cost {
+        let (mut cost, mut progress) = (Cost::default(), Progress::default());
+        while let Ok(Round { tallies, home, .. }) = self.round(&progress) {
+            cost.rounds += 1;
+            cost.products_per_row += tallies.circuit.gates.len();
+            cost.products_per_run += tallies.products_per_run();
+            cost.sums += tallies.len;
+            progress.round += 1;
+            match (home, self.plan.analysis()) {
+                (Home::Table(round), Analysis::Table(table)) => {
+                    cost.comparisons += comparisons(round.searches.iter(), self.terms.rows).1;
+                    progress.cells.resize(table.grouping.cells(), Some(vec![0; table.measures.len()]));
+                    for search in round.searches {
+                        let floor = search.floors[search.cell % 2 % search.floors.len()];
+                        progress.cells[search.cell].iter_mut().for_each(|measures| measures[search.measure] = floor);
+                    }
+                }
+                (Home::Regression(round), _) => cost.comparisons += round.masks(),
+                (Home::Table(_), Analysis::Regression(_)) => unreachable!("a round is of its plan's kind"),
+            }
+        }
+        cost
+    }
+}
+
+/// One pass over the rows, and what the home makes of it.
+pub struct Round {
+    job: Job,
+    tallies: Tallies,
+    home: Home,
+}
+
+enum Home {
+    Table(TableRound),
+    Regression(RegressionRound),
+}
+
+impl Round {
+    /// How large a chunk may be in this round.
+    pub fn limit(&self) -> ChunkLimit {
+        self.tallies.limit()
+    }
+
+    /// How many sums each chunk gives.
+    pub fn sums(&self) -> usize {
+        self.tallies.len
+    }
+
+    /// Loads what this round reads of a chunk: `column` gives a stored column of its trips, and `city` one of the
+    /// headers, with an element for each run.
+    ///
+    /// # Panics
+    /// If the runs are over the [limit](Self::limit), or a column has the wrong length.
+    pub fn chunk<E>(
+        &self,
+        runs: Vec<Run>,
+        mut column: impl FnMut(usize) -> Result<Shares, E>,
+        mut city: impl FnMut(usize) -> Result<Shares, E>,
+    ) -> Result<Chunk, E> {
+        let columns = self.tallies.columns().into_iter().map(|at| Ok((at, column(at)?))).collect::<Result<_, E>>()?;
+        let cities = self.tallies.cities().into_iter().map(|at| Ok((at, city(at)?))).collect::<Result<_, E>>()?;
+        let (chunk, limit) = (Chunk { runs, columns, cities }, self.limit());
+        let (rows, runs) = (chunk.rows(), chunk.runs.len());
+        assert!(rows <= limit.rows && runs <= limit.runs, "the chunk is over the round's limit");
+        assert!(chunk.columns.values().all(|column| column.len() == rows), "a column has an element for each row");
+        assert!(chunk.cities.values().all(|city| city.len() == runs), "a city has an element for each run");
+        Ok(chunk)
+    }
+
+    /// A partition's part. The round's total is the sum of this over every chunk of every partition.
+    pub async fn sum_chunk(&self, cx: &mut Context, chunk: &Chunk) -> Result<Shares, Halt> {
+        evaluate::sum_chunk(cx, &self.tallies, self.job.terms.seed, chunk).await
+    }
+
+    /// The home's part. `kept` is what its last round left, and empty in the first. It abstains if that or the total has
+    /// the wrong length.
+    pub async fn conclude(&self, cx: &mut Context, total: &Shares, kept: &Shares) -> Result<Conclusion, Halt> {
+        let Job { format, plan, terms } = &self.job;
+        match (&self.home, plan.analysis()) {
+            _ if total.len() != self.sums() => Err(Halt::Abstained),
+            (Home::Table(round), Analysis::Table(table)) if kept.len() == round.kept(table) => {
+                round.conclude(cx, (format, table, terms.rows), total, kept).await
+            }
+            (Home::Table(_), _) => Err(Halt::Abstained),
+            (Home::Regression(round), _) => round.conclude(cx, total).await.map(Conclusion::Done),
+        }
+    }
+}

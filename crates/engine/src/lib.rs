@@ -1,0 +1,24 @@
+//! Runs a plan on shares, with no I/O.
+//!
+//! A [`Job`] is a sequence of [`Round`]s, each worked out from the plan and the public [`Progress`] alone. In a round,
+//! every partition [sums](Round::sum_chunk) each [`Chunk`] of its rows, and keeps nothing. The sums are added up, still
+//! shared, and the home [concludes](Round::conclude) from the total: it opens what the round publishes, and either
+//! finishes or gives the progress for the next round.
+//!
+//! A round is first written down in the clear, as a circuit that is the same for every row and a list of tallies over
+//! its wires. Only then are shares touched, so no secret can change what is sent.
+
+mod chunk;
+mod circuit;
+mod descent;
+mod evaluate;
+mod exact;
+mod groups;
+mod job;
+mod regression;
+mod select;
+mod table;
+mod tally;
+
+pub use chunk::{Chunk, ChunkLimit, Run};
+pub use job::{Conclusion, Cost, ForeignProgress, Job, MAX_ROWS, Progress, Round, Terms};

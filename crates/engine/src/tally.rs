@@ -1,0 +1,196 @@
+//! The sums that a round takes over rows, and where each lies in the vector that goes to the home.
+
+use std::collections::BTreeSet;
+
+use crate::ChunkLimit;
+use crate::circuit::{Circuit, Source, Wire};
+use crate::exact::CrossProducts;
+
+/// What one attempt may hold for its rows, and for its runs, in elements: 48 MB and 24 MB.
+const ROW_BUDGET: usize = 6 << 20;
+const RUN_BUDGET: usize = 3 << 20;
+/// Roughly what a member holds for an output, while its own dealing and the crew's are in flight.
+const HELD_FOR_AN_OUTPUT: usize = 24;
+/// A term's two sides wait for the proof in the extension field.
+const HELD_FOR_A_TERM: usize = 4;
+/// Keeps a chunk's sum of products of two limbs within what a split takes.
+pub(crate) const MAX_CHUNK_ROWS: usize = 1 << 18;
+
+/// A one-hot vector that sorts rows into entries.
+#[derive(Clone)]
+pub(crate) enum Axis {
+    /// These cities. Rows are summed by logbook first, so the wide vector is paid for once a run.
+    Cities(Vec<usize>),
+    Wires(Vec<Wire>),
+}
+
+impl Axis {
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Cities(cities) => cities.len(),
+            Self::Wires(wires) => wires.len(),
+        }
+    }
+
+    /// Some of its entries.
+    pub fn only(&self, entries: impl Iterator<Item = usize>) -> Self {
+        match self {
+            Self::Cities(cities) => Self::Cities(entries.map(|entry| cities[entry]).collect()),
+            Self::Wires(wires) => Self::Wires(entries.map(|entry| wires[entry].clone()).collect()),
+        }
+    }
+
+    /// 1 on the rows that are in any entry.
+    pub fn any(self, circuit: &mut Circuit) -> Wire {
+        match self {
+            Self::Cities(cities) => circuit.in_cities(cities),
+            Self::Wires(wires) => wires.iter().sum(),
+        }
+    }
+}
+
+/// Some sums over a chunk. They come out entry by entry.
+pub(crate) enum Tally {
+    /// Each of `left` times each of `right`.
+    Matrix { left: Vec<Wire>, right: Vec<Wire> },
+    /// For each city, `weight` times each of `values`.
+    ByCity { cities: Vec<usize>, weight: Wire, values: Vec<Wire> },
+    /// For each entry, `weight` times each power of the driver's point.
+    Drivers { axis: Axis, weight: Wire },
+    /// The products of some limbs with each other, regrouped so that they can be added up without wrapping.
+    Cross { limbs: Vec<Wire>, shape: CrossProducts },
+}
+
+impl Tally {
+    pub fn wires(&self) -> Vec<&Wire> {
+        match self {
+            Self::Matrix { left, right } => left.iter().chain(right).collect(),
+            Self::ByCity { weight, values: wires, .. } | Self::Drivers { axis: Axis::Wires(wires), weight } => {
+                wires.iter().chain([weight]).collect()
+            }
+            Self::Drivers { axis: Axis::Cities(_), weight } => vec![weight],
+            Self::Cross { limbs, .. } => limbs.iter().collect(),
+        }
+    }
+
+    fn cities(&self) -> &[usize] {
+        match self {
+            Self::ByCity { cities, .. } | Self::Drivers { axis: Axis::Cities(cities), .. } => cities,
+            _ => &[],
+        }
+    }
+
+    /// How many products it makes for each run.
+    fn products_per_run(&self) -> usize {
+        match self {
+            Self::ByCity { weight, values, .. } if !weight.is_present() => {
+                values.iter().filter(|value| !value.is_present()).count()
+            }
+            _ => 0,
+        }
+    }
+}
+
+/// Where a tally's sums lie among the round's.
+#[derive(Clone, Copy)]
+pub(crate) struct Block {
+    start: usize,
+    width: usize,
+}
+
+impl Block {
+    pub fn entry(self, entry: usize) -> std::ops::Range<usize> {
+        self.start + entry * self.width..self.start + (entry + 1) * self.width
+    }
+}
+
+/// All that partitions do in a round.
+pub(crate) struct Tallies {
+    pub circuit: Circuit,
+    pub list: Vec<Tally>,
+    /// How many power sums the enough-drivers test takes.
+    pub powers: usize,
+    /// How many sums there are in all.
+    pub len: usize,
+}
+
+impl Tallies {
+    pub fn new(powers: usize) -> Self {
+        Self { circuit: Circuit::default(), list: Vec::new(), powers, len: 0 }
+    }
+
+    fn push(&mut self, tally: Tally, entries: usize, width: usize) -> Block {
+        let block = Block { start: self.len, width };
+        self.len += entries * width;
+        if entries * width > 0 {
+            self.list.push(tally);
+        }
+        block
+    }
+
+    /// For each entry of the axis, the sum of `weight` times each value.
+    pub fn sums(&mut self, axis: &Axis, weight: &Wire, values: Vec<Wire>) -> Block {
+        let width = values.len();
+        let tally = match axis {
+            Axis::Cities(cities) => Tally::ByCity { cities: cities.clone(), weight: weight.clone(), values },
+            Axis::Wires(entries) => {
+                // A product has two sides and there are three factors, so the weight goes into the narrower side.
+                let gates = |side: &[Wire]| side.iter().filter(|wire| !wire.is_present()).count();
+                let (mut left, mut right) = (entries.clone(), values);
+                let narrower = if gates(&left) <= gates(&right) { &mut left } else { &mut right };
+                narrower.iter_mut().for_each(|wire| *wire = self.circuit.times(weight, wire));
+                Tally::Matrix { left, right }
+            }
+        };
+        self.push(tally, axis.len(), width)
+    }
+
+    /// For each entry of the axis, the power sums of the drivers of the rows on which `weight` is 1.
+    pub fn drivers(&mut self, axis: &Axis, weight: &Wire) -> Block {
+        let tally = match axis {
+            Axis::Wires(entries) if entries[..] == [Wire::present()] => {
+                Tally::Drivers { axis: Axis::Wires(vec![weight.clone()]), weight: Wire::present() }
+            }
+            _ => Tally::Drivers { axis: axis.clone(), weight: weight.clone() },
+        };
+        self.push(tally, axis.len(), self.powers)
+    }
+
+    pub fn cross(&mut self, limbs: Vec<Wire>, shape: CrossProducts) -> Block {
+        let width = shape.len();
+        self.push(Tally::Cross { limbs, shape }, 1, width)
+    }
+
+    /// The stored columns that are read.
+    pub fn columns(&self) -> BTreeSet<usize> {
+        let in_gates = self.circuit.gates.iter().flat_map(|gate| &gate.terms).flat_map(|(a, b)| [a, b]);
+        let sources = in_gates.chain(self.list.iter().flat_map(Tally::wires)).flat_map(Wire::terms);
+        sources
+            .filter_map(|(source, _)| if let Source::Stored(column) = source { Some(column) } else { None })
+            .collect()
+    }
+
+    /// The columns of the headers that are read.
+    pub fn cities(&self) -> BTreeSet<usize> {
+        self.circuit.city_sets.iter().flatten().chain(self.list.iter().flat_map(Tally::cities)).copied().collect()
+    }
+
+    pub fn products_per_run(&self) -> usize {
+        self.list.iter().map(Tally::products_per_run).sum()
+    }
+
+    pub fn limit(&self) -> ChunkLimit {
+        let gates = &self.circuit.gates;
+        let terms = gates.iter().map(|gate| gate.terms.len()).sum::<usize>();
+        let for_gates = gates.len() * HELD_FOR_AN_OUTPUT + terms * (HELD_FOR_A_TERM + 2);
+        let for_tally = |tally: &Tally| match tally {
+            Tally::Drivers { axis: Axis::Wires(_), weight } if !weight.is_present() => self.powers + HELD_FOR_A_TERM,
+            _ => HELD_FOR_A_TERM,
+        };
+        let for_tallies: usize = self.list.iter().map(|tally| tally.wires().len() + for_tally(tally)).sum();
+        let per_row = 1 + self.columns().len() + for_gates + for_tallies;
+        let per_run =
+            self.cities().len() + self.products_per_run() * HELD_FOR_AN_OUTPUT + self.powers * (1 + self.list.len());
+        ChunkLimit { rows: (ROW_BUDGET / per_row).clamp(1, MAX_CHUNK_ROWS), runs: (RUN_BUDGET / per_run).max(1) }
+    }
+}
