@@ -1,6 +1,7 @@
 //! Where Ledgerline is attacked and measured. All code that lies lives here.
 
 pub mod liar;
+pub mod rehearsal;
 pub mod sim;
 pub mod sweep;
 pub mod trial;

@@ -1,0 +1,178 @@
+//! Whole jobs in the simulator: the real encoding, engine and protocol, with no log, disks or transfers. One committee
+//! plays every partition and the home.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ops::Range;
+use std::sync::Arc;
+
+use ledgerline_engine::{ChunkLimit, Conclusion, Job, Progress, Round, Run, Terms};
+use ledgerline_query::{Answer, Format, Plan, Question, Refusal, Schema, Trip, TripError};
+use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
+
+use crate::sim::{Cast, Script, Sim, Step, TIMEOUT};
+
+/// Stored trips in the clear, from which shares are dealt as they are needed.
+pub struct Rehearsal {
+    /// The committee's size.
+    pub committee: usize,
+    /// How many drivers a cell must have.
+    pub min_drivers: usize,
+    /// Cuts chunks shorter than the engine would.
+    pub chunk_rows: usize,
+    /// Counts every chunk this many times, which reaches the sums of billions of rows.
+    pub copies: u64,
+    format: Arc<Format>,
+    columns: Vec<Vec<Fp>>,
+    runs: Runs,
+}
+
+/// Each with its city.
+type Runs = Vec<(Run, usize)>;
+
+/// What came of a job.
+#[derive(Debug)]
+pub struct Outcome {
+    /// The answer, or the refusal of a regression on too few drivers.
+    pub answer: Result<Answer, Refusal>,
+    /// What was public after each round but the last.
+    pub progress: Vec<Progress>,
+    /// The bytes that partitions' members sent each other.
+    pub partition_bytes: u64,
+    /// The bytes that the home's members did.
+    pub home_bytes: u64,
+}
+
+impl Rehearsal {
+    /// No trips yet, a committee of four, and a threshold of ten drivers.
+    pub fn new(schema: &Schema) -> Self {
+        let format = Arc::new(Format::new(schema));
+        let columns = vec![Vec::new(); format.trips().stored_width()];
+        Self { committee: 4, min_drivers: 10, chunk_rows: usize::MAX, copies: 1, format, columns, runs: Vec::new() }
+    }
+
+    /// Stores one upload, as a run for each of its cities.
+    pub fn contribute(&mut self, driver: &str, trips: &[Trip]) -> Result<(), TripError> {
+        let mut by_city = BTreeMap::<_, Vec<_>>::new();
+        for trip in trips {
+            by_city.entry(self.format.schema().city(&trip.city)?).or_default().push(trip);
+        }
+        for (city, trips) in by_city {
+            let stored = self.format.trips().store(&self.format.encode_run(trips)?);
+            self.runs.push((Run { rows: stored[0].len(), driver: Digest::of("driver", driver) }, city));
+            self.columns.iter_mut().zip(stored).for_each(|(column, more)| column.extend(more));
+        }
+        Ok(())
+    }
+
+    /// How many rows are stored, padding included.
+    pub fn rows(&self) -> usize {
+        self.columns[0].len()
+    }
+
+    /// Admits a question.
+    pub fn job(&self, question: &Question) -> Result<Job, Refusal> {
+        let (rows, seed) = (self.rows() as u64 * self.copies, Digest::of("job", question));
+        let plan = Plan::new(self.format.schema(), question)?;
+        Job::new(self.format.clone(), plan, Terms { min_drivers: self.min_drivers, rows, seed })
+    }
+
+    /// Runs a job to its end.
+    pub fn run(&self, job: &Job) -> Outcome {
+        let mut stage = Stage { committee: self.committee, coins: Prg::new(&Seed([1; 32])) };
+        let (mut history, mut partition_bytes, mut home_bytes) = (Vec::new(), 0, 0);
+        let mut kept = vec![Shares::default(); self.committee];
+        loop {
+            let round = job.round(history.last().unwrap_or(&Progress::default())).expect("the home made it");
+            let round = Arc::new(round);
+            let totals = self.sum_chunks(&mut stage, &round, &mut partition_bytes);
+            let states = totals.into_iter().zip(kept).map(|(total, kept)| (round.clone(), total, kept)).collect();
+            let conclusions = stage.perform(
+                states,
+                |(round, total, kept), cx| Box::pin(round.conclude(cx, total, kept)),
+                &mut home_bytes,
+            );
+            kept = Vec::new();
+            for conclusion in conclusions {
+                match conclusion {
+                    Conclusion::Done(outputs) => {
+                        let answer = job.plan().finish(&outputs);
+                        return Outcome { answer, progress: history, partition_bytes, home_bytes };
+                    }
+                    Conclusion::Next { progress, kept: own } => {
+                        history.extend(kept.is_empty().then_some(progress));
+                        kept.push(own);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Each member's share of a round's total.
+    fn sum_chunks(&self, stage: &mut Stage, round: &Arc<Round>, bytes: &mut u64) -> Vec<Shares> {
+        let mut totals = vec![Shares::zeros(round.sums()); self.committee];
+        for (rows, runs) in self.cut(round.limit()) {
+            let cast = Cast::new(self.committee, &stage.coins.seed());
+            let (mut columns, mut cities) = (BTreeMap::new(), BTreeMap::new());
+            let (mut for_columns, mut for_cities) = (Prg::new(&stage.coins.seed()), Prg::new(&stage.coins.seed()));
+            let load = |member: usize| {
+                let column = |at: usize| {
+                    let deal = || cast.share(&self.columns[at][rows.clone()], &mut for_columns);
+                    Ok::<_, Infallible>(std::mem::take(&mut columns.entry(at).or_insert_with(deal)[member]))
+                };
+                let city = |at: usize| {
+                    let deal =
+                        || cast.share(&Shares::from_iter(runs.iter().map(|run| (run.1 == at).into())), &mut for_cities);
+                    Ok(std::mem::take(&mut cities.entry(at).or_insert_with(deal)[member]))
+                };
+                let Ok(chunk) = round.chunk(runs.iter().map(|run| run.0).collect(), column, city);
+                (round.clone(), Arc::new(chunk))
+            };
+            let states = (0..self.committee).map(load).collect();
+            let sums = stage.perform(states, |(round, chunk), cx| Box::pin(round.sum_chunk(cx, chunk)), bytes);
+            totals = totals.into_iter().zip(sums).map(|(total, sums)| sums * Fp::new(self.copies) + &total).collect();
+        }
+        totals
+    }
+
+    /// Fills each chunk to the limit, cutting runs where they fall.
+    fn cut(&self, limit: ChunkLimit) -> Vec<(Range<usize>, Runs)> {
+        let (most, mut chunks) = (limit.rows.min(self.chunk_rows), Vec::new());
+        let (mut rows, mut runs) = (0..0, Vec::new());
+        for &(Run { rows: mut left, driver }, city) in &self.runs {
+            while left > 0 {
+                if rows.len() == most || runs.len() == limit.runs {
+                    chunks.push((rows.clone(), std::mem::take(&mut runs)));
+                    rows.start = rows.end;
+                }
+                let taken = left.min(most - rows.len());
+                runs.push((Run { rows: taken, driver }, city));
+                (rows.end, left) = (rows.end + taken, left - taken);
+            }
+        }
+        chunks.push((rows, runs));
+        chunks
+    }
+}
+
+struct Stage {
+    committee: usize,
+    coins: Prg,
+}
+
+impl Stage {
+    /// Runs one task among honest members, and adds its traffic to `bytes`.
+    fn perform<S: Clone + Send + Sync + 'static, O: Send + 'static>(
+        &mut self,
+        states: Vec<S>,
+        step: Step<S, O>,
+        bytes: &mut u64,
+    ) -> Vec<O> {
+        let (cast, seed) = (Cast::new(self.committee, &self.coins.seed()), self.coins.seed());
+        let members = cast.members();
+        let mut sim = Sim::new(cast, &seed, move |place| Script::new(states[place].clone(), step));
+        assert!(sim.finish(&members, TIMEOUT * 10_000), "honest members on a calm network finish");
+        *bytes += sim.record.bytes;
+        sim.record.results.into_iter().map(|mut results| results.remove(0).1).collect()
+    }
+}

@@ -1,0 +1,156 @@
+use std::collections::BTreeSet;
+
+use ledgerline_engine::{MAX_ROWS, Progress};
+use ledgerline_lab::rehearsal::{Outcome, Rehearsal};
+use ledgerline_query::{Answer, Attribute, Layout, Question, Rows, Schema, Storage, Tier, Trip};
+use serde_json::json;
+
+use crate::oracle::{self, Aggregate, CITIES, Dice, KEYS, NUMBERS, Query, Trips, everything};
+use crate::pool;
+
+const MEDIAN_BY_CITY: &str = "SELECT city, median(hourly_pay) FROM trips GROUP BY city";
+
+fn run(pool: &Rehearsal, sql: &str) -> Outcome {
+    pool.run(&pool.job(&Question::Sql(sql.to_owned())).unwrap())
+}
+
+fn rows(pool: &Rehearsal, sql: &str) -> Rows {
+    let Ok(Answer::Rows(rows)) = run(pool, sql).answer else { panic!("{sql} has no rows") };
+    rows
+}
+
+/// Returns how many rows were published.
+fn check(pool: &Rehearsal, trips: &Trips, query: &Query) -> usize {
+    let found = BTreeSet::from_iter(rows(pool, &query.sql()).rows.iter().map(|row| json!(row).to_string()));
+    assert_eq!(found, query.rows(trips, pool.min_drivers, pool.copies), "{}", query.sql());
+    found.len()
+}
+
+fn check_random_queries(schema: &Schema, seeds: std::ops::Range<u64>) {
+    let answered = seeds.clone().filter(|&seed| {
+        let mut dice = Dice::new(seed);
+        let (trips, min_drivers) = (dice.trips(12, 200), dice.pick(&[1, 3, 5]));
+        check(&pool(schema, &trips, min_drivers), &trips, &Query::random(&mut dice, &trips)) > 0
+    });
+    assert!(answered.count() > seeds.count() / 2);
+}
+
+#[test]
+fn random_queries_are_exact() {
+    check_random_queries(&oracle::schema(), 0..40);
+}
+
+#[test]
+fn random_queries_are_exact_under_another_layout() {
+    let tier = |buckets, radices: &[u32]| Tier { buckets, radices: radices.to_vec() };
+    let (schema, mut layout) = (oracle::schema(), Layout::standard(3));
+    for (attribute, storage) in &mut layout.0 {
+        *storage = Storage::Indexed(match attribute {
+            Attribute::HourlyPay => vec![tier(3, &[30, 3, 2, 5]), tier(1, &[]), tier(2, &[16, 16]), tier(1, &[36; 6])],
+            Attribute::Duration => vec![tier(41, &[40, 40])],
+            Attribute::Platform => vec![tier(2, &[2])],
+            Attribute::Month => vec![tier(2, &[8])],
+            Attribute::Hour => vec![tier(5, &[5])],
+            Attribute::Weekday => vec![tier(20, &[])],
+            _ => continue,
+        });
+    }
+    check_random_queries(
+        &Schema::with_layout(schema.cities().into(), schema.platforms().into(), layout).unwrap(),
+        100..116,
+    );
+}
+
+/// A trip of an hour, so that it pays `cents` an hour.
+fn paying(cents: u32, city: &str) -> Trip {
+    let trip = Dice::new(0).trip();
+    Trip { city: city.into(), duration_s: 3600, base_pay_cents: cents, tip_cents: 0, bonus_cents: 0, ..trip }
+}
+
+#[test]
+fn medians_are_exact_at_the_ends_of_the_range_and_where_the_tiers_meet() {
+    let top = Trip { duration_s: 1, tip_cents: 131_071, bonus_cents: 131_071, ..paying(131_071, CITIES[3]) };
+    let mut trips = vec![(0, top.clone()), (0, top), (0, paying(5, CITIES[3]))];
+    for (city, pays) in CITIES.iter().zip([[0, 0, 9900, 9900], [1, 9899, 9900, 9901], [9899, 9900, 9900, 99_000]]) {
+        trips.extend(pays.map(|cents| (0, paying(cents, city))));
+    }
+    let answer = rows(&pool(&oracle::schema(), &trips, 1), MEDIAN_BY_CITY);
+    assert_eq!(json!(answer.rows), json!([["accra", 393_213 * 3600], ["lima", 9899], ["oslo", 0], ["pune", 9900]]));
+    assert_eq!(json!(answer.withheld), json!([["nowhere"]]));
+}
+
+#[test]
+fn a_cell_is_published_from_exactly_ten_drivers_however_many_trips_and_logbooks_they_have() {
+    let mut trips = Trips::new();
+    for _ in 0..20 {
+        trips.extend((0..9).map(|driver| (driver, paying(100, "oslo"))));
+    }
+    trips.extend((0..10).map(|driver| (driver, paying(200, "lima"))));
+    let mut pool = pool(&oracle::schema(), &trips, 10);
+    (pool.committee, pool.chunk_rows) = (7, 101);
+    assert_eq!(json!(rows(&pool, MEDIAN_BY_CITY).rows), json!([["lima", 200]]));
+    assert_eq!(json!(rows(&pool, "SELECT count(*) FROM trips WHERE hourly_pay < 200").withheld), json!([[]]));
+}
+
+#[test]
+fn empty_selections_and_empty_versions_are_withheld() {
+    let trips = Dice::new(1).trips(12, 50);
+    for (trips, condition) in [(&trips, "hourly_pay < 0"), (&trips, "city = 'nowhere'"), (&Trips::new(), "true")] {
+        let sql = format!("SELECT service, avg(tip_cents), median(hourly_pay) FROM trips WHERE {condition} GROUP BY 1");
+        let answer = rows(&pool(&oracle::schema(), trips, 1), &sql);
+        assert_eq!((answer.rows.len(), answer.withheld.len()), (0, 4));
+    }
+}
+
+#[test]
+fn four_billion_rows_wrap_nothing() {
+    let trips = Dice::new(2).trips(3, 400);
+    let mut pool = pool(&oracle::schema(), &trips, 3);
+    pool.copies = MAX_ROWS / pool.rows() as u64;
+    let aggregates =
+        [Aggregate::Sum, Aggregate::Thousandths(500), Aggregate::Thousandths(999)].map(|a| (a, NUMBERS[0]));
+    assert_eq!(
+        check(&pool, &trips, &Query { keys: vec![], aggregates: aggregates.into(), condition: everything() }),
+        1
+    );
+}
+
+#[test]
+fn many_cells_are_searched_in_batches() {
+    let trips = Dice::new(3).trips(4, 600);
+    let aggregates = [100, 200, 300, 400, 500, 600].map(|q| (Aggregate::Thousandths(q), NUMBERS[1])).into();
+    let query = Query { keys: vec![KEYS[6], KEYS[7]], aggregates, condition: everything() };
+    let mut pool = pool(&oracle::schema(), &trips, 1);
+    pool.chunk_rows = usize::MAX;
+    assert!(check(&pool, &trips, &query) * 6 > 1024);
+}
+
+#[test]
+fn data_with_the_same_medians_gives_the_same_progress_and_traffic() {
+    // The counts differ, and so do all values but the medians, and the city of the driver who is alone.
+    let world = |oslo: &[u32], lone: Trip| {
+        let mut pool = pool(&oracle::schema(), &Trips::new(), 2);
+        let oslo = Vec::from_iter(oslo.iter().map(|&cents| paying(cents, "oslo")));
+        for (driver, trips) in [("a", &oslo[..]), ("b", &oslo), ("c", &[lone])] {
+            pool.contribute(driver, trips).unwrap();
+        }
+        let Outcome { answer, progress, partition_bytes, home_bytes } = run(&pool, MEDIAN_BY_CITY);
+        (answer, progress, partition_bytes, home_bytes)
+    };
+    let first = world(&[2345], paying(10, "lima"));
+    assert_eq!(first, world(&[7, 2345, 2345, 120_000], paying(99_999, "pune")));
+    assert_ne!(first.1, world(&[2399], paying(10, "lima")).1);
+}
+
+#[test]
+fn the_main_job_takes_six_products_a_row_and_rejects_foreign_progress() {
+    let pool = pool(&oracle::schema(), &vec![(0, paying(2345, "oslo"))], 1);
+    let job = |sql: &str| pool.job(&Question::Sql(sql.to_owned())).unwrap();
+    let cost = job(MEDIAN_BY_CITY).cost();
+    assert_eq!((cost.rounds, cost.products_per_row, cost.products_per_run), (4, 6, 28));
+
+    let progress: Vec<Progress> = run(&pool, MEDIAN_BY_CITY).progress;
+    assert!(job(MEDIAN_BY_CITY).round(&progress[0]).is_ok());
+    assert!(job("SELECT median(hourly_pay) FROM trips").round(&progress[0]).is_err());
+    assert!(job("SELECT city, count(*) FROM trips GROUP BY city").round(&progress[0]).is_err());
+}
