@@ -10,6 +10,7 @@ use crate::config::Seats;
 use crate::engine::Engine;
 use crate::keys::{self, Keys};
 use crate::pool::Pool;
+use crate::rejoin::Position;
 use crate::runtime::Running;
 use crate::{CertifiedBlock, Config, Error, GroupKey, Rejected};
 
@@ -21,6 +22,7 @@ const READ_AHEAD: usize = 8;
 pub struct Council {
     pool: Arc<Pool>,
     beacons: Beacons,
+    position: Position,
     /// Closes when the engine ends.
     alive: watch::Receiver<()>,
     running: Arc<Mutex<Option<Running<()>>>>,
@@ -43,15 +45,22 @@ impl Council {
         let pool = Arc::new(Pool::new(seats.all().len(), seats.mine.into()));
         let (out, blocks) = mpsc::channel(READ_AHEAD);
         let (living, alive) = watch::channel(());
-        let beacons = Beacons::default();
-        let engine = Engine { config: config.clone(), seats, group, pool: pool.clone(), beacons: beacons.clone() };
+        let (beacons, position) = (Beacons::default(), Position::default());
+        let engine = Engine {
+            config: config.clone(),
+            seats,
+            group,
+            pool: pool.clone(),
+            beacons: beacons.clone(),
+            position: position.clone(),
+        };
         let running = Running::start(&config, async move |context| {
             let _living = living;
             if let Err(error) = engine.run(context, stored, (from_height.max(1), out)).await {
                 tracing::error!(?error, "this council member has stopped");
             }
         })?;
-        Ok((Self { pool, beacons, alive, running: Arc::new(Mutex::new(Some(running))) }, Blocks(blocks)))
+        Ok((Self { pool, beacons, position, alive, running: Arc::new(Mutex::new(Some(running))) }, Blocks(blocks)))
     }
 
     /// Offers an entry to the log, through every member.
@@ -68,6 +77,11 @@ impl Council {
     /// it is among the last few thousand. A member that was away, or has restarted since, may lack it.
     pub fn beacon(&self, round: u64) -> Option<Vec<u8>> {
         self.beacons.proof(round).map(Vec::from)
+    }
+
+    /// Whether this member has rejoined since it started. Until then it counts among the f that may be missing.
+    pub fn is_voting(&self) -> bool {
+        self.position.report().is_some()
     }
 
     /// Stops the member, and waits until its port and its folder are free.

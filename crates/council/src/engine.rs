@@ -44,6 +44,7 @@ pub struct Engine {
     pub group: GroupKey,
     pub pool: Arc<Pool>,
     pub beacons: Beacons,
+    pub position: Position,
 }
 
 /// What the engine votes with.
@@ -88,7 +89,7 @@ impl Engine {
 
         let (settler, settled) = watch::channel(0);
         let settler = Settler { pool: pool.clone(), settled: settler };
-        let (me, position) = (seats.me(), Position::default());
+        let (me, position) = (seats.me(), self.position.clone());
         let storage =
             Storage { me, group: *group, scheme: scheme.clone(), oracle: oracle.clone(), proposed, missing, settler };
         let marshal = storage.start(&context, &mut tasks).await?;
