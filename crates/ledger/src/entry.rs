@@ -5,7 +5,8 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Attested, Batch, Checkpoint, Contact, Holding, JobRequest, Outcome, PartitionId, Resharing, Reveal, Signed, Vouch,
+    Accusation, Attested, Batch, Checkpoint, Contact, Holding, JobRequest, Outcome, PartitionId, Resharing, Reveal,
+    Signed, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -62,6 +63,8 @@ pub enum Entry {
     Job(Signed<JobRequest>),
     /// t+1 members of a job's home committee give its answer, or refuse it.
     Outcome(Attested<Outcome>),
+    /// Evidence that a node lied.
+    Verdict(Accusation),
 }
 
 /// Why an entry changed nothing.
@@ -114,4 +117,14 @@ pub enum Rejection {
     TooManyJobs,
     #[error("no such job is running on that version")]
     NotRunning,
+    #[error("the evidence does not show that a node of this network lied")]
+    NotProved,
+}
+
+impl Rejection {
+    /// Whether a state that is merely behind could give this for a good entry.
+    pub fn may_pass(self) -> bool {
+        use Rejection::*;
+        matches!(self, UnknownAnalyst | NoCommittees | UnknownPartition(_) | Premature | UnknownVersion(_) | NotRunning)
+    }
 }

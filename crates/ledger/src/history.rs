@@ -5,12 +5,12 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::Digest;
 
-use crate::{Accumulator, Batch, JobRequest, Outcome, PartitionId, Position, Resharing, Seats, Signed};
+use crate::{Accumulator, Accusation, Batch, JobRequest, Outcome, PartitionId, Position, Resharing, Seats, Signed};
 
 /// Names a list of [`Record`]s.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum History {
-    /// Every question and answer. All nodes keep it.
+    /// Every question, answer and verdict. All nodes keep it.
     Public,
     /// A partition's batches and re-sharings. Its committee and the council keep it.
     Partition(PartitionId),
@@ -33,6 +33,7 @@ pub enum Event {
     Reshared { resharing: Resharing, signers: Seats },
     Asked(Signed<JobRequest>),
     Answered(Outcome),
+    Named(Accusation),
 }
 
 /// An event, and when it happened.

@@ -21,6 +21,7 @@ mod roster;
 mod signed;
 mod snapshot;
 mod state;
+mod verdict;
 
 pub use batch::{Batch, Extent, Holding, Resharing, Run, Upload};
 pub use charter::{Charter, CharterError, CouncilSeat, Network, Parameters};
@@ -35,3 +36,4 @@ pub use roster::{Contact, Enrolment, Node, Role, Roster, Vouch};
 pub use signed::{Attested, Signed, Statement};
 pub use snapshot::{CertifiedSnapshot, Checkpoint, Snapshot, SnapshotError, Tip};
 pub use state::{Accepted, State};
+pub use verdict::{Accusation, Named};

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
-use ledgerline_sharing::Digest;
 
 use crate::job::Present;
 use crate::{
-    Accumulator, Beacon, Draw, Entry, Event, Extent, Filed, History, Jobs, Moment, Network, Node, Partition,
-    PartitionId, Position, Record, Rejection, Reveal, Role, Roster, Seats, Version, draw,
+    Accumulator, Accusation, Attested, Batch, Beacon, Contact, Draw, Entry, Event, Extent, Filed, History, Holding,
+    JobRequest, Jobs, Moment, Named, Network, Node, Outcome, Partition, PartitionId, Position, Record, Rejection,
+    Resharing, Reveal, Role, Roster, Signed, Version, Vouch, draw,
 };
 
 /// What the log adds up to. A clone shares the large parts, and a change copies only the part that it touches.
@@ -22,6 +22,7 @@ pub struct State {
     roster: Arc<Roster>,
     partitions: Vec<Arc<Partition>>,
     jobs: Arc<Jobs>,
+    verdicts: Arc<Vec<Named>>,
     public: Accumulator,
 }
 
@@ -34,12 +35,8 @@ pub struct Accepted {
     pub filed: Option<Filed>,
 }
 
-/// What checking an entry's signatures found out.
-enum Warrant {
-    Signature,
-    Seats(Seats),
-    Seed(Digest),
-}
+/// What an entry adds to a history.
+type Filing = Option<(History, Event)>;
 
 impl State {
     /// The position of the last entry that counted.
@@ -94,6 +91,11 @@ impl State {
         &self.jobs
     }
 
+    /// The nodes that have been named, earliest first.
+    pub fn verdicts(&self) -> &[Named] {
+        &self.verdicts
+    }
+
     /// How much the network holds.
     pub fn extent(&self) -> Extent {
         self.partitions().fold(Extent::default(), |sum, partition| sum + partition.extent)
@@ -107,13 +109,8 @@ impl State {
         }
     }
 
-    /// Checks that an entry comes from somebody who may make it, but not whether its turn has come. Gateways pass on
-    /// nothing else, so that outsiders cannot fill the log.
-    pub fn authenticate(&self, network: &Network, beacon: &impl Beacon, entry: &Entry) -> Result<(), Rejection> {
-        self.warrant(network, beacon, entry).map(drop)
-    }
-
-    /// Applies the next entry of the log. After an error the state is exactly as it was.
+    /// Applies the next entry of the log. After an error the state is exactly as it was: each step below makes all of
+    /// its checks before its first change.
     pub fn apply(
         &mut self,
         network: &Network,
@@ -121,108 +118,58 @@ impl State {
         now: Moment,
         entry: &Entry,
     ) -> Result<Accepted, Rejection> {
-        let warrant = self.warrant(network, beacon, entry)?;
-        let position = Position(self.position.0 + 1);
-        let event = self.change(network, now, position, entry, warrant)?;
+        let filing = match entry {
+            Entry::Node { vouch, contact } => self.add_node(network, now, vouch, contact),
+            Entry::Analyst(vouch) => self.add_analyst(network, vouch),
+            Entry::Draw(reveal) => self.seat_committees(network, beacon, now, reveal),
+            Entry::Batch(batch) => self.save(network, batch),
+            Entry::Holding(claim) => self.claim(network, claim),
+            Entry::Resharing(resharing) => self.reshare(network, resharing),
+            Entry::Job(request) => self.ask(network, now, request),
+            Entry::Outcome(outcome) => self.answer(network, now, outcome),
+            Entry::Verdict(accusation) => self.name(network, accusation),
+        }?;
+        let position = self.next();
         (self.position, self.changed_ms) = (position, now.time_ms);
-        let filed = event.map(|(history, event)| self.file(history, Record { position, time_ms: now.time_ms, event }));
+        let filed = filing.map(|(history, event)| self.file(history, Record { position, time_ms: now.time_ms, event }));
         Ok(Accepted { position, filed })
     }
 
-    fn warrant(&self, network: &Network, beacon: &impl Beacon, entry: &Entry) -> Result<Warrant, Rejection> {
-        let committee = |id| self.partition(id).map(|partition| &partition.committee);
-        match entry {
-            Entry::Node { vouch, contact } => {
-                vouch.admits(network, contact.signer, Role::Node)?;
-                contact.verify(network).map(|()| Warrant::Signature)
-            }
-            Entry::Analyst(vouch) => {
-                vouch.admits(network, vouch.statement.key, Role::Analyst).map(|()| Warrant::Signature)
-            }
-            Entry::Draw(_) if !matches!(self.draw, Draw::Due { .. }) => Err(Rejection::DrawNotDue),
-            Entry::Draw(Reveal { round, proof }) => {
-                beacon.value(*round, proof).map(Warrant::Seed).ok_or(Rejection::BadBeacon)
-            }
-            Entry::Batch(batch) => {
-                let committee = committee(batch.statement.partition)?;
-                batch.verify(network, committee, committee.quorum()).map(Warrant::Seats)
-            }
-            Entry::Holding(claim) => {
-                committee(claim.statement.partition)?.seat_of(&claim.signer).ok_or(Rejection::NotAMember)?;
-                claim.verify(network).map(|()| Warrant::Signature)
-            }
-            Entry::Resharing(resharing) => {
-                let committee = committee(resharing.statement.partition)?;
-                resharing.verify(network, committee, committee.quorum()).map(Warrant::Seats)
-            }
-            Entry::Job(request) if !self.roster.is_analyst(&request.signer) => Err(Rejection::UnknownAnalyst),
-            Entry::Job(request) => request.verify(network).map(|()| Warrant::Signature),
-            Entry::Outcome(outcome) => {
-                let home = committee(self.jobs.home_of(&outcome.statement)?)?;
-                outcome.verify(network, home, home.t() + 1).map(Warrant::Seats)
-            }
-        }
-    }
-
-    /// Each arm makes all of its checks before its first change.
-    fn change(
+    fn add_node(
         &mut self,
         network: &Network,
         now: Moment,
-        at: Position,
-        entry: &Entry,
-        warrant: Warrant,
-    ) -> Result<Option<(History, Event)>, Rejection> {
-        match (entry, warrant) {
-            (Entry::Node { vouch, contact }, _) => {
-                let node = Node { id: contact.signer, group: vouch.signer, contact: contact.statement, joined: at };
-                self.join(network, now, node).map(|()| None)
-            }
-            (Entry::Analyst(vouch), _) => {
-                Arc::make_mut(&mut self.roster).add_analyst(vouch.statement.key).map(|()| None)
-            }
-            (Entry::Draw(reveal), Warrant::Seed(seed)) => self.seat(network, now, reveal.round, seed).map(|()| None),
-            (Entry::Batch(batch), Warrant::Seats(signers)) => {
-                let batch = &batch.statement;
-                self.partition_mut(batch.partition).save(network, at, batch, signers)?;
-                let present = self.present(network, at)?;
-                Arc::make_mut(&mut self.jobs).note_batch(batch, present);
-                Ok(Some((History::Partition(batch.partition), Event::Saved { batch: batch.clone(), signers })))
-            }
-            (Entry::Holding(claim), _) => {
-                self.partition_mut(claim.statement.partition).claim(at, &claim.signer, &claim.statement).map(|()| None)
-            }
-            (Entry::Resharing(resharing), Warrant::Seats(signers)) => {
-                let resharing = resharing.statement.clone();
-                self.partition_mut(resharing.partition).reshare(at, &resharing, signers)?;
-                Ok(Some((History::Partition(resharing.partition), Event::Reshared { resharing, signers })))
-            }
-            (Entry::Job(request), _) => {
-                let present = self.present(network, at)?;
-                Arc::make_mut(&mut self.jobs).ask(request.id(network), request, now, present)?;
-                Ok(Some((History::Public, Event::Asked(request.clone()))))
-            }
-            (Entry::Outcome(outcome), _) => {
-                Arc::make_mut(&mut self.jobs).finish(&outcome.statement, self.public.count(), now);
-                Ok(Some((History::Public, Event::Answered(outcome.statement.clone()))))
-            }
-            (Entry::Draw(_) | Entry::Batch(_) | Entry::Resharing(_), _) => Err(Rejection::Malformed),
-        }
-    }
-
-    fn join(&mut self, network: &Network, now: Moment, node: Node) -> Result<(), Rejection> {
+        vouch: &Signed<Vouch>,
+        contact: &Signed<Contact>,
+    ) -> Result<Filing, Rejection> {
+        vouch.admits(network, contact.signer, Role::Node)?;
+        contact.verify(network)?;
+        let node = Node { id: contact.signer, group: vouch.signer, contact: contact.statement, joined: self.next() };
         Arc::make_mut(&mut self.roster).add_node(node)?;
         if self.draw == Draw::Gathering && self.roster.nodes().len() >= network.parameters().founding_nodes as usize {
-            self.draw = Draw::due(node.joined, now);
+            self.draw = Draw::due(self.next(), now);
         }
-        Ok(())
+        Ok(None)
     }
 
-    fn seat(&mut self, network: &Network, now: Moment, round: u64, seed: Digest) -> Result<(), Rejection> {
+    fn add_analyst(&mut self, network: &Network, vouch: &Signed<Vouch>) -> Result<Filing, Rejection> {
+        vouch.admits(network, vouch.statement.key, Role::Analyst)?;
+        Arc::make_mut(&mut self.roster).add_analyst(vouch.statement.key)?;
+        Ok(None)
+    }
+
+    fn seat_committees(
+        &mut self,
+        network: &Network,
+        beacon: &impl Beacon,
+        now: Moment,
+        reveal: &Reveal,
+    ) -> Result<Filing, Rejection> {
         let roster = match self.draw {
-            Draw::Due { roster, .. } if self.draw.awaited_round(now.round) == Some(round) => roster,
+            Draw::Due { roster, .. } if self.draw.awaited_round(now.round) == Some(reveal.round) => roster,
             _ => return Err(Rejection::DrawNotDue),
         };
+        let seed = beacon.value(reveal.round, &reveal.proof).ok_or(Rejection::BadBeacon)?;
         let nodes: Vec<_> = self.roster.nodes().filter(|node| node.joined <= roster).copied().collect();
         let committees = draw(&nodes, network.parameters().committee_size as usize, seed);
         let count = committees.len();
@@ -230,29 +177,85 @@ impl State {
         self.partitions = partitions.map(|(index, committee)| Partition::new(index, count, committee).into()).collect();
         self.draw = Draw::Made { roster, seed };
         self.epoch += 1;
-        Ok(())
+        Ok(None)
     }
 
-    fn present(&self, network: &Network, position: Position) -> Result<Present, Rejection> {
-        if self.partitions.is_empty() {
+    fn save(&mut self, network: &Network, attested: &Attested<Batch>) -> Result<Filing, Rejection> {
+        let (batch, at) = (&attested.statement, self.next());
+        let partition = self.partition_mut(batch.partition)?;
+        let signers = attested.verify(network, &partition.committee, partition.committee.quorum())?;
+        partition.save(network, at, batch, signers)?;
+        let present = self.present(network);
+        Arc::make_mut(&mut self.jobs).note_batch(batch, present);
+        Ok(Some((History::Partition(batch.partition), Event::Saved { batch: batch.clone(), signers })))
+    }
+
+    fn claim(&mut self, network: &Network, claim: &Signed<Holding>) -> Result<Filing, Rejection> {
+        claim.verify(network)?;
+        let at = self.next();
+        self.partition_mut(claim.statement.partition)?.claim(at, &claim.signer, &claim.statement)?;
+        Ok(None)
+    }
+
+    fn reshare(&mut self, network: &Network, attested: &Attested<Resharing>) -> Result<Filing, Rejection> {
+        let (resharing, at) = (attested.statement.clone(), self.next());
+        let partition = self.partition_mut(resharing.partition)?;
+        let signers = attested.verify(network, &partition.committee, partition.committee.quorum())?;
+        partition.reshare(at, &resharing, signers)?;
+        Ok(Some((History::Partition(resharing.partition), Event::Reshared { resharing, signers })))
+    }
+
+    fn ask(&mut self, network: &Network, now: Moment, request: &Signed<JobRequest>) -> Result<Filing, Rejection> {
+        if !self.roster.is_analyst(&request.signer) {
+            return Err(Rejection::UnknownAnalyst);
+        } else if self.partitions.is_empty() {
             return Err(Rejection::NoCommittees);
         }
-        let version = Version { position, extent: self.extent() };
-        Ok(Present { version, partitions: self.partitions.len(), gap: network.parameters().version_gap as usize })
+        request.verify(network)?;
+        let present = self.present(network);
+        Arc::make_mut(&mut self.jobs).ask(request.id(network), request, now, present)?;
+        Ok(Some((History::Public, Event::Asked(request.clone()))))
+    }
+
+    fn answer(&mut self, network: &Network, now: Moment, attested: &Attested<Outcome>) -> Result<Filing, Rejection> {
+        let outcome = &attested.statement;
+        let home = &self.partition(self.jobs.home_of(outcome)?)?.committee;
+        attested.verify(network, home, home.t() + 1)?;
+        Arc::make_mut(&mut self.jobs).finish(outcome, self.public.count(), now);
+        Ok(Some((History::Public, Event::Answered(outcome.clone()))))
+    }
+
+    fn name(&mut self, network: &Network, accusation: &Accusation) -> Result<Filing, Rejection> {
+        let (node, offence) = accusation.judge(network, &self.roster)?;
+        if self.verdicts.iter().any(|named| (named.node, named.offence) == (node, offence)) {
+            return Err(Rejection::Repeated);
+        }
+        let named = Named { node, offence, position: self.next(), epoch: self.epoch, record: self.public.count() };
+        Arc::make_mut(&mut self.verdicts).push(named);
+        Ok(Some((History::Public, Event::Named(accusation.clone()))))
+    }
+
+    /// The position of the entry being applied, if it counts.
+    fn next(&self) -> Position {
+        Position(self.position.0 + 1)
+    }
+
+    fn present(&self, network: &Network) -> Present {
+        let version = Version { position: self.next(), extent: self.extent() };
+        Present { version, partitions: self.partitions.len(), gap: network.parameters().version_gap as usize }
     }
 
     fn file(&mut self, history: History, record: Record) -> Filed {
         let accumulator = match history {
             History::Public => &mut self.public,
-            History::Partition(id) => &mut self.partition_mut(id).history,
+            History::Partition(id) => &mut self.partition_mut(id).expect("the entry has just changed it").history,
         };
         let index = accumulator.count();
         accumulator.push(record.leaf());
         Filed { history, index, record }
     }
 
-    /// For an entry whose warrant has shown that the partition exists.
-    fn partition_mut(&mut self, id: PartitionId) -> &mut Partition {
-        Arc::make_mut(&mut self.partitions[id.0 as usize])
+    fn partition_mut(&mut self, id: PartitionId) -> Result<&mut Partition, Rejection> {
+        self.partitions.get_mut(id.0 as usize).map(Arc::make_mut).ok_or(Rejection::UnknownPartition(id))
     }
 }
