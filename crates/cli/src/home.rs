@@ -1,0 +1,73 @@
+//! The folder that `--network` names.
+//!
+//! ```text
+//! charter        all that a client trusts
+//! checkpoint     the last state that it verified
+//! keys/          analyst.key; on a local network also enrolment.key and the member groups' keys
+//! nodes/0, ...   on a local network, the nodes' folders
+//! ```
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context;
+use ledgerline_client::{Client, files};
+use ledgerline_committee::SigningKey;
+use ledgerline_ledger::Network;
+
+use crate::Failure;
+
+/// A user's folder for one network.
+pub struct Home {
+    path: PathBuf,
+    network: Arc<Network>,
+}
+
+impl Home {
+    /// Reads the charter.
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        let network = files::read_charter(&charter_path(path)).map_err(Failure::bad_input);
+        let advice = || format!("{} holds no network; start one with `ledgerline local up`", path.display());
+        Ok(Self { network: Arc::new(network.with_context(advice)?), path: std::path::absolute(path)? })
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The network.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// One of the keys, such as `analyst` or `enrolment`.
+    pub fn key(&self, name: &str) -> Result<SigningKey, Failure> {
+        files::read_key(&key_path(&self.path, name)).map(|seed| SigningKey::new(&seed)).map_err(Failure::bad_input)
+    }
+
+    /// A client that starts from the last state verified here. Await [`Client::ready`] before believing it.
+    pub fn client(&self, key: &SigningKey) -> Client {
+        Client::start(self.network.clone(), key, Some(&self.path.join("checkpoint")))
+    }
+
+    /// Keeps a client's state for the next command, which starts faster for it, and never sees an older one.
+    pub fn remember(&self, client: &Client) {
+        if let Err(error) = client.remember(&self.path.join("checkpoint")) {
+            eprintln!("warning: {:#}", anyhow::Error::from(error));
+        }
+    }
+}
+
+pub(crate) fn charter_path(home: &Path) -> PathBuf {
+    home.join("charter")
+}
+
+pub(crate) fn key_path(home: &Path, name: &str) -> PathBuf {
+    home.join("keys").join(format!("{name}.key"))
+}
+
+/// A key for one use, where it does not matter who is asking.
+pub(crate) fn anonymous() -> SigningKey {
+    SigningKey::new(&ledgerline_sharing::Seed::fresh())
+}

@@ -1,0 +1,113 @@
+//! The `ledgerline` command: a module for each group of subcommands, and what they share.
+
+mod failure;
+mod home;
+mod lists;
+pub mod local;
+mod node;
+mod output;
+mod status;
+mod synth;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use clap::{Args, Parser, Subcommand};
+
+pub use crate::failure::Failure;
+pub use crate::home::Home;
+pub use crate::lists::Lists;
+pub use crate::output::Output;
+
+/// Exact statistics on gig drivers' earnings, from data that nobody can read.
+#[derive(Parser)]
+#[command(name = "ledgerline", version, after_help = "Exit codes: 0 done, 2 bad input, 3 refused, 4 not done in time.")]
+pub struct Cli {
+    #[command(flatten)]
+    options: Options,
+    #[command(subcommand)]
+    command: Command,
+}
+
+/// What every subcommand takes.
+#[derive(Args)]
+struct Options {
+    /// The folder with the network's charter and your keys
+    #[arg(long, global = true, value_name = "DIR")]
+    network: Option<PathBuf>,
+    /// Print JSON lines, and nothing else
+    #[arg(long, global = true)]
+    json: bool,
+    /// Give up after this long, such as 60s or 5m
+    #[arg(long, global = true, value_parser = parse_duration)]
+    timeout: Option<Duration>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a network on this machine
+    #[command(subcommand)]
+    Local(local::Command),
+    /// Run a volunteer's node
+    #[command(subcommand)]
+    Node(node::Command),
+    /// Show the log's position, the committees, and who holds what
+    Status,
+    /// List the nodes that were caught lying
+    Verdicts,
+    /// Make up believable trips
+    Synth(synth::Command),
+}
+
+impl Cli {
+    /// Does what the command line says, and reports any failure on stderr.
+    pub fn run(self) -> ExitCode {
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        if let Command::Node(_) = self.command {
+            runtime.worker_threads(node::LINK_THREADS);
+        }
+        let outcome = runtime.enable_all().build().map_err(anyhow::Error::from).and_then(|runtime| {
+            let outcome = runtime.block_on(self.command.run(&self.options));
+            runtime.shutdown_background();
+            outcome
+        });
+        outcome.map_or_else(|error| failure::report(&error), |()| ExitCode::SUCCESS)
+    }
+}
+
+impl Command {
+    async fn run(self, options: &Options) -> anyhow::Result<()> {
+        match self {
+            Self::Local(command) => command.run(options).await,
+            Self::Node(command) => command.run().await,
+            Self::Status => status::status(options).await,
+            Self::Verdicts => status::verdicts(options).await,
+            Self::Synth(command) => command.run(options),
+        }
+    }
+}
+
+impl Options {
+    fn home(&self) -> anyhow::Result<Home> {
+        let missing = || Failure::BadInput("say which network with --network DIR".into());
+        Home::open(self.network.as_deref().ok_or_else(missing)?)
+    }
+
+    fn output(&self) -> Output {
+        Output { json: self.json }
+    }
+
+    /// Does `work` within `--timeout`, or else within `usual`. `awaited` says what did not happen.
+    async fn within<T>(&self, usual: Duration, awaited: &str, work: impl Future<Output = T>) -> Result<T, Failure> {
+        let limit = self.timeout.unwrap_or(usual);
+        let late = |_| Failure::Late(format!("gave up after {}: {awaited}", humantime::format_duration(limit)));
+        tokio::time::timeout(limit, work).await.map_err(late)
+    }
+}
+
+/// A bare number counts seconds.
+fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
+    let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    seconds.map_or_else(|| humantime::parse_duration(text), Ok)
+}

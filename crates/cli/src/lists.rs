@@ -1,0 +1,35 @@
+//! The lists from which a schema is made.
+
+use std::path::{Path, PathBuf};
+
+use clap::Args;
+use ledgerline_client::files::FileError;
+use ledgerline_query::Schema;
+use ledgerline_trips::{default_cities, default_platforms};
+
+use crate::Failure;
+
+/// Where to read cities and platforms from, in place of the built-in ones.
+#[derive(Args, Clone, Debug, Default)]
+pub struct Lists {
+    /// A file of up to 512 cities, a slug a line
+    #[arg(long, value_name = "FILE")]
+    pub cities: Option<PathBuf>,
+    /// A file of up to 16 platforms, a slug a line
+    #[arg(long, value_name = "FILE")]
+    pub platforms: Option<PathBuf>,
+}
+
+impl Lists {
+    /// Reads the lists.
+    pub fn schema(&self) -> Result<Schema, Failure> {
+        let cities = self.cities.as_deref().map_or_else(|| Ok(default_cities()), read)?;
+        let platforms = self.platforms.as_deref().map_or_else(|| Ok(default_platforms()), read)?;
+        Schema::new(cities, platforms).map_err(Failure::bad_input)
+    }
+}
+
+fn read(file: &Path) -> Result<Vec<String>, Failure> {
+    let text = std::fs::read_to_string(file).map_err(FileError::at(file)).map_err(Failure::bad_input)?;
+    Ok(text.lines().map(str::trim).filter(|line| !line.is_empty()).map(String::from).collect())
+}

@@ -1,0 +1,152 @@
+//! `ledgerline local`: a whole network on this machine, with a process and a folder for each node.
+//!
+//! Nothing watches over the nodes. What there is to know about them is in their folders, and in the locks on those.
+
+mod found;
+mod process;
+mod site;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use clap::Subcommand;
+use ledgerline_node::{Config, Folder};
+use serde_json::json;
+
+pub use self::found::{Plan, up};
+pub use self::process::{is_running, spawn, start, stop};
+use self::site::Site;
+use crate::home::anonymous;
+use crate::{Failure, Home, Options, Output};
+
+/// Long enough for a thousand nodes on a busy machine.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Found a network in a new folder, and return when it is ready
+    Up {
+        dir: PathBuf,
+        #[command(flatten)]
+        plan: Plan,
+    },
+    /// List the nodes
+    Nodes { dir: PathBuf },
+    /// Restart stopped nodes (all by default) from whatever their folders hold
+    Start { dir: PathBuf, index: Vec<usize> },
+    /// Have new nodes join
+    Add { dir: PathBuf, count: usize },
+    /// Stop every node. Their folders stay
+    Down { dir: PathBuf },
+}
+
+impl Command {
+    pub(crate) async fn run(self, options: &Options) -> anyhow::Result<()> {
+        let (output, program) = (options.output(), std::env::current_exe()?);
+        let awaited = "the nodes are not ready; each has a node.log in its data folder";
+        match self {
+            Self::Up { dir, plan } => {
+                plan.check(&dir)?;
+                let founded = tokio::select! {
+                    founded = options.within(PATIENCE, awaited, up(&program, &dir, &plan, output)) => founded,
+                    _ = tokio::signal::ctrl_c() => Ok(Err(anyhow::anyhow!("interrupted"))),
+                };
+                if !matches!(founded, Ok(Ok(_))) {
+                    stop(&folders(&dir)?).await;
+                }
+                founded??;
+                output.say(format!("Ready. Try: ledgerline --network {} status", dir.display()));
+            }
+            Self::Nodes { dir } => list(&Home::open(&dir)?, output)?,
+            Self::Start { dir, index } => {
+                let started =
+                    options.within(PATIENCE, awaited, restart(&program, &Home::open(&dir)?, &index)).await??;
+                output.say(format!("Started {started} nodes."));
+            }
+            Self::Add { dir, count } => {
+                options.within(PATIENCE, awaited, add(&program, &Home::open(&dir)?, count)).await??;
+                output.say(format!("{count} nodes joined."));
+            }
+            Self::Down { dir } => {
+                let nodes = folders(&dir)?;
+                if nodes.is_empty() {
+                    Home::open(&dir)?;
+                }
+                output
+                    .say(format!("Stopped {} nodes.", options.within(PATIENCE, "nodes live on", stop(&nodes)).await?));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The folders of a local network's nodes, by index.
+pub fn folders(home: &Path) -> std::io::Result<Vec<Folder>> {
+    let home = std::path::absolute(home)?;
+    Ok((0..).map(|index| folder(&home, index)).take_while(|folder| folder.path().exists()).collect())
+}
+
+fn folder(home: &Path, index: usize) -> Folder {
+    Folder::new(home.join("nodes").join(index.to_string()))
+}
+
+/// Starts the stopped nodes among `indices`, or among all if there are none, and says how many they were. If the council
+/// has its quorum, they have caught up when this returns.
+pub async fn restart(program: &Path, home: &Home, indices: &[usize]) -> anyhow::Result<usize> {
+    let all = folders(home.path())?;
+    if let Some(index) = indices.iter().find(|&&index| index >= all.len()) {
+        return Err(
+            Failure::BadInput(format!("there is no node {index}: the network has {}, from 0", all.len())).into()
+        );
+    }
+    let wanted = |&index: &usize| (indices.is_empty() || indices.contains(&index)) && !is_running(&all[index]);
+    let stopped: Vec<_> = (0..all.len()).filter(wanted).map(|index| all[index].clone()).collect();
+    start(program, &stopped).await?;
+
+    let seats = home.network().charter().council.len();
+    let present = all.iter().take(seats).filter(|folder| is_running(folder)).count();
+    if seats - present >= home.network().endorsements_needed() || !process::rejoined(&stopped).await? {
+        eprintln!("warning: the log stands still, and will until more than two thirds of the council are up");
+    }
+    Ok(stopped.len())
+}
+
+fn list(home: &Home, output: Output) -> anyhow::Result<()> {
+    let mut rows = Vec::new();
+    for (index, folder) in folders(home.path())?.iter().enumerate() {
+        let (id, address, running) = (folder.id()?, folder.config()?.address, is_running(folder));
+        let (pid, council) = (folder.last_pid(), home.network().in_council(&id));
+        output.record(&json!({
+            "index": index, "id": id.to_string(), "pid": pid, "data": folder.data().to_string_lossy(),
+            "running": running, "address": address, "council": council,
+        }));
+        let process = pid.filter(|_| running).map_or("stopped".into(), |pid| pid.to_string());
+        let role = if council { "council" } else { "" };
+        rows.push(vec![index.to_string(), format!("{id:?}"), process, address.to_string(), role.into()]);
+    }
+    output.table(&["index", "id", "pid", "address", ""], &rows);
+    Ok(())
+}
+
+/// Makes and starts `count` more nodes, and waits until the roster has them.
+pub async fn add(program: &Path, home: &Home, count: usize) -> anyhow::Result<()> {
+    let first = folders(home.path())?.len();
+    let site = Site::of(folder(home.path(), 0).config()?.address);
+    Site::check(first.saturating_add(count))?;
+    let (mut added, mut ids) = (Vec::new(), Vec::new());
+    for index in first..first + count {
+        let folder = folder(home.path(), index);
+        ids.push(folder.create()?);
+        folder.configure(&Config { address: site.node(index), council: Vec::new() })?;
+        found::enlist(home, &folder, index)?;
+        added.push(folder);
+    }
+    start(program, &added).await?;
+    let client = home.client(&anonymous());
+    client
+        .replica()
+        .until(|current| ids.iter().all(|id| current.state.roster().node(id).is_some()).then_some(()))
+        .await;
+    home.remember(&client);
+    Ok(())
+}

@@ -1,0 +1,85 @@
+//! `ledgerline status` and `ledgerline verdicts`
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_client::{age, is_fresh};
+use ledgerline_ledger::{Partition, Snapshot};
+use serde_json::{Value, json};
+
+use crate::home::anonymous;
+use crate::{Home, Options};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub async fn status(options: &Options) -> anyhow::Result<()> {
+    let (home, output) = (options.home()?, options.output());
+    let current = look(options, &home).await?;
+    let (state, council) = (&current.state, &home.network().charter().council);
+    output.record(&json!({
+        "network": home.network().id().to_string(),
+        "position": state.position().0,
+        "epoch": state.epoch(),
+        "height": current.tip.height,
+        "age_ms": age(current.tip).as_millis() as u64,
+        "nodes": state.roster().nodes().len(),
+        "council": council.iter().map(|seat| seat.id.to_string()).collect::<Vec<_>>(),
+        "open_jobs": state.jobs().open().len(),
+        "partitions": state.partitions().map(partition_record).collect::<Vec<_>>(),
+    }));
+
+    let (nodes, jobs) = (state.roster().nodes().len(), state.jobs().open().len());
+    output.say(format!("Network {:?}: epoch {}, position {}", home.network().id(), state.epoch(), state.position()));
+    output.say(format!("{nodes} nodes, {} of them on the council; {jobs} jobs open\n", council.len()));
+    let rows: Vec<_> = state.partitions().map(partition_row).collect();
+    output.table(&["partition", "members", "holders", "batches", "uploads", "padded rows", "handoffs"], &rows);
+    Ok(())
+}
+
+pub async fn verdicts(options: &Options) -> anyhow::Result<()> {
+    let output = options.output();
+    let mut rows = Vec::new();
+    for named in look(options, &options.home()?).await?.state.verdicts() {
+        let (node, offence) = (named.node.to_string(), named.offence.to_string());
+        output.record(&json!({"node": node, "offence": offence, "position": named.position.0, "epoch": named.epoch}));
+        rows.push(vec![named.position.to_string(), named.epoch.to_string(), offence, node]);
+    }
+    match rows.is_empty() {
+        true => output.say("No node has been named."),
+        false => output.table(&["position", "epoch", "offence", "node"], &rows),
+    }
+    Ok(())
+}
+
+/// The network's verified state.
+async fn look(options: &Options, home: &Home) -> anyhow::Result<Arc<Snapshot>> {
+    let client = home.client(&anonymous());
+    let awaited = "no node could show the log as it was within the last epoch; is the network running?";
+    let current = options.within(PATIENCE, awaited, client.ready()).await?;
+    home.remember(&client);
+    if !is_fresh(current.tip) {
+        let seconds = age(current.tip).as_secs();
+        eprintln!("warning: the last block is {seconds} s old: the council has no quorum, or this clock is wrong");
+    }
+    Ok(current)
+}
+
+fn partition_record(partition: &Partition) -> Value {
+    let members: Vec<_> = partition.committee.members.iter().map(|member| member.id.to_string()).collect();
+    json!({
+        "id": partition.id.0,
+        "members": members,
+        "holders": partition.holders().iter().map(|seat| &members[seat]).collect::<Vec<_>>(),
+        "handoffs": partition.handoffs,
+        "batches": partition.extent.batches,
+        "uploads": partition.extent.uploads,
+        "padded_rows": partition.extent.rows,
+    })
+}
+
+fn partition_row(partition: &Partition) -> Vec<String> {
+    let (members, holders, extent) = (partition.committee.n(), partition.holders().count(), partition.extent);
+    let seats = [u64::from(partition.id.0), members as u64, holders as u64];
+    let data = [extent.batches, extent.uploads, extent.rows, partition.handoffs];
+    seats.iter().chain(&data).map(u64::to_string).collect()
+}

@@ -1,0 +1,177 @@
+//! A local network for one test, and the faults that can befall it.
+
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{fs, os::unix::process::CommandExt};
+
+use ledgerline_cli::Home;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_ledgerline");
+
+/// For what should take a second or two, on a small and busy machine.
+pub const DEADLINE: Duration = Duration::from_secs(180);
+
+/// What a command did.
+#[derive(Debug)]
+pub struct Ran {
+    pub code: Option<i32>,
+    pub lines: Vec<Value>,
+    pub stderr: String,
+}
+
+impl Ran {
+    /// Its output, if it succeeded.
+    #[track_caller]
+    pub fn ok(self) -> Vec<Value> {
+        assert_eq!(self.code, Some(0), "{self:#?}");
+        self.lines
+    }
+
+    #[track_caller]
+    pub fn fails(&self, code: i32, saying: &str) {
+        assert!(self.code == Some(code) && self.stderr.contains(saying), "{self:#?}");
+    }
+}
+
+/// A folder for a network. Its nodes are stopped and it is deleted when this is dropped, or the test's process dies.
+pub struct Cooperative {
+    dir: PathBuf,
+    /// Cleans up when its input closes.
+    janitor: Child,
+}
+
+impl Cooperative {
+    /// Without a network in it.
+    pub fn empty() -> Self {
+        let dir = tempfile::Builder::new().prefix("ledgerline-test-").tempdir().unwrap().keep();
+        let script = r#"read -r _; "$0" local down "$1"; rm -rf "$1""#;
+        let mut janitor = Command::new("sh");
+        janitor.args(["-c", script, PROGRAM]).arg(&dir).process_group(0);
+        let janitor = janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        Self { dir, janitor }
+    }
+
+    /// With a network that `local up` made from `options`, such as `"--nodes 5 --committee 4"`.
+    pub fn up(options: &str) -> Self {
+        let cooperative = Self::empty();
+        cooperative.local("up", options).ok();
+        cooperative
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn home(&self) -> Home {
+        Home::open(&self.dir).unwrap()
+    }
+
+    /// `ledgerline --network DIR --json`, for a test that wants to run it in its own way.
+    pub fn command(&self) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.arg("--network").arg(&self.dir).arg("--json");
+        command
+    }
+
+    /// Runs a command to its end, and checks that it printed JSON lines and nothing else.
+    pub fn run(&self, arguments: &[&str]) -> Ran {
+        let output = self.command().args(arguments).output().unwrap();
+        let stdout = String::from_utf8(output.stdout).unwrap();
+        let lines = stdout.lines().map(|line| serde_json::from_str(line).expect(line)).collect();
+        Ran { code: output.status.code(), lines, stderr: String::from_utf8_lossy(&output.stderr).into() }
+    }
+
+    /// `ledgerline local VERB DIR REST...`
+    pub fn local(&self, verb: &str, rest: &str) -> Ran {
+        let start = ["local", verb, self.dir.to_str().unwrap()];
+        self.run(&start.into_iter().chain(rest.split_whitespace()).collect::<Vec<_>>())
+    }
+
+    pub fn status(&self) -> Value {
+        self.run(&["status", "--timeout", "180s"]).ok().remove(0)
+    }
+
+    pub fn nodes(&self) -> Vec<Value> {
+        self.local("nodes", "").ok()
+    }
+
+    /// The indices of the nodes that run.
+    pub fn running(&self) -> Vec<usize> {
+        self.nodes().iter().enumerate().filter(|(_, node)| node["running"] == true).map(|(index, _)| index).collect()
+    }
+
+    /// The indices of a partition's members, by seat.
+    pub fn members(&self, partition: usize) -> Vec<usize> {
+        let (status, nodes) = (self.status(), self.nodes());
+        let ids = status["partitions"][partition]["members"].as_array().unwrap();
+        ids.iter().map(|id| nodes.iter().position(|node| node["id"] == *id).unwrap()).collect()
+    }
+
+    pub fn data(&self, index: usize) -> PathBuf {
+        self.nodes()[index]["data"].as_str().unwrap().into()
+    }
+
+    /// Kills, pauses or resumes running nodes.
+    pub fn signal(&self, signal: Signal, indices: &[usize]) {
+        let nodes = self.nodes();
+        for node in indices.iter().map(|&index| &nodes[index]) {
+            assert_eq!(node["running"], true, "{node}");
+            kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
+        }
+    }
+
+    /// Kills nodes, and waits until their files are still.
+    pub fn kill(&self, indices: &[usize]) {
+        self.signal(Signal::KILL, indices);
+        let folders = ledgerline_cli::local::folders(&self.dir).unwrap();
+        eventually("killed nodes are gone", || indices.iter().all(|&index| !folders[index].is_locked()));
+    }
+
+    /// Deletes all that a stopped node has learnt.
+    pub fn wipe(&self, index: usize) {
+        fs::remove_dir_all(self.data(index)).unwrap();
+    }
+
+    /// Copies a stopped node's data, and returns what puts the copy back.
+    pub fn back_up(&self, index: usize) -> impl FnOnce() {
+        let (data, copy) = (self.data(index), self.dir.join(format!("backup-{index}")));
+        assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
+        move || fs::remove_dir_all(&data).and_then(|()| fs::rename(copy, data)).unwrap()
+    }
+
+    /// Restarts every stopped node.
+    pub fn restart(&self) {
+        self.local("start", "").ok();
+    }
+}
+
+impl Drop for Cooperative {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for (index, folder) in ledgerline_cli::local::folders(&self.dir).unwrap_or_default().iter().enumerate() {
+                let log = fs::read_to_string(folder.data().join("node.log")).unwrap_or_default();
+                let lines: Vec<_> = log.lines().collect();
+                eprintln!("--- node {index}\n{}", lines[lines.len().saturating_sub(15)..].join("\n"));
+            }
+        }
+        _ = self.janitor.wait();
+    }
+}
+
+/// Waits for a condition.
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < DEADLINE, "it never came true that {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Waits for a future.
+pub async fn in_time<T>(what: &str, future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(DEADLINE, future).await.unwrap_or_else(|_| panic!("it never came true that {what}"))
+}

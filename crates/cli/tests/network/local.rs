@@ -1,0 +1,76 @@
+//! `local` and `status`.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::harness::{Cooperative, eventually};
+
+#[test]
+fn a_network_comes_up_with_its_committees_and_takes_new_nodes() {
+    let network = Cooperative::up("--nodes 9 --committee 4 --council 4");
+    assert_eq!(network.running(), Vec::from_iter(0..9));
+    let status = network.status();
+    let partitions = status["partitions"].as_array().unwrap();
+    assert_eq!((status["epoch"].as_u64(), partitions.len()), (Some(1), 2));
+    assert!(partitions.iter().all(|it| it["holders"] == it["members"] && it["handoffs"] == 0));
+    assert_eq!(BTreeSet::from_iter([network.members(0), network.members(1)].concat()).len(), 8);
+
+    network.local("up", "--nodes 4 --committee 4").fails(2, "already holds a network");
+    network.local("start", "9").fails(2, "no node 9");
+    network.local("add", "2").ok();
+    assert_eq!(network.running().len(), 11);
+    let grown = network.status();
+    assert_eq!((&grown["nodes"], &grown["partitions"]), (&11.into(), &status["partitions"]));
+}
+
+#[test]
+fn bad_input_exits_with_2_and_makes_nothing() {
+    let network = Cooperative::empty();
+    network.local("up", "--nodes 20 --committee 5").fails(2, "3t+1");
+    network.local("up", "--nodes 12").fails(2, "too few");
+    network.local("up", "--nodes 13 --council 4").fails(2, "from 13 to 13");
+    network.local("up", "--nodes 13 --epoch soon").fails(2, "--epoch");
+    network.local("up", "--nodes 13 --cities /no/such/file").fails(2, "/no/such/file");
+    network.local("nodes", "").fails(2, "holds no network");
+    network.run(&["status"]).fails(2, "holds no network");
+    assert_eq!(fs::read_dir(network.dir()).unwrap().count(), 0);
+}
+
+#[test]
+fn running_is_true_of_paused_nodes_and_false_of_killed_ones_whoever_has_their_pid() {
+    let network = Cooperative::up("--nodes 6 --committee 4");
+    network.signal(Signal::STOP, &[3]);
+    network.signal(Signal::KILL, &[4]);
+    assert_eq!(network.running(), [0, 1, 2, 3, 5]);
+
+    network.kill(&[5]);
+    fs::write(network.dir().join("nodes/5/lock"), format!("{:10}\n", std::process::id())).unwrap();
+    network.local("start", "4").ok();
+    assert_eq!(network.running(), [0, 1, 2, 3, 4]);
+    network.local("down", "").ok();
+    assert!(network.running().is_empty());
+}
+
+#[test]
+fn the_log_goes_on_after_every_node_is_killed_at_once() {
+    let network = Cooperative::up("--nodes 5 --committee 4");
+    let before = network.status();
+    network.kill(&[0, 1, 2, 3, 4]);
+    network.run(&["status", "--timeout", "1s"]).fails(4, "is the network running?");
+    network.restart();
+    network.local("add", "1").ok();
+    let after = network.status();
+    assert!(after["position"].as_u64() > before["position"].as_u64());
+    assert_eq!(after["partitions"], before["partitions"]);
+}
+
+#[test]
+fn a_client_refuses_a_log_that_has_stood_still_for_an_epoch() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --epoch 4s");
+    network.signal(Signal::STOP, &[0, 1]);
+    eventually("status is refused", || network.run(&["status", "--timeout", "15s"]).code == Some(4));
+    network.signal(Signal::CONT, &[0, 1]);
+    network.status();
+}

@@ -1,0 +1,113 @@
+//! The light client.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_committee::SigningKey;
+use ledgerline_ledger::{Accepted, Entry, History, Network, Record, Rejection, Snapshot};
+use ledgerline_net::{Endpoint, Peer};
+use ledgerline_sharing::Digest;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::files::{self, FileError};
+use crate::wire::{self, Update};
+use crate::{BadUpdate, Follower, Replica, age, is_fresh};
+
+/// How long a client looks for a fresh state before it settles for one that is merely younger than an epoch.
+const SEARCH: Duration = Duration::from_secs(3);
+
+/// A connection to a network. It follows the log in the background until its last clone is dropped.
+#[derive(Clone)]
+pub struct Client {
+    follower: Arc<Follower>,
+    _following: Arc<JoinSet<()>>,
+}
+
+impl Client {
+    /// Starts following the log under `key`, from the state that was [remembered](Self::remember) in `cache` if there is
+    /// one. Nothing is known to be current until [`Client::ready`].
+    pub fn start(network: Arc<Network>, key: &SigningKey, cache: Option<&Path>) -> Self {
+        let replica = Replica::new(network);
+        if let Some(snapshot) = cache.and_then(|cache| recall(replica.network(), cache)) {
+            replica.publish(snapshot.into());
+        }
+        let follower = Arc::new(Follower::new(replica, Endpoint::client(key)));
+        let mut following = JoinSet::new();
+        following.spawn(follow(follower.clone()));
+        Self { follower, _following: Arc::new(following) }
+    }
+
+    /// Waits for a node to answer, and for a state that is at most an epoch old by this machine's clock.
+    pub async fn ready(&self) -> Arc<Snapshot> {
+        let replica = self.replica();
+        self.follower.heard().await;
+        _ = timeout(SEARCH, replica.until(|current| is_fresh(current.tip).then_some(()))).await;
+        let epoch = Duration::from_millis(self.network().parameters().epoch_ms);
+        replica.until(|current| (is_fresh(current.tip) || age(current.tip) < epoch).then(|| current.clone())).await
+    }
+
+    /// The network.
+    pub fn network(&self) -> &Arc<Network> {
+        self.replica().network()
+    }
+
+    /// The verified state, and the ways to wait on it.
+    pub fn replica(&self) -> &Replica {
+        self.follower.replica()
+    }
+
+    /// The links to nodes, and their addresses.
+    pub fn follower(&self) -> &Follower {
+        &self.follower
+    }
+
+    /// Puts an entry in the log, and says what became of it. See [`Follower::settle`].
+    pub async fn submit(&self, entry: &Entry) -> Result<Accepted, Rejection> {
+        self.follower.settle(entry, |again| self.follower.post(entry, again)).await
+    }
+
+    /// One record of a history, proved against the state: a receipt, a question or an answer.
+    pub async fn record(&self, history: History, index: u64) -> Record {
+        self.follower.records(history, index, 1).await.swap_remove(0)
+    }
+
+    /// Saves the state, so that the next client starts from here, and is never shown an older one.
+    pub fn remember(&self, cache: &Path) -> Result<(), FileError> {
+        let current = self.replica().current();
+        if recall(self.network(), cache).is_some_and(|known| known.tip.height >= current.tip.height) {
+            return Ok(());
+        }
+        files::replace(cache, &wire::encode(&(checksum(self.network(), &current), &*current)))
+    }
+}
+
+fn checksum(network: &Network, snapshot: &Snapshot) -> Digest {
+    Digest::of("remembered state", &(network.id(), snapshot))
+}
+
+/// A cache that is damaged, or is another network's, is as good as none.
+fn recall(network: &Network, cache: &Path) -> Option<Snapshot> {
+    let (sum, snapshot): (Digest, Snapshot) = files::read(cache).ok()?;
+    (sum == checksum(network, &snapshot)).then_some(snapshot)
+}
+
+/// Both of the follower's listeners run in this one task, so the replica has one writer.
+async fn follow(follower: Arc<Follower>) {
+    let gateways = |current: &Snapshot| {
+        let nodes = current.state.roster().nodes().map(|node| Peer { key: node.id, address: node.contact.address });
+        let others = nodes.filter(|peer| !follower.replica().network().in_council(&peer.key));
+        follower.council().into_iter().chain(others).collect()
+    };
+    follower.run(gateways, |update| std::future::ready(take(follower.replica(), update)), true).await;
+}
+
+fn take(replica: &Replica, update: Update) -> Result<(), BadUpdate> {
+    let verified = replica.verify(update)?;
+    if let Some((_, snapshot)) = verified.snapshot {
+        replica.publish(snapshot.into());
+    }
+    verified.blocks.iter().for_each(|certified| replica.publish(replica.step(&certified.block)));
+    Ok(())
+}

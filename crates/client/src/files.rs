@@ -1,0 +1,62 @@
+//! The small files that clients and nodes both keep: charters, keys and the like.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use borsh::BorshDeserialize;
+use ledgerline_ledger::Network;
+use ledgerline_sharing::Seed;
+
+/// What went wrong, and with which file.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use {}", path.display())]
+pub struct FileError {
+    /// The file.
+    pub path: PathBuf,
+    /// What went wrong.
+    pub source: io::Error,
+}
+
+impl FileError {
+    /// For `map_err`.
+    pub fn at<E: Into<io::Error>>(path: &Path) -> impl FnOnce(E) -> Self {
+        move |source| Self { path: path.to_owned(), source: source.into() }
+    }
+}
+
+/// Decodes a file.
+pub fn read<T: BorshDeserialize>(path: &Path) -> Result<T, FileError> {
+    fs::read(path).and_then(|bytes| borsh::from_slice(&bytes)).map_err(FileError::at(path))
+}
+
+/// Reads and checks a charter.
+pub fn read_charter(path: &Path) -> Result<Network, FileError> {
+    Network::new(read(path)?).map_err(io::Error::other).map_err(FileError::at(path))
+}
+
+/// Reads a key.
+pub fn read_key(path: &Path) -> Result<Seed, FileError> {
+    let parse = |text: String| hex::FromHex::from_hex(text.trim()).map(Seed).map_err(io::Error::other);
+    fs::read_to_string(path).and_then(parse).map_err(FileError::at(path))
+}
+
+/// Makes a key, in a new file.
+pub fn create_key(path: &Path) -> Result<Seed, FileError> {
+    let seed = Seed::fresh();
+    create(path, format!("{}\n", hex::encode(seed.0)).as_bytes()).map(|()| seed)
+}
+
+/// Writes a new file that only its owner can read, and waits for the disk.
+pub fn create(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
+    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+    file.and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all())).map_err(FileError::at(path))
+}
+
+/// Replaces a file in one step, without waiting for the disk: for what can be had again, and is checked when read.
+pub fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
+    let draft = path.with_extension(format!("{}.draft", std::process::id()));
+    let replaced = fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, path));
+    replaced.inspect_err(|_| _ = fs::remove_file(&draft)).map_err(FileError::at(path))
+}

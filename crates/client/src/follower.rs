@@ -1,0 +1,217 @@
+//! Following the log through nodes that nobody trusts, and writing to it through them.
+//!
+//! A follower listens to two *upstreams* at once, and takes each block from whichever is first. So an upstream that dies,
+//! stalls or withholds costs no time at all, and is replaced in the background. Entries travel the same links the other
+//! way, since those are known to be alive.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_committee::PublicKey;
+use ledgerline_council::MAX_ENTRY_BYTES;
+use ledgerline_ledger::{Accepted, Entry, History, Record, Rejection, Snapshot};
+use ledgerline_net::{Endpoint, Peer};
+use ledgerline_sharing::{Digest, Prg, Seed};
+use tokio::sync::broadcast::Receiver;
+use tokio::sync::broadcast::error::{RecvError, TryRecvError};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::wire::{self, Follow, Message, NoReply, Records, Update};
+use crate::{Applied, BadUpdate, Replica, Step, is_fresh};
+
+/// How long an answer may take beyond [`Follow::WAIT`]. It doubles after each late one, for the sake of slow links.
+const PATIENCE: Duration = Duration::from_secs(1);
+const MAX_PATIENCE: Duration = Duration::from_secs(30);
+
+/// The pause after a failure. It doubles while failures last.
+const PAUSE: Duration = Duration::from_millis(2);
+const MAX_PAUSE: Duration = Duration::from_millis(500);
+
+/// How long an entry may stay out of the log before it is posted again.
+const REPOST: Duration = Duration::from_secs(1);
+
+/// A [`Replica`], and the links that feed it.
+pub struct Follower {
+    replica: Replica,
+    endpoint: Endpoint,
+    /// The nodes whose last answers were good.
+    upstreams: watch::Sender<[Option<Peer>; 2]>,
+}
+
+impl Follower {
+    /// A follower that hears nothing until it is [run](Self::run).
+    pub fn new(replica: Replica, endpoint: Endpoint) -> Self {
+        Self { replica, endpoint, upstreams: watch::Sender::default() }
+    }
+
+    /// The state.
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    /// The links.
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    /// The council's members.
+    pub fn council(&self) -> Vec<Peer> {
+        let seats = self.replica.network().charter().council.iter();
+        seats.map(|seat| Peer { key: seat.id, address: seat.address }).collect()
+    }
+
+    /// Where a node on the roster is to be found.
+    pub fn peer(&self, id: &PublicKey) -> Option<Peer> {
+        self.replica.current().state.roster().node(id).map(|node| Peer { key: node.id, address: node.contact.address })
+    }
+
+    /// Follows for ever, through upstreams picked from `candidates`. `take` verifies and applies what they send.
+    pub async fn run<F: Future<Output = Result<(), BadUpdate>>>(
+        &self,
+        candidates: impl Fn(&Snapshot) -> Vec<Peer>,
+        take: impl Fn(Update) -> F,
+        starting: bool,
+    ) {
+        tokio::join!(self.listen(0, &candidates, &take, starting), self.listen(1, &candidates, &take, starting));
+    }
+
+    async fn listen<F: Future<Output = Result<(), BadUpdate>>>(
+        &self,
+        slot: usize,
+        candidates: &impl Fn(&Snapshot) -> Vec<Peer>,
+        take: &impl Fn(Update) -> F,
+        mut starting: bool,
+    ) {
+        let (mut patience, mut pause) = (PATIENCE, PAUSE);
+        loop {
+            for peer in shuffled(candidates(&self.replica.current())) {
+                while self.upstreams.borrow()[1 - slot] != Some(peer) {
+                    let follow = Follow { after: self.replica.current().tip.height, starting };
+                    let reply = wire::call(&self.endpoint, peer, follow, Follow::WAIT + patience).await;
+                    let late = matches!(reply, Err(NoReply::Late));
+                    patience = if late { MAX_PATIENCE.min(patience * 2) } else { PATIENCE };
+                    let Some(update) = reply.ok().filter(|update| update.height >= follow.after) else { break };
+                    if let Err(error) = take(update).await {
+                        tracing::warn!(upstream = %peer.key, %error, "an upstream sent what the council never signed");
+                        break;
+                    }
+                    self.upstreams.send_modify(|upstreams| upstreams[slot] = Some(peer));
+                    let tip = self.replica.current().tip;
+                    if !is_fresh(tip) || (tip.height == follow.after && !starting) {
+                        break;
+                    }
+                    (starting, pause) = (false, PAUSE);
+                }
+                self.upstreams.send_modify(|upstreams| upstreams[slot] = None);
+                sleep(pause).await;
+                pause = MAX_PAUSE.min(pause * 2);
+            }
+        }
+    }
+
+    /// Waits until some node answers, and is not behind this follower.
+    pub async fn heard(&self) {
+        let mut upstreams = self.upstreams.subscribe();
+        _ = upstreams.wait_for(|upstreams| upstreams.iter().any(Option::is_some)).await;
+    }
+
+    /// Sends an entry towards the council, once. When `widely`, or without upstreams, it also goes straight to some
+    /// council member, in case the upstreams are dropping it.
+    pub fn post(&self, entry: &Entry, widely: bool) {
+        let mut peers: Vec<_> = self.upstreams.borrow().iter().flatten().copied().collect();
+        if widely || peers.is_empty() {
+            peers.extend(shuffled(self.council()).into_iter().take(2));
+        }
+        let message = wire::encode(&Message::Post(entry.clone()));
+        peers.into_iter().for_each(|peer| self.endpoint.send(peer, message.clone()));
+    }
+
+    /// Calls `post` again and again until the log has the entry, or until the state shows that it cannot count.
+    /// [`Rejection::Repeated`] means that it did count, before this call or in blocks that a snapshot stood in for.
+    pub async fn settle(&self, entry: &Entry, post: impl Fn(bool)) -> Result<Accepted, Rejection> {
+        if !borsh::object_length(entry).is_ok_and(|length| length < MAX_ENTRY_BYTES) {
+            return Err(Rejection::TooLarge);
+        }
+        let name = Applied::name(entry);
+        let mut steps = self.replica.subscribe();
+        let (first_height, mut again) = (self.replica.current().tip.height, false);
+        loop {
+            let tip = self.replica.current().tip;
+            match self.replica.rehearse(entry) {
+                Ok(()) => post(std::mem::replace(&mut again, true)),
+                Err(rejection) if rejection.may_pass() && (tip.height == first_height || !is_fresh(tip)) => {}
+                Err(rejection) => return outcome_so_far(&mut steps, name).unwrap_or(Err(rejection)),
+            }
+            if let Ok(Some((height, outcome))) = timeout(REPOST, next_outcome(&mut steps, name)).await {
+                self.replica.until(|current| (current.tip.height >= height).then_some(())).await;
+                return outcome;
+            }
+        }
+    }
+
+    /// From one to `limit` consecutive records of a history, each proved against the state. It waits for the state to
+    /// have the first of them, and for some node to hand it over.
+    pub async fn records(&self, history: History, from: u64, limit: u32) -> Vec<Record> {
+        let (mut patience, mut pause) = (Follow::WAIT, PAUSE);
+        loop {
+            let reached = |current: &Arc<Snapshot>| {
+                current.state.history(history).ok().filter(|accumulator| accumulator.count() > from).cloned()
+            };
+            let accumulator = self.replica.until(reached).await;
+            let request = Records { history, from, limit, of: accumulator.count() };
+            for peer in self.keepers(history) {
+                let proofs = wire::call(&self.endpoint, peer, request, patience).await.unwrap_or_default();
+                let proofs = proofs.into_iter().take(limit as usize).zip(from..);
+                let records: Vec<_> = proofs.map_while(|(proved, index)| proved.verify(&accumulator, index)).collect();
+                if !records.is_empty() {
+                    return records;
+                }
+            }
+            sleep(pause).await;
+            (patience, pause) = (MAX_PATIENCE.min(patience * 2), MAX_PAUSE.min(pause * 2));
+        }
+    }
+
+    /// The nodes that should have a history, those known to be alive first.
+    fn keepers(&self, history: History) -> Vec<Peer> {
+        let mut others = self.council();
+        if let History::Partition(id) = history
+            && let Ok(partition) = self.replica.current().state.partition(id)
+        {
+            others.extend(partition.committee.members.iter().filter_map(|member| self.peer(&member.id)));
+        }
+        let upstreams = *self.upstreams.borrow();
+        upstreams.into_iter().flatten().chain(shuffled(others)).collect()
+    }
+}
+
+type Outcome = Result<Accepted, Rejection>;
+
+fn outcome_in(step: &Step, entry: Digest) -> Option<Outcome> {
+    step.applied.iter().find(|applied| applied.entry == entry).map(|applied| applied.outcome.clone())
+}
+
+fn outcome_so_far(steps: &mut Receiver<Arc<Step>>, entry: Digest) -> Option<Outcome> {
+    loop {
+        match steps.try_recv().map(|step| outcome_in(&step, entry)) {
+            Ok(None) | Err(TryRecvError::Lagged(_)) => {}
+            found => return found.ok().flatten(),
+        }
+    }
+}
+
+async fn next_outcome(steps: &mut Receiver<Arc<Step>>, entry: Digest) -> Option<(u64, Outcome)> {
+    loop {
+        match steps.recv().await.map(|step| Some((step.reached.tip.height, outcome_in(&step, entry)?))) {
+            Ok(None) | Err(RecvError::Lagged(_)) => {}
+            found => return found.ok().flatten(),
+        }
+    }
+}
+
+fn shuffled(mut peers: Vec<Peer>) -> Vec<Peer> {
+    let mut coins = Prg::new(&Seed::fresh());
+    peers.sort_by_cached_key(|_| coins.bytes::<8>());
+    peers
+}

@@ -1,0 +1,201 @@
+//! A verified copy of the log's state, and the ways to watch it.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use ledgerline_council::{Block, CertifiedBlock, Forged, GroupKey};
+use ledgerline_ledger::{
+    Accepted, Beacon, CertifiedSnapshot, Checkpoint, Entry, Item, Moment, Network, Rejection, Signed, Snapshot,
+    SnapshotError, Tip,
+};
+use ledgerline_sharing::Digest;
+use tokio::sync::{broadcast, watch};
+
+use crate::wire::Update;
+
+/// An idle council makes a block a second, so a tip that is older than this is behind, or the council is in trouble.
+const FRESH: Duration = Duration::from_secs(3);
+
+/// How many steps a subscriber may fall behind before it misses some.
+const BACKLOG: usize = 64;
+
+/// This machine's clock, in Unix time.
+pub fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}
+
+/// How old a block is, by this machine's clock.
+pub fn age(tip: Tip) -> Duration {
+    Duration::from_millis(now_ms().saturating_sub(tip.moment.time_ms))
+}
+
+/// Whether a block was made within the last few heartbeats.
+pub fn is_fresh(tip: Tip) -> bool {
+    age(tip) < FRESH
+}
+
+/// Why an [`Update`] is thrown away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadUpdate {
+    /// A block is not the council's.
+    #[error(transparent)]
+    Block(#[from] Forged),
+    /// The snapshot is not the council's.
+    #[error(transparent)]
+    Snapshot(#[from] SnapshotError),
+    /// The blocks do not continue the log.
+    #[error("the blocks do not follow one another")]
+    Gap,
+}
+
+/// The part of an [`Update`] that was new, once it has been checked.
+#[derive(Debug)]
+pub struct Verified {
+    /// A state to jump to.
+    pub snapshot: Option<(CertifiedSnapshot, Snapshot)>,
+    /// The blocks to apply after that.
+    pub blocks: Vec<CertifiedBlock>,
+}
+
+/// What became of one entry.
+#[derive(Debug)]
+pub struct Applied {
+    /// Its [`Applied::name`].
+    pub entry: Digest,
+    /// Whether it counted.
+    pub outcome: Result<Accepted, Rejection>,
+}
+
+impl Applied {
+    /// Tells one entry from all others.
+    pub fn name(entry: &Entry) -> Digest {
+        Digest::of("entry", entry)
+    }
+}
+
+/// One move of a replica: over a block, or to a snapshot, in which case what lay between is unknown.
+#[derive(Debug)]
+pub struct Step {
+    /// The state after it.
+    pub reached: Arc<Snapshot>,
+    /// The block's entries, in order.
+    pub applied: Vec<Applied>,
+    /// The block's endorsements, unchecked.
+    pub endorsements: Vec<Signed<Checkpoint>>,
+}
+
+impl From<Snapshot> for Step {
+    fn from(snapshot: Snapshot) -> Self {
+        Self { reached: Arc::new(snapshot), applied: Vec::new(), endorsements: Vec::new() }
+    }
+}
+
+struct CouncilBeacon(GroupKey);
+
+impl Beacon for CouncilBeacon {
+    fn value(&self, round: u64, proof: &[u8]) -> Option<Digest> {
+        self.0.beacon(round, proof)
+    }
+}
+
+/// The state after the last block that is known to be final. It has many readers, and must have one writer at a time.
+pub struct Replica {
+    network: Arc<Network>,
+    council: CouncilBeacon,
+    current: watch::Sender<Arc<Snapshot>>,
+    steps: broadcast::Sender<Arc<Step>>,
+}
+
+impl Replica {
+    /// Starts from the empty state before the first block.
+    pub fn new(network: Arc<Network>) -> Self {
+        let council = CouncilBeacon(GroupKey(network.charter().council_key));
+        Self { network, council, current: watch::Sender::default(), steps: broadcast::Sender::new(BACKLOG) }
+    }
+
+    /// Whose log it is.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// The state now.
+    pub fn current(&self) -> Arc<Snapshot> {
+        self.current.borrow().clone()
+    }
+
+    /// The latest state, with a wake-up at every block, empty ones included.
+    pub fn watch(&self) -> watch::Receiver<Arc<Snapshot>> {
+        self.current.subscribe()
+    }
+
+    /// Every step from now on. A jump to a snapshot skips entries, and so does a slow reader: work that must be done
+    /// should be derived from the state and the histories.
+    pub fn subscribe(&self) -> broadcast::Receiver<Arc<Step>> {
+        self.steps.subscribe()
+    }
+
+    /// Waits for a state, the present one included, in which `find` finds something.
+    pub async fn until<T>(&self, mut find: impl FnMut(&Arc<Snapshot>) -> Option<T>) -> T {
+        let mut states = self.watch();
+        loop {
+            let current = states.borrow_and_update().clone();
+            if let Some(found) = find(&current) {
+                return found;
+            }
+            states.changed().await.expect("this replica holds the sender");
+        }
+    }
+
+    /// Whether an entry would count if it were the next.
+    pub fn rehearse(&self, entry: &Entry) -> Result<(), Rejection> {
+        let Snapshot { tip, mut state } = Snapshot::clone(&self.current());
+        state.apply(&self.network, &self.council, tip.moment, entry).map(drop)
+    }
+
+    /// Checks what is new in `update`. One certificate covers all of its blocks, which are chained by their hashes.
+    pub fn verify(&self, Update { snapshot, mut blocks, .. }: Update) -> Result<Verified, BadUpdate> {
+        let height = self.current().tip.height;
+        let snapshot = match snapshot.filter(|certified| certified.height > height) {
+            Some(certified) => Some(certified.verify(&self.network).map(|snapshot| (certified, snapshot))?),
+            None => None,
+        };
+        let height = snapshot.as_ref().map_or(height, |(_, snapshot)| snapshot.tip.height);
+        blocks.retain(|certified| certified.block.header.height > height);
+        if let (Some(first), Some(last)) = (blocks.first(), blocks.last()) {
+            let chained = blocks.windows(2).all(|pair| pair[1].block.header.parent == pair[0].block.header.digest());
+            if first.block.header.height != height + 1 || !chained {
+                return Err(BadUpdate::Gap);
+            } else if !blocks.iter().all(|certified| certified.block.is_whole()) {
+                return Err(Forged::Entries.into());
+            }
+            last.certificate.verify(&self.council.0, &last.block.header)?;
+        }
+        Ok(Verified { snapshot, blocks })
+    }
+
+    /// Works out what the next final block does. Nobody sees the result before it is [published](Self::publish).
+    pub fn step(&self, block: &Block) -> Step {
+        let moment = Moment { round: block.header.round, time_ms: block.header.time_ms };
+        let mut state = self.current().state.clone();
+        let (mut applied, mut endorsements) = (Vec::new(), Vec::new());
+        for item in block.entries.iter().filter_map(|bytes| borsh::from_slice(bytes).ok()) {
+            match item {
+                Item::Entry(entry) => {
+                    let outcome = state.apply(&self.network, &self.council, moment, &entry);
+                    applied.push(Applied { entry: Applied::name(&entry), outcome });
+                }
+                Item::Endorsement(endorsement) => endorsements.push(endorsement),
+            }
+        }
+        let reached = Arc::new(Snapshot { tip: Tip { height: block.header.height, moment }, state });
+        Step { reached, applied, endorsements }
+    }
+
+    /// Makes a step known. Subscribers have it before the state moves, so whoever finds an entry repeated in the state
+    /// can also find out how it first fared; they should read the state from the step.
+    pub fn publish(&self, step: Step) {
+        let reached = step.reached.clone();
+        _ = self.steps.send(Arc::new(step));
+        self.current.send_replace(reached);
+    }
+}

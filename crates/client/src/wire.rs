@@ -1,0 +1,131 @@
+//! All that a node can be told or asked, by another node or by a client.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use ledgerline_council::CertifiedBlock;
+use ledgerline_ledger::{CertifiedSnapshot, Entry, History, Position, Proved, Tip};
+use ledgerline_net::{CallError, Endpoint, Peer};
+
+/// What is sent without waiting for an answer. It may be lost.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// An entry on its way to the council.
+    Post(Entry),
+}
+
+/// A request, and the type of its answer.
+pub trait Call: Into<Request> {
+    /// What comes back.
+    type Reply: BorshSerialize + BorshDeserialize;
+}
+
+macro_rules! calls {
+    ($($call:ident => $reply:ty,)*) => {
+        /// Every kind of [`Call`].
+        #[derive(Debug, BorshSerialize, BorshDeserialize)]
+        #[allow(missing_docs)]
+        pub enum Request {
+            $($call($call),)*
+        }
+
+        $(impl From<$call> for Request {
+            fn from(call: $call) -> Self {
+                Self::$call(call)
+            }
+        }
+
+        impl Call for $call {
+            type Reply = $reply;
+        })*
+    };
+}
+
+calls! {
+    Follow => Update,
+    Records => Vec<Proved>,
+    Probe => Health,
+}
+
+/// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Follow {
+    /// The caller's tip.
+    pub after: u64,
+    /// The caller wants the present state, at once and by the shortest way, and does not care what led to it.
+    pub starting: bool,
+}
+
+impl Follow {
+    /// Two of the council's heartbeats.
+    pub const WAIT: Duration = Duration::from_secs(2);
+}
+
+/// A stretch of the log. None of it is to be believed before [`crate::Replica::verify`].
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Update {
+    /// The height that the node says it has reached.
+    pub height: u64,
+    /// Stands in for the blocks up to its own.
+    pub snapshot: Option<CertifiedSnapshot>,
+    /// Consecutive blocks.
+    pub blocks: Vec<CertifiedBlock>,
+}
+
+/// Asks for consecutive records of a history. The node gives as many as it likes, which may be none.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Records {
+    /// Which history.
+    pub history: History,
+    /// The index of the first record.
+    pub from: u64,
+    /// The most that are wanted.
+    pub limit: u32,
+    /// The history's length in the caller's state, against which they are to be proved.
+    pub of: u64,
+}
+
+/// Asks how a node is doing.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Probe;
+
+/// A node's own account of itself. It proves nothing.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Health {
+    /// Its last block.
+    pub tip: Tip,
+    /// Its state's position.
+    pub position: Position,
+    /// Whether it has a seat on the council and does not vote yet.
+    pub rejoining: bool,
+    /// Bytes that it has sent since it started, the council's own links aside.
+    pub sent: u64,
+    /// Bytes that it has received, likewise.
+    pub received: u64,
+}
+
+/// Why a call brought no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum NoReply {
+    /// The link failed.
+    #[error(transparent)]
+    Link(#[from] CallError),
+    /// The node took too long.
+    #[error("the node did not answer in time")]
+    Late,
+    /// The node sent something else.
+    #[error("the node's answer is malformed")]
+    Malformed,
+}
+
+/// Encodes anything for the wire or the disk.
+pub fn encode(value: &impl BorshSerialize) -> Bytes {
+    borsh::to_vec(value).expect("a vector accepts every write").into()
+}
+
+/// Makes a call, and waits for its answer for as long as `patience`.
+pub async fn call<C: Call>(endpoint: &Endpoint, peer: Peer, call: C, patience: Duration) -> Result<C::Reply, NoReply> {
+    let reply = tokio::time::timeout(patience, endpoint.call(peer, encode(&call.into()))).await;
+    borsh::from_slice(&reply.map_err(|_| NoReply::Late)??).map_err(|_| NoReply::Malformed)
+}

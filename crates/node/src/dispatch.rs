@@ -1,0 +1,77 @@
+//! The one place where what peers send is sorted by kind, and handed to the part of the node that deals with it.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use ledgerline_client::wire::{self, Call, Message, Probe, Request};
+use ledgerline_committee::PublicKey;
+use ledgerline_net::{BoxFuture, Host, Standing};
+
+use crate::{Node, log};
+
+/// The parts of a node that peers talk to.
+pub(crate) struct Parts {
+    pub node: Arc<Node>,
+}
+
+impl Parts {
+    fn standing(&self, peer: &PublicKey) -> Standing {
+        let current = self.node.replica().current();
+        if current.state.roster().node(peer).is_some() || self.node.network().in_council(peer) {
+            Standing::Node
+        } else if current.state.roster().is_analyst(peer) {
+            Standing::Client
+        } else {
+            Standing::Stranger
+        }
+    }
+
+    /// The sender's link is not read until this returns. The sender's key is proved, but it may be anybody's.
+    async fn message(&self, _from: PublicKey, message: Message) {
+        match message {
+            Message::Post(entry) => self.node.relay(&entry),
+        }
+    }
+
+    /// Runs in a task of its own, which is dropped if the caller gives up.
+    async fn request(&self, _from: PublicKey, request: Request) -> Bytes {
+        match request {
+            Request::Follow(call) => answer(call, |call| log::serve_update(&self.node, call)).await,
+            Request::Records(call) => answer(call, |call| log::serve_records(self.node.clone(), call)).await,
+            Request::Probe(call) => answer(call, |Probe| async { self.node.health() }).await,
+        }
+    }
+}
+
+/// Holds a handler to the type of reply that its caller expects.
+async fn answer<C: Call, F: Future<Output = C::Reply>>(call: C, handler: impl FnOnce(C) -> F) -> Bytes {
+    wire::encode(&handler(call).await)
+}
+
+/// The endpoint's host. The parts need the endpoint, so they are put in afterwards, before it listens.
+#[derive(Default)]
+pub(crate) struct Dispatch(pub OnceLock<Parts>);
+
+impl Host for Dispatch {
+    fn standing(&self, peer: &PublicKey) -> Standing {
+        self.0.get().map_or(Standing::Stranger, |parts| parts.standing(peer))
+    }
+
+    fn message(&self, from: PublicKey, bytes: Bytes) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            if let (Some(parts), Ok(message)) = (self.0.get(), borsh::from_slice(&bytes)) {
+                parts.message(from, message).await;
+            }
+        })
+    }
+
+    fn request(self: Arc<Self>, from: PublicKey, bytes: Bytes) -> BoxFuture<'static, Bytes> {
+        // The bytes live as long as the handler, so that what they decode to counts against the caller's memory.
+        Box::pin(async move {
+            match (self.0.get(), borsh::from_slice(&bytes)) {
+                (Some(parts), Ok(request)) => parts.request(from, request).await,
+                _ => Bytes::new(),
+            }
+        })
+    }
+}

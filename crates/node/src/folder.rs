@@ -1,0 +1,154 @@
+//! A node's folder. The node touches nothing outside it.
+//!
+//! ```text
+//! config.json  identity.key  epoch.key  charter  vouch     who it is; written once
+//! lock                                                     held, with its process id, by the node that runs
+//! data/                                                    all that it learns; may be lost or rolled back
+//! ```
+
+use std::fs::{self, File, TryLockError};
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use ledgerline_client::files::{self, FileError};
+use ledgerline_client::wire;
+use ledgerline_committee::{EpochSecret, Keys, PublicKey, SigningKey};
+use ledgerline_ledger::{Network, Signed, Vouch};
+use ledgerline_sharing::Seed;
+use serde::{Deserialize, Serialize};
+
+/// What a volunteer chooses.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Config {
+    /// Where the node listens for nodes and clients.
+    pub address: SocketAddr,
+    /// For a member of the council: where each member, itself included, listens for the others' votes.
+    #[serde(default)]
+    pub council: Vec<CouncilLinks>,
+}
+
+/// Where one council member takes part in consensus.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CouncilLinks {
+    /// The member.
+    #[serde(with = "as_text")]
+    pub id: PublicKey,
+    /// A port apart from its node's.
+    pub address: SocketAddr,
+}
+
+mod as_text {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::PublicKey;
+
+    pub fn serialize<S: Serializer>(key: &PublicKey, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(key)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PublicKey, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+    }
+}
+
+/// The right to run the node of a folder. The kernel takes it back when the process ends, however that happens.
+pub struct Lock {
+    _file: File,
+}
+
+/// Where a node lives.
+#[derive(Clone, Debug)]
+pub struct Folder(PathBuf);
+
+impl Folder {
+    /// A folder that may or may not hold a node yet.
+    pub fn new(path: PathBuf) -> Self {
+        Self(path)
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// Where the node keeps all that it learns.
+    pub fn data(&self) -> PathBuf {
+        self.0.join("data")
+    }
+
+    /// Makes a new node's keys, and returns its name.
+    pub fn create(&self) -> Result<PublicKey, FileError> {
+        fs::create_dir_all(self.data()).map_err(FileError::at(&self.0))?;
+        files::create_key(&self.0.join("epoch.key"))?;
+        files::create_key(&self.0.join("identity.key")).map(|seed| SigningKey::new(&seed).public())
+    }
+
+    /// Tells a new node where to listen.
+    pub fn configure(&self, config: &Config) -> Result<(), FileError> {
+        let path = self.0.join("config.json");
+        files::create(&path, &serde_json::to_vec_pretty(config).map_err(FileError::at(&path))?)
+    }
+
+    /// Gives a new node its network, and a member group's word for it.
+    pub fn enlist(&self, network: &Network, vouch: &Signed<Vouch>) -> Result<(), FileError> {
+        files::create(&self.0.join("charter"), &wire::encode(network.charter()))?;
+        files::create(&self.0.join("vouch"), &wire::encode(vouch))
+    }
+
+    /// The node's settings.
+    pub fn config(&self) -> Result<Config, FileError> {
+        let path = self.0.join("config.json");
+        serde_json::from_slice(&fs::read(&path).map_err(FileError::at(&path))?).map_err(FileError::at(&path))
+    }
+
+    /// The node's name.
+    pub fn id(&self) -> Result<PublicKey, FileError> {
+        self.identity().map(|seed| SigningKey::new(&seed).public())
+    }
+
+    pub(crate) fn identity(&self) -> Result<Seed, FileError> {
+        files::read_key(&self.0.join("identity.key"))
+    }
+
+    /// The node's secrets.
+    pub fn keys(&self) -> Result<Keys, FileError> {
+        let epoch = EpochSecret::new(&files::read_key(&self.0.join("epoch.key"))?);
+        Ok(Keys { signing: SigningKey::new(&self.identity()?), epoch })
+    }
+
+    pub(crate) fn network(&self) -> Result<Network, FileError> {
+        files::read_charter(&self.0.join("charter"))
+    }
+
+    pub(crate) fn vouch(&self) -> Result<Signed<Vouch>, FileError> {
+        files::read(&self.0.join("vouch"))
+    }
+
+    /// Claims the folder for this process, unless another has it.
+    pub(crate) fn try_lock(&self) -> Result<Option<Lock>, FileError> {
+        let path = self.0.join("lock");
+        let claim = || {
+            let mut file = File::options().write(true).create(true).truncate(false).open(&path)?;
+            match file.try_lock() {
+                // One write of a fixed width: a reader never sees half of it, and a full disk has room for it.
+                Ok(()) => file.write_all(format!("{:10}\n", std::process::id()).as_bytes())?,
+                Err(TryLockError::WouldBlock) => return Ok(None),
+                Err(TryLockError::Error(error)) => return Err(error),
+            }
+            Ok(Some(Lock { _file: file }))
+        };
+        claim().map_err(FileError::at(&path))
+    }
+
+    /// Whether a process has the folder. A zombie has not, and nor has a stranger that was given a dead node's id.
+    pub fn is_locked(&self) -> bool {
+        File::open(self.0.join("lock"))
+            .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+
+    /// The id of the last process that had the folder.
+    pub fn last_pid(&self) -> Option<u32> {
+        fs::read_to_string(self.0.join("lock")).ok()?.trim().parse().ok()
+    }
+}

@@ -1,0 +1,119 @@
+//! The histories that this node keeps: their records on disk, and their Merkle trees in memory.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+use ledgerline_client::wire::Records;
+use ledgerline_ledger::{Accumulator, History, Proved, Record, Tree};
+use tokio::sync::watch;
+
+use super::frames::Frames;
+use crate::lock;
+
+/// A reply ends with the record that takes it past this.
+const REPLY_BYTES: usize = 512 << 10;
+
+struct Book {
+    records: Frames,
+    tree: Tree,
+    unsynced: bool,
+}
+
+impl Book {
+    fn clear(&mut self) -> io::Result<()> {
+        self.tree = Tree::default();
+        self.records.clear()
+    }
+
+    /// A record that has rotted takes the whole book with it, to be fetched again.
+    fn read(&mut self, index: u64) -> io::Result<Option<Record>> {
+        let record = (index < self.tree.count()).then(|| self.records.read(index as usize));
+        record.transpose().inspect_err(|_| _ = self.clear())
+    }
+}
+
+pub struct Histories {
+    folder: PathBuf,
+    books: Mutex<BTreeMap<History, Book>>,
+    grown: watch::Sender<()>,
+}
+
+impl Histories {
+    pub fn new(folder: PathBuf) -> Self {
+        Self { folder, books: Mutex::default(), grown: watch::Sender::default() }
+    }
+
+    /// Wakes when any history grows.
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.grown.subscribe()
+    }
+
+    /// Adds a verified record if it is the next, and says whether the history now has it.
+    pub fn append(&self, history: History, index: u64, record: &Record) -> bool {
+        let held = self.with_book(history, |book| {
+            if index == book.tree.count() {
+                book.records.append(record)?;
+                book.tree.push(record.leaf());
+                book.unsynced = true;
+                self.grown.send_replace(());
+            }
+            Ok(index < book.tree.count())
+        });
+        held == Some(true)
+    }
+
+    /// The first record that `wanted` has and this node lacks. A book that contradicts `wanted` is thrown away.
+    pub fn first_missing(&self, history: History, wanted: &Accumulator) -> Option<u64> {
+        self.with_book(history, |book| match book.tree.accumulator(wanted.count()) {
+            Some(held) if held == *wanted => Ok(None),
+            Some(_) => book.clear().map(|()| Some(0)),
+            None => Ok(Some(book.tree.count())),
+        })?
+    }
+
+    pub fn read(&self, history: History, index: u64) -> Option<Record> {
+        self.with_book(history, |book| book.read(index))?
+    }
+
+    /// As many of the records asked for as this node can prove, and as fit a reply.
+    pub fn prove(&self, request: Records) -> Vec<Proved> {
+        let proofs = self.with_book(request.history, |book| {
+            let (mut proofs, mut bytes) = (Vec::new(), 0);
+            for index in (request.from..request.of).take(request.limit as usize) {
+                let Some(path) = book.tree.path(index, request.of).filter(|_| bytes < REPLY_BYTES) else { break };
+                let Some(record) = book.read(index)? else { break };
+                let proved = Proved { record, path };
+                bytes += borsh::object_length(&proved)?;
+                proofs.push(proved);
+            }
+            Ok(proofs)
+        });
+        proofs.unwrap_or_default()
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        for book in lock(&self.books).values_mut().filter(|book| book.unsynced) {
+            book.records.sync()?;
+            book.unsynced = false;
+        }
+        Ok(())
+    }
+
+    fn with_book<T>(&self, history: History, work: impl FnOnce(&mut Book) -> io::Result<T>) -> Option<T> {
+        let done = match lock(&self.books).entry(history) {
+            Entry::Occupied(book) => work(book.into_mut()),
+            Entry::Vacant(place) => self.open(history).and_then(|book| work(place.insert(book))),
+        };
+        done.inspect_err(|error| tracing::warn!(%history, %error, "cannot use a history on disk")).ok()
+    }
+
+    fn open(&self, history: History) -> io::Result<Book> {
+        let mut tree = Tree::default();
+        let path = self.folder.join(format!("history-{history}"));
+        let records = Frames::open(&path, |record: Record| tree.push(record.leaf()))?;
+        Ok(Book { records, tree, unsynced: true })
+    }
+}

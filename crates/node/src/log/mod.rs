@@ -1,0 +1,127 @@
+//! A node's part in the log: following it, keeping what it needs of it, and serving that to others.
+//!
+//! The disk holds the last certified snapshot, the blocks since, and the histories. All of it is checked when it is read
+//! and can be had again from other nodes, so a disk that is full, damaged or old costs time and nothing else.
+
+mod follow;
+mod frames;
+mod histories;
+mod serve;
+mod snapshots;
+mod tail;
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use ledgerline_client::files::{self, FileError};
+use ledgerline_client::wire::{self, Update};
+use ledgerline_client::{BadUpdate, Replica, Step};
+use ledgerline_committee::PublicKey;
+use ledgerline_council::CertifiedBlock;
+use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, History, Network, State};
+
+pub(crate) use self::follow::{follow, repair_histories};
+use self::frames::Frames;
+use self::histories::Histories;
+pub(crate) use self::serve::{serve_records, serve_update};
+use self::snapshots::Candidates;
+use self::tail::Tail;
+use crate::lock;
+
+/// What a node keeps of the log, besides the state.
+pub(crate) struct Log {
+    me: PublicKey,
+    snapshot_path: PathBuf,
+    /// Held by whoever moves the replica.
+    writer: Mutex<Writer>,
+    tail: Mutex<Tail>,
+    pub histories: Histories,
+}
+
+struct Writer {
+    /// The blocks since the snapshot on disk.
+    blocks: Frames,
+    candidates: Candidates,
+}
+
+impl Log {
+    /// Brings `replica` as far as the disk allows.
+    pub fn open(folder: PathBuf, me: PublicKey, replica: &Replica) -> Result<Self, FileError> {
+        std::fs::create_dir_all(&folder).map_err(FileError::at(&folder))?;
+        let (snapshot_path, blocks_path) = (folder.join("snapshot"), folder.join("blocks"));
+        let (snapshot, mut blocks) = (files::read(&snapshot_path).ok(), Vec::new());
+        let mut frames = Frames::open(&blocks_path, |block| blocks.push(block)).map_err(FileError::at(&blocks_path))?;
+        frames.clear().map_err(FileError::at(&blocks_path))?;
+
+        let writer = Mutex::new(Writer { blocks: frames, candidates: Candidates::default() });
+        let log = Self { me, snapshot_path, writer, tail: Mutex::default(), histories: Histories::new(folder) };
+        for update in [Update { snapshot, ..Update::default() }, Update { blocks, ..Update::default() }] {
+            if let Err(error) = log.take(replica, update) {
+                tracing::warn!(%error, "part of the log on disk is unusable, and will be fetched again");
+            }
+        }
+        Ok(log)
+    }
+
+    /// Verifies what another node sent, and applies what is new in it.
+    fn take(&self, replica: &Replica, update: Update) -> Result<(), BadUpdate> {
+        let mut writer = lock(&self.writer);
+        let verified = replica.verify(update)?;
+        if let Some((certified, snapshot)) = verified.snapshot {
+            tracing::info!(height = snapshot.tip.height, position = %snapshot.state.position(), "starting from a snapshot");
+            self.rest_on(&mut writer, certified);
+            replica.publish(snapshot.into());
+        }
+        verified.blocks.into_iter().for_each(|block| _ = self.apply(&mut writer, replica, block));
+        Ok(())
+    }
+
+    /// Applies the next block from this node's own seat on the council. Returns a snapshot to endorse, if one is due.
+    fn take_final(&self, replica: &Replica, block: CertifiedBlock) -> Option<Checkpoint> {
+        self.apply(&mut lock(&self.writer), replica, block)
+    }
+
+    fn apply(&self, writer: &mut Writer, replica: &Replica, block: CertifiedBlock) -> Option<Checkpoint> {
+        let (previous, step) = (replica.current().tip, replica.step(&block.block));
+        self.file(replica.network(), &step);
+        if let Err(error) = writer.blocks.append(&block) {
+            tracing::warn!(%error, "cannot write a block");
+        }
+        lock(&self.tail).push(block);
+        let certified = writer.candidates.endorse(replica.network(), &step.endorsements);
+        let due = step.reached.is_due(previous).then(|| writer.candidates.add(&step.reached));
+        replica.publish(step);
+        certified.into_iter().for_each(|certified| self.rest_on(writer, certified));
+        due
+    }
+
+    fn file(&self, network: &Network, step: &Step) {
+        for filed in step.applied.iter().filter_map(|applied| applied.outcome.as_ref().ok()?.filed.as_ref()) {
+            if self.kept(network, &step.reached.state).contains(&filed.history) {
+                self.histories.append(filed.history, filed.index, &filed.record);
+            }
+        }
+    }
+
+    /// The histories that this node keeps. The council keeps all, for a committee whose members were all away.
+    fn kept(&self, network: &Network, state: &State) -> Vec<History> {
+        let in_council = network.in_council(&self.me);
+        let partitions = state.partitions().filter(|it| in_council || it.committee.seat_of(&self.me).is_some());
+        partitions.map(|partition| History::Partition(partition.id)).chain([History::Public]).collect()
+    }
+
+    /// Makes a certified snapshot the one to start from, and lets go of the blocks before it.
+    fn rest_on(&self, writer: &mut Writer, snapshot: CertifiedSnapshot) {
+        let snapshot = Arc::new(snapshot);
+        let later = lock(&self.tail).rest_on(snapshot.clone());
+        // The records must be safe before the blocks that they came from are gone.
+        let saved = self.histories.sync().and_then(|()| {
+            files::replace(&self.snapshot_path, &wire::encode(&*snapshot)).map_err(|error| error.source)?;
+            writer.blocks.clear()?;
+            later.iter().try_for_each(|block| writer.blocks.append(block))
+        });
+        if let Err(error) = saved {
+            tracing::warn!(%error, "cannot write a snapshot");
+        }
+    }
+}

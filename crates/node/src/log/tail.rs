@@ -1,0 +1,69 @@
+//! The end of the log, in memory, for those who follow this node.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use ledgerline_client::wire::{Follow, Update};
+use ledgerline_council::CertifiedBlock;
+use ledgerline_ledger::CertifiedSnapshot;
+
+/// How much is kept from before the snapshot, so that a follower that is a little late need not jump.
+const SPARE_BYTES: usize = 1 << 20;
+const SPARE_BLOCKS: usize = 256;
+
+/// An update ends with the block that takes it past this.
+const UPDATE_BYTES: usize = 1 << 20;
+
+/// The last certified snapshot, every block since, and a few before.
+#[derive(Default)]
+pub struct Tail {
+    snapshot: Option<Arc<CertifiedSnapshot>>,
+    /// Consecutive.
+    blocks: VecDeque<CertifiedBlock>,
+}
+
+fn height(certified: &CertifiedBlock) -> u64 {
+    certified.block.header.height
+}
+
+/// Takes blocks until their entries have reached `limit` bytes.
+fn within<'a>(
+    limit: usize,
+    blocks: impl Iterator<Item = &'a CertifiedBlock>,
+) -> impl Iterator<Item = &'a CertifiedBlock> {
+    blocks.scan(0, move |bytes, certified| {
+        let room = *bytes < limit;
+        *bytes += certified.block.entries.iter().map(|entry| entry.len()).sum::<usize>();
+        room.then_some(certified)
+    })
+}
+
+impl Tail {
+    pub fn push(&mut self, block: CertifiedBlock) {
+        self.blocks.push_back(block);
+    }
+
+    /// Takes a newer snapshot, and returns the blocks after it.
+    pub fn rest_on(&mut self, snapshot: Arc<CertifiedSnapshot>) -> Vec<CertifiedBlock> {
+        if self.blocks.back().is_some_and(|last| height(last) < snapshot.height) {
+            self.blocks.clear();
+        }
+        let covered = self.blocks.partition_point(|block| height(block) <= snapshot.height);
+        let spare = within(SPARE_BYTES, self.blocks.range(..covered).rev()).take(SPARE_BLOCKS).count();
+        self.blocks.drain(..covered - spare);
+        self.snapshot = Some(snapshot);
+        self.blocks.range(spare..).cloned().collect()
+    }
+
+    pub fn update(&self, Follow { after, starting }: Follow) -> Update {
+        let can_replay = self.blocks.front().is_some_and(|first| height(first) - 1 <= after);
+        let snapshot = self.snapshot.as_deref().filter(|snapshot| snapshot.height > after && (starting || !can_replay));
+        let after = snapshot.map_or(after, |snapshot| snapshot.height);
+        let first = self.blocks.partition_point(|block| height(block) <= after);
+        Update {
+            height: self.blocks.back().map(height).or(self.snapshot.as_ref().map(|it| it.height)).unwrap_or(0),
+            snapshot: snapshot.cloned(),
+            blocks: within(UPDATE_BYTES, self.blocks.range(first..)).cloned().collect(),
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! What all the parts of a node share.
+
+use std::sync::Arc;
+
+use ledgerline_client::wire::{self, Health, Message};
+use ledgerline_client::{Follower, Replica, is_fresh};
+use ledgerline_committee::{Keys, PublicKey};
+use ledgerline_council::Council;
+use ledgerline_ledger::{Accepted, Contact, Entry, History, Item, Network, Record, Rejection, Signed, Snapshot, Vouch};
+
+use crate::log::Log;
+use crate::{Config, Folder};
+
+/// A running node's keys, links and view of the log.
+pub struct Node {
+    pub(crate) folder: Folder,
+    pub(crate) config: Config,
+    pub(crate) keys: Arc<Keys>,
+    pub(crate) follower: Follower,
+    pub(crate) log: Log,
+    /// Its seat, if it has one.
+    pub(crate) council: Option<Council>,
+}
+
+impl Node {
+    /// Its name.
+    pub fn id(&self) -> PublicKey {
+        self.keys.signing.public()
+    }
+
+    /// Its secrets.
+    pub fn keys(&self) -> &Arc<Keys> {
+        &self.keys
+    }
+
+    /// Its folder.
+    pub fn folder(&self) -> &Folder {
+        &self.folder
+    }
+
+    /// Its network.
+    pub fn network(&self) -> &Arc<Network> {
+        self.replica().network()
+    }
+
+    /// The log's state, and the ways to wait on it.
+    pub fn replica(&self) -> &Replica {
+        self.follower.replica()
+    }
+
+    /// Its links, and other nodes' addresses.
+    pub fn follower(&self) -> &Follower {
+        &self.follower
+    }
+
+    /// Waits for a state from the last few seconds. What a node finds on its disk may be old, so it signs nothing before.
+    pub async fn caught_up(&self) -> Arc<Snapshot> {
+        self.replica().until(|current| is_fresh(current.tip).then(|| current.clone())).await
+    }
+
+    /// Record `index` of the public history, or of a partition on whose committee this node sits. It waits until the
+    /// state has that record, and so has the disk, so counting up from 0 reads all that was and all that will be.
+    pub async fn record(self: &Arc<Self>, history: History, index: u64) -> Record {
+        let reached =
+            |current: &Arc<Snapshot>| current.state.history(history).ok().filter(|it| it.count() > index).map(drop);
+        self.replica().until(reached).await;
+        let mut changes = self.log.histories.changes();
+        loop {
+            let node = self.clone();
+            if let Some(record) = crate::blocking(move || node.log.histories.read(history, index)).await {
+                return record;
+            }
+            changes.changed().await.expect("the node holds the sender");
+        }
+    }
+
+    /// Sends a message to a node on the roster, without waiting. It may be lost.
+    pub fn send(&self, to: &PublicKey, message: &Message) {
+        if let Some(peer) = self.follower.peer(to) {
+            self.follower.endpoint().send(peer, wire::encode(message));
+        }
+    }
+
+    /// Puts an entry in the log, and says what became of it. See [`Follower::settle`].
+    pub async fn submit(&self, entry: &Entry) -> Result<Accepted, Rejection> {
+        self.follower.settle(entry, |again| self.post(entry, again)).await
+    }
+
+    /// Passes on somebody else's entry if it would count, so that neither forgeries nor replays fill the log.
+    pub(crate) fn relay(&self, entry: &Entry) {
+        match self.replica().rehearse(entry) {
+            Ok(()) => self.post(entry, false),
+            Err(rejection) => tracing::debug!(%rejection, "an entry is not passed on"),
+        }
+    }
+
+    fn post(&self, entry: &Entry, again: bool) {
+        self.offer(Item::Entry(entry.clone()));
+        if self.council.is_none() || again {
+            self.follower.post(entry, again);
+        }
+    }
+
+    /// Hands an item to this node's seat on the council, if it has one.
+    pub(crate) fn offer(&self, item: Item) {
+        if let Some(Err(reason)) = self.council.as_ref().map(|council| council.submit(wire::encode(&item))) {
+            tracing::warn!(%reason, "the council's pool refused an entry");
+        }
+    }
+
+    /// Sees to it that the roster has this node, at its present address.
+    pub(crate) async fn join(&self, vouch: Signed<Vouch>) -> Result<(), Rejection> {
+        let listed = self.caught_up().await.state.roster().node(&self.id()).map(|node| node.contact);
+        let serial = listed.map_or(0, |contact| contact.serial);
+        let contact = Contact { address: self.config.address, epoch_key: self.keys.epoch.public(), serial };
+        if listed == Some(contact) {
+            return Ok(());
+        }
+        let contact = Signed::new(self.network(), &self.keys.signing, Contact { serial: serial + 1, ..contact });
+        match self.submit(&Entry::Node { vouch, contact }).await {
+            Ok(_) | Err(Rejection::Repeated) => Ok(()),
+            Err(rejection) => Err(rejection),
+        }
+    }
+
+    pub(crate) fn health(&self) -> Health {
+        let (current, traffic) = (self.replica().current(), self.follower.endpoint().traffic());
+        let rejoining = self.council.as_ref().is_some_and(|council| !council.is_voting());
+        Health {
+            tip: current.tip,
+            position: current.state.position(),
+            rejoining,
+            sent: traffic.sent,
+            received: traffic.received,
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Starting a node, and keeping its parts running.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_client::files::FileError;
+use ledgerline_client::{Follower, Replica};
+use ledgerline_council::{Blocks, Council, GroupKey, Member};
+use ledgerline_ledger::Rejection;
+use ledgerline_net::Endpoint;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+use crate::dispatch::{Dispatch, Parts};
+use crate::log::{self, Log};
+use crate::{Config, Folder, Lock, Node};
+
+/// A process that was just killed holds its folder for a moment longer.
+const LOCK_TRIES: u32 = 500;
+const LOCK_PAUSE: Duration = Duration::from_millis(20);
+
+/// Why a node cannot start or go on.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    /// A file that it cannot do without.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// Its folder is taken.
+    #[error("another process is running this node")]
+    AlreadyRunning,
+    /// Its port is taken.
+    #[error("cannot listen on {0}")]
+    Listen(SocketAddr, #[source] io::Error),
+    /// Its seat on the council failed.
+    #[error(transparent)]
+    Council(#[from] ledgerline_council::Error),
+    /// The log does not take it.
+    #[error("the roster does not take this node")]
+    NotAdmitted(#[source] Rejection),
+    /// A bug.
+    #[error("a part of the node panicked")]
+    Panicked,
+}
+
+/// Makes the council's key together with the other members in the folder's config, who must do so at about the same time.
+pub async fn found(folder: &Folder) -> Result<GroupKey, NodeError> {
+    let _lock = lock(folder).await?;
+    Ok(ledgerline_council::found(&council_config(folder, &folder.config()?)?).await?)
+}
+
+/// Runs the node of a folder, from whatever the folder's `data` holds, until something fails that it cannot do without.
+pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
+    let _lock = lock(&folder).await?;
+    let (vouch, dispatch) = (folder.vouch()?, Arc::<Dispatch>::default());
+    let (node, blocks) = open(folder, dispatch.clone()).await?;
+    let address = node.config.address;
+    let listener = TcpListener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;
+
+    dispatch.0.get_or_init(|| Parts { node: node.clone() });
+    node.follower.endpoint().listen(listener);
+    let height = node.replica().current().tip.height;
+    tracing::info!(id = %node.id(), %address, height, council = blocks.is_some(), "started");
+
+    let mut tasks = JoinSet::new();
+    tasks.spawn(log::follow(node.clone(), blocks));
+    tasks.spawn(log::repair_histories(node.clone()));
+    tasks.spawn(async move { node.join(vouch).await.map_err(NodeError::NotAdmitted) });
+    while let Some(ended) = tasks.join_next().await {
+        ended.map_err(|_| NodeError::Panicked)??;
+    }
+    unreachable!("following the log ends only in an error")
+}
+
+async fn open(folder: Folder, dispatch: Arc<Dispatch>) -> Result<(Arc<Node>, Option<Blocks>), NodeError> {
+    let (config, network) = (folder.config()?, Arc::new(folder.network()?));
+    let keys = Arc::new(folder.keys()?);
+    let key = &keys.signing;
+    let replica = Replica::new(network.clone());
+    let log = Log::open(folder.data().join("log"), key.public(), &replica)?;
+    let (council, blocks) = if network.in_council(&key.public()) {
+        let (group, next) = (GroupKey(network.charter().council_key), replica.current().tip.height + 1);
+        Some(Council::start(council_config(&folder, &config)?, group, next).await?).unzip()
+    } else {
+        (None, None)
+    };
+    let follower = Follower::new(replica, Endpoint::new(key, ledgerline_net::Config::default(), dispatch));
+    Ok((Arc::new(Node { folder, config, keys, follower, log, council }), blocks))
+}
+
+fn council_config(folder: &Folder, config: &Config) -> Result<ledgerline_council::Config, NodeError> {
+    let id = folder.id()?;
+    let listen = config.council.iter().find(|seat| seat.id == id).ok_or(ledgerline_council::Error::NotAMember)?.address;
+    let members = config.council.iter().map(|seat| Member { key: seat.id, address: seat.address }).collect();
+    Ok(ledgerline_council::Config::new(folder.data().join("council"), folder.identity()?, listen, members))
+}
+
+async fn lock(folder: &Folder) -> Result<Lock, NodeError> {
+    for _ in 0..LOCK_TRIES {
+        if let Some(lock) = folder.try_lock()? {
+            return Ok(lock);
+        }
+        tokio::time::sleep(LOCK_PAUSE).await;
+    }
+    Err(NodeError::AlreadyRunning)
+}
