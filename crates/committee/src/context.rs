@@ -8,11 +8,10 @@ use std::sync::{Arc, Mutex};
 use std::task::Poll;
 
 use borsh::BorshSerialize;
-use ledgerline_sharing::dealing::Dealing;
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
 use crate::attempt::Setting;
-use crate::note::{Purpose, dealing_context};
+use crate::note::Purpose;
 use crate::protocol::Unproved;
 use crate::{Input, Moment, Place, Task};
 
@@ -53,7 +52,7 @@ impl Round {
 pub(crate) enum Speech {
     Silence,
     Elements(Vec<Fp>),
-    Dealing(Dealing),
+    Dealing(Vec<Fp>),
 }
 
 pub(crate) struct Reply {
@@ -149,11 +148,9 @@ impl Context {
     }
 
     /// A step in which each speaker deals a vector. Returns this member's shares of each dealing.
-    pub(crate) async fn deal(&mut self, round: Round, values: Option<&[Fp]>) -> Result<Vec<Shares>, Halt> {
-        let (context, n) = (dealing_context(&self.setting.id, self.step, self.place()), self.task().committee.n());
-        let dealing = values.map(|values| Dealing::new(&context, n, self.setting.me, values, &mut self.coins));
+    pub(crate) async fn deal(&mut self, round: Round, values: Option<Vec<Fp>>) -> Result<Vec<Shares>, Halt> {
         self.endorsed = false;
-        self.take_step(round, dealing.map_or(Speech::Silence, Speech::Dealing)).await
+        self.take_step(round, values.map_or(Speech::Silence, Speech::Dealing)).await
     }
 
     /// A step in which each of the crew says `len` elements in public.

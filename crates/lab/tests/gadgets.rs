@@ -175,7 +175,10 @@ fn rows_that_a_committee_seals_can_be_rescued_from_it() {
     let new = Cast::with_senders(4, 7, &SEED);
     let held = [vec![Arc::default(); 4], tables].concat();
     let rescued = calmly(&new, held, |held, cx| {
-        Box::pin(async move { Ok(Shares::concat(&rescue(cx, 2, 3, Some(held)).await?.columns[..2])) })
+        Box::pin(async move {
+            let tables = rescue(cx, &[(2, 3); 2], Some(&held.repeat(2))).await?;
+            Ok(Shares::concat([&tables[0].columns[0], &tables[1].columns[1]]))
+        })
     });
     assert_eq!(new.reconstruct(&Vec::from_iter(rescued.into_iter().enumerate())), Some(elements(&[1, 3, 5, 2, 4, 6])));
 }

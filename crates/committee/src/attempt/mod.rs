@@ -13,13 +13,13 @@ use std::sync::{Arc, Mutex};
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
-use ledgerline_sharing::dealing::ParcelError;
+use ledgerline_sharing::dealing::{Dealing, ParcelError};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
 use self::step::Step;
 use crate::context::{Reply, Round, Slot, Speech};
 use crate::message::{Message, Word};
-use crate::note::{Header, Note, Purpose, Signed};
+use crate::note::{Header, Note, Purpose, Signed, dealing_context};
 use crate::{Conduct, Context, Evidence, Halt, Keys, Moment, Place, Plan, Program, Task, Verdict};
 
 /// What stays fixed through an attempt.
@@ -138,8 +138,10 @@ impl<O: Send> Attempt<O> {
         let (body, parcels) = match speech {
             Speech::Silence => return,
             Speech::Elements(elements) => (Bytes::copy_from_slice(Fp::as_bytes(&elements)), Vec::new()),
-            Speech::Dealing(dealing) => {
-                (borsh::to_vec(&dealing.commitment).expect("a vector accepts every write").into(), dealing.parcels)
+            Speech::Dealing(values) => {
+                let Dealing { commitment, parcels } = self.dealing(step, &values);
+                self.steps[step].dealt = Some(values.into());
+                (borsh::to_vec(&commitment).expect("a vector accepts every write").into(), parcels)
             }
         };
         let Round { purpose, overheard, .. } = self.steps[step].round;
@@ -150,7 +152,13 @@ impl<O: Send> Attempt<O> {
             self.send(place, step, Word::Note { note: note.clone(), parcel: parcels.get(place).cloned() });
         }
         self.steps[step].notes.insert(setting.me, note);
-        self.steps[step].parcels = parcels;
+    }
+
+    /// This member's dealing in a step. Its coins are the step's own, so parcels need not be kept.
+    fn dealing(&self, step: usize, values: &[Fp]) -> Dealing {
+        let Setting { id, task, me, .. } = &*self.setting;
+        let mut coins = Prg::new(&self.secret.derive(&("dealing", step)));
+        Dealing::new(&dealing_context(id, step, *me), task.committee.n(), *me, values, &mut coins)
     }
 
     /// Records a note, and examines it if it is of use.

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use ledgerline_sharing::{Digest, Shares};
 
 use super::opening::Tally;
@@ -21,8 +20,8 @@ pub(super) struct Step {
     pub heard: BTreeSet<Place>,
     /// What they gave this member, until the program takes it.
     pub vectors: BTreeMap<Place, Shares>,
-    /// What this member dealt, for those who say that they never got it.
-    pub parcels: Vec<Bytes>,
+    /// What this member dealt. It is dealt again, alike, for those who say that they never got it.
+    pub dealt: Option<Shares>,
     pub tally: Option<Tally>,
     pub witnessed: Witnessed,
     /// Whether this member has shown its view because of this step.
@@ -37,7 +36,7 @@ impl Step {
             notes: BTreeMap::new(),
             heard: BTreeSet::new(),
             vectors: BTreeMap::new(),
-            parcels: Vec::new(),
+            dealt: None,
             tally: None,
             witnessed: Witnessed::default(),
             shown: false,

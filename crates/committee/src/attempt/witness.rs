@@ -124,12 +124,11 @@ impl<O: Send> Attempt<O> {
         let (setting, randomness) = (self.setting.clone(), self.randomness(index, member));
         let is_witness = self.witnesses().contains(&witness);
         let step = &mut self.steps[index];
-        let (Some(parcel), Some(note)) = (step.parcels.get(member), step.notes.get(&setting.me).cloned()) else {
-            return;
-        };
-        if !is_witness || !step.witnessed.handed.insert((witness, member)) {
+        let Some(note) = step.notes.get(&setting.me).cloned() else { return };
+        if !is_witness || !setting.task.computes(member) || !step.witnessed.handed.insert((witness, member)) {
             return;
         }
+        let Some(parcel) = &self.parcel(index, member) else { return };
         let label = dealing::label(&note.header().context(), member);
         if let Some(ciphertext) = setting.task.committee.members[member].epoch_key.encrypt(&label, parcel, &randomness)
         {
@@ -192,7 +191,7 @@ impl<O: Send> Attempt<O> {
         }
         if dealing.speaker == self.setting.me {
             // Only a liar rejects what an honest dealer signed for, so this parcel is no secret from the liars.
-            if let Some(parcel) = step.parcels.get(member).cloned() {
+            if let Some(parcel) = (!self.accused.contains(&member)).then(|| self.parcel(index, member)).flatten() {
                 let randomness = self.randomness(index, member);
                 self.accuse(member, Evidence::FalseComplaint { note, rejection, parcel, randomness });
             }
@@ -203,6 +202,10 @@ impl<O: Send> Attempt<O> {
             self.effects.progress = true;
             self.press(index, member, dealing.speaker);
         }
+    }
+
+    fn parcel(&self, step: usize, member: Place) -> Option<Bytes> {
+        self.dealing(step, self.steps[step].dealt.as_ref()?).parcels.into_iter().nth(member)
     }
 
     fn randomness(&self, step: usize, member: Place) -> Seed {

@@ -23,11 +23,12 @@ impl Context {
             values.extend(self.coins.elements(kit));
             values
         });
-        let dealings = self.deal(Round::new(Purpose::Products, &crew, outputs + kit), mine.as_deref()).await?;
+        let own_kit = mine.as_ref().map(|values| values[outputs..].to_vec());
+        let dealings = self.deal(Round::new(Purpose::Products, &crew, outputs + kit), mine).await?;
 
         let mut challenge = self.challenge();
         let unproved = self.unproved.get_or_insert_with(|| {
-            Unproved::new(&Vec::from_iter(dealings.iter().map(|d| &d[outputs..])), mine.as_ref().map(|m| &m[outputs..]))
+            Unproved::new(&Vec::from_iter(dealings.iter().map(|d| &d[outputs..])), own_kit.as_deref())
         });
         let weights = lagrange(&Vec::from_iter(crew.into_iter().map(Point::seat)), Point::SECRET);
         let mut start = 0;

@@ -17,7 +17,7 @@ impl Context {
         let len = count.div_ceil(yields);
         let mine = crew.contains(&self.place()).then(|| self.coins.elements(len));
         let mine = mine.map(|values| self.uttered(Purpose::Randoms, values));
-        let dealings = self.deal(Round::new(Purpose::Randoms, &crew, len), mine.as_deref()).await?;
+        let dealings = self.deal(Round::new(Purpose::Randoms, &crew, len), mine).await?;
         let row = |power| Vec::from_iter(crew.iter().map(|&dealer| Point::seat(dealer).x().pow(power)));
         let mut all =
             Shares::concat((0..yields as u64).map(|power| Shares::combine(&row(power), &dealings))).into_vec();

@@ -4,7 +4,7 @@
 //! without knowing them breaks that equation, except with probability 1/p (Cramer, Dodis, Fehr, Padró and Wichs).
 
 use ledgerline_sharing::polynomial::{Point, interpolate, lagrange};
-use ledgerline_sharing::vector::{Fingerprint, dot};
+use ledgerline_sharing::vector::{ExtVec, Fingerprint, dot};
 use ledgerline_sharing::{Field, Fp, Prg, Product, Runs, Shares};
 
 use super::transfer::{holding, seats};
@@ -83,19 +83,25 @@ impl SealedTable {
 /// The most subsets tested in one batch. The first batch has one, since most rescues meet no liar.
 const LARGEST_BATCH: usize = 1 << 14;
 
-/// Gives the committee fresh shares of a sealed table that as few as t+1 honest senders still hold. A sender passes its
-/// own shares, [flat](SealedTable::flatten). The program's [`fewest_holders`](crate::Program::fewest_holders) is t+1.
+/// Gives the committee fresh shares of sealed tables that as few as t+1 honest senders still hold. Each table has a width
+/// and a number of rows. A sender passes its own shares of them, [flat](SealedTable::flatten) and end to end. The
+/// program's [`fewest_holders`](crate::Program::fewest_holders) is t+1.
 ///
-/// Every sender deals all that it has. The committee looks for t+1 whose dealings combine into a table that its own key
-/// seals, and opens only "zero or not" of each try. Nobody is named: errors can cancel, and then the table is right.
-pub async fn rescue(cx: &mut Context, width: usize, rows: usize, held: Option<&[Fp]>) -> Result<SealedTable, Halt> {
-    let (senders, needed, len) = (cx.senders(), cx.task().source().t() + 1, SealedTable::flat_len(width, rows));
+/// Every sender deals all that it has. The committee looks for t+1 whose dealings combine into tables that their own keys
+/// seal, and opens only "zero or not" of each try. Nobody is named: errors can cancel, and then the data is right.
+pub async fn rescue(
+    cx: &mut Context,
+    shapes: &[(usize, usize)],
+    held: Option<&[Fp]>,
+) -> Result<Vec<SealedTable>, Halt> {
+    let (senders, needed) = (cx.senders(), cx.task().source().t() + 1);
+    let len = shapes.iter().map(|&(width, rows)| SealedTable::flat_len(width, rows)).sum();
     if senders.len() < needed {
         return Err(Halt::Abstained);
     }
     let mine = holding(cx, len, held)?.map(|held| cx.uttered(Purpose::Shares, held.to_vec()));
-    let dealings = cx.deal(Round::new(Purpose::Shares, &senders, len), mine.as_deref()).await?;
-    let gaps = Gaps::new(cx, &dealings, width, rows).await?;
+    let dealings = cx.deal(Round::new(Purpose::Shares, &senders, len), mine).await?;
+    let gaps = Gaps::new(cx, &dealings, shapes).await?;
 
     let points: Vec<_> = seats(cx.task(), &senders).map(Point::seat).collect();
     let (mut subsets, mut batch_size) = (subsets(senders.len(), needed, &mut cx.challenge()), 1);
@@ -111,10 +117,20 @@ pub async fn rescue(cx: &mut Context, width: usize, rows: usize, held: Option<&[
         if let Some(found) = cx.open(&blinded).await?.iter().position(|&gap| gap == Fp::ZERO) {
             let seats: Vec<_> = seats(cx.task(), &senders).collect();
             let chosen: Vec<_> = batch[found].iter().map(|&sender| (seats[sender], &dealings[sender])).collect();
-            return Ok(SealedTable::from_flat(width, &interpolate(&chosen, Point::SECRET)));
+            let flat = interpolate(&chosen, Point::SECRET);
+            return Ok(tables(shapes, &flat).map(|(width, _, flat)| SealedTable::from_flat(width, flat)).collect());
         }
         batch_size = LARGEST_BATCH.min(batch_size * 32);
     }
+}
+
+/// Cuts a vector into its tables, each with its width and number of rows.
+fn tables<'a>(shapes: &[(usize, usize)], mut flat: &'a [Fp]) -> impl Iterator<Item = (usize, usize, &'a [Fp])> {
+    shapes.iter().map(move |&(width, rows)| {
+        let table;
+        (table, flat) = flat.split_at(SealedTable::flat_len(width, rows));
+        (width, rows, table)
+    })
 }
 
 /// How far each sender's key is from sealing each sender's rows, folded into one. A subset's gap is linear in these.
@@ -125,22 +141,24 @@ struct Gaps {
 }
 
 impl Gaps {
-    async fn new(cx: &mut Context, dealings: &[Shares], width: usize, rows: usize) -> Result<Self, Halt> {
-        let mut challenge = cx.challenge();
-        let (fingerprint, by_random_row) = (Fingerprint::new(rows, &mut challenge), challenge.ext());
-        let mut keys = Vec::new();
-        let mut folded = [Vec::new(), Vec::new()];
-        for dealing in dealings {
-            let (key, rest) = dealing.split_at(width);
-            let (random_row, columns) = rest.split_at(width + 1);
-            let fold =
-                |column: usize| by_random_row * random_row[column] + fingerprint.of(&columns[column * rows..][..rows]);
-            let (re, im): (Vec<_>, Vec<_>) = (0..=width).map(fold).map(|sum| (sum.re, sum.im)).unzip();
-            keys.push([key, &[-Fp::ONE]].concat());
-            folded[0].push(re);
-            folded[1].push(im);
-        }
-        let (left, right) = (keys.iter().map(Vec::as_slice), folded.iter().flatten().map(Vec::as_slice));
+    async fn new(cx: &mut Context, dealings: &[Shares], shapes: &[(usize, usize)]) -> Result<Self, Halt> {
+        let seed = cx.challenge().seed();
+        let fold = |dealing: &Shares| {
+            let (mut challenge, mut keys, mut folded) = (Prg::new(&seed), Vec::new(), Vec::new());
+            for (width, rows, table) in tables(shapes, dealing) {
+                let (fingerprint, by_random_row) = (Fingerprint::new(rows, &mut challenge), challenge.ext());
+                let (key, rest) = table.split_at(width);
+                let (random_row, columns) = rest.split_at(width + 1);
+                keys.extend(key.iter().chain([&-Fp::ONE]));
+                folded.extend(
+                    (0..=width).map(|c| by_random_row * random_row[c] + fingerprint.of(&columns[c * rows..][..rows])),
+                );
+            }
+            (keys, ExtVec::from_iter(folded))
+        };
+        let (keys, folded): (Vec<Vec<Fp>>, Vec<_>) = dealings.iter().map(fold).unzip();
+        let left = keys.iter().map(Vec::as_slice);
+        let right = folded.iter().map(|row| &row.re[..]).chain(folded.iter().map(|row| &row.im[..]));
         let products = cx.product(Product::new(left.collect(), right.collect(), Runs::Whole)).await?;
         Ok(Self { senders: dealings.len(), products })
     }

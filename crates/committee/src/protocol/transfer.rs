@@ -24,12 +24,12 @@ pub async fn transfer(cx: &mut Context, len: usize, held: Option<&[Fp]>) -> Resu
 
     let mine = held.filter(|_| dealers.contains(&cx.place())).map(|held| cx.uttered(Purpose::Shares, held.to_vec()));
     let round = Round { overheard: true, ..Round::new(Purpose::Shares, dealers, len) };
-    let dealings = cx.deal(round, mine.as_deref()).await?;
+    let dealings = cx.deal(round, mine).await?;
 
     let fingerprint = Fingerprint::new(len, &mut cx.challenge());
     let print = |shares: &[Fp]| Ext::to_pairs([fingerprint.of(shares)]);
     let mine = held.filter(|_| others.contains(&cx.place())).map(|held| cx.uttered(Purpose::Fingerprints, print(held)));
-    let prints = cx.deal(Round::new(Purpose::Fingerprints, others, 2), mine.as_deref()).await?;
+    let prints = cx.deal(Round::new(Purpose::Fingerprints, others, 2), mine).await?;
 
     let dealings: Vec<_> = seats(cx.task(), dealers).zip(dealings).collect();
     let predicted: Vec<_> = dealings.iter().map(|(seat, shares)| (*seat, print(shares))).collect();

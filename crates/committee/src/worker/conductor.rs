@@ -26,14 +26,19 @@ enum State {
         pause: Option<Duration>,
         since: Option<Duration>,
     },
-    Calling {
-        at: Duration,
-        again: Duration,
-        present: BTreeMap<Place, (Ticket, Vec<Input>)>,
-    },
+    Calling(RollCall),
     Running {
         some_lacked: bool,
     },
+}
+
+struct RollCall {
+    began: Duration,
+    /// When to call again.
+    again: Duration,
+    /// Since when enough have answered. Stragglers get a little longer, for whoever is left out gets no shares.
+    quorate: Option<Duration>,
+    present: BTreeMap<Place, (Ticket, Vec<Input>)>,
 }
 
 impl Conducting {
@@ -55,7 +60,7 @@ impl Conducting {
 
     pub fn hold_back(&mut self, until: Duration) {
         self.held_until = self.held_until.max(Some(until));
-        if matches!(self.state, State::Waiting { .. } | State::Calling { .. }) {
+        if matches!(self.state, State::Waiting { .. } | State::Calling(_)) {
             self.state = State::Waiting { pause: None, since: None };
         }
     }
@@ -78,7 +83,6 @@ impl<P: Program> Worker<P> {
 
     /// Moves the conducting on. Returns its next deadline.
     pub(super) fn conduct(&mut self, now: Duration) -> Option<Duration> {
-        let timeout = patience(self.host.timeout, self.conducting.serial);
         let ahead = self.turns().into_iter().position(|seat| seat == self.me).unwrap_or(0) as u32;
         match &mut self.conducting.state {
             State::Stopped | State::Running { .. } => None,
@@ -89,34 +93,39 @@ impl<P: Program> Worker<P> {
                 if now < due {
                     return Some(due);
                 }
-                self.conducting.state = State::Calling { at: now, again: now, present: BTreeMap::new() };
-                self.conduct(now)
+                let roll_call = RollCall { began: now, again: now, quorate: None, present: BTreeMap::new() };
+                self.conducting.state = State::Calling(roll_call);
+                self.call_roll(now)
             }
-            State::Calling { at, again, present } => {
-                let (grace, unheard): (_, Vec<_>) =
-                    (*at + timeout, (0..self.task.places()).filter(|p| !present.contains_key(p)).collect());
-                let recall = now >= *again;
-                if recall {
-                    *again = now + timeout.max(now - *at).min(timeout * 4);
-                }
-                let next = if now < grace { grace.min(*again) } else { *again };
-                let waiting =
-                    now < grace && unheard.iter().any(|&place| self.host.bench.is_expected(&self.node(place)));
-                if !waiting && self.send_plan(&unheard, now >= grace && recall) {
-                    return None;
-                }
-                if recall {
-                    // Those who have answered are called too, since what they hold may have changed.
-                    (0..self.task.places())
-                        .for_each(|place| self.send(place, Message::Call { serial: self.conducting.serial }));
-                }
-                Some(next)
-            }
+            State::Calling(_) => self.call_roll(now),
         }
     }
 
+    fn call_roll(&mut self, now: Duration) -> Option<Duration> {
+        let (timeout, quorate) = (patience(self.host.timeout, self.conducting.serial), self.answered().is_some());
+        let State::Calling(call) = &mut self.conducting.state else { return None };
+        let grace = quorate.then(|| *call.quorate.get_or_insert(now) + timeout / 2);
+        let recall = now >= call.again;
+        if recall {
+            call.again = now + (now - call.began).clamp(timeout, timeout * 4);
+        }
+        let next = grace.filter(|&grace| now < grace).map_or(call.again, |grace| grace.min(call.again));
+        let unheard: Vec<_> = (0..self.task.places()).filter(|place| !call.present.contains_key(place)).collect();
+        let overdue = grace.is_some_and(|grace| now >= grace);
+        let awaited = unheard.iter().any(|&place| self.host.bench.is_expected(&self.node(place)));
+        if (overdue || !awaited) && self.send_plan(&unheard, overdue && recall) {
+            return None;
+        }
+        if recall {
+            // Those who have answered are called too, since what they hold may have changed.
+            let serial = self.conducting.serial;
+            (0..self.task.places()).for_each(|place| self.send(place, Message::Call { serial }));
+        }
+        Some(next)
+    }
+
     pub(super) fn count_present(&mut self, from: Place, serial: u32, ticket: Ticket, holdings: Vec<Input>) {
-        if let State::Calling { present, .. } = &mut self.conducting.state
+        if let State::Calling(RollCall { present, .. }) = &mut self.conducting.state
             && serial == self.conducting.serial
             && holdings.len() <= MOST_HOLDINGS
         {
@@ -124,22 +133,28 @@ impl<P: Program> Worker<P> {
         }
     }
 
+    /// Those who have answered, most trusted first, if they are enough: who should hold the inputs, and the others.
+    fn answered(&self) -> Option<(Vec<Place>, Vec<Place>)> {
+        let State::Calling(RollCall { present, .. }) = &self.conducting.state else { return None };
+        let (task, bench) = (&self.task, &self.host.bench);
+        let mut order: Vec<_> = present.keys().copied().filter(|&place| !bench.is_named(&self.node(place))).collect();
+        order.sort_by_cached_key(|&place| {
+            (place != self.me, bench.latest_strike(&self.node(place)), self.rotated(place))
+        });
+        let is_source = |place: &Place| task.computes(*place) == task.senders.is_none();
+        let (sources, receivers): (Vec<_>, Vec<_>) = order.into_iter().partition(is_source);
+        let enough = present.contains_key(&self.me)
+            && sources.len() >= self.program.fewest_holders(task.source())
+            && (task.senders.is_none() || receivers.len() >= task.committee.quorum());
+        enough.then_some((sources, receivers))
+    }
+
     /// Starts an attempt with those present, if they suffice. If only inputs are lacking, and `overdue`, says so.
     fn send_plan(&mut self, unheard: &[Place], overdue: bool) -> bool {
-        let State::Calling { present, .. } = &self.conducting.state else { return false };
+        let Some((sources, mut roll)) = self.answered() else { return false };
+        let State::Calling(RollCall { present, .. }) = &self.conducting.state else { return false };
         let (task, bench, places) = (&self.task, &self.host.bench, self.task.places());
-        let mut order: Vec<_> = present.keys().copied().filter(|&place| !bench.is_named(&self.node(place))).collect();
-        order.sort_by_key(|&place| (place != self.me, bench.latest_strike(&self.node(place)), self.rotated(place)));
-        let is_source = |place: &Place| task.computes(*place) == task.senders.is_none();
-        let (sources, mut roll): (Vec<_>, Vec<_>) = order.into_iter().partition(is_source);
         let fewest = self.program.fewest_holders(task.source());
-        if !present.contains_key(&self.me)
-            || sources.len() < fewest
-            || (task.senders.is_some() && roll.len() < task.committee.quorum())
-        {
-            return false;
-        }
-
         let offers: Vec<&[Input]> = sources.iter().map(|place| &present[place].1[..]).collect();
         let inputs = self.program.choose(&offers, fewest);
         let holds = |place: &Place| {

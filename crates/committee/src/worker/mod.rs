@@ -160,6 +160,11 @@ impl<P: Program> Worker<P> {
         self.conducting.stop();
     }
 
+    /// Conducts no attempt until told to work [again](Self::again), but joins those of others.
+    pub fn stand_by(&mut self) {
+        self.conducting.stop();
+    }
+
     /// Works towards another result, because too few members hold the last.
     pub fn again(&mut self) {
         self.resting = false;
@@ -295,8 +300,13 @@ impl<P: Program> Worker<P> {
             self.conducting.hold_back(start + run.timeout * (STALL + 1));
         }
         let due = *run.since.get_or_insert(start) + run.timeout * (run.waited + 1);
-        if run.waited >= STALL || now < due {
-            return (run.waited < STALL).then_some(due);
+        if run.waited >= STALL {
+            // Nobody who lags in an attempt waits as long as this.
+            let end = due + run.timeout * 2 * STALL;
+            following.run.take_if(|run| now >= end && !run.attempt.is_running());
+            return (now < end).then_some(end);
+        } else if now < due {
+            return Some(due);
         }
         // After a pause, each timeout still gets its full length.
         run.since = Some(now - run.timeout * (run.waited + 1));

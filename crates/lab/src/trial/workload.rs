@@ -1,7 +1,7 @@
 //! The work that trials do, with its answers worked out in the clear.
 
 use ledgerline_committee::gadget::{self, Masks};
-use ledgerline_committee::{Context, Halt, SealedTable, rescue, transfer};
+use ledgerline_committee::{Context, Halt, rescue, transfer};
 use ledgerline_sharing::{Field, Fp, Prg, Product, Runs, Shares};
 
 /// What a task computes.
@@ -92,7 +92,7 @@ impl Workload {
                 (cx.open(&less).await?, Shares::default())
             }
             Self::Transfer { len } => (Vec::new(), transfer(cx, len, Some(input)).await?),
-            Self::Rescue { rows } => (Vec::new(), SealedTable::flatten(&rescue(cx, WIDTH, rows, Some(input)).await?)),
+            Self::Rescue { rows } => (Vec::new(), rescue(cx, &[(WIDTH, rows)], Some(input)).await?[0].flatten()),
         };
         Ok(Outcome { opened, shared })
     }
