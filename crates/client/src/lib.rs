@@ -6,6 +6,7 @@
 mod client;
 pub mod files;
 mod follower;
+pub mod papers;
 mod replica;
 pub mod wire;
 

@@ -8,15 +8,6 @@ use ledgerline_sharing::Digest;
 
 use crate::{PartitionId, Position, Ranges, Statement};
 
-/// The rows that an upload adds to one logbook.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Run {
-    /// Which of the driver's logbooks, counted from 0 in the order in which they were opened.
-    pub logbook: u32,
-    /// How many rows, padding included.
-    pub rows: u32,
-}
-
 /// All that is public about an upload.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Upload {
@@ -24,12 +15,10 @@ pub struct Upload {
     pub driver: PublicKey,
     /// Counts the driver's uploads. The committee, which keeps the partition's history, signs for each number once.
     pub sequence: u64,
-    /// The hash of what the driver signed.
+    /// The hash of its papers: all that the driver signed.
     pub digest: Digest,
-    /// How many logbooks it opens.
-    pub opened: u32,
-    /// Its rows, logbook by logbook.
-    pub runs: Vec<Run>,
+    /// The length of each run of its rows, padding included. Every run is a logbook of its own.
+    pub runs: Vec<u32>,
 }
 
 /// Uploads that a committee has tested, sealed and written to disk together.
@@ -58,8 +47,8 @@ impl Batch {
         Extent {
             batches: 1,
             uploads: self.uploads.len() as u64,
-            logbooks: self.uploads.iter().map(|upload| u64::from(upload.opened)).sum(),
-            rows: runs.map(|run| u64::from(run.rows)).sum(),
+            logbooks: runs.clone().count() as u64,
+            rows: runs.map(|&rows| u64::from(rows)).sum(),
         }
     }
 }

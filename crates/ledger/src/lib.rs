@@ -23,7 +23,7 @@ mod snapshot;
 mod state;
 mod verdict;
 
-pub use batch::{Batch, Extent, Holding, Resharing, Run, Upload};
+pub use batch::{Batch, Extent, Holding, Resharing, Upload};
 pub use charter::{Charter, CharterError, CouncilSeat, Network, Parameters};
 pub use draw::{Beacon, Draw, Reveal, draw, partition_count};
 pub use entry::{Entry, Item, Moment, Position, Rejection};

@@ -8,6 +8,7 @@ mod folder;
 mod log;
 mod node;
 mod run;
+pub mod seat;
 
 pub use folder::{Config, CouncilLinks, Folder, Lock};
 pub use node::Node;

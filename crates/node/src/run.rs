@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 
 use crate::dispatch::{Dispatch, Parts};
 use crate::log::{self, Log};
+use crate::seat::Seating;
 use crate::{Config, Folder, Lock, Node};
 
 /// A process that was just killed holds its folder for a moment longer.
@@ -59,6 +60,7 @@ pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
     let address = node.config.address;
     let listener = TcpListener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;
 
+    let seating = Arc::new(Seating::new(node.clone()));
     dispatch.0.get_or_init(|| Parts { node: node.clone() });
     node.follower.endpoint().listen(listener);
     let height = node.replica().current().tip.height;
@@ -67,6 +69,7 @@ pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
     let mut tasks = JoinSet::new();
     tasks.spawn(log::follow(node.clone(), blocks));
     tasks.spawn(log::repair_histories(node.clone()));
+    tasks.spawn(seating.clone().run());
     tasks.spawn(async move { node.join(vouch).await.map_err(NodeError::NotAdmitted) });
     while let Some(ended) = tasks.join_next().await {
         ended.map_err(|_| NodeError::Panicked)??;

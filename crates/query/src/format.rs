@@ -2,10 +2,9 @@
 //!
 //! # Logbooks
 //!
-//! An upload is a list of *runs*, one for each city that its trips are in. A run either opens a logbook, and then comes
-//! with a header, or names one of its driver's earlier logbooks and takes that header. The first is always allowed, so
-//! a new device needs no memory of the old one. Nothing counts logbooks: drivers are counted by pseudonym. A trip has
-//! no city of its own, so however it is attached, it is in exactly one.
+//! An upload is a list of *runs*, one for each city that its trips are in. Each run is a logbook of its own, and comes
+//! with a header. Nothing counts logbooks: drivers are counted by pseudonym. A trip has no city of its own, so it is in
+//! exactly one.
 
 mod builder;
 mod spelling;

@@ -107,8 +107,7 @@ impl Log {
             driver: key("driver", index).public(),
             sequence: 0,
             digest: Digest::default(),
-            opened: 1,
-            runs: vec![Run { logbook: 0, rows: 8 }],
+            runs: vec![8],
         };
         let (number, previous) = (self.first().extent.batches, self.first().head);
         Batch { partition: FIRST, number, previous, sharing: Digest::default(), uploads: drivers.map(upload).collect() }

@@ -1,0 +1,138 @@
+//! One member's shares of one batch: on disk, and as the one sealed table that a transfer or a rescue moves.
+//!
+//! A batch stands alone: it has its own logbooks and its own seal key. One key serves both of its tables, because a header
+//! is sealed as a few *strips*, each as wide as a trip.
+
+use ledgerline_committee::{SealKey, SealedTable};
+use ledgerline_query::Format;
+use ledgerline_sharing::{Field, Fp, Shares};
+use ledgerline_store::{Error, Snapshot, Table};
+
+/// The stored columns of the trips' encoding, and then the seal.
+pub const TRIPS: u32 = 0;
+/// A row for each run: a column for each city, and then the seal of each strip.
+pub const LOGBOOKS: u32 = 1;
+/// One column: the seal key.
+const KEY: u32 = 2;
+
+/// The public size of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    /// The stored elements of a trip, without its seal.
+    pub width: usize,
+    /// The stored elements of a header, without its seals.
+    pub cities: usize,
+    /// Its trips, padding included.
+    pub rows: usize,
+    /// Its runs.
+    pub logbooks: usize,
+}
+
+impl Shape {
+    /// The shape of a batch with runs of these lengths.
+    pub fn new(format: &Format, runs: impl IntoIterator<Item = usize>) -> Self {
+        let (logbooks, rows) = runs.into_iter().fold((0, 0), |(count, sum), rows| (count + 1, sum + rows));
+        Self { width: format.trips().stored_width(), cities: format.headers().stored_width(), rows, logbooks }
+    }
+
+    /// The rows of its sealed table.
+    pub fn sealed_rows(&self) -> usize {
+        self.rows + self.strips() * self.logbooks
+    }
+
+    /// The length of its [flat](Contents::flatten) form.
+    pub fn flat_len(&self) -> usize {
+        SealedTable::flat_len(self.width, self.sealed_rows())
+    }
+
+    fn strips(&self) -> usize {
+        self.cities.div_ceil(self.width)
+    }
+}
+
+/// One member's shares of a batch.
+pub struct Contents {
+    shape: Shape,
+    key: SealKey,
+    trips: Vec<Vec<Fp>>,
+    logbooks: Vec<Vec<Fp>>,
+}
+
+impl Contents {
+    /// Reads the one batch of a snapshot.
+    pub(super) fn read(shape: Shape, snapshot: &Snapshot) -> Result<Self, Error> {
+        let table = |id, columns, rows| -> Result<Vec<_>, Error> {
+            let selection = snapshot.select(id, 0..rows)?;
+            (0..columns).map(|column| selection.column(column)).collect()
+        };
+        let key = table(KEY, 1, SealKey::stored_len(shape.width))?.remove(0);
+        Ok(Self {
+            shape,
+            key: SealKey::from_stored(key.into()).expect("it has the length of a key"),
+            trips: table(TRIPS, shape.width + 1, shape.rows)?,
+            logbooks: table(LOGBOOKS, shape.cities + shape.strips(), shape.logbooks)?,
+        })
+    }
+
+    /// What the store is given.
+    pub(super) fn tables(&self) -> [Table<'_>; 3] {
+        [
+            Table { id: TRIPS, columns: self.trips.iter().map(Vec::as_slice).collect() },
+            Table { id: LOGBOOKS, columns: self.logbooks.iter().map(Vec::as_slice).collect() },
+            Table { id: KEY, columns: vec![self.key.stored()] },
+        ]
+    }
+
+    /// The batch as a [flat](SealedTable::flatten) sealed table: the trips, then every header's first strip, and so on.
+    pub fn flatten(&self) -> Shares {
+        let Shape { width, cities, logbooks, .. } = self.shape;
+        let mut flat = Vec::with_capacity(self.shape.flat_len());
+        flat.extend_from_slice(self.key.stored());
+        for (column, trips) in self.trips.iter().enumerate() {
+            flat.extend_from_slice(trips);
+            for strip in 0..self.shape.strips() {
+                match strip * width + column {
+                    _ if column == width => flat.extend_from_slice(&self.logbooks[cities + strip]),
+                    city if city < cities => flat.extend_from_slice(&self.logbooks[city]),
+                    _ => flat.resize(flat.len() + logbooks, Fp::ZERO),
+                }
+            }
+        }
+        flat.into()
+    }
+
+    /// Reads the [flat](Self::flatten) form. The shares of the zeros that fill the last strip are dropped: zero is its
+    /// own share.
+    ///
+    /// # Panics
+    /// If `flat` is not of the shape's length.
+    pub fn unflatten(shape: Shape, flat: &[Fp]) -> Self {
+        assert_eq!(flat.len(), shape.flat_len());
+        let Shape { width, cities, rows, logbooks } = shape;
+        let (key, columns) = flat.split_at(SealKey::stored_len(width));
+        let column = |column: usize| &columns[column * shape.sealed_rows()..][..shape.sealed_rows()];
+        let strip = |at: usize, strip: usize| column(at)[rows + strip * logbooks..][..logbooks].to_vec();
+        let seals = (0..shape.strips()).map(|index| strip(width, index));
+        Self {
+            shape,
+            key: SealKey::from_stored(key.into()).expect("it has the length of a key"),
+            trips: (0..=width).map(|at| column(at)[..rows].to_vec()).collect(),
+            logbooks: (0..cities).map(|city| strip(city % width, city / width)).chain(seals).collect(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_flat_form_loses_nothing_but_the_filling_of_the_last_strip() {
+        let shape = Shape { width: 3, cities: 7, rows: 4, logbooks: 2 };
+        let flat: Vec<_> = (1..=shape.flat_len() as u64).map(Fp::new).collect();
+        let again = Contents::unflatten(shape, &flat).flatten();
+        let changed: Vec<_> = flat.iter().zip(again.iter()).filter(|(old, new)| old != new).collect();
+        assert_eq!((again.len(), changed.len()), (flat.len(), (3 * 3 - 7) * 2));
+        assert!(changed.iter().all(|(_, new)| **new == Fp::ZERO));
+    }
+}

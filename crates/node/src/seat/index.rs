@@ -1,0 +1,65 @@
+//! What a partition's history adds up to. All of it is public, and none of it is kept on disk.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::{Event, Network, Position, Record, Statement};
+use ledgerline_sharing::Digest;
+
+/// A batch that the log has, whether or not this member holds it.
+#[derive(Clone, Debug)]
+pub struct Saved {
+    /// Its number, which is its sequence in the store.
+    pub number: u64,
+    /// The position that saved it.
+    pub position: Position,
+    /// The index of its record in the partition's history.
+    pub record: u64,
+    /// The name of its current sharing.
+    pub sharing: Digest,
+    /// Each run's driver and padded length, in the order of the rows.
+    pub runs: Arc<[(PublicKey, usize)]>,
+}
+
+/// The first records of a partition's history, added up.
+#[derive(Debug, Default)]
+pub struct Index {
+    /// How many records.
+    pub records: u64,
+    /// The batches, by number.
+    pub batches: Vec<Saved>,
+    /// The digest of the last batch, or zeros.
+    pub head: Digest,
+    /// The position of the last re-sharing, or 0.
+    pub reshared: Position,
+    drivers: HashMap<PublicKey, Vec<u64>>,
+}
+
+impl Index {
+    /// The number of the batch that has each of a driver's uploads. Its length is the driver's next sequence number.
+    pub fn uploads_of(&self, driver: &PublicKey) -> &[u64] {
+        self.drivers.get(driver).map_or(&[], Vec::as_slice)
+    }
+
+    pub(super) fn apply(&mut self, network: &Network, record: &Record) {
+        match &record.event {
+            Event::Saved { batch, .. } => {
+                let mut runs = Vec::new();
+                for upload in &batch.uploads {
+                    self.drivers.entry(upload.driver).or_default().push(batch.number);
+                    runs.extend(upload.runs.iter().map(|&rows| (upload.driver, rows as usize)));
+                }
+                let (number, position, sharing) = (batch.number, record.position, batch.sharing);
+                self.batches.push(Saved { number, position, record: self.records, sharing, runs: runs.into() });
+                self.head = batch.digest(network);
+            }
+            Event::Reshared { resharing, .. } => {
+                resharing.sharings.iter().for_each(|&(number, name)| self.batches[number as usize].sharing = name);
+                self.reshared = record.position;
+            }
+            _ => {}
+        }
+        self.records += 1;
+    }
+}

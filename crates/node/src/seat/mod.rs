@@ -1,0 +1,181 @@
+//! A node's seat in one partition: its shares, and what the log says that it should hold.
+//!
+//! Whoever makes a sharing [stages](Seat::stage) it, signs for it, and is done. The seat follows the partition's history,
+//! commits each staged sharing that the log takes, and discards those that it no longer can. So a restart at any moment
+//! needs no repair: the seat reads the history again, and looks at what is staged.
+
+mod bids;
+mod contents;
+mod index;
+mod seating;
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use ledgerline_client::papers::Papers;
+use ledgerline_client::wire;
+use ledgerline_committee::{Committee, Place};
+use ledgerline_ledger::{History, PartitionId, Position, Record, Snapshot};
+use ledgerline_query::Format;
+use ledgerline_sharing::Digest;
+use ledgerline_store::{BatchId, Error, Store};
+use tokio::sync::watch;
+
+pub use self::bids::Bid;
+use self::bids::Bids;
+pub use self::contents::{Contents, LOGBOOKS, Shape, TRIPS};
+pub use self::index::{Index, Saved};
+pub use self::seating::Seating;
+use crate::{Node, blocking, lock};
+
+/// How many records are read before the store is brought up to date with them.
+const STRIDE: u64 = 256;
+
+/// One committee's time in charge of one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Tenure {
+    /// The partition.
+    pub partition: PartitionId,
+    /// How many handoffs came before.
+    pub number: u64,
+}
+
+/// A node's seat on one committee.
+pub struct Seat {
+    /// Whose it is.
+    pub node: Arc<Node>,
+    /// Which committee it is on.
+    pub tenure: Tenure,
+    /// That committee.
+    pub committee: Committee,
+    /// The node's place in it.
+    pub place: Place,
+    /// The charter's encodings.
+    pub format: Arc<Format>,
+    /// The shares. A batch's number is its sequence, and its metadata is the papers of its uploads.
+    pub store: Store,
+    bids: Bids,
+    index: watch::Sender<Index>,
+    /// How many of the index's records the store has been brought up to date with.
+    settled: watch::Sender<u64>,
+    /// Held while committing and discarding, so that an old sharing is never committed over a newer one.
+    settling: Mutex<()>,
+}
+
+impl Seat {
+    fn open(node: Arc<Node>, format: Arc<Format>, tenure: Tenure, committee: Committee) -> Result<Self, Error> {
+        let name = format!("partition-{}-tenure-{}", tenure.partition, tenure.number);
+        let folder = node.folder().data().join("seats").join(name);
+        let (bids, shares) = (Bids::open(folder.join("bids"))?, folder.join("shares"));
+        let store = match Store::open(&shares) {
+            Err(Error::KeyLost) => Store::erase_folder(&shares).and_then(|()| Store::open(&shares)),
+            opened => opened,
+        }?;
+        let place = committee.seat_of(&node.id()).expect("the log gave the node this seat");
+        let (index, settled, settling) = Default::default();
+        Ok(Self { node, tenure, committee, place, format, store, bids, index, settled, settling })
+    }
+
+    /// The partition's history as far as the seat has read it. Borrow it briefly, and never across an `await`.
+    pub fn index(&self) -> watch::Receiver<Index> {
+        self.index.subscribe()
+    }
+
+    /// Waits until the seat has read all the records that `state` has, and committed what it had staged for them.
+    pub async fn reach(&self, state: &Snapshot) {
+        let records = self.records_in(state);
+        _ = self.settled.subscribe().wait_for(|&settled| settled >= records).await;
+    }
+
+    /// Every batch at or before a position, held or not, once those that this member staged are in the store.
+    pub async fn version(&self, position: Position) -> Vec<Saved> {
+        let reached = |current: &Arc<Snapshot>| (current.state.position() >= position).then(|| current.clone());
+        self.reach(&*self.node.replica().until(reached).await).await;
+        self.index.borrow().batches.iter().take_while(|saved| saved.position <= position).cloned().collect()
+    }
+
+    /// The size of a saved batch.
+    pub fn shape(&self, saved: &Saved) -> Shape {
+        Shape::new(&self.format, saved.runs.iter().map(|run| run.1))
+    }
+
+    /// Writes a sharing to disk, after which the member may sign for it. If the log has taken it already, it is committed.
+    /// This blocks.
+    pub fn stage(&self, bid: Bid, name: Digest, papers: &[Papers], contents: &Contents) -> Result<(), Error> {
+        self.bids.add(bid, name)?;
+        self.store.stage(&name, &wire::encode(&papers), &contents.tables())?;
+        let settling = lock(&self.settling);
+        if !bid.is_closed(&self.index.borrow()) {
+            return Ok(());
+        }
+        // If it closed meanwhile, it has been removed.
+        self.bids.add(bid, name)?;
+        self.settle(settling)
+    }
+
+    /// Reads this member's shares of a batch. This blocks.
+    pub fn contents(&self, saved: &Saved) -> Result<Contents, Error> {
+        Contents::read(self.shape(saved), &self.store.snapshot(&[saved.id()])?)
+    }
+
+    /// Reads the papers of a batch's uploads, from any sharing of it that this member has. This blocks.
+    pub fn papers(&self, saved: &Saved) -> Result<Vec<Papers>, Error> {
+        let id = self.store.batches(saved.number..=saved.number)?.pop().ok_or(Error::Missing(saved.id()))?.id;
+        borsh::from_slice(&self.store.snapshot(&[id])?.metadata(0)?).map_err(|_| Error::Damaged(id))
+    }
+
+    async fn follow(self: Arc<Self>) {
+        let history = History::Partition(self.tenure.partition);
+        loop {
+            let first = *self.settled.borrow();
+            let mut records = vec![self.node.record(history, first).await];
+            for index in first + 1..self.records_in(&self.node.replica().current()).min(first + STRIDE) {
+                records.push(self.node.record(history, index).await);
+            }
+            let seat = self.clone();
+            blocking(move || seat.take(&records)).await;
+            let store = self.store.clone();
+            tokio::task::spawn_blocking(move || {
+                store.tidy().inspect_err(|error| tracing::warn!(%error, "cannot merge"))
+            });
+        }
+    }
+
+    fn take(&self, records: &[Record]) {
+        self.index.send_modify(|index| records.iter().for_each(|record| index.apply(self.node.network(), record)));
+        if let Err(error) = self.settle(lock(&self.settling)) {
+            tracing::error!(%error, "cannot commit a batch; it stays staged until the next");
+        }
+        self.settled.send_modify(|settled| *settled += records.len() as u64);
+    }
+
+    /// Commits the staged sharings that the log has taken, and discards those whose bids it has closed.
+    fn settle(&self, _settling: MutexGuard<'_, ()>) -> Result<(), Error> {
+        let (staged, mut closed) = (self.store.staged()?, self.bids.list()?);
+        let taken: Vec<_> = {
+            let index = self.index.borrow();
+            closed.retain(|(bid, _)| bid.is_closed(&index));
+            let current = index.batches.iter().rev().filter(|saved| staged.contains(&saved.sharing));
+            current.take(staged.len()).cloned().collect()
+        };
+        taken.iter().try_for_each(|saved| self.store.commit(saved.id(), saved.position.0))?;
+        for (bid, name) in closed {
+            // One that was staged since the listing may be the winner, and whoever staged it settles again.
+            if staged.contains(&name) {
+                self.store.discard(&name)?;
+            }
+            self.bids.remove(bid, name)?;
+        }
+        Ok(())
+    }
+
+    fn records_in(&self, current: &Snapshot) -> u64 {
+        current.state.partition(self.tenure.partition).map_or(0, |partition| partition.history.count())
+    }
+}
+
+impl Saved {
+    /// Its current sharing, as the store knows it.
+    pub fn id(&self) -> BatchId {
+        BatchId { sequence: self.number, name: self.sharing }
+    }
+}
