@@ -91,6 +91,24 @@ async fn a_forged_block_is_refused() {
 }
 
 #[tokio::test]
+async fn a_childs_signature_certifies_its_parent_and_no_other_block() {
+    let mut council = Threads::found(1).await;
+    let (parent, child) = (council.next(0).await.block.header, council.next(0).await);
+    let (mut descendants, signed): (Vec<Header>, [u8; 120]) =
+        borsh::from_slice(&borsh::to_vec(&child.certificate).unwrap()).unwrap();
+    descendants.insert(0, child.block.header);
+    let through = |descendants: &[Header]| -> Certificate {
+        borsh::from_slice(&borsh::to_vec(&(descendants, signed)).unwrap()).unwrap()
+    };
+    assert_eq!(through(&descendants).verify(&council.group, &parent), Ok(()));
+
+    let stepparent = Header { time_ms: 0, ..parent };
+    assert_eq!(through(&descendants).verify(&council.group, &stepparent), Err(Forged::Ancestry));
+    descendants[0].parent = stepparent.digest();
+    assert!(through(&descendants).verify(&council.group, &stepparent).is_err());
+}
+
+#[tokio::test]
 async fn every_round_has_one_beacon_value_even_if_it_made_no_block() {
     let mut council = Threads::found(4).await;
     for index in 0..4 {

@@ -6,6 +6,7 @@ mod plan;
 mod processes;
 
 use std::collections::BTreeMap;
+use std::process::Command;
 use std::time::Duration;
 
 use ledgerline_council::Block;
@@ -24,6 +25,8 @@ async fn main() {
     println!(
         "test killing_any_or_all_members_under_load_loses_no_final_block ... ok ({rounds} rounds, {blocks} blocks)"
     );
+    a_paused_member_holds_nobody_up_and_catches_up().await;
+    println!("test a_paused_member_holds_nobody_up_and_catches_up ... ok");
 }
 
 async fn killing_any_or_all_members_under_load_loses_no_final_block(rounds: usize) -> usize {
@@ -48,6 +51,26 @@ async fn killing_any_or_all_members_under_load_loses_no_final_block(rounds: usiz
     }
     commit_through_each(&mut council, rounds, &mut witness).await;
     log.len()
+}
+
+async fn a_paused_member_holds_nobody_up_and_catches_up() {
+    let mut council = Processes::found(SIZE);
+    let signal = |council: &Processes, member: usize, signal: &str| {
+        let pid = council.children[member].as_ref().unwrap().id().unwrap();
+        assert!(Command::new("sh").arg("-c").arg(format!("kill -{signal} {pid}")).status().unwrap().success());
+    };
+    commit_through_each(&mut council, 0, &mut |_| ()).await;
+    // The second pause leaves a quorum only if the first sleeper votes again.
+    for (sleeper, awake) in [(3, 0), (0, 3)] {
+        signal(&council, sleeper, "STOP");
+        for step in 0..20 {
+            let entry = format!("{sleeper} sleeps {step} {}", "x".repeat(500_000));
+            council.submit(awake, &entry).await;
+            council.wait_for(awake, &entry, |_| ()).await;
+        }
+        signal(&council, sleeper, "CONT");
+    }
+    commit_through_each(&mut council, 1, &mut |_| ()).await;
 }
 
 /// A restarted member prints its whole log on the way to the new entry, so the witness sees all of it again.
