@@ -9,9 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use commonware_codec::{Decode, Encode};
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::{Decode, DecodeExt, Encode, EncodeFixed};
 use commonware_cryptography::bls12381::dkg::feldman_desmedt::{
-    Dealer, DealerPrivMsg, DealerPubMsg, Info, Logs, Player, PlayerAck, Reveal, SignedDealerLog,
+    Dealer, Info, Logs, Player, PlayerAck, Reveal, SignedDealerLog,
 };
 use commonware_cryptography::bls12381::primitives::sharing::Mode;
 use commonware_cryptography::bls12381::primitives::variant::MinSig;
@@ -30,14 +31,12 @@ use crate::runtime::{Context, Running};
 use crate::{Config, Error, GroupKey};
 
 const NAMESPACE: &[u8] = b"ledgerline council founding";
-const RESEND: Duration = Duration::from_millis(100);
+/// News goes out at this pace, and a letter that has not changed goes again after `RESEND`, in case it was lost.
+const TICK: Duration = Duration::from_millis(100);
+const RESEND: Duration = Duration::from_secs(1);
 /// How long a member that has finished stays for those that have not said so.
 const LINGER: Duration = Duration::from_secs(10);
 
-/// A dealer's public commitment, and one member's secret part.
-type Dealing = (DealerPubMsg<MinSig>, DealerPrivMsg);
-/// A dealer's commitment with every member's acknowledgement, signed.
-type Record = SignedDealerLog<MinSig, Peer>;
 type Records = Logs<MinSig, Peer, N3f1>;
 
 /// Makes the group key together with all the other members, who must call this at about the same time, and saves this
@@ -59,28 +58,33 @@ async fn attend(context: Context, config: Config, seats: Seats) -> Result<GroupK
     mesh.start();
 
     let mut founder = Founder::new(&seats)?;
-    let mut resend = interval(RESEND);
-    resend.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut sent = BTreeMap::<&Peer, (Letter, Instant)>::new();
+    let mut ticks = interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut finished = None;
     loop {
         tokio::select! {
             Ok((peer, bytes)) = receiver.recv() => {
-                let letter = Letter::decode(bytes, seats.count()).ok_or_else(|| dissent(&peer))?;
+                let letter = borsh::from_slice(bytes.as_ref()).map_err(|_| dissent(&peer))?;
                 founder.read(peer, letter)?;
             }
-            _ = resend.tick() => {
+            _ = ticks.tick() => {
                 if let (None, Some(keys)) = (finished, founder.agreed()) {
                     keys.save(&config.folder)?;
                     finished = Some((keys::group_key(&keys.outcome), Instant::now()));
                 }
                 for peer in seats.all().iter().filter(|peer| **peer != seats.me()) {
-                    sender.send(Recipients::One(peer.clone()), founder.letter_to(peer).encode(), false);
+                    let letter = founder.letter_to(peer);
+                    if sent.get(peer).is_none_or(|(last, at)| *last != letter || at.elapsed() > RESEND) {
+                        sender.send(Recipients::One(peer.clone()), borsh::to_vec(&letter)?, false);
+                        sent.insert(peer, (letter, Instant::now()));
+                    }
                 }
                 if let Some((group, since)) = finished
                     && (founder.finished.len() + 1 == seats.all().len() || since.elapsed() > LINGER)
                 {
                     // Leaving resets the links, so give the last letters time to be read.
-                    tokio::time::sleep(2 * RESEND).await;
+                    tokio::time::sleep(2 * TICK).await;
                     return Ok(group);
                 }
             }
@@ -89,45 +93,34 @@ async fn attend(context: Context, config: Config, seats: Seats) -> Result<GroupK
 }
 
 /// All that one founder has to tell another so far. Each letter makes the earlier ones needless, so any may be lost.
+///
+/// Dealings and records stay encoded until they are known to be new: checking their points is most of the work.
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 struct Letter {
-    dealing: Option<Dealing>,
-    acknowledgement: Option<PlayerAck<Peer>>,
-    record: Option<Record>,
-    outcome: Option<[u8; 32]>,
-    /// Whether the sender holds the recipient's record, which is slow to decode and so is not sent on and on.
-    has_record: bool,
+    /// The sender's public commitment, and the recipient's secret part.
+    dealing: Option<Vec<u8>>,
+    acknowledgement: Option<Vec<u8>>,
+    /// The sender's commitment with every member's acknowledgement, signed.
+    record: Option<Vec<u8>>,
+    outcome: Option<Digest>,
     finished: bool,
-}
-
-impl Letter {
-    fn encode(self) -> bytes::Bytes {
-        (self.dealing, self.acknowledgement, self.record, self.outcome, self.has_record, self.finished).encode()
-    }
-
-    fn decode(bytes: impl commonware_codec::Input, members: NonZeroU32) -> Option<Self> {
-        let (dealing, acknowledgement, record, outcome, has_record, finished) =
-            Decode::decode_cfg(bytes, &((members, ()), (), members, (), (), ())).ok()?;
-        Some(Self { dealing, acknowledgement, record, outcome, has_record, finished })
-    }
 }
 
 /// One member's side of the founding, without I/O.
 struct Founder {
     me: Peer,
     info: Info<MinSig, Peer>,
-    members: usize,
+    members: NonZeroU32,
     /// This member as a dealer, until all have acknowledged.
     dealer: Option<Dealer<MinSig, PrivateKey>>,
-    commitment: DealerPubMsg<MinSig>,
-    unacknowledged: BTreeMap<Peer, DealerPrivMsg>,
-    record: Option<Record>,
-    hold_record: BTreeSet<Peer>,
+    unacknowledged: BTreeMap<Peer, Vec<u8>>,
+    record: Option<Vec<u8>>,
     /// This member as a recipient, until all dealers' records are in.
     player: Option<(Player<MinSig, PrivateKey>, Records)>,
-    acknowledgements: BTreeMap<Peer, PlayerAck<Peer>>,
+    acknowledgements: BTreeMap<Peer, Vec<u8>>,
     recorded: BTreeSet<Peer>,
     keys: Option<Keys>,
-    outcomes: BTreeMap<Peer, [u8; 32]>,
+    outcomes: BTreeMap<Peer, Digest>,
     finished: BTreeSet<Peer>,
 }
 
@@ -139,14 +132,14 @@ impl Founder {
             .expect(SEATED);
         let (dealer, commitment, parts) =
             Dealer::start::<N3f1>(sys_rng(), info.clone(), signer.clone(), None).expect(SEATED);
+        let commitment = commitment.encode();
+        let dealings = parts.into_iter().map(|(peer, part)| (peer, [&commitment[..], &part.encode()].concat()));
         let mut founder = Self {
             me: seats.me(),
-            members: all.len(),
+            members: seats.count(),
             dealer: Some(dealer),
-            commitment,
-            unacknowledged: parts.into_iter().collect(),
+            unacknowledged: dealings.collect(),
             record: None,
-            hold_record: BTreeSet::new(),
             player: Some((Player::new(info.clone(), signer.clone()).expect(SEATED), Logs::new(info.clone()))),
             acknowledgements: BTreeMap::new(),
             recorded: BTreeSet::new(),
@@ -156,18 +149,17 @@ impl Founder {
             info,
         };
         let me = seats.me();
-        founder.take_dealing(&me, (founder.commitment.clone(), founder.unacknowledged[&me].clone()))?;
+        founder.take_dealing(&me, founder.unacknowledged[&me].clone())?;
         founder.take_acknowledgement(&me, founder.acknowledgements[&me].clone())?;
         Ok(founder)
     }
 
     fn letter_to(&self, peer: &Peer) -> Letter {
         Letter {
-            dealing: self.unacknowledged.get(peer).map(|part| (self.commitment.clone(), part.clone())),
+            dealing: self.unacknowledged.get(peer).cloned(),
             acknowledgement: self.acknowledgements.get(peer).cloned(),
-            record: self.record.clone().filter(|_| !self.hold_record.contains(peer)),
+            record: self.record.clone(),
             outcome: self.outcomes.get(&self.me).copied(),
-            has_record: self.recorded.contains(peer),
             finished: self.agreed().is_some(),
         }
     }
@@ -177,7 +169,6 @@ impl Founder {
         letter.acknowledgement.map_or(Ok(()), |acknowledgement| self.take_acknowledgement(&peer, acknowledgement))?;
         letter.record.map_or(Ok(()), |record| self.take_record(&peer, record))?;
         self.outcomes.extend(letter.outcome.map(|outcome| (peer.clone(), outcome)));
-        self.hold_record.extend(letter.has_record.then(|| peer.clone()));
         self.finished.extend(letter.finished.then_some(peer));
         let mine = self.outcomes.get(&self.me);
         match self.outcomes.iter().find(|(_, theirs)| mine.is_some_and(|mine| mine != *theirs)) {
@@ -186,33 +177,40 @@ impl Founder {
         }
     }
 
-    fn take_dealing(&mut self, dealer: &Peer, dealing: Dealing) -> Result<(), Error> {
-        let Some((player, _)) = &mut self.player else { return Ok(()) };
-        let fresh = player.dealer_message::<N3f1>(dealer.clone(), dealing.0, dealing.1).map_err(|_| dissent(dealer))?;
-        self.acknowledgements.extend(fresh.map(|acknowledgement| (dealer.clone(), acknowledgement)));
+    fn take_dealing(&mut self, dealer: &Peer, dealing: Vec<u8>) -> Result<(), Error> {
+        if let Some((player, _)) = &mut self.player
+            && !self.acknowledgements.contains_key(dealer)
+        {
+            let (commitment, part) = Decode::decode_cfg(dealing, &(self.members, ())).map_err(|_| dissent(dealer))?;
+            let fresh = player.dealer_message::<N3f1>(dealer.clone(), commitment, part).map_err(|_| dissent(dealer))?;
+            self.acknowledgements
+                .extend(fresh.map(|acknowledgement| (dealer.clone(), acknowledgement.encode().into())));
+        }
         Ok(())
     }
 
-    fn take_acknowledgement(&mut self, player: &Peer, acknowledgement: PlayerAck<Peer>) -> Result<(), Error> {
+    fn take_acknowledgement(&mut self, player: &Peer, acknowledgement: Vec<u8>) -> Result<(), Error> {
         if let (Some(dealer), Some(_)) = (&mut self.dealer, self.unacknowledged.remove(player)) {
+            let acknowledgement = PlayerAck::decode(acknowledgement).map_err(|_| dissent(player))?;
             dealer.receive_player_ack(player.clone(), acknowledgement).map_err(|_| dissent(player))?;
         }
         let Some(dealer) = self.dealer.take_if(|_| self.unacknowledged.is_empty()) else { return Ok(()) };
-        let record = self.record.insert(dealer.finalize::<N3f1>()).clone();
+        let record = self.record.insert(dealer.finalize::<N3f1>().encode().into()).clone();
         self.take_record(&self.me.clone(), record)
     }
 
-    fn take_record(&mut self, dealer: &Peer, record: Record) -> Result<(), Error> {
+    fn take_record(&mut self, dealer: &Peer, record: Vec<u8>) -> Result<(), Error> {
         if let Some((_, logs)) = &mut self.player
             && self.recorded.insert(dealer.clone())
         {
+            let record = SignedDealerLog::decode_cfg(record, &self.members).map_err(|_| dissent(dealer))?;
             let (_, log) = record.check(&self.info).filter(|(by, _)| by == dealer).ok_or_else(|| dissent(dealer))?;
             logs.record(dealer.clone(), log);
         }
-        if let Some((player, logs)) = self.player.take_if(|_| self.recorded.len() == self.members) {
+        if let Some((player, logs)) = self.player.take_if(|_| self.recorded.len() == self.members.get() as usize) {
             let (outcome, share) =
                 player.finalize::<N3f1>(&mut sys_rng(), logs, &Sequential).map_err(|_| Error::TooFewDealings)?;
-            self.outcomes.insert(self.me.clone(), Digest::of("council outcome", &outcome.encode()).0);
+            self.outcomes.insert(self.me.clone(), Digest::of("council outcome", &outcome.encode()));
             self.keys = Some(Keys { outcome, share });
         }
         Ok(())
@@ -220,10 +218,10 @@ impl Founder {
 
     /// The keys, once every member has arrived at the same ones.
     fn agreed(&self) -> Option<&Keys> {
-        self.keys.as_ref().filter(|_| self.outcomes.len() == self.members)
+        self.keys.as_ref().filter(|_| self.outcomes.len() == self.members.get() as usize)
     }
 }
 
 fn dissent(peer: &Peer) -> Error {
-    Error::Dissent(PublicKey(commonware_codec::EncodeFixed::encode_fixed(peer)))
+    Error::Dissent(PublicKey(peer.encode_fixed()))
 }
