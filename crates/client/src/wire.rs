@@ -4,15 +4,20 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use ledgerline_committee::message::Envelope;
 use ledgerline_council::CertifiedBlock;
 use ledgerline_ledger::{CertifiedSnapshot, Entry, History, Position, Proved, Tip};
 use ledgerline_net::{CallError, Endpoint, Peer};
 
 /// What is sent without waiting for an answer. It may be lost.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// An entry on its way to the council.
     Post(Entry),
+    /// The sender has just started.
+    Hello,
+    /// From one worker to another.
+    Task(Envelope),
 }
 
 /// A request, and the type of its answer.
@@ -121,7 +126,9 @@ pub enum NoReply {
 
 /// Encodes anything for the wire or the disk.
 pub fn encode(value: &impl BorshSerialize) -> Bytes {
-    borsh::to_vec(value).expect("a vector accepts every write").into()
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or_default());
+    value.serialize(&mut bytes).expect("a vector accepts every write");
+    bytes.into()
 }
 
 /// Makes a call, and waits for its answer for as long as `patience`.

@@ -19,6 +19,9 @@ pub trait Host: Send + Sync + 'static {
     /// Takes a message. Its link is not read meanwhile, so a slow host slows the sender.
     fn message(&self, from: PublicKey, message: Bytes) -> BoxFuture<'_, ()>;
 
+    /// Learns that a link to `peer` has broken, or could not be made.
+    fn lost(&self, _peer: &PublicKey) {}
+
     /// Answers a request, in a task of its own, which is dropped if the caller gives up.
     fn request(self: Arc<Self>, from: PublicKey, request: Bytes) -> BoxFuture<'static, Bytes>;
 }

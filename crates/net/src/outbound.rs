@@ -76,6 +76,7 @@ impl Link {
             if let Err(error) = self.connection(&shared, peer).await {
                 tracing::debug!(peer = ?peer.key, address = %peer.address, %error, "link lost");
                 shared.dropped.fetch_add(self.abandon(error), Relaxed);
+                shared.host.lost(&peer.key);
                 sleep(REDIAL).await;
             }
             let mut links = lock(&shared.links);

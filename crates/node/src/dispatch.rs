@@ -7,11 +7,13 @@ use ledgerline_client::wire::{self, Call, Message, Probe, Request};
 use ledgerline_committee::PublicKey;
 use ledgerline_net::{BoxFuture, Host, Standing};
 
+use crate::tasks::Tasks;
 use crate::{Node, log};
 
 /// The parts of a node that peers talk to.
 pub(crate) struct Parts {
     pub node: Arc<Node>,
+    pub tasks: Arc<Tasks>,
 }
 
 impl Parts {
@@ -27,9 +29,12 @@ impl Parts {
     }
 
     /// The sender's link is not read until this returns. The sender's key is proved, but it may be anybody's.
-    async fn message(&self, _from: PublicKey, message: Message) {
+    async fn message(&self, from: PublicKey, message: Message, frame: Bytes) {
+        self.tasks.bench().hear(&from);
         match message {
             Message::Post(entry) => self.node.relay(&entry),
+            Message::Hello => {}
+            Message::Task(envelope) => self.tasks.deliver(from, envelope, frame),
         }
     }
 
@@ -60,9 +65,15 @@ impl Host for Dispatch {
     fn message(&self, from: PublicKey, bytes: Bytes) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             if let (Some(parts), Ok(message)) = (self.0.get(), borsh::from_slice(&bytes)) {
-                parts.message(from, message).await;
+                parts.message(from, message, bytes).await;
             }
         })
+    }
+
+    fn lost(&self, peer: &PublicKey) {
+        if let Some(parts) = self.0.get() {
+            parts.tasks.bench().miss(*peer);
+        }
     }
 
     fn request(self: Arc<Self>, from: PublicKey, bytes: Bytes) -> BoxFuture<'static, Bytes> {

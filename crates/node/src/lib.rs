@@ -9,6 +9,7 @@ mod log;
 mod node;
 mod run;
 pub mod seat;
+mod tasks;
 
 pub use folder::{Config, CouncilLinks, Folder, Lock};
 pub use node::Node;

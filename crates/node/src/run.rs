@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use ledgerline_client::files::FileError;
 use ledgerline_client::{Follower, Replica};
+use ledgerline_committee::Honest;
 use ledgerline_council::{Blocks, Council, GroupKey, Member};
 use ledgerline_ledger::Rejection;
 use ledgerline_net::Endpoint;
@@ -17,6 +18,7 @@ use tokio::task::JoinSet;
 use crate::dispatch::{Dispatch, Parts};
 use crate::log::{self, Log};
 use crate::seat::Seating;
+use crate::tasks::Tasks;
 use crate::{Config, Folder, Lock, Node};
 
 /// A process that was just killed holds its folder for a moment longer.
@@ -61,7 +63,8 @@ pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
     let listener = TcpListener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;
 
     let seating = Arc::new(Seating::new(node.clone()));
-    dispatch.0.get_or_init(|| Parts { node: node.clone() });
+    let parts =
+        dispatch.0.get_or_init(|| Parts { node: node.clone(), tasks: Tasks::new(node.clone(), Arc::new(Honest)) });
     node.follower.endpoint().listen(listener);
     let height = node.replica().current().tip.height;
     tracing::info!(id = %node.id(), %address, height, council = blocks.is_some(), "started");
@@ -70,6 +73,7 @@ pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
     tasks.spawn(log::follow(node.clone(), blocks));
     tasks.spawn(log::repair_histories(node.clone()));
     tasks.spawn(seating.clone().run());
+    tasks.spawn(parts.tasks.clone().attend());
     tasks.spawn(async move { node.join(vouch).await.map_err(NodeError::NotAdmitted) });
     while let Some(ended) = tasks.join_next().await {
         ended.map_err(|_| NodeError::Panicked)??;

@@ -35,11 +35,13 @@ impl Bench {
         self.opinion().absent.insert(node);
     }
 
-    pub(super) fn hear(&self, node: &PublicKey) {
+    /// Waits for a node again.
+    pub fn hear(&self, node: &PublicKey) {
         self.opinion().absent.remove(node);
     }
 
-    pub(super) fn is_expected(&self, node: &PublicKey) -> bool {
+    /// Whether a node is worth waiting for.
+    pub fn is_expected(&self, node: &PublicKey) -> bool {
         let opinion = self.opinion();
         !opinion.absent.contains(node) && !opinion.named.contains(node)
     }

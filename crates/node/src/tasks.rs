@@ -1,0 +1,231 @@
+//! Gives each of the node's [`Worker`]s its messages, its clock and a thread to compute on.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_client::wire::Message;
+use ledgerline_committee::message::Envelope;
+use ledgerline_committee::{Bench, Committee, Conduct, Event, Host, Place, Program, PublicKey, Task, Verdict, Worker};
+use ledgerline_ledger::{Accusation, Entry, Rejection, Snapshot};
+use ledgerline_sharing::{Digest, Seed};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::{Node, NodeError, blocking, lock};
+
+/// A few slow round trips. It decides only how soon a silent member is worked around.
+const TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a worker that is no longer wanted goes on serving the attempts that it is in.
+const LINGER: Duration = Duration::from_secs(4);
+/// Messages from one place that may wait for one worker. Their bytes count against the sender's link meanwhile.
+const INBOX: usize = 1024;
+/// Results that may wait for their owner. A lying conductor can cause any number, so further ones are dropped.
+const REPORTS: usize = 16;
+
+/// The node's workers.
+pub(crate) struct Tasks {
+    node: Arc<Node>,
+    host: Host,
+    routes: Mutex<HashMap<(Digest, Place), Arc<Route>>>,
+}
+
+struct Route {
+    task: Arc<Task>,
+    inbox: mpsc::UnboundedSender<Delivery>,
+    /// For each place, its room in the inbox.
+    room: Vec<Arc<Semaphore>>,
+}
+
+struct Delivery {
+    from: PublicKey,
+    envelope: Envelope,
+    _held: (OwnedSemaphorePermit, Bytes),
+}
+
+/// What a worker tells its owner. See [`Event`].
+pub(crate) enum Report<O> {
+    Done { name: Digest, output: O },
+    Lacking,
+    Inconclusive,
+}
+
+/// A worker at work. Keep it after its result, for other members may need it to get theirs.
+pub(crate) struct Running<O> {
+    reports: mpsc::Receiver<Report<O>>,
+    again: watch::Sender<()>,
+}
+
+impl<O> Running<O> {
+    /// The next report.
+    pub async fn next(&mut self) -> Report<O> {
+        match self.reports.recv().await {
+            Some(report) => report,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Has the worker conduct, in its turn, until it gets another result.
+    pub fn conduct(&self) {
+        self.again.send_replace(());
+    }
+}
+
+impl Tasks {
+    pub fn new(node: Arc<Node>, conduct: Arc<dyn Conduct>) -> Arc<Self> {
+        let host = Host { keys: node.keys().clone(), bench: Bench::default(), conduct, timeout: TIMEOUT };
+        Arc::new(Self { node, host, routes: Mutex::default() })
+    }
+
+    /// The node's opinion of the others.
+    pub fn bench(&self) -> &Bench {
+        &self.host.bench
+    }
+
+    /// How many members that seem to be alive come before this one, in an order that `occasion` picks. When one member
+    /// is enough to do something, each waits in proportion to this.
+    pub fn turn(&self, committee: &Committee, occasion: &Digest) -> u32 {
+        let order = committee.members.iter().cycle().skip(usize::from(occasion.0[0])).take(committee.n());
+        let before = order.take_while(|member| member.id != self.node.id());
+        before.filter(|member| self.bench().is_expected(&member.id)).count() as u32
+    }
+
+    /// Takes up a place in a task, and works until there is a result.
+    pub fn start<P: Program>(self: &Arc<Self>, task: Arc<Task>, place: Place, program: P) -> Running<P::Output> {
+        let running = self.stand_by(task, place, program);
+        running.conduct();
+        running
+    }
+
+    /// Takes up a place in a task, but only joins the attempts of others until told to [conduct](Running::conduct).
+    pub fn stand_by<P: Program>(self: &Arc<Self>, task: Arc<Task>, place: Place, program: P) -> Running<P::Output> {
+        let ((inbox, deliveries), (reporter, reports)) = (mpsc::unbounded_channel(), mpsc::channel(REPORTS));
+        let (again, orders) = watch::channel(());
+        let room = (0..task.places()).map(|_| Arc::new(Semaphore::new(INBOX))).collect();
+        let (address, route) = ((task.id(), place), Arc::new(Route { task: task.clone(), inbox, room }));
+        lock(&self.routes).insert(address, route.clone());
+
+        let tasks = self.clone();
+        tokio::spawn(async move {
+            let host = tasks.host.clone();
+            let mut worker = blocking(move || Worker::new(task, place, program, host, &Seed::fresh())).await;
+            worker.stand_by();
+            let driver = Driver { tasks: tasks.clone(), worker, reporter, origin: Instant::now() };
+            driver.run(deliveries, orders).await;
+            let mut routes = lock(&tasks.routes);
+            if routes.get(&address).is_some_and(|current| Arc::ptr_eq(current, &route)) {
+                routes.remove(&address);
+            }
+        });
+        Running { reports, again }
+    }
+
+    /// Hands a message to its worker. If there is none yet, the sender will say it again. `frame` is kept until then.
+    pub fn deliver(&self, from: PublicKey, envelope: Envelope, frame: Bytes) {
+        let Some(route) = lock(&self.routes).get(&(envelope.task, envelope.to)).cloned() else { return };
+        if route.task.member(envelope.from).is_some_and(|member| member.id == from)
+            && let Ok(room) = route.room[envelope.from].clone().try_acquire_owned()
+        {
+            _ = route.inbox.send(Delivery { from, envelope, _held: (room, frame) });
+        }
+    }
+
+    /// Keeps the bench in step with the log's verdicts, and tells fellow members to wait for this node again.
+    pub async fn attend(self: Arc<Self>) -> Result<(), NodeError> {
+        let current = self.node.caught_up().await;
+        let fellows = current.state.seats_of(self.node.id()).flat_map(|(partition, _)| &partition.committee.members);
+        fellows.for_each(|member| self.node.send(&member.id, &Message::Hello));
+        let mut known = 0;
+        loop {
+            let more = |current: &Arc<Snapshot>| (current.state.verdicts().len() > known).then(|| current.clone());
+            let current = self.node.replica().until(more).await;
+            current.state.verdicts()[known..].iter().for_each(|named| _ = self.bench().name(named.node));
+            known = current.state.verdicts().len();
+        }
+    }
+
+    /// Puts a verdict in the log, unless somebody earlier in turn has by then.
+    async fn accuse(self: Arc<Self>, verdict: Arc<Verdict>) {
+        let Some(&culprit) = verdict.task.member(verdict.culprit) else { return };
+        tracing::warn!(node = %culprit.id, "caught a liar");
+        sleep(TIMEOUT * self.turn(&verdict.task.committee, &verdict.task.work)).await;
+        if self.node.replica().current().state.verdicts().iter().all(|named| named.node != culprit.id) {
+            match self.node.submit(&Entry::Verdict(Accusation(verdict))).await {
+                Ok(_) | Err(Rejection::Repeated) => {}
+                Err(rejection) => tracing::error!(node = %culprit.id, %rejection, "the log refused a verdict"),
+            }
+        }
+    }
+}
+
+struct Driver<P: Program> {
+    tasks: Arc<Tasks>,
+    worker: Worker<P>,
+    reporter: mpsc::Sender<Report<P::Output>>,
+    origin: Instant,
+}
+
+impl<P: Program> Driver<P> {
+    async fn run(mut self, mut deliveries: mpsc::UnboundedReceiver<Delivery>, mut orders: watch::Receiver<()>) {
+        let (mut due, mut end) = (self.origin, None);
+        while end.is_none_or(|end| Instant::now() < end) {
+            let first = tokio::select! {
+                biased;
+                order = orders.changed(), if end.is_none() => {
+                    match order {
+                        Ok(()) => self.worker.again(),
+                        Err(_unwanted) => {
+                            self.worker.rest();
+                            end = Some(Instant::now() + LINGER);
+                        }
+                    }
+                    None
+                }
+                delivery = deliveries.recv() => delivery,
+                () = sleep_until(end.map_or(due, |end| due.min(end))) => None,
+            };
+            (self, deliveries, due) = blocking(move || {
+                let due = self.work(first, &mut deliveries);
+                (self, deliveries, due)
+            })
+            .await;
+        }
+    }
+
+    /// Feeds the worker what has arrived, before it looks at its clocks. Returns when to come back.
+    fn work(&mut self, first: Option<Delivery>, deliveries: &mut mpsc::UnboundedReceiver<Delivery>) -> Instant {
+        let mut next = first;
+        for _ in 0..INBOX {
+            if let Some(Delivery { from, envelope, _held }) = next.take().or_else(|| deliveries.try_recv().ok()) {
+                self.worker.receive(self.origin.elapsed(), &from, envelope);
+                self.pass_on_events();
+                continue;
+            }
+            let now = self.origin.elapsed();
+            let due = self.worker.tick(now);
+            self.pass_on_events();
+            if due > now {
+                return self.origin + due;
+            }
+        }
+        // A flood must not keep the clocks from being read.
+        let due = self.worker.tick(self.origin.elapsed());
+        self.pass_on_events();
+        self.origin + due
+    }
+
+    fn pass_on_events(&mut self) {
+        let tasks = &self.tasks;
+        while let Some(event) = self.worker.next_event() {
+            match event {
+                Event::Send(to, envelope) if to == tasks.node.id() => tasks.deliver(to, envelope, Bytes::new()),
+                Event::Send(to, envelope) => tasks.node.send(&to, &Message::Task(envelope)),
+                Event::Verdict(verdict) => drop(tokio::spawn(tasks.clone().accuse(verdict.into()))),
+                Event::Done { name, output } => _ = self.reporter.try_send(Report::Done { name, output }),
+                Event::Lacking => _ = self.reporter.try_send(Report::Lacking),
+                Event::Inconclusive => _ = self.reporter.try_send(Report::Inconclusive),
+            }
+        }
+    }
+}
