@@ -70,8 +70,7 @@ pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
     tracing::info!(id = %node.id(), %address, height, council = blocks.is_some(), "started");
 
     let mut tasks = JoinSet::new();
-    tasks.spawn(log::follow(node.clone(), blocks));
-    tasks.spawn(log::repair_histories(node.clone()));
+    tasks.spawn(log::run(node.clone(), blocks));
     tasks.spawn(seating.clone().run());
     tasks.spawn(parts.tasks.clone().attend());
     tasks.spawn(async move { node.join(vouch).await.map_err(NodeError::NotAdmitted) });

@@ -52,10 +52,6 @@ impl Frames {
         self.file.set_len(0)
     }
 
-    pub fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
-    }
-
     fn end(&self) -> u64 {
         self.ends.last().copied().unwrap_or(0)
     }

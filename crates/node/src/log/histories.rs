@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Mutex;
@@ -94,12 +95,16 @@ impl Histories {
         proofs.unwrap_or_default()
     }
 
+    /// Waits until all that was appended is on disk, without holding up further appends.
     pub fn sync(&self) -> io::Result<()> {
-        for book in lock(&self.books).values_mut().filter(|book| book.unsynced) {
-            book.records.sync()?;
-            book.unsynced = false;
-        }
-        Ok(())
+        let unsynced = |(&history, book): (&History, &mut Book)| std::mem::take(&mut book.unsynced).then_some(history);
+        let histories: Vec<_> = lock(&self.books).iter_mut().filter_map(unsynced).collect();
+        let synced = histories.iter().try_for_each(|&history| File::open(self.path(history))?.sync_data());
+        synced.inspect_err(|_| lock(&self.books).values_mut().for_each(|book| book.unsynced = true))
+    }
+
+    fn path(&self, history: History) -> PathBuf {
+        self.folder.join(format!("history-{history}"))
     }
 
     fn with_book<T>(&self, history: History, work: impl FnOnce(&mut Book) -> io::Result<T>) -> Option<T> {
@@ -112,8 +117,7 @@ impl Histories {
 
     fn open(&self, history: History) -> io::Result<Book> {
         let mut tree = Tree::default();
-        let path = self.folder.join(format!("history-{history}"));
-        let records = Frames::open(&path, |record: Record| tree.push(record.leaf()))?;
+        let records = Frames::open(&self.path(history), |record: Record| tree.push(record.leaf()))?;
         Ok(Book { records, tree, unsynced: true })
     }
 }

@@ -9,7 +9,9 @@ mod histories;
 mod serve;
 mod snapshots;
 mod tail;
+mod upkeep;
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
@@ -17,16 +19,19 @@ use ledgerline_client::files::{self, FileError};
 use ledgerline_client::wire::{self, Update};
 use ledgerline_client::{BadUpdate, Replica, Step};
 use ledgerline_committee::PublicKey;
-use ledgerline_council::CertifiedBlock;
+use ledgerline_council::{Blocks, CertifiedBlock};
 use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, History, Network, State};
+use tokio::sync::{Notify, Semaphore};
 
-pub(crate) use self::follow::{follow, repair_histories};
 use self::frames::Frames;
 use self::histories::Histories;
 pub(crate) use self::serve::{serve_records, serve_update};
 use self::snapshots::Candidates;
 use self::tail::Tail;
-use crate::lock;
+use crate::{Node, NodeError, lock};
+
+/// How many callers' records are read at once. Anybody may ask, and must not get a thread for it.
+const READERS: usize = 2;
 
 /// What a node keeps of the log, besides the state.
 pub(crate) struct Log {
@@ -35,6 +40,8 @@ pub(crate) struct Log {
     /// Held by whoever moves the replica.
     writer: Mutex<Writer>,
     tail: Mutex<Tail>,
+    unsaved: Notify,
+    readers: Arc<Semaphore>,
     pub histories: Histories,
 }
 
@@ -54,7 +61,15 @@ impl Log {
         frames.clear().map_err(FileError::at(&blocks_path))?;
 
         let writer = Mutex::new(Writer { blocks: frames, candidates: Candidates::default() });
-        let log = Self { me, snapshot_path, writer, tail: Mutex::default(), histories: Histories::new(folder) };
+        let log = Self {
+            me,
+            snapshot_path,
+            writer,
+            tail: Mutex::default(),
+            unsaved: Notify::new(),
+            readers: Arc::new(Semaphore::new(READERS)),
+            histories: Histories::new(folder),
+        };
         for update in [Update { snapshot, ..Update::default() }, Update { blocks, ..Update::default() }] {
             if let Err(error) = log.take(replica, update) {
                 tracing::warn!(%error, "part of the log on disk is unusable, and will be fetched again");
@@ -69,7 +84,7 @@ impl Log {
         let verified = replica.verify(update)?;
         if let Some((certified, snapshot)) = verified.snapshot {
             tracing::info!(height = snapshot.tip.height, position = %snapshot.state.position(), "starting from a snapshot");
-            self.rest_on(&mut writer, certified);
+            self.rest_on(certified);
             replica.publish(snapshot.into());
         }
         verified.blocks.into_iter().for_each(|block| _ = self.apply(&mut writer, replica, block));
@@ -91,7 +106,7 @@ impl Log {
         let certified = writer.candidates.endorse(replica.network(), &step.endorsements);
         let due = step.reached.is_due(previous).then(|| writer.candidates.add(&step.reached));
         replica.publish(step);
-        certified.into_iter().for_each(|certified| self.rest_on(writer, certified));
+        certified.into_iter().for_each(|certified| self.rest_on(certified));
         due
     }
 
@@ -110,18 +125,30 @@ impl Log {
         partitions.map(|partition| History::Partition(partition.id)).chain([History::Public]).collect()
     }
 
-    /// Makes a certified snapshot the one to start from, and lets go of the blocks before it.
-    fn rest_on(&self, writer: &mut Writer, snapshot: CertifiedSnapshot) {
-        let snapshot = Arc::new(snapshot);
-        let later = lock(&self.tail).rest_on(snapshot.clone());
+    /// Makes a certified snapshot the one to start from. It is saved in the background, so no block waits for the disk.
+    fn rest_on(&self, snapshot: CertifiedSnapshot) {
+        lock(&self.tail).rest_on(snapshot);
+        self.unsaved.notify_one();
+    }
+
+    /// Writes the last snapshot, and lets go of the blocks before it.
+    fn save_snapshot(&self) -> io::Result<()> {
+        let Some(snapshot) = lock(&self.tail).snapshot() else { return Ok(()) };
         // The records must be safe before the blocks that they came from are gone.
-        let saved = self.histories.sync().and_then(|()| {
-            files::replace(&self.snapshot_path, &wire::encode(&*snapshot)).map_err(|error| error.source)?;
-            writer.blocks.clear()?;
-            later.iter().try_for_each(|block| writer.blocks.append(block))
-        });
-        if let Err(error) = saved {
-            tracing::warn!(%error, "cannot write a snapshot");
-        }
+        self.histories.sync()?;
+        files::replace(&self.snapshot_path, &wire::encode(&*snapshot)).map_err(|error| error.source)?;
+        let mut writer = lock(&self.writer);
+        let later: Vec<_> = lock(&self.tail).after(snapshot.height).cloned().collect();
+        writer.blocks.clear()?;
+        later.iter().try_for_each(|block| writer.blocks.append(block))
+    }
+}
+
+/// Follows the log, and keeps the disk in step with it, until this node's seat on the council fails.
+pub(crate) async fn run(node: Arc<Node>, council: Option<Blocks>) -> Result<(), NodeError> {
+    tokio::select! {
+        () = follow::follow(&node, council) => Err(ledgerline_council::Error::Crashed.into()),
+        never = upkeep::repair_histories(&node) => match never {},
+        never = upkeep::save_snapshots(&node) => match never {},
     }
 }

@@ -19,5 +19,6 @@ pub async fn serve_records(node: Arc<Node>, request: Records) -> Vec<Proved> {
     if !node.log.kept(node.network(), &node.replica().current().state).contains(&request.history) {
         return Vec::new();
     }
-    blocking(move || node.log.histories.prove(request)).await
+    let turn = node.log.readers.clone().acquire_owned().await;
+    blocking(move || turn.map(|_turn| node.log.histories.prove(request)).unwrap_or_default()).await
 }

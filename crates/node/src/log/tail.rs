@@ -43,27 +43,33 @@ impl Tail {
         self.blocks.push_back(block);
     }
 
-    /// Takes a newer snapshot, and returns the blocks after it.
-    pub fn rest_on(&mut self, snapshot: Arc<CertifiedSnapshot>) -> Vec<CertifiedBlock> {
+    /// Takes a newer snapshot.
+    pub fn rest_on(&mut self, snapshot: CertifiedSnapshot) {
         if self.blocks.back().is_some_and(|last| height(last) < snapshot.height) {
             self.blocks.clear();
         }
         let covered = self.blocks.partition_point(|block| height(block) <= snapshot.height);
         let spare = within(SPARE_BYTES, self.blocks.range(..covered).rev()).take(SPARE_BLOCKS).count();
         self.blocks.drain(..covered - spare);
-        self.snapshot = Some(snapshot);
-        self.blocks.range(spare..).cloned().collect()
+        self.snapshot = Some(Arc::new(snapshot));
+    }
+
+    pub fn snapshot(&self) -> Option<Arc<CertifiedSnapshot>> {
+        self.snapshot.clone()
+    }
+
+    pub fn after(&self, after: u64) -> impl Iterator<Item = &CertifiedBlock> {
+        self.blocks.range(self.blocks.partition_point(|block| height(block) <= after)..)
     }
 
     pub fn update(&self, Follow { after, starting }: Follow) -> Update {
         let can_replay = self.blocks.front().is_some_and(|first| height(first) - 1 <= after);
         let snapshot = self.snapshot.as_deref().filter(|snapshot| snapshot.height > after && (starting || !can_replay));
         let after = snapshot.map_or(after, |snapshot| snapshot.height);
-        let first = self.blocks.partition_point(|block| height(block) <= after);
         Update {
             height: self.blocks.back().map(height).or(self.snapshot.as_ref().map(|it| it.height)).unwrap_or(0),
             snapshot: snapshot.cloned(),
-            blocks: within(UPDATE_BYTES, self.blocks.range(first..)).cloned().collect(),
+            blocks: within(UPDATE_BYTES, self.after(after)).cloned().collect(),
         }
     }
 }
