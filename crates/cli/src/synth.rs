@@ -7,6 +7,7 @@ use ledgerline_client::files::FileError;
 use ledgerline_trips::{Writer, synthesize};
 use serde_json::json;
 
+use crate::home::charter_path;
 use crate::{Failure, Lists, Options};
 
 #[derive(Args)]
@@ -28,7 +29,9 @@ pub struct Command {
 impl Command {
     pub fn run(self, options: &Options) -> anyhow::Result<()> {
         let schema = match (&options.network, &self.lists) {
-            (Some(_), Lists { cities: None, platforms: None }) => options.home()?.network().charter().schema.clone(),
+            (Some(dir), Lists { cities: None, platforms: None }) if charter_path(dir).exists() => {
+                options.home()?.network().charter().schema.clone()
+            }
             (_, lists) => lists.schema()?,
         };
         let mut writer = Writer::create(&self.out).map_err(FileError::at(&self.out)).map_err(Failure::bad_input)?;

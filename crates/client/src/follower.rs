@@ -37,12 +37,14 @@ pub struct Follower {
     endpoint: Endpoint,
     /// The nodes whose last answers were good.
     upstreams: watch::Sender<[Option<Peer>; 2]>,
+    /// Whether any answer has been good.
+    heard: watch::Sender<bool>,
 }
 
 impl Follower {
     /// A follower that hears nothing until it is [run](Self::run).
     pub fn new(replica: Replica, endpoint: Endpoint) -> Self {
-        Self { replica, endpoint, upstreams: watch::Sender::default() }
+        Self { replica, endpoint, upstreams: watch::Sender::default(), heard: watch::Sender::default() }
     }
 
     /// The state.
@@ -97,11 +99,16 @@ impl Follower {
                         break;
                     }
                     self.upstreams.send_modify(|upstreams| upstreams[slot] = Some(peer));
+                    self.heard.send_replace(true);
                     let tip = self.replica.current().tip;
+                    if tip.height > follow.after {
+                        pause = PAUSE;
+                    }
+                    // One that drips old blocks is left as surely as one that sends none.
                     if !is_fresh(tip) || (tip.height == follow.after && !starting) {
                         break;
                     }
-                    (starting, pause) = (false, PAUSE);
+                    starting = false;
                 }
                 self.upstreams.send_modify(|upstreams| upstreams[slot] = None);
                 sleep(pause).await;
@@ -110,10 +117,9 @@ impl Follower {
         }
     }
 
-    /// Waits until some node answers, and is not behind this follower.
+    /// Waits until some node has answered that was not behind this follower.
     pub async fn heard(&self) {
-        let mut upstreams = self.upstreams.subscribe();
-        _ = upstreams.wait_for(|upstreams| upstreams.iter().any(Option::is_some)).await;
+        _ = self.heard.subscribe().wait_for(|&heard| heard).await;
     }
 
     /// Sends an entry towards the council, once. When `widely`, or without upstreams, it also goes straight to some

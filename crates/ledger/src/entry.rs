@@ -125,6 +125,9 @@ impl Rejection {
     /// Whether a state that is merely behind could give this for a good entry.
     pub fn may_pass(self) -> bool {
         use Rejection::*;
-        matches!(self, UnknownAnalyst | NoCommittees | UnknownPartition(_) | Premature | UnknownVersion(_) | NotRunning)
+        matches!(
+            self,
+            UnknownAnalyst | NoCommittees | UnknownPartition(_) | Premature | UnknownVersion(_) | NotRunning | Expired
+        )
     }
 }

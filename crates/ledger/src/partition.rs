@@ -136,6 +136,8 @@ impl Partition {
         let digest = batch.digest(network);
         if digest == self.head {
             return Err(Rejection::Repeated);
+        } else if batch.number > self.extent.batches {
+            return Err(Rejection::Premature);
         } else if (batch.number, batch.previous) != (self.extent.batches, self.head) {
             return Err(Rejection::NotTheSuccessor);
         } else if !batch.uploads.iter().all(|upload| self.covers(&upload.driver)) {
@@ -171,7 +173,9 @@ impl Partition {
 
     pub(crate) fn reshare(&mut self, at: Position, resharing: &Resharing, by: Seats) -> Result<(), Rejection> {
         let numbers = || resharing.sharings.iter().map(|(number, _)| *number);
-        if resharing.previous != self.reshared {
+        if resharing.previous > self.reshared {
+            return Err(Rejection::Premature);
+        } else if resharing.previous < self.reshared {
             return Err(Rejection::Outdated);
         } else if resharing.sharings.is_empty() || !numbers().is_sorted_by(|a, b| a < b) {
             return Err(Rejection::Malformed);

@@ -74,3 +74,24 @@ fn a_client_refuses_a_log_that_has_stood_still_for_an_epoch() {
     network.signal(Signal::CONT, &[0, 1]);
     network.status();
 }
+
+#[test]
+fn a_log_that_has_stood_still_for_less_than_an_epoch_is_shown_with_a_warning() {
+    let network = Cooperative::up("--nodes 4 --committee 4");
+    network.kill(&[0, 1]);
+    let status = || network.run(&["status", "--timeout", "60s"]);
+    eventually("status warns", || status().stderr.contains("no quorum"));
+    (0..2).for_each(|_| assert_eq!(status().ok()[0]["epoch"], 1));
+}
+
+#[test]
+fn synthetic_trips_follow_their_seed() {
+    let folder = Cooperative::empty();
+    let synth = |seed| {
+        let file = folder.dir().join("trips.csv");
+        folder.run(&["synth", "--rows", "100", "--seed", seed, "--out", file.to_str().unwrap()]).ok();
+        fs::read_to_string(file).unwrap()
+    };
+    assert_eq!(synth("1").lines().count(), 101);
+    assert!(synth("1") == synth("1") && synth("1") != synth("2"));
+}

@@ -15,7 +15,7 @@ use rustix::process::Signal;
 
 use crate::harness::{Cooperative, in_time};
 
-async fn connect(network: &Cooperative) -> Client {
+pub async fn connect(network: &Cooperative) -> Client {
     let client = Client::start(network.home().network().clone(), &SigningKey::new(&Seed::fresh()), None);
     in_time("a client is ready", client.ready()).await;
     client

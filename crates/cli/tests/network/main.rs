@@ -3,3 +3,4 @@
 mod harness;
 mod local;
 mod log;
+mod verdicts;
