@@ -17,7 +17,7 @@ pub struct Moment {
 
 /// How a member behaves. Every method does nothing by default.
 pub trait Conduct: Send + Sync {
-    /// The member is about to deal, state or open `values`.
+    /// The member is about to deal, state or open `values`. The pads and blinds of a proof count as [`Purpose::Randoms`].
     fn uttering(&self, _at: Moment, _values: &mut [Fp]) {}
 
     /// The member has derived a challenge, which is the same at all members who share its view.

@@ -20,7 +20,8 @@ impl Context {
         let kit = if self.unproved.is_none() { Unproved::kit_len(crew.len()) } else { 0 };
         let mine = crew.contains(&self.place()).then(|| {
             let mut values = self.uttered(Purpose::Products, products.iter().flat_map(Product::evaluate).collect());
-            values.extend(self.coins.elements(kit));
+            let kit = self.coins.elements(kit);
+            values.extend(self.uttered(Purpose::Randoms, kit));
             values
         });
         let own_kit = mine.as_ref().map(|values| values[outputs..].to_vec());

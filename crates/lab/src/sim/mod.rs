@@ -64,6 +64,7 @@ struct Node<P: Program> {
     conduct: Arc<dyn Conduct>,
     tap: Option<Box<dyn Tap>>,
     next_tick: Option<Duration>,
+    salt: Option<u64>,
 }
 
 type Watcher = Box<dyn FnMut(Duration, &Envelope)>;
@@ -90,7 +91,7 @@ impl<P: Program> Sim<P> {
     /// Sets up a calm run in which everybody is honest and starts at time zero.
     pub fn new(cast: Cast, seed: &Seed, program: impl Fn(Place) -> P + 'static) -> Self {
         let places = cast.task.places();
-        let node = |_| Node { worker: None, conduct: Arc::new(Honest), tap: None, next_tick: None };
+        let node = |_| Node { worker: None, conduct: Arc::new(Honest), tap: None, next_tick: None, salt: None };
         let record = Record {
             results: (0..places).map(|_| Vec::new()).collect(),
             verdicts: Vec::new(),
@@ -119,6 +120,11 @@ impl<P: Program> Sim<P> {
     /// Sets how a place behaves from its next start.
     pub fn set_conduct(&mut self, place: Place, conduct: Arc<dyn Conduct>) {
         self.nodes[place].conduct = conduct;
+    }
+
+    /// Gives a place other coins from its next start, and leaves the schedule and everybody else's coins as they are.
+    pub fn reseed(&mut self, place: Place, salt: u64) {
+        self.nodes[place].salt = Some(salt);
     }
 
     /// Taps a place's links.
@@ -193,8 +199,8 @@ impl<P: Program> Sim<P> {
             Action::Start if node.worker.is_none() => {
                 let (keys, conduct) = (self.cast.keys[place].clone(), node.conduct.clone());
                 let host = Host { keys, conduct, bench: Bench::default(), timeout: TIMEOUT };
-                node.worker =
-                    Some(Worker::new(self.cast.task.clone(), place, (self.program)(place), host, &self.coins.seed()));
+                let seed = node.salt.iter().fold(self.coins.seed(), |seed, salt| seed.derive(salt));
+                node.worker = Some(Worker::new(self.cast.task.clone(), place, (self.program)(place), host, &seed));
             }
             Action::Tick if node.next_tick == Some(self.now) => node.next_tick = None,
             Action::Start | Action::Tick => return,

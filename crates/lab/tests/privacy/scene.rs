@@ -1,0 +1,164 @@
+//! One protocol, run again and again in the simulator with only the input and the honest members' coins changing.
+//!
+//! The corrupt members' coins and input shares, the challenges and the schedule are all independent of the input, so
+//! views that are alike with those held still are alike. Holding them still is what makes most of a view affine.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex};
+
+use ledgerline_committee::note::Purpose;
+use ledgerline_committee::{Conduct, Moment, Place};
+use ledgerline_lab::liar::{Attack, Liar, LyingTap};
+use ledgerline_lab::sim::{Cast, Script, Sim, Step, TIMEOUT};
+use ledgerline_sharing::polynomial::{Point, interpolate};
+use ledgerline_sharing::{Digest, Field, Fp, Prg, Seed, Shares};
+
+use crate::likeness::{Leak, Lens, compare};
+use crate::view::Wiretap;
+
+const SEED: Seed = Seed([9; 32]);
+
+/// Changes what a member utters.
+pub type Twist = fn(&mut [Fp]);
+
+pub const ADD_ONE: Twist = |values| values[0] += Fp::ONE;
+pub const ZERO: Twist = |values| values.fill(Fp::ZERO);
+
+/// Where on the first plan's roll the corrupt of a committee are.
+#[derive(Clone, Copy)]
+pub enum Seated {
+    /// The conductor and more of the crew; or senders who deal their shares.
+    First,
+    /// Outside the crew; or senders who deal only fingerprints.
+    Last,
+}
+
+#[derive(Clone, Copy)]
+pub struct Scene<'a> {
+    pub n: usize,
+    pub run: Step<Shares, ()>,
+    /// Where the t corrupt members are.
+    pub members: Seated,
+    /// Where t more are among the senders, if there are senders.
+    pub senders: Option<Seated>,
+    /// Whether t senders are gone, and t+1 holders will do.
+    pub rescuing: bool,
+    /// What the corrupt do to what they utter.
+    pub lie: &'a [(Purpose, Twist)],
+    /// Whether they also say that their parcels never came, and then that they are unusable.
+    pub accusing: bool,
+    /// Whether that must get somebody named, which shows that the scene does what it says.
+    pub ends_in_a_verdict: bool,
+    /// A planted leak: what the honest do to what they utter.
+    pub flaw: &'a [(Purpose, Twist)],
+    pub lens: Lens,
+    /// Whether the view includes the pads that are never used.
+    pub whole: bool,
+}
+
+impl Scene<'_> {
+    /// A committee in which t of the crew are curious.
+    pub fn new(n: usize, run: Step<Shares, ()>) -> Self {
+        let (lie, flaw, rescuing, accusing, ends_in_a_verdict, whole) = Default::default();
+        let (members, lens) = (Seated::First, Lens::LINEAR);
+        Self { n, run, members, senders: None, rescuing, lie, accusing, ends_in_a_verdict, flaw, lens, whole }
+    }
+
+    /// Whether the corrupt can tell two inputs apart.
+    pub fn compare(&self, inputs: &[Vec<Fp>; 2]) -> Result<(), Leak> {
+        let (cast, corrupt) = self.cast(&inputs[0]);
+        let shares = inputs.each_ref().map(|input| share(&cast, &corrupt, input));
+        compare(self.lens, |input, salt| {
+            let (wiretap, traffic) = self.play(&cast, &corrupt, &shares[input], salt);
+            let mut view = wiretap.view(self.whole);
+            view.traffic = traffic;
+            view
+        })
+    }
+
+    /// The record of one run.
+    pub fn once(&self, input: &[Fp]) -> Wiretap {
+        let (cast, corrupt) = self.cast(input);
+        self.play(&cast, &corrupt, &share(&cast, &corrupt, input), 0).0
+    }
+
+    /// The cast and its corrupt places, which a rehearsal finds.
+    fn cast(&self, input: &[Fp]) -> (Cast, Vec<Place>) {
+        let cast = Cast::with_senders(self.n, self.senders.map_or(0, |_| self.n), &SEED);
+        let rehearsal = self.play(&cast, &[], &cast.share(input, &mut Prg::new(&SEED)), 0).0;
+        let (plan, t) = (&rehearsal.plans[0].1, cast.task.committee.t());
+        let pick = |seated, roll: Vec<Place>| match seated {
+            Seated::First => roll[..t].to_vec(),
+            Seated::Last => roll[roll.len() - t..].to_vec(),
+        };
+        let senders = self.senders.map(|seated| pick(seated, plan.senders(&cast.task))).unwrap_or_default();
+        let corrupt = [pick(self.members, plan.members(&cast.task)), senders].concat();
+        (cast, corrupt)
+    }
+
+    fn play(&self, cast: &Cast, corrupt: &[Place], shares: &[Shares], salt: u64) -> (Wiretap, Digest) {
+        let (shares, Self { run, rescuing, n, .. }) = (shares.to_vec(), *self);
+        let mut sim =
+            Sim::new(cast.clone(), &SEED, move |place| Script { rescuing, ..Script::new(shares[place].clone(), run) });
+        let challenges = Arc::<Mutex<_>>::default();
+        for place in 0..cast.task.places() {
+            let twists = if corrupt.contains(&place) { self.lie } else { self.flaw }.to_vec();
+            sim.set_conduct(place, Arc::new(Actor { twists, challenges: challenges.clone() }));
+            if !corrupt.contains(&place) {
+                sim.reseed(place, salt);
+            } else if self.accusing {
+                let (liar, keys) = (Liar::new(Attack::FalseAccuser, 1, SEED), cast.keys[place].clone());
+                sim.set_tap(place, LyingTap::new(liar, cast.task.clone(), place, keys, corrupt.to_vec()));
+            }
+        }
+        (n..n + n / 3).filter(|_| rescuing).for_each(|place| sim.keep_away(place));
+        let wiretap = Rc::new(RefCell::new(Wiretap::new(cast.clone(), corrupt.to_vec())));
+        let tapping = wiretap.clone();
+        sim.watch(move |_, envelope| tapping.borrow_mut().hear(envelope));
+
+        let honest = Vec::from_iter((0..n).filter(|place| !corrupt.contains(place)));
+        assert!(sim.finish(&honest, TIMEOUT * 1000));
+        sim.run_for(TIMEOUT / 4);
+        assert_eq!(!sim.record.verdicts.is_empty(), self.ends_in_a_verdict && !corrupt.is_empty());
+        let traffic = sim.record.trace;
+        drop(sim);
+        (Rc::into_inner(wiretap).expect("the simulator is gone").into_inner(), traffic)
+    }
+}
+
+/// The one sharing of `input` that gives the corrupt the shares that they always have.
+fn share(cast: &Cast, corrupt: &[Place], input: &[Fp]) -> Vec<Shares> {
+    let (n, mut coins) = (cast.task.source().n(), Prg::new(&SEED));
+    let first = cast.task.places() - n;
+    let seats: Vec<_> = corrupt.iter().filter_map(|place| place.checked_sub(first)).collect();
+    // A sharing is the input plus x times a polynomial of degree below t, which t shares fix.
+    let slope = |seat| {
+        let over_x = Point::seat(seat).x().inverse().expect("no seat is at zero");
+        (seat, (Shares::from(coins.elements(input.len())) - input) * over_x)
+    };
+    let slopes: Vec<_> = seats.into_iter().map(slope).collect();
+    let at = |point: Point| Shares::from(interpolate(&slopes, point)) * point.x() + input;
+    vec![Shares::default(); first].into_iter().chain((0..n).map(Point::seat).map(at)).collect()
+}
+
+struct Actor {
+    twists: Vec<(Purpose, Twist)>,
+    /// The real challenges of this run, in the order in which anybody first derived them.
+    challenges: Arc<Mutex<Vec<Seed>>>,
+}
+
+impl Conduct for Actor {
+    fn uttering(&self, at: Moment, values: &mut [Fp]) {
+        self.twists.iter().filter(|twist| twist.0 == at.purpose).for_each(|twist| twist.1(values));
+    }
+
+    /// Challenges that were equal stay equal, and those that differed still differ.
+    fn challenged(&self, challenge: &mut Seed) {
+        let mut known = self.challenges.lock().unwrap();
+        if !known.contains(challenge) {
+            known.push(challenge.clone());
+        }
+        *challenge = SEED.derive(&known.iter().position(|seed| seed == challenge));
+    }
+}

@@ -1,0 +1,89 @@
+//! What equations cannot see: a mask or a coin that takes every value, but not evenly.
+
+use ledgerline_committee::gadget::{self, Masks};
+use ledgerline_committee::note::Purpose;
+use ledgerline_lab::sim::Step;
+use ledgerline_sharing::{Field, Fp, Shares};
+
+use crate::scene::Scene;
+use crate::view::Wiretap;
+
+const COUNT: usize = 600;
+
+/// Pearson's test on every four neighbouring bits. With 15 degrees of freedom, 70 is passed once in 2·10^8 times.
+fn looks_uniform(elements: &[Fp]) -> bool {
+    assert!(elements.len() >= COUNT);
+    (0..=60).all(|shift| {
+        let (mut counts, expected) = ([0.0; 16], elements.len() as f64 / 16.0);
+        elements.iter().for_each(|element| counts[(element.value() >> shift) as usize % 16] += 1.0);
+        counts.iter().map(|count: &f64| (count - expected).powi(2) / expected).sum::<f64>() < 70.0
+    })
+}
+
+/// Runs a protocol on many copies of one value.
+fn run_on(value: u64, run: Step<Shares, ()>) -> Wiretap {
+    Scene::new(4, run).once(&[Fp::new(value); COUNT])
+}
+
+#[test]
+fn all_that_a_comparison_opens_is_uniform_and_so_are_the_coins_behind_it() {
+    for value in [0, (1 << 20) - 1] {
+        let run = run_on(value, |values, cx| {
+            Box::pin(async move {
+                let mut masks = Masks::new(cx, COUNT).await?;
+                gadget::is_negative(cx, values, 20, &mut masks).await.map(drop)
+            })
+        });
+        // The bits' squares, the test of the masks' range, and the masked values.
+        let opened = run.opened(Purpose::Values);
+        assert!(opened.len() == 3 && opened.iter().all(|step| looks_uniform(step)));
+        for dealt in run.dealings(Purpose::Randoms) {
+            assert!(looks_uniform(&dealt.values()) && dealt.shares.values().all(|shares| looks_uniform(shares)));
+        }
+    }
+}
+
+#[test]
+fn pads_and_blinds_are_uniform() {
+    let run = run_on(0, |values, cx| {
+        Box::pin(async move {
+            for _ in 0..3 {
+                let square = cx.times(&values[..1], &values[..1]).await?;
+                cx.open(&square).await?;
+            }
+            Ok(())
+        })
+    });
+    assert!(looks_uniform(&Vec::from_iter(
+        run.dealings(Purpose::Products).flat_map(|dealt| dealt.values().split_off(1))
+    )));
+}
+
+/// Splits values under masks whose bits have been tampered with. Returns whether the masked values look uniform.
+fn masked_evenly(run: Step<Shares, ()>) -> bool {
+    looks_uniform(run_on(0, run).opened(Purpose::Values).last().unwrap())
+}
+
+#[test]
+fn a_mask_that_is_one_bit_short_is_a_leak() {
+    assert!(!masked_evenly(|values, cx| {
+        Box::pin(async move {
+            let mut bits = gadget::random_bits(cx, 63 * COUNT).await?.pieces(63);
+            bits.push(Shares::constant(Fp::ZERO, COUNT));
+            let mut masks = Masks::from_bits(cx, bits).await?;
+            gadget::split(cx, values, 1, &mut masks).await.map(drop)
+        })
+    }));
+}
+
+#[test]
+fn a_mask_with_one_loaded_bit_is_a_leak() {
+    assert!(!masked_evenly(|values, cx| {
+        Box::pin(async move {
+            let mut bits = gadget::random_bits(cx, 64 * COUNT).await?.pieces(64);
+            bits[5] = cx.times(&bits[5], &bits[40]).await?;
+            let mut masks = Masks::from_bits(cx, bits).await?;
+            gadget::split(cx, values, 1, &mut masks).await.map(drop)
+        })
+    }));
+}
