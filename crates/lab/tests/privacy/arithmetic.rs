@@ -111,6 +111,11 @@ fn handovers_and_verdicts_show_a_false_accuser_nothing() {
     assert_eq!(scene.compare(&factors()), Ok(()));
 }
 
+#[test]
+fn a_witness_learns_nothing_by_demanding_the_parcels_of_others() {
+    assert_eq!(Scene { demanding: true, ..Scene::new(4, INNER_PRODUCT) }.compare(&factors()), Ok(()));
+}
+
 /// What comes of it if the honest do this to their pads and blinds.
 fn with_kits(flaw: Twist) -> Result<(), Leak> {
     Scene { flaw: &[(Purpose::Randoms, flaw)], ..Scene::new(4, INNER_PRODUCT) }.compare(&vectors())

@@ -7,7 +7,7 @@ use ledgerline_sharing::{Field, Fp, Prg, Seed, Shares};
 
 use crate::elements;
 use crate::likeness::{Leak, Lens};
-use crate::scene::{Scene, Seated, ZERO};
+use crate::scene::{Scene, Seated, ZERO, load_dice};
 
 const ZERO_TEST: Step<Shares, ()> = |values, cx| Box::pin(async { gadget::open_is_zero(cx, values).await.map(drop) });
 
@@ -86,8 +86,52 @@ fn the_driver_test_shows_neither_how_few_nor_how_many() {
     assert_eq!(scene.compare(&[power_sums([&[], &[1, 1, 1]]), power_sums([&[40, 3], &[9, 1, 200, 4, 4]])]), Ok(()));
 }
 
+/// A random bit is the sign of a root, which no equation of low degree in the view would give away. So here the root is
+/// the secret: the crew's dice are loaded to give r in one scene and -r in the other.
+fn signs_are_alike(run: Step<Shares, ()>) -> Result<(), Leak> {
+    let scene = Scene { lie: &[(Purpose::Randoms, ZERO)], ..Scene::new(4, run) };
+    let plus = Scene { flaw: &[(Purpose::Randoms, |dice| load_dice(dice, Fp::HALF))], ..scene };
+    let minus = Scene { flaw: &[(Purpose::Randoms, |dice| load_dice(dice, -Fp::HALF))], ..scene };
+    plus.compare_with(&minus, &Default::default())
+}
+
 #[test]
-fn a_comparison_shows_nothing_but_its_answer() {
+fn making_a_random_bit_does_not_show_which_it_is() {
+    assert_eq!(signs_are_alike(|_, cx| Box::pin(async { gadget::random_bits(cx, 1).await.map(drop) })), Ok(()));
+}
+
+#[test]
+fn an_opened_root_is_a_leak() {
+    let leak = signs_are_alike(|_, cx| {
+        Box::pin(async move {
+            let root = cx.random(1).await?;
+            cx.open(&root).await.map(drop)
+        })
+    });
+    assert_eq!(leak, Err(Leak::Equation(1)));
+}
+
+/// Given that masks are uniform and unseen, the opened sum is as likely for one pair as for another. So each pair comes
+/// with the mask that gives one and the same sum, which makes all that follows affine.
+#[test]
+fn a_comparison_shows_nothing_beyond_its_masked_sum() {
+    let scene = Scene::new(4, |input, cx| {
+        Box::pin(async move {
+            let mut masks = Masks::from_bits(cx, Shares::from(&input[2..]).pieces(64)).await?;
+            gadget::less_than(cx, &input[..1], &input[1..2], 2, &mut masks).await.map(drop)
+        })
+    });
+    // The answers differ, and so do all but one of the masks' bits.
+    let masked = |left: u64, right: u64| {
+        let mask = (1 << 63) - 1 + right - left;
+        elements(&Vec::from_iter([left, right].into_iter().chain((0..64).map(|place| mask >> place & 1))))
+    };
+    assert_eq!(scene.compare(&[masked(0, 0), masked(1, 3)]), Ok(()));
+}
+
+#[test]
+#[ignore = "takes about half a minute, and the two tests above say more"]
+fn a_comparison_from_end_to_end_shows_nothing_but_its_answer() {
     let scene = Scene::new(4, |pair, cx| {
         Box::pin(async move {
             let mut masks = Masks::new(cx, 1).await?;

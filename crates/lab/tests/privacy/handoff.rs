@@ -7,7 +7,7 @@ use ledgerline_sharing::{Field, Fp};
 
 use crate::elements;
 use crate::likeness::{Leak, Lens};
-use crate::scene::{ADD_ONE, Scene, Seated, Twist, ZERO};
+use crate::scene::{ADD_ONE, Scene, Seated, Twist, load_dice};
 
 fn secrets() -> [Vec<Fp>; 2] {
     [elements(&[0, 0]), elements(&[5, 1 << 40])]
@@ -87,13 +87,7 @@ fn a_wrong_key_in_a_rescue_teaches_nothing() {
 
 #[test]
 fn a_gap_opened_without_the_honest_members_blinds_is_a_leak() {
-    let scene = Scene { lie: WRONG_CELL, flaw: &[(Purpose::Randoms, NO_BLINDS)], ..rescuing(4) };
+    let scene =
+        Scene { lie: WRONG_CELL, flaw: &[(Purpose::Randoms, |blinds| load_dice(blinds, Fp::ZERO))], ..rescuing(4) };
     assert_eq!(scene.compare(&tables()), Err(Leak::Equation(1)));
 }
-
-/// Leaves the kits alone, which are much longer than a rescue's blinds.
-const NO_BLINDS: Twist = |randoms| {
-    if randoms.len() < 10 {
-        ZERO(randoms);
-    }
-};

@@ -7,15 +7,16 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 
+use ledgerline_committee::message::{Envelope, Message, Word};
 use ledgerline_committee::note::Purpose;
 use ledgerline_committee::{Conduct, Moment, Place};
 use ledgerline_lab::liar::{Attack, Liar, LyingTap};
-use ledgerline_lab::sim::{Cast, Script, Sim, Step, TIMEOUT};
+use ledgerline_lab::sim::{Cast, Script, Sim, Step, TIMEOUT, Tap};
 use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::{Digest, Field, Fp, Prg, Seed, Shares};
 
 use crate::likeness::{Leak, Lens, compare};
-use crate::view::Wiretap;
+use crate::view::{PADS, Wiretap};
 
 const SEED: Seed = Seed([9; 32]);
 
@@ -34,6 +35,13 @@ pub enum Seated {
     Last,
 }
 
+/// Sets the numbers that a program draws, and leaves the kits alone, which are much longer.
+pub fn load_dice(randoms: &mut [Fp], value: Fp) {
+    if randoms.len() < PADS {
+        randoms.fill(value);
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Scene<'a> {
     pub n: usize,
@@ -48,7 +56,9 @@ pub struct Scene<'a> {
     pub lie: &'a [(Purpose, Twist)],
     /// Whether they also say that their parcels never came, and then that they are unusable.
     pub accusing: bool,
-    /// Whether that must get somebody named, which shows that the scene does what it says.
+    /// Whether they demand, as witnesses, every parcel of every dealing.
+    pub demanding: bool,
+    /// Whether all that must get somebody named, which shows that the scene does what it says.
     pub ends_in_a_verdict: bool,
     /// A planted leak: what the honest do to what they utter.
     pub flaw: &'a [(Purpose, Twist)],
@@ -60,17 +70,35 @@ pub struct Scene<'a> {
 impl Scene<'_> {
     /// A committee in which t of the crew are curious.
     pub fn new(n: usize, run: Step<Shares, ()>) -> Self {
-        let (lie, flaw, rescuing, accusing, ends_in_a_verdict, whole) = Default::default();
+        let (lie, flaw, rescuing, accusing, demanding, ends_in_a_verdict, whole) = Default::default();
         let (members, lens) = (Seated::First, Lens::LINEAR);
-        Self { n, run, members, senders: None, rescuing, lie, accusing, ends_in_a_verdict, flaw, lens, whole }
+        Self {
+            n,
+            run,
+            members,
+            senders: None,
+            rescuing,
+            lie,
+            accusing,
+            demanding,
+            ends_in_a_verdict,
+            flaw,
+            lens,
+            whole,
+        }
     }
 
     /// Whether the corrupt can tell two inputs apart.
     pub fn compare(&self, inputs: &[Vec<Fp>; 2]) -> Result<(), Leak> {
+        self.compare_with(self, inputs)
+    }
+
+    /// The same, where the second input is played in another scene.
+    pub fn compare_with(&self, other: &Self, inputs: &[Vec<Fp>; 2]) -> Result<(), Leak> {
         let (cast, corrupt) = self.cast(&inputs[0]);
         let shares = inputs.each_ref().map(|input| share(&cast, &corrupt, input));
         compare(self.lens, |input, salt| {
-            let (wiretap, traffic) = self.play(&cast, &corrupt, &shares[input], salt);
+            let (wiretap, traffic) = [self, other][input].play(&cast, &corrupt, &shares[input], salt);
             let mut view = wiretap.view(self.whole);
             view.traffic = traffic;
             view
@@ -110,6 +138,8 @@ impl Scene<'_> {
             } else if self.accusing {
                 let (liar, keys) = (Liar::new(Attack::FalseAccuser, 1, SEED), cast.keys[place].clone());
                 sim.set_tap(place, LyingTap::new(liar, cast.task.clone(), place, keys, corrupt.to_vec()));
+            } else if self.demanding {
+                sim.set_tap(place, Demanding(n));
             }
         }
         (n..n + n / 3).filter(|_| rescuing).for_each(|place| sim.keep_away(place));
@@ -140,6 +170,19 @@ fn share(cast: &Cast, corrupt: &[Place], input: &[Fp]) -> Vec<Shares> {
     let slopes: Vec<_> = seats.into_iter().map(slope).collect();
     let at = |point: Point| Shares::from(interpolate(&slopes, point)) * point.x() + input;
     vec![Shares::default(); first].into_iter().chain((0..n).map(Point::seat).map(at)).collect()
+}
+
+struct Demanding(usize);
+
+impl Tap for Demanding {
+    fn incoming(&mut self, envelope: &Envelope) -> Vec<Envelope> {
+        let Envelope { task, from, to, message: Message::Step { attempt, step, ref word } } = *envelope else {
+            return Vec::new();
+        };
+        let members = if matches!(**word, Word::Note { .. }) { 0..self.0 } else { 0..0 };
+        let demands = members.map(|member| Message::Step { attempt, step, word: Box::new(Word::Demand(member)) });
+        demands.map(|message| Envelope { task, from: to, to: from, message }).collect()
+    }
 }
 
 struct Actor {

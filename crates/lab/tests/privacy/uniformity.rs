@@ -30,13 +30,15 @@ fn all_that_a_comparison_opens_is_uniform_and_so_are_the_coins_behind_it() {
     for value in [0, (1 << 20) - 1] {
         let run = run_on(value, |values, cx| {
             Box::pin(async move {
-                let mut masks = Masks::new(cx, COUNT).await?;
+                let mut masks = Masks::new(cx, 2 * COUNT).await?;
+                gadget::is_zero(cx, values, &mut masks).await?;
                 gadget::is_negative(cx, values, 20, &mut masks).await.map(drop)
             })
         });
-        // The bits' squares, the test of the masks' range, and the masked values.
+        // The bits' squares, the test of the masks' range, and the values under each of two masks.
         let opened = run.opened(Purpose::Values);
-        assert!(opened.len() == 3 && opened.iter().all(|step| looks_uniform(step)));
+        assert!(opened.len() == 4 && opened.iter().all(|step| looks_uniform(step)));
+        assert!(looks_uniform(&(Shares::from(&opened[2][..]) - &opened[3])), "no mask serves twice");
         for dealt in run.dealings(Purpose::Randoms) {
             assert!(looks_uniform(&dealt.values()) && dealt.shares.values().all(|shares| looks_uniform(shares)));
         }
