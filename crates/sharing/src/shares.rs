@@ -4,7 +4,7 @@ use std::ops::{Add, Deref, DerefMut, Mul, Sub};
 
 use crate::{Field, Fp, vector};
 
-/// One member's shares of a vector. They never print.
+/// One member's shares of a vector. They never print, and are wiped when dropped.
 ///
 /// Everything here is local and free. A public number is its own share, so constants need no special form.
 #[derive(Clone, Default)]
@@ -51,14 +51,22 @@ impl Shares {
     }
 
     /// The elements, for storing.
-    pub fn into_vec(self) -> Vec<Fp> {
-        self.0
+    pub fn into_vec(mut self) -> Vec<Fp> {
+        std::mem::take(&mut self.0)
     }
 
     fn zip_with(mut self, other: &[Fp], operation: impl Fn(Fp, Fp) -> Fp) -> Self {
         assert_eq!(self.len(), other.len());
         self.iter_mut().zip(other).for_each(|(a, &b)| *a = operation(*a, b));
         self
+    }
+}
+
+impl Drop for Shares {
+    fn drop(&mut self) {
+        // One `memset` that the optimiser may not remove. Volatile writes, an element at a time, do not vectorise.
+        self.0.fill(Fp::ZERO);
+        std::hint::black_box(&self.0);
     }
 }
 
