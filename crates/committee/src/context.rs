@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::task::Poll;
 
 use borsh::BorshSerialize;
+use ledgerline_sharing::dealing::Commitment;
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
 use crate::attempt::Setting;
@@ -45,6 +46,11 @@ pub(crate) struct Round {
 impl Round {
     pub fn new(purpose: Purpose, speakers: &[Place], len: usize) -> Self {
         Self { purpose, speakers: speakers.to_vec(), len, overheard: false }
+    }
+
+    /// How many bytes the body of each note has, in a committee of `n`.
+    pub fn body_size(&self, n: usize) -> usize {
+        if self.purpose.deals() { Commitment::size(n) } else { self.len * size_of::<Fp>() }
     }
 }
 

@@ -110,6 +110,9 @@ pub struct EpochKey(pub [u8; 32]);
 pub struct EpochSecret(<Kem as hpke::Kem>::PrivateKey);
 
 impl EpochKey {
+    /// How much longer a ciphertext is than its plaintext: an ephemeral key and a tag.
+    pub(crate) const OVERHEAD: usize = 32 + 16;
+
     /// Encrypts `plaintext` for use in `context` alone. The result is a function of `randomness`, so revealing that
     /// shows what one ciphertext holds, and nothing about any other. `None` means that the key is degenerate.
     pub fn encrypt(&self, context: &Digest, plaintext: &[u8], randomness: &Seed) -> Option<Vec<u8>> {

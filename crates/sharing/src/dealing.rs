@@ -92,6 +92,11 @@ impl Commitment {
         self.len as usize == len && self.hashes.len() == n && self.check.len() == n.saturating_sub(1) / 3 + 1
     }
 
+    /// The length of the wire form of a commitment that [fits](Self::fits) `n` seats.
+    pub fn size(n: usize) -> usize {
+        3 * size_of::<u32>() + n * size_of::<Digest>() + (n.saturating_sub(1) / 3 + 1) * size_of::<Ext>()
+    }
+
     /// Checks the parcel of `seat` and returns its shares. A seed expands to `self.len` elements, so callers first
     /// check that the commitment [fits](Self::fits) what they expect.
     pub fn unpack(&self, context: &Digest, seat: usize, parcel: &[u8]) -> Result<Shares, ParcelError> {
@@ -118,6 +123,12 @@ impl Commitment {
         let seed = Digest::of("dealing's weights", &(self.len, &self.hashes));
         Fingerprint::new(self.len as usize, &mut Prg::new(&seed.into()))
     }
+}
+
+/// The length of the longest parcel that an honest dealer of `len` elements makes.
+pub fn longest_parcel(len: usize) -> usize {
+    // A label, a salt and a kind come first.
+    2 * size_of::<Digest>() + 1 + size_of::<Seed>().max(size_of::<Fp>() * (len + PAD))
 }
 
 /// What a parcel for `seat` starts with, and is encrypted under.

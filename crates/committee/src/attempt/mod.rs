@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex};
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
-use ledgerline_sharing::dealing::{Dealing, ParcelError};
+use ledgerline_sharing::dealing::{Dealing, ParcelError, longest_parcel};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
 use self::step::Step;
@@ -100,7 +100,7 @@ impl<O: Send> Attempt<O> {
             Word::Note { note, parcel } => self.take_note(step, note, parcel),
             Word::Missing(speakers) => self.hear_complaint(step, from, &speakers),
             Word::Demand(member) => self.hand_over(step, from, member),
-            Word::Handover { note, waybill, ciphertext } => self.take_handover(step, note, waybill, ciphertext),
+            Word::Handover { note, waybill, ciphertext } => self.take_handover(step, from, note, waybill, ciphertext),
             Word::Rejected(rejection) => self.hear_rejection(step, rejection),
             Word::Differs(headers) => headers.iter().take(MOST_SHOWN).for_each(|theirs| self.compare(theirs)),
         }
@@ -171,7 +171,8 @@ impl<O: Send> Attempt<O> {
         let vector = if purpose.deals() {
             let Some(commitment) = note.commitment().filter(|c| c.fits(task.committee.n(), len)) else { return };
             if task.computes(*me) {
-                let Some(parcel) = parcel else { return };
+                // Evidence too long to send would stop this member and convince nobody, so it counts as never sent.
+                let Some(parcel) = parcel.filter(|parcel| parcel.len() <= longest_parcel(len)) else { return };
                 match commitment.unpack(&note.header().context(), *me, &parcel) {
                     Ok(shares) => shares,
                     Err(ParcelError::Foreign) => return,
@@ -202,10 +203,13 @@ impl<O: Send> Attempt<O> {
         }
         match here.notes.get(&header.speaker) {
             Some(first) if first.signed == note.signed && first.body == note.body => {}
+            // A signer can make many signatures on one header. They are all one version.
+            Some(first) if first.header() == header && note.is_genuine(&self.setting.task) => {}
             Some(_) => {
                 self.compare(&note.signed);
                 return false;
             }
+            None if note.body.len() != here.round.body_size(self.setting.task.committee.n()) => return false,
             None if note.is_genuine(&self.setting.task) => {
                 drop(self.steps[step].notes.insert(header.speaker, note.clone()))
             }

@@ -13,7 +13,7 @@ use super::Attempt;
 use crate::context::Round;
 use crate::message::Word;
 use crate::note::{Note, Rejection, Waybill};
-use crate::{Evidence, Place};
+use crate::{EpochKey, Evidence, Place};
 
 /// The complaints about one step.
 #[derive(Default)]
@@ -23,9 +23,8 @@ pub(super) struct Witnessed {
     complainers: BTreeSet<Place>,
     /// As a dealer, by witness and member: each demand is met once.
     handed: BTreeSet<(Place, Place)>,
-    /// As a member: how often it has complained, and the dealers whose parcels it has rejected.
+    /// As a member: how often it has complained.
     complaints: usize,
-    rejected: BTreeSet<Place>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -98,10 +97,16 @@ impl<O: Send> Attempt<O> {
                 || key.is_some_and(|key| key.encrypt(&Digest::default(), &[], &Seed([0; 32])).is_some())
             {
                 step.witnessed.cases.extend(speakers.iter().map(|&speaker| ((member, speaker), case.clone())));
-                self.effects.progress = true;
+                self.case_moved();
             }
         }
         speakers.into_iter().for_each(|speaker| self.press(index, member, speaker));
+    }
+
+    /// Gives the conductor more time before it strikes anybody. Any other witness keeps its clock, or liars could keep
+    /// it too busy to make its own complaint, and have it struck.
+    fn case_moved(&mut self) {
+        self.effects.progress |= self.setting.me == self.setting.plan.conductor;
     }
 
     /// Moves one case on, as far as this witness can.
@@ -138,7 +143,7 @@ impl<O: Send> Attempt<O> {
     }
 
     /// As a witness, passes a parcel on; as its member, opens it.
-    pub(super) fn take_handover(&mut self, index: usize, note: Note, waybill: Waybill, ciphertext: Bytes) {
+    pub(super) fn take_handover(&mut self, index: usize, from: Place, note: Note, waybill: Waybill, ciphertext: Bytes) {
         let (setting, (member, dealer)) = (self.setting.clone(), (waybill.member, note.header().speaker));
         let demanded = self.steps[index].witnessed.cases.get(&(member, dealer)) == Some(&Case::Demanded);
         let signed_for = || {
@@ -147,36 +152,33 @@ impl<O: Send> Attempt<O> {
                 && waybill.is_genuine(&setting.task)
         };
         let Round { purpose, len, .. } = self.steps[index].round;
-        let fits = purpose.deals() && note.commitment().is_some_and(|c| c.fits(setting.task.committee.n(), len));
+        let fits = purpose.deals()
+            && ciphertext.len() <= dealing::longest_parcel(len) + EpochKey::OVERHEAD
+            && note.commitment().is_some_and(|c| c.fits(setting.task.committee.n(), len));
         if !(demanded || member == setting.me) || !self.record(index, &note) || !fits || !signed_for() {
             return;
         }
         if demanded {
             self.steps[index].witnessed.cases.insert((member, dealer), Case::Served);
-            self.effects.progress = true;
+            self.case_moved();
         }
         if member != setting.me {
             self.send(member, index, Word::Handover { note, waybill, ciphertext });
         } else if setting.task.computes(member) {
-            self.open_handover(index, note, waybill, &ciphertext);
+            self.open_handover(index, if demanded { member } else { from }, note, waybill, &ciphertext);
         }
     }
 
-    fn open_handover(&mut self, index: usize, note: Note, waybill: Waybill, ciphertext: &[u8]) {
+    fn open_handover(&mut self, index: usize, witness: Place, note: Note, waybill: Waybill, ciphertext: &[u8]) {
         let (setting, dealer) = (self.setting.clone(), note.header().speaker);
         if let Some(parcel) = setting.keys.epoch.decrypt(&waybill.label(), ciphertext) {
             self.take_note(index, note, Some(parcel.into()));
         }
         // A member that has lost its epoch key cannot tell whose fault this is, and would be named for a guess.
         let has_key = setting.task.member(setting.me) == Some(&setting.keys.member());
-        let step = &mut self.steps[index];
-        if has_key
-            && !step.heard.contains(&dealer)
-            && !self.accused.contains(&dealer)
-            && step.witnessed.rejected.insert(dealer)
-        {
-            let rejection = waybill.reject(&setting.keys.signing);
-            self.witnesses().into_iter().for_each(|witness| self.send(witness, index, Word::Rejected(rejection)));
+        // Every handover gets its answer: a witness that heard none would take the debt for paid.
+        if has_key && !self.steps[index].heard.contains(&dealer) && !self.accused.contains(&dealer) {
+            self.send(witness, index, Word::Rejected(waybill.reject(&setting.keys.signing)));
         }
     }
 
@@ -199,7 +201,7 @@ impl<O: Send> Attempt<O> {
             step.witnessed.cases.get_mut(&(member, dealing.speaker))
         {
             *case = Case::Disputed(Box::new(rejection));
-            self.effects.progress = true;
+            self.case_moved();
             self.press(index, member, dealing.speaker);
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::doubts::Doubts;
 use super::{Event, Worker, patience};
 use crate::message::Message;
 use crate::{Halt, Input, Place, Plan, Program, PublicKey, Ticket};
@@ -17,6 +18,7 @@ pub(super) struct Conducting {
     held_until: Option<Duration>,
     /// Those whose turn this member has taken. Each can pass it once.
     passers: BTreeSet<Place>,
+    doubts: Doubts,
 }
 
 enum State {
@@ -28,7 +30,8 @@ enum State {
     },
     Calling(RollCall),
     Running {
-        some_lacked: bool,
+        /// The attempt's inputs, if some who answered lack them.
+        partly_held: Option<Vec<Input>>,
     },
 }
 
@@ -43,7 +46,8 @@ struct RollCall {
 
 impl Conducting {
     pub fn new(may_conduct: bool) -> Self {
-        let mut conducting = Self { state: State::Stopped, serial: 0, held_until: None, passers: BTreeSet::new() };
+        let (passers, doubts) = Default::default();
+        let mut conducting = Self { state: State::Stopped, serial: 0, held_until: None, passers, doubts };
         conducting.restart(may_conduct);
         conducting
     }
@@ -156,7 +160,7 @@ impl<P: Program> Worker<P> {
         let (task, bench, places) = (&self.task, &self.host.bench, self.task.places());
         let fewest = self.program.fewest_holders(task.source());
         let offers: Vec<&[Input]> = sources.iter().map(|place| &present[place].1[..]).collect();
-        let inputs = self.program.choose(&offers, fewest);
+        let inputs = self.conducting.doubts.choose(&*self.program, &offers, fewest);
         let holds = |place: &Place| {
             let held = BTreeSet::from_iter(&present[place].1);
             inputs.as_ref().is_some_and(|inputs| inputs.iter().all(|input| held.contains(input)))
@@ -180,17 +184,21 @@ impl<P: Program> Worker<P> {
         }
 
         let roll = roll.into_iter().map(|place| (place, present[&place].0)).collect();
+        let partly_held = some_lacked.then(|| inputs.clone());
         let plan = Plan { conductor: self.me, serial: self.conducting.serial, roll, inputs };
         unheard.iter().for_each(|&place| self.host.bench.miss(self.node(place)));
         self.conducting.serial = self.conducting.serial.saturating_add(1);
-        self.conducting.state = State::Running { some_lacked };
+        self.conducting.state = State::Running { partly_held };
         plan.everybody().for_each(|place| self.send(place, Message::Plan(plan.clone())));
         true
     }
 
     pub(super) fn own_attempt_failed(&mut self, why: Halt) {
-        let State::Running { some_lacked } = self.conducting.state else { return };
-        self.events.extend(some_lacked.then_some(Event::Lacking));
+        let State::Running { partly_held } = &self.conducting.state else { return };
+        if let Some(inputs) = partly_held {
+            self.conducting.doubts.raise(inputs);
+            self.events.push_back(Event::Lacking);
+        }
         if why == Halt::Inconclusive {
             // The honest senders that were needed may be among the benched.
             (self.task.committee.n()..self.task.places())

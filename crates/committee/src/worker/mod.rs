@@ -6,8 +6,9 @@
 mod backlog;
 mod bench;
 mod conductor;
+mod doubts;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -85,6 +86,8 @@ pub struct Worker<P: Program> {
     following: BTreeMap<Place, Following<P::Output>>,
     conducting: Conducting,
     resting: bool,
+    /// Those who have sent a false verdict. Checking one can cost far more than sending it, so they get one try.
+    slanderers: BTreeSet<Place>,
     backlog: Backlog,
     to_self: VecDeque<Message>,
     events: VecDeque<Event<P::Output>>,
@@ -106,6 +109,7 @@ impl<P: Program> Worker<P> {
             coins: Prg::new(seed),
             following: BTreeMap::new(),
             resting: false,
+            slanderers: BTreeSet::new(),
             backlog: Backlog::default(),
             to_self: VecDeque::new(),
             events: VecDeque::new(),
@@ -182,7 +186,7 @@ impl<P: Program> Worker<P> {
             Message::Present { serial, ticket, holdings } => self.count_present(from, serial, ticket, holdings),
             Message::YourTurn => self.conducting.take_turn(from),
             Message::Plan(plan) => self.join(from, plan),
-            Message::Verdict(verdict) => self.learn(*verdict),
+            Message::Verdict(verdict) => self.learn(from, *verdict),
             Message::Step { attempt, step, word } => {
                 let early = Early { attempt, step, word, size };
                 let found = self.following.iter_mut().find_map(|(&conductor, following)| {
@@ -263,7 +267,7 @@ impl<P: Program> Worker<P> {
             for place in setting.plan.everybody().filter(|&place| place != setting.me) {
                 self.send(place, Message::Verdict(Box::new(verdict.clone())));
             }
-            self.learn(verdict);
+            self.learn(self.me, verdict);
         }
         match effects.ending {
             Some(Ok((name, output))) => {
@@ -275,18 +279,26 @@ impl<P: Program> Worker<P> {
         }
     }
 
-    fn learn(&mut self, verdict: Verdict) {
+    fn learn(&mut self, from: Place, verdict: Verdict) {
         let Some(culprit) = self.task.member(verdict.culprit).filter(|_| verdict.task == *self.task) else { return };
-        if self.host.bench.is_named(&culprit.id) || verdict.check().is_none() {
+        if self.host.bench.is_named(&culprit.id) || self.slanderers.contains(&from) {
+            return;
+        }
+        if verdict.check().is_none() {
+            self.slanderers.extend(Some(from).filter(|&from| from != self.me));
             return;
         }
         self.host.bench.name(culprit.id);
         let (conductor, spoils) = (verdict.plan.conductor, verdict.evidence.spoils_attempt());
         let run = self.following.get_mut(&conductor).and_then(|following| following.run.as_mut());
         let spoilt = run.filter(|run| spoils && run.attempt.setting.plan == verdict.plan);
-        self.events.push_back(Event::Verdict(Box::new(verdict)));
+        self.events.push_back(Event::Verdict(Box::new(verdict.clone())));
         if let Some(run) = spoilt {
             run.attempt.halt(Halt::Spoilt);
+            // A liar may have shown it to this member alone, whose silence the conductor would then hold against it.
+            if ![self.me, conductor].contains(&from) {
+                self.send(conductor, Message::Verdict(Box::new(verdict)));
+            }
             self.follow_up(conductor);
         }
     }
