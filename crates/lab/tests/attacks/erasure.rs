@@ -1,0 +1,92 @@
+//! Rule 8, as far as it lies within a committee: what is stolen later adds nothing to what was stolen before.
+
+use ledgerline_committee::{EpochSecret, SigningKey, Upload, transfer};
+use ledgerline_lab::sim::{Cast, calmly};
+use ledgerline_sharing::polynomial::{Point, interpolate};
+use ledgerline_sharing::{Digest, Prg, Seed, dealing};
+
+use crate::stage::{SECRET, SEED};
+
+/// The committee sends to itself, which is where keeping the old shares would go unnoticed.
+#[test]
+fn t_shares_from_before_a_transfer_and_t_from_after_it_give_nothing() {
+    let (cast, t) = (Cast::repairing(7, &SEED), 2);
+    let old = cast.share(&[SECRET], &mut Prg::new(&SEED)).split_off(7);
+    let new = calmly(&cast, [old.clone(), old.clone()].concat(), |held, cx| Box::pin(transfer(cx, 1, Some(held))));
+    assert_eq!(cast.reconstruct(&Vec::from_iter(new.iter().enumerate())), Some(vec![SECRET]));
+
+    let stolen: Vec<_> = (0..2 * t).map(|seat| (seat, if seat < t { &old[seat] } else { &new[seat] })).collect();
+    for chosen in 1..1 << stolen.len() {
+        let some: Vec<_> = stolen.iter().copied().filter(|(seat, _)| chosen >> seat & 1 == 1).collect();
+        assert!(interpolate(&some, Point::SECRET) != [SECRET], "the stolen shares gave the secret");
+    }
+}
+
+#[test]
+fn a_recorded_parcel_is_useless_without_its_own_epochs_key() {
+    let (cast, driver, manifest) = (Cast::new(4, &SEED), SigningKey::new(&Seed([2; 32])), Digest::default());
+    let (network, committee) = (&cast.task.network, &cast.task.committee);
+    let (_, recorded) = Upload::deal(network, committee, &driver, manifest, &[SECRET], &mut Prg::new(&SEED));
+    let label = dealing::label(&Upload::context(network, committee, &driver.public(), &manifest), 0);
+    let parcel = cast.keys[0].epoch.decrypt(&label, &recorded[0]).unwrap();
+    assert!(!recorded[0].windows(16).any(|window| parcel.ends_with(window)), "the parcel travels in the clear");
+    for other in [&EpochSecret::new(&SEED.derive(&"the next epoch")), &cast.keys[1].epoch] {
+        assert!(other.decrypt(&label, &recorded[0]).is_none(), "another key opened the parcel");
+    }
+}
+
+/// These read the process's own memory, as a thief would.
+#[cfg(target_os = "linux")]
+mod memory {
+    use std::fs::File;
+    use std::os::unix::fs::FileExt;
+
+    use ledgerline_sharing::{Fp, Shares};
+
+    use super::*;
+
+    /// Whether `secret` is among the `len` bytes at `address` before `forget` runs, and after.
+    fn found(secret: &[u8], address: usize, len: usize, forget: impl FnOnce()) -> [bool; 2] {
+        let (memory, mut bytes) = (File::open("/proc/self/mem").unwrap(), vec![0; len]);
+        let mut look = || {
+            memory.read_exact_at(&mut bytes, address as u64).is_ok()
+                && bytes.windows(secret.len()).any(|window| window == secret)
+        };
+        let before = look();
+        forget();
+        [before, look()]
+    }
+
+    /// Drops a value where it lies. Checks that `secret` was there, and is gone.
+    fn is_wiped<T>(what: &str, value: T, secret: &[u8]) {
+        let mut holder = std::hint::black_box(vec![value]);
+        let seen = found(secret, holder.as_ptr().addr(), size_of::<T>(), || holder.clear());
+        assert_eq!(seen, [true, false], "{what} in memory, before and after its drop");
+    }
+
+    #[test]
+    fn dropped_shares_are_wiped() {
+        let shares = std::hint::black_box(Shares::constant(SECRET, 64));
+        let seen = found(Fp::as_bytes(&[SECRET]), shares.as_ptr().addr(), 64 * size_of::<Fp>(), || drop(shares));
+        assert_eq!(seen, [true, false], "shares in memory, before and after their drop");
+    }
+
+    #[test]
+    fn dropped_keys_seeds_and_streams_are_wiped() {
+        let seed = SEED.derive(&"to be forgotten");
+        is_wiped("a seed", seed.clone(), &seed.0);
+        is_wiped("a signing key", SigningKey::new(&seed), &seed.0);
+
+        // An epoch key is nothing but its secret bytes, which have no other way out.
+        let (key, mut bytes) = (std::hint::black_box(EpochSecret::new(&seed)), [0; size_of::<EpochSecret>()]);
+        let address = std::ptr::from_ref(std::hint::black_box(&key)).addr();
+        File::open("/proc/self/mem").unwrap().read_exact_at(&mut bytes, address as u64).unwrap();
+        is_wiped("an epoch key", key, &bytes);
+
+        // With the processor's AES instructions, the first round key is half of the seed.
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("aes") {
+            is_wiped("a stream's key", Prg::new(&seed), &seed.0[..16]);
+        }
+    }
+}

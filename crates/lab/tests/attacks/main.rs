@@ -1,0 +1,20 @@
+//! The attacks that the protocol's rules exist to stop, each mounted and seen to fail.
+//!
+//! `journal/attacks.md` shows every test going red with its defence removed.
+
+mod blinds;
+mod context;
+mod differences;
+mod dispute;
+mod erasure;
+mod excess;
+mod holdings;
+mod once;
+mod restarts;
+mod slow;
+mod stage;
+mod verdicts;
+mod view;
+mod wire;
+mod withholding;
+mod witnesses;

@@ -1,0 +1,101 @@
+//! Rule 7, against a dealer that keeps a parcel back. That may cost it its place, and costs its victim nothing.
+
+use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
+use ledgerline_committee::Signature;
+use ledgerline_committee::message::{Message, Word};
+use ledgerline_lab::sim::TIMEOUT;
+use ledgerline_sharing::{Digest, Shares};
+
+use crate::dispute::{Dispute, confession, rubbish};
+use crate::stage::{SEED, Stage};
+
+#[test]
+fn a_grudging_dealers_parcel_reaches_its_member_through_a_witness() {
+    let mut dispute = Dispute::new();
+    dispute.withhold(dispute.liar, 0, Some);
+    dispute.costs_no_attempt();
+}
+
+#[test]
+fn a_dealer_that_ignores_the_witnesses_is_dropped_and_its_victim_is_not() {
+    let mut dispute = Dispute::new();
+    dispute.withhold(dispute.liar, 0, |_| None);
+    let plan = dispute.stage.begin();
+    dispute.costs_the_liar_its_place(&plan);
+}
+
+#[test]
+fn a_garbling_dealer_is_dropped_and_its_victim_is_not() {
+    let mut dispute = Dispute::new();
+    dispute.garble(100);
+    let plan = dispute.stage.begin();
+    dispute.costs_the_liar_its_place(&plan);
+}
+
+/// The victim rejects before any witness has a case, and must reject again when one has.
+#[test]
+fn a_garbling_dealer_gains_nothing_by_drawing_the_rejection_early() {
+    let mut dispute = Dispute::new();
+    dispute.garble(100);
+    let Dispute { stage, liar, victim, .. } = &mut dispute;
+    let plan = stage.begin();
+    let note = stage.wire.speech(&plan, 0, *liar).0;
+    stage.say(*liar, *victim, note.header(), rubbish(note.clone(), *victim, 100, &stage.key(*liar)));
+    dispute.costs_the_liar_its_place(&plan);
+}
+
+/// The victim gets the note under one signature and no parcel, and the witness gets both under another.
+#[test]
+fn a_second_signature_on_one_note_does_not_keep_its_parcel_from_a_member() {
+    let mut dispute = Dispute::new();
+    let (task, victim) = (dispute.stage.sim.cast.task.clone(), dispute.victim);
+    let mut key = ExpandedSecretKey::from(&SEED.derive(&("signing key", dispute.liar)).0);
+    key.hash_prefix = [1; 32];
+    dispute.stage.rewrite(dispute.liar, move |to, word| match word {
+        Word::Note { mut note, parcel: Some(_) } if to == victim => {
+            let signed = raw_sign::<ed25519_dalek::Sha512>(&key, &Digest::of("note", note.header()).0, &(&key).into());
+            let first = std::mem::replace(&mut note.signed.signature, Signature(signed.to_bytes()));
+            assert!(note.is_genuine(&task) && note.signed.signature != first);
+            Some(Word::Note { note, parcel: None })
+        }
+        word => Some(word),
+    });
+    dispute.costs_no_attempt();
+}
+
+/// The liar withholds a late parcel, and brings the victim a complaint about each earlier step, one before each timeout.
+#[test]
+fn a_witness_cannot_be_kept_too_busy_to_make_its_own_complaint() {
+    const STEPS: usize = 12;
+    let mut dispute = Dispute::on(|cast| {
+        Stage::new(cast, &[], |_, cx| {
+            Box::pin(async move {
+                for _ in 0..STEPS {
+                    cx.random(1).await?;
+                }
+                Ok(Shares::default())
+            })
+        })
+    });
+    dispute.withhold(dispute.liar, STEPS - 1, |_| None);
+    let Dispute { stage, liar, victim, .. } = &mut dispute;
+    let plan = stage.begin();
+    for step in 0..STEPS {
+        let about = *stage.wire.speech(&plan, step, *liar).0.header();
+        stage.say(*liar, *victim, &about, Word::Missing(Vec::new()));
+        stage.sim.run_for(TIMEOUT / 2);
+    }
+    dispute.costs_the_liar_its_place(&plan);
+}
+
+/// The liar proves itself two-faced to the victim alone, who then rightly stops.
+#[test]
+fn a_member_that_stops_because_of_a_verdict_is_not_taken_for_slow() {
+    let mut dispute = Dispute::new();
+    dispute.withhold(dispute.liar, 0, |_| None);
+    let Dispute { stage, liar, victim, .. } = &mut dispute;
+    let plan = stage.begin();
+    let confession = confession(stage, &plan, *liar);
+    stage.send(*liar, *victim, Message::Verdict(Box::new(confession)));
+    dispute.costs_the_liar_its_place(&plan);
+}
