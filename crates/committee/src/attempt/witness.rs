@@ -23,6 +23,8 @@ pub(super) struct Witnessed {
     complainers: BTreeSet<Place>,
     /// As a dealer, by witness and member: each demand is met once.
     handed: BTreeSet<(Place, Place)>,
+    /// As a dealer, its parcels, once one has been demanded: a demand is short, and dealing again is not cheap.
+    parcels: Option<Vec<Bytes>>,
     /// As a member: how often it has complained.
     complaints: usize,
 }
@@ -206,8 +208,11 @@ impl<O: Send> Attempt<O> {
         }
     }
 
-    fn parcel(&self, step: usize, member: Place) -> Option<Bytes> {
-        self.dealing(step, self.steps[step].dealt.as_ref()?).parcels.into_iter().nth(member)
+    fn parcel(&mut self, step: usize, member: Place) -> Option<Bytes> {
+        if let Some(values) = self.steps[step].dealt.take() {
+            self.steps[step].witnessed.parcels = Some(self.dealing(step, &values).parcels);
+        }
+        self.steps[step].witnessed.parcels.as_ref()?.get(member).cloned()
     }
 
     fn randomness(&self, step: usize, member: Place) -> Seed {

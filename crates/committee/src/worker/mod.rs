@@ -313,8 +313,9 @@ impl<P: Program> Worker<P> {
         }
         let due = *run.since.get_or_insert(start) + run.timeout * (run.waited + 1);
         if run.waited >= STALL {
-            // Nobody who lags in an attempt waits as long as this.
-            let end = due + run.timeout * 2 * STALL;
+            // Liars can drag an attempt out for many timeouts, and then complain of a dealer that has let it go. They can
+            // do so only for a bounded number, so each further attempt is kept twice as long.
+            let end = due + run.timeout * STALL * (1 << following.joined.min(16));
             following.run.take_if(|run| now >= end && !run.attempt.is_running());
             return (now < end).then_some(end);
         } else if now < due {

@@ -6,10 +6,11 @@ use bytes::Bytes;
 use ledgerline_committee::message::{Message, Word};
 use ledgerline_committee::note::{Note, Waybill};
 use ledgerline_committee::{EpochSecret, Keys, Offence, Place};
-use ledgerline_lab::sim::Tap;
+use ledgerline_lab::sim::{Cast, TIMEOUT, Tap};
 use ledgerline_sharing::Seed;
 
 use crate::dispute::Dispute;
+use crate::stage::{SEED, Stage};
 
 /// The liar rejects the victim's good parcel, and falls silent.
 #[test]
@@ -83,4 +84,16 @@ fn a_member_that_has_lost_its_epoch_key_rejects_nothing() {
     meddle(lose_key, |dispute, note, waybill, ciphertext| {
         (dispute.victim, Word::Handover { note, waybill, ciphertext })
     });
+}
+
+/// Liars can drag each attempt out, and then have a dealer struck that no longer answers for it.
+#[test]
+fn a_dealer_answers_for_a_later_attempt_long_after_its_own_part_is_over() {
+    let (mut stage, dealer, witness) = (Stage::multiplying(&Cast::new(4, &SEED)), 0, 3);
+    stage.sim.keep_away(witness);
+    let plan = (100..106).map(|serial| stage.convene(witness, serial)).last().unwrap();
+    let about = *stage.wire.speech(&plan, 0, dealer).0.header();
+    stage.sim.run_for(TIMEOUT * 500);
+    stage.say(witness, dealer, &about, Word::Demand(1));
+    assert!(matches!(stage.wire.words().pop(), Some((_, Word::Handover { .. }))), "the demand was not met");
 }
