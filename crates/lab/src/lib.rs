@@ -1,5 +1,6 @@
 //! Where Ledgerline is attacked and measured. All code that lies lives here.
 
+pub mod bench;
 pub mod liar;
 pub mod rehearsal;
 pub mod sim;

@@ -2,8 +2,9 @@
 
 use std::num::NonZero;
 
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use clap::Parser;
+use ledgerline_lab::bench::core;
 use ledgerline_lab::sweep::Sweep;
 use ledgerline_lab::trial::Trial;
 
@@ -34,6 +35,21 @@ enum Command {
         /// The seed
         seed: u64,
     },
+    /// Measure the figures of docs/performance.md
+    #[command(arg_required_else_help = true)]
+    Bench {
+        #[command(subcommand)]
+        part: Option<BenchPart>,
+        /// Print JSON
+        #[arg(long, global = true)]
+        json: bool,
+    },
+}
+
+#[derive(clap::Subcommand)]
+enum BenchPart {
+    /// The protocol core's CPU and bytes in a committee of 13, beside plain arithmetic and MPyC
+    Core(core::Options),
 }
 
 fn committee_size(text: &str) -> anyhow::Result<usize> {
@@ -54,6 +70,11 @@ fn main() -> anyhow::Result<()> {
             let trial = Trial::random(seed, committee);
             println!("{trial:?}");
             println!("{:?}", trial.run()?);
+        }
+        Command::Bench { part, json } => {
+            let BenchPart::Core(options) = part.context("say what to measure: `bench core`")?;
+            let report = core::Report::measure(&options)?;
+            println!("{}", if json { serde_json::to_string(&report)? } else { report.to_string() });
         }
     }
     Ok(())
