@@ -186,14 +186,26 @@ impl Search {
     }
 }
 
-/// How wide the differences of some searches can be, and how many masks they are sure to spend.
-pub(crate) fn comparisons<'a>(searches: impl Iterator<Item = &'a Search> + Clone, rows: u64) -> (u32, usize, bool) {
-    let widest = searches.clone().map(|search| search.quantile.denominator).max().unwrap_or(1) * rows.max(1);
-    let bits = widest.ilog2() + 1;
-    let exhaustive: usize = searches.clone().map(|search| search.floors.len() - 1).sum();
-    let at_once = exhaustive <= ALL_AT_ONCE;
-    let probes = if at_once { exhaustive } else { searches.map(|search| search.floors.len().ilog2() as usize).sum() };
-    (bits, probes * bits.div_ceil(WIDEST_SPLIT) as usize, at_once)
+/// How some searches make their comparisons.
+pub(crate) struct Probing {
+    /// How wide a difference can be.
+    bits: u32,
+    /// Whether to try every value of each digit, rather than bisect.
+    at_once: bool,
+    /// How many masks they are sure to spend. Any more are made when the need is known.
+    pub masks: usize,
+}
+
+impl Probing {
+    pub fn new<'a>(searches: impl Iterator<Item = &'a Search> + Clone, rows: u64) -> Self {
+        let widest = searches.clone().map(|search| search.quantile.denominator).max().unwrap_or(1) * rows.max(1);
+        let bits = widest.ilog2() + 1;
+        let radices = searches.map(|search| search.floors.len());
+        let exhaustive: usize = radices.clone().map(|radix| radix - 1).sum();
+        let at_once = exhaustive <= ALL_AT_ONCE;
+        let probes = if at_once { exhaustive } else { radices.map(|radix| radix.ilog2() as usize).sum() };
+        Self { bits, at_once, masks: probes * bits.div_ceil(WIDEST_SPLIT) as usize }
+    }
 }
 
 /// Opens the digit of each search: the first whose count reaches what is wanted. Each comparison that is opened on the
@@ -206,7 +218,7 @@ pub(crate) async fn open_digits(
 ) -> Result<Vec<usize>, Halt> {
     let mut digits = Vec::new();
     for batch in searches.chunks(BATCH) {
-        let (bits, masks, at_once) = comparisons(batch.iter().map(|(search, _)| *search), rows);
+        let Probing { bits, at_once, masks } = Probing::new(batch.iter().map(|(search, _)| *search), rows);
         let mut masks = Masks::new(cx, masks).await?;
         let mut bounds: Vec<_> = batch.iter().map(|(search, _)| (0, search.floors.len() - 1)).collect();
         loop {

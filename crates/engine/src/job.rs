@@ -8,7 +8,6 @@ use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Analysis, Format, Outputs, Plan, Refusal};
 use ledgerline_sharing::{Digest, Shares};
 
-use crate::descent::comparisons;
 use crate::regression::RegressionRound;
 use crate::table::TableRound;
 use crate::tally::Tallies;
@@ -18,6 +17,8 @@ use crate::{Chunk, ChunkLimit, Run, evaluate};
 pub const MAX_ROWS: u64 = 1 << 32;
 /// A round's sums are the outputs of one step, and one transfer.
 const MAX_SUMS: usize = 1 << 20;
+/// Beyond this, a chunk would have only a few dozen rows.
+const MAX_GATES: usize = 4096;
 
 /// What the log fixes about a job, besides its question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,6 +97,7 @@ impl Job {
         let job = Self { format, plan: plan.into(), terms };
         let first = job.round(&Progress::default()).expect("every job has a first round");
         too_large("sums to take in one round", first.sums(), MAX_SUMS)?;
+        too_large("products a trip to make in one round", first.tallies.circuit.gates.len(), MAX_GATES)?;
         Ok(job)
     }
 
@@ -125,18 +127,12 @@ impl Job {
             cost.products_per_row += tallies.circuit.gates.len();
             cost.products_per_run += tallies.products_per_run();
             cost.sums += tallies.len;
-            progress.round += 1;
-            match (home, self.plan.analysis()) {
-                (Home::Table(round), Analysis::Table(table)) => {
-                    cost.comparisons += comparisons(round.searches.iter(), self.terms.rows).1;
-                    progress.cells.resize(table.grouping.cells(), Some(vec![0; table.measures.len()]));
-                    for search in round.searches {
-                        let floor = search.floors[search.cell % 2 % search.floors.len()];
-                        progress.cells[search.cell].iter_mut().for_each(|measures| measures[search.measure] = floor);
-                    }
+            match home {
+                Home::Table(round) => {
+                    cost.comparisons += round.masks(self.terms.rows);
+                    progress = round.plausible_progress();
                 }
-                (Home::Regression(round), _) => cost.comparisons += round.masks(),
-                (Home::Table(_), Analysis::Regression(_)) => unreachable!("a round is of its plan's kind"),
+                Home::Regression(round) => return Cost { comparisons: round.masks(), ..cost },
             }
         }
         cost
@@ -198,7 +194,7 @@ impl Round {
         let Job { format, plan, terms } = &self.job;
         match (&self.home, plan.analysis()) {
             _ if total.len() != self.sums() => Err(Halt::Abstained),
-            (Home::Table(round), Analysis::Table(table)) if kept.len() == round.kept(table) => {
+            (Home::Table(round), Analysis::Table(table)) if kept.len() == round.kept() => {
                 round.conclude(cx, (format, table, terms.rows), total, kept).await
             }
             (Home::Table(_), _) => Err(Halt::Abstained),

@@ -6,7 +6,7 @@ use ledgerline_query::{Format, Measure, Outputs, Table};
 use ledgerline_sharing::{Fp, Shares};
 
 use crate::circuit::Wire;
-use crate::descent::{Descent, Search, open_digits};
+use crate::descent::{Descent, Probing, Search, open_digits};
 use crate::groups::{ByCell, Groups, have_enough};
 use crate::tally::Tallies;
 use crate::{Conclusion, ForeignProgress, Progress};
@@ -20,7 +20,9 @@ pub(crate) struct TableRound {
     drivers: ByCell,
     sums: ByCell,
     summed: Vec<usize>,
-    pub searches: Vec<Search>,
+    searches: Vec<Search>,
+    /// The table's cells, and its measures.
+    shape: (usize, usize),
 }
 
 fn descents<'a>(format: &'a Format, table: &'a Table) -> impl Iterator<Item = (usize, Descent<'a>)> {
@@ -58,7 +60,8 @@ impl TableRound {
         let chosen = tallies.circuit.filter(format, &table.filter);
         let groups = Groups::new(tallies, format, &table.grouping);
         let (drivers, sums, summed, searches) = Default::default();
-        let mut round = Self { progress: progress.clone(), drivers, sums, summed, searches };
+        let shape = (table.grouping.cells(), table.measures.len());
+        let mut round = Self { progress: progress.clone(), drivers, sums, summed, searches, shape };
         if is_first {
             let feeding = tallies.circuit.filter(format, &table.feeding());
             round.drivers = groups.drivers(tallies, &feeding);
@@ -82,8 +85,24 @@ impl TableRound {
     }
 
     /// How many elements the home brings from the round before: what is wanted, for each measure of each cell.
-    pub fn kept(&self, table: &Table) -> usize {
-        self.progress.cells.len() * table.measures.len()
+    pub fn kept(&self) -> usize {
+        self.progress.cells.len() * self.shape.1
+    }
+
+    /// The fewest masks that the home spends, if no cell is withheld.
+    pub fn masks(&self, rows: u64) -> usize {
+        Probing::new(self.searches.iter(), rows).masks
+    }
+
+    /// Progress that this round could make: every cell published, and digits that are low but not all alike.
+    pub fn plausible_progress(&self) -> Progress {
+        let (mut cells, (count, width)) = (self.progress.cells.clone(), self.shape);
+        cells.resize(count, Some(vec![0; width]));
+        for search in &self.searches {
+            let floor = search.floors[search.cell % 2 % search.floors.len()];
+            cells[search.cell].iter_mut().for_each(|measures| measures[search.measure] = floor);
+        }
+        Progress { round: self.progress.round + 1, cells }
     }
 
     pub async fn conclude(

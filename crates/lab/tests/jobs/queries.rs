@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use ledgerline_engine::{MAX_ROWS, Progress};
 use ledgerline_lab::rehearsal::{Outcome, Rehearsal};
-use ledgerline_query::{Answer, Attribute, Layout, Question, Rows, Schema, Storage, Tier, Trip};
+use ledgerline_query::{Answer, Attribute, Layout, Question, Refusal, Rows, Schema, Storage, Tier, Trip};
 use serde_json::json;
 
 use crate::oracle::{self, Aggregate, CITIES, Dice, KEYS, NUMBERS, Query, Trips, everything};
@@ -153,4 +153,11 @@ fn the_main_job_takes_six_products_a_row_and_rejects_foreign_progress() {
     assert!(job(MEDIAN_BY_CITY).round(&progress[0]).is_ok());
     assert!(job("SELECT median(hourly_pay) FROM trips").round(&progress[0]).is_err());
     assert!(job("SELECT city, count(*) FROM trips GROUP BY city").round(&progress[0]).is_err());
+}
+
+#[test]
+fn a_filter_of_thousands_of_products_a_row_is_refused_before_it_runs() {
+    let values = Vec::from_iter((1..=1000).map(|i| (i * 1_299_709).to_string())).join(",");
+    let question = Question::Sql(format!("SELECT count(*) FROM trips WHERE hourly_pay IN ({values})"));
+    assert!(matches!(pool(&oracle::schema(), &Trips::new(), 1).job(&question), Err(Refusal::TooLarge { .. })));
 }
