@@ -4,8 +4,10 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
+use ledgerline_committee::note::Purpose;
+use ledgerline_committee::{Conduct, Moment};
 use ledgerline_engine::{ChunkLimit, Conclusion, Job, Progress, Round, Run, Terms};
 use ledgerline_query::{Answer, Format, Plan, Question, Refusal, Schema, Trip, TripError};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
@@ -37,6 +39,8 @@ pub struct Outcome {
     pub answer: Result<Answer, Refusal>,
     /// What was public after each round but the last.
     pub progress: Vec<Progress>,
+    /// Every value that was opened to the members, masked or not.
+    pub opened: Vec<Fp>,
     /// The bytes that partitions' members sent each other.
     pub partition_bytes: u64,
     /// The bytes that the home's members did.
@@ -79,7 +83,7 @@ impl Rehearsal {
 
     /// Runs a job to its end.
     pub fn run(&self, job: &Job) -> Outcome {
-        let mut stage = Stage { committee: self.committee, coins: Prg::new(&Seed([1; 32])) };
+        let mut stage = Stage { committee: self.committee, coins: Prg::new(&Seed([1; 32])), opened: Vec::new() };
         let (mut history, mut partition_bytes, mut home_bytes) = (Vec::new(), 0, 0);
         let mut kept = vec![Shares::default(); self.committee];
         loop {
@@ -97,7 +101,8 @@ impl Rehearsal {
                 match conclusion {
                     Conclusion::Done(outputs) => {
                         let answer = job.plan().finish(&outputs);
-                        return Outcome { answer, progress: history, partition_bytes, home_bytes };
+                        let opened = stage.opened;
+                        return Outcome { answer, progress: history, opened, partition_bytes, home_bytes };
                     }
                     Conclusion::Next { progress, kept: own } => {
                         history.extend(kept.is_empty().then_some(progress));
@@ -158,6 +163,19 @@ impl Rehearsal {
 struct Stage {
     committee: usize,
     coins: Prg,
+    opened: Vec<Fp>,
+}
+
+/// An honest member that remembers its shares of what is opened.
+#[derive(Default)]
+struct Openings(Mutex<Vec<Fp>>);
+
+impl Conduct for Openings {
+    fn uttering(&self, at: Moment, shares: &mut [Fp]) {
+        if at.purpose == Purpose::Values {
+            self.0.lock().expect("no member panicked").extend_from_slice(shares);
+        }
+    }
 }
 
 impl Stage {
@@ -171,8 +189,12 @@ impl Stage {
         let (cast, seed) = (Cast::new(self.committee, &self.coins.seed()), self.coins.seed());
         let members = cast.members();
         let mut sim = Sim::new(cast, &seed, move |place| Script::new(states[place].clone(), step));
+        let openings = Vec::from_iter(members.iter().map(|_| Arc::new(Openings::default())));
+        members.iter().for_each(|&place| sim.set_conduct(place, openings[place].clone()));
         assert!(sim.finish(&members, TIMEOUT * 10_000), "honest members on a calm network finish");
         *bytes += sim.record.bytes;
+        let shares = openings.iter().map(|member| member.0.lock().expect("no member panicked").clone()).enumerate();
+        self.opened.extend(sim.cast.reconstruct(&Vec::from_iter(shares)).expect("honest members' shares agree"));
         sim.record.results.into_iter().map(|mut results| results.remove(0).1).collect()
     }
 }

@@ -3,6 +3,7 @@
 mod oracle;
 mod queries;
 mod regressions;
+mod secrecy;
 
 use ledgerline_lab::rehearsal::Rehearsal;
 use ledgerline_query::Schema;

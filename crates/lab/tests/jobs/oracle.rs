@@ -226,3 +226,9 @@ impl Query {
         cells.values().filter_map(row).collect()
     }
 }
+
+/// A trip of an hour, so that it pays `cents` an hour.
+pub fn paying(cents: u32, city: &str) -> Trip {
+    let trip = Dice::new(0).trip();
+    Trip { city: city.into(), duration_s: 3600, base_pay_cents: cents, tip_cents: 0, bonus_cents: 0, ..trip }
+}

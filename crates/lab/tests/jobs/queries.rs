@@ -5,7 +5,7 @@ use ledgerline_lab::rehearsal::{Outcome, Rehearsal};
 use ledgerline_query::{Answer, Attribute, Layout, Question, Refusal, Rows, Schema, Storage, Tier, Trip};
 use serde_json::json;
 
-use crate::oracle::{self, Aggregate, CITIES, Dice, KEYS, NUMBERS, Query, Trips, everything};
+use crate::oracle::{self, Aggregate, CITIES, Dice, KEYS, NUMBERS, Query, Trips, everything, paying};
 use crate::pool;
 
 const MEDIAN_BY_CITY: &str = "SELECT city, median(hourly_pay) FROM trips GROUP BY city";
@@ -59,12 +59,6 @@ fn random_queries_are_exact_under_another_layout() {
         &Schema::with_layout(schema.cities().into(), schema.platforms().into(), layout).unwrap(),
         100..116,
     );
-}
-
-/// A trip of an hour, so that it pays `cents` an hour.
-fn paying(cents: u32, city: &str) -> Trip {
-    let trip = Dice::new(0).trip();
-    Trip { city: city.into(), duration_s: 3600, base_pay_cents: cents, tip_cents: 0, bonus_cents: 0, ..trip }
 }
 
 #[test]
@@ -123,23 +117,6 @@ fn many_cells_are_searched_in_batches() {
     let mut pool = pool(&oracle::schema(), &trips, 1);
     pool.chunk_rows = usize::MAX;
     assert!(check(&pool, &trips, &query) * 6 > 1024);
-}
-
-#[test]
-fn data_with_the_same_medians_gives_the_same_progress_and_traffic() {
-    // The counts differ, and so do all values but the medians, and the city of the driver who is alone.
-    let world = |oslo: &[u32], lone: Trip| {
-        let mut pool = pool(&oracle::schema(), &Trips::new(), 2);
-        let oslo = Vec::from_iter(oslo.iter().map(|&cents| paying(cents, "oslo")));
-        for (driver, trips) in [("a", &oslo[..]), ("b", &oslo), ("c", &[lone])] {
-            pool.contribute(driver, trips).unwrap();
-        }
-        let Outcome { answer, progress, partition_bytes, home_bytes } = run(&pool, MEDIAN_BY_CITY);
-        (answer, progress, partition_bytes, home_bytes)
-    };
-    let first = world(&[2345], paying(10, "lima"));
-    assert_eq!(first, world(&[7, 2345, 2345, 120_000], paying(99_999, "pune")));
-    assert_ne!(first.1, world(&[2399], paying(10, "lima")).1);
 }
 
 #[test]

@@ -1,0 +1,51 @@
+//! Two sets of trips with the same public shape and the same answer must look alike: in their traffic, in their
+//! progress, and in all that is opened without a mask. That the masks hide is for the committee's tests to show.
+
+use ledgerline_lab::rehearsal::{Outcome, Rehearsal};
+use ledgerline_query::{Question, StandardErrors, Trip};
+
+use crate::oracle::{self, paying};
+
+/// Two drivers are enough.
+fn seen(question: &Question, uploads: [&[Trip]; 3]) -> impl PartialEq + std::fmt::Debug + use<> {
+    let mut pool = Rehearsal::new(&oracle::schema());
+    pool.min_drivers = 2;
+    ["a", "b", "c"].iter().zip(uploads).for_each(|(driver, trips)| pool.contribute(driver, trips).unwrap());
+    let Outcome { answer, progress, opened, partition_bytes, home_bytes } = pool.run(&pool.job(question).unwrap());
+    // Every count, sum and difference here is this small. A masked value is, once in 2^24.
+    let unmasked = Vec::from_iter(opened.iter().map(|value| value.centred()).filter(|value| value.abs() < 1 << 39));
+    assert!(!unmasked.is_empty() && unmasked.len() < opened.len());
+    (answer, progress, unmasked, partition_bytes, home_bytes)
+}
+
+fn in_oslo(pays: &[u32]) -> Vec<Trip> {
+    pays.iter().map(|&cents| paying(cents, "oslo")).collect()
+}
+
+#[test]
+fn a_median_shows_neither_counts_nor_other_values() {
+    let question = Question::Sql("SELECT city, median(hourly_pay) FROM trips GROUP BY city".into());
+    let world = |pays: &[u32], alone| seen(&question, [&in_oslo(pays), &in_oslo(pays), &[alone]]);
+    let first = world(&[2345], paying(10, "lima"));
+    assert_eq!(first, world(&[7, 2345, 2345, 120_000], paying(99_999, "pune")));
+    assert_ne!(first, world(&[2346], paying(10, "lima")));
+}
+
+#[test]
+fn a_withheld_cell_shows_nothing() {
+    let question = Question::Sql("SELECT city, avg(hourly_pay), median(duration_s) FROM trips GROUP BY city".into());
+    let world = |alone: &[Trip]| seen(&question, [&in_oslo(&[5]), &in_oslo(&[9]), alone]);
+    assert_eq!(world(&[paying(10, "lima")]), world(&[paying(70, "pune"), paying(80, "pune")]));
+}
+
+#[test]
+fn a_regression_shows_no_subtotal_of_a_limb() {
+    let question =
+        Question::Regression { formula: "hourly_pay ~ 1".into(), filter: None, errors: StandardErrors::Classical };
+    // Both triples have one sum and one sum of squares. The high limb is 1 on two of the first, and on one of the second.
+    let world = |triple: [u32; 3]| {
+        let [a, b, c] = triple.map(|cents| in_oslo(&[9900 + 65_536 - 3 + cents]));
+        seen(&question, [&a, &b, &c])
+    };
+    assert_eq!(world([0, 4, 5]), world([1, 2, 6]));
+}
