@@ -72,6 +72,7 @@ fn assert_coherent(format: &Format, row: &[Fp]) {
 #[test]
 fn a_trip_with_its_seal_fits_128_elements() {
     assert_eq!(format(16).trips().stored_width() + 1, 128);
+    assert_eq!(format(16).trips().upload_width(), 294);
 }
 
 #[test]

@@ -1,0 +1,55 @@
+# The layout of a trip
+
+## The problem
+
+A stored trip may have 128 elements, since each is paid for at every handoff. Within them, hourly pay must be ranked
+exactly over 31 bits, durations compared over 16, and times compared to the second over 32 years. Adding up one-hot digits
+for all of that gave about 180. Plain bits for all of it fit, but ranking by bits takes over a hundred products a row.
+
+## What is stored
+
+With 16 platforms. Each platform fewer saves one element. A digit of radix r takes r-1, because `present` implies the rest.
+
+| what | digits | elements |
+| --- | --- | --- |
+| `present`, the seal | | 2 |
+| platform, service | 16; 4 | 18 |
+| year, month, day, hour | 2·4·4; 4·3; 2·4·4; 4·6 | 27 |
+| second of the hour, weekday | 12 bits; 3 bits | 15 |
+| `duration_s` | 16 bits, from which the value is a sum | 16 |
+| seven other numbers, and "the fare is known" | | 8 |
+| `hourly_pay` | a leading digit of 10; 31 shared elements; the value and its high limb | 42 |
+
+The upload form has 294 bits.
+
+## Decisions
+
+- **Tiers share their elements.** Nine values of the leading digit are $11 each, and are followed by digits of 11, 10 and
+  10. The tenth means "$99 or more", and is followed by 31 plain bits. A trip is in one tier, so each of the 31 elements
+  stores the *sum* of one upload bit of each. The whole range then costs one element more than the usual range would.
+  The design left the rest of the range to the general path. That spends a mask a row, which is about 160 kB.
+- **No shared one-hot entry is implied.** On a trip of the other tier, "`present` less the others" can be -9, and the
+  descent's count of matching digits would take values that its polynomial does not expect.
+- **Seconds stay.** They cost 12 elements, and nothing at all to a query whose bounds fall on the hour. Spending those
+  elements on wider calendar digits would have taken a bound on a date from 7 products a row to 5 (calculated).
+- **Only hourly pay has limbs.** See `exact-sums.md`.
+- **A number and its index are sums of the same bits,** so they cannot disagree. Plain numbers get their range from the
+  weights: the last is not a power of two, but tops the sum up to the maximum. A calendar part whose digits could
+  overshoot is uploaded with the bits of its distance to the maximum, and one linear rule.
+- **An empty header is the first city.** The validity test has no constants, so a row of zeros always passes. A logbook
+  in no city would count in totals and in no group. The stored map adds `1 - present` to the first city.
+- **The header is dealt in full,** 513 bits. As 16 by 32 it would be 48, but the committee would have to make 465 products
+  of it, at 576 bytes each: 270 kB, against about 37 kB for the driver to deal it whole (both calculated).
+- **Padding** is to a multiple of four with three significant bits. On a million synthetic trips it adds 11.2%.
+
+## What a hostile driver can still do
+
+Report trips that did not happen, as any driver can. That includes an hourly pay that does not follow from the pay and the
+duration, a weekday that does not follow from the date, a 30th of February, a duration of 65536, and an hourly pay of up to
+2^31 + 9899. The planner's bounds are those of what can be stored, so none of this wraps a sum or spoils another row.
+
+## The price
+
+Bits are cheap to store and dear to compare: a bound on `duration_s` takes up to 15 products a row, in as many steps.
+The layout is part of the charter, and the engine's tests run under a second, quite different one, so this can be traded
+again. The standard layout assumes a currency in which medians are under 9,900 an hour.
