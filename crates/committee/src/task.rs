@@ -71,6 +71,9 @@ pub struct Input {
     pub name: Digest,
 }
 
+/// The most inputs that one member may offer, and so the most that a plan can list. Every verdict quotes its plan.
+pub(crate) const MOST_INPUTS: usize = 1 << 14;
+
 /// What a task computes.
 pub trait Program: Send + Sync + 'static {
     /// What a member of the committee is left with.
@@ -167,5 +170,6 @@ impl Plan {
         self.everybody().all(|place| place < task.places() && seen.insert(place))
             && members.len() >= task.committee.quorum()
             && members.contains(&self.conductor)
+            && self.inputs.len() <= MOST_INPUTS
     }
 }

@@ -154,7 +154,7 @@ impl Trial<'_> {
         let commitment =
             note.commitment().filter(|_| note.header().attempt == self.attempt && note.is_genuine(self.task))?;
         let fits = commitment.fits(self.task.committee.n(), LONGEST_DEALING.min(commitment.len as usize));
-        fits.then(|| commitment.unpack(&note.header().context(), member, parcel).map(drop))
+        fits.then(|| commitment.verify(&note.header().context(), member, parcel))
     }
 
     fn false_complaint(&self, note: &Note, rejection: &Rejection, parcel: &[u8], randomness: &Seed) -> Option<Offence> {

@@ -51,6 +51,13 @@ pub enum ParcelError {
     Faulty,
 }
 
+/// What a parcel holds after its label and salt.
+enum Contents {
+    Seed(Seed),
+    /// With the share of the pad.
+    Shares(Vec<Fp>),
+}
+
 impl Dealing {
     /// Shares `values` among `n` seats. The t seats that follow `after` get seeds.
     pub fn new(context: &Digest, n: usize, after: usize, values: &[Fp], coins: &mut Prg) -> Self {
@@ -100,22 +107,45 @@ impl Commitment {
     /// Checks the parcel of `seat` and returns its shares. A seed expands to `self.len` elements, so callers first
     /// check that the commitment [fits](Self::fits) what they expect.
     pub fn unpack(&self, context: &Digest, seat: usize, parcel: &[u8]) -> Result<Shares, ParcelError> {
+        let mut shares = match self.contents(context, seat, parcel)? {
+            Contents::Seed(seed) => Prg::new(&seed).elements(self.len as usize + PAD),
+            Contents::Shares(shares) => shares,
+        };
+        self.compare(seat, padded(&self.fingerprint(), &shares))?;
+        shares.truncate(self.len as usize);
+        Ok(shares.into())
+    }
+
+    /// Checks a parcel as [`unpack`](Self::unpack) does, without ever holding all that a seed expands to.
+    pub fn verify(&self, context: &Digest, seat: usize, parcel: &[u8]) -> Result<(), ParcelError> {
+        let print = match self.contents(context, seat, parcel)? {
+            Contents::Seed(seed) => {
+                let mut stream = Prg::new(&seed);
+                self.fingerprint().of_next(self.len as usize, &mut stream) + stream.ext()
+            }
+            Contents::Shares(shares) => padded(&self.fingerprint(), &shares),
+        };
+        self.compare(seat, print)
+    }
+
+    fn contents(&self, context: &Digest, seat: usize, parcel: &[u8]) -> Result<Contents, ParcelError> {
         let rest = parcel.strip_prefix(&label(context, seat).0).ok_or(ParcelError::Foreign)?;
         if self.hashes.get(seat) != Some(&hash(parcel)) {
             return Err(ParcelError::Foreign);
         }
-        let len = self.len as usize;
-        let shares = match rest.get(32..) {
-            Some([SEEDED, seed @ ..]) => seed.try_into().ok().map(|seed| Prg::new(&Seed(seed)).elements(len + PAD)),
-            Some([SPELLED_OUT, shares @ ..]) => Fp::from_bytes(shares).filter(|shares| shares.len() == len + PAD),
+        let contents = match rest.get(32..) {
+            Some([SEEDED, seed @ ..]) => seed.try_into().ok().map(|seed| Contents::Seed(Seed(seed))),
+            Some([SPELLED_OUT, shares @ ..]) => {
+                Fp::from_bytes(shares).filter(|shares| shares.len() == self.len as usize + PAD).map(Contents::Shares)
+            }
             _ => None,
         };
-        let mut shares = shares.ok_or(ParcelError::Faulty)?;
-        if padded(&self.fingerprint(), &shares) != Polynomial::new(self.check.clone()).at(Point::seat(seat)) {
-            return Err(ParcelError::Faulty);
-        }
-        shares.truncate(len);
-        Ok(shares.into())
+        contents.ok_or(ParcelError::Faulty)
+    }
+
+    fn compare(&self, seat: usize, print: Ext) -> Result<(), ParcelError> {
+        let promised = Polynomial::new(self.check.clone()).at(Point::seat(seat));
+        if print == promised { Ok(()) } else { Err(ParcelError::Faulty) }
     }
 
     /// The map that the check polynomial is made with. It depends on every parcel, so the dealer learns it too late.

@@ -6,10 +6,8 @@ use std::time::Duration;
 use super::doubts::Doubts;
 use super::{Event, Worker, patience};
 use crate::message::Message;
+use crate::task::MOST_INPUTS;
 use crate::{Halt, Input, Place, Plan, Program, PublicKey, Ticket};
-
-/// The most inputs that one member may offer.
-const MOST_HOLDINGS: usize = 1 << 14;
 
 pub(super) struct Conducting {
     state: State,
@@ -131,7 +129,7 @@ impl<P: Program> Worker<P> {
     pub(super) fn count_present(&mut self, from: Place, serial: u32, ticket: Ticket, holdings: Vec<Input>) {
         if let State::Calling(RollCall { present, .. }) = &mut self.conducting.state
             && serial == self.conducting.serial
-            && holdings.len() <= MOST_HOLDINGS
+            && holdings.len() <= MOST_INPUTS
         {
             present.insert(from, (ticket, holdings));
         }

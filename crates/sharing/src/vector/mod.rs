@@ -97,6 +97,12 @@ impl Fingerprint {
         assert_eq!(vector.len().div_ceil(Self::BLOCK), self.between.len(), "the map was drawn for another length");
         vector.chunks(Self::BLOCK).zip(&self.between).map(|(block, &weight)| self.within.dot(block) * weight).sum()
     }
+
+    /// Applies the map to the next `len` elements of a stream, a block at a time.
+    pub(crate) fn of_next(&self, len: usize, stream: &mut Prg) -> Ext {
+        let blocks = (0..len).step_by(Self::BLOCK).map(|start| stream.elements(Self::BLOCK.min(len - start)));
+        blocks.zip(&self.between).map(|(block, &weight)| self.within.dot(&block) * weight).sum()
+    }
 }
 
 /// Inverts every element at the cost of one inversion, unless one of them is zero.
