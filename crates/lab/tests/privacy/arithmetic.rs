@@ -36,6 +36,20 @@ fn opening_a_sum_shows_nothing_of_its_terms() {
     }
 }
 
+/// There are enough values to use every row of the matrix that mixes the crew's dealings.
+#[test]
+fn random_sharings_hide_whatever_they_are_added_to() {
+    for n in [4, 7] {
+        let scene = Scene::new(n, |input, cx| {
+            Box::pin(async move {
+                let masks = cx.random(input.len()).await?;
+                cx.open(&(masks + input)).await.map(drop)
+            })
+        });
+        assert_eq!(scene.compare(&[vec![Fp::ZERO; 15], Prg::new(&Seed([1; 32])).elements(15)]), Ok(()));
+    }
+}
+
 #[test]
 fn a_product_and_its_proof_show_nothing_to_one_of_the_crew() {
     assert_eq!(Scene { whole: true, ..Scene::new(4, INNER_PRODUCT) }.compare(&vectors()), Ok(()));

@@ -121,12 +121,12 @@ fn a_comparison_shows_nothing_beyond_its_masked_sum() {
             gadget::less_than(cx, &input[..1], &input[1..2], 2, &mut masks).await.map(drop)
         })
     });
-    // The answers differ, and so do all but one of the masks' bits.
+    // Only the second subtraction borrows, and the masks differ in every bit but one.
     let masked = |left: u64, right: u64| {
-        let mask = (1 << 63) - 1 + right - left;
+        let mask = (1 << 63) + 1 + right - left;
         elements(&Vec::from_iter([left, right].into_iter().chain((0..64).map(|place| mask >> place & 1))))
     };
-    assert_eq!(scene.compare(&[masked(0, 0), masked(1, 3)]), Ok(()));
+    assert_eq!(scene.compare(&[masked(0, 0), masked(3, 1)]), Ok(()));
 }
 
 #[test]
