@@ -134,7 +134,8 @@ impl Note {
         borsh::from_slice(&self.body).ok().filter(|_| self.header().purpose.deals())
     }
 
-    pub(crate) fn excerpt(&self, block: usize) -> Excerpt {
+    /// Quotes one block of the body.
+    pub fn excerpt(&self, block: usize) -> Excerpt {
         let text = self.body.chunks(Self::BLOCK).nth(block).unwrap_or_default();
         Excerpt { signed: self.signed, hashes: block_hashes(&self.body), text: Bytes::copy_from_slice(text) }
     }

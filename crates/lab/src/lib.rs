@@ -1,6 +1,7 @@
 //! Where Ledgerline is attacked and measured. All code that lies lives here.
 
 pub mod bench;
+pub mod fuzz;
 pub mod liar;
 pub mod rehearsal;
 pub mod sim;

@@ -167,6 +167,11 @@ impl<P: Program> Sim<P> {
         self.nodes[place].worker.as_ref()
     }
 
+    /// The same, to be fed messages by hand.
+    pub fn worker_mut(&mut self, place: Place) -> Option<&mut Worker<P>> {
+        self.nodes[place].worker.as_mut()
+    }
+
     /// Runs until each of `places` has a result, or for at most `limit`. Returns whether they all have.
     pub fn finish(&mut self, places: &[Place], limit: Duration) -> bool {
         self.run_until(limit, |record| places.iter().all(|&place| !record.results[place].is_empty()))

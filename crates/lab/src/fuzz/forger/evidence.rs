@@ -1,0 +1,104 @@
+//! Forged verdicts.
+
+use ledgerline_committee::note::{Excerpt, Header, Note, Signed};
+use ledgerline_committee::{Evidence, Place, Task, Verdict};
+use ledgerline_sharing::{Digest, Seed};
+
+use super::Forger;
+
+impl Forger {
+    /// A verdict like a real one, or made of notes that were seen.
+    pub fn verdict(&mut self) -> Option<Verdict> {
+        let Verdict { mut task, mut plan, culprit, evidence } = self.model_verdict()?;
+        if self.dice.one_in(4) {
+            self.dice.disturb(&mut task.committee.members);
+            task.senders.iter_mut().for_each(|senders| self.dice.disturb(&mut senders.members));
+            task.senders.take_if(|_| self.dice.one_in(8));
+            self.dice.disturb(&mut plan.roll);
+        }
+        let (culprit, attempt) = (self.dice.near(culprit), plan.attempt(&task));
+        let evidence = self.evidence(evidence, attempt, culprit);
+        Some(Verdict { task, plan, culprit, evidence })
+    }
+
+    fn model_verdict(&mut self) -> Option<Verdict> {
+        if let Some(real) = self.dice.recent(&self.verdicts).filter(|_| !self.dice.one_in(4)) {
+            return Some(real);
+        }
+        let ((note, parcel), plan, member) =
+            (self.dice.recent(&self.notes)?, self.dice.recent(&self.plans)?, self.place());
+        let (culprit, parcel) = (note.header().speaker, parcel.unwrap_or_default());
+        let mut notes: Vec<_> = self
+            .notes
+            .iter()
+            .map(|seen| seen.0.clone())
+            .filter(|seen| seen.header().view == note.header().view)
+            .collect();
+        notes.sort_by_key(|note| note.header().speaker);
+        notes.dedup_by_key(|note| note.header().speaker);
+        let evidence = match self.dice.below(5) {
+            0 => Evidence::TwoVersions([note.signed; 2]),
+            1 => Evidence::BadParcel { note, member, parcel },
+            2 => Evidence::FalseComplaint { rejection: self.rejection(&note), note, parcel, randomness: Seed([0; 32]) },
+            3 => Evidence::WrongOpening {
+                block: 0,
+                agreeing: notes.iter().map(|note| note.excerpt(0)).collect(),
+                off: note.excerpt(0),
+            },
+            _ => Evidence::FailedCheck { notes, took_part: note.signed },
+        };
+        Some(Verdict { task: Task::clone(&self.cast.task), plan, culprit, evidence })
+    }
+
+    fn evidence(&mut self, model: Evidence, attempt: Digest, culprit: Place) -> Evidence {
+        let moved = |signed: Signed| Header { attempt, ..signed.header };
+        match model {
+            Evidence::TwoVersions(pair) => {
+                Evidence::TwoVersions(pair.map(|signed| self.signed(moved(signed), culprit)))
+            }
+            Evidence::BadParcel { mut note, member, parcel } => {
+                note.signed.header.attempt = attempt;
+                let member = self.dice.near(member);
+                let (note, forged) = self.note(&note, culprit, member);
+                Evidence::BadParcel { note, member, parcel: forged.unwrap_or(parcel) }
+            }
+            Evidence::FalseComplaint { mut note, parcel, .. } => {
+                note.signed.header.attempt = attempt;
+                let (note, forged) = self.note(&note, note.header().speaker, culprit);
+                let parcel = forged.unwrap_or(parcel);
+                let rejection = self.waybill(&note, culprit, &parcel).0.reject(self.key(culprit));
+                Evidence::FalseComplaint { note, rejection, parcel, randomness: Seed([0; 32]) }
+            }
+            Evidence::WrongOpening { block, agreeing, off } => {
+                let quoted = agreeing
+                    .into_iter()
+                    .chain([off])
+                    .map(|excerpt| Note { signed: excerpt.signed, body: excerpt.text });
+                let mut agreeing: Vec<Excerpt> =
+                    self.shares(quoted, attempt).iter().map(|note| note.excerpt(0)).collect();
+                let off = agreeing.pop().expect("the culprit's share is the last");
+                self.dice.disturb(&mut agreeing);
+                Evidence::WrongOpening { block: self.dice.near(block), agreeing, off }
+            }
+            Evidence::FailedCheck { notes, took_part } => {
+                let mut notes = self.shares(notes.into_iter(), attempt);
+                self.dice.disturb(&mut notes);
+                Evidence::FailedCheck { notes, took_part: self.signed(moved(took_part), culprit) }
+            }
+        }
+    }
+
+    /// The shares of an opening, all changed alike so that they still agree, and signed again.
+    fn shares(&mut self, notes: impl Iterator<Item = Note>, attempt: Digest) -> Vec<Note> {
+        let purpose = self.dice.one_in(4).then(|| self.purpose());
+        let elements = self.dice.one_in(3).then(|| self.dice.below(24));
+        let resign = |note: Note| {
+            let header = Header { attempt, purpose: purpose.unwrap_or(note.header().purpose), ..*note.header() };
+            let mut body = note.body.to_vec();
+            body.resize(elements.map_or(body.len(), |elements| 8 * elements), 0);
+            let body = if self.dice.one_in(4) { self.garbled(&body, 0) } else { body.into() };
+            Note::new(header, body, self.key(header.speaker))
+        };
+        notes.map(resign).collect()
+    }
+}
