@@ -1,5 +1,6 @@
 //! The `ledgerline` command: a module for each group of subcommands, and what they share.
 
+mod analysis;
 mod failure;
 mod home;
 mod lists;
@@ -52,6 +53,12 @@ enum Command {
     /// Run a volunteer's node
     #[command(subcommand)]
     Node(node::Command),
+    /// Ask for statistics on the trips, in SQL
+    Query(analysis::Query),
+    /// Fit a linear model to the trips
+    Regress(analysis::Regress),
+    /// Wait for the answer to a job that was asked earlier
+    Result(analysis::Rejoin),
     /// Show the log's position, the committees, and who holds what
     Status,
     /// List the nodes that were caught lying
@@ -81,6 +88,9 @@ impl Command {
         match self {
             Self::Local(command) => command.run(options).await,
             Self::Node(command) => command.run().await,
+            Self::Query(command) => command.run(options).await,
+            Self::Regress(command) => command.run(options).await,
+            Self::Result(command) => command.run(options).await,
             Self::Status => status::status(options).await,
             Self::Verdicts => status::verdicts(options).await,
             Self::Synth(command) => command.run(options),

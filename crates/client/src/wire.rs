@@ -9,6 +9,8 @@ use ledgerline_council::CertifiedBlock;
 use ledgerline_ledger::{CertifiedSnapshot, Entry, History, Position, Proved, Tip};
 use ledgerline_net::{CallError, Endpoint, Peer};
 
+use crate::rounds::{Order, Vote};
+
 /// What is sent without waiting for an answer. It may be lost.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -18,6 +20,10 @@ pub enum Message {
     Hello,
     /// From one worker to another.
     Task(Envelope),
+    /// Within a job's home.
+    Vote(Vote),
+    /// From a job's home to a partition.
+    Order(Order),
 }
 
 /// A request, and the type of its answer.

@@ -7,6 +7,7 @@ use ledgerline_client::wire::{self, Call, Message, Probe, Request};
 use ledgerline_committee::PublicKey;
 use ledgerline_net::{BoxFuture, Host, Standing};
 
+use crate::jobs::Jobs;
 use crate::tasks::Tasks;
 use crate::{Node, log};
 
@@ -14,6 +15,7 @@ use crate::{Node, log};
 pub(crate) struct Parts {
     pub node: Arc<Node>,
     pub tasks: Arc<Tasks>,
+    pub jobs: Arc<Jobs>,
 }
 
 impl Parts {
@@ -35,6 +37,8 @@ impl Parts {
             Message::Post(entry) => self.node.relay(&entry),
             Message::Hello => {}
             Message::Task(envelope) => self.tasks.deliver(from, envelope, frame),
+            Message::Vote(vote) => self.jobs.take_vote(&from, &vote),
+            Message::Order(order) => self.jobs.take_order(&from, &order),
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod dispatch;
 mod folder;
+mod jobs;
 mod log;
 mod node;
 mod run;

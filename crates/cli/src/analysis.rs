@@ -1,0 +1,237 @@
+//! `ledgerline query`, `regress` and `result`
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clap::{Args, ValueEnum};
+use ledgerline_client::{Client, Refused};
+use ledgerline_engine::{Job, Terms};
+use ledgerline_ledger::{JobId, Position, Rejection};
+use ledgerline_query::{Answer, Fit, Format, Fraction, Plan, Question, Refusal, Rows, Schema, StandardErrors, Value};
+use ledgerline_sharing::Digest;
+use serde_json::json;
+
+use crate::home::anonymous;
+use crate::{Failure, Home, Options, Output};
+
+const PATIENCE: Duration = Duration::from_secs(3600);
+
+#[derive(Args)]
+pub struct Query {
+    /// Such as "SELECT city, median(hourly_pay) FROM trips GROUP BY city"
+    sql: String,
+    #[command(flatten)]
+    asking: Asking,
+}
+
+#[derive(Args)]
+pub struct Regress {
+    /// Such as "tip_cents ~ distance_m + factor(platform)"
+    formula: String,
+    /// Use only the trips that meet this condition
+    #[arg(long = "where", value_name = "SQL")]
+    filter: Option<String>,
+    /// The kind of standard errors
+    #[arg(long, value_enum, default_value_t = Errors::Classical)]
+    se: Errors,
+    #[command(flatten)]
+    asking: Asking,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Errors {
+    Classical,
+    Hc1,
+    Cluster,
+}
+
+#[derive(Args)]
+pub struct Rejoin {
+    /// The job, as it was printed at admission
+    #[arg(value_parser = parse_job)]
+    job: JobId,
+}
+
+#[derive(Args, Default)]
+pub(crate) struct Asking {
+    /// Ask about the version of an earlier job, and not about all that has been contributed
+    #[arg(long, value_name = "V")]
+    version: Option<u64>,
+    /// Stop once the job is admitted; `ledgerline result JOB` gets its answer
+    #[arg(long)]
+    detach: bool,
+    /// Show what the job would do and publish, and do not run it
+    #[arg(long)]
+    explain: bool,
+}
+
+impl Query {
+    pub async fn run(self, options: &Options) -> anyhow::Result<()> {
+        self.asking.ask(options, &options.home()?, Question::Sql(self.sql)).await
+    }
+}
+
+impl Regress {
+    pub async fn run(self, options: &Options) -> anyhow::Result<()> {
+        let errors = match self.se {
+            Errors::Classical => StandardErrors::Classical,
+            Errors::Hc1 => StandardErrors::Hc1,
+            Errors::Cluster => StandardErrors::Cluster,
+        };
+        let question = Question::Regression { formula: self.formula, filter: self.filter, errors };
+        self.asking.ask(options, &options.home()?, question).await
+    }
+}
+
+impl Rejoin {
+    pub async fn run(self, options: &Options) -> anyhow::Result<()> {
+        let home = options.home()?;
+        let (client, output) = (home.client(&anonymous()), options.output());
+        let work = async {
+            client.ready().await;
+            let unknown = || Failure::BadInput(format!("{} is neither open nor among the recent jobs", self.job));
+            let plan = plan(&home, &client.question(self.job).await.ok_or_else(unknown)?, output)?;
+            follow(&client, self.job, Some(&plan), output).await
+        };
+        finish(options, &home, &client, Some(self.job), options.within(PATIENCE, "", work).await).await
+    }
+}
+
+impl Asking {
+    pub(crate) async fn ask(&self, options: &Options, home: &Home, question: Question) -> anyhow::Result<()> {
+        let (output, key) = (options.output(), home.key("analyst")?);
+        let (client, plan) = (home.client(&key), plan(home, &question, output)?);
+        let mut asked = None;
+        let work = async {
+            let current = client.ready().await;
+            if self.explain {
+                let min_drivers = home.network().parameters().min_drivers as usize;
+                let terms = Terms { min_drivers, rows: current.state.extent().rows, seed: Digest::default() };
+                return explain(plan, &home.network().charter().schema, terms, output);
+            }
+            let job =
+                client.ask(&key, question, self.version.map(Position)).await.map_err(|why| refuse(why, output))?;
+            asked = Some(job);
+            follow(&client, job, (!self.detach).then_some(&plan), output).await
+        };
+        let ended = options.within(PATIENCE, "", work).await;
+        finish(options, home, &client, asked, ended).await
+    }
+}
+
+fn plan(home: &Home, question: &Question, output: Output) -> Result<Plan, Failure> {
+    Plan::new(&home.network().charter().schema, question).map_err(|refusal| refuse(refusal.into(), output))
+}
+
+/// Reports a job's admission and then, given its plan, its answer.
+async fn follow(client: &Client, job: JobId, plan: Option<&Plan>, output: Output) -> Result<(), Failure> {
+    let version = client.admission(job).await;
+    output.record(&json!({"event": "admitted", "job": job.to_string(), "version": version.0}));
+    output.say(format!("Job {job} is admitted at version {version}."));
+    let Some(plan) = plan else { return Ok(()) };
+    let answer = client.answer(job, plan).await.map_err(|why| refuse(why, output))?;
+    let mut record = json!({"event": "done", "job": job.to_string(), "version": version.0});
+    if let (Some(record), serde_json::Value::Object(fields)) = (record.as_object_mut(), json!(answer)) {
+        record.extend(fields);
+    }
+    output.record(&record);
+    match &answer {
+        Answer::Rows(rows) => show_rows(rows, output),
+        Answer::Fit(fit) => show_fit(fit, output),
+    }
+    Ok(())
+}
+
+/// If time ran out, says what the job is waiting for.
+async fn finish(
+    options: &Options,
+    home: &Home,
+    client: &Client,
+    job: Option<JobId>,
+    ended: Result<Result<(), Failure>, Failure>,
+) -> anyhow::Result<()> {
+    home.remember(client);
+    let late = match ended {
+        Ok(ended) => return Ok(ended?),
+        Err(late) => late,
+    };
+    let reason = client.holdup(job).await.to_string();
+    options.output().record(&json!({"event": "waiting", "job": job.map(|job| job.to_string()), "reason": reason}));
+    let rejoin = job.map(|job| format!("; `ledgerline result {job}` waits on")).unwrap_or_default();
+    Err(Failure::Late(format!("{late}{reason}{rejoin}")).into())
+}
+
+fn refuse(why: Refused, output: Output) -> Failure {
+    use Refusal::{Extreme, ForeignOutputs, SinglesOut, TooFewDrivers, TooLarge};
+    output.record(&json!({"event": "refused", "reason": why.to_string()}));
+    match why {
+        Refused::Planned(SinglesOut(_) | Extreme(_) | TooFewDrivers(_) | TooLarge { .. } | ForeignOutputs) => {
+            Failure::Refused(why.to_string())
+        }
+        Refused::Planned(_) | Refused::Rejected(Rejection::UnknownVersion(_)) => Failure::BadInput(why.to_string()),
+        Refused::Rejected(_) | Refused::AtHome(_) => Failure::Refused(why.to_string()),
+    }
+}
+
+fn explain(plan: Plan, schema: &Schema, terms: Terms, output: Output) -> Result<(), Failure> {
+    let job = Job::new(Arc::new(Format::new(schema)), plan, terms).map_err(|refusal| refuse(refusal.into(), output))?;
+    let (lines, cost) = (job.plan().explain(), job.cost());
+    output.record(&json!({
+        "event": "explained",
+        "plan": lines,
+        "padded_rows": terms.rows,
+        "rounds": cost.rounds,
+        "products_per_row": cost.products_per_row,
+        "products_per_logbook": cost.products_per_run,
+        "comparisons": cost.comparisons,
+    }));
+    lines.iter().for_each(|line| output.say(line));
+    output.say(format!(
+        "It makes {} passes over {} rows. Products that need traffic: {} a row and {} a logbook. Comparisons: {}.",
+        cost.rounds, terms.rows, cost.products_per_row, cost.products_per_run, cost.comparisons
+    ));
+    Ok(())
+}
+
+fn show_rows(Rows { columns, rows, withheld }: &Rows, output: Output) {
+    const MOST_LISTED: usize = 12;
+    let cells = |row: &Vec<Value>| Vec::from_iter(row.iter().map(cell));
+    output.say("");
+    output.table(&Vec::from_iter(columns.iter().map(String::as_str)), &Vec::from_iter(rows.iter().map(cells)));
+    let names: Vec<_> = withheld.iter().take(MOST_LISTED).map(|keys| cells(keys).join("/")).collect();
+    match withheld.len() {
+        0 => {}
+        1 if names[0].is_empty() => output.say("\nThe answer is withheld: too few drivers have such trips."),
+        count if count <= MOST_LISTED => output.say(format!("\nWithheld, for too few drivers: {}.", names.join(", "))),
+        count => output.say(format!(
+            "\nWithheld, for too few drivers: {} and {} more.",
+            names.join(", "),
+            count - MOST_LISTED
+        )),
+    }
+}
+
+fn cell(value: &Value) -> String {
+    match value {
+        Value::Text(text) => text.clone(),
+        Value::Integer(number) => number.to_string(),
+        Value::Fraction(fraction) => format!("{:.2}", fraction.to_f64()),
+    }
+}
+
+fn show_fit(fit: &Fit, output: Output) {
+    let number = |value: Option<f64>| value.map(|value| format!("{value:.6}")).unwrap_or_default();
+    let row = |((term, coefficient), (_, error)): (&(String, Fraction), &(String, Option<f64>))| {
+        vec![term.clone(), number(Some(coefficient.to_f64())), number(*error)]
+    };
+    output.say("");
+    output.table(&["term", "coefficient", "standard error"], &Vec::from_iter(fit.coef.iter().zip(&fit.se).map(row)));
+    output.say(format!("\n{} trips{}.", fit.n, fit.r2.map(|r2| format!(", R² {r2:.4}")).unwrap_or_default()));
+    if !fit.aliased.is_empty() {
+        output.say(format!("Dropped, as combinations of earlier terms: {}.", fit.aliased.join(", ")));
+    }
+}
+
+fn parse_job(text: &str) -> Result<JobId, hex::FromHexError> {
+    hex::FromHex::from_hex(text).map(|bytes| JobId(Digest(bytes)))
+}

@@ -1,0 +1,98 @@
+//! Where one task's results wait for the next task.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_committee::Input;
+use ledgerline_sharing::Digest;
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+
+use crate::tasks::{Report, Running};
+
+/// How many of a task's results are kept: its first, and its latest ones.
+const KEPT: usize = 8;
+
+/// The sharings that this member has of one value. There are several if the task was run again for somebody.
+pub(super) struct Slot<O> {
+    results: watch::Sender<VecDeque<(Digest, Arc<O>)>>,
+    wanted: Notify,
+}
+
+impl<O> Slot<O> {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self { results: watch::Sender::default(), wanted: Notify::new() })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.results.borrow().is_empty()
+    }
+
+    /// What this member can offer as input number `slot` of a later task.
+    pub fn offers(&self, slot: usize) -> Vec<Input> {
+        self.results.borrow().iter().map(|result| Input { slot, name: result.0 }).collect()
+    }
+
+    /// The sharing that a conductor chose as input number `slot`, if this member has it.
+    pub fn chosen(&self, slot: usize, input: &Input) -> Option<Arc<O>> {
+        let results = self.results.borrow();
+        results.iter().find(|result| *input == Input { slot, name: result.0 }).map(|result| result.1.clone())
+    }
+
+    /// Waits for the first result.
+    pub async fn first(&self) -> Arc<O> {
+        let mut results = self.results.subscribe();
+        let results = results.wait_for(|results| !results.is_empty()).await.expect("the slot holds the sender");
+        results[0].1.clone()
+    }
+
+    /// Has the task's worker go for another result. The future, which need not be awaited, ends when there is one.
+    pub fn refill(&self) -> impl Future<Output = ()> + use<O> {
+        let mut results = self.results.subscribe();
+        self.wanted.notify_one();
+        async move { _ = results.changed().await }
+    }
+
+    /// Keeps what a worker makes, for ever. Calls `lacking` when its own inputs should be made again.
+    pub async fn fill(&self, mut running: Running<O>, mut lacking: impl FnMut()) {
+        let mut backoff = Backoff::default();
+        loop {
+            tokio::select! {
+                () = self.wanted.notified() => running.conduct(),
+                report = running.next() => match report {
+                    Report::Done { name, output } => self.results.send_modify(|results| {
+                        results.push_back((name, Arc::new(output)));
+                        if results.len() > KEPT {
+                            results.remove(1);
+                        }
+                    }),
+                    Report::Lacking | Report::Inconclusive if backoff.is_due() => lacking(),
+                    Report::Lacking | Report::Inconclusive => {}
+                },
+            }
+        }
+    }
+}
+
+/// Lets something costly happen again only after a pause that doubles, whoever asks for it. The first request only starts
+/// the clock, since most troubles pass by themselves.
+#[derive(Default)]
+pub(super) struct Backoff {
+    next: Option<Instant>,
+    times: u32,
+}
+
+impl Backoff {
+    const FIRST: Duration = Duration::from_secs(1);
+    const MOST_DOUBLINGS: u32 = 8;
+
+    pub fn is_due(&mut self) -> bool {
+        let (now, next) = (Instant::now(), self.next);
+        if next.is_none_or(|next| now >= next) {
+            self.next = Some(now + Self::FIRST * (1 << self.times.min(Self::MOST_DOUBLINGS)));
+            self.times += 1;
+        }
+        next.is_some_and(|next| now >= next)
+    }
+}
