@@ -101,6 +101,11 @@ impl Context {
         self.setting.me
     }
 
+    /// The committee's members who take part in this attempt.
+    pub fn members(&self) -> Vec<Place> {
+        self.setting.plan.members(self.task())
+    }
+
     /// The inputs that the conductor chose.
     pub fn inputs(&self) -> &[Input] {
         &self.setting.plan.inputs

@@ -10,7 +10,7 @@ use ledgerline_committee::message::Envelope;
 use ledgerline_committee::{Bench, Committee, Conduct, Event, Host, Place, Program, PublicKey, Task, Verdict, Worker};
 use ledgerline_ledger::{Accusation, Entry, Rejection, Snapshot};
 use ledgerline_sharing::{Digest, Seed};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{Node, NodeError, blocking, lock};
@@ -55,6 +55,7 @@ pub(crate) enum Report<O> {
 pub(crate) struct Running<O> {
     reports: mpsc::Receiver<Report<O>>,
     again: watch::Sender<()>,
+    news: Arc<Notify>,
 }
 
 impl<O> Running<O> {
@@ -69,6 +70,11 @@ impl<O> Running<O> {
     /// Has the worker conduct, in its turn, until it gets another result.
     pub fn conduct(&self) {
         self.again.send_replace(());
+    }
+
+    /// Has the worker tell the conductors who are calling the roll that what it holds has changed.
+    pub fn refresh(&self) {
+        self.news.notify_one();
     }
 }
 
@@ -106,19 +112,20 @@ impl Tasks {
         let (address, route) = ((task.id(), place), Arc::new(Route { task: task.clone(), inbox, room }));
         lock(&self.routes).insert(address, route.clone());
 
-        let tasks = self.clone();
+        let (tasks, running) = (self.clone(), Running { reports, again, news: Arc::default() });
+        let news = running.news.clone();
         tokio::spawn(async move {
             let host = tasks.host.clone();
             let mut worker = blocking(move || Worker::new(task, place, program, host, &Seed::fresh())).await;
             worker.stand_by();
             let driver = Driver { tasks: tasks.clone(), worker, reporter, origin: Instant::now() };
-            driver.run(deliveries, orders).await;
+            driver.run(deliveries, orders, &news).await;
             let mut routes = lock(&tasks.routes);
             if routes.get(&address).is_some_and(|current| Arc::ptr_eq(current, &route)) {
                 routes.remove(&address);
             }
         });
-        Running { reports, again }
+        running
     }
 
     /// Hands a message to its worker. If there is none yet, the sender will say it again. `frame` is kept until then.
@@ -167,7 +174,12 @@ struct Driver<P: Program> {
 }
 
 impl<P: Program> Driver<P> {
-    async fn run(mut self, mut deliveries: mpsc::UnboundedReceiver<Delivery>, mut orders: watch::Receiver<()>) {
+    async fn run(
+        mut self,
+        mut deliveries: mpsc::UnboundedReceiver<Delivery>,
+        mut orders: watch::Receiver<()>,
+        news: &Notify,
+    ) {
         let (mut due, mut end) = (self.origin, None);
         while end.is_none_or(|end| Instant::now() < end) {
             let first = tokio::select! {
@@ -180,6 +192,10 @@ impl<P: Program> Driver<P> {
                             end = Some(Instant::now() + LINGER);
                         }
                     }
+                    None
+                }
+                () = news.notified() => {
+                    self.worker.refresh();
                     None
                 }
                 delivery = deliveries.recv() => delivery,

@@ -175,6 +175,12 @@ impl<P: Program> Worker<P> {
         self.conducting.restart(self.task.computes(self.me));
     }
 
+    /// Answers the open roll calls again, because what the program holds has changed.
+    pub fn refresh(&mut self) {
+        let open = self.following.iter().filter_map(|(&conductor, following)| Some((conductor, following.ticket?.0)));
+        open.collect::<Vec<_>>().into_iter().for_each(|(conductor, serial)| self.answer_call(conductor, serial));
+    }
+
     /// How many bytes of early messages are being kept. It is bounded for each sender.
     pub fn backlog(&self) -> usize {
         self.backlog.bytes()
