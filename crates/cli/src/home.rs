@@ -3,7 +3,8 @@
 //! ```text
 //! charter        all that a client trusts
 //! checkpoint     the last state that it verified
-//! keys/          analyst.key; on a local network also enrolment.key and the member groups' keys
+//! keys/          analyst.key, driver.key; on a local network also drivers.key, from which `load` derives each driver's,
+//!                enrolment.key and the member groups' keys
 //! nodes/0, ...   on a local network, the nodes' folders
 //! ```
 
@@ -14,6 +15,7 @@ use anyhow::Context;
 use ledgerline_client::{Client, files};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::Network;
+use ledgerline_sharing::Seed;
 
 use crate::Failure;
 
@@ -43,7 +45,12 @@ impl Home {
 
     /// One of the keys, such as `analyst` or `enrolment`.
     pub fn key(&self, name: &str) -> Result<SigningKey, Failure> {
-        files::read_key(&key_path(&self.path, name)).map(|seed| SigningKey::new(&seed)).map_err(Failure::bad_input)
+        self.secret(name).map(|seed| SigningKey::new(&seed))
+    }
+
+    /// One of the keys, as the secret that it is made from.
+    pub fn secret(&self, name: &str) -> Result<Seed, Failure> {
+        files::read_key(&key_path(&self.path, name)).map_err(Failure::bad_input)
     }
 
     /// A client that starts from the last state verified here. Await [`Client::ready`] before believing it.
@@ -69,5 +76,5 @@ pub(crate) fn key_path(home: &Path, name: &str) -> PathBuf {
 
 /// A key for one use, where it does not matter who is asking.
 pub(crate) fn anonymous() -> SigningKey {
-    SigningKey::new(&ledgerline_sharing::Seed::fresh())
+    SigningKey::new(&Seed::fresh())
 }

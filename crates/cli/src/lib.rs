@@ -4,9 +4,12 @@ mod analysis;
 mod failure;
 mod home;
 mod lists;
+mod load;
+mod loader;
 pub mod local;
 mod node;
 mod output;
+mod progress;
 mod status;
 mod synth;
 
@@ -19,7 +22,9 @@ use clap::{Args, Parser, Subcommand};
 pub use crate::failure::Failure;
 pub use crate::home::Home;
 pub use crate::lists::Lists;
+pub use crate::loader::{LoadError, Loaded, Loader};
 pub use crate::output::Output;
+pub use crate::progress::Progress;
 
 /// Exact statistics on gig drivers' earnings, from data that nobody can read.
 #[derive(Parser)]
@@ -59,6 +64,10 @@ enum Command {
     Regress(analysis::Regress),
     /// Wait for the answer to a job that was asked earlier
     Result(analysis::Rejoin),
+    /// Contribute your own trips
+    Contribute(load::Contribute),
+    /// Contribute the trips of many drivers, each under a key of their own
+    Load(load::Load),
     /// Show the log's position, the committees, and who holds what
     Status,
     /// List the nodes that were caught lying
@@ -91,6 +100,8 @@ impl Command {
             Self::Query(command) => command.run(options).await,
             Self::Regress(command) => command.run(options).await,
             Self::Result(command) => command.run(options).await,
+            Self::Contribute(command) => command.run(options).await,
+            Self::Load(command) => command.run(options).await,
             Self::Status => status::status(options).await,
             Self::Verdicts => status::verdicts(options).await,
             Self::Synth(command) => command.run(options),

@@ -7,12 +7,26 @@ mod analyst;
 mod client;
 pub mod files;
 mod follower;
-pub mod papers;
 mod replica;
 pub mod rounds;
+pub mod saving;
 pub mod wire;
 
 pub use analyst::{Holdup, Refused};
 pub use client::Client;
 pub use follower::Follower;
 pub use replica::{Applied, BadUpdate, Replica, Step, Verified, age, is_fresh, now_ms};
+
+/// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.
+pub fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}
+
+/// Runs work that computes or waits for the disk, off the threads that serve links.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(done) => done,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        Err(Err(_shutting_down)) => std::future::pending().await,
+    }
+}

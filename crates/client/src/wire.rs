@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use ledgerline_committee::Signature;
 use ledgerline_committee::message::Envelope;
 use ledgerline_council::CertifiedBlock;
-use ledgerline_ledger::{CertifiedSnapshot, Entry, History, Position, Proved, Tip};
+use ledgerline_ledger::{CertifiedSnapshot, Entry, History, PartitionId, Position, Proved, Tip};
 use ledgerline_net::{CallError, Endpoint, Peer};
+use ledgerline_sharing::Digest;
 
 use crate::rounds::{Order, Vote};
+use crate::saving::{Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
 
 /// What is sent without waiting for an answer. It may be lost.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -24,6 +27,19 @@ pub enum Message {
     Vote(Vote),
     /// From a job's home to a partition.
     Order(Order),
+    /// The sender has a batch on disk.
+    Signed(BatchSignature),
+}
+
+/// A member's signature on a batch, for whichever member puts that in the log.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BatchSignature {
+    /// Whose batch it is.
+    pub partition: PartitionId,
+    /// The batch's digest.
+    pub batch: Digest,
+    /// On that digest.
+    pub signature: Signature,
 }
 
 /// A request, and the type of its answer.
@@ -36,7 +52,7 @@ macro_rules! calls {
     ($($call:ident => $reply:ty,)*) => {
         /// Every kind of [`Call`].
         #[derive(Debug, BorshSerialize, BorshDeserialize)]
-        #[allow(missing_docs)]
+        #[allow(missing_docs, clippy::large_enum_variant, reason = "requests are decoded and used one at a time")]
         pub enum Request {
             $($call($call),)*
         }
@@ -57,6 +73,11 @@ calls! {
     Follow => Update,
     Records => Vec<Proved>,
     Probe => Health,
+    Introduce => bool,
+    Offer => Fate,
+    Inquire => Fate,
+    Recall => Option<Recalled>,
+    FetchPapers => Option<Vec<Papers>>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.

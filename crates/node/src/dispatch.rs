@@ -7,7 +7,9 @@ use ledgerline_client::wire::{self, Call, Message, Probe, Request};
 use ledgerline_committee::PublicKey;
 use ledgerline_net::{BoxFuture, Host, Standing};
 
+use crate::intake::Intake;
 use crate::jobs::Jobs;
+use crate::seat::Seating;
 use crate::tasks::Tasks;
 use crate::{Node, log};
 
@@ -16,6 +18,8 @@ pub(crate) struct Parts {
     pub node: Arc<Node>,
     pub tasks: Arc<Tasks>,
     pub jobs: Arc<Jobs>,
+    pub seating: Arc<Seating>,
+    pub intake: Arc<Intake>,
 }
 
 impl Parts {
@@ -23,7 +27,7 @@ impl Parts {
         let current = self.node.replica().current();
         if current.state.roster().node(peer).is_some() || self.node.network().in_council(peer) {
             Standing::Node
-        } else if current.state.roster().is_analyst(peer) {
+        } else if current.state.roster().is_analyst(peer) || self.intake.knows(peer) {
             Standing::Client
         } else {
             Standing::Stranger
@@ -39,15 +43,21 @@ impl Parts {
             Message::Task(envelope) => self.tasks.deliver(from, envelope, frame),
             Message::Vote(vote) => self.jobs.take_vote(&from, &vote),
             Message::Order(order) => self.jobs.take_order(&from, &order),
+            Message::Signed(signed) => self.intake.take_signature(from, signed),
         }
     }
 
     /// Runs in a task of its own, which is dropped if the caller gives up.
-    async fn request(&self, _from: PublicKey, request: Request) -> Bytes {
+    async fn request(&self, from: PublicKey, request: Request) -> Bytes {
         match request {
             Request::Follow(call) => answer(call, |call| log::serve_update(&self.node, call)).await,
             Request::Records(call) => answer(call, |call| log::serve_records(self.node.clone(), call)).await,
             Request::Probe(call) => answer(call, |Probe| async { self.node.health() }).await,
+            Request::Introduce(call) => answer(call, |call| self.intake.introduce(from, call)).await,
+            Request::Offer(call) => answer(call, |call| self.intake.offer(call)).await,
+            Request::Inquire(call) => answer(call, |call| self.intake.inquire(call)).await,
+            Request::Recall(call) => answer(call, |call| self.intake.recall(call)).await,
+            Request::FetchPapers(call) => answer(call, |call| self.seating.serve_papers(from, call)).await,
         }
     }
 }

@@ -5,6 +5,7 @@
 
 mod dispatch;
 mod folder;
+mod intake;
 mod jobs;
 mod log;
 mod node;
@@ -12,20 +13,8 @@ mod run;
 pub mod seat;
 mod tasks;
 
+use ledgerline_client::{blocking, lock};
+
 pub use folder::{Config, CouncilLinks, Folder, Lock};
 pub use node::Node;
 pub use run::{NodeError, found, run};
-
-/// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.
-fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
-}
-
-/// Runs work that computes or waits for the disk, off the threads that serve links.
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
-        Ok(done) => done,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        Err(Err(_shutting_down)) => std::future::pending().await,
-    }
-}

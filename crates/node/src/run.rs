@@ -16,6 +16,7 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use crate::dispatch::{Dispatch, Parts};
+use crate::intake::Intake;
 use crate::jobs::Jobs;
 use crate::log::{self, Log};
 use crate::seat::Seating;
@@ -66,7 +67,9 @@ pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
     let seating = Arc::new(Seating::new(node.clone()));
     let workers = Tasks::new(node.clone(), Arc::new(Honest));
     let jobs = Jobs::new(node.clone(), workers.clone(), seating.clone());
-    let parts = dispatch.0.get_or_init(|| Parts { node: node.clone(), tasks: workers, jobs });
+    let intake = Intake::new(node.clone(), seating.clone());
+    let parts = Parts { node: node.clone(), tasks: workers, jobs, seating: seating.clone(), intake };
+    let parts = dispatch.0.get_or_init(|| parts);
     node.follower.endpoint().listen(listener);
     let height = node.replica().current().tip.height;
     tracing::info!(id = %node.id(), %address, height, council = blocks.is_some(), "started");
@@ -76,6 +79,7 @@ pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
     tasks.spawn(seating.clone().run());
     tasks.spawn(parts.tasks.clone().attend());
     tasks.spawn(parts.jobs.clone().run());
+    tasks.spawn(parts.intake.clone().run(parts.tasks.clone()));
     tasks.spawn(async move { node.join(vouch).await.map_err(NodeError::NotAdmitted) });
     while let Some(ended) = tasks.join_next().await {
         ended.map_err(|_| NodeError::Panicked)??;

@@ -101,6 +101,16 @@ impl Encoding {
         }
         columns
     }
+
+    /// Like [`store`](Self::store), but writes each stored row at the start of the next of `rows`.
+    pub fn store_rows<'a>(&self, upload: &[Fp], rows: impl Iterator<Item = &'a mut [Fp]>) {
+        let terms: Vec<_> =
+            (0..).zip(&self.stored).flat_map(|(to, it)| it.1.terms().map(move |term| (to, term))).collect();
+        for (row, stored) in upload.chunks_exact(self.width).zip(rows) {
+            stored.iter_mut().zip(&self.stored).for_each(|(element, (base, _))| *element = *base);
+            terms.iter().for_each(|&(to, (from, weight))| stored[to] += weight * row[from]);
+        }
+    }
 }
 
 /// The public length of a run of `trips` trips: a multiple of four with at most three significant bits. Every padding

@@ -146,7 +146,7 @@ async fn make_council_key(program: &Path, members: &[Folder]) -> anyhow::Result<
 fn write_charter(dir: &Path, plan: &Plan, council: Vec<CouncilSeat>, council_key: GroupKey) -> anyhow::Result<Home> {
     fs::DirBuilder::new().mode(0o700).create(dir.join("keys"))?;
     let new_key = |name: &str| files::create_key(&key_path(dir, name)).map(|seed| SigningKey::new(&seed).public());
-    new_key("analyst")?;
+    ["analyst", "driver", "drivers"].into_iter().try_for_each(|name| new_key(name).map(drop))?;
     let charter = Charter {
         schema: plan.lists.schema()?,
         parameters: plan.parameters(),

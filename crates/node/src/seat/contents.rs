@@ -50,25 +50,72 @@ impl Shape {
     }
 }
 
+/// One member's shares of the stored form of an upload, as the rows that are to be sealed: its trips, and then the strips
+/// of each header.
+pub struct Unsealed {
+    shape: Shape,
+    rows: Shares,
+}
+
+impl Unsealed {
+    /// Works out the stored form from shares of the headers and the trips as their driver dealt them.
+    pub fn new(format: &Format, (headers, trips): (&[Fp], &[Fp])) -> Self {
+        let logbooks = headers.len() / format.headers().upload_width();
+        let shape = Shape { logbooks, ..Shape::new(format, [trips.len() / format.trips().upload_width()]) };
+        let mut rows = Shares::zeros(shape.sealed_rows() * shape.width);
+        let (trip_rows, strips) = rows.split_at_mut(shape.rows * shape.width);
+        format.trips().store_rows(trips, trip_rows.chunks_mut(shape.width));
+        format.headers().store_rows(headers, strips.chunks_mut(shape.strips() * shape.width));
+        Self { shape, rows }
+    }
+
+    /// Each is as wide as a stored trip.
+    pub fn rows(&self) -> impl ExactSizeIterator<Item = &[Fp]> {
+        self.rows.chunks(self.shape.width)
+    }
+}
+
 /// One member's shares of a batch.
 pub struct Contents {
     shape: Shape,
     key: SealKey,
-    trips: Vec<Vec<Fp>>,
-    logbooks: Vec<Vec<Fp>>,
+    trips: Vec<Shares>,
+    logbooks: Vec<Shares>,
 }
 
 impl Contents {
+    /// Lays uploads end to end. Each comes with the seals of its rows under `key`.
+    pub fn new(format: &Format, key: SealKey, uploads: Vec<(Unsealed, Shares)>) -> Self {
+        let logbooks = uploads.iter().map(|(upload, _)| upload.shape.logbooks).sum();
+        let shape = Shape { logbooks, ..Shape::new(format, uploads.iter().map(|(upload, _)| upload.shape.rows)) };
+        let mut trips = vec![Shares::zeros(shape.rows); shape.width + 1];
+        let mut logbooks = vec![Shares::zeros(shape.logbooks); shape.cities + shape.strips()];
+        let (mut next_trip, mut next_logbook) = (0.., 0..);
+        for (upload, seals) in &uploads {
+            let (trip_rows, strips) = upload.rows.split_at(upload.shape.rows * shape.width);
+            let (trip_seals, strip_seals) = seals.split_at(upload.shape.rows);
+            for ((row, seal), at) in trip_rows.chunks(shape.width).zip(trip_seals).zip(&mut next_trip) {
+                trips.iter_mut().zip(row.iter().chain([seal])).for_each(|(column, &share)| column[at] = share);
+            }
+            let headers = strips.chunks(shape.strips() * shape.width).zip(strip_seals.chunks(shape.strips()));
+            for ((header, seals), at) in headers.zip(&mut next_logbook) {
+                let row = header[..shape.cities].iter().chain(seals);
+                logbooks.iter_mut().zip(row).for_each(|(column, &share)| column[at] = share);
+            }
+        }
+        Self { shape, key, trips, logbooks }
+    }
+
     /// Reads the one batch of a snapshot.
     pub(super) fn read(shape: Shape, snapshot: &Snapshot) -> Result<Self, Error> {
-        let table = |id, columns, rows| -> Result<Vec<_>, Error> {
+        let table = |id, columns, rows| -> Result<Vec<Shares>, Error> {
             let selection = snapshot.select(id, 0..rows)?;
-            (0..columns).map(|column| selection.column(column)).collect()
+            (0..columns).map(|column| selection.column(column).map(Shares::from)).collect()
         };
         let key = table(KEY, 1, SealKey::stored_len(shape.width))?.remove(0);
         Ok(Self {
             shape,
-            key: SealKey::from_stored(key.into()).expect("it has the length of a key"),
+            key: SealKey::from_stored(key).expect("it has the length of a key"),
             trips: table(TRIPS, shape.width + 1, shape.rows)?,
             logbooks: table(LOGBOOKS, shape.cities + shape.strips(), shape.logbooks)?,
         })
@@ -77,8 +124,8 @@ impl Contents {
     /// What the store is given.
     pub(super) fn tables(&self) -> [Table<'_>; 3] {
         [
-            Table { id: TRIPS, columns: self.trips.iter().map(Vec::as_slice).collect() },
-            Table { id: LOGBOOKS, columns: self.logbooks.iter().map(Vec::as_slice).collect() },
+            Table { id: TRIPS, columns: self.trips.iter().map(AsRef::as_ref).collect() },
+            Table { id: LOGBOOKS, columns: self.logbooks.iter().map(AsRef::as_ref).collect() },
             Table { id: KEY, columns: vec![self.key.stored()] },
         ]
     }
@@ -111,12 +158,12 @@ impl Contents {
         let Shape { width, cities, rows, logbooks } = shape;
         let (key, columns) = flat.split_at(SealKey::stored_len(width));
         let column = |column: usize| &columns[column * shape.sealed_rows()..][..shape.sealed_rows()];
-        let strip = |at: usize, strip: usize| column(at)[rows + strip * logbooks..][..logbooks].to_vec();
+        let strip = |at: usize, strip: usize| column(at)[rows + strip * logbooks..][..logbooks].into();
         let seals = (0..shape.strips()).map(|index| strip(width, index));
         Self {
             shape,
             key: SealKey::from_stored(key.into()).expect("it has the length of a key"),
-            trips: (0..=width).map(|at| column(at)[..rows].to_vec()).collect(),
+            trips: (0..=width).map(|at| column(at)[..rows].into()).collect(),
             logbooks: (0..cities).map(|city| strip(city % width, city / width)).chain(seals).collect(),
         }
     }

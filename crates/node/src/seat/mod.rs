@@ -7,11 +7,12 @@
 mod bids;
 mod contents;
 mod index;
+mod papers;
 mod seating;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use ledgerline_client::papers::Papers;
+use ledgerline_client::saving::Papers;
 use ledgerline_client::wire;
 use ledgerline_committee::{Committee, Place};
 use ledgerline_ledger::{History, PartitionId, Position, Record, Snapshot};
@@ -22,7 +23,7 @@ use tokio::sync::watch;
 
 pub use self::bids::Bid;
 use self::bids::Bids;
-pub use self::contents::{Contents, LOGBOOKS, Shape, TRIPS};
+pub use self::contents::{Contents, LOGBOOKS, Shape, TRIPS, Unsealed};
 pub use self::index::{Index, Saved};
 pub use self::seating::Seating;
 use crate::{Node, blocking, lock};
@@ -59,6 +60,7 @@ pub struct Seat {
     settled: watch::Sender<u64>,
     /// Held while committing and discarding, so that an old sharing is never committed over a newer one.
     settling: Mutex<()>,
+    recent: papers::Recent,
 }
 
 impl Seat {
@@ -71,8 +73,8 @@ impl Seat {
             opened => opened,
         }?;
         let place = committee.seat_of(&node.id()).expect("the log gave the node this seat");
-        let (index, settled, settling) = Default::default();
-        Ok(Self { node, tenure, committee, place, format, store, bids, index, settled, settling })
+        let (index, settled, settling, recent) = Default::default();
+        Ok(Self { node, tenure, committee, place, format, store, bids, index, settled, settling, recent })
     }
 
     /// The partition's history as far as the seat has read it. Borrow it briefly, and never across an `await`.
@@ -115,12 +117,6 @@ impl Seat {
     /// Reads this member's shares of a batch. This blocks.
     pub fn contents(&self, saved: &Saved) -> Result<Contents, Error> {
         Contents::read(self.shape(saved), &self.store.snapshot(&[saved.id()])?)
-    }
-
-    /// Reads the papers of a batch's uploads, from any sharing of it that this member has. This blocks.
-    pub fn papers(&self, saved: &Saved) -> Result<Vec<Papers>, Error> {
-        let id = self.store.batches(saved.number..=saved.number)?.pop().ok_or(Error::Missing(saved.id()))?.id;
-        borsh::from_slice(&self.store.snapshot(&[id])?.metadata(0)?).map_err(|_| Error::Damaged(id))
     }
 
     async fn follow(self: Arc<Self>) {

@@ -1,0 +1,173 @@
+//! `ledgerline load` and `ledgerline contribute`
+//!
+//! A file that is malformed anywhere changes nothing, so it is read to its end before anything is sent. In a well-formed
+//! file, a value that the charter does not allow spoils only its own contribution.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use clap::Args;
+use ledgerline_client::files;
+use ledgerline_client::saving::ContributeError;
+use ledgerline_query::{Schema, TripError};
+use ledgerline_trips::{Problem, ReadError, Reader};
+use serde_json::json;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::{Failure, Home, LoadError, Loaded, Loader, Options, Output, Progress};
+
+/// Without `--timeout`, the command gives up when nothing has been acknowledged for this long.
+const STALL: Duration = Duration::from_secs(300);
+const ADVICE: &str = "Is the network up? It is safe to send the file again: no trip counts twice";
+
+#[derive(Args)]
+pub struct Load {
+    /// CSV or Parquet. Each run of rows with one driver_id is one contribution
+    file: PathBuf,
+}
+
+#[derive(Args)]
+pub struct Contribute {
+    /// CSV or Parquet. It needs no driver_id column
+    file: PathBuf,
+    /// Your key, if it is not the one in the network's folder
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+}
+
+impl Load {
+    pub async fn run(self, options: &Options) -> anyhow::Result<()> {
+        let home = options.home()?;
+        send(options, &home, Loader::for_many(&home)?, &self.file, |path, schema| Reader::open(path, schema)).await
+    }
+}
+
+impl Contribute {
+    pub async fn run(self, options: &Options) -> anyhow::Result<()> {
+        let home = options.home()?;
+        let own = |path: PathBuf| files::read_key(&path).map_err(Failure::bad_input);
+        let loader = Loader::for_one(&home, self.key.map_or_else(|| home.secret("driver"), own)?)?;
+        send(options, &home, loader, &self.file, |path, schema| Reader::own(path, schema)).await
+    }
+}
+
+type Open = fn(&Path, &Schema) -> Result<Reader, ReadError>;
+
+async fn send(options: &Options, home: &Home, loader: Loader, file: &Path, open: Open) -> anyhow::Result<()> {
+    let (schema, output) = (&home.network().charter().schema, options.output());
+    let unusable = |error: &ReadError| Failure::BadInput(format!("{}: {error}. Nothing was sent", file.display()));
+    let rows = open(file, schema).and_then(|reader| survey(reader, output)).map_err(|error| unusable(&error))?;
+
+    let changed = Arc::new(OnceLock::new());
+    let note = changed.clone();
+    let runs = open(file, schema).map_err(|error| unusable(&error))?;
+    let runs = runs.map_while(move |run| run.map_err(|error| note.set(error)).ok());
+    let (mut tally, heard) = (Tally::new(output, rows), Notify::new());
+    let loading = loader.load(runs, |loaded| {
+        tally.add(loaded);
+        heard.notify_one();
+    });
+    let watchdog = async {
+        match options.timeout {
+            Some(limit) => tokio::time::sleep(limit).await,
+            None => while timeout(STALL, heard.notified()).await.is_ok() {},
+        }
+    };
+    let finished = tokio::select! {
+        () = loading => true,
+        () = watchdog => false,
+    };
+    home.remember(loader.client());
+    if let Some(error) = changed.get() {
+        return Err(Failure::BadInput(format!("{} changed while it was sent: {error}", file.display())).into());
+    }
+    Ok(tally.conclude(finished)?)
+}
+
+/// Counts a file's rows, unless it is malformed.
+fn survey(reader: Reader, output: Output) -> Result<u64, ReadError> {
+    let mut total = 0;
+    for run in reader {
+        let run = run?;
+        total += run.rows;
+        if let Some(error) = run.trips.err().filter(is_malformed) {
+            let (driver_id, first_row, rows) = (run.driver_id, run.first_row, run.rows);
+            output.record(
+                &json!({"driver_id": driver_id, "first_row": first_row, "rows": rows, "error": error.to_string()}),
+            );
+            return Err(error);
+        }
+    }
+    Ok(total)
+}
+
+/// Whether a value is not even of its column's kind, which casts doubt on how the whole file was written.
+fn is_malformed(error: &ReadError) -> bool {
+    match error {
+        ReadError::Value { problem: Problem::NotInRange { text, .. }, .. } => text.trim().parse::<i128>().is_err(),
+        ReadError::Value { problem: Problem::Trip(error), .. } => matches!(error, TripError::BadTimestamp(_)),
+        ReadError::Value { problem, .. } => *problem == Problem::NotText,
+        _ => true,
+    }
+}
+
+/// What has been acknowledged, and what has not.
+struct Tally {
+    output: Output,
+    progress: Progress,
+    rows: u64,
+    saved_rows: u64,
+    new_trips: u64,
+    saved: u64,
+    failed: u64,
+    /// The first of the gravest kind.
+    failure: Option<(bool, String)>,
+}
+
+impl Tally {
+    fn new(output: Output, rows: u64) -> Self {
+        let progress = Progress::new(output, rows, "trips");
+        Self { output, progress, rows, saved_rows: 0, new_trips: 0, saved: 0, failed: 0, failure: None }
+    }
+
+    fn add(&mut self, Loaded { driver_id, first_row, rows, outcome }: Loaded) {
+        let mut line = json!({"driver_id": driver_id, "first_row": first_row, "rows": rows});
+        self.progress.advance(rows);
+        match outcome {
+            Ok(receipt) => {
+                line["position"] = receipt.position.0.into();
+                self.saved += 1;
+                self.saved_rows += rows;
+                self.new_trips += receipt.new_trips as u64;
+            }
+            Err(error) => {
+                line["error"] = error.to_string().into();
+                self.failed += 1;
+                self.progress.say(format!("Not saved: the {rows} trips from row {first_row} ({driver_id}): {error}"));
+                let refused = matches!(error, LoadError::Contribute(ContributeError::Refused(_)));
+                if self.failure.as_ref().is_none_or(|(was_refused, _)| refused && !was_refused) {
+                    self.failure = Some((refused, error.to_string()));
+                }
+            }
+        }
+        self.output.record(&line);
+    }
+
+    fn conclude(self, finished: bool) -> Result<(), Failure> {
+        let Self { output, progress, rows, saved_rows, new_trips, saved, failed, failure } = self;
+        drop(progress);
+        let repeats = match saved_rows - new_trips {
+            0 => String::new(),
+            repeats => format!(" {repeats} more had been sent before, and count once."),
+        };
+        output.say(format!("Saved {new_trips} trips. Contributions acknowledged: {saved}.{repeats}"));
+        if !finished {
+            return Err(Failure::Late(format!("gave up with {saved_rows} of {rows} trips acknowledged. {ADVICE}")));
+        }
+        let Some((refused, reason)) = failure else { return Ok(()) };
+        let text = format!("{failed} of {} contributions not saved: {reason}", failed + saved);
+        Err(if refused { Failure::Refused(text) } else { Failure::BadInput(text) })
+    }
+}

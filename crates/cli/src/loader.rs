@@ -1,0 +1,154 @@
+//! Playing many drivers at once through the real client.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use ledgerline_client::Client;
+use ledgerline_client::saving::{ContributeError, Courier, Driver, Receipt};
+use ledgerline_committee::SigningKey;
+use ledgerline_ledger::{Enrolment, Network};
+use ledgerline_sharing::Seed;
+use ledgerline_trips::{ReadError, Run};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::{Failure, Home};
+
+/// The trips that are read and not yet acknowledged: enough to keep a few dozen committees busy.
+const READ_AHEAD: u64 = 400_000;
+/// A run counts as at least this many, for what it costs besides its trips.
+const LEAST_WEIGHT: u64 = 16;
+
+/// What became of one run.
+#[derive(Debug)]
+pub struct Loaded {
+    /// Whose it is.
+    pub driver_id: String,
+    /// The index of its first row.
+    pub first_row: u64,
+    /// How many rows it has.
+    pub rows: u64,
+    /// Its acknowledgement, or why there is none.
+    pub outcome: Result<Receipt, LoadError>,
+}
+
+/// Why a run is not saved.
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    /// It has a bad value.
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    /// The client or the committee will not have it.
+    #[error(transparent)]
+    Contribute(#[from] ContributeError),
+}
+
+/// Where drivers' keys come from.
+enum Keys {
+    /// Each `driver_id` has its own, derived from this secret.
+    Derived(Seed),
+    /// Every run is the one driver's.
+    Own(Seed),
+}
+
+/// Contributes runs of trips. A driver's runs go one after another, and different drivers' all at once.
+pub struct Loader {
+    client: Client,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    courier: Courier,
+    network: Arc<Network>,
+    enrolment_key: SigningKey,
+    keys: Keys,
+}
+
+impl Loader {
+    /// Plays every driver of a local network, each under a key that its `driver_id` and the folder's secret give.
+    pub fn for_many(home: &Home) -> Result<Self, Failure> {
+        let secret = home.secret("drivers")?;
+        Self::new(home, &SigningKey::new(&secret), Keys::Derived(secret))
+    }
+
+    /// Contributes everything as the driver whose key is `secret`.
+    pub fn for_one(home: &Home, secret: Seed) -> Result<Self, Failure> {
+        Self::new(home, &SigningKey::new(&secret), Keys::Own(secret))
+    }
+
+    fn new(home: &Home, link_key: &SigningKey, keys: Keys) -> Result<Self, Failure> {
+        let (network, enrolment_key, client) = (home.network().clone(), home.key("enrolment")?, home.client(link_key));
+        let courier = Courier::new(client.clone(), Enrolment::new(&network, &enrolment_key, link_key.public()));
+        Ok(Self { client, shared: Arc::new(Shared { courier, network, enrolment_key, keys }) })
+    }
+
+    /// Its view of the log.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Contributes each run, and reports each as it is acknowledged or refused. `runs` is read on a thread of its own. This
+    /// waits for as long as the network is out of reach, and may be dropped at any moment.
+    pub async fn load(&self, runs: impl Iterator<Item = Run> + Send + 'static, mut report: impl FnMut(Loaded)) {
+        let (sender, mut read) = mpsc::channel(64);
+        std::thread::spawn(move || runs.into_iter().try_for_each(|run| sender.blocking_send(run).map_err(drop)));
+        self.client.ready().await;
+
+        // The drivers that have a run on its way, each with its later runs.
+        let mut queues = HashMap::<String, VecDeque<Run>>::new();
+        let (mut tasks, mut weight) = (JoinSet::new(), 0);
+        loop {
+            tokio::select! {
+                biased;
+                Some(ended) = tasks.join_next() => {
+                    let (driver, loaded): (Driver, Loaded) = ended.expect("contributing does not panic");
+                    let name = self.shared.keys.name(&loaded.driver_id);
+                    match queues.get_mut(name).and_then(VecDeque::pop_front) {
+                        Some(run) => _ = tasks.spawn(self.shared.clone().contribute(Some(driver), run)),
+                        None => _ = queues.remove(name),
+                    }
+                    weight -= loaded.rows.max(LEAST_WEIGHT);
+                    report(loaded);
+                }
+                Some(run) = read.recv(), if weight < READ_AHEAD => {
+                    weight += run.rows.max(LEAST_WEIGHT);
+                    let name = self.shared.keys.name(&run.driver_id);
+                    if let Some(queue) = queues.get_mut(name) {
+                        queue.push_back(run);
+                    } else {
+                        queues.insert(name.to_owned(), VecDeque::new());
+                        tasks.spawn(self.shared.clone().contribute(None, run));
+                    }
+                }
+                else => return,
+            }
+        }
+    }
+}
+
+impl Keys {
+    /// Tells apart the ids that have different keys.
+    fn name<'a>(&self, driver_id: &'a str) -> &'a str {
+        match self {
+            Self::Derived(_) => driver_id,
+            Self::Own(_) => "",
+        }
+    }
+
+    fn of(&self, driver_id: &str) -> Seed {
+        match self {
+            Self::Derived(secret) => secret.derive(&("driver", driver_id)),
+            Self::Own(secret) => secret.clone(),
+        }
+    }
+}
+
+impl Shared {
+    async fn contribute(self: Arc<Self>, driver: Option<Driver>, run: Run) -> (Driver, Loaded) {
+        let Run { driver_id, first_row, rows, trips } = run;
+        let enrol = |pseudonym| Enrolment::new(&self.network, &self.enrolment_key, pseudonym);
+        let mut driver = driver.unwrap_or_else(|| Driver::new(&self.keys.of(&driver_id), enrol));
+        let outcome = async { Ok(self.courier.contribute(&mut driver, trips?).await?) }.await;
+        (driver, Loaded { driver_id, first_row, rows, outcome })
+    }
+}

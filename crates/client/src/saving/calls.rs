@@ -1,0 +1,117 @@
+//! What a member of a committee is asked about uploads.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use ledgerline_committee::{PublicKey, Upload};
+use ledgerline_ledger::{Enrolment, PartitionId};
+use ledgerline_sharing::Digest;
+
+use super::{MAX_ROWS, Manifest, Papers};
+
+/// Shows that the caller's own key is enrolled, which earns it room for parcels. The answer is whether it is.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Introduce(pub Enrolment);
+
+/// Gives a member its parcel of one piece of an upload. Pieces go in order. Anybody may carry them.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Offer {
+    /// The cooperative's word for the driver.
+    pub enrolment: Enrolment,
+    /// What the upload is.
+    pub manifest: Manifest,
+    /// Which piece this is.
+    pub piece: u32,
+    /// The upload's tags with its first piece, and nothing with the others.
+    pub tags: Bytes,
+    /// The piece's signed commitment.
+    pub dealing: Upload,
+    /// Encrypted to the member.
+    pub parcel: Bytes,
+}
+
+/// Asks what has become of an upload.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Inquire(pub Manifest);
+
+/// One member's word on an upload. It proves nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Fate {
+    /// The member has taken the piece that was offered or, if asked, has the whole upload waiting for a batch.
+    Held,
+    /// It has not, for it has restarted, is behind or has no room. It may take the upload if that is offered again.
+    Unknown,
+    /// The driver's upload of that sequence number, this one or another, is already saved.
+    Spent {
+        /// The index of its batch in the partition's history.
+        record: u64,
+    },
+    /// The member will not save it.
+    Refused(Refusal),
+}
+
+/// Why a member will not save an upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum Refusal {
+    #[error("the driver is not enrolled with this cooperative")]
+    NotEnrolled,
+    #[error("the driver's rows lie with another committee")]
+    WrongCommittee,
+    #[error("the upload is not signed by its driver for this committee")]
+    Forged,
+    #[error("the upload's parts do not fit its manifest")]
+    Misshapen,
+    #[error("an upload has at most {MAX_ROWS} rows, padding included")]
+    TooLarge,
+    #[error("the shares do not match the upload's commitment")]
+    BadParcel,
+    #[error("the upload's rows are not valid trips")]
+    Invalid,
+    #[error("the disk is full")]
+    DiskFull,
+    #[error("the disk cannot be written")]
+    DiskFailed,
+}
+
+/// Asks for the papers of a driver's saved uploads.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Recall {
+    /// Whose.
+    pub driver: PublicKey,
+    /// The sequence number of the first.
+    pub from: u64,
+}
+
+/// A member's answer to a [`Recall`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Recalled {
+    /// How many uploads the driver has, as far as the member knows.
+    pub uploads: u64,
+    /// As many as it likes of those that were asked for, in order.
+    pub filings: Vec<Filing>,
+}
+
+/// A saved upload.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Filing {
+    /// The index of its batch in the partition's history, against which the papers are to be checked.
+    pub record: u64,
+    /// What its driver signed.
+    pub papers: Papers,
+}
+
+/// Asks a fellow member for the papers of a whole batch.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct FetchPapers {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The batch's number.
+    pub number: u64,
+}
+
+impl Manifest {
+    /// What members know an upload by until they have all of it.
+    pub fn digest(&self) -> Digest {
+        Digest::of("manifest", self)
+    }
+}

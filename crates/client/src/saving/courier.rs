@@ -1,0 +1,148 @@
+//! Contributing: leaving out what is already saved, and having the rest acknowledged.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use ledgerline_committee::Committee;
+use ledgerline_ledger::{Enrolment, PartitionId, Position, Snapshot};
+use ledgerline_query::{Format, Trip, TripError};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::delivery::{Delivery, Depot};
+use super::draft::Draft;
+use super::links::Links;
+use super::receipts::Receipts;
+use super::{Driver, Filing, MAX_ROWS, Recall, Refusal};
+use crate::{Client, lock};
+
+/// The trips that may be on their way to one committee: enough to fill its next batch while it works on the last.
+const WINDOW: usize = 12_288;
+/// A contribution counts as at least this many trips, which keeps the calls to a member within its limits.
+const LEAST_WEIGHT: usize = 16;
+/// How long a member may take to recall a driver's uploads. It doubles each time that no member does.
+const PATIENCE: Duration = Duration::from_secs(2);
+const MAX_PATIENCE: Duration = Duration::from_secs(60);
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// The log's acknowledgement of a contribution.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// The first position at which the log has all of its trips.
+    pub position: Position,
+    /// How many of them the driver had not sent before.
+    pub new_trips: usize,
+}
+
+/// Why a contribution is not saved.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ContributeError {
+    /// There is nothing in it.
+    #[error("there are no trips")]
+    Empty,
+    /// A trip does not fit the charter.
+    #[error("column {column}: {0}", column = .0.column())]
+    Trip(TripError),
+    /// It has this many new trips, which with their padding are over [`MAX_ROWS`].
+    #[error("{0} new trips are too many for one contribution; send 100,000 at most")]
+    TooLarge(usize),
+    /// t+1 members refuse it, so at least one honest member does.
+    #[error("the committee refuses it: {0}")]
+    Refused(Refusal),
+}
+
+/// Carries contributions to their committees, for one driver or for many at once, in bounded memory.
+pub struct Courier {
+    client: Client,
+    format: Arc<Format>,
+    depot: Arc<Depot>,
+    windows: Mutex<HashMap<PartitionId, Arc<Semaphore>>>,
+    _watching: JoinSet<()>,
+}
+
+impl Courier {
+    /// `enrolment` is for the key under which `client` was started.
+    pub fn new(client: Client, enrolment: Enrolment) -> Self {
+        let (receipts, mut watching) = (Arc::new(Receipts::new(client.clone())), JoinSet::new());
+        watching.spawn(receipts.clone().watch(client.replica().subscribe()));
+        let depot = Arc::new(Depot::new(Links::new(client.clone(), enrolment), receipts));
+        let format = Arc::new(Format::new(&client.network().charter().schema));
+        Self { client, format, depot, windows: Mutex::default(), _watching: watching }
+    }
+
+    /// Saves, all together or not at all, those of `trips` that the driver has not sent before. It waits for as long as the
+    /// committee or the log is out of reach. It may be dropped, and tried again from any device, at any moment.
+    pub async fn contribute(&self, driver: &mut Driver, trips: Vec<Trip>) -> Result<Receipt, ContributeError> {
+        trips.iter().try_for_each(|trip| self.format.schema().check(trip)).map_err(ContributeError::Trip)?;
+        let mut seen = HashSet::new();
+        let trips = trips.into_iter().map(|trip| (driver.tag(&trip), trip));
+        let trips: Vec<_> = trips.filter(|(tag, _)| seen.insert(*tag)).collect();
+        let seated = |current: &Arc<Snapshot>| {
+            current.state.partition_of(&driver.pseudonym()).ok().map(|it| (it.id, it.committee.clone()))
+        };
+        let (partition, committee) = self.client.replica().until(seated).await;
+        let (_window, mut at_least, mut new_trips) = (self.window(partition, trips.len()).await, 0, 0);
+        self.recall(partition, &committee, driver, at_least).await;
+        loop {
+            let new: Vec<_> = trips.iter().filter(|(tag, _)| driver.saved_at(tag).is_none()).collect();
+            if new.is_empty() {
+                let position = trips.iter().filter_map(|(tag, _)| driver.saved_at(tag)).max();
+                return Ok(Receipt { position: position.ok_or(ContributeError::Empty)?, new_trips });
+            }
+            let draft = Draft::new(self.client.network().id(), self.format.clone(), committee.clone(), driver, &new);
+            if draft.manifest.rows() > MAX_ROWS {
+                return Err(ContributeError::TooLarge(new.len()));
+            }
+            let (pieces, draft) = (draft.manifest.pieces(&self.format).collect(), Arc::new(draft));
+            let delivery = Delivery { depot: &self.depot, partition, draft: &draft, pieces };
+            let taken = delivery.run().await.map_err(ContributeError::Refused)?;
+            if let Some(papers) = draft.papers().filter(|papers| papers.digest() == taken.digest) {
+                driver.learn(&papers, taken.position);
+                new_trips = new.len();
+            } else {
+                // Another device, or this one before a crash, got there first.
+                at_least = draft.manifest.sequence + 1;
+                self.recall(partition, &committee, driver, at_least).await;
+            }
+        }
+    }
+
+    async fn window(&self, partition: PartitionId, trips: usize) -> OwnedSemaphorePermit {
+        let window = lock(&self.windows).entry(partition).or_insert_with(|| Semaphore::new(WINDOW).into()).clone();
+        window.acquire_many_owned(trips.clamp(LEAST_WEIGHT, WINDOW) as u32).await.expect("it is never closed")
+    }
+
+    /// Learns the driver's uploads, of which there are known to be `at_least` so many, from any one member. If that member
+    /// hides the latest, the next upload has a spent sequence number, and the committee says so.
+    async fn recall(&self, partition: PartitionId, committee: &Committee, driver: &mut Driver, at_least: u64) {
+        let mut patience = PATIENCE;
+        loop {
+            for member in self.depot.links.likeliest(committee) {
+                loop {
+                    let recall = Recall { driver: driver.pseudonym(), from: driver.next_sequence() };
+                    let Some(Some(recalled)) = self.depot.links.call(member, recall, patience).await else { break };
+                    _ = timeout(patience, self.learn(partition, driver, recalled.filings)).await;
+                    if driver.next_sequence() >= recalled.uploads.max(at_least) {
+                        return;
+                    } else if driver.next_sequence() == recall.from {
+                        break;
+                    }
+                }
+            }
+            sleep(PAUSE).await;
+            patience = MAX_PATIENCE.min(patience * 2);
+        }
+    }
+
+    /// Believes filings for as long as the log has each as the driver's next upload.
+    async fn learn(&self, partition: PartitionId, driver: &mut Driver, filings: Vec<Filing>) {
+        for Filing { record, papers } in filings {
+            let taken =
+                self.depot.receipts.check(partition, record, (driver.pseudonym(), driver.next_sequence())).await;
+            let Some(taken) = taken.filter(|taken| taken.digest == papers.digest()) else { return };
+            driver.learn(&papers, taken.position);
+        }
+    }
+}

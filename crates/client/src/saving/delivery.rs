@@ -1,0 +1,151 @@
+//! Getting one upload to its committee, and keeping it there until the log decides.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_ledger::PartitionId;
+use ledgerline_sharing::Fp;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::draft::Draft;
+use super::links::Links;
+use super::receipts::{Receipts, Slot, Taken};
+use super::{Fate, Inquire, Offer, PIECE, Refusal};
+use crate::blocking;
+
+/// The pause before members are asked about an upload that the log does not show. It doubles each time.
+const PAUSE: Duration = Duration::from_millis(500);
+const MAX_PAUSE: Duration = Duration::from_secs(4);
+/// How long a member may take over one call, which may wait for room in its pool.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// How long the other members are waited for once 2t+1 have answered, besides as long again as those took.
+const GRACE: Duration = Duration::from_secs(3);
+/// The bytes of parcels that are dealt and not yet delivered. The largest committee's largest piece must fit.
+const PARCEL_BYTES: usize = 64 * PIECE * size_of::<Fp>();
+
+/// Each member's latest word, by seat, if it gave one.
+type Fates = Vec<Option<Fate>>;
+
+/// What all deliveries share.
+pub(super) struct Depot {
+    pub links: Links,
+    pub receipts: Arc<Receipts>,
+    cores: Semaphore,
+    parcel_bytes: Arc<Semaphore>,
+}
+
+impl Depot {
+    pub fn new(links: Links, receipts: Arc<Receipts>) -> Self {
+        let cores = Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from));
+        Self { links, receipts, cores, parcel_bytes: Arc::new(Semaphore::new(PARCEL_BYTES)) }
+    }
+}
+
+pub(super) struct Delivery<'a> {
+    pub depot: &'a Arc<Depot>,
+    pub partition: PartitionId,
+    pub draft: &'a Arc<Draft>,
+    pub pieces: Vec<Range<usize>>,
+}
+
+impl Delivery<'_> {
+    /// Goes on until the log gives the upload's sequence number to it or to a rival, or t+1 members refuse it.
+    pub async fn run(&self) -> Result<Taken, Refusal> {
+        tokio::select! {
+            biased;
+            taken = self.depot.receipts.sight(self.slot()) => Ok(taken),
+            outcome = self.press() => outcome,
+        }
+    }
+
+    async fn press(&self) -> Result<Taken, Refusal> {
+        let (mut fates, mut pause) = (vec![Some(Fate::Unknown); self.draft.committee.n()], PAUSE);
+        loop {
+            self.offer(&mut fates).await;
+            if let Some(outcome) = self.judge(&fates).await {
+                return outcome;
+            }
+            sleep(pause).await;
+            pause = MAX_PAUSE.min(pause * 2);
+            fates = self.inquire().await;
+        }
+    }
+
+    /// Offers the upload to the members that do not know it. Each gets the next piece only if it took the last.
+    async fn offer(&self, fates: &mut Fates) {
+        let mut seats: Vec<_> = (0..fates.len()).filter(|&seat| fates[seat] == Some(Fate::Unknown)).collect();
+        for (piece, elements) in self.pieces.iter().enumerate() {
+            if seats.is_empty() {
+                return;
+            }
+            let mut calls = JoinSet::new();
+            for (seat, (offer, room)) in self.deal(piece, elements.clone()).await.into_iter().enumerate() {
+                if seats.contains(&seat) {
+                    let (depot, member) = (self.depot.clone(), self.draft.committee.members[seat].id);
+                    calls.spawn(async move { (seat, (depot.links.call(member, offer, PATIENCE).await, room).0) });
+                    fates[seat] = None;
+                }
+            }
+            self.gather(calls, fates).await;
+            seats.retain(|&seat| fates[seat] == Some(Fate::Held));
+        }
+    }
+
+    async fn deal(&self, piece: usize, elements: Range<usize>) -> Vec<(Offer, Option<OwnedSemaphorePermit>)> {
+        let each = elements.len() * size_of::<Fp>();
+        let room = self.depot.parcel_bytes.clone().acquire_many_owned((each * self.draft.committee.n()) as u32);
+        let mut room = room.await.expect("it is never closed");
+        let (_core, draft) = (self.depot.cores.acquire().await, self.draft.clone());
+        let offers = blocking(move || draft.deal(piece, elements)).await;
+        offers.into_iter().map(|offer| (offer, room.split(each))).collect()
+    }
+
+    async fn inquire(&self) -> Fates {
+        let (mut calls, mut fates) = (JoinSet::new(), vec![None; self.draft.committee.n()]);
+        for (seat, member) in self.draft.committee.members.iter().enumerate() {
+            let (depot, member, inquiry) = (self.depot.clone(), member.id, Inquire(self.draft.manifest.clone()));
+            calls.spawn(async move { (seat, depot.links.call(member, inquiry, PATIENCE).await) });
+        }
+        self.gather(calls, &mut fates).await;
+        fates
+    }
+
+    /// Takes the answers of all but the members that are much slower than a quorum.
+    async fn gather(&self, mut calls: JoinSet<(usize, Option<Fate>)>, fates: &mut Fates) {
+        let (start, mut end) = (Instant::now(), Instant::now() + PATIENCE);
+        loop {
+            if fates.iter().flatten().count() >= self.draft.committee.quorum() {
+                end = end.min(Instant::now() + start.elapsed() + GRACE);
+            }
+            let Ok(Some(Ok((seat, fate)))) = timeout_at(end, calls.join_next()).await else { return };
+            fates[seat] = fate;
+        }
+    }
+
+    /// What the members' words add up to, if anything. One is enough if the log bears it out.
+    async fn judge(&self, fates: &Fates) -> Option<Result<Taken, Refusal>> {
+        let (mut records, mut refusals) = (Vec::new(), Vec::new());
+        for fate in fates.iter().flatten() {
+            match *fate {
+                Fate::Spent { record } if !records.contains(&record) => records.push(record),
+                Fate::Refused(refusal) => refusals.push(refusal),
+                _ => {}
+            }
+        }
+        for record in records {
+            let check = self.depot.receipts.check(self.partition, record, self.slot());
+            if let Ok(Some(taken)) = timeout(MAX_PAUSE, check).await {
+                return Some(Ok(taken));
+            }
+        }
+        let commonest = refusals.iter().max_by_key(|&refusal| refusals.iter().filter(|&it| it == refusal).count());
+        commonest.filter(|_| refusals.len() > self.draft.committee.t()).map(|&refusal| Err(refusal))
+    }
+
+    fn slot(&self) -> Slot {
+        (self.draft.manifest.driver, self.draft.manifest.sequence)
+    }
+}

@@ -1,0 +1,77 @@
+//! A driver's secrets, and how it knows the trips that it has sent before.
+//!
+//! Each upload carries a keyed hash of each of its trips, its *tag*. Any device with the driver's key can fetch the tags of
+//! the earlier uploads, and leave those trips out. The tags are padded like the rows and then encrypted, so that a member
+//! learns nothing from them, even from two tries at one upload.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use ledgerline_committee::{PublicKey, SigningKey};
+use ledgerline_ledger::{Enrolment, Position};
+use ledgerline_query::Trip;
+use ledgerline_sharing::{Digest, Prg, Seed};
+
+use super::{Papers, TAG_BYTES};
+
+pub(super) type Tag = [u8; TAG_BYTES];
+
+const PADDING: Tag = [0; TAG_BYTES];
+
+/// A driver. All that it remembers can be had again from its committee.
+pub struct Driver {
+    pub(super) key: SigningKey,
+    pub(super) enrolment: Enrolment,
+    tagging: Seed,
+    /// How many of its uploads it has learnt of.
+    uploads: u64,
+    /// The position that saved each of their trips.
+    saved: HashMap<Tag, Position>,
+}
+
+impl Driver {
+    /// The driver whose key is `secret`. `enrol` gives the cooperative's word for its pseudonym.
+    pub fn new(secret: &Seed, enrol: impl FnOnce(PublicKey) -> Enrolment) -> Self {
+        let (key, tagging) = (SigningKey::new(secret), secret.derive(&"tags"));
+        Self { enrolment: enrol(key.public()), key, tagging, uploads: 0, saved: HashMap::new() }
+    }
+
+    /// Its pseudonym.
+    pub fn pseudonym(&self) -> PublicKey {
+        self.key.public()
+    }
+
+    pub(super) fn next_sequence(&self) -> u64 {
+        self.uploads
+    }
+
+    pub(super) fn tag(&self, trip: &Trip) -> Tag {
+        *Digest::of("trip's tag", &(&self.tagging, trip)).0.first_chunk().expect("a digest is longer than a tag")
+    }
+
+    pub(super) fn saved_at(&self, tag: &Tag) -> Option<Position> {
+        self.saved.get(tag).copied()
+    }
+
+    /// The tags of an upload of `rows` rows, as its papers have them.
+    pub(super) fn hide(&self, nonce: [u8; 16], tags: &[Tag], rows: usize) -> Bytes {
+        self.cipher(nonce, tags.iter().chain(std::iter::repeat(&PADDING)).take(rows)).flatten().collect()
+    }
+
+    /// Takes note of its next upload, which the log has at `position`.
+    pub(super) fn learn(&mut self, papers: &Papers, position: Position) {
+        let tags = self.cipher(papers.manifest.nonce, papers.tags.as_chunks().0.iter());
+        self.saved.extend(tags.filter(|tag| *tag != PADDING).map(|tag| (tag, position)));
+        self.uploads += 1;
+    }
+
+    /// AES in counter mode, under a key for this upload alone. The log vouches for the ciphertext.
+    fn cipher<'a, I: Iterator<Item = &'a Tag>>(
+        &self,
+        nonce: [u8; 16],
+        tags: I,
+    ) -> impl Iterator<Item = Tag> + use<'a, I> {
+        let mut stream = Prg::new(&self.tagging.derive(&nonce));
+        tags.map(move |tag| (u128::from_le_bytes(*tag) ^ u128::from_le_bytes(stream.bytes())).to_le_bytes())
+    }
+}

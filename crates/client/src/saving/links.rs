@@ -1,0 +1,65 @@
+//! Calls to committees' members, each of which must first be shown an enrolment.
+
+use std::collections::HashMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use ledgerline_committee::{Committee, PublicKey};
+use ledgerline_ledger::Enrolment;
+use ledgerline_sharing::{Prg, Seed};
+use tokio::time::timeout;
+
+use super::Introduce;
+use crate::wire::{self, Call};
+use crate::{Client, lock};
+
+pub(super) struct Links {
+    client: Client,
+    enrolment: Enrolment,
+    links: Mutex<HashMap<PublicKey, Arc<Link>>>,
+}
+
+#[derive(Default)]
+struct Link {
+    introduced: tokio::sync::Mutex<bool>,
+    /// Its last call failed. It may have restarted, and forgotten the introduction.
+    failed: AtomicBool,
+}
+
+impl Links {
+    pub fn new(client: Client, enrolment: Enrolment) -> Self {
+        Self { client, enrolment, links: Mutex::default() }
+    }
+
+    /// A member's answer, if it gives one in time.
+    pub async fn call<C: Call>(&self, member: PublicKey, call: C, patience: Duration) -> Option<C::Reply> {
+        let (link, follower) = (self.link(member), self.client.follower());
+        let (peer, endpoint) = (follower.peer(&member)?, follower.endpoint());
+        let exchange = async {
+            let mut introduced = link.introduced.lock().await;
+            if !*introduced || link.failed.load(Relaxed) {
+                *introduced = wire::call(endpoint, peer, Introduce(self.enrolment), patience).await.ok()?;
+                link.failed.store(false, Relaxed);
+            }
+            drop(introduced);
+            wire::call(endpoint, peer, call, patience).await.ok()
+        };
+        let reply = timeout(patience, exchange).await.ok().flatten();
+        link.failed.fetch_or(reply.is_none(), Relaxed);
+        reply
+    }
+
+    /// A committee's members in a random order, those that answered their last call first.
+    pub fn likeliest(&self, committee: &Committee) -> Vec<PublicKey> {
+        let mut members: Vec<_> = committee.members.iter().map(|member| member.id).collect();
+        let mut coins = Prg::new(&Seed::fresh());
+        members.sort_by_cached_key(|&member| (self.link(member).failed.load(Relaxed), coins.bytes::<4>()));
+        members
+    }
+
+    fn link(&self, member: PublicKey) -> Arc<Link> {
+        lock(&self.links).entry(member).or_default().clone()
+    }
+}

@@ -1,0 +1,15 @@
+//! Saving trips: a driver's side of it, and what drivers and members say to each other. See `docs/saving.md`.
+
+mod calls;
+mod courier;
+mod delivery;
+mod draft;
+mod driver;
+mod links;
+mod papers;
+mod receipts;
+
+pub use self::calls::{Fate, FetchPapers, Filing, Inquire, Introduce, Offer, Recall, Recalled, Refusal};
+pub use self::courier::{ContributeError, Courier, Receipt};
+pub use self::driver::Driver;
+pub use self::papers::{MAX_ROWS, Manifest, PIECE, Papers, TAG_BYTES};

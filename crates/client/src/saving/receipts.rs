@@ -1,0 +1,88 @@
+//! Finding uploads in the log.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, Mutex};
+
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::{Event, History, PartitionId, Position, Record, Upload};
+use ledgerline_sharing::Digest;
+use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::{OnceCell, broadcast, watch};
+
+use crate::{Client, Step, lock};
+
+/// How many fetched records are kept. Drivers who are loaded together were mostly saved together.
+const RECORDS_KEPT: usize = 128;
+
+/// A driver, and a sequence number. The log gives each to one upload.
+pub(super) type Slot = (PublicKey, u64);
+
+/// The upload that took a slot.
+#[derive(Clone, Copy)]
+pub(super) struct Taken {
+    pub digest: Digest,
+    pub position: Position,
+}
+
+type Fetched = ((PartitionId, u64), Arc<OnceCell<Record>>);
+
+pub(super) struct Receipts {
+    client: Client,
+    awaited: Mutex<HashMap<Slot, watch::Sender<Option<Taken>>>>,
+    fetched: Mutex<VecDeque<Fetched>>,
+}
+
+impl Receipts {
+    pub fn new(client: Client) -> Self {
+        Self { client, awaited: Mutex::default(), fetched: Mutex::default() }
+    }
+
+    /// Waits to see a final block give a slot away. That may be missed, when the client jumps to a snapshot.
+    pub async fn sight(&self, slot: Slot) -> Taken {
+        let mut sighting = lock(&self.awaited).entry(slot).or_default().subscribe();
+        let taken = sighting.wait_for(Option::is_some).await.ok().and_then(|taken| *taken);
+        taken.expect("a sender with a receiver is dropped only after it has sent")
+    }
+
+    /// Reads the blocks that the client verifies, for those who wait for a [sight](Self::sight).
+    pub async fn watch(self: Arc<Self>, mut steps: broadcast::Receiver<Arc<Step>>) {
+        loop {
+            let step = match steps.recv().await {
+                Ok(step) => step,
+                Err(RecvError::Lagged(_)) => continue,
+                Err(RecvError::Closed) => return,
+            };
+            let mut awaited = lock(&self.awaited);
+            for filed in step.applied.iter().filter_map(|applied| applied.outcome.as_ref().ok()?.filed.as_ref()) {
+                for upload in uploads(&filed.record) {
+                    let taken = Taken { digest: upload.digest, position: filed.record.position };
+                    awaited.remove(&(upload.driver, upload.sequence)).inspect(|it| _ = it.send(Some(taken)));
+                }
+            }
+            awaited.retain(|_, sighting| !sighting.is_closed());
+        }
+    }
+
+    /// Checks a member's word that a record gave a slot away. If the history has no such record, this waits for ever.
+    pub async fn check(&self, partition: PartitionId, index: u64, slot: Slot) -> Option<Taken> {
+        let cell = self.cell((partition, index));
+        let record = cell.get_or_init(|| self.client.record(History::Partition(partition), index)).await;
+        let upload = uploads(record).iter().find(|upload| (upload.driver, upload.sequence) == slot)?;
+        Some(Taken { digest: upload.digest, position: record.position })
+    }
+
+    fn cell(&self, place: (PartitionId, u64)) -> Arc<OnceCell<Record>> {
+        let mut fetched = lock(&self.fetched);
+        let known = fetched.iter().position(|entry| entry.0 == place).and_then(|at| fetched.remove(at));
+        fetched.truncate(RECORDS_KEPT - 1);
+        fetched.push_front(known.unwrap_or((place, Arc::default())));
+        fetched[0].1.clone()
+    }
+}
+
+fn uploads(record: &Record) -> &[Upload] {
+    match &record.event {
+        Event::Saved { batch, .. } => &batch.uploads,
+        _ => &[],
+    }
+}

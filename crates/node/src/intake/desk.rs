@@ -1,0 +1,164 @@
+//! What drivers ask of one seat.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_client::saving::{
+    Fate, Filing, MAX_ROWS, Manifest, Offer, PIECE, Papers, Recall, Recalled, Refusal, TAG_BYTES,
+};
+use ledgerline_committee::UploadError;
+use ledgerline_sharing::Fp;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::timeout;
+
+use super::ballot::Signatures;
+use super::pool::{Piece, Pool};
+use crate::blocking;
+use crate::seat::{Index, Seat};
+
+/// The pool's room, in elements, for uploads of one piece: eight batches.
+const SMALL_ROOM: usize = 1 << 24;
+/// Its room for longer ones, which is apart so that they never keep short ones waiting.
+const LARGE_ROOM: usize = 1 << 26;
+/// How long an offer waits for room, or for this member to see the driver's last upload in the log.
+const WAIT: Duration = Duration::from_secs(10);
+/// How many parcels are opened at once.
+const OPENERS: usize = 2;
+/// The disk space that uploads leave for the log.
+const RESERVE: u64 = 8 << 20;
+/// An answer to a recall ends after this many uploads, or with the one that passes this many bytes of tags.
+const RECALL_UPLOADS: usize = 64;
+const RECALL_BYTES: usize = 1 << 19;
+
+pub(super) struct Desk {
+    pub seat: Arc<Seat>,
+    /// Its receivers wake when an upload or a piece comes.
+    pub pool: watch::Sender<Pool>,
+    pub signatures: watch::Sender<Signatures>,
+    index: watch::Receiver<Index>,
+    small_room: Arc<Semaphore>,
+    large_room: Arc<Semaphore>,
+    openers: Arc<Semaphore>,
+}
+
+impl Desk {
+    pub fn new(seat: Arc<Seat>) -> Self {
+        Self {
+            pool: watch::Sender::default(),
+            signatures: watch::Sender::default(),
+            index: seat.index(),
+            small_room: Arc::new(Semaphore::new(SMALL_ROOM)),
+            large_room: Arc::new(Semaphore::new(LARGE_ROOM)),
+            openers: Arc::new(Semaphore::new(OPENERS)),
+            seat,
+        }
+    }
+
+    pub async fn offer(self: Arc<Self>, offer: Offer) -> Fate {
+        self.admit(offer).await.err().unwrap_or(Fate::Held)
+    }
+
+    pub fn inquire(&self, manifest: &Manifest) -> Fate {
+        // The pool first: an upload leaves it only after the index shows its batch.
+        let fate = self.pool.borrow().fate(manifest);
+        self.spent(manifest).unwrap_or(fate)
+    }
+
+    pub async fn recall(&self, Recall { driver, from }: Recall) -> Recalled {
+        let (uploads, batches) = {
+            let index = self.index.borrow();
+            let numbers = index.uploads_of(&driver);
+            let wanted = numbers.iter().skip(usize::try_from(from).unwrap_or(usize::MAX)).take(RECALL_UPLOADS);
+            (numbers.len() as u64, Vec::from_iter(wanted.map(|&number| index.batches[number as usize].clone())))
+        };
+        let (mut filings, mut bytes) = (Vec::new(), 0);
+        for saved in batches {
+            let Some(batch) = self.seat.fetch_papers(&saved).await else { break };
+            let Some(papers) = batch.iter().find(|papers| papers.manifest.driver == driver) else { break };
+            filings.push(Filing { record: saved.record, papers: papers.clone() });
+            bytes += papers.tags.len();
+            if bytes > RECALL_BYTES {
+                break;
+            }
+        }
+        Recalled { uploads, filings }
+    }
+
+    /// Drops from the pool what no batch will take.
+    pub fn prune(&self) {
+        self.pool.send_if_modified(|pool| {
+            pool.prune(|manifest| self.spent(manifest).is_some());
+            false
+        });
+    }
+
+    async fn admit(self: &Arc<Self>, offer: Offer) -> Result<(), Fate> {
+        let (desk, opener) = (self.clone(), self.openers.clone().acquire_owned().await);
+        let piece = blocking(move || (desk.open(offer), opener).0).await.map_err(Fate::Refused)?;
+        let manifest = &piece.papers.manifest;
+        let mut index = self.index.clone();
+        let in_turn = index.wait_for(|index| index.uploads_of(&manifest.driver).len() as u64 >= manifest.sequence);
+        timeout(WAIT, in_turn).await.map(drop).map_err(|_| Fate::Unknown)?;
+        if let fate @ (Fate::Spent { .. } | Fate::Refused(_)) = self.inquire(manifest) {
+            return Err(fate);
+        }
+        let is_new = piece.index == 0 && self.pool.borrow().pieces(manifest) == 0;
+        let room = if is_new { Some(self.find_room(manifest).await?) } else { None };
+        let mut held = false;
+        self.pool.send_modify(|pool| held = pool.add(piece, room));
+        held.then_some(()).ok_or(Fate::Unknown)
+    }
+
+    /// Makes every check that needs only the offer, and opens its parcel.
+    fn open(&self, offer: Offer) -> Result<Piece, Refusal> {
+        let Offer { enrolment, manifest, piece, tags, dealing, parcel } = offer;
+        let (seat, network) = (&self.seat, self.seat.node.network());
+        if enrolment.driver != manifest.driver || enrolment.verify(network).is_err() {
+            return Err(Refusal::NotEnrolled);
+        } else if manifest.rows() > MAX_ROWS {
+            return Err(Refusal::TooLarge);
+        } else if (dealing.driver, dealing.manifest) != (manifest.driver, manifest.of_piece(piece)) {
+            return Err(Refusal::Forged);
+        }
+        let tags_fit = match piece {
+            0 => tags.len() == manifest.rows() * TAG_BYTES && Manifest::hash_tags(&tags) == manifest.tags,
+            _ => tags.is_empty(),
+        };
+        let elements = manifest.pieces(&seat.format).nth(piece as usize);
+        let elements =
+            elements.filter(|_| tags_fit && manifest.is_well_formed(&seat.format)).ok_or(Refusal::Misshapen)?;
+        let secret = &seat.node.keys().epoch;
+        let shares = dealing.unpack(&network.id(), &seat.committee, elements.len(), seat.place, secret, &parcel);
+        let shares = shares.map_err(|error| match error {
+            UploadError::Forged => Refusal::Forged,
+            UploadError::Misshapen => Refusal::Misshapen,
+            UploadError::Parcel(_) => Refusal::BadParcel,
+        })?;
+        self.check_space(&manifest)?;
+        Ok(Piece { index: piece as usize, papers: Papers { manifest, tags, dealings: Vec::new() }, dealing, shares })
+    }
+
+    /// Refuses while the disk still has room for the log, without which a node could not even say why it stopped.
+    fn check_space(&self, manifest: &Manifest) -> Result<(), Refusal> {
+        let disk = rustix::fs::statvfs(self.seat.node.folder().data()).map_err(|_| Refusal::DiskFailed)?;
+        let needed = RESERVE + (manifest.elements(&self.seat.format) * size_of::<Fp>()) as u64;
+        (disk.f_bavail.saturating_mul(disk.f_frsize) >= needed).then_some(()).ok_or(Refusal::DiskFull)
+    }
+
+    /// Waits in line, which slows a bulk load to the committee's pace.
+    async fn find_room(&self, manifest: &Manifest) -> Result<OwnedSemaphorePermit, Fate> {
+        if !self.pool.borrow().welcomes(&manifest.driver) {
+            return Err(Fate::Unknown);
+        }
+        let elements = manifest.elements(&self.seat.format);
+        let room = if elements <= PIECE { &self.small_room } else { &self.large_room };
+        let found = timeout(WAIT, room.clone().acquire_many_owned(elements as u32)).await;
+        found.ok().and_then(Result::ok).ok_or(Fate::Unknown)
+    }
+
+    fn spent(&self, manifest: &Manifest) -> Option<Fate> {
+        let index = self.index.borrow();
+        let number = *index.uploads_of(&manifest.driver).get(usize::try_from(manifest.sequence).ok()?)?;
+        Some(Fate::Spent { record: index.batches[number as usize].record })
+    }
+}

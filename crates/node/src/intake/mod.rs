@@ -1,0 +1,93 @@
+//! Saving, at a member: taking parcels from drivers, and turning them into batches. See `docs/saving.md`.
+//!
+//! Nothing here is on disk before a batch is staged. A member that restarts has an empty pool, and drivers, who keep asking
+//! about their uploads until the log shows them, fill it again.
+
+mod ballot;
+mod choice;
+mod desk;
+mod guests;
+mod pool;
+mod program;
+mod round;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use ledgerline_client::saving::{Fate, Inquire, Introduce, Offer, Recall, Recalled, Refusal};
+use ledgerline_client::wire::BatchSignature;
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::PartitionId;
+
+use self::desk::Desk;
+use self::guests::Guests;
+use crate::seat::Seating;
+use crate::tasks::Tasks;
+use crate::{Node, NodeError, lock};
+
+/// The part of a node that drivers talk to.
+pub(crate) struct Intake {
+    node: Arc<Node>,
+    seating: Arc<Seating>,
+    guests: Mutex<Guests>,
+    desks: Mutex<BTreeMap<PartitionId, Arc<Desk>>>,
+}
+
+impl Intake {
+    pub fn new(node: Arc<Node>, seating: Arc<Seating>) -> Arc<Self> {
+        Arc::new(Self { node, seating, guests: Mutex::default(), desks: Mutex::default() })
+    }
+
+    /// Makes batches at each of the node's seats.
+    pub async fn run(self: Arc<Self>, tasks: Arc<Tasks>) -> Result<(), NodeError> {
+        let open = |seat| {
+            let desk = Arc::new(Desk::new(seat));
+            lock(&self.desks).insert(desk.seat.tenure.partition, desk.clone());
+            round::make_batches(desk, tasks.clone())
+        };
+        self.seating.each(open).await
+    }
+
+    /// Whether a caller has shown its enrolment.
+    pub fn knows(&self, caller: &PublicKey) -> bool {
+        lock(&self.guests).contains(caller)
+    }
+
+    pub async fn introduce(&self, caller: PublicKey, Introduce(enrolment): Introduce) -> bool {
+        let enrolled = enrolment.driver == caller && enrolment.verify(self.node.network()).is_ok();
+        if enrolled {
+            lock(&self.guests).insert(caller);
+        }
+        enrolled
+    }
+
+    pub async fn offer(&self, offer: Offer) -> Fate {
+        match self.desk_of(&offer.manifest.driver) {
+            Ok(desk) => desk.offer(offer).await,
+            Err(fate) => fate,
+        }
+    }
+
+    pub async fn inquire(&self, Inquire(manifest): Inquire) -> Fate {
+        self.desk_of(&manifest.driver).map_or_else(|fate| fate, |desk| desk.inquire(&manifest))
+    }
+
+    pub async fn recall(&self, recall: Recall) -> Option<Recalled> {
+        Some(self.desk_of(&recall.driver).ok()?.recall(recall).await)
+    }
+
+    pub fn take_signature(&self, from: PublicKey, signed: BatchSignature) {
+        if let Some(desk) = lock(&self.desks).get(&signed.partition)
+            && let Some(seat) = desk.seat.committee.seat_of(&from)
+        {
+            desk.signatures.send_modify(|signatures| signatures.keep(seat, signed.batch, signed.signature));
+        }
+    }
+
+    fn desk_of(&self, driver: &PublicKey) -> Result<Arc<Desk>, Fate> {
+        let current = self.node.replica().current();
+        let partition = current.state.partition_of(driver).map_err(|_| Fate::Unknown)?;
+        partition.committee.seat_of(&self.node.id()).ok_or(Fate::Refused(Refusal::WrongCommittee))?;
+        lock(&self.desks).get(&partition.id).cloned().ok_or(Fate::Unknown)
+    }
+}

@@ -1,0 +1,196 @@
+//! One member's work on one batch number: from the roll call, through the disk, to the log.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_client::saving::{Papers, Refusal};
+use ledgerline_committee::Task;
+use ledgerline_ledger::{Batch, Rejection};
+use ledgerline_sharing::Digest;
+use ledgerline_store::Error;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::ballot::{Ballot, RIVALS};
+use super::desk::Desk;
+use super::program::{Saving, Tested};
+use crate::blocking;
+use crate::seat::{Bid, Seat};
+use crate::tasks::{Report, Running, Tasks};
+
+/// How long after an upload comes the conductor is told, so that one message tells of many.
+const GATHER: Duration = Duration::from_millis(10);
+/// How often a member with work in hand repeats what may have been lost.
+const BEAT: Duration = Duration::from_millis(500);
+/// How long a signed batch may lack its quorum before another is made.
+const RETRY: Duration = Duration::from_secs(5);
+/// How long a member goes on with an attempt whose batch the log has taken without it.
+const LATE: Duration = Duration::from_secs(10);
+
+/// Makes one batch after another, for as long as there are uploads, and otherwise sleeps.
+pub(super) async fn make_batches(desk: Arc<Desk>, tasks: Arc<Tasks>) {
+    loop {
+        let current = desk.seat.node.caught_up().await;
+        desk.seat.reach(&current).await;
+        desk.prune();
+        Round::new(desk.clone(), &tasks).run().await;
+    }
+}
+
+struct Round {
+    desk: Arc<Desk>,
+    number: u64,
+    previous: Digest,
+    running: Running<Tested>,
+    /// Whether the worker has been told to conduct, and has had no result since.
+    conducting: bool,
+    /// It is not told again before this.
+    rests_until: Instant,
+    ballots: VecDeque<Ballot>,
+    submitting: JoinSet<()>,
+}
+
+impl Round {
+    fn new(desk: Arc<Desk>, tasks: &Arc<Tasks>) -> Self {
+        let (seat, index) = (&desk.seat, desk.seat.index());
+        let (number, previous) = {
+            let index = index.borrow();
+            (index.batches.len() as u64, index.head)
+        };
+        let work = Digest::of("saving a batch", &(seat.tenure.partition, number, previous));
+        let task = Task { network: seat.node.network().id(), work, committee: seat.committee.clone(), senders: None };
+        let running = tasks.stand_by(Arc::new(task), seat.place, Saving { desk: desk.clone(), number });
+        let (ballots, submitting) = (VecDeque::new(), JoinSet::new());
+        Self { desk, number, previous, running, conducting: false, rests_until: Instant::now(), ballots, submitting }
+    }
+
+    /// Ends when the log has a batch of this number, or when all that this member meant to save is gone.
+    async fn run(mut self) {
+        let (mut index, number) = (self.desk.seat.index(), self.number as usize);
+        let (mut pool, mut signatures) = (self.desk.pool.subscribe(), self.desk.signatures.subscribe());
+        let (mut news, mut beat) = (None, Instant::now() + BEAT);
+        self.offer();
+        loop {
+            let busy = self.conducting || !pool.borrow().is_empty();
+            let due = self.ballots.iter().filter_map(|ballot| ballot.due(&self.desk.seat)).min();
+            let taken =
+                async { index.wait_for(|it| it.batches.len() > number).await.map(|it| it.batches[number].sharing) };
+            tokio::select! {
+                biased;
+                Ok(winner) = taken => return self.leave(winner),
+                report = self.running.next() => self.hear(report).await,
+                () = until(due) => self.submit(),
+                () = until(news) => {
+                    news = None;
+                    self.offer();
+                }
+                () = until(busy.then_some(beat)) => {
+                    beat = Instant::now() + BEAT;
+                    self.desk.prune();
+                    if pool.borrow().is_empty() && self.submitting.is_empty() {
+                        return;
+                    }
+                    self.ballots.iter().for_each(|ballot| ballot.announce(&self.desk.seat));
+                    self.offer();
+                }
+                _ = pool.changed(), if news.is_none() => news = Some(Instant::now() + GATHER),
+                _ = signatures.changed() => self.count(),
+            }
+        }
+    }
+
+    /// Tells conductors what this member now holds, and conducts in its turn if there is anything to save.
+    fn offer(&mut self) {
+        let wanted = Instant::now() >= self.rests_until && !self.ballots.iter().any(Ballot::has_quorum);
+        if wanted && !self.conducting && self.desk.pool.borrow().on_offer().next().is_some() {
+            self.conducting = true;
+            self.running.conduct();
+        }
+        self.running.refresh();
+    }
+
+    async fn hear(&mut self, report: Report<Tested>) {
+        let Report::Done { name, output } = report else { return };
+        self.conducting = false;
+        let members = output.members.clone();
+        if let Some(uploads) = stage(&self.desk, self.number, name, output).await {
+            let (seat, Self { number, previous, .. }) = (&self.desk.seat, &*self);
+            let (partition, number, previous) = (seat.tenure.partition, *number, *previous);
+            let ballot = Ballot::sign(seat, Batch { partition, number, previous, sharing: name, uploads }, members);
+            ballot.announce(seat);
+            self.ballots.truncate(RIVALS - 1);
+            self.ballots.push_front(ballot);
+            self.rests_until = Instant::now() + RETRY;
+            self.count();
+        }
+        self.offer();
+    }
+
+    fn count(&mut self) {
+        for ballot in &mut self.ballots {
+            let mut taken = Vec::new();
+            self.desk.signatures.send_if_modified(|signatures| {
+                taken = signatures.take(ballot.digest);
+                false
+            });
+            ballot.count(&self.desk.seat, taken);
+        }
+    }
+
+    fn submit(&mut self) {
+        let seat = &self.desk.seat;
+        for ballot in self.ballots.iter_mut().filter(|it| it.due(seat).is_some_and(|due| due <= Instant::now())) {
+            let (node, entry) = (seat.node.clone(), ballot.submit());
+            self.submitting.spawn(async move {
+                match node.submit(&entry).await {
+                    Ok(_) | Err(Rejection::Repeated | Rejection::NotTheSuccessor) => {}
+                    Err(rejection) => tracing::error!(%rejection, "the log refused a batch"),
+                }
+            });
+        }
+    }
+
+    /// A member that is only slow finishes the winning attempt in the background, which spares it being topped up.
+    fn leave(self, winner: Digest) {
+        let Self { desk, number, mut running, ballots, .. } = self;
+        if ballots.iter().all(|ballot| ballot.batch.sharing != winner) {
+            tokio::spawn(timeout(LATE, async move {
+                loop {
+                    if let Report::Done { name, output } = running.next().await
+                        && name == winner
+                    {
+                        break drop(stage(&desk, number, name, output).await);
+                    }
+                }
+            }));
+        }
+    }
+}
+
+/// Drops an attempt's invalid uploads, and writes the rest to disk. Returns those, if there are any and they are safe.
+async fn stage(desk: &Desk, number: u64, name: Digest, tested: Tested) -> Option<Vec<ledgerline_ledger::Upload>> {
+    let Tested { invalid, valid, contents, .. } = tested;
+    for pooled in &invalid {
+        tracing::warn!(driver = %pooled.papers.manifest.driver, "an upload failed the validity test");
+        desk.pool.send_modify(|pool| pool.refuse(pooled, Refusal::Invalid));
+    }
+    let papers: Vec<_> = valid.iter().map(|pooled| pooled.papers.clone()).collect();
+    let seat: Arc<Seat> = (!papers.is_empty()).then(|| desk.seat.clone())?;
+    let write = move || {
+        seat.stage(Bid::Batch(number), name, &papers, &contents).map(|()| papers.iter().map(Papers::listing).collect())
+    };
+    let refuse = |error: &Error| {
+        tracing::error!(%error, number, "cannot write a batch");
+        let refusal = if matches!(error, Error::Full) { Refusal::DiskFull } else { Refusal::DiskFailed };
+        desk.pool.send_modify(|pool| valid.iter().for_each(|pooled| pool.refuse(pooled, refusal)));
+    };
+    blocking(write).await.inspect_err(refuse).ok()
+}
+
+async fn until(moment: Option<Instant>) {
+    match moment {
+        Some(moment) => sleep_until(moment).await,
+        None => std::future::pending().await,
+    }
+}
