@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::delivery::{Delivery, Depot};
 use super::draft::Draft;
+use super::driver::Tag;
 use super::links::Links;
 use super::receipts::Receipts;
 use super::{Driver, Filing, MAX_ROWS, Recall, Refusal};
@@ -79,12 +80,34 @@ impl Courier {
         let mut seen = HashSet::new();
         let trips = trips.into_iter().map(|trip| (driver.tag(&trip), trip));
         let trips: Vec<_> = trips.filter(|(tag, _)| seen.insert(*tag)).collect();
-        let seated = |current: &Arc<Snapshot>| {
-            current.state.partition_of(&driver.pseudonym()).ok().map(|it| (it.id, it.committee.clone()))
-        };
-        let (partition, committee) = self.client.replica().until(seated).await;
-        let (_window, mut at_least, mut new_trips) = (self.window(partition, trips.len()).await, 0, 0);
-        self.recall(partition, &committee, driver, at_least).await;
+        let (pseudonym, replica) = (driver.pseudonym(), self.client.replica());
+        loop {
+            let seated = |current: &Arc<Snapshot>| {
+                current.state.partition_of(&pseudonym).ok().map(|it| (it.id, it.committee.clone()))
+            };
+            let (partition, committee) = replica.until(seated).await;
+            let reseated = |current: &Arc<Snapshot>| {
+                current.state.partition_of(&pseudonym).ok().filter(|it| it.committee != committee).map(drop)
+            };
+            let _window = self.window(partition, trips.len()).await;
+            tokio::select! {
+                biased;
+                outcome = self.save(partition, &committee, driver, &trips) => return outcome,
+                () = replica.until(reseated) => {}
+            }
+        }
+    }
+
+    /// Has one committee save the trips that it has not.
+    async fn save(
+        &self,
+        partition: PartitionId,
+        committee: &Committee,
+        driver: &mut Driver,
+        trips: &[(Tag, Trip)],
+    ) -> Result<Receipt, ContributeError> {
+        let mut new_trips = 0;
+        self.recall(partition, committee, driver, 0).await;
         loop {
             let new: Vec<_> = trips.iter().filter(|(tag, _)| driver.saved_at(tag).is_none()).collect();
             if new.is_empty() {
@@ -95,16 +118,14 @@ impl Courier {
             if draft.manifest.rows() > MAX_ROWS {
                 return Err(ContributeError::TooLarge(new.len()));
             }
-            let (pieces, draft) = (draft.manifest.pieces(&self.format).collect(), Arc::new(draft));
-            let delivery = Delivery { depot: &self.depot, partition, draft: &draft, pieces };
+            let delivery = Delivery { depot: &self.depot, partition, draft: Arc::new(draft) };
             let taken = delivery.run().await.map_err(ContributeError::Refused)?;
-            if let Some(papers) = draft.papers().filter(|papers| papers.digest() == taken.digest) {
+            if let Some(papers) = delivery.draft.papers().filter(|papers| papers.digest() == taken.digest) {
                 driver.learn(&papers, taken.position);
                 new_trips = new.len();
             } else {
                 // Another device, or this one before a crash, got there first.
-                at_least = draft.manifest.sequence + 1;
-                self.recall(partition, &committee, driver, at_least).await;
+                self.recall(partition, committee, driver, delivery.draft.manifest.sequence + 1).await;
             }
         }
     }

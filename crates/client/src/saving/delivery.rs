@@ -47,8 +47,7 @@ impl Depot {
 pub(super) struct Delivery<'a> {
     pub depot: &'a Arc<Depot>,
     pub partition: PartitionId,
-    pub draft: &'a Arc<Draft>,
-    pub pieces: Vec<Range<usize>>,
+    pub draft: Arc<Draft>,
 }
 
 impl Delivery<'_> {
@@ -77,12 +76,12 @@ impl Delivery<'_> {
     /// Offers the upload to the members that do not know it. Each gets the next piece only if it took the last.
     async fn offer(&self, fates: &mut Fates) {
         let mut seats: Vec<_> = (0..fates.len()).filter(|&seat| fates[seat] == Some(Fate::Unknown)).collect();
-        for (piece, elements) in self.pieces.iter().enumerate() {
+        for (piece, elements) in self.draft.pieces().enumerate() {
             if seats.is_empty() {
                 return;
             }
             let mut calls = JoinSet::new();
-            for (seat, (offer, room)) in self.deal(piece, elements.clone()).await.into_iter().enumerate() {
+            for (seat, (offer, room)) in self.deal(piece, elements).await.into_iter().enumerate() {
                 if seats.contains(&seat) {
                     let (depot, member) = (self.depot.clone(), self.draft.committee.members[seat].id);
                     calls.spawn(async move { (seat, (depot.links.call(member, offer, PATIENCE).await, room).0) });
@@ -131,6 +130,8 @@ impl Delivery<'_> {
         for fate in fates.iter().flatten() {
             match *fate {
                 Fate::Spent { record } if !records.contains(&record) => records.push(record),
+                // The member's state or the client's is behind, and will not be for long.
+                Fate::Refused(Refusal::WrongCommittee) => {}
                 Fate::Refused(refusal) => refusals.push(refusal),
                 _ => {}
             }

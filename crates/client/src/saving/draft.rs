@@ -61,6 +61,11 @@ impl Draft {
         Self { manifest, committee, network, format, key, enrolment, runs, tags, seed: coins.seed(), dealings }
     }
 
+    /// The elements of each piece.
+    pub fn pieces(&self) -> impl Iterator<Item = Range<usize>> + use<> {
+        self.manifest.pieces(&self.format)
+    }
+
     /// Deals one piece, and returns what each seat is to be offered.
     pub fn deal(&self, piece: usize, elements: Range<usize>) -> Vec<Offer> {
         let (label, mut coins) = (self.manifest.of_piece(piece as u32), Prg::new(&self.seed.derive(&piece)));

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ledgerline_client::saving::{Fate, Manifest, Papers, Refusal};
 use ledgerline_committee::{PublicKey, Upload};
-use ledgerline_sharing::{Digest, Fp, Shares};
+use ledgerline_sharing::{Digest, Shares};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
@@ -43,7 +43,7 @@ pub(super) struct Piece {
 }
 
 enum Stage {
-    Arriving { papers: Papers, shares: Vec<Fp>, since: Instant },
+    Arriving { papers: Papers, pieces: Vec<Shares>, since: Instant },
     Whole(Arc<Pooled>),
 }
 
@@ -115,23 +115,23 @@ impl Pool {
 
     /// Takes a piece if it is its upload's next. The first comes with the room for all. Returns whether it is now here.
     pub fn add(&mut self, piece: Piece, room: Option<OwnedSemaphorePermit>) -> bool {
-        let Piece { index, papers, dealing, shares: more } = piece;
+        let Piece { index, papers, dealing, shares } = piece;
         let (driver, manifest) = (papers.manifest.driver, papers.manifest.digest());
         if let Some(room) = room.filter(|_| self.entry(&papers.manifest).is_none() && self.welcomes(&driver)) {
-            let stage = Stage::Arriving { papers, shares: Vec::new(), since: Instant::now() };
+            let stage = Stage::Arriving { papers, pieces: Vec::new(), since: Instant::now() };
             self.drivers.entry(driver).or_default().push(Entry { manifest, stage, room });
         }
         let mut entries = self.drivers.get_mut(&driver).into_iter().flatten();
         let Some(entry) = entries.find(|entry| entry.manifest == manifest) else { return false };
-        if let Stage::Arriving { papers, shares, since } = &mut entry.stage
+        if let Stage::Arriving { papers, pieces, since } = &mut entry.stage
             && papers.dealings.len() == index
         {
             papers.dealings.push(dealing);
-            shares.reserve_exact(entry.room.num_permits() - shares.len());
-            shares.extend_from_slice(&more);
+            pieces.push(shares);
             *since = Instant::now();
-            if shares.len() == entry.room.num_permits() {
-                let (name, shares) = (papers.digest(), std::mem::take(shares).into());
+            if pieces.iter().map(|piece| piece.len()).sum::<usize>() == entry.room.num_permits() {
+                let shares = if index == 0 { pieces.remove(0) } else { Shares::concat(pieces.drain(..)) };
+                let name = papers.digest();
                 entry.stage = Stage::Whole(Arc::new(Pooled { name, papers: papers.clone(), shares, since: *since }));
             }
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_client::saving::{Papers, Refusal};
 use ledgerline_committee::Task;
-use ledgerline_ledger::{Batch, Rejection};
+use ledgerline_ledger::{Batch, Rejection, Upload};
 use ledgerline_sharing::Digest;
 use ledgerline_store::Error;
 use tokio::task::JoinSet;
@@ -30,11 +30,18 @@ const LATE: Duration = Duration::from_secs(10);
 
 /// Makes one batch after another, for as long as there are uploads, and otherwise sleeps.
 pub(super) async fn make_batches(desk: Arc<Desk>, tasks: Arc<Tasks>) {
+    let mut finishing = JoinSet::new();
     loop {
         let current = desk.seat.node.caught_up().await;
         desk.seat.reach(&current).await;
         desk.prune();
-        Round::new(desk.clone(), &tasks).run().await;
+        let mut round = Round::new(desk.clone(), &tasks);
+        if let Some(winner) = round.run().await
+            && round.ballots.iter().all(|ballot| ballot.batch.sharing != winner)
+        {
+            while finishing.try_join_next().is_some() {}
+            finishing.spawn(timeout(LATE, round.finish(winner)));
+        }
     }
 }
 
@@ -65,31 +72,32 @@ impl Round {
         Self { desk, number, previous, running, conducting: false, rests_until: Instant::now(), ballots, submitting }
     }
 
-    /// Ends when the log has a batch of this number, or when all that this member meant to save is gone.
-    async fn run(mut self) {
+    /// Returns the sharing that the log takes for this number. If all that this member meant to save is gone before that, it
+    /// returns nothing, so that the next upload finds a worker that is idle and whose timeouts have not grown.
+    async fn run(&mut self) -> Option<Digest> {
         let (mut index, number) = (self.desk.seat.index(), self.number as usize);
         let (mut pool, mut signatures) = (self.desk.pool.subscribe(), self.desk.signatures.subscribe());
-        let (mut news, mut beat) = (None, Instant::now() + BEAT);
+        let (mut news, mut beat) = (None, None);
         self.offer();
         loop {
-            let busy = self.conducting || !pool.borrow().is_empty();
+            beat = beat.or_else(|| (!pool.borrow().is_empty()).then(|| Instant::now() + BEAT));
             let due = self.ballots.iter().filter_map(|ballot| ballot.due(&self.desk.seat)).min();
             let taken =
                 async { index.wait_for(|it| it.batches.len() > number).await.map(|it| it.batches[number].sharing) };
             tokio::select! {
                 biased;
-                Ok(winner) = taken => return self.leave(winner),
+                Ok(winner) = taken => return Some(winner),
                 report = self.running.next() => self.hear(report).await,
                 () = until(due) => self.submit(),
                 () = until(news) => {
                     news = None;
                     self.offer();
                 }
-                () = until(busy.then_some(beat)) => {
-                    beat = Instant::now() + BEAT;
+                () = until(beat) => {
+                    beat = Some(Instant::now() + BEAT);
                     self.desk.prune();
                     if pool.borrow().is_empty() && self.submitting.is_empty() {
-                        return;
+                        return None;
                     }
                     self.ballots.iter().for_each(|ballot| ballot.announce(&self.desk.seat));
                     self.offer();
@@ -115,8 +123,8 @@ impl Round {
         self.conducting = false;
         let members = output.members.clone();
         if let Some(uploads) = stage(&self.desk, self.number, name, output).await {
-            let (seat, Self { number, previous, .. }) = (&self.desk.seat, &*self);
-            let (partition, number, previous) = (seat.tenure.partition, *number, *previous);
+            let seat = &self.desk.seat;
+            let (partition, number, previous) = (seat.tenure.partition, self.number, self.previous);
             let ballot = Ballot::sign(seat, Batch { partition, number, previous, sharing: name, uploads }, members);
             ballot.announce(seat);
             self.ballots.truncate(RIVALS - 1);
@@ -151,25 +159,20 @@ impl Round {
         }
     }
 
-    /// A member that is only slow finishes the winning attempt in the background, which spares it being topped up.
-    fn leave(self, winner: Digest) {
-        let Self { desk, number, mut running, ballots, .. } = self;
-        if ballots.iter().all(|ballot| ballot.batch.sharing != winner) {
-            tokio::spawn(timeout(LATE, async move {
-                loop {
-                    if let Report::Done { name, output } = running.next().await
-                        && name == winner
-                    {
-                        break drop(stage(&desk, number, name, output).await);
-                    }
-                }
-            }));
+    /// A member that is only slow goes on with the winning attempt, which spares it being topped up.
+    async fn finish(mut self, winner: Digest) {
+        loop {
+            if let Report::Done { name, output } = self.running.next().await
+                && name == winner
+            {
+                return drop(stage(&self.desk, self.number, name, output).await);
+            }
         }
     }
 }
 
 /// Drops an attempt's invalid uploads, and writes the rest to disk. Returns those, if there are any and they are safe.
-async fn stage(desk: &Desk, number: u64, name: Digest, tested: Tested) -> Option<Vec<ledgerline_ledger::Upload>> {
+async fn stage(desk: &Desk, number: u64, name: Digest, tested: Tested) -> Option<Vec<Upload>> {
     let Tested { invalid, valid, contents, .. } = tested;
     for pooled in &invalid {
         tracing::warn!(driver = %pooled.papers.manifest.driver, "an upload failed the validity test");
