@@ -1,4 +1,8 @@
-.PHONY: test lint
+.PHONY: demo test lint
+
+demo:
+	cargo build --release --locked -p ledgerline-cli
+	target/release/ledgerline demo
 
 test:
 	cargo test --workspace --locked

@@ -1,6 +1,7 @@
 //! The `ledgerline` command: a module for each group of subcommands, and what they share.
 
 mod analysis;
+mod demo;
 mod failure;
 mod home;
 mod lists;
@@ -52,6 +53,8 @@ struct Options {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a network, load made-up trips, and answer two questions
+    Demo(demo::Command),
     /// Run a network on this machine
     #[command(subcommand)]
     Local(local::Command),
@@ -95,6 +98,7 @@ impl Cli {
 impl Command {
     async fn run(self, options: &Options) -> anyhow::Result<()> {
         match self {
+            Self::Demo(command) => command.run(options).await,
             Self::Local(command) => command.run(options).await,
             Self::Node(command) => command.run().await,
             Self::Query(command) => command.run(options).await,

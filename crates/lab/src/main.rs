@@ -1,12 +1,14 @@
 //! The lab's commands.
 
+use std::fmt::Display;
 use std::num::NonZero;
 
-use anyhow::{Context as _, ensure};
+use anyhow::ensure;
 use clap::Parser;
-use ledgerline_lab::bench::core;
+use ledgerline_lab::bench::{core, jobs};
 use ledgerline_lab::sweep::Sweep;
 use ledgerline_lab::trial::Trial;
+use serde::Serialize;
 
 /// Attacks and measures Ledgerline.
 #[derive(Parser)]
@@ -35,11 +37,12 @@ enum Command {
         /// The seed
         seed: u64,
     },
-    /// Measure the figures of docs/performance.md
-    #[command(arg_required_else_help = true)]
+    /// Measure the figures of docs/performance.md: whole jobs on a real network, unless a part is named
     Bench {
         #[command(subcommand)]
         part: Option<BenchPart>,
+        #[command(flatten)]
+        options: jobs::Options,
         /// Print JSON
         #[arg(long, global = true)]
         json: bool,
@@ -58,6 +61,11 @@ fn committee_size(text: &str) -> anyhow::Result<usize> {
     Ok(n)
 }
 
+fn print(report: &(impl Display + Serialize), json: bool) -> serde_json::Result<()> {
+    println!("{}", if json { serde_json::to_string(report)? } else { report.to_string() });
+    Ok(())
+}
+
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Simulate { committee, seeds, from, threads } => {
@@ -71,11 +79,10 @@ fn main() -> anyhow::Result<()> {
             println!("{trial:?}");
             println!("{:?}", trial.run()?);
         }
-        Command::Bench { part, json } => {
-            let BenchPart::Core(options) = part.context("say what to measure: `bench core`")?;
-            let report = core::Report::measure(&options)?;
-            println!("{}", if json { serde_json::to_string(&report)? } else { report.to_string() });
+        Command::Bench { part: Some(BenchPart::Core(options)), json, .. } => {
+            print(&core::Report::measure(&options)?, json)?
         }
+        Command::Bench { part: None, options, json } => print(&jobs::Report::measure(&options)?, json)?,
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use clap::Args;
+use clap::Parser;
 use ledgerline_client::{files, wire};
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_council::GroupKey;
@@ -23,7 +23,7 @@ use crate::home::{charter_path, key_path};
 use crate::{Failure, Home, Lists, Output};
 
 /// What a local network is to be.
-#[derive(Args, Clone, Debug)]
+#[derive(Parser, Clone, Debug)]
 pub struct Plan {
     /// How many nodes
     #[arg(long)]
@@ -49,6 +49,11 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// So many nodes, and otherwise the defaults.
+    pub fn of(nodes: u32) -> Self {
+        Self::parse_from(["up", "--nodes", &nodes.to_string()])
+    }
+
     /// Checks all that can be wrong with founding this network in `dir`, before anything is written.
     pub fn check(&self, dir: &Path) -> Result<(), Failure> {
         self.parameters().check().map_err(Failure::bad_input)?;

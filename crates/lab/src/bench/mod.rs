@@ -1,6 +1,7 @@
-//! Benchmarks. They count CPU time, which a busy machine disturbs far less than it does the clock.
+//! Benchmarks: of the protocol core in one process, and of whole jobs on a real network.
 
 pub mod core;
+pub mod jobs;
 mod mpyc;
 mod table;
 mod work;

@@ -1,0 +1,90 @@
+//! `ledgerline demo`
+
+use std::path::Path;
+
+use clap::Args;
+use ledgerline_query::{Question, StandardErrors};
+use ledgerline_trips::{Run, synthesize};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::analysis::Asking;
+use crate::local::{self, Plan};
+use crate::{Loaded, Loader, Options, Progress};
+
+const MEDIANS: &str =
+    "SELECT city, median(hourly_pay) AS cents_an_hour FROM trips GROUP BY city ORDER BY cents_an_hour DESC";
+const PAY_RATES: &str = "base_pay_cents ~ distance_m + duration_s + surge_pct + factor(platform)";
+
+#[derive(Args)]
+pub struct Command {
+    /// Stop once the questions are answered
+    #[arg(long)]
+    exit: bool,
+    /// How many trips to make up
+    #[arg(long, default_value_t = 30_000)]
+    rows: u64,
+    /// How many nodes; every 15 make a committee
+    #[arg(long, default_value_t = 15)]
+    nodes: u32,
+}
+
+impl Command {
+    /// However it ends, short of SIGKILL, the nodes are stopped and their folder is deleted.
+    pub async fn run(self, options: &Options) -> anyhow::Result<()> {
+        let (folder, output) = (tempfile::Builder::new().prefix("ledgerline-demo-").tempdir()?, options.output());
+        let [mut interrupt, mut terminate, mut hang_up] =
+            [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?, signal(SignalKind::hangup())?];
+        let shown = tokio::select! {
+            shown = self.show(options, folder.path()) => shown,
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+            _ = hang_up.recv() => Ok(()),
+        };
+        output.say(format!("\nStopped {} nodes.", local::stop(&local::folders(folder.path())?).await));
+        shown
+    }
+
+    async fn show(&self, options: &Options, folder: &Path) -> anyhow::Result<()> {
+        let output = options.output();
+        let home = local::up(&std::env::current_exe()?, folder, &Plan::of(self.nodes), output).await?;
+
+        output.say("\nMade-up drivers now split their trips into shares, so that no node can read any of them.");
+        let (progress, mut drivers, mut failure) = (Progress::new(output, self.rows, "trips"), 0, None);
+        let runs = synthesize(&home.network().charter().schema, self.rows, 1).scan(0, |row, driver| {
+            let rows = driver.trips.len() as u64;
+            Some(Run {
+                driver_id: driver.id,
+                first_row: std::mem::replace(row, *row + rows),
+                rows,
+                trips: Ok(driver.trips),
+            })
+        });
+        let count = |loaded: Loaded| {
+            progress.advance(loaded.rows);
+            drivers += 1;
+            failure = failure.take().or(loaded.outcome.err());
+        };
+        Loader::for_many(&home)?.load(runs, count).await;
+        drop(progress);
+        failure.map_or(Ok(()), Err)?;
+        output.say(format!("{} trips of {drivers} drivers are saved.", self.rows));
+
+        output.say(format!("\nWhat does an hour pay in each city?\n  {MEDIANS}"));
+        Asking::default().ask(options, &home, Question::Sql(MEDIANS.into())).await?;
+        output.say(format!("\nWhat is a metre or a second of a trip worth?\n  {PAY_RATES}"));
+        let regression =
+            Question::Regression { formula: PAY_RATES.into(), filter: None, errors: StandardErrors::Classical };
+        Asking::default().ask(options, &home, regression).await?;
+
+        if !self.exit {
+            let command = format!("{} --network {}", std::env::current_exe()?.display(), folder.display());
+            output.say("\nThe network runs until Ctrl-C. In another terminal, try:");
+            output.say(format!(
+                "  {command} query \"SELECT platform, count(*), avg(tip_cents) FROM trips GROUP BY platform\""
+            ));
+            output.say(format!("  {command} status"));
+            std::future::pending::<()>().await;
+        }
+        Ok(())
+    }
+}

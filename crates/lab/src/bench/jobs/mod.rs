@@ -1,0 +1,140 @@
+//! `ledgerline-lab bench`: a researcher's wait, and the nodes' CPU and bytes, for each kind of job on a real network.
+//!
+//! It drives only the public commands, on new data each time, while drivers go on contributing. Every answer is checked
+//! against the trips whose receipts are at or before its version.
+
+mod network;
+mod pool;
+mod questions;
+mod report;
+
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use ledgerline_query::Schema;
+use ledgerline_sharing::{Prg, Seed};
+use ledgerline_trips::{cities, default_platforms, synthesize};
+use serde_json::Value;
+
+use self::network::{Network, Usage};
+use self::pool::Pool;
+use self::questions::{Asked, Kind};
+pub use self::report::Report;
+
+/// How often the drivers who contribute during the jobs send what they have.
+const TRICKLE: Duration = Duration::from_secs(1);
+const TRIPS_A_DRIVER: f64 = 20.0;
+/// How long the nodes are watched with no job, to tell what the log and the contributions cost alone.
+const CALM: Duration = Duration::from_secs(5);
+
+/// How to run the benchmark.
+#[derive(clap::Args, Clone, serde::Serialize)]
+pub struct Options {
+    /// How many nodes
+    #[arg(long, default_value_t = 60)]
+    nodes: usize,
+    /// The committee size
+    #[arg(long, default_value_t = 13)]
+    committee: usize,
+    /// How many trips to load first
+    #[arg(long, default_value_t = 1_000_000)]
+    rows: u64,
+    /// How many cities
+    #[arg(long, default_value_t = 512)]
+    cities: usize,
+    /// How many jobs of each kind
+    #[arg(long, default_value = "5")]
+    runs: NonZero<usize>,
+    /// Only these kinds of job
+    #[arg(long, value_enum, value_delimiter = ',')]
+    only: Vec<Kind>,
+    /// How many drivers contribute in an hour while the jobs run
+    #[arg(long, default_value_t = 50_000)]
+    contributions: u64,
+    /// Decides the trips and the filters [default: a new one]
+    #[arg(long)]
+    seed: Option<u32>,
+    /// The program to measure [default: ledgerline, beside this one]
+    #[arg(long)]
+    program: Option<PathBuf>,
+}
+
+/// One job, as it was measured.
+struct Sample {
+    asked: Asked,
+    done: Value,
+    usage: Usage,
+}
+
+impl Report {
+    /// Starts a network, loads it, runs the jobs, checks them, and deletes the network.
+    pub fn measure(options: &Options) -> anyhow::Result<Self> {
+        let seed = options.seed.unwrap_or_else(|| u32::from_le_bytes(Prg::new(&Seed::fresh()).bytes()));
+        let options = Options { seed: Some(seed), ..options.clone() };
+        let schema = Schema::new(cities(options.cities), default_platforms())?;
+        eprintln!("Starting {} nodes...", options.nodes);
+        let network = Network::up(&options, &schema)?;
+        let idle = network.watch(|| std::thread::sleep(CALM))?.1;
+
+        eprintln!("Loading {} trips...", options.rows);
+        let mut pool = Pool::default();
+        let loading = pool.contribute(&network, synthesize(&schema, options.rows, u64::from(seed) << 32).collect())?;
+
+        let over = AtomicBool::new(false);
+        let (measured, acknowledged) = std::thread::scope(|scope| {
+            let drivers = scope.spawn(|| trickle(&options, &network, &schema, &mut pool, &over));
+            let measured = run_jobs(&options, &network, &schema);
+            over.store(true, Ordering::Relaxed);
+            (measured, drivers.join().expect("contributing does not panic"))
+        });
+        let (calm, samples) = measured?;
+        for Sample { asked, done, .. } in &samples {
+            let version = done["version"].as_u64().context("a job has no version")?;
+            asked
+                .check(done, &pool.version(version))
+                .with_context(|| format!("wrong answer to {:?}", asked.arguments))?;
+        }
+        Ok(Self::new(options, idle, loading, calm, &acknowledged?, &samples, network.most_memory()?))
+    }
+}
+
+/// Takes the kinds by turns, so that a slow spell of the machine falls on all of them.
+fn run_jobs(options: &Options, network: &Network, schema: &Schema) -> anyhow::Result<(Usage, Vec<Sample>)> {
+    let calm = network.watch(|| std::thread::sleep(CALM))?.1;
+    let (mut coins, mut samples) = (Prg::new(&Seed([0; 32]).derive(&options.seed)), Vec::new());
+    for run in 1..=options.runs.get() {
+        for kind in Kind::ALL.into_iter().filter(|kind| options.only.is_empty() || options.only.contains(kind)) {
+            let asked = kind.ask(schema, &mut coins);
+            let (lines, usage) = network.watch(|| network.run(&asked.arguments))?;
+            let done = lines?.pop().filter(|line| line["event"] == "done").context("a job was not answered")?;
+            eprintln!("{kind}, run {run}: {:.2} s", usage.seconds);
+            samples.push(Sample { asked, done, usage });
+        }
+    }
+    Ok((calm, samples))
+}
+
+/// Contributes at a steady rate until it is `over`. Returns how long each second's drivers waited for their last receipt.
+fn trickle(
+    options: &Options,
+    network: &Network,
+    schema: &Schema,
+    pool: &mut Pool,
+    over: &AtomicBool,
+) -> anyhow::Result<Vec<f64>> {
+    let (began, mut sent, mut waits) = (Instant::now(), 0, Vec::new());
+    let a_second = options.contributions as f64 / 3600.0 * TRIPS_A_DRIVER;
+    while !over.load(Ordering::Relaxed) {
+        let (turn, due) = (Instant::now(), (began.elapsed().as_secs_f64() * a_second) as u64);
+        if due > sent {
+            let seed = (u64::from(options.seed.unwrap_or_default()) << 32) + 1 + waits.len() as u64;
+            waits.push(pool.contribute(network, synthesize(schema, due - sent, seed).collect())?.seconds);
+            sent = due;
+        }
+        std::thread::sleep(TRICKLE.saturating_sub(turn.elapsed()));
+    }
+    Ok(waits)
+}

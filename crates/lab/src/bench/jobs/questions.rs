@@ -1,0 +1,149 @@
+//! The jobs that are measured, and their answers worked out in the clear.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Context, ensure};
+use dashu_ratio::RBig;
+use ledgerline_query::{Schema, Service, Trip};
+use ledgerline_sharing::Prg;
+use serde_json::{Value, json};
+
+use super::pool::Version;
+
+/// The charter's default.
+const MIN_DRIVERS: usize = 10;
+const FORMULA: &str =
+    "base_pay_cents ~ distance_m + duration_s + wait_s + surge_pct + tip_cents + bonus_cents + factor(service)";
+
+type Filter = Box<dyn Fn(&Trip) -> bool + Send>;
+type Term = (&'static str, fn(&Trip) -> u32);
+
+const TERMS: [Term; 10] = [
+    ("(Intercept)", |_| 1),
+    ("distance_m", |trip| trip.distance_m),
+    ("duration_s", |trip| trip.duration_s),
+    ("wait_s", |trip| trip.wait_s),
+    ("surge_pct", |trip| trip.surge_pct),
+    ("tip_cents", |trip| trip.tip_cents),
+    ("bonus_cents", |trip| trip.bonus_cents),
+    ("factor(service)grocery", |trip| (trip.service == Service::Grocery).into()),
+    ("factor(service)parcel", |trip| (trip.service == Service::Parcel).into()),
+    ("factor(service)ride", |trip| (trip.service == Service::Ride).into()),
+];
+
+/// A kind of job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Kind {
+    /// Median hourly pay by city.
+    Median,
+    /// The same, without one platform, which is drawn afresh each time.
+    FilteredMedian,
+    /// The same, from a day that is drawn afresh each time.
+    DatedMedian,
+    /// A regression of ten terms.
+    Regression,
+    /// The same, without one platform.
+    FilteredRegression,
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(json!(self).as_str().unwrap_or_default())
+    }
+}
+
+/// One job.
+pub(super) struct Asked {
+    pub kind: Kind,
+    pub arguments: Vec<String>,
+    selects: Filter,
+}
+
+impl Kind {
+    pub(super) const ALL: [Self; 5] =
+        [Self::Median, Self::Regression, Self::FilteredMedian, Self::FilteredRegression, Self::DatedMedian];
+
+    pub(super) fn ask(self, schema: &Schema, coins: &mut Prg) -> Asked {
+        let platform = schema.platforms()[coins.below(schema.platforms().len() as u64) as usize].clone();
+        let day = format!("2025-{:02}-{:02}", 1 + coins.below(12), 2 + coins.below(27));
+        let (condition, selects): (_, Filter) = match self {
+            Self::Median | Self::Regression => (None, Box::new(|_| true)),
+            Self::FilteredMedian | Self::FilteredRegression => {
+                (Some(format!("platform <> '{platform}'")), Box::new(move |trip| trip.platform != platform))
+            }
+            Self::DatedMedian => (
+                Some(format!("started_at >= '{day}'")),
+                Box::new(move |trip| trip.started_at.local().date().to_string() >= day),
+            ),
+        };
+        let arguments = if self.is_regression() {
+            let filter = condition.into_iter().flat_map(|condition| ["--where".into(), condition]);
+            ["regress".into(), FORMULA.into()].into_iter().chain(filter).collect()
+        } else {
+            let filter = condition.map(|condition| format!(" WHERE {condition}")).unwrap_or_default();
+            vec!["query".into(), format!("SELECT city, median(hourly_pay) FROM trips{filter} GROUP BY city")]
+        };
+        Asked { kind: self, arguments, selects }
+    }
+
+    fn is_regression(self) -> bool {
+        matches!(self, Self::Regression | Self::FilteredRegression)
+    }
+}
+
+impl Asked {
+    /// Checks the job's `done` event.
+    pub fn check(&self, done: &Value, version: &Version) -> anyhow::Result<()> {
+        let drivers = version.iter().enumerate();
+        let selected = drivers
+            .flat_map(|(driver, trips)| trips.iter().map(move |trip| (driver, trip)))
+            .filter(|row| (self.selects)(row.1));
+        if self.kind.is_regression() {
+            check_fit(done, selected.map(|row| row.1))
+        } else {
+            check_medians(done, selected)
+        }
+    }
+}
+
+fn check_medians<'a>(done: &Value, trips: impl Iterator<Item = (usize, &'a Trip)>) -> anyhow::Result<()> {
+    let mut cities = BTreeMap::<&str, (Vec<usize>, Vec<u64>)>::new();
+    for (driver, trip) in trips {
+        let (drivers, pay) = cities.entry(&trip.city).or_default();
+        drivers.extend((drivers.last() != Some(&driver)).then_some(driver));
+        pay.push(
+            u64::from(trip.base_pay_cents + trip.tip_cents + trip.bonus_cents) * 3600 / u64::from(trip.duration_s),
+        );
+    }
+    let published = cities.into_iter().filter(|(_, cell)| cell.0.len() >= MIN_DRIVERS);
+    let expected = published.map(|(city, (_, mut pay))| {
+        let middle = (pay.len() - 1) / 2;
+        json!([city, pay.select_nth_unstable(middle).1])
+    });
+    let mut rows = done["rows"].as_array().context("there are no rows")?.clone();
+    rows.sort_by(|a, b| a[0].as_str().cmp(&b[0].as_str()));
+    ensure!(!rows.is_empty() && rows.into_iter().eq(expected), "the medians differ");
+    Ok(())
+}
+
+/// The coefficients are right just if they satisfy the normal equations.
+fn check_fit<'a>(done: &Value, trips: impl Iterator<Item = &'a Trip>) -> anyhow::Result<()> {
+    let (mut left, mut right) = ([[0u128; TERMS.len()]; TERMS.len()], [0u128; TERMS.len()]);
+    for trip in trips {
+        let x = TERMS.map(|term| u128::from(term.1(trip)));
+        for i in 0..x.len() {
+            right[i] += x[i] * u128::from(trip.base_pay_cents);
+            (0..x.len()).for_each(|j| left[i][j] += x[i] * x[j]);
+        }
+    }
+    ensure!(done["n"] == json!(left[0][0] as u64), "the number of trips differs");
+    let coefficient = |(name, _): &Term| done["coef"][name].as_str().and_then(|text| text.parse::<RBig>().ok());
+    let coefficients: Vec<_> = TERMS.iter().map(coefficient).collect::<Option<_>>().context("a term is missing")?;
+    for (row, sum) in left.into_iter().zip(right) {
+        let fitted = row.into_iter().zip(&coefficients).fold(RBig::ZERO, |total, (x, b)| total + RBig::from(x) * b);
+        ensure!(fitted == RBig::from(sum), "the coefficients are not those of least squares");
+    }
+    Ok(())
+}

@@ -1,0 +1,124 @@
+//! What the benchmark of jobs found.
+
+use std::fmt;
+
+use serde::Serialize;
+
+use super::network::Usage;
+use super::questions::Kind;
+use super::{Options, Sample};
+
+/// The figures of one run.
+#[derive(Serialize)]
+pub struct Report {
+    options: Options,
+    cores: usize,
+    /// With no data and no clients.
+    idle: Usage,
+    loading: Usage,
+    /// With the contributions that go on during the jobs, and no job.
+    calm: Usage,
+    /// How long a second's worth of those waited for the last receipt, the client's start included.
+    acknowledgement_seconds: Option<Spread>,
+    jobs: Vec<Line>,
+    most_node_memory_bytes: u64,
+}
+
+/// One kind of job. The costs are all that the nodes used while it ran, over the trips first loaded.
+#[derive(Serialize)]
+struct Line {
+    kind: Kind,
+    wait_seconds: Spread,
+    cpu_us_a_trip: Spread,
+    bytes_a_trip: Spread,
+}
+
+#[derive(Serialize)]
+struct Spread {
+    samples: usize,
+    least: f64,
+    median: f64,
+    /// By nearest rank, so with fewer than 20 samples it is the worst.
+    p95: f64,
+    most: f64,
+}
+
+impl Spread {
+    fn of(values: impl IntoIterator<Item = f64>) -> Option<Self> {
+        let mut values = Vec::from_iter(values);
+        values.sort_by(f64::total_cmp);
+        let rank = |percent: usize| values[(values.len() * percent).div_ceil(100) - 1];
+        Some(Self { samples: values.len(), least: *values.first()?, median: rank(50), p95: rank(95), most: rank(100) })
+    }
+}
+
+impl Report {
+    pub(super) fn new(
+        options: Options,
+        idle: Usage,
+        loading: Usage,
+        calm: Usage,
+        acknowledged: &[f64],
+        samples: &[Sample],
+        most_node_memory_bytes: u64,
+    ) -> Self {
+        let line = |kind| {
+            let spread = |figure: &dyn Fn(Usage) -> f64| {
+                Spread::of(samples.iter().filter(|s| s.asked.kind == kind).map(|s| figure(s.usage)))
+            };
+            Some(Line {
+                kind,
+                wait_seconds: spread(&|usage| usage.seconds)?,
+                cpu_us_a_trip: spread(&|usage| usage.cpu_seconds * 1e6 / options.rows as f64)?,
+                bytes_a_trip: spread(&|usage| usage.bytes as f64 / options.rows as f64)?,
+            })
+        };
+        let (jobs, cores) = (
+            Kind::ALL.into_iter().filter_map(line).collect(),
+            std::thread::available_parallelism().map_or(1, usize::from),
+        );
+        let acknowledgement_seconds = Spread::of(acknowledged.iter().copied());
+        Self { options, cores, idle, loading, calm, acknowledgement_seconds, jobs, most_node_memory_bytes }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Options { nodes, committee, rows, cities, contributions, seed, .. } = &self.options;
+        let (seed, cores, memory) = (seed.unwrap_or_default(), self.cores, self.most_node_memory_bytes >> 20);
+        writeln!(
+            f,
+            "{nodes} nodes in committees of {committee} on {cores} cores; {rows} trips in {cities} cities; seed {seed}."
+        )?;
+        writeln!(f, "Loading took {:.1} s. No node ever held more than {memory} MB.", self.loading.seconds)?;
+        for (what, Usage { seconds, cpu_seconds, bytes }) in
+            [("Idle", self.idle), ("With contributions alone", self.calm)]
+        {
+            let (cores, rate) = (cpu_seconds / seconds, bytes as f64 / seconds / 1e6);
+            writeln!(f, "{what}, the nodes used {cores:.2} cores and {rate:.1} MB/s in all.")?;
+        }
+        if let Some(Spread { median, p95, .. }) = self.acknowledgement_seconds {
+            writeln!(
+                f,
+                "{contributions} contributions an hour went on, acknowledged in {median:.2} s (p95 {p95:.2} s)."
+            )?;
+        }
+        writeln!(
+            f,
+            "Every answer was checked. CPU and bytes are medians, and include the log and the contributions.\n"
+        )?;
+        writeln!(
+            f,
+            "{:20}{:>6}{:>9}{:>9}{:>9}{:>15}{:>14}",
+            "job", "runs", "least s", "median s", "p95 s", "CPU µs a trip", "bytes a trip"
+        )?;
+        self.jobs.iter().try_for_each(|Line { kind, wait_seconds: wait, cpu_us_a_trip: cpu, bytes_a_trip: bytes }| {
+            let Spread { samples, least, median, p95, .. } = wait;
+            writeln!(
+                f,
+                "{kind:20}{samples:>6}{least:>9.2}{median:>9.2}{p95:>9.2}{:>15.1}{:>14.0}",
+                cpu.median, bytes.median
+            )
+        })
+    }
+}
