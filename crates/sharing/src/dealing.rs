@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::polynomial::{Point, Polynomial, lagrange};
-use crate::vector::{Fingerprint, combine};
+use crate::vector::{Fingerprint, combine_into};
 use crate::{Digest, Ext, Field, Fp, Prg, Seed, Shares};
 
 /// The pad is one extension element.
@@ -71,17 +71,19 @@ impl Dealing {
         }
         let vectors: Vec<&[Fp]> = vectors.iter().map(Vec::as_slice).collect();
 
-        let parcel = |seat| {
-            let head = [label(context, seat).0, coins.bytes()].concat();
-            Bytes::from(match seeds.iter().find(|seeded| seeded.0 == seat) {
-                Some((_, seed)) => [&head, &[SEEDED][..], &seed.0].concat(),
-                None => {
-                    let shares = combine(&lagrange(&points, Point::seat(seat)), &vectors);
-                    [&head, &[SPELLED_OUT][..], Fp::as_bytes(&shares)].concat()
-                }
-            })
-        };
-        let parcels: Vec<_> = (0..n).map(parcel).collect();
+        let head = |seat| [label(context, seat).0, coins.bytes()].concat();
+        let mut parcels: Vec<_> = (0..n).map(head).collect();
+        for (seat, seed) in &seeds {
+            parcels[*seat].extend([SEEDED].iter().chain(&seed.0));
+        }
+        let others: Vec<_> = (0..n).filter(|&seat| !points.contains(&Point::seat(seat))).collect();
+        for &seat in &others {
+            parcels[seat].reserve_exact(1 + size_of_val(vectors[0]));
+            parcels[seat].push(SPELLED_OUT);
+        }
+        let weights: Vec<_> = others.iter().map(|&seat| lagrange(&points, Point::seat(seat))).collect();
+        combine_into(&weights, &vectors, |row, shares| parcels[others[row]].extend_from_slice(Fp::as_bytes(shares)));
+        let parcels: Vec<_> = parcels.into_iter().map(Bytes::from).collect();
 
         let len = values.len().try_into().expect("a dealing has fewer than 2^32 elements");
         let mut commitment = Commitment { len, hashes: parcels.iter().map(|p| hash(p)).collect(), check: Vec::new() };

@@ -8,6 +8,7 @@ use std::iter::{Product, Sum};
 use std::ops::{Add, AddAssign, Mul, MulAssign, Neg, Sub, SubAssign};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use multiversion::multiversion;
 
 #[cfg(target_endian = "big")]
 compile_error!("vectors of field elements are sent as they lie in memory, which must be little-endian");
@@ -15,10 +16,8 @@ compile_error!("vectors of field elements are sent as they lie in memory, which 
 const P: u64 = 0xffff_ffff_0000_0001;
 /// 2^64 mod p.
 const WRAP: u64 = 0xffff_ffff;
-/// p - 1 is 2^32 times this odd number.
-const ODD_ORDER: u64 = (P - 1) >> 32;
 /// Generates the multiplicative group, so it is no square.
-const GENERATOR: Fp = Fp(7);
+pub(crate) const GENERATOR: Fp = Fp(7);
 
 /// What polynomial code needs from either field.
 pub trait Field:
@@ -100,23 +99,6 @@ impl Fp {
         result
     }
 
-    /// One over a square root of a public, nonzero square, by Tonelli and Shanks. Every caller gets the same root.
-    pub fn inverse_sqrt(self) -> Option<Self> {
-        // Throughout, self * root^2 = excess, whose order is a power of two that each pass lowers.
-        let mut root = self.pow(ODD_ORDER / 2);
-        let mut excess = self * root * root;
-        while excess != Self::ONE {
-            let (mut order, mut power) = (0, excess);
-            while power != Self::ONE && order < 32 {
-                (order, power) = (order + 1, power * power);
-            }
-            let step = *ROOTS_OF_UNITY.get(order + 1)?;
-            root *= step;
-            excess *= step * step;
-        }
-        Some(root)
-    }
-
     /// The wire and disk form of a vector: eight little-endian bytes an element.
     pub fn as_bytes(elements: &[Self]) -> &[u8] {
         bytemuck::cast_slice(elements)
@@ -126,13 +108,19 @@ impl Fp {
     pub fn from_bytes(bytes: &[u8]) -> Option<Vec<Self>> {
         let (words, rest) = bytes.as_chunks();
         let elements: Vec<_> = words.iter().map(|word| Self(u64::from_le_bytes(*word))).collect();
-        (rest.is_empty() && elements.iter().fold(true, |ok, e| ok & (e.0 < P))).then_some(elements)
+        (rest.is_empty() && all_canonical(bytemuck::cast_slice(&elements))).then_some(elements)
+    }
+
+    /// Reads words as elements, where they lie, unless one of them is p or more.
+    pub(crate) fn from_words(words: Vec<u64>) -> Result<Vec<Self>, Vec<u64>> {
+        if all_canonical(&words) { Ok(words.into_iter().map(Self).collect()) } else { Err(words) }
     }
 }
 
-/// Entry k has order 2^k.
-static ROOTS_OF_UNITY: std::sync::LazyLock<[Fp; 33]> =
-    std::sync::LazyLock::new(|| std::array::from_fn(|k| GENERATOR.pow((P - 1) >> k)));
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn all_canonical(words: &[u64]) -> bool {
+    words.iter().fold(0, |most, &word| word.max(most)) < P
+}
 
 impl Field for Fp {
     const ZERO: Self = Self(0);
@@ -196,7 +184,7 @@ pub struct Ext {
 impl Ext {
     /// The element that extends the base field.
     pub const X: Self = Self { re: Fp::ZERO, im: Fp::ONE };
-    const X_SQUARED: Fp = GENERATOR;
+    pub(crate) const X_SQUARED: Fp = GENERATOR;
 
     /// Reads consecutive pairs of base elements as extension elements.
     pub fn from_pairs(elements: &[Fp]) -> Vec<Self> {

@@ -74,12 +74,11 @@ impl Prg {
     /// Uniform field elements. Words of p or more are skipped, so this equals `count` calls of [`Prg::element`].
     pub fn elements(&mut self, count: usize) -> Vec<Fp> {
         let mut words = vec![0u64; count];
-        self.0.apply_keystream(bytemuck::cast_slice_mut(&mut words));
-        if words.iter().fold(false, |over, &word| over | (word >= Fp::MODULUS)) {
-            words.retain(|&word| word < Fp::MODULUS);
-            words.resize_with(count, || self.element().value());
-        }
-        words.into_iter().map(Fp::new).collect()
+        self.0.write_keystream(bytemuck::cast_slice_mut(&mut words));
+        Fp::from_words(words).unwrap_or_else(|words| {
+            let kept = words.into_iter().filter(|&word| word < Fp::MODULUS).map(Fp::new);
+            kept.chain(std::iter::repeat_with(|| self.element())).take(count).collect()
+        })
     }
 
     /// A uniform element of the extension.
@@ -98,8 +97,7 @@ impl rand_core::RngCore for Prg {
     }
 
     fn fill_bytes(&mut self, bytes: &mut [u8]) {
-        bytes.fill(0);
-        self.0.apply_keystream(bytes);
+        self.0.write_keystream(bytes);
     }
 }
 

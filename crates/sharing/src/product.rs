@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::sumcheck::Claimed;
-use crate::vector::{self, ExtVec};
+use crate::vector::{self, CACHED, ExtVec};
 use crate::{Ext, Field, Fp, Prg};
 
 /// Which rows are summed together. This is public.
@@ -74,20 +74,17 @@ impl<'a> Product<'a> {
 
     /// The product of the columns as they are. On shares of degree t, that gives shares of degree 2t.
     pub fn evaluate(&self) -> Vec<Fp> {
-        /// Rows at a time, so that every column's block stays in cache while the pairs go by.
-        const BLOCK: usize = 2048;
         let runs = self.run_count();
         let mut outputs = vec![Fp::ZERO; self.outputs()];
         for Term { left, right } in &self.terms {
             if let Runs::Each = self.runs {
                 for (pair, (i, j)) in self.pairs().enumerate() {
-                    let products = vector::times(left[i], right[j]);
-                    outputs[pair * runs..].iter_mut().zip(products).for_each(|(sum, product)| *sum += product);
+                    vector::add_products(&mut outputs[pair * runs..][..runs], left[i], right[j]);
                 }
                 continue;
             }
             for (run, rows) in self.ranges().enumerate() {
-                for block in rows.clone().step_by(BLOCK).map(|start| start..rows.end.min(start + BLOCK)) {
+                for block in rows.clone().step_by(CACHED).map(|start| start..rows.end.min(start + CACHED)) {
                     for (pair, (i, j)) in self.pairs().enumerate() {
                         outputs[pair * runs + run] += vector::dot(&left[i][block.clone()], &right[j][block.clone()]);
                     }
@@ -105,38 +102,41 @@ impl<'a> Product<'a> {
         let (by_left, by_right) = (side(self.terms[0].left.len()), side(self.terms[0].right.len()));
         let by_run = ExtVec::random(self.run_count(), challenge);
 
-        for Term { left, right } in &self.terms {
-            claimed.left.append(self.weigh_left(left, &by_left, &by_run));
-            claimed.right.append(weigh(&by_right, right));
-        }
+        self.fold_left(&by_left, &by_run, &mut claimed.left);
+        claimed.right.reserve(self.terms.len() * self.rows());
+        self.terms.iter().for_each(|term| weigh(&by_right, &term.right, &mut claimed.right));
 
+        if self.pairs().count() == 1 {
+            return by_run;
+        }
         let mut weights = ExtVec::default();
+        weights.reserve(self.outputs());
         for (i, j) in self.pairs() {
             let mirrored = if self.symmetric && i != j { by_left[j] * by_right[i] } else { Ext::ZERO };
             let by_pair = by_left[i] * by_right[j] + mirrored;
-            weights.append(if by_pair == Ext::ONE { by_run.clone() } else { by_run.scaled(by_pair) });
+            weights.append_combined(&[by_pair, by_pair * Ext::X], &[&by_run.re, &by_run.im]);
         }
         weights
     }
 
-    /// The left columns' weighted sum, with each row times its run's weight.
-    fn weigh_left(&self, left: &[&[Fp]], by_left: &[Ext], by_run: &ExtVec) -> ExtVec {
-        let spread;
+    /// Appends each term's weighted sum of its left columns, with each row times its run's weight.
+    fn fold_left(&self, by_left: &[Ext], by_run: &ExtVec, folded: &mut ExtVec) {
+        folded.reserve(self.terms.len() * self.rows());
         let by_row = match self.runs {
             Runs::Whole => {
-                return ExtVec::combine(&by_left.iter().map(|&w| w * by_run.at(0)).collect::<Vec<_>>(), left);
+                let weights: Vec<_> = by_left.iter().map(|&weight| weight * by_run.at(0)).collect();
+                return self.terms.iter().for_each(|term| folded.append_combined(&weights, &term.left));
             }
             Runs::Each => by_run,
-            Runs::Ragged(_) => {
-                spread = self.ranges().enumerate().flat_map(|(run, rows)| rows.map(move |_| by_run.at(run))).collect();
-                &spread
-            }
+            Runs::Ragged(lengths) => &ExtVec { re: spread(&by_run.re, lengths), im: spread(&by_run.im, lengths) },
         };
-        match left {
-            [only] => by_row.times(only),
-            _ => {
-                let sum = weigh(by_left, left);
-                (0..sum.len()).map(|row| sum.at(row) * by_row.at(row)).collect()
+        for Term { left, .. } in &self.terms {
+            if let [only] = left[..] {
+                folded.append_times(by_row, only);
+            } else {
+                let start = folded.len();
+                folded.append_combined(by_left, left);
+                vector::multiply_ext(&mut folded.re[start..], &mut folded.im[start..], &by_row.re, &by_row.im);
             }
         }
     }
@@ -171,10 +171,19 @@ impl<'a> Product<'a> {
     }
 }
 
-/// The columns' sum under weights of which the first is one.
-fn weigh(weights: &[Ext], columns: &[&[Fp]]) -> ExtVec {
-    match columns {
-        [only] => ExtVec { re: only.to_vec(), im: vec![Fp::ZERO; only.len()] },
-        _ => ExtVec::combine(weights, columns),
+/// Appends the columns' sum under weights of which the first is one.
+fn weigh(weights: &[Ext], columns: &[&[Fp]], folded: &mut ExtVec) {
+    if let [only] = columns {
+        folded.re.extend_from_slice(only);
+        folded.im.resize(folded.re.len(), Fp::ZERO);
+    } else {
+        folded.append_combined(weights, columns);
     }
+}
+
+/// Each run's value, once for each of its rows.
+fn spread(by_run: &[Fp], lengths: &[usize]) -> Vec<Fp> {
+    let mut by_row = Vec::with_capacity(lengths.iter().sum());
+    by_run.iter().zip(lengths).for_each(|(&value, &rows)| by_row.resize(by_row.len() + rows, value));
+    by_row
 }

@@ -18,7 +18,7 @@
 //! follow on shares. A false claim survives a round with probability at most 2/p². Padding the statements and deriving
 //! the challenges are the caller's business.
 
-use crate::vector::{ExtVec, dot};
+use crate::vector::{CACHED, ExtVec, Scaled, dot, mix};
 use crate::{Ext, Field, Fp};
 
 /// What the dealer states in one round.
@@ -46,8 +46,10 @@ impl Claimed {
     }
 
     /// The vectors after a halving with challenge `r`.
-    pub fn halved(&self, r: Ext) -> Self {
-        Self { left: Halves::of(&self.left).mix(Ext::ONE, r), right: Halves::of(&self.right).mix(r, Ext::ONE) }
+    pub fn halved(mut self, r: Ext) -> Self {
+        halve(&mut self.left, r, Scaled::Second);
+        halve(&mut self.right, r, Scaled::First);
+        self
     }
 
     /// The statement for the last round.
@@ -92,18 +94,25 @@ impl<'a> Halves<'a> {
         let half = vector.len().div_ceil(2);
         Self { low: [&vector.re[..half], &vector.im[..half]], high: [&vector.re[half..], &vector.im[half..]] }
     }
+}
 
-    fn mix(&self, of_low: Ext, of_high: Ext) -> ExtVec {
-        let ([re, im], len) = (self.low, self.high[0].len());
-        let weights = [of_low, of_low * Ext::X, of_high, of_high * Ext::X];
-        let mut mixed = ExtVec::combine(&weights, &[&re[..len], &im[..len], self.high[0], self.high[1]]);
-        mixed.append((len..re.len()).map(|k| Ext { re: re[k], im: im[k] } * of_low).collect());
-        mixed
-    }
+/// Adds the high half to the low half where it lies, one of them times `r`.
+fn halve(vector: &mut ExtVec, r: Ext, scaled: Scaled) {
+    let (half, pairs) = (vector.len().div_ceil(2), vector.len() / 2);
+    let ((re, high_re), (im, high_im)) = (vector.re.split_at_mut(half), vector.im.split_at_mut(half));
+    let zeros = &[Fp::ZERO][..half - pairs];
+    mix(&mut re[..pairs], &mut im[..pairs], high_re, high_im, r, scaled);
+    mix(&mut re[pairs..], &mut im[pairs..], zeros, zeros, r, scaled);
+    vector.re.truncate(half);
+    vector.im.truncate(half);
 }
 
 fn inner(a: Part, b: Part) -> Ext {
     let len = a[0].len().min(b[0].len());
-    let with = |a: &[Fp]| Ext { re: dot(&a[..len], &b[0][..len]), im: dot(&a[..len], &b[1][..len]) };
-    with(a[0]) + with(a[1]) * Ext::X
+    let of_block = |start: usize| {
+        let [a, b] = [a, b].map(|vector| vector.map(|part| &part[start..len.min(start + CACHED)]));
+        let with = |a: &[Fp]| Ext { re: dot(a, b[0]), im: dot(a, b[1]) };
+        with(a[0]) + with(a[1]) * Ext::X
+    };
+    (0..len).step_by(CACHED).map(of_block).sum()
 }

@@ -3,7 +3,7 @@
 use ledgerline_sharing::dealing::{self, Dealing, ParcelError};
 use ledgerline_sharing::polynomial::{Point, Polynomial, interpolate};
 use ledgerline_sharing::sumcheck::{Claimed, blinded_claim, halved_claim};
-use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg, Product, Runs, Seed, decode};
+use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg, Product, Runs, Seed, decode, inverse_square_roots};
 
 fn coins() -> Prg {
     Prg::new(&Seed([7; 32]))
@@ -24,11 +24,13 @@ fn the_field_agrees_with_wide_integers() {
 
 #[test]
 fn only_nonzero_squares_have_inverse_roots() {
-    assert_eq!(Fp::ZERO.inverse_sqrt(), None);
-    for x in coins().elements(200) {
-        let root = (x * x).inverse_sqrt().unwrap();
-        assert!(root * x == Fp::ONE || root * x == -Fp::ONE);
-        assert_eq!((x * x * Fp::new(7)).inverse_sqrt(), None);
+    let numbers = [vec![Fp::ONE, -Fp::ONE, Fp::new(2), Fp::new(1 << 48)], coins().elements(5000)].concat();
+    let tried: Vec<_> = numbers.iter().flat_map(|&x| [x * x, x * x * Fp::new(7), Fp::ZERO]).collect();
+    let roots = inverse_square_roots(&tried);
+    assert_eq!(roots.len(), tried.len());
+    for (&x, roots) in numbers.iter().zip(roots.chunks(3)) {
+        assert!([Fp::ONE, -Fp::ONE].contains(&(roots[0].unwrap() * x)));
+        assert_eq!(roots[1..], [None, None]);
     }
 }
 

@@ -1,6 +1,6 @@
 //! Random bits, and random field elements whose bits are shared.
 
-use ledgerline_sharing::{Digest, Field, Fp, Shares};
+use ledgerline_sharing::{Digest, Field, Fp, Shares, inverse_square_roots};
 
 use super::open_is_zero;
 use crate::{Context, Halt};
@@ -13,10 +13,8 @@ pub async fn random_bits(cx: &mut Context, count: usize) -> Result<Shares, Halt>
     while bits.len() < count {
         let roots = cx.random(count - bits.len()).await?;
         let squares = cx.times(&roots, &roots).await?;
-        let signs = roots
-            .iter()
-            .zip(cx.open(&squares).await?)
-            .filter_map(|(&root, square)| Some(root * square.inverse_sqrt()?));
+        let inverses = inverse_square_roots(&cx.open(&squares).await?);
+        let signs = roots.iter().zip(inverses).filter_map(|(&root, inverse)| Some(root * inverse?));
         bits.extend(signs.map(|sign| (sign + Fp::ONE) * Fp::HALF));
     }
     Ok(bits.into())

@@ -19,7 +19,9 @@ impl Context {
         // The first dealing since the last proof also carries the pads and blinds for the next.
         let kit = if self.unproved.is_none() { Unproved::kit_len(crew.len()) } else { 0 };
         let mine = crew.contains(&self.place()).then(|| {
-            let mut values = self.uttered(Purpose::Products, products.iter().flat_map(Product::evaluate).collect());
+            let mut values = Vec::with_capacity(outputs + kit);
+            products.iter().for_each(|product| values.extend(product.evaluate()));
+            let mut values = self.uttered(Purpose::Products, values);
             let kit = self.coins.elements(kit);
             values.extend(self.uttered(Purpose::Randoms, kit));
             values

@@ -112,17 +112,16 @@ impl Context {
         first_round: usize,
         proof: &[Fp],
     ) -> [Ext; 3] {
-        let (halvings, mut claim, mut halved) = (claimed.halvings(), dealer.claim, None);
+        let (halvings, mut claim, mut claimed) = (claimed.halvings(), dealer.claim, claimed.clone());
         let round = |k: usize| {
             let statement = unpadded(&proof[PAIR * k..][..PAIR], dealer.pads[first_round + k]);
             (statement, self.solo_challenge(start, place, &proof[..PAIR * (k + 1)]))
         };
         for (statement, r) in (0..halvings).map(round) {
-            claim = halved_claim(claim, statement, r);
-            halved = Some(halved.as_ref().unwrap_or(claimed).halved(r));
+            (claim, claimed) = (halved_claim(claim, statement, r), claimed.halved(r));
         }
         let (statement, r) = round(halvings);
-        let [u, v] = halved.as_ref().unwrap_or(claimed).blinded(dealer.blinds, r);
+        let [u, v] = claimed.blinded(dealer.blinds, r);
         [u, v, blinded_claim(claim, statement, r)]
     }
 

@@ -1,10 +1,10 @@
-//! The three inner loops. Each has a scalar form, and a form in 32-bit limbs that the compiler turns into SIMD; the
+//! The inner loops. Each has a scalar form, and a form in 32-bit limbs that the compiler turns into SIMD; the
 //! processor is asked at run time which to use. All delay reduction until the end of a sum.
 
 use multiversion::multiversion;
 use multiversion::target::target_cfg_f;
 
-use crate::Fp;
+use crate::{Ext, Field, Fp};
 
 const LOW: u64 = 0xffff_ffff;
 /// Below this length, setting up SIMD costs more than it saves.
@@ -50,77 +50,171 @@ fn long_dot(a: &[Fp], b: &[Fp]) -> Fp {
     whole(0) + (whole(1) + whole(2) * shift) * shift
 }
 
-/// The product of two vectors of one length, element by element.
+/// One product, in the form that vectorises if `simd`.
+#[inline(always)]
+fn product(a: Fp, b: Fp, simd: bool) -> Fp {
+    if !simd {
+        return a * b;
+    }
+    let (a0, a1, b0, b1) = (a.value() & LOW, a.value() >> 32, b.value() & LOW, b.value() >> 32);
+    let low = a0.wrapping_mul(b0);
+    let cross = a0.wrapping_mul(b1).wrapping_add(low >> 32);
+    let middle = a1.wrapping_mul(b0).wrapping_add(cross & LOW);
+    let high = a1.wrapping_mul(b1).wrapping_add(cross >> 32).wrapping_add(middle >> 32);
+    Fp::reduce((middle << 32) | (low & LOW), high)
+}
+
+/// Multiplies a vector by another of its length, element by element.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-pub fn times(a: &[Fp], b: &[Fp]) -> Vec<Fp> {
-    assert_eq!(a.len(), b.len());
-    let mut result = a.to_vec();
-    for (a, &b) in result.iter_mut().zip(b) {
-        if target_cfg_f!(target_feature = "avx2") {
-            let (a0, a1, b0, b1) = (a.value() & LOW, a.value() >> 32, b.value() & LOW, b.value() >> 32);
-            let low = a0.wrapping_mul(b0);
-            let cross = a0.wrapping_mul(b1).wrapping_add(low >> 32);
-            let middle = a1.wrapping_mul(b0).wrapping_add(cross & LOW);
-            let high = a1.wrapping_mul(b1).wrapping_add(cross >> 32).wrapping_add(middle >> 32);
-            *a = Fp::reduce((middle << 32) | (low & LOW), high);
-        } else {
-            *a *= b;
+pub(crate) fn multiply(vector: &mut [Fp], by: &[Fp]) {
+    assert_eq!(vector.len(), by.len());
+    for (a, &b) in vector.iter_mut().zip(by) {
+        *a = product(*a, b, target_cfg_f!(target_feature = "avx2"));
+    }
+}
+
+/// Squares each element.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+pub(crate) fn square(vector: &mut [Fp]) {
+    for a in vector {
+        *a = product(*a, *a, target_cfg_f!(target_feature = "avx2"));
+    }
+}
+
+/// Adds to each sum the product of two vectors' elements in its place.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+pub(crate) fn add_products(sums: &mut [Fp], a: &[Fp], b: &[Fp]) {
+    assert!(sums.len() == a.len() && a.len() == b.len());
+    for ((sum, &a), &b) in sums.iter_mut().zip(a).zip(b) {
+        *sum += product(a, b, target_cfg_f!(target_feature = "avx2"));
+    }
+}
+
+/// [`multiply`] over the extension. Each vector is given as its two parts.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+pub(crate) fn multiply_ext(re: &mut [Fp], im: &mut [Fp], by_re: &[Fp], by_im: &[Fp]) {
+    assert!([im.len(), by_re.len(), by_im.len()] == [re.len(); 3]);
+    let simd = target_cfg_f!(target_feature = "avx2");
+    for ((re, im), (&by_re, &by_im)) in re.iter_mut().zip(im).zip(by_re.iter().zip(by_im)) {
+        let (first, last) = (product(*re, by_re, simd), product(*im, by_im, simd));
+        *im = product(*re + *im, by_re + by_im, simd) - first - last;
+        *re = first + product(last, Ext::X_SQUARED, simd);
+    }
+}
+
+/// A factor that many elements meet. An element's halves meet it and 2^32 times it, each cut into three 22-bit limbs, so
+/// that products can be summed with no carries.
+#[derive(Clone, Copy)]
+struct Weight([[u32; 2]; 3]);
+
+impl Weight {
+    /// Each term adds less than 2^55 to a sum, which must stay below 2^63.
+    const MOST_TERMS: usize = 256;
+
+    fn new(weight: Fp) -> Self {
+        let both = [weight, weight * Fp::new(1 << 32)];
+        Self([0, 22, 44].map(|shift| both.map(|factor| (factor.value() >> shift) as u32 & 0x3f_ffff)))
+    }
+
+    /// What `x` times this weight adds to the sum for one limb.
+    #[inline(always)]
+    fn term(&self, limb: usize, x: Fp) -> u64 {
+        let [low, high] = self.0[limb];
+        (x.value() & LOW).wrapping_mul(low.into()).wrapping_add((x.value() >> 32).wrapping_mul(high.into()))
+    }
+
+    /// The element that three limbs' sums stand for.
+    #[inline(always)]
+    fn total([low, middle, top]: [u64; 3]) -> Fp {
+        let middle = middle.wrapping_add(low >> 22);
+        let top = top.wrapping_add(middle >> 22);
+        Fp::reduce((low & 0x3f_ffff) | ((middle & 0x3f_ffff) << 22) | (top << 44), top >> 20)
+    }
+}
+
+/// Which of two vectors is scaled before they are added.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Scaled {
+    First,
+    Second,
+}
+
+/// Replaces a vector over the extension by its sum with another of its length, one of them times `r`.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+pub(crate) fn mix(re: &mut [Fp], im: &mut [Fp], other_re: &[Fp], other_im: &[Fp], r: Ext, scaled: Scaled) {
+    assert!([im.len(), other_re.len(), other_im.len()] == [re.len(); 3]);
+    let simd = target_cfg_f!(target_feature = "avx2");
+    let [r_re, r_im, r_wrapped] = [r.re, r.im, r.im * Ext::X_SQUARED].map(|factor| (factor, Weight::new(factor)));
+    for ((re, im), (&other_re, &other_im)) in re.iter_mut().zip(im).zip(other_re.iter().zip(other_im)) {
+        let (first, second) = (Ext { re: *re, im: *im }, Ext { re: other_re, im: other_im });
+        let (x, plain) = if scaled == Scaled::First { (first, second) } else { (second, first) };
+        (*re, *im) = (plain.re + weigh_parts(x, r_re, r_wrapped, simd), plain.im + weigh_parts(x, r_im, r_re, simd));
+    }
+}
+
+/// The weighted sum of an element's two parts. Each weight comes whole for the scalar form, and cut for SIMD.
+#[inline(always)]
+fn weigh_parts(x: Ext, of_re: (Fp, Weight), of_im: (Fp, Weight), simd: bool) -> Fp {
+    if !simd {
+        return scalar_dot([(of_re.0, x.re), (of_im.0, x.im)].into_iter());
+    }
+    let sum = |limb| of_re.1.term(limb, x.re).wrapping_add(of_im.1.term(limb, x.im));
+    Weight::total([sum(0), sum(1), sum(2)])
+}
+
+/// Sums one or more vectors of one length under each row of `weights`, reading them from memory only once. The sums go
+/// to `sink` in order, a few elements at a time, with the number of their row.
+pub(crate) fn combine_into(weights: &[Vec<Fp>], vectors: &[&[Fp]], mut sink: impl FnMut(usize, &[Fp])) {
+    let len = vectors[0].len();
+    assert!(weights.iter().all(|row| row.len() == vectors.len()) && vectors.iter().all(|vector| vector.len() == len));
+    let done = if len < SHORT { 0 } else { simd_combine(weights, vectors, &mut sink) };
+    scalar_combine(weights, vectors, done, &mut sink);
+}
+
+fn scalar_combine(weights: &[Vec<Fp>], vectors: &[&[Fp]], from: usize, sink: &mut impl FnMut(usize, &[Fp])) {
+    for k in from..vectors[0].len() {
+        for (row, weights) in weights.iter().enumerate() {
+            sink(row, &[scalar_dot(weights.iter().zip(vectors).map(|(&weight, vector)| (weight, vector[k])))]);
         }
     }
-    result
 }
 
-/// The sum of one or more vectors of one length, under `weights`.
-pub fn combine(weights: &[Fp], vectors: &[&[Fp]]) -> Vec<Fp> {
-    let len = vectors[0].len();
-    assert!(weights.len() == vectors.len() && vectors.iter().all(|vector| vector.len() == len));
-    if len < SHORT { scalar_combine(weights, vectors) } else { long_combine(weights, vectors) }
-}
-
-fn scalar_combine(weights: &[Fp], vectors: &[&[Fp]]) -> Vec<Fp> {
-    let column = |k| scalar_dot(weights.iter().zip(vectors).map(|(&weight, vector)| (weight, vector[k])));
-    (0..vectors[0].len()).map(column).collect()
-}
-
+/// Returns how many elements it has done.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn long_combine(weights: &[Fp], vectors: &[&[Fp]]) -> Vec<Fp> {
-    /// Elements at a time: their sums stay in the first cache.
-    const BLOCK: usize = 256;
-    /// Terms at a time: each adds less than 2^55 to a sum, which must stay below 2^63.
-    const TERMS: usize = 256;
+fn simd_combine<Sink: FnMut(usize, &[Fp])>(weights: &[Vec<Fp>], vectors: &[&[Fp]], sink: &mut Sink) -> usize {
+    /// Elements at a time: their sums stay in registers.
+    const LANES: usize = if target_cfg_f!(target_feature = "avx512f") { 32 } else { 8 };
     if !target_cfg_f!(target_feature = "avx2") {
-        return scalar_combine(weights, vectors);
+        return 0;
     }
-    // An element's halves meet the weight and 2^32 times the weight, each cut into three 22-bit limbs.
-    let cut = |weight: Fp| [0, 22, 44].map(|shift| (weight.value() >> shift) as u32 & 0x3f_ffff);
-    let limbs: Vec<_> = weights.iter().map(|&weight| (cut(weight), cut(weight * Fp::new(1 << 32)))).collect();
-    let mut result = vec![Fp::new(0); vectors[0].len()];
-    for (block, result) in result.chunks_mut(BLOCK).enumerate() {
-        for (limbs, vectors) in limbs.chunks(TERMS).zip(vectors.chunks(TERMS)) {
-            let mut sums = [[0u64; BLOCK]; 3];
-            for ((low, high), vector) in limbs.iter().zip(vectors) {
-                for (k, x) in (0..BLOCK).zip(&vector[block * BLOCK..]) {
-                    for limb in 0..3 {
-                        let from_low = (x.value() & LOW).wrapping_mul(low[limb].into());
-                        let from_high = (x.value() >> 32).wrapping_mul(high[limb].into());
-                        sums[limb][k] = sums[limb][k].wrapping_add(from_low).wrapping_add(from_high);
+    let weights: Vec<Vec<_>> = weights.iter().map(|row| row.iter().copied().map(Weight::new).collect()).collect();
+    let vectors: Vec<&[[Fp; LANES]]> = vectors.iter().map(|vector| vector.as_chunks().0).collect();
+    for block in 0..vectors[0].len() {
+        for (row, weights) in weights.iter().enumerate() {
+            let mut totals = [Fp::ZERO; LANES];
+            for (weights, vectors) in weights.chunks(Weight::MOST_TERMS).zip(vectors.chunks(Weight::MOST_TERMS)) {
+                let mut sums = [[0u64; LANES]; 3];
+                for (weight, vector) in weights.iter().zip(vectors) {
+                    for (lane, &x) in vector[block].iter().enumerate() {
+                        for (limb, sums) in sums.iter_mut().enumerate() {
+                            sums[lane] = sums[lane].wrapping_add(weight.term(limb, x));
+                        }
                     }
                 }
+                for (lane, total) in totals.iter_mut().enumerate() {
+                    *total += Weight::total([sums[0][lane], sums[1][lane], sums[2][lane]]);
+                }
             }
-            for (k, result) in (0..BLOCK).zip(result.iter_mut()) {
-                let middle = sums[1][k].wrapping_add(sums[0][k] >> 22);
-                let top = sums[2][k].wrapping_add(middle >> 22);
-                let low = (sums[0][k] & 0x3f_ffff) | ((middle & 0x3f_ffff) << 22) | (top << 44);
-                *result += Fp::reduce(low, top >> 20);
-            }
+            sink(row, &totals);
         }
     }
-    result
+    vectors[0].len() * LANES
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::vector::{ExtVec, combine, times};
     use crate::{Prg, Seed};
 
     /// Random vectors, and ones made of the words that carry most.
@@ -138,8 +232,30 @@ mod tests {
             for (a, b) in all.iter().flat_map(|a| all.iter().map(move |b| (a, b))) {
                 let products: Vec<_> = a.iter().zip(b).map(|(&a, &b)| a * b).collect();
                 assert_eq!(times(a, b), products);
+                assert!(a.iter().zip(b).all(|(&a, &b)| product(a, b, true) == product(a, b, false)));
+                let (mut sums, mut squares) = (b.clone(), a.clone());
+                add_products(&mut sums, a, b);
+                square(&mut squares);
+                assert!((0..len).all(|k| sums[k] == b[k] + products[k] && squares[k] == a[k] * a[k]));
                 assert_eq!(dot(a, b), products.iter().copied().sum());
                 assert_eq!(dot(a, b), scalar_dot(a.iter().copied().zip(b.iter().copied())));
+            }
+        }
+    }
+
+    #[test]
+    fn kernels_over_the_extension_agree_with_plain_arithmetic() {
+        let all = vectors(77);
+        let all = Vec::from_iter((0..16).map(|k| ExtVec { re: all[k / 4].clone(), im: all[k % 4].clone() }));
+        for (a, b) in all.iter().flat_map(|a| all.iter().map(move |b| (a, b))) {
+            let (r, [mut products, mut first, mut second]) = (b.at(0), [a, a, a].map(Clone::clone));
+            multiply_ext(&mut products.re, &mut products.im, &b.re, &b.im);
+            mix(&mut first.re, &mut first.im, &b.re, &b.im, r, Scaled::First);
+            mix(&mut second.re, &mut second.im, &b.re, &b.im, r, Scaled::Second);
+            for (k, (a, b)) in (0..77).map(|k| (a.at(k), b.at(k))).enumerate() {
+                assert_eq!([products.at(k), first.at(k), second.at(k)], [a * b, r * a + b, a + r * b]);
+                let [of_re, of_im] = [b.re, b.im].map(|factor| (factor, Weight::new(factor)));
+                assert_eq!(weigh_parts(a, of_re, of_im, true), weigh_parts(a, of_re, of_im, false));
             }
         }
     }
@@ -154,7 +270,11 @@ mod tests {
                     let plain = |k| weights.iter().zip(&chosen).map(|(&w, v): (_, &&[Fp])| w * v[k]).sum();
                     let expected: Vec<Fp> = (0..300usize).map(plain).collect();
                     assert_eq!(combine(&weights, &chosen), expected);
-                    assert_eq!(scalar_combine(&weights, &chosen), expected);
+                    let mut scalar = Vec::new();
+                    scalar_combine(std::slice::from_ref(&weights), &chosen, 0, &mut |_, sums| {
+                        scalar.extend_from_slice(sums)
+                    });
+                    assert_eq!(scalar, expected);
                 }
             }
         }

@@ -2,9 +2,27 @@
 
 mod kernels;
 
-pub use kernels::{combine, dot, times};
+pub use kernels::dot;
+pub(crate) use kernels::{Scaled, add_products, combine_into, mix, multiply, multiply_ext, square};
 
 use crate::{Ext, Field, Fp, Prg};
+
+/// Elements at a time, where several passes go over the same ones, so that only the first waits for memory.
+pub(crate) const CACHED: usize = 2048;
+
+/// The product of two vectors of one length, element by element.
+pub fn times(a: &[Fp], b: &[Fp]) -> Vec<Fp> {
+    let mut products = a.to_vec();
+    multiply(&mut products, b);
+    products
+}
+
+/// The sum of one or more vectors of one length, under `weights`.
+pub fn combine(weights: &[Fp], vectors: &[&[Fp]]) -> Vec<Fp> {
+    let mut sum = Vec::with_capacity(vectors[0].len());
+    combine_into(&[weights.to_vec()], vectors, |_, part| sum.extend_from_slice(part));
+    sum
+}
 
 /// A vector over the extension, kept as two base vectors so that the same kernels serve both fields.
 #[derive(Clone, Default)]
@@ -23,8 +41,36 @@ impl ExtVec {
 
     /// The sum of base vectors of one length, under `weights`.
     pub fn combine(weights: &[Ext], vectors: &[&[Fp]]) -> Self {
+        let mut sum = Self::default();
+        sum.append_combined(weights, vectors);
+        sum
+    }
+
+    /// Puts the sum of base vectors of one length, under `weights`, onto the end.
+    pub(crate) fn append_combined(&mut self, weights: &[Ext], vectors: &[&[Fp]]) {
         let (re, im): (Vec<_>, Vec<_>) = weights.iter().map(|weight| (weight.re, weight.im)).unzip();
-        Self { re: combine(&re, vectors), im: combine(&im, vectors) }
+        self.reserve(vectors[0].len());
+        let parts = [&mut self.re, &mut self.im];
+        combine_into(&[re, im], vectors, |part, sums| parts[part].extend_from_slice(sums));
+    }
+
+    /// Puts the product of two vectors, element by element, onto the end.
+    pub(crate) fn append_times(&mut self, a: &Self, b: &[Fp]) {
+        assert_eq!(a.len(), b.len());
+        self.reserve(a.len());
+        for (whole, a) in [(&mut self.re, &a.re), (&mut self.im, &a.im)] {
+            for (a, b) in a.chunks(CACHED).zip(b.chunks(CACHED)) {
+                let start = whole.len();
+                whole.extend_from_slice(a);
+                multiply(&mut whole[start..], b);
+            }
+        }
+    }
+
+    /// Makes room for `more` elements.
+    pub(crate) fn reserve(&mut self, more: usize) {
+        self.re.reserve(more);
+        self.im.reserve(more);
     }
 
     /// The number of elements.
@@ -54,12 +100,9 @@ impl ExtVec {
 
     /// The inner product with a base vector, which may be shorter.
     pub fn dot(&self, other: &[Fp]) -> Ext {
-        Ext { re: dot(&self.re[..other.len()], other), im: dot(&self.im[..other.len()], other) }
-    }
-
-    /// Every element times `scale`.
-    pub fn scaled(&self, scale: Ext) -> Self {
-        Self::combine(&[scale, scale * Ext::X], &[&self.re, &self.im])
+        let (re, im) = (self.re[..other.len()].chunks(CACHED), self.im.chunks(CACHED));
+        let blocks = re.zip(im).zip(other.chunks(CACHED));
+        blocks.map(|((re, im), other)| Ext { re: dot(re, other), im: dot(&im[..other.len()], other) }).sum()
     }
 
     /// The product with a base vector, element by element.
