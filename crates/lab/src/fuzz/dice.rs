@@ -32,16 +32,20 @@ impl Dice {
         (reach > 0).then(|| items[items.len() - 1 - self.below(reach)].clone())
     }
 
-    /// Usually `usual`; else a neighbour, something small, or the edge of some range.
+    /// Usually `usual`; else a neighbour, something small, or an edge.
     pub fn near(&mut self, usual: usize) -> usize {
-        const EDGES: [usize; 8] = [126, 127, 128, 1 << 20, (1 << 24) + 1, u32::MAX as usize, 1 << 63, usize::MAX];
         match self.below(20) {
             ..16 => usual,
             16 => usual.wrapping_add(1),
             17 => usual.wrapping_sub(1),
             18 => self.below(16),
-            _ => EDGES[self.below(EDGES.len())],
+            _ => self.edge(),
         }
+    }
+
+    /// A number at the edge of some range.
+    pub fn edge(&mut self) -> usize {
+        [126, 127, 128, 1 << 20, (1 << 24) + 1, u32::MAX as usize, 1 << 63, usize::MAX][self.below(8)]
     }
 
     /// Usually leaves a list alone; else cuts it, repeats some of it, or changes its order.

@@ -20,6 +20,8 @@ use crate::trial::{Trial, Workload};
 pub struct Wreckage {
     /// How many messages they forged.
     pub forged: usize,
+    /// The most bytes that they sent at once, all of which the simulated network then held.
+    pub burst: usize,
     /// The kinds of step during which they did.
     pub stages: BTreeSet<Purpose>,
     /// What they were named for.
@@ -82,7 +84,9 @@ impl Gang {
         let one = self.forger.dice.below(self.places);
         let to = if self.forger.dice.one_in(2) { one..one + 1 } else { 0..self.places };
         let from = self.forger.dice.near(from);
-        to.map(|to| Envelope { task, from, to, message: message.clone() }).collect()
+        let copies: Vec<_> = to.map(|to| Envelope { task, from, to, message: message.clone() }).collect();
+        self.wreckage.burst = self.wreckage.burst.max(copies.iter().map(Envelope::size).sum());
+        copies
     }
 }
 

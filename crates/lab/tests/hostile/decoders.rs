@@ -4,8 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Message};
+use ledgerline_committee::note::{Header, Note, Purpose};
+use ledgerline_committee::{Evidence, Offence, Plan, Task, Ticket, Verdict};
 use ledgerline_lab::fuzz::{self, RECORDINGS};
-use ledgerline_sharing::Prg;
+use ledgerline_lab::sim::Cast;
+use ledgerline_sharing::dealing::{self, Commitment};
+use ledgerline_sharing::{Digest, Ext, Prg, Seed};
 
 use crate::{coins, measured};
 
@@ -94,6 +98,24 @@ fn verdicts_from_a_made_up_committee_are_judged_in_bounded_memory() {
         assert!(memory.peak <= 2 * CREDIT, "seed {seed}: {} bytes", memory.peak);
         offence
     };
-    let upheld: BTreeSet<_> = (0..5000).filter_map(judge).collect();
+    let upheld: BTreeSet<_> = (0..10_000).filter_map(judge).collect();
     assert_eq!(upheld.len(), 6, "forgeries reach the end of every kind of check: {upheld:?}");
+}
+
+/// No seat past 127 has a point to evaluate a polynomial at. The forger cannot deal to so many, so this is made by hand.
+#[test]
+fn a_verdict_about_a_committee_past_the_largest_is_dismissed() {
+    for (n, offence) in [(127, Some(Offence::BadParcel)), (130, None)] {
+        let (Cast { task, keys }, member) = (Cast::new(n, &Seed([0; 32])), n - 1);
+        let roll = (0..n).map(|place| (place, Ticket([0; 16]))).collect();
+        let plan = Plan { conductor: 0, serial: 0, roll, inputs: Vec::new() };
+        let (attempt, view) = (plan.attempt(&task), Digest::default());
+        let header = Header { attempt, step: 0, speaker: 0, purpose: Purpose::Products, view, body: view };
+        let parcel = Bytes::from([&dealing::label(&header.context(), member).0[..], &[0; 65]].concat());
+        let commitment = Commitment { len: 1, hashes: vec![dealing::hash(&parcel); n], check: vec![Ext::X; n / 3 + 1] };
+        let note = Note::new(header, borsh::to_vec(&commitment).unwrap().into(), &keys[0].signing);
+        let evidence = Evidence::BadParcel { note, member, parcel };
+        let verdict = Verdict { task: Task::clone(&task), plan, culprit: 0, evidence };
+        assert_eq!(verdict.check().map(|named| named.1), offence);
+    }
 }

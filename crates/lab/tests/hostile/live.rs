@@ -7,14 +7,14 @@ use crate::{coins, measured};
 fn vandalised(n: usize, seeds: usize) -> Wreckage {
     let mut all = Wreckage::default();
     for seed in 0..seeds {
-        println!("seed {seed}");
+        println!("n = {n}, seed {seed}");
         let (wreckage, memory) = measured(|| vandalise(n, &coins("vandals", seed).bytes::<3000>()));
-        assert!(memory.peak < n * (4 << 20), "{} bytes", memory.peak);
+        assert!(memory.peak < n * (3 << 20) + wreckage.burst, "{} bytes", memory.peak);
         all.forged += wreckage.forged;
         all.stages.extend(wreckage.stages);
         all.offences.extend(wreckage.offences);
     }
-    println!("{all:?}");
+    println!("n = {n}: {} forgeries", all.forged);
     all
 }
 

@@ -14,8 +14,8 @@ impl Forger {
             self.dice.disturb(&mut task.committee.members);
             task.senders.iter_mut().for_each(|senders| self.dice.disturb(&mut senders.members));
             task.senders.take_if(|_| self.dice.one_in(8));
-            self.dice.disturb(&mut plan.roll);
         }
+        self.dice.disturb(&mut plan.roll);
         let (culprit, attempt) = (self.dice.near(culprit), plan.attempt(&task));
         let evidence = self.evidence(evidence, attempt, culprit);
         Some(Verdict { task, plan, culprit, evidence })

@@ -131,7 +131,7 @@ impl Forger {
                 .skip(member)
                 .zip(&parcel)
                 .for_each(|(hash, parcel)| *hash = dealing::hash(parcel));
-            commitment.len = self.dice.near(commitment.len as usize) as u32;
+            commitment.len = if self.dice.one_in(6) { self.dice.edge() } else { self.dice.near(values.len()) } as u32;
             self.dice.disturb(&mut commitment.hashes);
             self.dice.disturb(&mut commitment.check);
             body = borsh::to_vec(&commitment).expect("a vector accepts every write");
