@@ -13,7 +13,7 @@ use ledgerline_lab::fuzz::{Dice, Forger};
 use ledgerline_lab::liar::Attack;
 use ledgerline_lab::sim::TIMEOUT;
 use ledgerline_lab::trial::{Running, Trial, Workload};
-use ledgerline_sharing::dealing::{self, Dealing};
+use ledgerline_sharing::dealing::{self, Commitment, Dealing};
 use ledgerline_sharing::{Digest, Field, Fp};
 
 use crate::{coins, measured};
@@ -142,6 +142,14 @@ fn repeating_any_message_at_any_stage_gains_next_to_nothing() {
 }
 
 #[test]
+fn a_witness_gets_each_parcel_once_however_often_it_asks() {
+    let mut flood = Flood::new(0, Attack::Mute);
+    let header = *flood.attempt().header();
+    let handed = (0..100 * N).map(|member| flood.send(&about(&header, Word::Demand(member % (2 * N)))).len());
+    assert_eq!(handed.sum::<usize>(), N);
+}
+
+#[test]
 fn a_note_longer_than_its_step_calls_for_is_not_kept() {
     let mut flood = Flood::new(0, Attack::Mute);
     let note = Note::new(*flood.attempt().header(), vec![0; 4 * MB].into(), &flood.key());
@@ -208,6 +216,16 @@ fn judging_a_seed_does_not_take_the_memory_of_its_shares() {
     let (named, memory) = measured(|| verdict.check());
     assert!(named.is_none() && borsh::object_length(&verdict).unwrap() < 2048);
     assert!(memory.peak < MB / 2, "{}", memory.peak);
+}
+
+#[test]
+fn a_seed_for_four_billion_elements_is_not_expanded_at_all() {
+    let mut flood = Flood::new(0, Attack::Mute);
+    let mut verdict = groundless_verdict(&mut flood, 1);
+    let Evidence::BadParcel { note, .. } = &mut verdict.evidence else { unreachable!() };
+    let commitment = Commitment { len: u32::MAX, ..note.commitment().unwrap() };
+    *note = Note::new(*note.header(), borsh::to_vec(&commitment).unwrap().into(), &flood.key());
+    assert!(measured(|| verdict.check()).1.total < MB);
 }
 
 #[test]

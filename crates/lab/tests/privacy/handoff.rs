@@ -72,7 +72,7 @@ fn a_rescue_shows_nothing_of_the_rows_or_the_key() {
 }
 
 #[test]
-#[ignore = "takes about a minute"]
+#[ignore = "takes some minutes"]
 fn a_rescue_shows_nothing_to_two_liars_of_seven_on_each_side() {
     assert_eq!(Scene { lie: WRONG_CELL, ..rescuing(7) }.compare(&tables()), Ok(()));
 }
