@@ -158,6 +158,17 @@ fn a_note_longer_than_its_step_calls_for_is_not_kept() {
     flood.ends_well();
 }
 
+#[test]
+fn a_seed_is_not_expanded_past_the_length_that_its_step_calls_for() {
+    let mut flood = Flood::new(0, Attack::Mute);
+    let header = *flood.attempt().header();
+    let Dealing { commitment, parcels } = Dealing::new(&header.context(), N, FLOODER, &[], &mut coins("dealing", 0));
+    let body = borsh::to_vec(&Commitment { len: 1 << 24, ..commitment }).unwrap();
+    let word = Word::Note { note: Note::new(header, body.into(), &flood.key()), parcel: Some(parcels[VICTIM].clone()) };
+    assert!(measured(|| flood.send(&about(&header, word)).len()).1.total < MB);
+    flood.ends_well();
+}
+
 /// A dealing like `note` whose commitment promises the victim a parcel with rubbish on the end.
 fn bloated(note: &Note, key: &SigningKey) -> (Note, Bytes) {
     let parcel = [&dealing::label(&note.header().context(), VICTIM).0[..], &vec![1; 4 * MB]].concat();
