@@ -50,8 +50,10 @@ pub fn vandalise(n: usize, choices: &[u8]) -> Wreckage {
     let mut running = Trial { liars, ..Trial::calm(dice.below(4) as u64, n, workload) }.start();
 
     let (cast, calm) = (running.sim.cast.clone(), dice.below(16) * dice.below(16) * n / 4);
+    let (adds_notes, swaps_notes) = (dice.one_in(3), dice.one_in(2));
     let (places, forger) = (cast.task.places(), Forger::new(cast, vandals.clone(), dice));
-    let gang = Rc::new(RefCell::new(Gang { forger, places, calm, wreckage: Wreckage::default() }));
+    let gang =
+        Rc::new(RefCell::new(Gang { forger, places, calm, adds_notes, swaps_notes, wreckage: Wreckage::default() }));
     vandals.iter().for_each(|&place| running.sim.set_tap(place, Vandal(gang.clone())));
     assert!(running.sim.finish(&running.honest, Duration::from_secs(3600)), "the honest finish");
     running.sim.run_for(TIMEOUT * 2);
@@ -65,6 +67,10 @@ struct Gang {
     places: usize,
     /// How many more messages pass before it starts. It would else be named before the later steps.
     calm: usize,
+    /// Whether it sends notes besides its real ones. That soon gets it named, so most gangs do not.
+    adds_notes: bool,
+    /// Whether it sends notes in place of its real ones.
+    swaps_notes: bool,
     wreckage: Wreckage,
 }
 
@@ -78,7 +84,16 @@ impl Gang {
 
     /// A forgery, for one place or for all.
     fn forge(&mut self, task: Digest, from: Place) -> Vec<Envelope> {
-        let Some(message) = self.forger.message(from) else { return Vec::new() };
+        let signs_a_note = |message: &Message| match message {
+            Message::Step { word, .. } => {
+                matches!(**word, Word::Note { .. } | Word::Handover { .. } | Word::Differs(_))
+            }
+            other => matches!(other, Message::Verdict(_)),
+        };
+        let Some(message) = self.forger.message(from).filter(|message| self.adds_notes || !signs_a_note(message))
+        else {
+            return Vec::new();
+        };
         self.wreckage.forged += 1;
         self.wreckage.stages.extend(self.forger.stage());
         let one = self.forger.dice.below(self.places);
@@ -101,7 +116,7 @@ impl Tap for Vandal {
         match (gang.forger.dice.below(12), &mut envelope.message) {
             (11, _) => return Vec::new(),
             // Only a speaker's first note is examined, so a forged one has to go in place of the real one.
-            (9 | 10, Message::Step { word, .. }) => {
+            (7..11, Message::Step { word, .. }) if gang.swaps_notes => {
                 if let Word::Note { note, parcel } = &mut **word {
                     (*note, *parcel) = gang.forger.note(note, envelope.from, envelope.to);
                 }

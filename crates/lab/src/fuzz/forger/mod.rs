@@ -193,8 +193,8 @@ impl Forger {
         let mut bytes = bytes.to_vec();
         let at = (spared + self.dice.below(4) * self.dice.below(16)).min(bytes.len());
         match self.dice.below(16) {
-            ..10 => {}
-            10 => bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1),
+            ..7 => {}
+            7..=10 => bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1),
             11 => bytes.iter_mut().skip(at).take(16).for_each(|byte| *byte = 0xff),
             12 => bytes.truncate(at),
             13 => bytes.truncate(bytes.len().saturating_sub(8)),
