@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
-use crate::{PartitionId, Position, Ranges, Statement};
+use crate::{PartitionId, Position, Ranges, Seats, Statement};
 
 /// All that is public about an upload.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -83,6 +83,8 @@ impl Add for Extent {
 pub struct Holding {
     /// The partition.
     pub partition: PartitionId,
+    /// The committee on which the member holds them.
+    pub tenure: u64,
     /// The position of the state that the member looked at. A re-sharing, or its own earlier claim, after this voids it.
     pub as_of: Position,
     /// It speaks of the batches numbered below this.
@@ -95,15 +97,39 @@ impl Statement for Holding {
     const DOMAIN: &'static str = "holding";
 }
 
-/// New sharings of some batches, which the signers hold. The log takes them only if each has more holders than the old.
+/// New sharings of some batches, which the signers hold.
+///
+/// The log takes them in place of the committee's old ones if each batch gains a holder, and if every holder has signed
+/// or is passed over. Counting holders would not do, since the dead and the liars count too.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Resharing {
     /// The partition.
     pub partition: PartitionId,
-    /// The partition's last re-sharing, which is [`crate::Partition::reshared`]. The log takes one successor.
+    /// The signers' committee.
+    pub tenure: u64,
+    /// That committee's last re-sharing, which is [`crate::Custody::reshared`]. The log takes one successor.
     pub previous: Position,
-    /// Batch numbers, ascending, each with the name of its new sharing.
-    pub sharings: Vec<(u64, Digest)>,
+    /// Which batches.
+    pub batches: Ranges,
+    /// The hash of the transcripts that made the sharings.
+    pub transcripts: Digest,
+    /// Holders that each signer has itself found to be silent, or to take no part.
+    pub passed_over: Seats,
+}
+
+impl Resharing {
+    /// The most batches in one.
+    pub const MAX_BATCHES: usize = 128;
+
+    /// Whether a set from a peer is tidy, and has from one to [`Self::MAX_BATCHES`] batches.
+    pub fn may_cover(batches: &Ranges) -> bool {
+        batches.is_tidy_below(u64::MAX) && !batches.is_empty() && batches.iter().nth(Self::MAX_BATCHES).is_none()
+    }
+
+    /// The name of one batch's new sharing. What is staged under it was staged for this place in the log and no other.
+    pub fn sharing(&self, batch: u64) -> Digest {
+        Digest::of("new sharing", &(self.partition, self.tenure, self.previous, self.transcripts, batch))
+    }
 }
 
 impl Statement for Resharing {

@@ -107,8 +107,10 @@ pub enum Rejection {
     Premature,
     #[error("the partition's sharings have changed since this was signed")]
     Outdated,
-    #[error("a new sharing must have more holders than the old one")]
-    NoMoreHolders,
+    #[error("a new sharing must have a holder that the old one lacks")]
+    NoNewHolder,
+    #[error("a holder of the old sharing has neither signed for the new one nor been passed over")]
+    HolderLeftOut,
     #[error("the request's time is more than an hour from the log's; check the clock")]
     Expired,
     #[error("{0} is not the version of an earlier job")]

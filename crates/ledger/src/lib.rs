@@ -10,6 +10,7 @@
 
 mod batch;
 mod charter;
+mod custody;
 mod draw;
 mod entry;
 mod history;
@@ -25,6 +26,7 @@ mod verdict;
 
 pub use batch::{Batch, Extent, Holding, Resharing, Upload};
 pub use charter::{Charter, CharterError, CouncilSeat, Network, Parameters};
+pub use custody::Custody;
 pub use draw::{Beacon, Draw, Reveal, draw, partition_count};
 pub use entry::{Entry, Item, Moment, Position, Rejection};
 pub use history::{Event, Filed, History, Proved, Record};

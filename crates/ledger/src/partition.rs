@@ -1,16 +1,13 @@
 //! A range of drivers, the committee that holds their rows, and who holds what.
 
 use std::fmt;
+use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_sharing::Digest;
 
-use crate::{Accumulator, Batch, Extent, Holding, Network, Position, Ranges, Rejection, Resharing, Statement};
-
-/// The most ranges of missing batches that are kept for one seat. Beyond that the member is taken to lack the batches in
-/// the narrowest gaps too, until it says otherwise: a member that signs every other batch must not bloat the state.
-const MAX_MISSING_RANGES: usize = 64;
+use crate::{Accumulator, Attested, Batch, Custody, Extent, Holding, Network, Position, Rejection, Resharing, Statement};
 
 /// Names a partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -35,6 +32,21 @@ impl Seats {
         Self(self.0 | 1 << seat)
     }
 
+    /// The seats that are in this set and not in the other.
+    pub fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
+    /// The seats that are in both sets.
+    pub fn among(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    /// Whether the set is empty.
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
     /// Whether a seat is in the set.
     pub fn contains(self, seat: usize) -> bool {
         seat < Self::MAX && self.0 >> seat & 1 == 1
@@ -51,23 +63,21 @@ impl Seats {
     }
 }
 
-/// What the log knows of one seat's disk.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Shelf {
-    missing: Ranges,
-    /// The position of the member's last [`Holding`].
-    claimed: Position,
+impl FromIterator<usize> for Seats {
+    fn from_iter<I: IntoIterator<Item = usize>>(seats: I) -> Self {
+        seats.into_iter().fold(Self::default(), Self::with)
+    }
 }
 
 /// What everybody knows of a partition. Its batches are in its [`crate::History`].
+///
+/// It dereferences to the [`Custody`] of the *sitting* committee, which saves its batches and runs its jobs.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Partition {
     /// Its name.
     pub id: PartitionId,
     /// The first and the last [`Partition::locate`] of its drivers.
     pub range: (u64, u64),
-    /// Who holds its shares.
-    pub committee: Committee,
     /// How many handoffs it has finished.
     pub handoffs: u64,
     /// How much it holds.
@@ -76,11 +86,17 @@ pub struct Partition {
     pub head: Digest,
     /// The position of its first batch. It is empty in every version before that.
     pub first_saved: Option<Position>,
-    /// The position of its last re-sharing, or 0.
-    pub reshared: Position,
     /// Its batches and re-sharings.
     pub history: Accumulator,
-    shelves: Vec<Shelf>,
+    sitting: Custody,
+}
+
+impl Deref for Partition {
+    type Target = Custody;
+
+    fn deref(&self) -> &Custody {
+        &self.sitting
+    }
 }
 
 impl Partition {
@@ -90,13 +106,11 @@ impl Partition {
         Self {
             id: PartitionId(index as u32),
             range: (boundary(index) as u64, (boundary(index + 1) - 1) as u64),
-            shelves: vec![Shelf::default(); committee.n()],
-            committee,
+            sitting: Custody::new(0, committee, 0),
             handoffs: 0,
             extent: Extent::default(),
             head: Digest::default(),
             first_saved: None,
-            reshared: Position(0),
             history: Accumulator::default(),
         }
     }
@@ -112,24 +126,23 @@ impl Partition {
         (self.range.0..=self.range.1).contains(&Self::locate(driver))
     }
 
-    /// The batches whose current sharing a seat is not known to hold.
-    pub fn missing(&self, seat: usize) -> Option<&Ranges> {
-        self.shelves.get(seat).map(|shelf| &shelf.missing)
+    /// Every committee that may hold shares of it.
+    pub fn custodies(&self) -> impl Iterator<Item = &Custody> {
+        [&self.sitting].into_iter()
     }
 
-    /// The seats that hold every batch.
-    pub fn holders(&self) -> Seats {
-        self.seats_where(Ranges::is_empty)
+    /// One of those.
+    pub fn custody(&self, tenure: u64) -> Option<&Custody> {
+        self.custodies().find(|custody| custody.tenure == tenure)
     }
 
-    /// The seats that hold the current sharing of one saved batch.
-    pub fn holders_of(&self, batch: u64) -> Seats {
-        self.seats_where(|missing| !missing.contains(batch))
+    /// Whether a committee may be given new sharings.
+    pub fn receives(&self, tenure: u64) -> bool {
+        self.sitting.tenure == tenure
     }
 
-    fn seats_where(&self, test: impl Fn(&Ranges) -> bool) -> Seats {
-        let seats = self.shelves.iter().enumerate().filter(|(_, shelf)| test(&shelf.missing));
-        seats.fold(Seats::default(), |seats, (seat, _)| seats.with(seat))
+    fn custody_mut(&mut self, tenure: u64) -> Result<&mut Custody, Rejection> {
+        Some(&mut self.sitting).filter(|custody| custody.tenure == tenure).ok_or(Rejection::Outdated)
     }
 
     pub(crate) fn save(&mut self, network: &Network, at: Position, batch: &Batch, by: Seats) -> Result<(), Rejection> {
@@ -146,57 +159,34 @@ impl Partition {
         self.head = digest;
         self.extent = self.extent + batch.extent();
         self.first_saved.get_or_insert(at);
-        self.set_holders(batch.number, by);
+        self.sitting.set_holders(batch.number, by);
         Ok(())
     }
 
     pub(crate) fn claim(&mut self, at: Position, member: &PublicKey, claim: &Holding) -> Result<(), Rejection> {
-        let seat = self.committee.seat_of(member).ok_or(Rejection::NotAMember)?;
-        let shelf = &mut self.shelves[seat];
         if claim.as_of >= at || claim.batches > self.extent.batches {
             return Err(Rejection::Premature);
-        } else if !claim.missing.is_tidy_below(claim.batches) {
-            return Err(Rejection::Malformed);
-        } else if claim.as_of < shelf.claimed {
-            return Err(Rejection::Repeated);
-        } else if claim.as_of < self.reshared {
-            return Err(Rejection::Outdated);
         }
-        shelf.claimed = at;
-        shelf.missing.remove(0..claim.batches);
-        for range in claim.missing.as_slice() {
-            shelf.missing.insert(range.clone());
-            shelf.missing.coarsen(MAX_MISSING_RANGES);
-        }
-        Ok(())
+        self.custody_mut(claim.tenure)?.claim(at, member, claim)
     }
 
-    pub(crate) fn reshare(&mut self, at: Position, resharing: &Resharing, by: Seats) -> Result<(), Rejection> {
-        let numbers = || resharing.sharings.iter().map(|(number, _)| *number);
-        if resharing.previous > self.reshared {
-            return Err(Rejection::Premature);
-        } else if resharing.previous < self.reshared {
-            return Err(Rejection::Outdated);
-        } else if resharing.sharings.is_empty() || !numbers().is_sorted_by(|a, b| a < b) {
+    /// Returns the signers.
+    pub(crate) fn reshare(
+        &mut self,
+        network: &Network,
+        at: Position,
+        attested: &Attested<Resharing>,
+    ) -> Result<Seats, Rejection> {
+        let Resharing { tenure, ref batches, .. } = attested.statement;
+        if !Resharing::may_cover(batches) {
             return Err(Rejection::Malformed);
-        } else if numbers().any(|number| number >= self.extent.batches) {
+        } else if !batches.is_tidy_below(self.extent.batches) {
             return Err(Rejection::Premature);
-        } else if numbers().any(|number| by.count() <= self.holders_of(number).count()) {
-            return Err(Rejection::NoMoreHolders);
+        } else if !self.receives(tenure) {
+            return Err(Rejection::Outdated);
         }
-        self.reshared = at;
-        numbers().for_each(|number| self.set_holders(number, by));
-        Ok(())
-    }
-
-    fn set_holders(&mut self, batch: u64, holders: Seats) {
-        for (seat, shelf) in self.shelves.iter_mut().enumerate() {
-            if holders.contains(seat) {
-                shelf.missing.remove(batch..batch + 1);
-            } else {
-                shelf.missing.insert(batch..batch + 1);
-            }
-            shelf.missing.coarsen(MAX_MISSING_RANGES);
-        }
+        let custody = self.custody_mut(tenure)?;
+        let signers = attested.verify(network, &custody.committee, custody.committee.quorum())?;
+        custody.reshare(at, &attested.statement, signers).map(|()| signers)
     }
 }

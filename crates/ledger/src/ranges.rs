@@ -25,6 +25,23 @@ impl Ranges {
         self.0.get(self.0.partition_point(|range| range.end <= number)).is_some_and(|range| range.start <= number)
     }
 
+    /// The numbers, ascending.
+    pub fn iter(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().cloned().flatten()
+    }
+
+    /// The numbers that are in this set and not in the other.
+    pub fn without(&self, other: &Self) -> Self {
+        let mut rest = self.clone();
+        other.0.iter().for_each(|range| rest.remove(range.clone()));
+        rest
+    }
+
+    /// The numbers in this set that are below `bound`.
+    pub fn below(&self, bound: u64) -> Self {
+        self.without(&Self::from(bound..u64::MAX))
+    }
+
     /// Adds all of `new`.
     pub fn insert(&mut self, new: Range<u64>) {
         if new.is_empty() {
@@ -62,6 +79,12 @@ impl Ranges {
     pub(crate) fn is_tidy_below(&self, bound: u64) -> bool {
         self.0.iter().all(|range| range.start < range.end && range.end <= bound)
             && self.0.windows(2).all(|pair| pair[0].end < pair[1].start)
+    }
+}
+
+impl From<Range<u64>> for Ranges {
+    fn from(range: Range<u64>) -> Self {
+        Self(Vec::from_iter((!range.is_empty()).then_some(range)))
     }
 }
 

@@ -199,9 +199,7 @@ impl State {
 
     fn reshare(&mut self, network: &Network, attested: &Attested<Resharing>) -> Result<Filing, Rejection> {
         let (resharing, at) = (attested.statement.clone(), self.next());
-        let partition = self.partition_mut(resharing.partition)?;
-        let signers = attested.verify(network, &partition.committee, partition.committee.quorum())?;
-        partition.reshare(at, &resharing, signers)?;
+        let signers = self.partition_mut(resharing.partition)?.reshare(network, at, attested)?;
         Ok(Some((History::Partition(resharing.partition), Event::Reshared { resharing, signers })))
     }
 

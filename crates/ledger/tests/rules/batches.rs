@@ -5,13 +5,20 @@ use crate::fixture::*;
 
 fn holding(log: &Log, seat: u8, missing: &[u64]) -> Entry {
     let (as_of, batches) = (log.state.position(), log.first().extent.batches);
-    let claim = Holding { partition: FIRST, as_of, batches, missing: missing.iter().copied().collect() };
+    let claim = Holding { partition: FIRST, tenure: 0, as_of, batches, missing: missing.iter().copied().collect() };
     Entry::Holding(Signed::new(&log.network, &log.member(FIRST, seat), claim))
 }
 
-fn resharing(log: &Log, batch: u64, seats: &[u8]) -> Entry {
-    let sharings = vec![(batch, Digest([7; 32]))];
-    Entry::Resharing(log.attest(FIRST, seats, Resharing { partition: FIRST, previous: log.first().reshared, sharings }))
+fn resharing(log: &Log, batch: u64, seats: &[u8], passed_over: &[usize]) -> Entry {
+    let resharing = Resharing {
+        partition: FIRST,
+        tenure: 0,
+        previous: log.first().reshared,
+        batches: (batch..batch + 1).into(),
+        transcripts: Digest([7; 32]),
+        passed_over: passed_over.iter().copied().collect(),
+    };
+    Entry::Resharing(log.attest(FIRST, seats, resharing))
 }
 
 fn holders(log: &Log) -> Vec<usize> {
@@ -76,13 +83,23 @@ fn a_claim_says_nothing_of_batches_that_came_after_it() {
 }
 
 #[test]
-fn a_new_sharing_needs_more_holders_and_voids_claims_on_the_old() {
+fn a_new_sharing_drops_a_holder_only_if_all_its_signers_pass_that_holder_over() {
     let mut log = Log::founded(4, 0);
     log.save(0..1, &[0, 1, 2]);
-    assert_eq!(log.apply(&resharing(&log, 0, &[1, 2, 3])), Err(Rejection::NoMoreHolders));
-    assert_eq!(log.apply(&resharing(&log, 1, &[0, 1, 2, 3])), Err(Rejection::Premature));
+    assert_eq!(log.apply(&resharing(&log, 0, &[1, 2, 3], &[])), Err(Rejection::HolderLeftOut));
+    assert_eq!(log.apply(&resharing(&log, 0, &[1, 2, 3], &[1])), Err(Rejection::HolderLeftOut));
+    log.apply(&resharing(&log, 0, &[1, 2, 3], &[0])).unwrap();
+    assert_eq!(holders(&log), [1, 2, 3]);
+}
+
+#[test]
+fn a_new_sharing_needs_a_new_holder_and_voids_claims_on_the_old() {
+    let mut log = Log::founded(4, 0);
+    log.save(0..1, &[0, 1, 2]);
+    assert_eq!(log.apply(&resharing(&log, 0, &[0, 1, 2], &[])), Err(Rejection::NoNewHolder));
+    assert_eq!(log.apply(&resharing(&log, 1, &[0, 1, 2, 3], &[])), Err(Rejection::Premature));
     log.apply(&holding(&log, 0, &[0])).unwrap();
-    let (on_the_old, new) = (holding(&log, 0, &[]), resharing(&log, 0, &[1, 2, 3]));
+    let (on_the_old, new) = (holding(&log, 0, &[]), resharing(&log, 0, &[1, 2, 3], &[]));
     log.apply(&new).unwrap();
     assert_eq!(log.apply(&on_the_old), Err(Rejection::Outdated));
     assert_eq!(log.apply(&new), Err(Rejection::Outdated));

@@ -1,0 +1,119 @@
+//! One committee's charge of a partition's batches, and which of its members hold which.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::{Committee, PublicKey};
+
+use crate::{Holding, Position, Ranges, Rejection, Resharing, Seats};
+
+/// The most ranges of missing batches that are kept for one seat. Beyond that the member is taken to lack the batches in
+/// the narrowest gaps too, until it says otherwise: a member that signs every other batch must not bloat the state.
+const MAX_MISSING_RANGES: usize = 64;
+
+/// What the log knows of one seat's disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Shelf {
+    missing: Ranges,
+    /// The position of the member's last [`Holding`].
+    claimed: Position,
+}
+
+/// A committee, and its sharings of a partition's batches. It has at most one current sharing of each.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Custody {
+    /// How many committees were drawn for the partition before this one.
+    pub tenure: u64,
+    /// Who holds the shares.
+    pub committee: Committee,
+    /// The position of its last re-sharing, or 0.
+    pub reshared: Position,
+    /// The batches that it has never had a sharing of. This is exact, for it says what is lost by erasing the others.
+    unshared: Ranges,
+    shelves: Vec<Shelf>,
+}
+
+impl Custody {
+    /// A committee that has none of the `batches` saved so far.
+    pub(crate) fn new(tenure: u64, committee: Committee, batches: u64) -> Self {
+        let unshared = Ranges::from(0..batches);
+        let shelves = vec![Shelf { missing: unshared.clone(), claimed: Position(0) }; committee.n()];
+        Self { tenure, committee, reshared: Position(0), unshared, shelves }
+    }
+
+    /// The batches that this committee has never had a sharing of.
+    pub fn unshared(&self) -> &Ranges {
+        &self.unshared
+    }
+
+    /// The batches whose current sharing a seat is not known to hold.
+    pub fn missing(&self, seat: usize) -> Option<&Ranges> {
+        self.shelves.get(seat).map(|shelf| &shelf.missing)
+    }
+
+    /// The seats that hold every batch.
+    pub fn holders(&self) -> Seats {
+        self.seats_where(Ranges::is_empty)
+    }
+
+    /// The seats that hold the current sharing of one saved batch.
+    pub fn holders_of(&self, batch: u64) -> Seats {
+        self.seats_where(|missing| !missing.contains(batch))
+    }
+
+    /// The seats that hold the current sharing of any of some saved batches.
+    pub fn holders_of_any(&self, batches: &Ranges) -> Seats {
+        self.seats_where(|missing| !batches.without(missing).is_empty())
+    }
+
+    fn seats_where(&self, test: impl Fn(&Ranges) -> bool) -> Seats {
+        (0..self.shelves.len()).filter(|&seat| test(&self.shelves[seat].missing)).collect()
+    }
+
+    /// Takes a member's word on its own disk. The caller has checked that the log has the batches that it speaks of.
+    pub(crate) fn claim(&mut self, at: Position, member: &PublicKey, claim: &Holding) -> Result<(), Rejection> {
+        let seat = self.committee.seat_of(member).ok_or(Rejection::NotAMember)?;
+        let shelf = &mut self.shelves[seat];
+        if !claim.missing.is_tidy_below(claim.batches) {
+            return Err(Rejection::Malformed);
+        } else if claim.as_of < shelf.claimed {
+            return Err(Rejection::Repeated);
+        } else if claim.as_of < self.reshared {
+            return Err(Rejection::Outdated);
+        }
+        shelf.claimed = at;
+        shelf.missing.remove(0..claim.batches);
+        for range in claim.missing.as_slice().iter().chain(self.unshared.as_slice()) {
+            shelf.missing.insert(range.clone());
+            shelf.missing.coarsen(MAX_MISSING_RANGES);
+        }
+        Ok(())
+    }
+
+    /// Puts new sharings in place of the old, if each gains a holder and loses none but those that the signers pass over.
+    pub(crate) fn reshare(&mut self, at: Position, resharing: &Resharing, by: Seats) -> Result<(), Rejection> {
+        if resharing.previous > self.reshared {
+            return Err(Rejection::Premature);
+        } else if resharing.previous < self.reshared {
+            return Err(Rejection::Outdated);
+        } else if resharing.batches.iter().any(|batch| by.without(self.holders_of(batch)).is_empty()) {
+            return Err(Rejection::NoNewHolder);
+        } else if !self.holders_of_any(&resharing.batches).without(by).without(resharing.passed_over).is_empty() {
+            return Err(Rejection::HolderLeftOut);
+        }
+        self.reshared = at;
+        resharing.batches.iter().for_each(|batch| self.set_holders(batch, by));
+        Ok(())
+    }
+
+    /// Notes who holds a new sharing. Nobody does, of a batch that another committee has saved.
+    pub(crate) fn set_holders(&mut self, batch: u64, holders: Seats) {
+        let mark = |missing: &mut Ranges, held| match held {
+            true => missing.remove(batch..batch + 1),
+            false => missing.insert(batch..batch + 1),
+        };
+        mark(&mut self.unshared, !holders.is_empty());
+        for (seat, shelf) in self.shelves.iter_mut().enumerate() {
+            mark(&mut shelf.missing, holders.contains(seat));
+            shelf.missing.coarsen(MAX_MISSING_RANGES);
+        }
+    }
+}
