@@ -95,6 +95,11 @@ pub trait Program: Send + Sync + 'static {
         source.quorum()
     }
 
+    /// The one member that may conduct, if they do not take turns. The task's `work` must commit to it.
+    fn sole_conductor(&self) -> Option<Place> {
+        None
+    }
+
     /// Runs one attempt. The conductor chose [`Context::inputs`], so a member [abstains](Halt::Abstained) unless they are
     /// what the task calls for and it holds exactly those. Nothing random may outlive the call except in its output.
     fn run(&self, cx: &mut Context) -> impl Future<Output = Result<Self::Output, Halt>> + Send;

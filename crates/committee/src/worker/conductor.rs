@@ -77,6 +77,9 @@ impl Conducting {
 impl<P: Program> Worker<P> {
     /// The members that this one expects to conduct, in turn. Each task starts at another seat.
     pub(super) fn turns(&self) -> Vec<Place> {
+        if let Some(sole) = self.program.sole_conductor() {
+            return vec![sole];
+        }
         let n = self.task.committee.n();
         let first = usize::from(u16::from_le_bytes([self.id.0[0], self.id.0[1]]));
         let expected = |&seat: &Place| seat == self.me || self.host.bench.is_expected(&self.node(seat));

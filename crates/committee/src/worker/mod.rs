@@ -211,7 +211,9 @@ impl<P: Program> Worker<P> {
     }
 
     fn answer_call(&mut self, conductor: Place, serial: u32) {
-        let may_conduct = self.task.computes(conductor) && !self.host.bench.is_named(&self.node(conductor));
+        let may_conduct = self.task.computes(conductor)
+            && self.program.sole_conductor().is_none_or(|sole| sole == conductor)
+            && !self.host.bench.is_named(&self.node(conductor));
         if self.resting || !may_conduct || self.is_deferring(conductor) {
             return;
         }
