@@ -5,6 +5,7 @@
 
 mod analyst;
 mod client;
+pub mod errands;
 pub mod files;
 mod follower;
 mod replica;

@@ -11,6 +11,7 @@ use ledgerline_ledger::{CertifiedSnapshot, Entry, History, PartitionId, Position
 use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
+use crate::errands::{Adopt, Countersign, Join};
 use crate::rounds::{Order, Vote};
 use crate::saving::{Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
 
@@ -78,6 +79,9 @@ calls! {
     Inquire => Fate,
     Recall => Option<Recalled>,
     FetchPapers => Option<Vec<Papers>>,
+    Join => bool,
+    Adopt => bool,
+    Countersign => Option<Signature>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.

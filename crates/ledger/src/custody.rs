@@ -5,10 +5,6 @@ use ledgerline_committee::{Committee, PublicKey};
 
 use crate::{Holding, Position, Ranges, Rejection, Resharing, Seats};
 
-/// The most ranges of missing batches that are kept for one seat. Beyond that the member is taken to lack the batches in
-/// the narrowest gaps too, until it says otherwise: a member that signs every other batch must not bloat the state.
-const MAX_MISSING_RANGES: usize = 64;
-
 /// What the log knows of one seat's disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Shelf {
@@ -32,6 +28,10 @@ pub struct Custody {
 }
 
 impl Custody {
+    /// The most ranges of missing batches that are kept for one seat. Beyond that the member is taken to lack the batches
+    /// in the narrowest gaps too, until it says otherwise: a member that signs every other batch must not bloat the state.
+    pub const MAX_MISSING_RANGES: usize = 64;
+
     /// A committee that has none of the `batches` saved so far.
     pub(crate) fn new(tenure: u64, committee: Committee, batches: u64) -> Self {
         let unshared = Ranges::from(0..batches);
@@ -83,7 +83,7 @@ impl Custody {
         shelf.missing.remove(0..claim.batches);
         for range in claim.missing.as_slice().iter().chain(self.unshared.as_slice()) {
             shelf.missing.insert(range.clone());
-            shelf.missing.coarsen(MAX_MISSING_RANGES);
+            shelf.missing.coarsen(Self::MAX_MISSING_RANGES);
         }
         Ok(())
     }
@@ -113,7 +113,7 @@ impl Custody {
         mark(&mut self.unshared, !holders.is_empty());
         for (seat, shelf) in self.shelves.iter_mut().enumerate() {
             mark(&mut shelf.missing, holders.contains(seat));
-            shelf.missing.coarsen(MAX_MISSING_RANGES);
+            shelf.missing.coarsen(Self::MAX_MISSING_RANGES);
         }
     }
 }

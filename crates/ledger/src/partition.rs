@@ -7,7 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_sharing::Digest;
 
-use crate::{Accumulator, Attested, Batch, Custody, Extent, Holding, Network, Position, Rejection, Resharing, Statement};
+use crate::{
+    Accumulator, Attested, Batch, Custody, Extent, Holding, Network, Position, Rejection, Resharing, Statement,
+};
 
 /// Names a partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]

@@ -76,7 +76,7 @@ impl Ranges {
     }
 
     /// Whether ranges that came from a peer are in order and all below `bound`.
-    pub(crate) fn is_tidy_below(&self, bound: u64) -> bool {
+    pub fn is_tidy_below(&self, bound: u64) -> bool {
         self.0.iter().all(|range| range.start < range.end && range.end <= bound)
             && self.0.windows(2).all(|pair| pair[0].end < pair[1].start)
     }

@@ -9,6 +9,7 @@ use ledgerline_net::{BoxFuture, Host, Standing};
 
 use crate::intake::Intake;
 use crate::jobs::Jobs;
+use crate::keeping::Keeping;
 use crate::seat::Seating;
 use crate::tasks::Tasks;
 use crate::{Node, log};
@@ -20,6 +21,7 @@ pub(crate) struct Parts {
     pub jobs: Arc<Jobs>,
     pub seating: Arc<Seating>,
     pub intake: Arc<Intake>,
+    pub keeping: Arc<Keeping>,
 }
 
 impl Parts {
@@ -58,6 +60,9 @@ impl Parts {
             Request::Inquire(call) => answer(call, |call| self.intake.inquire(call)).await,
             Request::Recall(call) => answer(call, |call| self.intake.recall(call)).await,
             Request::FetchPapers(call) => answer(call, |call| self.seating.serve_papers(from, call)).await,
+            Request::Join(call) => answer(call, |call| self.keeping.join(from, call)).await,
+            Request::Adopt(call) => answer(call, |call| self.keeping.adopt(from, call)).await,
+            Request::Countersign(call) => answer(call, |call| self.keeping.countersign(from, call)).await,
         }
     }
 }

@@ -7,6 +7,7 @@ mod dispatch;
 mod folder;
 mod intake;
 mod jobs;
+mod keeping;
 mod log;
 mod node;
 mod run;

@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 use crate::dispatch::{Dispatch, Parts};
 use crate::intake::Intake;
 use crate::jobs::Jobs;
+use crate::keeping::Keeping;
 use crate::log::{self, Log};
 use crate::seat::Seating;
 use crate::tasks::Tasks;
@@ -68,7 +69,8 @@ pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
     let workers = Tasks::new(node.clone(), Arc::new(Honest));
     let jobs = Jobs::new(node.clone(), workers.clone(), seating.clone());
     let intake = Intake::new(node.clone(), seating.clone());
-    let parts = Parts { node: node.clone(), tasks: workers, jobs, seating: seating.clone(), intake };
+    let keeping = Keeping::new(node.clone(), workers.clone());
+    let parts = Parts { node: node.clone(), tasks: workers, jobs, seating: seating.clone(), intake, keeping };
     let parts = dispatch.0.get_or_init(|| parts);
     node.follower.endpoint().listen(listener);
     let height = node.replica().current().tip.height;
@@ -80,6 +82,7 @@ pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
     tasks.spawn(parts.tasks.clone().attend());
     tasks.spawn(parts.jobs.clone().run());
     tasks.spawn(parts.intake.clone().run(parts.tasks.clone()));
+    tasks.spawn(parts.keeping.clone().run(seating.clone()));
     tasks.spawn(async move { node.join(vouch).await.map_err(NodeError::NotAdmitted) });
     while let Some(ended) = tasks.join_next().await {
         ended.map_err(|_| NodeError::Panicked)??;

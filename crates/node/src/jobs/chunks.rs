@@ -96,7 +96,10 @@ impl Program for SumChunk {
 
     async fn run(&self, cx: &mut Context) -> Result<Shares, Halt> {
         let (_, ids) = self.held().filter(|held| cx.inputs() == [held.0]).ok_or(Halt::Abstained)?;
-        let chunk = self.load(&ids).inspect_err(|error| tracing::warn!(%error, "cannot read a chunk"));
+        let chunk = self.load(&ids).inspect_err(|error| {
+            tracing::warn!(%error, "cannot read a chunk");
+            self.seat.doubt();
+        });
         self.round.sum_chunk(cx, &chunk.map_err(|_| Halt::Abstained)?).await
     }
 }

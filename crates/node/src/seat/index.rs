@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Event, Network, Position, Record, Statement};
 use ledgerline_sharing::Digest;
+use ledgerline_store::BatchId;
 
 /// A batch that the log has, whether or not this member holds it.
 #[derive(Clone, Debug)]
@@ -42,6 +43,11 @@ impl Index {
         self.drivers.get(driver).map_or(&[], Vec::as_slice)
     }
 
+    /// Whether a sharing is its batch's current one.
+    pub fn has(&self, id: &BatchId) -> bool {
+        self.batches.get(id.sequence as usize).is_some_and(|saved| saved.sharing == id.name)
+    }
+
     pub(super) fn apply(&mut self, network: &Network, record: &Record) {
         match &record.event {
             Event::Saved { batch, .. } => {
@@ -55,7 +61,10 @@ impl Index {
                 self.head = batch.digest(network);
             }
             Event::Reshared { resharing, .. } => {
-                resharing.sharings.iter().for_each(|&(number, name)| self.batches[number as usize].sharing = name);
+                resharing
+                    .batches
+                    .iter()
+                    .for_each(|batch| self.batches[batch as usize].sharing = resharing.sharing(batch));
                 self.reshared = record.position;
             }
             _ => {}

@@ -19,7 +19,7 @@ use ledgerline_ledger::{History, PartitionId, Position, Record, Snapshot};
 use ledgerline_query::Format;
 use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error, Store};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 pub use self::bids::Bid;
 use self::bids::Bids;
@@ -61,6 +61,7 @@ pub struct Seat {
     /// Held while committing and discarding, so that an old sharing is never committed over a newer one.
     settling: Mutex<()>,
     recent: papers::Recent,
+    doubts: Notify,
 }
 
 impl Seat {
@@ -73,8 +74,8 @@ impl Seat {
             opened => opened,
         }?;
         let place = committee.seat_of(&node.id()).expect("the log gave the node this seat");
-        let (index, settled, settling, recent) = Default::default();
-        Ok(Self { node, tenure, committee, place, format, store, bids, index, settled, settling, recent })
+        let (index, settled, settling, recent, doubts) = Default::default();
+        Ok(Self { node, tenure, committee, place, format, store, bids, index, settled, settling, recent, doubts })
     }
 
     /// The partition's history as far as the seat has read it. Borrow it briefly, and never across an `await`.
@@ -117,6 +118,16 @@ impl Seat {
     /// Reads this member's shares of a batch. This blocks.
     pub fn contents(&self, saved: &Saved) -> Result<Contents, Error> {
         Contents::read(self.shape(saved), &self.store.snapshot(&[saved.id()])?)
+    }
+
+    /// Has the store scrubbed soon, because a read has failed.
+    pub fn doubt(&self) {
+        self.doubts.notify_one();
+    }
+
+    /// Waits for a [doubt](Self::doubt).
+    pub(crate) async fn doubted(&self) {
+        self.doubts.notified().await;
     }
 
     async fn follow(self: Arc<Self>) {

@@ -1,0 +1,107 @@
+//! Members that lack batches get them. A test then stops another member, so that its answer rests on the new shares.
+
+use std::fs;
+use std::path::PathBuf;
+
+use rustix::process::Signal;
+
+use crate::books::{Books, await_full_strength, holders};
+use crate::harness::{Cooperative, eventually};
+
+/// One committee of four, and a council that outlasts any two nodes.
+fn loaded(rows: usize) -> (Cooperative, Books, Vec<usize>) {
+    let network = Cooperative::up("--nodes 7 --committee 4 --council 7 --min-drivers 1 --version-gap 0");
+    let mut books = Books::default();
+    books.load(&network, rows);
+    await_full_strength(&network);
+    let members = network.members(0);
+    (network, books, members)
+}
+
+fn log_of(network: &Cooperative, index: usize) -> String {
+    fs::read_to_string(network.data(index).join("node.log")).unwrap()
+}
+
+/// The log takes a member for a holder until it says otherwise.
+fn await_repair(network: &Cooperative, index: usize) {
+    eventually("the member finds its loss", || log_of(network, index).contains("the disk has lost batches"));
+    eventually("somebody leads an errand", || (0..7).any(|index| log_of(network, index).contains("made new sharings")));
+    await_full_strength(network);
+}
+
+fn largest_segment(network: &Cooperative, index: usize) -> PathBuf {
+    let seat = fs::read_dir(network.data(index).join("seats")).unwrap().next().unwrap().unwrap().path();
+    let files = fs::read_dir(seat.join("shares")).unwrap().map(Result::unwrap);
+    files.max_by_key(|file| file.metadata().unwrap().len()).unwrap().path()
+}
+
+#[test]
+fn a_member_with_an_empty_disk_becomes_a_holder_again() {
+    let (network, books, members) = loaded(12_000);
+    network.kill(&members[..1]);
+    network.wipe(members[0]);
+    network.restart();
+    await_repair(&network, members[0]);
+    network.kill(&members[1..2]);
+    books.check(&network);
+}
+
+#[test]
+fn a_member_with_an_old_disk_becomes_a_holder_again() {
+    let (network, mut books, members) = loaded(300);
+    network.kill(&members[..1]);
+    let roll_back = network.back_up(members[0]);
+    network.restart();
+    books.load(&network, 300);
+    await_full_strength(&network);
+    network.kill(&members[..1]);
+    roll_back();
+    network.restart();
+    await_repair(&network, members[0]);
+    network.kill(&members[1..2]);
+    books.check(&network);
+}
+
+#[test]
+fn scrubbing_finds_rot_and_its_owner_is_repaired_and_not_named() {
+    let (network, books, members) = loaded(300);
+    network.signal(Signal::STOP, &members[..1]);
+    let segment = largest_segment(&network, members[0]);
+    let mut bytes = fs::read(&segment).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(&segment, bytes).unwrap();
+    network.signal(Signal::CONT, &members[..1]);
+    await_repair(&network, members[0]);
+    network.kill(&members[1..2]);
+    books.check(&network);
+    assert!(network.run(&["verdicts"]).ok().is_empty());
+}
+
+#[test]
+fn a_job_finishes_when_one_signer_is_down_and_the_member_that_missed_the_batch_is_back() {
+    let (network, mut books, members) = loaded(300);
+    network.kill(&members[..1]);
+    books.load(&network, 300);
+    network.kill(&members[1..2]);
+    network.local("start", &members[0].to_string()).ok();
+    books.check(&network);
+    assert!(!holders(&network, &network.status()["partitions"][0]).contains(&members[1]));
+
+    network.restart();
+    await_full_strength(&network);
+    network.kill(&members[2..3]);
+    books.check(&network);
+}
+
+#[test]
+fn the_data_is_rescued_from_t_plus_one_disks() {
+    let (network, books, members) = loaded(12_000);
+    network.kill(&members[..2]);
+    members[..2].iter().for_each(|&index| network.wipe(index));
+    network.restart();
+    members[..2].iter().for_each(|&index| await_repair(&network, index));
+    assert!(members.iter().any(|&index| log_of(&network, index).contains(r#""rescue":true"#)));
+    network.kill(&members[2..3]);
+    books.check(&network);
+}

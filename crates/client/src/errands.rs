@@ -1,0 +1,48 @@
+//! What members ask of one another to get batches to those who lack them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_ledger::{PartitionId, Position, Ranges, Resharing};
+use ledgerline_sharing::Digest;
+
+/// A try at making new sharings of some batches. A member of the receiving committee leads it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Errand {
+    /// Whose batches.
+    pub partition: PartitionId,
+    /// The tenure of the committee that sends.
+    pub from: u64,
+    /// The tenure of the committee that receives, which may be the same.
+    pub to: u64,
+    /// The receivers' last re-sharing.
+    pub previous: Position,
+    /// Which batches.
+    pub batches: Ranges,
+    /// Whether it is a rescue, and not a transfer.
+    pub rescue: bool,
+    /// Tells it from the leader's earlier tries.
+    pub nonce: u64,
+}
+
+/// Asks a member to take its place in one part of the caller's errand. It answers whether it is able to.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Join {
+    /// The errand.
+    pub errand: Errand,
+    /// Parts are taken in order, from 0.
+    pub part: u32,
+    /// Whether the place is among the senders.
+    pub sending: bool,
+}
+
+/// Asks a receiver to keep one result of the part that it last joined. After the last part, it answers when all is staged.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Adopt {
+    /// The errand.
+    pub errand: Errand,
+    /// The name of the result.
+    pub name: Digest,
+}
+
+/// Asks a receiver to sign for what it has staged.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Countersign(pub Resharing);

@@ -1,0 +1,88 @@
+//! Comparing a member's disk with the log, and telling the log where they differ.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_ledger::{Custody, Entry, Holding, Ranges, Rejection, Signed};
+use ledgerline_store::Error;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::custody_of;
+use crate::blocking;
+use crate::seat::Seat;
+
+/// The least time between two audits, and so between two of a member's claims.
+const PAUSE: Duration = Duration::from_secs(1);
+/// Scrubbing rests this many times as long as it worked.
+const SCRUB_REST: u32 = 1000;
+const LEAST_SCRUB_REST: Duration = Duration::from_secs(20);
+/// How many batches are looked at together.
+const WINDOW: u64 = 256;
+
+/// Scrubs the whole store at the start, now and then, and when a read has failed. In between it looks only for batches
+/// that the log takes this member to lack, since they may have been staged too late for its signature to count.
+pub async fn run(seat: &Arc<Seat>) {
+    let mut next_scrub = Instant::now();
+    loop {
+        let lacks_some = |current: &Arc<_>| {
+            custody_of(seat, current)?.1.missing(seat.place).filter(|missing| !missing.is_empty()).map(drop)
+        };
+        let scrubbing = tokio::select! {
+            biased;
+            () = sleep_until(next_scrub) => true,
+            () = seat.doubted() => true,
+            () = seat.node.replica().until(lacks_some) => false,
+        };
+        let mut doubts = Ranges::default();
+        if scrubbing {
+            seat.reach(&*seat.node.caught_up().await).await;
+            let (began, all) = (Instant::now(), Ranges::from(0..seat.index().borrow().batches.len() as u64));
+            doubts = lacking(seat, all).await.unwrap_or_default();
+            next_scrub = Instant::now() + LEAST_SCRUB_REST.max(began.elapsed() * SCRUB_REST);
+        }
+        while audit(seat, &doubts).await == Some(Rejection::Outdated) {}
+        sleep(PAUSE).await;
+    }
+}
+
+/// Looks at the batches in doubt and those that the log takes to be missing. Returns why the log refused to hear of it.
+async fn audit(seat: &Arc<Seat>, doubts: &Ranges) -> Option<Rejection> {
+    let (node, current) = (&seat.node, seat.node.caught_up().await);
+    seat.reach(&current).await;
+    let (partition, custody) = custody_of(seat, &current)?;
+    let (listed, batches) = (custody.missing(seat.place)?, partition.extent.batches);
+    let mut suspects = doubts.below(batches);
+    listed.as_slice().iter().for_each(|range| suspects.insert(range.clone()));
+    let missing = lacking(seat, suspects).await?;
+
+    let lost = missing.without(listed);
+    if lost.is_empty() && (missing == *listed || missing.as_slice().len() > Custody::MAX_MISSING_RANGES) {
+        return None;
+    } else if !lost.is_empty() {
+        tracing::warn!(tenure = ?seat.tenure, batches = lost.iter().count(), "the disk has lost batches");
+    }
+    let as_of = current.state.position();
+    let claim = Holding { partition: partition.id, tenure: custody.tenure, as_of, batches, missing };
+    node.submit(&Entry::Holding(Signed::new(node.network(), &node.keys().signing, claim))).await.err()
+}
+
+/// Those of some saved batches whose current sharing cannot be read through. `None` if the disk will not say.
+pub async fn lacking(seat: &Arc<Seat>, batches: Ranges) -> Option<Ranges> {
+    let seat = seat.clone();
+    let examine = move || -> Result<Ranges, Error> {
+        let mut lacking = batches.clone();
+        for range in batches.as_slice() {
+            for first in range.clone().step_by(WINDOW as usize) {
+                let (listed, index) = (seat.store.batches(first..range.end.min(first + WINDOW))?, seat.index());
+                let is_current = |id: &_| index.borrow().has(id);
+                let held: Ranges = listed.iter().map(|held| held.id).filter(is_current).map(|id| id.sequence).collect();
+                for run in held.as_slice() {
+                    lacking.remove(run.clone());
+                    seat.store.scrub(run.clone())?.iter().for_each(|id| lacking.insert(id.sequence..id.sequence + 1));
+                }
+            }
+        }
+        Ok(lacking)
+    };
+    blocking(examine).await.inspect_err(|error| tracing::warn!(%error, "cannot examine the store")).ok()
+}

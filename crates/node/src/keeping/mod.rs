@@ -1,0 +1,101 @@
+//! Keeping the data alive: getting every batch to every member that should hold it.
+//!
+//! Each member [audits](audit) its own disk, and tells the log what it lacks. Then it [leads](lead) *errands* until it
+//! lacks nothing, and its fellows [serve] them. So nothing is done for a member that is not there, and all that is done
+//! is charged to the [allowance] of the one who asked. `docs/keeping.md` has the whole story.
+
+mod allowance;
+mod audit;
+mod cargo;
+mod lead;
+mod presence;
+mod route;
+mod serve;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use ledgerline_client::errands::{Adopt, Countersign, Join};
+use ledgerline_committee::{PublicKey, Signature};
+use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use self::lead::Leading;
+use self::presence::Presence;
+use self::serve::Serving;
+use crate::seat::{Seat, Seating, Tenure};
+use crate::tasks::Tasks;
+use crate::{Node, NodeError};
+
+/// How long a member may take to reach the state that a request rests on, and to read or fetch what it needs.
+const READYING: Duration = Duration::from_secs(5);
+
+/// The keepers of a node's seats.
+pub(crate) struct Keeping {
+    tasks: Arc<Tasks>,
+    presence: Arc<Presence>,
+    keepers: watch::Sender<BTreeMap<Tenure, Weak<Keeper>>>,
+}
+
+/// Looks after one seat.
+struct Keeper {
+    seat: Arc<Seat>,
+    tasks: Arc<Tasks>,
+    presence: Arc<Presence>,
+    serving: Serving,
+    leading: Mutex<Leading>,
+    /// Wakes the member when a fellow wants an errand led.
+    pleaded: tokio::sync::Notify,
+}
+
+impl Keeping {
+    pub fn new(node: Arc<Node>, tasks: Arc<Tasks>) -> Arc<Self> {
+        let presence = Arc::new(Presence::new(node, tasks.bench().clone()));
+        Arc::new(Self { tasks, presence, keepers: watch::Sender::default() })
+    }
+
+    /// Gives each seat its keeper.
+    pub async fn run(self: Arc<Self>, seating: Arc<Seating>) -> Result<(), NodeError> {
+        let keep = |seat: Arc<Seat>| {
+            let (tasks, presence, serving) = (self.tasks.clone(), self.presence.clone(), Serving::new(&seat.committee));
+            let (leading, pleaded) = Default::default();
+            let keeper = Arc::new(Keeper { seat, tasks, presence, serving, leading, pleaded });
+            self.keepers.send_modify(|keepers| {
+                keepers.retain(|_, keeper| keeper.strong_count() > 0);
+                keepers.insert(keeper.seat.tenure, Arc::downgrade(&keeper));
+            });
+            async move { _ = tokio::join!(audit::run(&keeper.seat), keeper.catch_up(), keeper.stand_in(), keeper.sweep()) }
+        };
+        seating.each(keep).await
+    }
+
+    pub async fn join(&self, leader: PublicKey, join: Join) -> bool {
+        let tenure = if join.sending { join.errand.from } else { join.errand.to };
+        let joined = async { self.keeper(join.errand.partition, tenure).await?.join(leader, join).await };
+        timeout(READYING, joined).await.is_ok_and(|joined| joined.is_some())
+    }
+
+    pub async fn adopt(&self, leader: PublicKey, adopt: Adopt) -> bool {
+        let Some(keeper) = self.keeper(adopt.errand.partition, adopt.errand.to).await else { return false };
+        keeper.adopt(leader, adopt).await.is_some()
+    }
+
+    pub async fn countersign(&self, leader: PublicKey, Countersign(resharing): Countersign) -> Option<Signature> {
+        self.keeper(resharing.partition, resharing.tenure).await?.countersign(leader, resharing).await
+    }
+
+    /// The caller may have seen the draw before this node has.
+    async fn keeper(&self, partition: PartitionId, number: u64) -> Option<Arc<Keeper>> {
+        let (tenure, mut keepers) = (Tenure { partition, number }, self.keepers.subscribe());
+        timeout(READYING, keepers.wait_for(|keepers| keepers.contains_key(&tenure))).await.ok()?.ok()?[&tenure]
+            .upgrade()
+    }
+}
+
+/// A seat's partition and its own committee's custody, unless that has ended.
+fn custody_of<'a>(seat: &Seat, current: &'a Snapshot) -> Option<(&'a Partition, &'a Custody)> {
+    let partition = current.state.partition(seat.tenure.partition).ok()?;
+    Some((partition, partition.custody(seat.tenure.number)?))
+}

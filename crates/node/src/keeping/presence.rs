@@ -1,0 +1,59 @@
+//! Who answers. Like the bench, this decides whom to wait for and never what is true.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_client::wire::{self, Call, Probe};
+use ledgerline_committee::{Bench, Committee, PublicKey};
+use ledgerline_ledger::Seats;
+use tokio::time::Instant;
+
+use crate::{Node, lock};
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// A node's own experience of the others.
+pub struct Presence {
+    node: Arc<Node>,
+    bench: Bench,
+    /// Since when each node has failed every probe.
+    silent: Mutex<HashMap<PublicKey, Instant>>,
+}
+
+impl Presence {
+    pub fn new(node: Arc<Node>, bench: Bench) -> Self {
+        Self { node, bench, silent: Mutex::default() }
+    }
+
+    /// The seats whose members answer, and have not been caught lying.
+    pub async fn of(self: &Arc<Self>, committee: &Committee) -> Seats {
+        let answers = join_all(committee.members.iter().map(|member| self.answers(member.id))).await;
+        (0..committee.n()).filter(|&seat| answers[seat] && !self.bench.is_named(&committee.members[seat].id)).collect()
+    }
+
+    /// Makes a call to a node on the roster.
+    pub async fn ask<C: Call>(&self, id: &PublicKey, call: C, patience: Duration) -> Option<C::Reply> {
+        let follower = self.node.follower();
+        wire::call(follower.endpoint(), follower.peer(id)?, call, patience).await.ok()
+    }
+
+    /// Probes a node. One that was silent before is not waited for, but its answer counts for next time.
+    async fn answers(self: &Arc<Self>, id: PublicKey) -> bool {
+        let was_silent = lock(&self.silent).contains_key(&id) && !self.bench.is_expected(&id);
+        let presence = self.clone();
+        let probe = tokio::spawn(async move {
+            let answered = presence.ask(&id, Probe, PATIENCE).await.is_some();
+            if answered {
+                lock(&presence.silent).remove(&id);
+                presence.bench.hear(&id);
+            } else {
+                lock(&presence.silent).entry(id).or_insert_with(Instant::now);
+                presence.bench.miss(id);
+            }
+            answered
+        });
+        !was_silent && probe.await.unwrap_or(false)
+    }
+}
