@@ -65,6 +65,22 @@ fn each_provable_attack_is_named_for_what_it_is_and_no_other_is_named() {
     }
 }
 
+#[test]
+fn a_two_faced_liar_is_named_for_a_wrong_opening_only_from_outside_the_crew() {
+    for seed in 0..4 {
+        let liars = (0..3).map(|place| (place, (Attack::TwoFaced, 1))).collect();
+        let mut running = Trial { liars, ..Trial::calm(seed, 10, Workload::Products { rows: 9 }) }.start();
+        assert!(running.sim.finish(&running.honest.clone(), TIMEOUT * 10_000));
+        running.sim.run_for(TIMEOUT * 2);
+        for (_, verdict) in &running.sim.record.verdicts {
+            let in_crew = verdict.plan.crew(&verdict.task).contains(&verdict.culprit);
+            let offence = if in_crew { Offence::TwoFaced } else { Offence::WrongOpening };
+            assert_eq!(verdict.check().unwrap().1, offence);
+        }
+        assert!(!running.sim.record.verdicts.is_empty());
+    }
+}
+
 /// Runs for a long while, and checks that nobody got a result and nobody was wrongly named.
 fn waits(trial: &Trial) -> Running {
     let mut running = trial.start();
