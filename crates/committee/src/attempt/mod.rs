@@ -190,6 +190,7 @@ impl<O: Send> Attempt<O> {
         };
         conduct.examining(note.header());
         self.steps[step].hear(note.header().speaker, vector);
+        self.pass_on(step, note.header().speaker);
         if purpose.opens() {
             self.weigh_share(step, note.header().speaker);
         }

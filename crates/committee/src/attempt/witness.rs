@@ -111,6 +111,15 @@ impl<O: Send> Attempt<O> {
         self.effects.progress |= self.setting.me == self.setting.plan.conductor;
     }
 
+    /// As a witness, serves those who wanted a note that has only now come. They may have stopped asking.
+    pub(super) fn pass_on(&mut self, index: usize, speaker: Place) {
+        let cases = self.steps[index].witnessed.cases.iter();
+        let wanting = cases.filter(|(parties, case)| parties.1 == speaker && **case == Case::Wanted);
+        for (member, _) in Vec::from_iter(wanting.map(|(&parties, _)| parties)) {
+            self.press(index, member, speaker);
+        }
+    }
+
     /// Moves one case on, as far as this witness can.
     fn press(&mut self, index: usize, member: Place, speaker: Place) {
         let step = &mut self.steps[index];

@@ -1,5 +1,7 @@
 //! Rule 7, against a dealer that keeps a parcel back. That may cost it its place, and costs its victim nothing.
 
+use std::sync::mpsc;
+
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use ledgerline_committee::Signature;
 use ledgerline_committee::message::{Message, Word};
@@ -86,6 +88,22 @@ fn a_witness_cannot_be_kept_too_busy_to_make_its_own_complaint() {
         stage.sim.run_for(TIMEOUT / 2);
     }
     dispute.costs_the_liar_its_place(&plan);
+}
+
+/// The liar shows its proof to the conductor alone, when the others have made their last complaint.
+#[test]
+fn a_note_that_reaches_the_witness_late_is_still_passed_on() {
+    let mut dispute = Dispute::new();
+    let (Dispute { stage, conductor, liar, .. }, (hold, held)) = (&mut dispute, mpsc::channel());
+    stage.rewrite(*liar, move |_, word| match word {
+        Word::Note { note, .. } if note.header().step == 1 => hold.send(note).ok().and(None),
+        word => Some(word),
+    });
+    stage.begin();
+    stage.sim.run_for(TIMEOUT * 4);
+    let note = held.try_recv().unwrap();
+    stage.say(*liar, *conductor, note.header(), Word::Note { note: note.clone(), parcel: None });
+    dispute.costs_no_attempt();
 }
 
 /// The liar proves itself two-faced to the victim alone, who then rightly stops.
