@@ -2,7 +2,8 @@
 //! safe only if nobody knows the blind b and it is opened at one r.
 
 use ledgerline_committee::Offence;
-use ledgerline_committee::note::Purpose;
+use ledgerline_committee::message::{Message, Word};
+use ledgerline_committee::note::{Header, Note, Purpose};
 use ledgerline_lab::sim::Cast;
 use ledgerline_sharing::{Ext, Fp, Prg, Seed};
 
@@ -37,13 +38,21 @@ fn no_two_dealers_share_a_pair_of_blinds() {
 fn two_versions_of_a_solo_proof_cannot_open_one_blind_at_two_points() {
     let cast = Cast::new(7, &SEED);
     let roll = usual_roll(&cast);
-    let (liar, half) = (roll[1], roll[4..].to_vec());
+    let (liar, half) = (roll[1], &roll[4..]);
     let mut stage = Stage::multiplying(&cast);
     let challenges = stage.challenges(&cast.members());
-    stage.two_faced(liar, Purpose::Proof, move |to, note, _| {
-        let stated = Prg::new(&Seed([half.contains(&to).into(); 32])).elements(note.body.len() / 8);
-        (Fp::as_bytes(&stated).to_vec().into(), None)
-    });
+    stage.rewrite(liar, |_, word| matches!(word, Word::Note { parcel: Some(_), .. }).then_some(word));
+    let plan = stage.begin();
+
+    // Both versions arrive last and at once, so that nobody hears of the other before it acts on its own.
+    let like = stage.wire.speech(&plan, 1, plan.conductor).0;
+    let header = Header { speaker: liar, ..*like.header() };
+    for &to in roll.iter().filter(|&&to| to != liar) {
+        let stated = Prg::new(&Seed([half.contains(&to).into(); 32])).elements(like.body.len() / 8);
+        let note = Note::new(header, Fp::as_bytes(&stated).to_vec().into(), &stage.key(liar));
+        let word = Box::new(Word::Note { note, parcel: None });
+        stage.send(liar, to, Message::Step { attempt: header.attempt, step: header.step, word });
+    }
     assert!(stage.finishes_despite(&[liar]));
     assert!(!two_share_a_blind(&stage, &challenges), "the liar solved for the secret");
     assert_eq!(stage.named(), [(liar, Offence::TwoFaced)]);

@@ -31,7 +31,7 @@ impl Program for Rivals {
 }
 
 /// All the honest hold one sharing. The liar offers only another, which the last in the roll lacks.
-fn finishes_despite_a_thin_sharing(cast: &Cast) -> bool {
+fn moves_on_from_a_thin_sharing(cast: &Cast) {
     let [.., liar, _, last] = usual_roll(cast)[..] else { unreachable!() };
     let mut coins = Prg::new(&SEED);
     let sharings = [(1, liar), (2, last)].map(|(name, lacking): (u8, Place)| {
@@ -42,16 +42,18 @@ fn finishes_despite_a_thin_sharing(cast: &Cast) -> bool {
         Rivals(held.map(|(input, _, shares)| (*input, shares[place].clone())).collect())
     });
     stage.nudge(liar, &[Purpose::Values, Purpose::Shares, Purpose::Fingerprints], 0);
-    assert_eq!(stage.begin().inputs[0].name, Digest([2; 32]), "the bait was not taken");
-    stage.finishes_despite(&[liar])
+    let first = stage.begin();
+    assert_eq!(first.inputs[0].name, Digest([2; 32]), "the bait was not taken");
+    assert!(stage.retry(&first).inputs != first.inputs, "the conductor chose the thin sharing again");
+    assert!(stage.finishes_despite(&[liar]));
 }
 
 #[test]
 fn an_opening_moves_on_from_a_sharing_that_too_few_honest_members_hold() {
-    assert!(finishes_despite_a_thin_sharing(&Cast::new(4, &SEED)), "the work never finished");
+    moves_on_from_a_thin_sharing(&Cast::new(4, &SEED));
 }
 
 #[test]
 fn a_transfer_moves_on_from_a_sharing_that_too_few_honest_senders_hold() {
-    assert!(finishes_despite_a_thin_sharing(&Cast::with_senders(4, 4, &SEED)), "the work never finished");
+    moves_on_from_a_thin_sharing(&Cast::with_senders(4, 4, &SEED));
 }

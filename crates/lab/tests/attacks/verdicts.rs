@@ -92,10 +92,11 @@ impl Forger {
     }
 }
 
-/// The same header over a body with one added to its first element.
+/// The same header over a body with one added to an element: the first dealer's claim, if this is a proof's end.
 fn shifted(note: &Note) -> Note {
     let mut elements = Fp::from_bytes(&note.body).unwrap();
-    elements[0] += Fp::ONE;
+    let index = if note.header().purpose == Purpose::ProofCheck { 4 } else { 0 };
+    elements[index] += Fp::ONE;
     Note { body: Fp::as_bytes(&elements).to_vec().into(), ..note.clone() }
 }
 
