@@ -64,6 +64,13 @@ impl<O: Send> Attempt<O> {
         }
     }
 
+    /// Says that nothing is missing from the step just finished, which gives the conductor a reason to wait.
+    pub fn report(&mut self) {
+        if let Some(finished) = self.steps.len().checked_sub(2).filter(|_| self.is_running()) {
+            self.send(self.setting.plan.conductor, finished, Word::Missing(Vec::new()));
+        }
+    }
+
     /// Whom a stalled attempt waits for: the debtors of its earliest step in debt, else the silent of its current step.
     /// Once the network is timely these are never honest, for an honest member is only ever held up by an earlier debt.
     pub fn holding_up(&self, is_named: impl Fn(Place) -> bool) -> Vec<Place> {

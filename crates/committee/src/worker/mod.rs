@@ -70,6 +70,8 @@ struct Run<O> {
     since: Option<Duration>,
     /// How many timeouts have passed since then.
     waited: u32,
+    /// When this member joined, or last told the conductor that it is getting somewhere.
+    reported: Option<Duration>,
 }
 
 /// One member's state machine for one task. It touches no socket, disk or clock.
@@ -139,6 +141,7 @@ impl<P: Program> Worker<P> {
         let start = now + 2 * now.saturating_sub(self.busy_since.take().unwrap_or(now));
         let mut next = now + self.host.timeout * 64;
         for conductor in self.following.keys().copied().collect::<Vec<_>>() {
+            self.report(conductor, now);
             next = next.min(self.watch(conductor, now, start).unwrap_or(next));
         }
         next = next.min(self.conduct(now).unwrap_or(next));
@@ -252,7 +255,7 @@ impl<P: Program> Worker<P> {
             Setting { id: plan.attempt(&self.task), task: self.task.clone(), plan, me: self.me, keys, conduct };
         let attempt = Attempt::start(setting, self.program.clone(), self.coins.seed());
         following.joined = following.joined.saturating_add(1);
-        following.run = Some(Run { attempt, timeout, since: None, waited: 0 });
+        following.run = Some(Run { attempt, timeout, since: None, waited: 0, reported: None });
         self.follow_up(conductor);
     }
 
@@ -307,6 +310,17 @@ impl<P: Program> Worker<P> {
             if ![self.me, conductor].contains(&from) {
                 self.send(conductor, Message::Verdict(Box::new(verdict)));
             }
+            self.follow_up(conductor);
+        }
+    }
+
+    /// Tells the conductor of progress, once a timeout. Liars could otherwise keep this member far behind, never giving it
+    /// cause to complain, and then withhold the shares that only it can make up for.
+    fn report(&mut self, conductor: Place, now: Duration) {
+        let Some(run) = self.following.get_mut(&conductor).and_then(|following| following.run.as_mut()) else { return };
+        if now >= *run.reported.get_or_insert(now) + run.timeout && run.since.is_none() && conductor != self.me {
+            run.reported = Some(now);
+            run.attempt.report();
             self.follow_up(conductor);
         }
     }

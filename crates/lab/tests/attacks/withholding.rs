@@ -5,11 +5,11 @@ use std::sync::mpsc;
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use ledgerline_committee::Signature;
 use ledgerline_committee::message::{Message, Word};
-use ledgerline_lab::sim::TIMEOUT;
+use ledgerline_lab::sim::{Cast, TIMEOUT};
 use ledgerline_sharing::{Digest, Shares};
 
 use crate::dispute::{Dispute, confession, rubbish};
-use crate::stage::{SEED, Stage};
+use crate::stage::{SEED, Stage, usual_roll};
 
 #[test]
 fn a_grudging_dealers_parcel_reaches_its_member_through_a_witness() {
@@ -116,4 +116,33 @@ fn a_member_that_stops_because_of_a_verdict_is_not_taken_for_slow() {
     let confession = confession(stage, &plan, *liar);
     stage.send(*liar, *victim, Message::Verdict(Box::new(confession)));
     dispute.costs_the_liar_its_place(&plan);
+}
+
+/// The liar feeds the follower each of its notes just in time, while the crew races ahead to an opening. There it gives
+/// no share, so the follower's is needed.
+#[test]
+fn a_follower_that_is_kept_behind_is_waited_for() {
+    let cast = Cast::new(4, &SEED);
+    let [_, liar, _, follower] = usual_roll(&cast)[..] else { unreachable!() };
+    let mut stage = Stage::new(&cast, &[], |_, cx| {
+        Box::pin(async move {
+            for _ in 0..12 {
+                cx.random(1).await?;
+            }
+            Ok(cx.open(&[]).await?.into())
+        })
+    });
+    let (hold, held) = mpsc::channel();
+    stage.rewrite(liar, move |to, word| match &word {
+        Word::Note { note, .. } if note.header().purpose.opens() => None,
+        Word::Note { note, .. } if to == follower => hold.send((*note.header(), word)).ok().and(None),
+        _ => Some(word),
+    });
+    let plan = stage.begin();
+    for (about, word) in Vec::from_iter(held.try_iter()) {
+        stage.say(liar, follower, &about, word);
+        stage.sim.run_for(TIMEOUT / 2);
+    }
+    let finished = !stage.sim.record.results[plan.conductor].is_empty();
+    assert!(finished && stage.wire.plans().len() == 1, "the conductor gave up on the follower");
 }
