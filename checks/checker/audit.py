@@ -1,0 +1,166 @@
+"""Checks a record against the promises. The names of violations are those of docs/promises.md."""
+
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from . import questions
+from .clients import FINISH, WAIT, first_rows
+from .reference import Reference, Wrong
+from .trips import Trip
+
+
+class Violation(NamedTuple):
+    promise: str
+    at: float
+    detail: str
+
+
+class Receipt(NamedTuple):
+    trips: frozenset  # of (driver, trip)
+    position: int
+    seen: float
+    first_sent: float  # when the newest of its trips first left any client
+
+
+@dataclass
+class Report:
+    violations: list[Violation] = field(default_factory=list)
+    counts: Counter = field(default_factory=Counter)
+
+    def __str__(self):
+        counts = [f"{count:>10}  {name}" for name, count in sorted(self.counts.items())]
+        found = [f"VIOLATION of {promise} at {at:.1f} s: {detail[:900]}" for promise, at, detail in self.violations]
+        return "\n".join([*counts, *found[:30], f"{len(self.violations):>10}  violations"])
+
+
+def audit(entries):
+    return Audit(entries).run()
+
+
+class Audit:
+    def __init__(self, entries):
+        self.entries = defaultdict(list)
+        for entry in entries:
+            self.entries[entry["kind"]].append(entry)
+        self.report = Report()
+        self.first_sent = {}  # for each (driver, trip), when it first left a client
+        self.positions = {}  # and the first position of any receipt for it
+        self.receipts = []
+
+    def run(self):
+        self.read_receipts()
+        self.check_receipts()
+        self.check_commands()
+        self.check_versions()
+        self.check_answers()
+        self.check_observations()
+        self.report.violations.sort(key=lambda violation: violation.at)
+        return self.report
+
+    def violate(self, promise, at, detail):
+        self.report.violations.append(Violation(promise, at, detail))
+
+    def read_receipts(self):
+        counts, unresolved, acknowledged = self.report.counts, {}, set()
+        for load in sorted(self.entries["load"], key=lambda load: load["began"]):
+            answers = {line.get("first_row"): (seen, line) for seen, line in load["lines"]}
+            for first_row, (driver, rows) in zip(first_rows(load["contributions"]), load["contributions"]):
+                trips = frozenset((driver, Trip(*row)) for row in rows)
+                counts["contributions that repeat some trips"] += any(trip in self.first_sent for trip in trips)
+                first_sent = max(self.first_sent.setdefault(trip, load["began"]) for trip in trips)
+                seen, line = answers.get(first_row, (None, {}))
+                if "position" not in line:
+                    counts["contributions left without a receipt"] += 1
+                    unresolved.setdefault(trips, load["began"])
+                    if load["exit"] == 0:
+                        self.violate("receipts", load["at"], f"load succeeded without a receipt for {driver}")
+                    continue
+                if (line["driver_id"], line["rows"]) != (driver, len(rows)):
+                    self.violate("receipts", seen, f"{line} is not for the {len(rows)} rows of {driver}")
+                acknowledged.add(trips)
+                self.receipts.append(Receipt(trips, line["position"], seen, first_sent))
+                for trip in trips:
+                    self.positions[trip] = min(line["position"], self.positions.get(trip, math.inf))
+        counts.update({"contributions acknowledged": len(self.receipts), "trips": len(self.positions)})
+        # From the first contribution whose fate is unknown, nobody can say what a version holds.
+        self.known_until = min((at for trips, at in unresolved.items() if trips not in acknowledged), default=math.inf)
+        if self.known_until < math.inf:
+            self.violate("progress", self.known_until, "a contribution never got a receipt; later jobs are unchecked")
+
+    def check_receipts(self):
+        for receipt in self.receipts:
+            whole = max(self.positions[trip] for trip in receipt.trips)
+            if receipt.position != whole:
+                detail = f"a receipt says {receipt.position} for trips that were all saved by {whole}"
+                self.violate("once", receipt.seen, detail)
+            for standstill in self.entries["standstill"]:
+                if standstill["began"] < receipt.first_sent and receipt.seen < standstill["at"]:
+                    self.violate("quorum", receipt.seen, f"position {receipt.position} was given with too many down")
+
+    def check_commands(self):
+        for run in self.entries["load"] + self.entries["job"]:
+            lines = [line for _, line in run["lines"]]
+            story = f"a {run['kind']} begun at {run['began']:.1f} s ended with {run['exit']}: {run['stderr'].strip()}"
+            # Whether a refusal for want of drivers is right is for `check_answers` to say.
+            ended = run["exit"] == 0 or any("too few drivers" in line.get("reason", "") for line in lines)
+            if run["killed"] and run["exit"] == -9:
+                self.report.counts["clients killed"] += 1
+            elif run["exit"] not in (0, 3, 4) or any("garbled" in line for line in lines):
+                self.violate("commands", run["at"], story)
+            elif run["kind"] == "job" and run["exit"] == 0 and not any(line.get("event") == "done" for line in lines):
+                self.violate("commands", run["at"], f"no answer, yet {story}")
+            elif not ended and run["expected"] == FINISH:
+                self.violate("progress", run["at"], story)
+            elif not ended:
+                self.report.counts["commands that waited or were refused"] += 1
+                if run["expected"] == WAIT and not any(line.get("reason") or line.get("error") for line in lines):
+                    self.violate("reasons", run["at"], story)
+
+    def check_versions(self):
+        for job in self.entries["job"]:
+            versions = [(seen, line["version"]) for seen, line in job["lines"] if "version" in line]
+            if not versions:
+                continue
+            admitted, version = versions[0]
+            if {other for _, other in versions} != {version if job["version"] is None else job["version"]}:
+                self.violate("versions", admitted, f"a job that asked for {job['version']} named {versions}")
+            if job["version"] is not None:
+                continue
+            for receipt in self.receipts:
+                if receipt.seen < job["began"] and receipt.position > version:
+                    self.violate("versions", admitted, f"version {version} lacks {receipt.position}, which came before")
+                    break
+                if receipt.first_sent > admitted and receipt.position <= version:
+                    self.violate("versions", admitted, f"version {version} has {receipt.position}, which came after")
+                    break
+
+    def check_answers(self):
+        reference, counts = Reference(self.entries["charter"][0], self.positions), self.report.counts
+        for job in self.entries["job"]:
+            events = {line.get("event"): line for _, line in job["lines"]}
+            outcome = events.get("done") or events.get("refused")
+            if outcome is None or job["at"] > self.known_until:
+                continue
+            question = questions.decode(job["question"])
+            version = events.get("admitted", outcome).get("version", job["version"])
+            if "refused" in events and "too few drivers" not in outcome["reason"] and job["expected"] != FINISH:
+                continue  # With nodes down, a job may be refused.
+            try:
+                if version is None:
+                    raise Wrong(f"it was not admitted: {outcome}")
+                counts.update(reference.check(question, version, outcome))
+                counts.update({"jobs checked": 1, "jobs on an old version": job["version"] is not None})
+            except Wrong as wrong:
+                promise = "durability" if question == questions.CENSUS else "exactness"
+                self.violate(promise, job["at"], f"{question.arguments()} at version {version}: {wrong}")
+
+    def check_observations(self):
+        self.report.counts.update(f"faults: {fault['name']}" for fault in self.entries["fault"])
+        self.report.counts.update({"bytes searched": sum(entry["searched"] for entry in self.entries["leak"])})
+        promises = {"holders": "holders", "verdicts": "innocence", "crash": "commands", "leak": "secrecy"}
+        for kind, promise in promises.items():
+            for entry in self.entries[kind]:
+                for finding in entry["found"]:
+                    self.violate(promise, entry["at"], f"{kind}: {finding}")

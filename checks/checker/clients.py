@@ -1,0 +1,107 @@
+"""Drivers and analysts: real commands, of which all that goes in and comes out is recorded."""
+
+import itertools
+import json
+import subprocess
+import tempfile
+import threading
+from dataclasses import asdict
+
+from . import questions, trips
+from .network import PATIENCE
+
+# What is expected of a command.
+FINISH = "finish"  # enough nodes are up for the whole of it
+WAIT = "wait"  # too few are, so it must say why it does not finish
+EITHER = "either"  # nodes come and go meanwhile
+
+
+class Clients:
+    def __init__(self, network, record, seed):
+        self.network, self.record = network, record
+        self._files = itertools.count()
+        self._lock = threading.Lock()
+        self._unacknowledged = {}
+        self._unanswered = {}
+        self.answered = []  # each is (question, version)
+        lists = {"cities": network.cities, "platforms": network.platforms}
+        record.add("charter", seed=seed, **lists, **asdict(network.settings))
+
+    def load(self, contributions, expected=FINISH, **how):
+        """Returns whether all were acknowledged. Neighbours must be of different drivers."""
+        path = self.network.folder / f"trips-{next(self._files)}.csv"
+        trips.write_csv(path, contributions)
+        run = self._run(["load", path], **how)
+        path.unlink()
+        self.record.add("load", contributions=contributions, expected=expected, **run)
+        acknowledged = {line["first_row"] for _, line in run["lines"] if "position" in line}
+        with self._lock:
+            for first_row, contribution in zip(first_rows(contributions), contributions):
+                name = contribution.driver, tuple(contribution.trips)
+                if first_row in acknowledged:
+                    self._unacknowledged.pop(name, None)
+                else:
+                    self._unacknowledged[name] = contribution
+        return run["exit"] == 0
+
+    def ask(self, question, version=None, expected=FINISH, job=None, **how):
+        """Returns whether the job came to an end. Given `job`, it waits for that one's result and asks nothing."""
+        pinned = [] if version is None else [f"--version={version}"]
+        run = self._run(["result", job] if job else question.arguments() + pinned, **how)
+        self.record.add("job", question=questions.encode(question), version=version, expected=expected, **run)
+        events = {line.get("event"): line for _, line in run["lines"]}
+        ended = "done" in events or "refused" in events
+        with self._lock:
+            if admitted := events.get("admitted"):
+                if ended:
+                    self.answered.append((question, admitted["version"]))
+                else:
+                    self._unanswered[admitted["job"]] = question, admitted["version"]
+        return ended
+
+    def unacknowledged(self):
+        with self._lock:
+            return list(self._unacknowledged.values())
+
+    def resolve(self):
+        """Sends again what has no receipt, which tells where it lies, and collects the jobs that were left waiting."""
+        loads = (self.load(file) for file in into_files(self.unacknowledged()))
+        jobs = (self.ask(question, version, job=job) for job, (question, version) in list(self._unanswered.items()))
+        return all(loads) and all(jobs)
+
+    def _run(self, arguments, home=None, timeout=PATIENCE, kill_after=None):
+        began = self.record.now()
+        with tempfile.TemporaryFile("w+") as errors:
+            command = self.network.command(arguments, home, timeout)
+            with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors, text=True) as process:
+                axe = threading.Timer(timeout + PATIENCE if kill_after is None else kill_after, process.kill)
+                axe.daemon = True
+                axe.start()
+                lines = [(self.record.now(), parse(line)) for line in process.stdout]
+                process.wait()
+                axe.cancel()
+            errors.seek(0)
+            ending = {"exit": process.returncode, "killed": kill_after is not None, "stderr": errors.read()}
+        return {"began": began, "lines": lines, **ending}
+
+
+def parse(line):
+    try:
+        return json.loads(line)
+    except ValueError:
+        return {"garbled": line}
+
+
+def first_rows(contributions):
+    return itertools.accumulate((len(trips) for _, trips in contributions), initial=0)
+
+
+def into_files(contributions):
+    """Deals contributions into lists that have each driver once, since neighbours of one driver would run together."""
+    files = []
+    for contribution in contributions:
+        file = next((file for file in files if contribution.driver not in file), None)
+        if file is None:
+            files.append(file := {})
+        file[contribution.driver] = contribution
+    return [list(file.values()) for file in files]

@@ -1,0 +1,143 @@
+"""A network of real processes, driven through `ledgerline local` and signals."""
+
+import json
+import math
+import os
+import shutil
+import signal
+import subprocess
+import time
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from . import leaks, trips
+
+# How long anything that is promised to finish may take. It tells a hang from a busy machine, and measures no speed.
+PATIENCE = 180
+
+# Stops the nodes and drops any small disks when its input closes, which also happens if the checker is killed.
+JANITOR = 'read _; "$0" local down "$1"; for data in "$1"/nodes/*/data; do mountpoint "$data" && umount "$data"; done'
+
+
+@dataclass
+class Settings:
+    committee: int = 4
+    nodes: int | None = None  # by default, enough for two partitions and a reserve
+    council: int | None = None  # by default, as large as a committee
+    epoch: str | None = None  # by default, longer than the run
+    min_drivers: int = 3
+    version_gap: int = 0
+
+
+class Network:
+    cities = [*trips.CITIES, leaks.CITY, leaks.DECOY_CITY]
+    platforms = trips.PLATFORMS
+
+    def __init__(self, binary, folder, settings):
+        self.binary, self.folder, self.settings = Path(binary).resolve(), folder, settings
+        self.home = folder / "network"
+        self.t = (settings.committee - 1) // 3
+        self.down = set()  # the nodes that were killed or paused on purpose
+
+    @classmethod
+    @contextmanager
+    def up(cls, binary, folder, settings):
+        network = cls(binary, folder, settings)
+        janitor = subprocess.Popen(
+            ["sh", "-c", JANITOR, network.binary, network.home],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            start_new_session=True,
+        )
+        try:
+            network._found()
+            yield network
+        finally:
+            janitor.communicate()
+
+    def _found(self):
+        n = self.settings.committee
+        options = {
+            "nodes": self.settings.nodes or math.ceil(2 * n / 0.9) + 1,
+            "committee": n,
+            "council": self.settings.council or n,
+            "epoch": self.settings.epoch or "1000h",
+            "min-drivers": self.settings.min_drivers,
+            "version-gap": self.settings.version_gap,
+        }
+        for name, slugs in [("cities", self.cities), ("platforms", self.platforms)]:
+            options[name] = self.folder / f"{name}.txt"
+            options[name].write_text("\n".join(slugs) + "\n")
+        self.local("up", *(f"--{name}={value}" for name, value in options.items()))
+
+    def run(self, *arguments, home=None, timeout=PATIENCE):
+        """Runs a command to its end, whatever its exit code."""
+        command = self.command(arguments, home, timeout)
+        return subprocess.run(command, capture_output=True, text=True, timeout=timeout + PATIENCE)
+
+    def command(self, arguments, home, timeout):
+        return [self.binary, "--network", home or self.home, "--json", f"--timeout={timeout}s", *map(str, arguments)]
+
+    def lines(self, *arguments):
+        done = self.run(*arguments)
+        if done.returncode != 0:
+            raise RuntimeError(f"{arguments} ended with {done.returncode}: {done.stderr}")
+        return [json.loads(line) for line in done.stdout.splitlines()]
+
+    def local(self, verb, *arguments):
+        return self.lines("local", verb, self.home, *arguments)
+
+    def nodes(self):
+        return {node["index"]: node for node in self.local("nodes")}
+
+    def status(self):
+        return self.lines("status")[0]
+
+    def seats(self):
+        """The committees and the council, as sets of indexes."""
+        status, index = self.status(), {node["id"]: node["index"] for node in self.local("nodes")}
+        committees = [{index[member] for member in partition["members"]} for partition in status["partitions"]]
+        return committees, {index[member] for member in status["council"]}
+
+    def data(self, index):
+        return Path(self.nodes()[index]["data"])
+
+    def device(self, name):
+        """Another client's folder, with the same keys and nothing else in common."""
+        return shutil.copytree(self.home, self.folder / name, ignore=shutil.ignore_patterns("nodes"))
+
+    def signal(self, indexes, number):
+        for index, node in self.nodes().items():
+            if index in indexes and node["running"]:
+                with suppress(ProcessLookupError):
+                    os.kill(node["pid"], number)
+
+    def kill(self, indexes):
+        self.down |= indexes
+        self.signal(indexes, signal.SIGKILL)
+        if not eventually(lambda: not any(node["running"] for i, node in self.nodes().items() if i in indexes)):
+            raise RuntimeError(f"some of {indexes} outlived SIGKILL")
+
+    def start(self, indexes):
+        if indexes:
+            self.local("start", *indexes)
+        self.down -= indexes
+
+    def pause(self, indexes):
+        self.down |= indexes
+        self.signal(indexes, signal.SIGSTOP)
+
+    def resume(self, indexes):
+        self.signal(indexes, signal.SIGCONT)
+        self.down -= indexes
+
+
+def eventually(condition):
+    deadline = time.monotonic() + PATIENCE
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.1)
+    return True

@@ -1,0 +1,35 @@
+"""The record of a run: a JSON line for each thing that a client sent and got back, each fault and each observation.
+
+| kind | holds |
+| --- | --- |
+| charter | the network's settings, and the seed |
+| load, job | what was sent, each line that came back with its time, the exit code, and what was `expected` of it |
+| fault, strike | a fault's name, and then each thing that it did to some nodes |
+| standstill | a time in which no contribution could reach 2t+1 members and the log |
+| holders | the partitions that did not return to n holders in time |
+| verdicts, crash, leak | what was found |
+"""
+
+import json
+import threading
+import time
+
+
+class Record:
+    def __init__(self, path):
+        self.path = path
+        self._start = time.monotonic()
+        self._lock = threading.Lock()
+        path.write_text("")
+
+    def now(self):
+        return round(time.monotonic() - self._start, 6)
+
+    def add(self, kind, **fields):
+        with self._lock, open(self.path, "a") as file:
+            print(json.dumps({"kind": kind, "at": self.now(), **fields}), file=file)
+
+
+def read(path):
+    with open(path) as file:
+        return [json.loads(line) for line in file]

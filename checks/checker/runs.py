@@ -1,0 +1,127 @@
+"""The two runs that make a record: questions on a calm network, and the soak."""
+
+import random
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+
+from . import faults, leaks, questions, trips
+from .clients import EITHER, Clients, into_files
+from .network import Network
+from .record import Record
+from .stage import Stage, Stuck
+
+RECORD = "record.jsonl"
+
+
+@contextmanager
+def staged(binary, folder, settings, seed):
+    """A network with the markers planted in it, which is searched and asked for its verdicts at the end."""
+    record = Record(folder / RECORD)
+    with Network.up(binary, folder, settings) as network:
+        stage = Stage(network, Clients(network, record, seed), random.Random(seed))
+        try:
+            with suppress(Stuck):
+                stage.clients.load(leaks.planted())
+                yield stage
+                stage.look_for_crashes()
+            record.add("verdicts", found=network.lines("verdicts"))
+            record.add("status", **network.status())
+        except (RuntimeError, subprocess.TimeoutExpired) as error:
+            record.add("crash", found=[str(error)])
+    stage.inspect(network.home / "nodes")
+
+
+def answers(binary, folder, settings, seed, count):
+    """Asks `count` random questions, a third each time that more trips have come in."""
+    with staged(binary, folder, settings, seed) as stage, ThreadPoolExecutor(3) as analysts:
+        rng, clients = stage.rng, stage.clients
+        for part in range(3):
+            drivers = [f"{leaks.DRIVER}-{rng.randrange(40)}" for _ in range(16)]
+            sent = [trips.Contribution(d, trips.some_trips(rng, rng.choice([1, 2, 9, 33, 70]))) for d in drivers]
+            if not all(map(clients.load, into_files(sent))):
+                raise Stuck
+            asked = [questions.CENSUS, *(questions.question(rng) for _ in range(part, count, 3))]
+            list(analysts.map(clients.ask, asked))
+        clients.ask(*clients.answered[0])
+
+
+def soak(binary, folder, settings, seed, rounds, menu):
+    """Strikes with each fault on the menu `rounds` times, in random order, while clients contribute and ask."""
+    with staged(binary, folder, settings, seed) as stage:
+        stage.demand_progress()
+        try:
+            with crowd(stage, seed):
+                for name in [name for _ in range(rounds) for name in stage.rng.sample(menu, len(menu))]:
+                    stage.linger(3)
+                    stage.look_for_crashes()
+                    stage.record.add("fault", name=name)
+                    faults.MENU[name](stage)
+        except Stuck:
+            # What was acknowledged until now can still be checked, if the network comes back.
+            stage.network.start(stage.network.down)
+        if not stage.clients.resolve():
+            raise Stuck
+        stage.demand_progress()
+        for earlier in stage.rng.sample(stage.clients.answered, min(5, len(stage.clients.answered))):
+            stage.clients.ask(*earlier)
+        stage.demand_holders()
+
+
+@contextmanager
+def crowd(stage, seed):
+    """Two devices that contribute for the same drivers, and two analysts, until the block ends."""
+    stop, sent = threading.Event(), []
+    turns = [Device(stage, home, sent).turn for home in [stage.network.home, stage.network.device("second-device")]]
+    turns += [Analyst(stage).turn] * 2
+
+    def repeat(turn, rng):
+        while not stop.wait(rng.uniform(0, 0.3)):
+            turn(rng, expected=EITHER, timeout=rng.choice([1, 5, 15]), kill_after=sudden_death(rng))
+
+    with ThreadPoolExecutor(len(turns)) as pool:
+        running = [pool.submit(repeat, turn, random.Random(f"{seed} {i}")) for i, turn in enumerate(turns)]
+        try:
+            yield
+        finally:
+            stop.set()
+        for client in running:
+            client.result()
+
+
+def sudden_death(rng):
+    return 2 ** rng.uniform(-6, 0) if rng.random() < 0.2 else None
+
+
+class Device:
+    def __init__(self, stage, home, sent):
+        self.clients, self.home, self.sent = stage.clients, home, sent
+
+    def turn(self, rng, **how):
+        file = into_files([self.contribution(rng) for _ in range(rng.randint(1, 4))])[0]
+        self.sent.extend(file)
+        self.clients.load(file, home=self.home, **how)
+
+    def contribution(self, rng):
+        fresh, kind = trips.some_trips(rng, rng.choice([1, 1, 2, 3, 5, 8, 20, 60])), rng.random()
+        if kind < 0.15 and (waiting := self.clients.unacknowledged()):
+            return rng.choice(waiting)
+        if kind < 0.45 and self.sent:
+            # Often one that the other device is sending at this moment.
+            driver, old = rng.choice(self.sent[-rng.choice([3, len(self.sent)]) :])
+            some = rng.sample(old, rng.randint(1, len(old)))
+            return trips.Contribution(driver, rng.choice([old, some, some + fresh, fresh + some + fresh]))
+        return trips.Contribution(f"{leaks.DRIVER}-regular-{rng.randrange(60)}", fresh)
+
+
+class Analyst:
+    def __init__(self, stage):
+        self.clients = stage.clients
+
+    def turn(self, rng, **how):
+        question, version = rng.choice([questions.CENSUS, questions.question(rng), questions.question(rng)]), None
+        if rng.random() < 0.25:
+            earlier, version = rng.choice(self.clients.answered)
+            question = rng.choice([question, earlier])
+        self.clients.ask(question, version, **how)

@@ -1,0 +1,116 @@
+"""What a fault has to work with: victims that the design says can be spared, and demands to make while they are down."""
+
+import itertools
+import shutil
+import time
+from contextlib import contextmanager
+
+from . import leaks, questions, trips
+from .clients import WAIT
+from .network import eventually
+
+
+class Stuck(Exception):
+    """The network did not do what it should, so more faults would prove nothing. The record says what it was."""
+
+
+class Stage:
+    def __init__(self, network, clients, rng):
+        self.network, self.clients, self.record, self.rng = network, clients, clients.record, rng
+        self.forgetful = set()  # the nodes that have ever lost some of their disk
+        self._drivers = itertools.count()
+
+    def linger(self, most=2.0):
+        time.sleep(self.rng.uniform(0, most))
+
+    def alive(self):
+        return set(self.network.nodes()) - self.network.down
+
+    def tolerable(self, among=None, ailing=frozenset()):
+        """Up to t of each committee, such that with them and the `ailing` gone the council keeps its quorum."""
+        committees, council = self.network.seats()
+        limits = [(committee, self.network.t, self.network.down) for committee in committees]
+        limits.append((council, (len(council) - 1) // 3, self.network.down | ailing))
+        if self.network.settings.epoch:  # The next draw may seat all of the victims together.
+            limits.append((set(self.network.nodes()), self.network.t, set()))
+        candidates = sorted(set.union(*committees) & (self.alive() if among is None else among))
+        victims = set()
+        for node in self.rng.sample(candidates, len(candidates)):
+            if all(len(body & (victims | gone | {node})) <= most for body, most, gone in limits if node in body):
+                victims.add(node)
+        return victims
+
+    def too_many(self):
+        """t+1 of each committee, sparing the council where that can be done."""
+        committees, council = self.network.seats()
+        ranked = [sorted(members, key=lambda node: (node in council, self.rng.random())) for members in committees]
+        return {node for members in ranked for node in members[: self.network.t + 1]}
+
+    def contributions(self, count):
+        """From new drivers. With a dozen, one time in 2,048 they all fall in one of two partitions."""
+        drivers = [f"{leaks.DRIVER}-{next(self._drivers)}" for _ in range(count)]
+        return [trips.Contribution(driver, trips.some_trips(self.rng, self.rng.randint(1, 4))) for driver in drivers]
+
+    def demand_progress(self):
+        if not (self.clients.load(self.contributions(12)) and self.clients.ask(questions.CENSUS)):
+            raise Stuck
+
+    @contextmanager
+    def standstill(self):
+        """Says that no contribution can be saved in this block, unless epochs turn and seat others."""
+        began = self.record.now()
+        yield
+        if not self.network.settings.epoch:
+            self.record.add("standstill", began=began)
+
+    def demand_reasons(self):
+        with self.standstill():
+            self.clients.load(self.contributions(12), expected=WAIT, timeout=2)
+            self.clients.ask(questions.CENSUS, expected=WAIT, timeout=2)
+
+    def demand_holders(self):
+        """Each partition must be seen with n holders. Under load that need not be at the same moment."""
+        short = {partition["id"]: None for partition in self.network.status()["partitions"]}
+
+        def all_seen():
+            for partition in self.network.status()["partitions"]:
+                if len(set(partition["holders"]) & set(partition["members"])) == self.network.settings.committee:
+                    short.pop(partition["id"], None)
+                elif partition["id"] in short:
+                    short[partition["id"]] = len(partition["holders"])
+            return not short
+
+        eventually(all_seen)
+        self.record.add("holders", found=[f"partition {id} stays at {count}" for id, count in short.items()])
+        if short:
+            raise Stuck
+
+    def demand_unseated(self, gone):
+        def seated():
+            return sorted(gone & set.union(*self.network.seats()[0]))
+
+        if not eventually(lambda: not seated()):
+            self.record.add("holders", found=[f"nodes {seated()} are gone, and keep their seats"])
+            raise Stuck
+
+    def look_for_crashes(self):
+        nodes = self.network.nodes()
+        if dead := [index for index, node in nodes.items() if not node["running"] and index not in self.network.down]:
+            self.record.add("crash", found=[f"node {index} stopped by itself" for index in dead])
+            raise Stuck
+
+    def inspect(self, folder):
+        """Searches a folder of nodes, or of one node, for leaks and panics."""
+        found, searched = leaks.search(folder)
+        self.record.add("leak", found=found, searched=searched)
+        lines = ((log, line) for log in folder.rglob("node.log") for line in log.read_bytes().splitlines())
+        self.record.add("crash", found=[f"{log}: {line}" for log, line in lines if b"panicked" in line])
+
+    def take_disk(self, index):
+        """Empties a stopped node's folder, and returns where it was. Its log is kept as evidence."""
+        data = self.network.data(index)
+        self.inspect(data)
+        for log in data.glob("*.log"):
+            shutil.copy(log, self.network.folder / f"node-{index}-until-{self.record.now():.0f}s.log")
+        shutil.rmtree(data)
+        return data

@@ -1,0 +1,152 @@
+"""The checker can fail: each test takes the record of a real, honest run, and makes it one that a bug would leave."""
+
+from fractions import Fraction
+
+import pytest
+
+from checker import record, runs
+from checker.audit import audit
+from checker.network import Settings
+from checker.questions import CENSUS, Query, Regression
+from checker.reference import ratio
+
+MEDIANS = Query([["median", "hourly_pay"]], [["city", "city"]], group_by="GROUP BY city")
+FIT = Regression("tip_cents", ["distance_m", "wait_s"])
+
+
+@pytest.fixture(scope="module")
+def honest(binary, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("honest")
+    with runs.staged(binary, folder, Settings(nodes=4), seed=1) as stage:
+        clients = stage.clients
+        clients.load(stage.contributions(12))
+        clients.ask(CENSUS)
+        clients.load(last := stage.contributions(1))
+        for question in [CENSUS, MEDIANS, FIT]:
+            clients.ask(question)
+        clients.ask(*clients.answered[0])
+        clients.load(last)
+    return folder / runs.RECORD
+
+
+class Story:
+    def __init__(self, path):
+        self.entries = record.read(path)
+        _, _, self.last_load, self.repeat = (entry for entry in self.entries if entry["kind"] == "load")
+        self.before, self.after, self.medians, self.fit, self.old = (e for e in self.entries if e["kind"] == "job")
+
+    def broken(self):
+        return {violation.promise for violation in audit(self.entries).violations}
+
+
+@pytest.fixture
+def story(honest):
+    return Story(honest)
+
+
+def last_line(run):
+    return run["lines"][-1][1]
+
+
+def test_the_honest_record_passes(story):
+    assert story.broken() == set()
+    assert audit(story.entries).counts["jobs checked"] == 5
+
+
+def test_a_lost_contribution(story):
+    last_line(story.after)["rows"] = last_line(story.before)["rows"]
+    assert story.broken() == {"durability"}
+
+
+def test_a_version_that_holds_one_batch_too_many(story):
+    last_line(story.before)["rows"] = last_line(story.after)["rows"]
+    assert story.broken() == {"durability"}
+
+
+def test_a_version_one_batch_short_with_the_right_answer_for_it(story):
+    for _, line in story.after["lines"]:
+        line["version"] = last_line(story.last_load)["position"] - 1
+    last_line(story.after)["rows"] = last_line(story.before)["rows"]
+    assert story.broken() == {"versions"}
+
+
+def test_a_version_one_batch_ahead_with_the_right_answer_for_it(story):
+    for _, line in story.before["lines"]:
+        line["version"] = last_line(story.last_load)["position"]
+    last_line(story.before)["rows"] = last_line(story.after)["rows"]
+    assert story.broken() == {"versions"}
+
+
+def test_an_old_version_that_gives_the_new_answer(story):
+    last_line(story.old)["rows"] = last_line(story.after)["rows"]
+    assert story.broken() == {"durability"}
+
+
+def test_a_new_version_in_place_of_the_old_one_that_was_asked_for(story):
+    story.old["lines"] = story.after["lines"]
+    assert story.broken() == {"versions"}
+
+
+def test_a_median_with_a_wrong_digit(story):
+    last_line(story.medians)["rows"][0][1] += 1
+    assert story.broken() == {"exactness"}
+
+
+def test_a_thin_cell_that_is_published(story):
+    answer = last_line(story.medians)
+    answer["rows"].append([*answer["withheld"].pop(), 0])
+    assert story.broken() == {"exactness"}
+
+
+def test_a_coefficient_that_is_wrong_in_its_fortieth_digit(story):
+    coefficients = last_line(story.fit)["coef"]
+    coefficients["wait_s"] = ratio(Fraction(coefficients["wait_s"]) * (1 + Fraction(1, 10**40)))
+    assert story.broken() == {"exactness"}
+
+
+def test_a_wrong_standard_error(story):
+    last_line(story.fit)["se"]["wait_s"] *= 1 + 1e-9
+    assert story.broken() == {"exactness"}
+
+
+def test_a_regression_refused_without_cause(story):
+    story.fit["lines"][-1][1] = {"event": "refused", "reason": "too few drivers have trips in the selection"}
+    story.fit["exit"] = 3
+    assert story.broken() == {"exactness"}
+
+
+def test_a_repeat_that_gets_a_new_receipt(story):
+    last_line(story.repeat)["position"] += 100
+    assert story.broken() == {"once"}
+
+
+def test_a_receipt_given_while_too_many_were_down(story):
+    story.entries.append({"kind": "standstill", "began": story.before["at"], "at": story.after["began"]})
+    assert story.broken() == {"quorum"}
+
+
+def test_a_job_that_does_not_finish(story):
+    story.medians |= {"lines": story.medians["lines"][:1], "exit": 4}
+    assert story.broken() == {"progress"}
+
+
+def test_a_job_that_waits_without_saying_why(story):
+    story.medians |= {"lines": story.medians["lines"][:1], "exit": 4, "expected": "wait"}
+    assert story.broken() == {"reasons"}
+
+
+def test_a_contribution_that_never_gets_a_receipt(story):
+    for load in [story.last_load, story.repeat]:
+        load |= {"lines": [], "exit": 4, "expected": "either"}
+    assert story.broken() == {"progress"}
+
+
+def test_a_client_that_panics(story):
+    story.medians |= {"lines": [], "exit": 101, "expected": "either"}
+    assert story.broken() == {"commands"}
+
+
+def test_an_honest_node_that_is_named(story):
+    [verdicts] = (entry for entry in story.entries if entry["kind"] == "verdicts")
+    verdicts["found"].append({"node": "00", "offence": "two-faced", "position": 9, "epoch": 1})
+    assert story.broken() == {"innocence"}
