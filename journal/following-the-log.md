@@ -60,3 +60,7 @@ gathering CPU jitter for its seed. With that turned off in `.cargo/config.toml`,
 A client waited for "some upstream is set", and an upstream with a stale tip was set and cleared without a pause between.
 So when the council stood still, `status` could time out where it should have warned. This was found by reading. It now
 waits on a flag that stays set.
+
+Counting sockets in a network of 160 nodes with a council of four showed that nobody used a relay. Every node had picked
+its upstreams before the roster existed, and good upstreams were never left. They are now picked afresh every minute or
+two. In the same network three relays then stood out; six seconds after they were killed, no other node was behind.

@@ -15,7 +15,7 @@ use ledgerline_sharing::{Digest, Prg, Seed};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::{RecvError, TryRecvError};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::wire::{self, Follow, Message, NoReply, Records, Update};
 use crate::{Applied, BadUpdate, Replica, Step, is_fresh};
@@ -27,6 +27,10 @@ const MAX_PATIENCE: Duration = Duration::from_secs(30);
 /// The pause after a failure. It doubles while failures last.
 const PAUSE: Duration = Duration::from_millis(2);
 const MAX_PAUSE: Duration = Duration::from_millis(500);
+
+/// Upstreams are picked afresh after one to two times this long. Else the first nodes would stay on the council for ever,
+/// since there were no relays yet when they picked.
+const TENURE_MS: u64 = 60_000;
 
 /// How long an entry may stay out of the log before it is posted again.
 const REPOST: Duration = Duration::from_secs(1);
@@ -87,8 +91,11 @@ impl Follower {
     ) {
         let (mut patience, mut pause) = (PATIENCE, PAUSE);
         loop {
-            for peer in shuffled(candidates(&self.replica.current())) {
-                while self.upstreams.borrow()[1 - slot] != Some(peer) {
+            let tenure = Duration::from_millis(TENURE_MS + Prg::new(&Seed::fresh()).below(TENURE_MS));
+            let began = Instant::now();
+            let in_tenure = || began.elapsed() < tenure;
+            for peer in shuffled(candidates(&self.replica.current())).into_iter().take_while(|_| in_tenure()) {
+                while in_tenure() && self.upstreams.borrow()[1 - slot] != Some(peer) {
                     let follow = Follow { after: self.replica.current().tip.height, starting };
                     let reply = wire::call(&self.endpoint, peer, follow, Follow::WAIT + patience).await;
                     let late = matches!(reply, Err(NoReply::Late));
