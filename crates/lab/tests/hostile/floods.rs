@@ -61,6 +61,10 @@ impl Flood {
     /// Starts an attempt in which both deal. Returns the flooder's own version of the victim's note.
     fn attempt(&mut self) -> Note {
         let plan = self.plan(0);
+        self.attempt_under(plan)
+    }
+
+    fn attempt_under(&mut self, plan: Plan) -> Note {
         let note = |envelope: Envelope| match envelope.message {
             Message::Step { word, .. } => {
                 if let Word::Note { note, .. } = *word {
@@ -89,7 +93,7 @@ impl Flood {
     }
 }
 
-fn about(header: &Header, word: Word) -> Message {
+fn about(header: Header, word: Word) -> Message {
     Message::Step { attempt: header.attempt, step: header.step, word: Box::new(word) }
 }
 
@@ -145,7 +149,7 @@ fn repeating_any_message_at_any_stage_gains_next_to_nothing() {
 fn a_witness_gets_each_parcel_once_however_often_it_asks() {
     let mut flood = Flood::new(0, Attack::Mute);
     let header = *flood.attempt().header();
-    let handed = (0..100 * N).map(|member| flood.send(&about(&header, Word::Demand(member % (2 * N)))).len());
+    let handed = (0..100 * N).map(|member| flood.send(&about(header, Word::Demand(member % (2 * N)))).len());
     assert_eq!(handed.sum::<usize>(), N);
 }
 
@@ -153,9 +157,21 @@ fn a_witness_gets_each_parcel_once_however_often_it_asks() {
 fn a_note_longer_than_its_step_calls_for_is_not_kept() {
     let mut flood = Flood::new(0, Attack::Mute);
     let note = Note::new(*flood.attempt().header(), vec![0; 4 * MB].into(), &flood.key());
-    let message = about(&note.signed.header.clone(), Word::Note { note, parcel: None });
+    let message = about(*note.header(), Word::Note { note, parcel: None });
     assert!(measured(|| flood.send(&message).len()).1.kept < 1024);
     flood.ends_well();
+}
+
+#[test]
+fn a_note_is_kept_only_if_it_is_its_senders_turn_to_speak() {
+    for in_the_crew in [true, false] {
+        let mut flood = Flood::new(0, Attack::Mute);
+        let mut plan = flood.plan(0);
+        plan.roll.rotate_left(usize::from(!in_the_crew));
+        let note = flood.attempt_under(plan);
+        let message = about(*note.header(), Word::Note { note, parcel: None });
+        assert_eq!(measured(|| flood.send(&message).len()).1.kept > 0, in_the_crew);
+    }
 }
 
 #[test]
@@ -165,7 +181,7 @@ fn a_seed_is_not_expanded_past_the_length_that_its_step_calls_for() {
     let Dealing { commitment, parcels } = Dealing::new(&header.context(), N, FLOODER, &[], &mut coins("dealing", 0));
     let body = borsh::to_vec(&Commitment { len: 1 << 24, ..commitment }).unwrap();
     let word = Word::Note { note: Note::new(header, body.into(), &flood.key()), parcel: Some(parcels[VICTIM].clone()) };
-    assert!(measured(|| flood.send(&about(&header, word)).len()).1.total < MB);
+    assert!(measured(|| flood.send(&about(header, word)).len()).1.total < MB);
     flood.ends_well();
 }
 
@@ -185,7 +201,7 @@ fn bytes_in(envelopes: Vec<Envelope>) -> usize {
 fn a_parcel_longer_than_its_step_calls_for_is_not_spread_as_evidence() {
     let mut flood = Flood::new(0, Attack::Mute);
     let (note, parcel) = bloated(&flood.attempt(), &flood.key());
-    assert!(bytes_in(flood.send(&about(&note.signed.header.clone(), Word::Note { note, parcel: Some(parcel) }))) < MB);
+    assert!(bytes_in(flood.send(&about(*note.header(), Word::Note { note, parcel: Some(parcel) }))) < MB);
     flood.ends_well();
 }
 
@@ -195,8 +211,8 @@ fn a_witness_does_not_pass_on_a_ciphertext_longer_than_a_parcel() {
         let mut flood = Flood::new(0, Attack::Mute);
         let (note, ciphertext) = (flood.attempt(), Bytes::from(vec![0; length]));
         let (header, waybill) = (*note.header(), Waybill::new(*note.header(), FLOODER, &ciphertext, &flood.key()));
-        flood.send(&about(&header, Word::Missing(vec![FLOODER])));
-        assert_eq!(!flood.send(&about(&header, Word::Handover { note, waybill, ciphertext })).is_empty(), passed_on);
+        flood.send(&about(header, Word::Missing(vec![FLOODER])));
+        assert_eq!(!flood.send(&about(header, Word::Handover { note, waybill, ciphertext })).is_empty(), passed_on);
     }
 }
 
