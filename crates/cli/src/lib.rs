@@ -84,6 +84,7 @@ impl Cli {
     pub fn run(self) -> ExitCode {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         if let Command::Node(_) = self.command {
+            ledgerline_node::share_one_heap();
             runtime.worker_threads(node::LINK_THREADS);
         }
         let outcome = runtime.enable_all().build().map_err(anyhow::Error::from).and_then(|runtime| {

@@ -9,6 +9,7 @@ mod intake;
 mod jobs;
 mod keeping;
 mod log;
+mod memory;
 mod node;
 mod run;
 pub mod seat;
@@ -17,5 +18,6 @@ mod tasks;
 use ledgerline_client::{blocking, lock};
 
 pub use folder::{Config, CouncilLinks, Folder, Lock};
+pub use memory::share_one_heap;
 pub use node::Node;
 pub use run::{NodeError, found, run};

@@ -11,14 +11,16 @@ use ledgerline_committee::{Bench, Committee, Conduct, Event, Host, Place, Progra
 use ledgerline_ledger::{Accusation, Entry, Rejection, Snapshot};
 use ledgerline_sharing::{Digest, Seed};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Node, NodeError, blocking, lock};
+use crate::{Node, NodeError, blocking, lock, memory};
 
 /// A few slow round trips. It decides only how soon a silent member is worked around.
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a worker that is no longer wanted goes on serving the attempts that it is in.
 const LINGER: Duration = Duration::from_secs(4);
+/// By then every worker that was let go has ended.
+const QUIET: Duration = Duration::from_secs(6);
 /// Messages from one place that may wait for one worker. Their bytes count against the sender's link meanwhile.
 const INBOX: usize = 1024;
 /// Results that may wait for their owner. A lying conductor can cause any number, so further ones are dropped.
@@ -29,6 +31,8 @@ pub(crate) struct Tasks {
     node: Arc<Node>,
     host: Host,
     routes: Mutex<HashMap<(Digest, Place), Arc<Route>>>,
+    /// Told whenever a worker has computed.
+    worked: Notify,
 }
 
 struct Route {
@@ -51,10 +55,18 @@ pub(crate) enum Report<O> {
     Inconclusive,
 }
 
+/// When a member begins to conduct.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pace {
+    InTurn,
+    /// At once, because it is catching up with others who are done.
+    Behind,
+}
+
 /// A worker at work. Keep it after its result, for other members may need it to get theirs.
 pub(crate) struct Running<O> {
     reports: mpsc::Receiver<Report<O>>,
-    again: watch::Sender<()>,
+    again: watch::Sender<Pace>,
     news: Arc<Notify>,
 }
 
@@ -69,7 +81,12 @@ impl<O> Running<O> {
 
     /// Has the worker conduct, in its turn, until it gets another result.
     pub fn conduct(&self) {
-        self.again.send_replace(());
+        self.conduct_at(Pace::InTurn);
+    }
+
+    /// The same, at either pace.
+    pub fn conduct_at(&self, pace: Pace) {
+        self.again.send_replace(pace);
     }
 
     /// Has the worker tell the conductors who are calling the roll that what it holds has changed.
@@ -81,7 +98,7 @@ impl<O> Running<O> {
 impl Tasks {
     pub fn new(node: Arc<Node>, conduct: Arc<dyn Conduct>) -> Arc<Self> {
         let host = Host { keys: node.keys().clone(), bench: Bench::default(), conduct, timeout: TIMEOUT };
-        Arc::new(Self { node, host, routes: Mutex::default() })
+        Arc::new(Self { node, host, routes: Mutex::default(), worked: Notify::new() })
     }
 
     /// The node's opinion of the others.
@@ -107,7 +124,7 @@ impl Tasks {
     /// Takes up a place in a task, but only joins the attempts of others until told to [conduct](Running::conduct).
     pub fn stand_by<P: Program>(self: &Arc<Self>, task: Arc<Task>, place: Place, program: P) -> Running<P::Output> {
         let ((inbox, deliveries), (reporter, reports)) = (mpsc::unbounded_channel(), mpsc::channel(REPORTS));
-        let (again, orders) = watch::channel(());
+        let (again, orders) = watch::channel(Pace::InTurn);
         let room = (0..task.places()).map(|_| Arc::new(Semaphore::new(INBOX))).collect();
         let (address, route) = ((task.id(), place), Arc::new(Route { task: task.clone(), inbox, room }));
         lock(&self.routes).insert(address, route.clone());
@@ -152,6 +169,17 @@ impl Tasks {
         }
     }
 
+    /// Gives memory back whenever the node falls quiet.
+    pub async fn tidy(self: Arc<Self>) -> Result<(), NodeError> {
+        loop {
+            self.worked.notified().await;
+            while timeout(QUIET, self.worked.notified()).await.is_ok() {
+                sleep(TIMEOUT).await;
+            }
+            blocking(memory::give_back).await;
+        }
+    }
+
     /// Puts a verdict in the log, unless somebody earlier in turn has by then.
     async fn accuse(self: Arc<Self>, verdict: Arc<Verdict>) {
         let Some(&culprit) = verdict.task.member(verdict.culprit) else { return };
@@ -177,7 +205,7 @@ impl<P: Program> Driver<P> {
     async fn run(
         mut self,
         mut deliveries: mpsc::UnboundedReceiver<Delivery>,
-        mut orders: watch::Receiver<()>,
+        mut orders: watch::Receiver<Pace>,
         news: &Notify,
     ) {
         let (mut due, mut end) = (self.origin, None);
@@ -186,6 +214,7 @@ impl<P: Program> Driver<P> {
                 biased;
                 order = orders.changed(), if end.is_none() => {
                     match order {
+                        Ok(()) if *orders.borrow() == Pace::Behind => self.worker.catch_up(),
                         Ok(()) => self.worker.again(),
                         Err(_unwanted) => {
                             self.worker.rest();
@@ -216,6 +245,7 @@ impl<P: Program> Driver<P> {
             if let Some(Delivery { from, envelope, _held }) = next.take().or_else(|| deliveries.try_recv().ok()) {
                 self.worker.receive(self.origin.elapsed(), &from, envelope);
                 self.pass_on_events();
+                self.tasks.worked.notify_one();
                 continue;
             }
             let now = self.origin.elapsed();

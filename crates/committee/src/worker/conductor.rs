@@ -67,8 +67,10 @@ impl Conducting {
         }
     }
 
-    pub fn take_turn(&mut self, from: Place) {
-        if matches!(self.state, State::Waiting { .. }) && self.held_until.is_none() && self.passers.insert(from) {
+    /// Conducts at once, unless somebody else has begun to. `passer` is whoever gave its turn up.
+    pub fn take_turn(&mut self, passer: Option<Place>) {
+        let is_free = matches!(self.state, State::Waiting { .. }) && self.held_until.is_none();
+        if is_free && passer.is_none_or(|passer| self.passers.insert(passer)) {
             self.state = State::Waiting { pause: Some(Duration::ZERO), since: None };
         }
     }

@@ -178,6 +178,12 @@ impl<P: Program> Worker<P> {
         self.conducting.restart(self.task.computes(self.me));
     }
 
+    /// Works [again](Self::again) without waiting for its turn, because the others have their results and will not conduct.
+    pub fn catch_up(&mut self) {
+        self.again();
+        self.conducting.take_turn(None);
+    }
+
     /// Answers the open roll calls again, because what the program holds has changed.
     pub fn refresh(&mut self) {
         let open = self.following.iter().filter_map(|(&conductor, following)| Some((conductor, following.ticket?.0)));
@@ -193,7 +199,7 @@ impl<P: Program> Worker<P> {
         match message {
             Message::Call { serial } => self.answer_call(from, serial),
             Message::Present { serial, ticket, holdings } => self.count_present(from, serial, ticket, holdings),
-            Message::YourTurn => self.conducting.take_turn(from),
+            Message::YourTurn => self.conducting.take_turn(Some(from)),
             Message::Plan(plan) => self.join(from, plan),
             Message::Verdict(verdict) => self.learn(from, *verdict),
             Message::Step { attempt, step, word } => {

@@ -1,6 +1,6 @@
 //! Gathering t+1 of the home's signatures on what a round opened. One of them is honest, so it is true.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ledgerline_client::rounds::Vote;
@@ -35,9 +35,21 @@ impl Ballot {
     pub fn take(&self, from: &PublicKey, vote: &Vote) {
         let Some(seat) = self.committee.seat_of(from).filter(|_| vote.round < MOST_ROUNDS) else { return };
         self.signatures.send_modify(|signatures| _ = signatures.insert((vote.round, seat), vote.signature));
-        if let Some(&signature) = self.signatures.borrow().get(&(vote.round, self.seat)).filter(|_| vote.asking) {
-            self.node.send(from, &Message::Vote(Vote { signature, asking: false, ..*vote }));
-        }
+        // A member that has restarted learns from the later ones how far behind it is.
+        let own = |(&(round, seat), &signature): (&(u32, usize), &Signature)| {
+            (vote.asking && seat == self.seat).then_some(Vote { job: self.job, round, signature, asking: false })
+        };
+        self.signatures
+            .borrow()
+            .range((vote.round, 0)..)
+            .filter_map(own)
+            .for_each(|own| self.node.send(from, &Message::Vote(own)));
+    }
+
+    /// Whether an honest member has finished this round, or a later one.
+    pub fn is_past(&self, round: u32) -> bool {
+        BTreeSet::from_iter(self.signatures.borrow().range((round, 0)..).map(|(key, _)| key.1)).len()
+            > self.committee.t()
     }
 
     /// Signs what this member made of a round, and waits for t others to have signed the same.

@@ -18,6 +18,7 @@ use super::ballot::Ballot;
 use super::slot::Slot;
 use super::{Duty, REPEAT, Work, has_rows, supervise};
 use crate::blocking;
+use crate::tasks::Pace;
 
 /// How long each member leaves it to the one before it to post the outcome.
 const POSTING_TURN: Duration = Duration::from_millis(500);
@@ -77,8 +78,16 @@ impl Home {
         let (began, work, job, start) = (Instant::now(), self.work.clone(), job.clone(), progress.clone());
         let round = Arc::new(blocking(move || job.round(&start)).await.expect("this job made the progress"));
         let order = Order { job: work.id, after, again: false };
-        let collector =
-            Arc::new(Collector { work: work.clone(), ballot: self.ballot.clone(), progress, order, len: round.sums() });
+        let is_behind = self.ballot.is_past(self.rounds) || (self.rounds == 0 && work.pace == Pace::Behind);
+        let pace = if is_behind { Pace::Behind } else { Pace::InTurn };
+        let collector = Arc::new(Collector {
+            work: work.clone(),
+            ballot: self.ballot.clone(),
+            progress,
+            order,
+            pace,
+            len: round.sums(),
+        });
 
         let (current, mut totals) = (work.node.replica().current(), Vec::new());
         for partition in current.state.partitions().filter(|partition| has_rows(partition, work.version)) {
@@ -93,8 +102,9 @@ impl Home {
 
         let task = work.task(&collector.progress, Duty::Conclude, &self.ballot.committee, None);
         let (program, conclusion) = (Conclude { round, totals, previous }, Slot::new());
-        let (running, slot) = (work.tasks.start(task, self.ballot.seat, program.clone()), conclusion.clone());
-        self.tasks.spawn(async move { slot.fill(running, || program.remake_inputs()).await });
+        let (running, slot) = (work.tasks.stand_by(task, self.ballot.seat, program.clone()), conclusion.clone());
+        running.conduct_at(pace);
+        self.tasks.spawn(async move { slot.fill(running, pace, || program.remake_inputs()).await });
         conclusion.first().await;
         tracing::info!(job = ?work.id.0, round = self.rounds, ?summed, concluded = ?(began.elapsed() - summed), "a round is over");
         conclusion
@@ -107,6 +117,7 @@ struct Collector {
     ballot: Arc<Ballot>,
     progress: Progress,
     order: Order,
+    pace: Pace,
     len: usize,
 }
 
@@ -119,10 +130,11 @@ impl Collector {
             let task = work.task(&self.progress, Duty::Transfer(partition), home, Some(&senders));
             let running = work.tasks.stand_by(task, self.ballot.seat, ReceiveTotal { len: self.len });
             if total.is_empty() {
-                running.conduct();
+                running.conduct_at(self.pace);
             }
             let again = || self.send(&senders, 0..senders.n(), Order { again: true, ..self.order.clone() });
-            let collecting = async { tokio::join!(total.fill(running, again), self.keep_ordering(&senders, &total)) };
+            let collecting =
+                async { tokio::join!(total.fill(running, self.pace, again), self.keep_ordering(&senders, &total)) };
             tokio::select! {
                 _ = collecting => {}
                 () = work.reseated(partition, &senders) => {}
@@ -132,7 +144,7 @@ impl Collector {
 
     /// Tells t+1 members at a time, so that each hears from an honest one at once, and from this one before long.
     async fn keep_ordering(&self, senders: &Committee, total: &Slot<Shares>) {
-        if self.order.after.is_none() {
+        if self.order.after.is_none() && self.pace == Pace::InTurn {
             // Partitions see the admission for themselves.
             sleep(REPEAT / 2).await;
         }

@@ -28,7 +28,7 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use self::ballot::Ballot;
 use crate::seat::Seating;
-use crate::tasks::Tasks;
+use crate::tasks::{Pace, Tasks};
 use crate::{Node, NodeError, blocking, lock};
 
 /// How many jobs run at once. The oldest go first, so that all nodes pick the same.
@@ -75,6 +75,8 @@ struct Work {
     question: Question,
     version: Version,
     home: PartitionId,
+    /// Behind, if the job was under way before this node started.
+    pace: Pace,
 }
 
 impl Jobs {
@@ -140,8 +142,9 @@ impl Jobs {
                             question: job.request.question.clone(),
                             version,
                             home,
+                            pace: if under_way.contains(&job.id) { Pace::Behind } else { Pace::InTurn },
                         };
-                        self.take_up(Arc::new(work), part, &partition.committee, !under_way.contains(&job.id), playing)
+                        self.take_up(Arc::new(work), part, &partition.committee, playing)
                     });
                     roles.insert(key, role);
                 }
@@ -150,14 +153,7 @@ impl Jobs {
         old.into_values().for_each(|role| role.playing.abort());
     }
 
-    fn take_up(
-        &self,
-        work: Arc<Work>,
-        part: Part,
-        committee: &Committee,
-        is_new: bool,
-        playing: &mut JoinSet<()>,
-    ) -> Role {
+    fn take_up(&self, work: Arc<Work>, part: Part, committee: &Committee, playing: &mut JoinSet<()>) -> Role {
         match part {
             Part::Home => {
                 let ballot = Arc::new(Ballot::new(work.node.clone(), work.id, committee.clone()));
@@ -166,7 +162,7 @@ impl Jobs {
             }
             Part::Partition(id) => {
                 let (orders, inbox) = mpsc::channel(ORDERS);
-                if is_new {
+                if work.pace == Pace::InTurn {
                     _ = orders.try_send(Order { job: work.id, after: None, again: false });
                 }
                 let playing = playing.spawn(partition::play(work.clone(), self.seating.clone(), id, inbox));

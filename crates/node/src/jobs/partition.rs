@@ -18,6 +18,7 @@ use super::slot::{Backoff, Slot};
 use super::{Duty, REPEAT, Work, supervise};
 use crate::blocking;
 use crate::seat::{Saved, Seat, Seating};
+use crate::tasks::Pace;
 
 /// How many chunks a member works towards at once. With two, one computes while the other waits for the network.
 const CHUNKS_AT_ONCE: usize = 2;
@@ -32,6 +33,7 @@ pub(super) async fn play(work: Arc<Work>, seating: Arc<Seating>, id: PartitionId
     };
     let version: Arc<[Saved]> = seat.version(work.version.position).await.into();
     let (mut rounds, mut tasks) = (HashMap::<Vec<u8>, Arc<Notify>>::new(), JoinSet::new());
+    let mut pace = work.pace;
     loop {
         let order = tokio::select! {
             Some(order) = orders.recv() => order,
@@ -42,7 +44,9 @@ pub(super) async fn play(work: Arc<Work>, seating: Arc<Seating>, id: PartitionId
             Entry::Occupied(_) => {}
             Entry::Vacant(round) => {
                 let Some(progress) = ordered(&work, &order) else { continue };
-                let summing = Summing { work: work.clone(), seat: seat.clone(), progress };
+                let summing = Summing { work: work.clone(), seat: seat.clone(), progress, pace };
+                // The others begin any later round together with this member.
+                pace = Pace::InTurn;
                 tasks.spawn(summing.run(job.clone(), version.clone(), round.insert(Arc::default()).clone()));
             }
         }
@@ -62,6 +66,7 @@ struct Summing {
     work: Arc<Work>,
     seat: Arc<Seat>,
     progress: Progress,
+    pace: Pace,
 }
 
 impl Summing {
@@ -80,7 +85,8 @@ impl Summing {
             let duty = Duty::Chunk(self.seat.tenure.partition, index);
             let task = self.work.task(&self.progress, duty, &self.seat.committee, None);
             let running = self.work.tasks.stand_by(task, self.seat.place, chunk.clone());
-            tasks.spawn(async move { slot.fill(running, || ()).await });
+            let pace = self.pace;
+            tasks.spawn(async move { slot.fill(running, pace, || ()).await });
         }
         sum_each(&chunks, &slots, |slot| slot.is_empty()).await;
 
@@ -98,7 +104,7 @@ impl Summing {
 
     /// Offers the total to whichever committee is the home.
     async fn send(&self, total: SendTotal) {
-        let Self { work, seat, progress } = self;
+        let Self { work, seat, progress, .. } = self;
         loop {
             let home = work.committee(work.home);
             let task = work.task(progress, Duty::Transfer(seat.tenure.partition), &home, Some(&seat.committee));

@@ -9,7 +9,7 @@ use ledgerline_sharing::Digest;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use crate::tasks::{Report, Running};
+use crate::tasks::{Pace, Report, Running};
 
 /// How many of a task's results are kept: its first, and its latest ones.
 const KEPT: usize = 8;
@@ -54,12 +54,13 @@ impl<O> Slot<O> {
         async move { _ = results.changed().await }
     }
 
-    /// Keeps what a worker makes, for ever. Calls `lacking` when its own inputs should be made again.
-    pub async fn fill(&self, mut running: Running<O>, mut lacking: impl FnMut()) {
+    /// Keeps what a worker makes, for ever. `pace` is that at which it goes for its first result.
+    /// Calls `lacking` when its own inputs should be made again.
+    pub async fn fill(&self, mut running: Running<O>, pace: Pace, mut lacking: impl FnMut()) {
         let mut backoff = Backoff::default();
         loop {
             tokio::select! {
-                () = self.wanted.notified() => running.conduct(),
+                () = self.wanted.notified() => running.conduct_at(if self.is_empty() { pace } else { Pace::Behind }),
                 report = running.next() => match report {
                     Report::Done { name, output } => self.results.send_modify(|results| {
                         results.push_back((name, Arc::new(output)));
