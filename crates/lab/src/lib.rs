@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod fuzz;
+pub mod hostile;
 pub mod liar;
 pub mod rehearsal;
 pub mod sim;

@@ -2,7 +2,10 @@
 
 mod books;
 mod harness;
+mod hostile;
 mod local;
 mod log;
+mod saving;
 mod topping_up;
+mod trips;
 mod verdicts;

@@ -171,7 +171,41 @@ impl Contents {
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_query::Schema;
+    use ledgerline_sharing::vector::dot;
+    use ledgerline_sharing::{Prg, Seed};
+
     use super::*;
+
+    #[test]
+    fn every_row_of_the_flat_form_has_its_own_seal_and_the_tables_are_in_the_stored_form() {
+        let cities = (0..300).map(|city| format!("city-{city}")).collect();
+        let format = Format::new(&Schema::new(cities, vec!["app".into()]).unwrap());
+        let (mut coins, width) = (Prg::new(&Seed([1; 32])), format.trips().stored_width());
+        let key = coins.elements(SealKey::stored_len(width));
+        let (mut headers, mut trips, mut uploads) = (Vec::new(), Vec::new(), Vec::new());
+        for (runs, rows) in [(2, 12), (1, 4), (3, 20)] {
+            let header = coins.elements(runs * format.headers().upload_width());
+            let run = coins.elements(rows * format.trips().upload_width());
+            let unsealed = Unsealed::new(&format, (&header, &run));
+            let seals = unsealed.rows().map(|row| dot(row, &key[..width])).collect();
+            uploads.push((unsealed, seals));
+            headers.extend(header);
+            trips.extend(run);
+        }
+        let contents = Contents::new(&format, SealKey::from_stored(key.clone().into()).unwrap(), uploads);
+        let begins_with =
+            |table: &[Shares], stored: Vec<Vec<Fp>>| stored.iter().zip(table).all(|(a, b)| a[..] == b[..]);
+        assert!(begins_with(&contents.trips, format.trips().store(&trips)));
+        assert!(begins_with(&contents.logbooks, format.headers().store(&headers)));
+
+        let SealedTable { columns, .. } = SealedTable::from_flat(width, &contents.flatten());
+        assert_eq!(columns[0].len(), 36 + 6 * 3);
+        for row in 0..columns[0].len() {
+            let elements: Vec<_> = columns.iter().map(|column| column[row]).collect();
+            assert_eq!(dot(&elements[..width], &key[..width]), elements[width]);
+        }
+    }
 
     #[test]
     fn the_flat_form_loses_nothing_but_the_filling_of_the_last_strip() {

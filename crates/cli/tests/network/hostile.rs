@@ -1,0 +1,150 @@
+//! Drivers who skip the client's checks.
+
+use std::time::Duration;
+
+use ledgerline_client::Client;
+use ledgerline_client::saving::{Fate, Inquire, Introduce, Offer, Refusal};
+use ledgerline_client::wire::{self, Call};
+use ledgerline_committee::{Committee, SigningKey};
+use ledgerline_lab::hostile::{Cheat, Hostile};
+use ledgerline_ledger::{Enrolment, PartitionId};
+use ledgerline_query::Trip;
+use ledgerline_sharing::Seed;
+
+use crate::harness::{Cooperative, DEADLINE, in_time};
+use crate::trips::{UNGUARDED, totals};
+
+const N: usize = 4;
+
+/// An enrolled link to the one committee.
+struct Gateway<'a> {
+    network: &'a Cooperative,
+    client: Client,
+    committee: Committee,
+}
+
+impl<'a> Gateway<'a> {
+    async fn new(network: &'a Cooperative) -> Self {
+        let key = SigningKey::new(&Seed::fresh());
+        let client = Client::start(network.home().network().clone(), &key, None);
+        let current = in_time("a client is ready", client.ready()).await;
+        let committee = current.state.partition(PartitionId(0)).unwrap().committee.clone();
+        let gateway = Self { network, client, committee };
+        for seat in 0..N {
+            assert!(!gateway.call(seat, Introduce(gateway.enrol(&SigningKey::new(&Seed::fresh())))).await);
+            assert!(gateway.call(seat, Introduce(gateway.enrol(&key))).await);
+        }
+        gateway
+    }
+
+    fn enrol(&self, key: &SigningKey) -> Enrolment {
+        Enrolment::new(self.client.network(), &self.network.home().key("enrolment").unwrap(), key.public())
+    }
+
+    async fn call<C: Call>(&self, seat: usize, call: C) -> C::Reply {
+        let follower = self.client.follower();
+        let peer = follower.peer(&self.committee.members[seat].id).unwrap();
+        wire::call(follower.endpoint(), peer, call, DEADLINE).await.unwrap()
+    }
+
+    /// A new driver's upload.
+    fn upload(&self, trips: &[Trip], cheat: Cheat) -> Vec<Vec<Offer>> {
+        let (key, network) = (&SigningKey::new(&Seed::fresh()), self.client.network());
+        Hostile { network, committee: &self.committee, key, enrolment: self.enrol(key) }.upload(trips, cheat)
+    }
+
+    /// Offers an upload to the first so many seats, and returns their last answers.
+    async fn offer(&self, upload: &[Vec<Offer>], seats: usize) -> Vec<Fate> {
+        let mut fates = Vec::new();
+        for piece in upload {
+            fates.clear();
+            for (seat, offer) in piece[..seats].iter().enumerate() {
+                fates.push(self.call(seat, offer.clone()).await);
+            }
+        }
+        fates
+    }
+
+    /// The first word on an upload, other than that it waits, that t+1 members agree on. Like a real client, it offers
+    /// the upload again to those of `seats` that do not know it.
+    async fn verdict(&self, upload: &[Vec<Offer>], seats: usize) -> Fate {
+        let ask = async {
+            loop {
+                let mut fates = Vec::new();
+                for seat in 0..seats {
+                    fates.push(self.call(seat, Inquire(upload[0][0].manifest.clone())).await);
+                }
+                if fates.contains(&Fate::Unknown) {
+                    fates = self.offer(upload, seats).await;
+                }
+                fates.retain(|fate| !matches!(fate, Fate::Held | Fate::Unknown));
+                match fates
+                    .iter()
+                    .find(|&fate| fates.iter().filter(|&other| other == fate).count() > self.committee.t())
+                {
+                    Some(&fate) => break fate,
+                    None => tokio::time::sleep(Duration::from_millis(50)).await,
+                }
+            }
+        };
+        in_time("the committee decides", ask).await
+    }
+}
+
+fn trips(network: &Cooperative, count: u64) -> Vec<Trip> {
+    network.synthesize(count, 9).into_iter().map(|(_, trip)| trip).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_cheat_is_refused_with_its_reason_while_honest_drivers_are_saved() {
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}"));
+    let (gateway, honest) = (Gateway::new(&network).await, network.synthesize(5000, 1));
+    let load = network.begin("load", &honest);
+    for (count, cheat, refusal) in [
+        (5, Cheat::NonBits, Refusal::Invalid),
+        (5, Cheat::SecondCity, Refusal::Invalid),
+        (5, Cheat::DirtyPadding, Refusal::Invalid),
+        // Its last row is beyond what one test covers.
+        (12_001, Cheat::DirtyPadding, Refusal::Invalid),
+        (5, Cheat::InconsistentShares(2), Refusal::BadParcel),
+        (5, Cheat::Forged, Refusal::Forged),
+        (5, Cheat::SelfEnrolled, Refusal::NotEnrolled),
+        (5, Cheat::Short, Refusal::Misshapen),
+        (5, Cheat::Oversized, Refusal::TooLarge),
+    ] {
+        let upload = gateway.upload(&trips(&network, count), cheat);
+        assert_eq!(gateway.verdict(&upload, N).await, Fate::Refused(refusal), "{cheat:?}");
+    }
+    assert!(load.wait_with_output().unwrap().status.success());
+    assert_eq!(network.totals(), totals(&honest));
+    assert_eq!(network.run(&["verdicts"]).ok().len(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_that_is_replayed_or_moved_to_another_sequence_number_counts_once() {
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}"));
+    let gateway = Gateway::new(&network).await;
+    let mut upload = gateway.upload(&trips(&network, 5), Cheat::None);
+    assert_eq!(gateway.verdict(&upload, N).await, Fate::Spent { record: 0 });
+    gateway.offer(&upload, N).await;
+    upload[0].iter_mut().for_each(|offer| offer.manifest.sequence = 1);
+    assert_eq!(gateway.offer(&upload, N).await, [Fate::Refused(Refusal::Forged); N]);
+    upload[0].iter_mut().for_each(|offer| offer.dealing.manifest = offer.manifest.of_piece(0));
+    assert_eq!(gateway.offer(&upload, N).await, [Fate::Refused(Refusal::Forged); N]);
+
+    let honest = network.synthesize(1, 1);
+    network.load(&honest).ok();
+    assert_eq!(network.totals()[0][0], 6);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_that_only_some_members_get_is_saved_if_they_are_a_quorum_and_blocks_nobody() {
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}"));
+    let gateway = Gateway::new(&network).await;
+    let [too_few, just_enough] = [(); 2].map(|()| gateway.upload(&trips(&network, 5), Cheat::None));
+    gateway.offer(&too_few, 2).await;
+    gateway.offer(&just_enough, 3).await;
+    network.load(&network.synthesize(500, 1)).ok();
+    assert!(matches!(gateway.verdict(&just_enough, 3).await, Fate::Spent { .. }));
+    assert_eq!(network.totals()[0][0], 505);
+}

@@ -1,0 +1,118 @@
+//! A driver who skips the client's checks.
+
+use bytes::Bytes;
+use ledgerline_client::saving::{MAX_ROWS, Manifest, Offer, TAG_BYTES};
+use ledgerline_committee::{Committee, SigningKey, Upload};
+use ledgerline_ledger::{Enrolment, Network};
+use ledgerline_query::{Format, PRESENT, Trip};
+use ledgerline_sharing::dealing::{self, Dealing};
+use ledgerline_sharing::{Field, Fp, Prg, Seed};
+
+/// What is wrong with an upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cheat {
+    /// Nothing.
+    None,
+    /// The first trip counts twice: every one of its ones is a two.
+    NonBits,
+    /// The last row is padding, and has a bit set.
+    DirtyPadding,
+    /// The logbook is in two cities.
+    SecondCity,
+    /// The first so many seats get shares that are off the polynomial, under a commitment that lists their hashes.
+    InconsistentShares(usize),
+    /// It is signed by a key other than its driver's.
+    Forged,
+    /// The driver has enrolled itself.
+    SelfEnrolled,
+    /// It shares one element fewer than its manifest says.
+    Short,
+    /// Its manifest asks for more memory than any upload may have.
+    Oversized,
+}
+
+/// An enrolled driver with one logbook's worth of trips.
+pub struct Hostile<'a> {
+    /// The network.
+    pub network: &'a Network,
+    /// The driver's committee.
+    pub committee: &'a Committee,
+    /// Its key.
+    pub key: &'a SigningKey,
+    /// The cooperative's word for it.
+    pub enrolment: Enrolment,
+}
+
+impl Hostile<'_> {
+    /// The driver's first upload: for each piece, what each seat is to be offered.
+    pub fn upload(&self, trips: &[Trip], cheat: Cheat) -> Vec<Vec<Offer>> {
+        let (format, mut coins) = (Format::new(&self.network.charter().schema), Prg::new(&Seed::fresh()));
+        let (values, rows) = encode(&format, trips, cheat);
+        let tags = Bytes::from(vec![0; rows * TAG_BYTES]);
+        let mut manifest = Manifest {
+            driver: self.key.public(),
+            sequence: 0,
+            nonce: coins.bytes(),
+            runs: vec![rows as u32],
+            tags: Manifest::hash_tags(&tags),
+        };
+        let pieces = manifest.pieces(&format);
+        if cheat == Cheat::Oversized {
+            manifest.runs = vec![2 * MAX_ROWS as u32];
+        }
+        let enrolment = match cheat {
+            Cheat::SelfEnrolled => Enrolment::new(self.network, self.key, self.key.public()),
+            _ => self.enrolment,
+        };
+        let offers = |(piece, elements): (u32, std::ops::Range<usize>)| {
+            let values = &values[elements][usize::from(cheat == Cheat::Short)..];
+            let (dealing, parcels) = self.deal(&manifest, piece, values, cheat, &mut coins);
+            let (manifest, tags) = (manifest.clone(), if piece == 0 { tags.clone() } else { Bytes::new() });
+            let blank = Offer { enrolment, manifest, piece, tags, dealing, parcel: Bytes::new() };
+            parcels.into_iter().map(|parcel| Offer { parcel, ..blank.clone() }).collect()
+        };
+        (0..).zip(pieces).map(offers).collect()
+    }
+
+    fn deal(
+        &self,
+        manifest: &Manifest,
+        piece: u32,
+        values: &[Fp],
+        cheat: Cheat,
+        coins: &mut Prg,
+    ) -> (Upload, Vec<Bytes>) {
+        let (network, committee, label) = (self.network.id(), self.committee, manifest.of_piece(piece));
+        let context = Upload::context(&network, committee, &manifest.driver, &label);
+        let Dealing { mut commitment, mut parcels } = Dealing::new(&context, committee.n(), 0, values, coins);
+        if let Cheat::InconsistentShares(seats) = cheat {
+            let other = Dealing::new(&context, committee.n(), 0, values, coins);
+            parcels[..seats].clone_from_slice(&other.parcels[..seats]);
+            commitment.hashes[..seats].copy_from_slice(&other.commitment.hashes[..seats]);
+        }
+        let signer = if cheat == Cheat::Forged { &SigningKey::new(&coins.seed()) } else { self.key };
+        let signed = Upload { driver: manifest.driver, ..Upload::sign(&network, committee, signer, label, commitment) };
+        let encrypt = |(seat, parcel): (usize, &Bytes)| {
+            let key = committee.members[seat].epoch_key;
+            key.encrypt(&dealing::label(&context, seat), parcel, &coins.seed()).unwrap_or_default().into()
+        };
+        (signed, parcels.iter().enumerate().map(encrypt).collect())
+    }
+}
+
+/// The upload's vector, and how many rows it has.
+fn encode(format: &Format, trips: &[Trip], cheat: Cheat) -> (Vec<Fp>, usize) {
+    let mut header = format.encode_header(&trips[0].city).expect("the trips are valid");
+    let (mut rows, width) = (format.encode_run(trips).expect("the trips are valid"), format.trips().upload_width());
+    let count = rows.len() / width;
+    match cheat {
+        Cheat::NonBits => rows[..width].iter_mut().for_each(|bit| *bit += *bit),
+        Cheat::DirtyPadding => {
+            assert_eq!(rows[(count - 1) * width + PRESENT], Fp::ZERO, "the last row is not padding");
+            rows[count * width - 1] = Fp::ONE;
+        }
+        Cheat::SecondCity => *header.iter_mut().find(|bit| **bit == Fp::ZERO).expect("there is one city") = Fp::ONE,
+        _ => {}
+    }
+    ([header, rows].concat(), count)
+}
