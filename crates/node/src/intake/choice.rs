@@ -11,7 +11,7 @@ use ledgerline_committee::{Input, PublicKey};
 use ledgerline_ledger::Seats;
 use ledgerline_sharing::Digest;
 
-/// The most elements in a batch of more than one upload. A member needs about 64 bytes for each while it tests them.
+/// The most elements in a batch of more than one upload.
 pub(super) const BATCH_ELEMENTS: usize = 1 << 21;
 /// How long an upload may be on its way to the other members before it is a straggler.
 const RIPE: Duration = Duration::from_secs(1);

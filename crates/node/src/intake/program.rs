@@ -1,6 +1,6 @@
 //! What the committee computes for a batch: a seal key, each row's seal, and whether each upload is valid.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use ledgerline_committee::gadget::{Rules, validate};
@@ -15,6 +15,8 @@ use crate::seat::{Contents, Unsealed};
 
 /// The most uploads that a member offers at a roll call.
 const MOST_OFFERED: usize = 2048;
+/// The most elements under one test and its proof, which take about a hundred bytes of memory for each.
+const SLICE: usize = 1 << 19;
 
 /// Makes the partition's batch of this number.
 pub(super) struct Saving {
@@ -110,19 +112,24 @@ fn tables<'a>(format: &Format, pooled: &'a Pooled) -> (&'a [Fp], &'a [Fp]) {
     pooled.shares.split_at(pooled.papers.manifest.header_elements(format))
 }
 
-/// Opens whether each upload is valid. One that is larger than a batch is tested a batch's worth at a time.
+/// Opens whether each upload is valid, testing [`SLICE`] elements at a time.
 async fn test(cx: &mut Context, format: &Format, uploads: &[Arc<Pooled>]) -> Result<Vec<bool>, Halt> {
     let (header_rules, trip_rules) = (rules(format.headers()), rules(format.trips()));
-    let stride = BATCH_ELEMENTS / trip_rules.width * trip_rules.width;
-    let (mut first, mut later) = (Vec::new(), Vec::new());
-    for (index, (headers, trips)) in uploads.iter().map(|pooled| tables(format, pooled)).enumerate() {
-        let mut slices = trips.chunks(stride).map(|slice| (&trip_rules, slice));
-        first.push([(&header_rules, headers)].into_iter().chain(slices.next()).collect());
-        later.extend(slices.map(|slice| (index, vec![slice])));
+    let mut parts = VecDeque::new();
+    for (upload, (headers, trips)) in uploads.iter().map(|pooled| tables(format, pooled)).enumerate() {
+        for (rules, table) in [(&header_rules, headers), (&trip_rules, trips)] {
+            parts.extend(table.chunks(SLICE / rules.width * rules.width).map(|rows| (upload, rules, rows)));
+        }
     }
-    let mut verdicts = validate(cx, &first).await?;
-    for (index, slice) in later {
-        verdicts[index] = verdicts[index] && validate(cx, &[slice]).await?[0];
+    let mut verdicts = vec![true; uploads.len()];
+    while !parts.is_empty() {
+        let (mut owners, mut slice, mut room) = (Vec::new(), Vec::new(), SLICE);
+        while let Some((upload, rules, rows)) = parts.pop_front_if(|part| part.2.len() <= room) {
+            room -= rows.len();
+            owners.push(upload);
+            slice.push(vec![(rules, rows)]);
+        }
+        owners.into_iter().zip(validate(cx, &slice).await?).for_each(|(upload, valid)| verdicts[upload] &= valid);
     }
     Ok(verdicts)
 }
