@@ -48,6 +48,9 @@ pub struct Options {
     /// How many jobs of each kind
     #[arg(long, default_value = "5")]
     runs: NonZero<usize>,
+    /// The seconds between one job's answer and the next job. What the nodes use then is reported apart
+    #[arg(long, default_value_t = 3)]
+    pause: u64,
     /// Only these kinds of job
     #[arg(long, value_enum, value_delimiter = ',')]
     only: Vec<Kind>,
@@ -67,6 +70,8 @@ struct Sample {
     asked: Asked,
     done: Value,
     usage: Usage,
+    /// In the pause that followed.
+    after: Usage,
 }
 
 impl Report {
@@ -111,7 +116,8 @@ fn run_jobs(options: &Options, network: &Network, schema: &Schema) -> anyhow::Re
             let (lines, usage) = network.watch(|| network.run(&asked.arguments))?;
             let done = lines?.pop().filter(|line| line["event"] == "done").context("a job was not answered")?;
             eprintln!("{kind}, run {run}: {:.2} s", usage.seconds);
-            samples.push(Sample { asked, done, usage });
+            let after = network.watch(|| std::thread::sleep(Duration::from_secs(options.pause)))?.1;
+            samples.push(Sample { asked, done, usage, after });
         }
     }
     Ok((calm, samples))
