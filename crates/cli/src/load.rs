@@ -8,8 +8,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use clap::Args;
-use ledgerline_client::files;
 use ledgerline_client::saving::ContributeError;
+use ledgerline_client::{Holdup, files};
 use ledgerline_query::{Schema, TripError};
 use ledgerline_trips::{Problem, ReadError, Reader};
 use serde_json::json;
@@ -20,7 +20,7 @@ use crate::{Failure, Home, LoadError, Loaded, Loader, Options, Output, Progress}
 
 /// Without `--timeout`, the command gives up when nothing has been acknowledged for this long.
 const STALL: Duration = Duration::from_secs(300);
-const ADVICE: &str = "Is the network up? It is safe to send the file again: no trip counts twice";
+const ADVICE: &str = "It is safe to send the file again: no trip counts twice";
 
 #[derive(Args)]
 pub struct Load {
@@ -83,7 +83,8 @@ async fn send(options: &Options, home: &Home, loader: Loader, file: &Path, open:
     if let Some(error) = changed.get() {
         return Err(Failure::BadInput(format!("{} changed while it was sent: {error}", file.display())).into());
     }
-    Ok(tally.conclude(finished)?)
+    let holdup = if finished { None } else { Some(loader.client().holdup(None).await) };
+    Ok(tally.conclude(holdup)?)
 }
 
 /// Counts a file's rows, unless it is malformed.
@@ -155,7 +156,7 @@ impl Tally {
         self.output.record(&line);
     }
 
-    fn conclude(self, finished: bool) -> Result<(), Failure> {
+    fn conclude(self, holdup: Option<Holdup>) -> Result<(), Failure> {
         let Self { output, progress, rows, saved_rows, new_trips, saved, failed, failure } = self;
         drop(progress);
         let repeats = match saved_rows - new_trips {
@@ -163,8 +164,9 @@ impl Tally {
             repeats => format!(" {repeats} more had been sent before, and count once."),
         };
         output.say(format!("Saved {new_trips} trips. Contributions acknowledged: {saved}.{repeats}"));
-        if !finished {
-            return Err(Failure::Late(format!("gave up with {saved_rows} of {rows} trips acknowledged. {ADVICE}")));
+        if let Some(holdup) = holdup {
+            let tally = format!("{saved_rows} of {rows} trips acknowledged");
+            return Err(Failure::Late(format!("gave up with {tally}: {holdup}. {ADVICE}")));
         }
         let Some((refused, reason)) = failure else { return Ok(()) };
         let text = format!("{failed} of {} contributions not saved: {reason}", failed + saved);

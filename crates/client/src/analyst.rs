@@ -28,7 +28,7 @@ pub enum Refused {
     AtHome(String),
 }
 
-/// What an unfinished job seems to be waiting for.
+/// What an unfinished job or contribution seems to be waiting for.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum Holdup {
@@ -40,7 +40,7 @@ pub enum Holdup {
     Gap { contributed: usize, needed: usize, last: Position },
     #[error("only {answering} members of partition {partition} answer, and {needed} must")]
     Quorum { partition: PartitionId, answering: usize, needed: usize },
-    #[error("the job is still being worked on")]
+    #[error("it is still being worked on")]
     Working,
 }
 
@@ -101,7 +101,7 @@ impl Client {
         None
     }
 
-    /// Looks for the reason why a job, or a request that has not yet become one, is late.
+    /// Looks for the reason why a job is late, or else a contribution or a request that has not yet become a job.
     pub async fn holdup(&self, job: Option<JobId>) -> Holdup {
         const PATIENCE: Duration = Duration::from_millis(500);
         let current = self.replica().current();
