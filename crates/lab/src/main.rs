@@ -1,9 +1,12 @@
 //! The lab's commands.
 
+use std::ffi::OsString;
 use std::fmt::Display;
 use std::num::NonZero;
+use std::os::unix::process::CommandExt as _;
+use std::process;
 
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use clap::Parser;
 use ledgerline_lab::bench::{core, jobs};
 use ledgerline_lab::sweep::Sweep;
@@ -37,6 +40,13 @@ enum Command {
         /// The seed
         seed: u64,
     },
+    /// Contribute and ask while nodes fail, and check the clients' record against docs/promises.md
+    #[command(disable_help_flag = true)]
+    Soak {
+        /// The checker's options; `soak --help` lists them
+        #[arg(allow_hyphen_values = true)]
+        options: Vec<OsString>,
+    },
     /// Measure the figures of docs/performance.md: whole jobs on a real network, unless a part is named
     Bench {
         #[command(subcommand)]
@@ -66,6 +76,15 @@ fn print(report: &(impl Display + Serialize), json: bool) -> serde_json::Result<
     Ok(())
 }
 
+/// Becomes the checker, which is in Python so that it shares no code with what it checks. Returns only if it cannot.
+fn soak(options: &[OsString]) -> anyhow::Result<()> {
+    let python = concat!(env!("CARGO_MANIFEST_DIR"), "/../../checks/python");
+    let binary = std::env::current_exe()?.with_file_name("ledgerline");
+    let error =
+        process::Command::new(python).args(["-m", "checker", "soak", "--binary"]).arg(binary).args(options).exec();
+    Err(error).with_context(|| format!("cannot run {python}; the soak needs the source tree that built this program"))
+}
+
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Simulate { committee, seeds, from, threads } => {
@@ -79,6 +98,7 @@ fn main() -> anyhow::Result<()> {
             println!("{trial:?}");
             println!("{:?}", trial.run()?);
         }
+        Command::Soak { options } => soak(&options)?,
         Command::Bench { part: Some(BenchPart::Core(options)), json, .. } => {
             print(&core::Report::measure(&options)?, json)?
         }
