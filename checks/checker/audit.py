@@ -1,6 +1,7 @@
 """Checks a record against the promises. The names of violations are those of docs/promises.md."""
 
 import math
+import re
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -9,6 +10,8 @@ from . import questions
 from .clients import FINISH, WAIT, first_rows
 from .reference import Reference, Wrong
 from .trips import Trip
+
+CAUSE = re.compile("members of partition|council|disk is full")
 
 
 class Violation(NamedTuple):
@@ -115,7 +118,7 @@ class Audit:
                 self.violate("progress", run["at"], story)
             elif not ended:
                 self.report.counts["commands that waited or were refused"] += 1
-                if run["expected"] == WAIT and not any(line.get("reason") or line.get("error") for line in lines):
+                if run["expected"] == WAIT and not CAUSE.search(run["stderr"]):
                     self.violate("reasons", run["at"], story)
 
     def check_versions(self):

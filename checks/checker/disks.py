@@ -33,7 +33,7 @@ def move_to_small_disk(folder):
 
 def move_back(folder):
     aside = shutil.copytree(folder, folder.with_suffix(".aside"))
-    subprocess.run(["umount", folder], check=True)
+    subprocess.run(["umount", "--lazy", folder], check=True)
     aside.replace(folder)
 
 

@@ -17,7 +17,7 @@ from . import leaks, trips
 PATIENCE = 180
 
 # Stops the nodes and drops any small disks when its input closes, which also happens if the checker is killed.
-JANITOR = 'read _; "$0" local down "$1"; for data in "$1"/nodes/*/data; do mountpoint "$data" && umount "$data"; done'
+JANITOR = 'read _; "$0" local down "$1"; for data in "$1"/nodes/*/data; do mountpoint "$data" && umount -l "$data"; done'
 
 
 @dataclass

@@ -3,10 +3,10 @@
 import itertools
 import shutil
 import time
-from contextlib import contextmanager
+from concurrent.futures import ThreadPoolExecutor
 
 from . import leaks, questions, trips
-from .clients import WAIT
+from .clients import EITHER, WAIT
 from .network import eventually
 
 
@@ -55,18 +55,17 @@ class Stage:
         if not (self.clients.load(self.contributions(12)) and self.clients.ask(questions.CENSUS)):
             raise Stuck
 
-    @contextmanager
-    def standstill(self):
-        """Says that no contribution can be saved in this block, unless epochs turn and seat others."""
-        began = self.record.now()
-        yield
-        if not self.network.settings.epoch:
-            self.record.add("standstill", began=began)
-
     def demand_reasons(self):
-        with self.standstill():
-            self.clients.load(self.contributions(12), expected=WAIT, timeout=2)
-            self.clients.ask(questions.CENSUS, expected=WAIT, timeout=2)
+        """For when too many are down. If epochs turn, others may be seated meanwhile, and then work may go on."""
+        began, fixed = self.record.now(), not self.network.settings.epoch
+        # A client takes a log that has been still for three seconds as stopped.
+        how = {"expected": WAIT if fixed else EITHER, "timeout": 4}
+        with ThreadPoolExecutor() as pool:
+            asking = pool.submit(self.clients.ask, questions.CENSUS, **how)
+            self.clients.load(self.contributions(12), **how)
+            asking.result()
+        if fixed:
+            self.record.add("standstill", began=began)
 
     def demand_holders(self):
         """Each partition must be seen with n holders. Under load that need not be at the same moment."""
