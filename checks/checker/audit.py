@@ -154,7 +154,9 @@ class Audit:
                 if version is None:
                     raise Wrong(f"it was not admitted: {outcome}")
                 counts.update(reference.check(question, version, outcome))
-                counts.update({"jobs checked": 1, "jobs on an old version": job["version"] is not None})
+                counts["jobs checked"] += 1
+                if job["version"] is not None:
+                    counts["jobs collected later" if job.get("collects") else "jobs on an old version"] += 1
             except Wrong as wrong:
                 promise = "durability" if question == questions.CENSUS else "exactness"
                 self.violate(promise, job["at"], f"{question.arguments()} at version {version}: {wrong}")
@@ -162,6 +164,11 @@ class Audit:
     def check_observations(self):
         self.report.counts.update(f"faults: {fault['name']}" for fault in self.entries["fault"])
         self.report.counts.update({"bytes searched": sum(entry["searched"] for entry in self.entries["leak"])})
+        for status in self.entries["status"]:
+            handoffs = [partition["handoffs"] for partition in status["partitions"]]
+            self.report.counts.update({"partitions": len(handoffs), "handoffs": sum(handoffs)})
+            if self.entries["charter"][0]["epoch"] and min(handoffs) == 0:
+                self.violate("handoffs", status["at"], "epochs turned, and a partition was never handed over")
         promises = {"holders": "holders", "verdicts": "innocence", "crash": "commands", "leak": "secrecy"}
         for kind, promise in promises.items():
             for entry in self.entries[kind]:

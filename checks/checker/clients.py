@@ -48,7 +48,8 @@ class Clients:
         """Returns whether the job came to an end. Given `job`, it waits for that one's result and asks nothing."""
         pinned = [] if version is None else [f"--version={version}"]
         run = self._run(["result", job] if job else question.arguments() + pinned, **how)
-        self.record.add("job", question=questions.encode(question), version=version, expected=expected, **run)
+        asked = {"question": questions.encode(question), "version": version, "collects": job}
+        self.record.add("job", expected=expected, **asked, **run)
         events = {line.get("event"): line for _, line in run["lines"]}
         ended = "done" in events or "refused" in events
         with self._lock:

@@ -6,10 +6,10 @@ import subprocess
 from contextlib import contextmanager
 
 
-def rot(folder, rng):
-    """Flips a bit in, cuts short or deletes a few files in each part of the folder. Returns what it did."""
+def rot(folder, rng, spared):
+    """Flips a bit in, cuts short or deletes two files in each part of the folder. Returns what it did."""
     done = []
-    for part in sorted(path for path in folder.iterdir() if path.is_dir()):
+    for part in sorted(path for path in folder.iterdir() if path.is_dir() and path.name not in spared):
         files = sorted(path for path in part.rglob("*") if path.is_file() and path.stat().st_size)
         for path in rng.sample(files, min(2, len(files))):
             content, how = bytearray(path.read_bytes()), rng.choice(["flip", "flip", "cut", "delete"])

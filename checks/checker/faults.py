@@ -12,6 +12,8 @@ from .clients import WAIT
 MENU = {}
 NEEDS_EPOCHS = {"replace"}
 NEEDS_ROOT = {"fill-t-disks", "fill-too-many-disks"}
+# The system does not yet survive this one, so `make check` gives it a run of its own. See docs/reliability.md.
+KNOWN_TO_FAIL = {"rot-council"}
 
 
 def fault(strike):
@@ -21,7 +23,7 @@ def fault(strike):
 
 def menu(settings):
     """The faults that strike unless others are asked for."""
-    left_out = NEEDS_ROOT | (set() if settings.epoch else NEEDS_EPOCHS)
+    left_out = NEEDS_ROOT | KNOWN_TO_FAIL | (set() if settings.epoch else NEEDS_EPOCHS)
     return [name for name in MENU if name not in left_out]
 
 
@@ -97,13 +99,13 @@ def kill_while_recovering(stage):
         stage.linger(1)
 
 
-def losers(stage):
+def losers(stage, among=None):
     """Nodes that may lose their disks.
 
     Nothing public says when a council member has its share of the key back, and the log is lost with f+1 of those
     shares. So no more than f of the council lose their disks in a whole run, though those may do so again and again.
     """
-    victims = stage.tolerable(ailing=stage.forgetful)
+    victims = stage.tolerable(among, ailing=stage.forgetful)
     stage.forgetful |= victims
     return victims
 
@@ -111,7 +113,8 @@ def losers(stage):
 def demand_recovery(stage, victims):
     """With t others down, a job needs the victims' shares. So this does not take the word of `status` for it."""
     stage.demand_holders()
-    with killed(stage, stage.tolerable(among=stage.alive() - victims, ailing=victims)):
+    others = set.union(*stage.network.seats()[0]) - victims
+    with killed(stage, stage.tolerable(among=others, ailing=victims)):
         stage.demand_progress()
     stage.demand_holders()
 
@@ -138,12 +141,22 @@ def roll_back(stage):
     demand_recovery(stage, set(backups))
 
 
+def spoil(stage, victims, spared):
+    with killed(stage, victims):
+        for node in sorted(victims):
+            files = disks.rot(stage.network.data(node), stage.rng, spared)
+            stage.record.add("strike", how="rot", nodes=[node], files=files)
+    demand_recovery(stage, victims)
+
+
 @fault
 def rot(stage):
-    with killed(stage, victims := losers(stage)):
-        for node in sorted(victims):
-            stage.record.add("strike", how="rot", nodes=[node], files=disks.rot(stage.network.data(node), stage.rng))
-    demand_recovery(stage, victims)
+    spoil(stage, losers(stage), spared={"council"})
+
+
+@fault
+def rot_council(stage):
+    spoil(stage, losers(stage, among=stage.network.seats()[1]), spared=set())
 
 
 @contextmanager

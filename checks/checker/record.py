@@ -8,6 +8,7 @@
 | standstill | a time in which no contribution could reach 2t+1 members and the log |
 | holders | the partitions that did not return to n holders in time |
 | verdicts, crash, leak | what was found |
+| status | the network's state at the end |
 """
 
 import json

@@ -33,7 +33,7 @@ class Stage:
         limits.append((council, (len(council) - 1) // 3, self.network.down | ailing))
         if self.network.settings.epoch:  # The next draw may seat all of the victims together.
             limits.append((set(self.network.nodes()), self.network.t, set()))
-        candidates = sorted(set.union(*committees) & (self.alive() if among is None else among))
+        candidates = sorted(self.alive() & (set.union(*committees) if among is None else among))
         victims = set()
         for node in self.rng.sample(candidates, len(candidates)):
             if all(len(body & (victims | gone | {node})) <= most for body, most, gone in limits if node in body):
