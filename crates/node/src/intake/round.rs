@@ -17,13 +17,13 @@ use super::desk::Desk;
 use super::program::{Saving, Tested};
 use crate::blocking;
 use crate::seat::{Bid, Seat};
-use crate::tasks::{Report, Running, Tasks};
+use crate::tasks::{Pace, Report, Running, Tasks};
 
 /// How long after an upload comes the conductor is told, so that one message tells of many.
 const GATHER: Duration = Duration::from_millis(10);
 /// How often a member with work in hand repeats what may have been lost.
 const BEAT: Duration = Duration::from_millis(500);
-/// How long a signed batch may lack its quorum before another is made.
+/// How long the first signed batch may lack its quorum before another is made.
 const RETRY: Duration = Duration::from_secs(5);
 /// How long a member goes on with an attempt whose batch the log has taken without it.
 const LATE: Duration = Duration::from_secs(10);
@@ -52,8 +52,10 @@ struct Round {
     running: Running<Tested>,
     /// Whether the worker has been told to conduct, and has had no result since.
     conducting: bool,
-    /// It is not told again before this.
-    rests_until: Instant,
+    /// When the first result came or, once there is one, the first batch was signed.
+    first_result: Option<Instant>,
+    /// How many members come before this one when results lead to no batch.
+    turn: u32,
     ballots: VecDeque<Ballot>,
     submitting: JoinSet<()>,
 }
@@ -68,8 +70,8 @@ impl Round {
         let work = Digest::of("saving a batch", &(seat.tenure.partition, number, previous));
         let task = Task { network: seat.node.network().id(), work, committee: seat.committee.clone(), senders: None };
         let running = tasks.stand_by(Arc::new(task), seat.place, Saving { desk: desk.clone(), number });
-        let (ballots, submitting) = (VecDeque::new(), JoinSet::new());
-        Self { desk, number, previous, running, conducting: false, rests_until: Instant::now(), ballots, submitting }
+        let (ballots, submitting, turn) = (VecDeque::new(), JoinSet::new(), tasks.turn(&seat.committee, &work));
+        Self { desk, number, previous, running, conducting: false, first_result: None, turn, ballots, submitting }
     }
 
     /// Returns the sharing that the log takes for this number. If all that this member meant to save is gone before that, it
@@ -109,11 +111,15 @@ impl Round {
     }
 
     /// Tells conductors what this member now holds, and conducts in its turn if there is anything to save.
+    ///
+    /// Each result sends a worker to the back of the line. So when results go on leading to no batch, members stop waiting
+    /// for their turns, one by one, or a lying conductor could keep the task by choosing invalid uploads for ever.
     fn offer(&mut self) {
-        let wanted = Instant::now() >= self.rests_until && !self.ballots.iter().any(Ballot::has_quorum);
+        let in_vain = self.first_result.map_or(Duration::ZERO, |first| first.elapsed());
+        let wanted = (self.ballots.is_empty() || in_vain >= RETRY) && !self.ballots.iter().any(Ballot::has_quorum);
         if wanted && !self.conducting && self.desk.pool.borrow().on_offer().next().is_some() {
             self.conducting = true;
-            self.running.conduct();
+            self.running.conduct_at(if in_vain >= RETRY * (self.turn + 1) { Pace::Behind } else { Pace::InTurn });
         }
         self.running.refresh();
     }
@@ -121,15 +127,18 @@ impl Round {
     async fn hear(&mut self, report: Report<Tested>) {
         let Report::Done { name, output } = report else { return };
         self.conducting = false;
+        self.first_result.get_or_insert_with(Instant::now);
         let members = output.members.clone();
         if let Some(uploads) = stage(&self.desk, self.number, name, output).await {
             let seat = &self.desk.seat;
             let (partition, number, previous) = (seat.tenure.partition, self.number, self.previous);
             let ballot = Ballot::sign(seat, Batch { partition, number, previous, sharing: name, uploads }, members);
             ballot.announce(seat);
+            if self.ballots.is_empty() {
+                self.first_result = Some(Instant::now());
+            }
             self.ballots.truncate(RIVALS - 1);
             self.ballots.push_front(ballot);
-            self.rests_until = Instant::now() + RETRY;
             self.count();
         }
         self.offer();
