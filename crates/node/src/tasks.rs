@@ -59,7 +59,7 @@ pub(crate) enum Report<O> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Pace {
     InTurn,
-    /// At once, because it is catching up with others who are done.
+    /// At once, because it is catching up with others who are done, or turns have led nowhere.
     Behind,
 }
 

@@ -115,7 +115,7 @@ impl Desk {
         let (seat, network) = (&self.seat, self.seat.node.network());
         if enrolment.driver != manifest.driver || enrolment.verify(network).is_err() {
             return Err(Refusal::NotEnrolled);
-        } else if manifest.rows() > MAX_ROWS {
+        } else if manifest.rows() > MAX_ROWS || manifest.elements(&seat.format) > LARGE_ROOM {
             return Err(Refusal::TooLarge);
         } else if (dealing.driver, dealing.manifest) != (manifest.driver, manifest.of_piece(piece)) {
             return Err(Refusal::Forged);
