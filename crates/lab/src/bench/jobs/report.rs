@@ -24,11 +24,19 @@ pub struct Report {
     most_node_memory_bytes: u64,
 }
 
-/// One kind of job. The costs are all that the nodes used while it ran, over the trips first loaded.
+/// One kind of job.
 #[derive(Serialize)]
 struct Line {
     kind: Kind,
     wait_seconds: Spread,
+    during: Cost,
+    /// In the pause after it.
+    after: Cost,
+}
+
+/// All that the nodes used, over the trips first loaded.
+#[derive(Serialize)]
+struct Cost {
     cpu_us_a_trip: Spread,
     bytes_a_trip: Spread,
 }
@@ -63,15 +71,18 @@ impl Report {
         most_node_memory_bytes: u64,
     ) -> Self {
         let line = |kind| {
-            let spread = |figure: &dyn Fn(Usage) -> f64| {
-                Spread::of(samples.iter().filter(|s| s.asked.kind == kind).map(|s| figure(s.usage)))
+            let spread = |figure: &dyn Fn(&Sample) -> f64| {
+                Spread::of(samples.iter().filter(|s| s.asked.kind == kind).map(figure))
             };
-            Some(Line {
-                kind,
-                wait_seconds: spread(&|usage| usage.seconds)?,
-                cpu_us_a_trip: spread(&|usage| usage.cpu_seconds * 1e6 / options.rows as f64)?,
-                bytes_a_trip: spread(&|usage| usage.bytes as f64 / options.rows as f64)?,
-            })
+            let cost = |of: fn(&Sample) -> Usage| {
+                let us_a_trip = spread(&|sample| of(sample).cpu_seconds * 1e6 / options.rows as f64)?;
+                Some(Cost {
+                    cpu_us_a_trip: us_a_trip,
+                    bytes_a_trip: spread(&|sample| of(sample).bytes as f64 / options.rows as f64)?,
+                })
+            };
+            let wait_seconds = spread(&|sample| sample.usage.seconds)?;
+            Some(Line { kind, wait_seconds, during: cost(|sample| sample.usage)?, after: cost(|sample| sample.after)? })
         };
         let (jobs, cores) = (
             Kind::ALL.into_iter().filter_map(line).collect(),
@@ -105,20 +116,27 @@ impl fmt::Display for Report {
         }
         writeln!(
             f,
-            "Every answer was checked. CPU and bytes are medians, and include the log and the contributions.\n"
+            "Every answer was checked. CPU and bytes are medians a trip, and include the log and the contributions.\n"
         )?;
         writeln!(
             f,
-            "{:20}{:>6}{:>9}{:>9}{:>9}{:>15}{:>14}",
-            "job", "runs", "least s", "median s", "p95 s", "CPU µs a trip", "bytes a trip"
+            "{:26}{:>27}{:>18}{:>22}",
+            "",
+            "wait, in seconds",
+            "during the job",
+            format!("in the {} s after", self.options.pause)
         )?;
-        self.jobs.iter().try_for_each(|Line { kind, wait_seconds: wait, cpu_us_a_trip: cpu, bytes_a_trip: bytes }| {
-            let Spread { samples, least, median, p95, .. } = wait;
-            writeln!(
-                f,
-                "{kind:20}{samples:>6}{least:>9.2}{median:>9.2}{p95:>9.2}{:>15.1}{:>14.0}",
-                cpu.median, bytes.median
-            )
-        })
+        writeln!(
+            f,
+            "{:20}{:>6}{:>9}{:>9}{:>9}{:>9}{:>9}{:>13}{:>9}",
+            "job", "runs", "least", "median", "p95", "CPU µs", "bytes", "CPU µs", "bytes"
+        )?;
+        self.jobs.iter().try_for_each(
+            |Line { kind, wait_seconds: Spread { samples, least, median, p95, .. }, during, after }| {
+                let [during, after] = [during, after]
+                    .map(|cost| format!("{:>9.1}{:>9.0}", cost.cpu_us_a_trip.median, cost.bytes_a_trip.median));
+                writeln!(f, "{kind:20}{samples:>6}{least:>9.2}{median:>9.2}{p95:>9.2}{during}    {after}")
+            },
+        )
     }
 }
