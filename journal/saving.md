@@ -1,7 +1,7 @@
 # Saving: batches, and what goes in them
 
 All figures are from a shared 32-core machine with a load average of 40 to 190, in the optimised test profile, with
-13-member committees and 512 cities. CPU times are steadier than waits.
+13-member committees unless it says otherwise. CPU times are steadier than waits.
 
 ## A batch stands alone
 
@@ -42,6 +42,16 @@ won. Each slice is also about fifteen more round trips, which a network with rea
 
 The client deals from a seed, a piece at a time, and deals again if a member asks again. Keeping the parcels of 30,000 trips
 would have taken about 900 MB (an estimate).
+
+With one heap for the whole node, 200,000 trips from 9,946 drivers went into 60 nodes (four partitions) in 31 s, at a load
+average of 109. The nodes took 295 s of CPU and the client 61 s. The largest node peaked at 134 MB, and the client at 578 MB.
+
+## A full disk
+
+Tried by hand, with four nodes on one small tmpfs. With 5 MB free, contributions were refused with "the disk is full", and a
+query was answered. With none, every node died, since all sat on the council, whose engine panics when it cannot write its
+journal, and the load timed out. After making room and restarting them, the count was as before, and the file then loaded.
+The reserve keeps uploads from causing that, but not other programs.
 
 ## With members down
 
