@@ -11,6 +11,7 @@ pub mod local;
 mod node;
 mod output;
 mod progress;
+mod recheck;
 mod status;
 mod synth;
 
@@ -75,6 +76,8 @@ enum Command {
     Status,
     /// List the nodes that were caught lying
     Verdicts,
+    /// Check the evidence behind a verdict for yourself
+    Recheck(recheck::Command),
     /// Make up believable trips
     Synth(synth::Command),
 }
@@ -109,6 +112,7 @@ impl Command {
             Self::Load(command) => command.run(options).await,
             Self::Status => status::status(options).await,
             Self::Verdicts => status::verdicts(options).await,
+            Self::Recheck(command) => command.run(options).await,
             Self::Synth(command) => command.run(options),
         }
     }

@@ -1,11 +1,13 @@
 //! All that a node can be told or asked, by another node or by a client.
 
+use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use ledgerline_committee::Signature;
 use ledgerline_committee::message::Envelope;
+use ledgerline_committee::{Signature, Verdict};
 use ledgerline_council::CertifiedBlock;
 use ledgerline_ledger::{CertifiedSnapshot, Entry, History, PartitionId, Position, Proved, Tip};
 use ledgerline_net::{CallError, Endpoint, Peer};
@@ -74,6 +76,7 @@ calls! {
     Follow => Update,
     Records => Vec<Proved>,
     Probe => Health,
+    Judge => Option<Signature>,
     Introduce => bool,
     Offer => Fate,
     Inquire => Fate,
@@ -120,6 +123,17 @@ pub struct Records {
     pub limit: u32,
     /// The history's length in the caller's state, against which they are to be proved.
     pub of: u64,
+}
+
+/// Asks a juror to check evidence that is too long for the log, and to sign its [`ledgerline_ledger::Finding`].
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Judge(pub Arc<Verdict>);
+
+/// The evidence holds a liar's shares, which do not print.
+impl fmt::Debug for Judge {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Judge").finish_non_exhaustive()
+    }
 }
 
 /// Asks how a node is doing.

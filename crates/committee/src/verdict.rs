@@ -100,6 +100,16 @@ pub enum Evidence {
 }
 
 impl Evidence {
+    /// The length of the dealing that a judge has to go through, which a seed can make far longer than the evidence.
+    pub fn dealing_len(&self) -> usize {
+        match self {
+            Self::BadParcel { note, .. } | Self::FalseComplaint { note, .. } => {
+                note.commitment().map_or(0, |commitment| commitment.len as usize)
+            }
+            Self::TwoVersions(_) | Self::WrongOpening { .. } | Self::FailedCheck { .. } => 0,
+        }
+    }
+
     /// Whether some honest member may be unable to go on. Each member finds a failed check for itself.
     pub(crate) fn spoils_attempt(&self) -> bool {
         matches!(self, Self::TwoVersions(_) | Self::BadParcel { .. })

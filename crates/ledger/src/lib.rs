@@ -38,4 +38,4 @@ pub use roster::{Contact, Enrolment, Node, Role, Roster, Vouch};
 pub use signed::{Attested, Signed, Statement};
 pub use snapshot::{CertifiedSnapshot, Checkpoint, Snapshot, SnapshotError, Tip};
 pub use state::{Accepted, State};
-pub use verdict::{Accusation, Named};
+pub use verdict::{Accusation, Finding, Named};

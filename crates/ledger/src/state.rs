@@ -224,7 +224,7 @@ impl State {
     }
 
     fn name(&mut self, network: &Network, accusation: &Accusation) -> Result<Filing, Rejection> {
-        let (node, offence) = accusation.judge(network, &self.roster)?;
+        let (node, offence) = accusation.judge(network, self)?;
         if self.verdicts.iter().any(|named| (named.node, named.offence) == (node, offence)) {
             return Err(Rejection::Repeated);
         }

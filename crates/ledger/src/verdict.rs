@@ -1,30 +1,111 @@
-//! Naming nodes that lied.
+//! Naming nodes that lied. Evidence that is cheap to check goes in the log whole; for the rest, a jury signs.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_committee::{Offence, PublicKey, Verdict};
+use ledgerline_committee::{Committee, Offence, PublicKey, Signature, Verdict};
 use ledgerline_sharing::Digest;
 
-use crate::{Network, Position, Rejection, Roster};
+use crate::{Network, Position, Rejection, State, Statement};
 
-/// A [`Verdict`] as the log carries it. Its evidence speaks for itself, so anybody may post it.
+/// Why the log should name a node.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Accusation(pub Arc<Verdict>);
+pub enum Accusation {
+    /// Evidence, which speaks for itself, so anybody may post it. It must [be short](Accusation::is_short).
+    Proved(Arc<Verdict>),
+    /// The word of t+1 of the culprit's [jury](State::jury), each of whom checked the evidence.
+    Sworn {
+        /// What they found.
+        finding: Finding,
+        /// Their signatures on that.
+        jurors: BTreeMap<PublicKey, Signature>,
+    },
+}
+
+/// What some evidence shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Finding {
+    /// Who lied.
+    pub culprit: PublicKey,
+    /// How.
+    pub offence: Offence,
+    /// The hash of the [`Verdict`].
+    pub evidence: Digest,
+}
+
+impl Statement for Finding {
+    const DOMAIN: &'static str = "finding";
+}
+
+impl Finding {
+    /// Checks evidence of any length.
+    pub fn of(network: &Network, verdict: &Verdict) -> Option<Self> {
+        let task = &verdict.task;
+        let sizes = [task.committee.n(), task.source().n()];
+        let ours = task.network == network.id() && sizes == [network.parameters().committee_size as usize; 2];
+        let (culprit, offence) = ours.then(|| verdict.check())??;
+        Some(Self { culprit, offence, evidence: Digest::of("evidence", verdict) })
+    }
+}
 
 impl Accusation {
-    /// The cheap checks come first, since strangers can make a gateway do this.
-    pub(crate) fn judge(&self, network: &Network, roster: &Roster) -> Result<(PublicKey, Offence), Rejection> {
-        let accused = self.0.task.member(self.0.culprit).and_then(|member| roster.node(&member.id));
-        if self.0.task.network != network.id() || accused.is_none() {
-            return Err(Rejection::NotProved);
+    /// Leaves room in an entry.
+    const MOST_BYTES: usize = 1000 << 10;
+    /// A seed of 32 bytes stands for a whole parcel. This many elements cost about as much as a few signatures.
+    const LONGEST_DEALING: usize = 1 << 16;
+
+    /// Whether the log takes this evidence itself. Every follower checks what the log carries, true or false.
+    pub fn is_short(verdict: &Verdict) -> bool {
+        verdict.evidence.dealing_len() <= Self::LONGEST_DEALING
+            && borsh::object_length(verdict).is_ok_and(|length| length <= Self::MOST_BYTES)
+    }
+
+    /// Checks all that needs no state: the evidence, or else that each signature is genuine.
+    pub fn check(&self, network: &Network) -> Result<Finding, Rejection> {
+        match self {
+            Self::Proved(verdict) if !Self::is_short(verdict) => Err(Rejection::TooLarge),
+            Self::Proved(verdict) => Finding::of(network, verdict).ok_or(Rejection::NotProved),
+            Self::Sworn { finding, jurors } => {
+                let (given, needed) = (jurors.len(), network.parameters().committee_size as usize / 3 + 1);
+                if given < needed {
+                    return Err(Rejection::TooFewSignatures { given, needed });
+                }
+                let digest = finding.digest(network);
+                let genuine = jurors.iter().all(|(juror, signature)| juror.signed(&digest, signature));
+                genuine.then_some(*finding).ok_or(Rejection::BadSignature)
+            }
         }
-        self.0.check().ok_or(Rejection::NotProved)
+    }
+
+    /// The cheap checks come first, since strangers can make a gateway do this.
+    pub(crate) fn judge(&self, network: &Network, state: &State) -> Result<(PublicKey, Offence), Rejection> {
+        let accused = match self {
+            Self::Proved(verdict) => verdict.task.member(verdict.culprit).map(|member| member.id),
+            Self::Sworn { finding, .. } => Some(finding.culprit),
+        };
+        let accused = accused.filter(|id| state.roster().node(id).is_some()).ok_or(Rejection::NotProved)?;
+        if let Self::Sworn { jurors, .. } = self {
+            let jury = state.jury(&accused)?;
+            jurors.keys().try_for_each(|juror| jury.seat_of(juror).map(drop).ok_or(Rejection::NotAMember))?;
+        }
+        self.check(network).map(|finding| (finding.culprit, finding.offence))
     }
 
     fn digest(&self) -> Digest {
         Digest::of("accusation", self)
+    }
+}
+
+impl State {
+    /// Those whose word the log takes against a node: the committee that it sits on now, or else one that its name picks.
+    ///
+    /// Evidence can be checked by anybody at any time, so a jury need not have seen the lie, and no past committee has to
+    /// be remembered. A committee with too many liars can slander no member of another.
+    pub fn jury(&self, node: &PublicKey) -> Result<&Committee, Rejection> {
+        let own = self.partitions().find(|partition| partition.committee.seat_of(node).is_some());
+        Ok(&own.map_or_else(|| self.partition_of(node), Ok)?.committee)
     }
 }
 
@@ -54,6 +135,6 @@ pub struct Named {
     pub position: Position,
     /// The epoch at that position.
     pub epoch: u64,
-    /// The index of the evidence in the public history.
+    /// The index of the accusation in the public history.
     pub record: u64,
 }

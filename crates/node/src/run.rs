@@ -81,6 +81,7 @@ pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
     tasks.spawn(seating.clone().run());
     tasks.spawn(parts.tasks.clone().attend());
     tasks.spawn(parts.tasks.clone().tidy());
+    tasks.spawn(parts.tasks.court.clone().reopen());
     tasks.spawn(parts.jobs.clone().run());
     tasks.spawn(parts.intake.clone().run(parts.tasks.clone()));
     tasks.spawn(parts.keeping.clone().run(seating.clone()));

@@ -7,12 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_client::wire::Message;
 use ledgerline_committee::message::Envelope;
-use ledgerline_committee::{Bench, Committee, Conduct, Event, Host, Place, Program, PublicKey, Task, Verdict, Worker};
-use ledgerline_ledger::{Accusation, Entry, Rejection, Snapshot};
+use ledgerline_committee::{Bench, Committee, Conduct, Event, Host, Place, Program, PublicKey, Task, Worker};
+use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::{Digest, Seed};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::court::Court;
 use crate::{Node, NodeError, blocking, lock, memory};
 
 /// A few slow round trips. It decides only how soon a silent member is worked around.
@@ -28,6 +29,8 @@ const REPORTS: usize = 16;
 
 /// The node's workers.
 pub(crate) struct Tasks {
+    /// Where their verdicts go.
+    pub court: Arc<Court>,
     node: Arc<Node>,
     host: Host,
     routes: Mutex<HashMap<(Digest, Place), Arc<Route>>>,
@@ -98,7 +101,7 @@ impl<O> Running<O> {
 impl Tasks {
     pub fn new(node: Arc<Node>, conduct: Arc<dyn Conduct>) -> Arc<Self> {
         let host = Host { keys: node.keys().clone(), bench: Bench::default(), conduct, timeout: TIMEOUT };
-        Arc::new(Self { node, host, routes: Mutex::default(), worked: Notify::new() })
+        Arc::new(Self { court: Court::new(node.clone()), node, host, routes: Mutex::default(), worked: Notify::new() })
     }
 
     /// The node's opinion of the others.
@@ -179,19 +182,6 @@ impl Tasks {
             blocking(memory::give_back).await;
         }
     }
-
-    /// Puts a verdict in the log, unless somebody earlier in turn has by then.
-    async fn accuse(self: Arc<Self>, verdict: Arc<Verdict>) {
-        let Some(&culprit) = verdict.task.member(verdict.culprit) else { return };
-        tracing::warn!(node = %culprit.id, "caught a liar");
-        sleep(TIMEOUT * self.turn(&verdict.task.committee, &verdict.task.work)).await;
-        if self.node.replica().current().state.verdicts().iter().all(|named| named.node != culprit.id) {
-            match self.node.submit(&Entry::Verdict(Accusation(verdict))).await {
-                Ok(_) | Err(Rejection::Repeated) => {}
-                Err(rejection) => tracing::error!(node = %culprit.id, %rejection, "the log refused a verdict"),
-            }
-        }
-    }
 }
 
 struct Driver<P: Program> {
@@ -267,7 +257,7 @@ impl<P: Program> Driver<P> {
             match event {
                 Event::Send(to, envelope) if to == tasks.node.id() => tasks.deliver(to, envelope, Bytes::new()),
                 Event::Send(to, envelope) => tasks.node.send(&to, &Message::Task(envelope)),
-                Event::Verdict(verdict) => drop(tokio::spawn(tasks.clone().accuse(verdict.into()))),
+                Event::Verdict(verdict) => tasks.court.accuse(verdict.into()),
                 Event::Done { name, output } => _ = self.reporter.try_send(Report::Done { name, output }),
                 Event::Lacking => _ = self.reporter.try_send(Report::Lacking),
                 Event::Inconclusive => _ = self.reporter.try_send(Report::Inconclusive),

@@ -3,28 +3,51 @@
 use std::sync::Arc;
 
 use ledgerline_cli::local::folders;
+use ledgerline_client::wire::{self, Judge};
 use ledgerline_committee::{Committee, Keys, Task, Verdict};
-use ledgerline_lab::liar::{Attack, Liar};
-use ledgerline_lab::sim::{Cast, Script, Sim, TIMEOUT};
-use ledgerline_ledger::{Accusation, Entry, Event, History, Rejection};
-use ledgerline_sharing::{Digest, Fp, Prg, Seed};
+use ledgerline_lab::liar::{Attack, Liar, LyingTap};
+use ledgerline_lab::sim::{Cast, Script, Sim, Step, TIMEOUT};
+use ledgerline_ledger::{Accusation, Entry, Event, Finding, History, Rejection, Statement};
+use ledgerline_net::Endpoint;
+use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 use serde_json::json;
 
-use crate::harness::{Cooperative, in_time};
+use crate::harness::{Cooperative, DEADLINE, eventually, in_time};
 use crate::log::connect;
 
 const SEED: Seed = Seed([3; 32]);
 
 /// What a simulated committee with these keys finds when its second member opens a wrong share.
 fn evidence(network: Digest, keys: Vec<Arc<Keys>>) -> Verdict {
+    evidence_of(network, keys, Attack::WrongOpening, |shares, cx| Box::pin(cx.open(shares)))
+}
+
+/// Likewise when it spoils a parcel of a dealing whose shares take 1.6 MB.
+fn long_evidence(network: Digest, keys: Vec<Arc<Keys>>) -> Verdict {
+    evidence_of(network, keys, Attack::BadParcel, |_, cx| Box::pin(cx.random(400_000)))
+}
+
+fn evidence_of<O: Send + 'static>(
+    network: Digest,
+    keys: Vec<Arc<Keys>>,
+    attack: Attack,
+    run: Step<Shares, O>,
+) -> Verdict {
     let committee = Committee { members: keys.iter().map(|keys| keys.member()).collect() };
     let cast = Cast { task: Arc::new(Task { network, work: Digest::default(), committee, senders: None }), keys };
+    let liar = Liar::new(attack, 1, SEED);
+    let tap = LyingTap::new(liar.clone(), cast.task.clone(), 1, cast.keys[1].clone(), vec![1]);
     let shares = cast.share(&[Fp::new(7)], &mut Prg::new(&SEED));
-    let mut sim =
-        Sim::new(cast, &SEED, move |place| Script::new(shares[place].clone(), |shares, cx| Box::pin(cx.open(shares))));
-    sim.set_conduct(1, Liar::new(Attack::WrongOpening, 1, SEED));
-    assert!(sim.run_until(TIMEOUT * 1000, |record| record.verdicts.iter().any(|(_, verdict)| verdict.culprit == 1)));
-    sim.record.verdicts.into_iter().map(|(_, verdict)| verdict).find(|verdict| verdict.culprit == 1).unwrap()
+    let mut sim = Sim::new(cast, &SEED, move |place| Script::new(shares[place].clone(), run));
+    sim.set_conduct(1, liar);
+    sim.set_tap(1, tap);
+    if attack == Attack::BadParcel {
+        // The liar must be in the crew.
+        sim.keep_away(0);
+    }
+    let is_wanted = |(finder, verdict): &(usize, Verdict)| *finder != 1 && verdict.culprit == 1;
+    assert!(sim.run_until(TIMEOUT * 1000, |record| record.verdicts.iter().any(is_wanted)));
+    sim.record.verdicts.into_iter().find(is_wanted).unwrap().1
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -32,7 +55,7 @@ async fn evidence_names_its_culprit_once_and_nobody_else() {
     let network = Cooperative::up("--nodes 4 --committee 4");
     let client = connect(&network).await;
     let keys: Vec<_> = folders(network.dir()).unwrap().iter().map(|folder| Arc::new(folder.keys().unwrap())).collect();
-    let (id, accuse) = (client.network().id(), |verdict| Entry::Verdict(Accusation(Arc::new(verdict))));
+    let (id, accuse) = (client.network().id(), |verdict| Entry::Verdict(Accusation::Proved(Arc::new(verdict))));
     let genuine = evidence(id, keys.clone());
 
     let (framing, elsewhere) = (Verdict { culprit: 2, ..genuine.clone() }, evidence(Digest::default(), keys));
@@ -51,5 +74,37 @@ async fn evidence_names_its_culprit_once_and_nobody_else() {
 
     let index = client.replica().current().state.verdicts()[0].record;
     let kept = in_time("the evidence is served", client.record(History::Public, index)).await.event;
-    assert!(matches!(kept, Event::Named(accusation) if accusation.0.check().is_some()));
+    assert!(matches!(kept, Event::Named(Accusation::Proved(verdict)) if verdict.check().is_some()));
+    assert_eq!(network.run(&["recheck", &position.to_string()]).ok()[0]["evidence_checked"], true);
+    network.run(&["recheck", "1"]).fails(2, "no verdict has position 1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_evidence_that_reaches_one_juror_is_sworn_to_and_can_be_rechecked() {
+    let network = Cooperative::up("--nodes 4 --committee 4");
+    let client = connect(&network).await;
+    let keys: Vec<_> = folders(network.dir()).unwrap().iter().map(|folder| Arc::new(folder.keys().unwrap())).collect();
+    let genuine = Arc::new(long_evidence(client.network().id(), keys.clone()));
+    assert_eq!(genuine.evidence.dealing_len(), 200_000);
+    assert_eq!(client.submit(&Entry::Verdict(Accusation::Proved(genuine.clone()))).await, Err(Rejection::TooLarge));
+
+    let juror = client.follower().peer(&keys[0].signing.public()).unwrap();
+    let show = async |by: usize, verdict| {
+        wire::call(&Endpoint::client(&keys[by].signing), juror, Judge(verdict), DEADLINE).await.unwrap()
+    };
+    let framing = Arc::new(Verdict { culprit: 2, ..Verdict::clone(&genuine) });
+    assert_eq!((show(3, framing).await, show(3, genuine.clone()).await), (None, None), "a slanderer gets one try");
+    let finding = Finding::of(client.network(), &genuine).unwrap();
+    assert!(juror.key.signed(&finding.digest(client.network()), &show(2, genuine).await.unwrap()));
+
+    eventually("the log has the verdict", || !network.run(&["verdicts"]).ok().is_empty());
+    let named = network.run(&["verdicts"]).ok().remove(0);
+    assert_eq!((&named["node"], &named["offence"]), (&network.nodes()[1]["id"], &json!("bad-parcel")));
+    let (position, file) =
+        (named["position"].to_string(), network.data(0).join(format!("evidence/{}", finding.evidence)));
+    assert_eq!(network.run(&["recheck", &position]).ok()[0]["evidence_checked"], false);
+    let recheck = || network.run(&["recheck", &position, "--evidence", file.to_str().unwrap()]);
+    assert_eq!(recheck().ok()[0]["evidence_checked"], true);
+    std::fs::write(&file, wire::encode(&evidence(client.network().id(), keys))).unwrap();
+    recheck().fails(3, "not the evidence");
 }

@@ -73,8 +73,8 @@ impl<O: Send> Attempt<O> {
 
     /// Whom a stalled attempt waits for: the debtors of its earliest step in debt, else the silent of its current step.
     /// Once the network is timely these are never honest, for an honest member is only ever held up by an earlier debt.
-    pub fn holding_up(&self, is_named: impl Fn(Place) -> bool) -> Vec<Place> {
-        let debts: Vec<_> = self.debts().into_iter().filter(|&(_, member, _)| !is_named(member)).collect();
+    pub fn holding_up(&self, is_barred: impl Fn(Place) -> bool) -> Vec<Place> {
+        let debts: Vec<_> = self.debts().into_iter().filter(|&(_, member, _)| !is_barred(member)).collect();
         match (debts.first(), self.steps.last()) {
             (Some(first), _) => debts.iter().filter(|debt| debt.0 == first.0).map(|debt| debt.2).collect(),
             (None, Some(current)) if self.is_running() => current.missing(),

@@ -9,6 +9,9 @@ use crate::message::Message;
 use crate::task::MOST_INPUTS;
 use crate::{Halt, Input, Place, Plan, Program, PublicKey, Ticket};
 
+/// After a roll call of this many timeouts, barred members make up the number.
+const LAST_RESORT: u32 = 2;
+
 pub(super) struct Conducting {
     state: State,
     serial: u32,
@@ -84,7 +87,7 @@ impl<P: Program> Worker<P> {
         }
         let n = self.task.committee.n();
         let first = usize::from(u16::from_le_bytes([self.id.0[0], self.id.0[1]]));
-        let expected = |&seat: &Place| seat == self.me || self.host.bench.is_expected(&self.node(seat));
+        let expected = |&seat: &Place| seat == self.me || self.is_expected(seat);
         (first..first + n).map(|seat| seat % n).filter(expected).collect()
     }
 
@@ -109,7 +112,7 @@ impl<P: Program> Worker<P> {
     }
 
     fn call_roll(&mut self, now: Duration) -> Option<Duration> {
-        let (timeout, quorate) = (patience(self.host.timeout, self.conducting.serial), self.answered().is_some());
+        let (timeout, quorate) = (patience(self.host.timeout, self.conducting.serial), self.answered(now).is_some());
         let State::Calling(call) = &mut self.conducting.state else { return None };
         let grace = quorate.then(|| *call.quorate.get_or_insert(now) + timeout / 2);
         let recall = now >= call.again;
@@ -119,8 +122,8 @@ impl<P: Program> Worker<P> {
         let next = grace.filter(|&grace| now < grace).map_or(call.again, |grace| grace.min(call.again));
         let unheard: Vec<_> = (0..self.task.places()).filter(|place| !call.present.contains_key(place)).collect();
         let overdue = grace.is_some_and(|grace| now >= grace);
-        let awaited = unheard.iter().any(|&place| self.host.bench.is_expected(&self.node(place)));
-        if (overdue || !awaited) && self.send_plan(&unheard, overdue && recall) {
+        let awaited = unheard.iter().any(|&place| self.is_expected(place));
+        if (overdue || !awaited) && self.send_plan(now, &unheard, overdue && recall) {
             return None;
         }
         if recall {
@@ -141,24 +144,35 @@ impl<P: Program> Worker<P> {
     }
 
     /// Those who have answered, most trusted first, if they are enough: who should hold the inputs, and the others.
-    fn answered(&self) -> Option<(Vec<Place>, Vec<Place>)> {
-        let State::Calling(RollCall { present, .. }) = &self.conducting.state else { return None };
+    ///
+    /// A named node may have been mended since, and a lie costs only an attempt. So rather than wait for ever, the conductor
+    /// takes as few of the barred as will do, those named longest ago first.
+    fn answered(&self, now: Duration) -> Option<(Vec<Place>, Vec<Place>)> {
+        let State::Calling(RollCall { present, began, .. }) = &self.conducting.state else { return None };
         let (task, bench) = (&self.task, &self.host.bench);
-        let mut order: Vec<_> = present.keys().copied().filter(|&place| !bench.is_named(&self.node(place))).collect();
+        let mut order: Vec<_> = present.keys().copied().collect();
         order.sort_by_cached_key(|&place| {
-            (place != self.me, bench.latest_strike(&self.node(place)), self.rotated(place))
+            let (node, barred) = (self.node(place), self.is_barred(place));
+            let verdict = if barred { bench.latest_verdict(&node) } else { 0 };
+            (verdict, place != self.me, bench.latest_strike(&node), self.rotated(place))
         });
         let is_source = |place: &Place| task.computes(*place) == task.senders.is_none();
-        let (sources, receivers): (Vec<_>, Vec<_>) = order.into_iter().partition(is_source);
+        let (mut sources, mut receivers): (Vec<_>, Vec<_>) = order.into_iter().partition(is_source);
+        let (fewest, pressed) =
+            (self.program.fewest_holders(task.source()), now >= *began + self.host.timeout * LAST_RESORT);
+        for (places, needed) in [(&mut sources, fewest), (&mut receivers, task.committee.quorum())] {
+            let trusted = places.iter().filter(|&&place| !self.is_barred(place)).count();
+            places.truncate(if pressed { trusted.max(needed) } else { trusted });
+        }
         let enough = present.contains_key(&self.me)
-            && sources.len() >= self.program.fewest_holders(task.source())
+            && sources.len() >= fewest
             && (task.senders.is_none() || receivers.len() >= task.committee.quorum());
         enough.then_some((sources, receivers))
     }
 
     /// Starts an attempt with those present, if they suffice. If only inputs are lacking, and `overdue`, says so.
-    fn send_plan(&mut self, unheard: &[Place], overdue: bool) -> bool {
-        let Some((sources, mut roll)) = self.answered() else { return false };
+    fn send_plan(&mut self, now: Duration, unheard: &[Place], overdue: bool) -> bool {
+        let Some((sources, mut roll)) = self.answered(now) else { return false };
         let State::Calling(RollCall { present, .. }) = &self.conducting.state else { return false };
         let (task, bench, places) = (&self.task, &self.host.bench, self.task.places());
         let fewest = self.program.fewest_holders(task.source());
@@ -211,6 +225,10 @@ impl<P: Program> Worker<P> {
         let pause =
             if why == Halt::Spoilt { Duration::ZERO } else { self.host.timeout * self.conducting.serial.min(64) };
         self.conducting.state = State::Waiting { pause: Some(pause), since: None };
+    }
+
+    fn is_expected(&self, place: Place) -> bool {
+        !self.host.bench.is_absent(&self.node(place)) && !self.is_barred(place)
     }
 
     /// Orders equals. It differs by task, which spreads the dealing over all the members and senders.

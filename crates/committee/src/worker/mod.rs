@@ -222,7 +222,7 @@ impl<P: Program> Worker<P> {
     fn answer_call(&mut self, conductor: Place, serial: u32) {
         let may_conduct = self.task.computes(conductor)
             && self.program.sole_conductor().is_none_or(|sole| sole == conductor)
-            && !self.host.bench.is_named(&self.node(conductor));
+            && !self.is_barred(conductor);
         if self.resting || !may_conduct || self.is_deferring(conductor) {
             return;
         }
@@ -298,19 +298,22 @@ impl<P: Program> Worker<P> {
 
     fn learn(&mut self, from: Place, verdict: Verdict) {
         let Some(culprit) = self.task.member(verdict.culprit).filter(|_| verdict.task == *self.task) else { return };
-        if self.host.bench.is_named(&culprit.id) || self.slanderers.contains(&from) {
+        let (conductor, spoils) = (verdict.plan.conductor, verdict.evidence.spoils_attempt());
+        let is_spoilt = |run: &Run<_>| spoils && run.attempt.is_running() && run.attempt.setting.plan == verdict.plan;
+        let run = self.following.get(&conductor).and_then(|following| following.run.as_ref());
+        let matters = run.is_some_and(is_spoilt) || !is_barred(&self.host.bench, &self.task, verdict.culprit);
+        if !matters || self.slanderers.contains(&from) {
             return;
         }
         if verdict.check().is_none() {
             self.slanderers.extend(Some(from).filter(|&from| from != self.me));
             return;
         }
-        self.host.bench.name(culprit.id);
-        let (conductor, spoils) = (verdict.plan.conductor, verdict.evidence.spoils_attempt());
+        if self.host.bench.name(culprit.id) {
+            self.events.push_back(Event::Verdict(Box::new(verdict.clone())));
+        }
         let run = self.following.get_mut(&conductor).and_then(|following| following.run.as_mut());
-        let spoilt = run.filter(|run| spoils && run.attempt.setting.plan == verdict.plan);
-        self.events.push_back(Event::Verdict(Box::new(verdict.clone())));
-        if let Some(run) = spoilt {
+        if let Some(run) = run.filter(|run| is_spoilt(run)) {
             run.attempt.halt(Halt::Spoilt);
             // A liar may have shown it to this member alone, whose silence the conductor would then hold against it.
             if ![self.me, conductor].contains(&from) {
@@ -333,7 +336,7 @@ impl<P: Program> Worker<P> {
 
     /// Keeps one attempt's clock. Returns its next deadline.
     fn watch(&mut self, conductor: Place, now: Duration, start: Duration) -> Option<Duration> {
-        let allowance = self.allowance();
+        let (allowance, task, bench) = (self.allowance(), &self.task, &self.host.bench);
         let following = self.following.get_mut(&conductor)?;
         let run = following.run.as_mut()?;
         if run.since.is_none() && following.joined <= allowance && conductor != self.me {
@@ -357,13 +360,19 @@ impl<P: Program> Worker<P> {
             run.attempt.grumble();
         } else if conductor == self.me {
             // Only a member's own attempts teach it whom to bench: another conductor can make anybody look slow.
-            let id = |place| self.task.member(place).map(|member| member.id);
-            let slow = run.attempt.holding_up(|place| id(place).is_some_and(|id| self.host.bench.is_named(&id)));
-            slow.into_iter().filter_map(id).for_each(|node| self.host.bench.strike(node));
+            let slow = run.attempt.holding_up(|place| is_barred(bench, task, place));
+            slow.into_iter().filter_map(|place| task.member(place)).for_each(|member| bench.strike(member.id));
             run.attempt.halt(Halt::Spoilt);
         }
         self.follow_up(conductor);
         Some(next)
+    }
+
+    /// Whoever starts a task with a sole conductor has decided to let that one conduct.
+    fn is_barred(&self, place: Place) -> bool {
+        place != self.me
+            && self.program.sole_conductor() != Some(place)
+            && is_barred(&self.host.bench, &self.task, place)
     }
 
     fn send(&mut self, to: Place, message: Message) {
@@ -373,6 +382,11 @@ impl<P: Program> Worker<P> {
             self.events.push_back(Event::Send(member.id, Envelope { task: self.id, from: self.me, to, message }));
         }
     }
+}
+
+fn is_barred(bench: &Bench, task: &Task, place: Place) -> bool {
+    let committee = if task.computes(place) { &task.committee } else { task.source() };
+    task.member(place).is_some_and(|member| bench.is_barred(committee, &member.id))
 }
 
 /// Timeouts grow by half their first length with each failure, so that any network is in the end slow enough for them.

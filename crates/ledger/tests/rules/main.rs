@@ -5,3 +5,4 @@ mod fixture;
 mod jobs;
 mod membership;
 mod snapshots;
+mod verdicts;

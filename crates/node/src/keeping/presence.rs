@@ -27,10 +27,13 @@ impl Presence {
         Self { node, bench, silent: Mutex::default() }
     }
 
-    /// The seats whose members answer, and have not been caught lying.
+    /// The seats whose members answer, without those caught lying unless they are needed for a quorum.
     pub async fn of(self: &Arc<Self>, committee: &Committee) -> Seats {
         let answers = join_all(committee.members.iter().map(|member| self.answers(member.id))).await;
-        (0..committee.n()).filter(|&seat| answers[seat] && !self.bench.is_named(&committee.members[seat].id)).collect()
+        let present: Seats = (0..committee.n()).filter(|&seat| answers[seat]).collect();
+        let is_trusted = |&seat: &usize| !self.bench.is_barred(committee, &committee.members[seat].id);
+        let trusted: Seats = present.iter().filter(is_trusted).collect();
+        if trusted.count() >= committee.quorum() { trusted } else { present }
     }
 
     /// Makes a call to a node on the roster.

@@ -1,0 +1,158 @@
+//! Getting verdicts into the log, and sitting on juries.
+//!
+//! Whoever holds true evidence keeps it on disk and goes on until the log names the culprit, through lost messages,
+//! redrawn committees and its own restarts. So one honest finder is enough, however long the evidence.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledgerline_client::files;
+use ledgerline_client::wire::{self, Judge};
+use ledgerline_committee::{Committee, PublicKey, Signature, Verdict};
+use ledgerline_ledger::{Accusation, Entry, Finding, Snapshot, Statement};
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
+use crate::{Node, NodeError, blocking, lock};
+
+/// How long each member leaves it to the one before it, and the first pause between tries.
+const TURN: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// Enough to send a juror the longest evidence over a slow link.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub(crate) struct Court {
+    node: Arc<Node>,
+    /// Those whom this node is accusing, each on one piece of evidence.
+    accused: Mutex<HashSet<PublicKey>>,
+    /// Those who have brought false evidence. Checking can cost far more than sending, so they get one try.
+    slanderers: Mutex<HashSet<PublicKey>>,
+    hearing: Arc<Semaphore>,
+}
+
+impl Court {
+    pub fn new(node: Arc<Node>) -> Arc<Self> {
+        Arc::new(Self {
+            node,
+            accused: Mutex::default(),
+            slanderers: Mutex::default(),
+            hearing: Semaphore::new(1).into(),
+        })
+    }
+
+    /// Takes up the cases that were open when the node last stopped.
+    pub async fn reopen(self: Arc<Self>) -> Result<(), NodeError> {
+        self.node.caught_up().await;
+        blocking(move || {
+            let kept = fs::read_dir(self.folder()).into_iter().flatten().flatten();
+            kept.filter_map(|file| files::read::<Verdict>(&file.path()).ok()).for_each(|it| self.accuse(it.into()));
+        })
+        .await;
+        Ok(())
+    }
+
+    /// Sees to it that the log names a verdict's culprit, if the evidence holds.
+    pub fn accuse(self: &Arc<Self>, verdict: Arc<Verdict>) {
+        let Some(culprit) = verdict.task.member(verdict.culprit).map(|member| member.id) else { return };
+        if is_named(&self.node.replica().current(), &culprit) || !lock(&self.accused).insert(culprit) {
+            return;
+        }
+        let court = self.clone();
+        tokio::spawn(async move {
+            let (filer, evidence) = (court.clone(), verdict.clone());
+            if let Some(finding) = blocking(move || filer.file(&evidence)).await {
+                tokio::select! {
+                    () = court.node.replica().until(|current| is_named(current, &culprit).then_some(())) => {}
+                    () = court.prosecute(verdict, finding) => {}
+                }
+            }
+            lock(&court.accused).remove(&culprit);
+        });
+    }
+
+    /// Checks another node's evidence, and signs what it shows. The juror then accuses too, so that a liar cannot have it
+    /// check evidence against itself for ever.
+    pub async fn judge(self: &Arc<Self>, from: PublicKey, Judge(verdict): Judge) -> Option<Signature> {
+        let current = self.node.replica().current();
+        let culprit = verdict.task.member(verdict.culprit)?.id;
+        current.state.roster().node(&from).and(current.state.roster().node(&culprit))?;
+        current.state.jury(&culprit).ok()?.seat_of(&self.node.id()).filter(|_| !is_named(&current, &culprit))?;
+        let (court, turn) = (self.clone(), self.hearing.clone().acquire_owned().await);
+        // All of this happens even if the caller hangs up.
+        blocking(move || {
+            let (_turn, network) = (turn, court.node.network());
+            let heard = !lock(&court.slanderers).contains(&from);
+            let Some(finding) = heard.then(|| Finding::of(network, &verdict))? else {
+                lock(&court.slanderers).insert(from);
+                return None;
+            };
+            court.accuse(verdict);
+            Some(court.node.keys().signing.sign(&finding.digest(network)))
+        })
+        .await
+    }
+
+    /// Checks evidence and writes it down, under its hash, for whoever wants to recheck a jury.
+    fn file(&self, verdict: &Verdict) -> Option<Finding> {
+        let finding = Finding::of(self.node.network(), verdict)?;
+        tracing::warn!(node = %finding.culprit, offence = %finding.offence, evidence = %finding.evidence, "caught a liar");
+        _ = fs::create_dir_all(self.folder());
+        if let Err(error) = files::replace(&self.folder().join(finding.evidence.to_string()), &wire::encode(verdict)) {
+            tracing::warn!(%error, "cannot keep evidence");
+        }
+        Some(finding)
+    }
+
+    /// Tries for ever.
+    async fn prosecute(&self, verdict: Arc<Verdict>, finding: Finding) {
+        let (committee, me) = (&verdict.task.committee, self.node.id());
+        let turn = committee.seat_of(&me).map_or(committee.n(), |seat| (seat + verdict.culprit) % committee.n());
+        sleep(TURN * turn as u32).await;
+        for tries in 1.. {
+            let accusation = match Accusation::is_short(&verdict) {
+                true => Some(Accusation::Proved(verdict.clone())),
+                false => self.poll_jury(&verdict, finding).await,
+            };
+            if let Some(accusation) = accusation
+                && let Err(rejection) = self.node.submit(&Entry::Verdict(accusation)).await
+            {
+                tracing::info!(node = %finding.culprit, %rejection, "the log did not take a verdict");
+            }
+            sleep(LONGEST_PAUSE.min(TURN * tries)).await;
+        }
+    }
+
+    /// Shows the evidence to the culprit's present jury, until t+1 of them have signed.
+    async fn poll_jury(&self, verdict: &Arc<Verdict>, finding: Finding) -> Option<Accusation> {
+        let jury: Committee = self.node.replica().current().state.jury(&finding.culprit).ok()?.clone();
+        let (follower, digest) = (self.node.follower(), finding.digest(self.node.network()));
+        let ask = async |juror: PublicKey| {
+            let reply = wire::call(follower.endpoint(), follower.peer(&juror)?, Judge(verdict.clone()), PATIENCE).await;
+            Some((juror, reply.ok()?.filter(|signature| juror.signed(&digest, signature))?))
+        };
+        // Each call holds a copy of the evidence. Of 2t+1 jurors, t+1 are honest.
+        let mut waiting = jury.members.iter().map(|member| member.id).filter(|id| *id != finding.culprit).map(ask);
+        let (mut asked, mut jurors) =
+            (FuturesUnordered::from_iter(waiting.by_ref().take(jury.quorum())), BTreeMap::new());
+        while jurors.len() <= jury.t() {
+            match asked.next().await? {
+                Some((juror, signature)) => _ = jurors.insert(juror, signature),
+                None => asked.extend(waiting.next()),
+            }
+        }
+        Some(Accusation::Sworn { finding, jurors })
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.node.folder().data().join("evidence")
+    }
+}
+
+fn is_named(current: &Snapshot, node: &PublicKey) -> bool {
+    current.state.verdicts().iter().any(|named| named.node == *node)
+}
