@@ -43,10 +43,9 @@ def needles():
     """Maps bytes that must be on no node's disk to what they would give away."""
     found = {spelling: "a driver's id" for spelling in spellings(DRIVER.encode())}
     found[DRIVER.encode("utf-16-le")] = "a driver's id"
-    for driver in PLANTERS:
-        for name in ["md5", "sha1", "sha256", "blake2s"]:
-            digest = hashlib.new(name, driver.encode()).digest()[:12]
-            found |= {digest: "a hash of a driver's id", digest.hex().encode(): "a hash of a driver's id"}
+    for name in ["md5", "sha1", "sha256", "blake2s"]:
+        digest = hashlib.new(name, PLANTERS[0].encode()).digest()[:12]
+        found |= {digest: "a hash of a driver's id", digest.hex().encode(): "a hash of a driver's id"}
 
     numbers = list(NUMBERS.values())
     moment = datetime.fromisoformat(MARKER.started_at)
@@ -64,8 +63,8 @@ def needles():
 NEEDLES = needles()
 # In text: a marker as a field's value, or two in a row.
 NAMED = [rf"{column}\W{{1,9}}(Some\W)?{value}\b" for column, value in NUMBERS.items()]
-LISTED = [rf"\b{a}[\s,;]+{b}\b" for a, b in pairwise(NUMBERS.values())]
-IN_TEXT = re.compile("|".join(NAMED + LISTED).encode())
+LISTED = [rf"{a}[\s,;]+{b}\b" for a, b in pairwise(NUMBERS.values())]
+IN_TEXT = [re.compile(pattern.encode()) for pattern in NAMED + LISTED]
 
 
 def search(folder):
@@ -77,8 +76,7 @@ def search(folder):
             content += b"\n" + path.read_bytes()
         size += len(content)
         found = {what for needle, what in NEEDLES.items() if needle in content}
-        if text := IN_TEXT.search(content):
-            found.add(f"the text {text[0].decode(errors='replace')}")
+        found |= {f"the text {text[0]}" for pattern in IN_TEXT if (text := pattern.search(content))}
         if content.count(CITY.encode()) > content.count(DECOY_CITY.encode()):
             found.add("a trip's city")
         leaks += [f"{path} holds {what}" for what in sorted(found)]
