@@ -139,8 +139,14 @@ fn check_fit<'a>(done: &Value, trips: impl Iterator<Item = &'a Trip>) -> anyhow:
         }
     }
     ensure!(done["n"] == json!(left[0][0] as u64), "the number of trips differs");
-    let coefficient = |(name, _): &Term| done["coef"][name].as_str().and_then(|text| text.parse::<RBig>().ok());
-    let coefficients: Vec<_> = TERMS.iter().map(coefficient).collect::<Option<_>>().context("a term is missing")?;
+    // A level that no selected trip has must have no coefficient.
+    let coefficient = |(at, (name, _)): (usize, &Term)| match &done["coef"][name] {
+        Value::Null if left[at][at] == 0 => Some(RBig::ZERO),
+        Value::String(text) if left[at][at] > 0 => text.parse().ok(),
+        _ => None,
+    };
+    let coefficients: Vec<_> =
+        TERMS.iter().enumerate().map(coefficient).collect::<Option<_>>().context("the terms differ")?;
     for (row, sum) in left.into_iter().zip(right) {
         let fitted = row.into_iter().zip(&coefficients).fold(RBig::ZERO, |total, (x, b)| total + RBig::from(x) * b);
         ensure!(fitted == RBig::from(sum), "the coefficients are not those of least squares");
