@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use ledgerline_client::saving::Papers;
 use ledgerline_client::wire;
 use ledgerline_committee::{Committee, Place};
-use ledgerline_ledger::{History, PartitionId, Position, Record, Snapshot};
+use ledgerline_ledger::{Event, History, PartitionId, Position, Ranges, Record, Snapshot};
 use ledgerline_query::Format;
 use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error, Store};
@@ -153,6 +153,23 @@ impl Seat {
             tracing::error!(%error, "cannot commit a batch; it stays staged until the next");
         }
         self.settled.send_modify(|settled| *settled += records.len() as u64);
+        if records.iter().any(|record| self.belies(&record.event)) {
+            self.doubt();
+        }
+    }
+
+    /// Whether the disk lacks what this member signed for. The signature may be older than the loss, and reach the log or
+    /// this node only after the scrub with which it starts.
+    fn belies(&self, event: &Event) -> bool {
+        let batches = match event {
+            Event::Saved { batch, signers } if signers.contains(self.place) => (batch.number..batch.number + 1).into(),
+            Event::Reshared { resharing, signers } if signers.contains(self.place) => resharing.batches.clone(),
+            _ => Ranges::default(),
+        };
+        let is_held = |batch| {
+            self.store.batches(batch..=batch).is_ok_and(|held| held.iter().any(|it| self.index.borrow().has(&it.id)))
+        };
+        !batches.iter().all(is_held)
     }
 
     /// Commits the staged sharings that the log has taken, and discards those whose bids it has closed.
