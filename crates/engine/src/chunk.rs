@@ -29,6 +29,16 @@ pub struct Chunk {
     pub(crate) columns: BTreeMap<usize, Shares>,
     /// Stored columns of the headers, by city, with an element for each run.
     pub(crate) cities: BTreeMap<usize, Shares>,
+    /// What the round before left, unless it is to be worked out again.
+    pub(crate) kept: Option<Vec<Shares>>,
+}
+
+/// One member's shares of what a round makes of a chunk.
+pub struct Summed {
+    /// Its part of the round's total.
+    pub sums: Shares,
+    /// Which of its rows are still in play. It saves the next round some work, and can be done without.
+    pub kept: Vec<Shares>,
 }
 
 impl Chunk {

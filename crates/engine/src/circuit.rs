@@ -14,6 +14,8 @@ use ledgerline_sharing::{Field, Fp};
 pub(crate) enum Source {
     Stored(usize),
     Gate(usize),
+    /// A column that the round before left.
+    Kept(usize),
     /// 1 if the row's logbook is in one of [`Circuit::city_sets`].
     Cities(usize),
 }
@@ -29,6 +31,10 @@ impl Wire {
         Self::of(Source::Stored(PRESENT))
     }
 
+    pub fn kept(column: usize) -> Self {
+        Self::of(Source::Kept(column))
+    }
+
     fn of(source: Source) -> Self {
         Self([(source, Fp::ONE)].into())
     }
@@ -39,6 +45,11 @@ impl Wire {
 
     pub fn terms(&self) -> impl Iterator<Item = (Source, Fp)> {
         self.0.iter().map(|(&source, &weight)| (source, weight))
+    }
+
+    /// Whether it is the same on all the rows of a logbook.
+    pub fn is_by_run(&self) -> bool {
+        self.0.keys().all(|source| matches!(source, Source::Cities(_)))
     }
 
     fn reads_city(&self) -> bool {
@@ -190,7 +201,7 @@ mod tests {
                 let terms = circuit.gates[gate].terms.iter();
                 terms.map(|(a, b)| evaluate(circuit, a, row) * evaluate(circuit, b, row)).sum()
             }
-            Source::Cities(_) => unreachable!(),
+            Source::Kept(_) | Source::Cities(_) => unreachable!(),
         };
         wire.terms().map(|(source, weight)| weight * value(source)).sum()
     }

@@ -103,25 +103,29 @@ impl<'a> Descent<'a> {
         by_cell.into_iter().enumerate().map(|(cell, counts)| self.search(cell, counts, floors.clone())).collect()
     }
 
-    /// A later round, for the published cells, given the least that each one's quantile can be.
+    /// A later round, for the published cells, given the least that each one's quantile can be, and the rows that were in
+    /// play in the round before. Also returns those that are in play now.
     pub fn resume(
         &self,
         tallies: &mut Tallies,
         groups: &Groups,
-        chosen: &Wire,
+        before: &Wire,
         round: u32,
         floors: impl Iterator<Item = (usize, u64)>,
-    ) -> Vec<Search> {
+    ) -> (Vec<Search>, Wire) {
         let mut parties = BTreeMap::<_, Vec<_>>::new();
         for (cell, floor, path) in floors.filter_map(|(cell, floor)| Some((cell, floor, self.path(floor)?))) {
             parties.entry((groups.cells[cell].0, path.tier)).or_default().push((cell, floor, path));
         }
-        let mut searches = Vec::new();
+        let (mut searches, mut all_in_play) = (Vec::new(), Wire::ZERO);
         for ((lane, tier), cells) in parties {
             let (Some(step), digits) = (self.step(tier, round), &self.index.tiers[tier].1) else { continue };
             let paths = Vec::from_iter(cells.iter().map(|(cell, _, path)| (groups.cells[*cell].1, path)));
-            let opened = Vec::from_iter([&self.index.lead].into_iter().chain(&digits[..step.start]));
-            let in_play = in_play(tallies, groups, [chosen, &groups.lanes[lane]], &opened, &paths);
+            // Only what the last round opened is still to be matched. In the first, that was the leading digit.
+            let first = self.step(tier, round - 1).filter(|_| round > 1).map_or(0, |last| 1 + last.start);
+            let opened = [&self.index.lead].into_iter().chain(&digits[..step.start]).enumerate().skip(first);
+            let in_play = in_play(tallies, groups, [before, &groups.lanes[lane]], &Vec::from_iter(opened), &paths);
+            all_in_play = all_in_play + &in_play;
 
             let mut next = tallies.circuit.joint(digits[step.clone()].iter().map(wires));
             let (radix, unit) = (next.len() as u64, digits[step.end..].iter().map(|d| d.len() as u64).product::<u64>());
@@ -132,7 +136,7 @@ impl<'a> Descent<'a> {
                 self.search(cell, block.entry(i), (0..radix).map(|digit| floor + digit * unit).collect())
             }));
         }
-        searches
+        (searches, all_in_play)
     }
 
     fn search(&self, cell: usize, counts: Range<usize>, floors: Vec<u64>) -> Search {
@@ -140,18 +144,18 @@ impl<'a> Descent<'a> {
     }
 }
 
-/// 1 on the rows that meet the conditions and whose `opened` digits follow the path of their entry of the axis.
+/// 1 on the rows that meet the conditions and whose `opened` digits, each with its place, follow the path of their entry of the axis.
 ///
 /// The digits wanted of a row are linear in its secret entry, so the number that match is a single gate.
 fn in_play(
     tallies: &mut Tallies,
     groups: &Groups,
     conditions: [&Wire; 2],
-    opened: &[&Digit],
+    opened: &[(usize, &Digit)],
     paths: &[(usize, &Path)],
 ) -> Wire {
     let mut terms = Vec::new();
-    for (place, digit) in opened.iter().enumerate() {
+    for &(place, digit) in opened {
         for (value, has_it) in wires(digit).into_iter().enumerate() {
             let wanting = paths.iter().filter(|(_, path)| path.digits[place] == value).map(|(entry, _)| *entry);
             terms.push((has_it, groups.axis.only(wanting).any(&mut tallies.circuit)));
@@ -215,11 +219,12 @@ pub(crate) async fn open_digits(
     total: &[Fp],
     searches: &[(&Search, Fp)],
     rows: u64,
+    masks: &mut Masks,
 ) -> Result<Vec<usize>, Halt> {
     let mut digits = Vec::new();
     for batch in searches.chunks(BATCH) {
-        let Probing { bits, at_once, masks } = Probing::new(batch.iter().map(|(search, _)| *search), rows);
-        let mut masks = Masks::new(cx, masks).await?;
+        let Probing { bits, at_once, masks: needed } = Probing::new(batch.iter().map(|(search, _)| *search), rows);
+        masks.top_up(cx, needed).await?;
         let mut bounds: Vec<_> = batch.iter().map(|(search, _)| (0, search.floors.len() - 1)).collect();
         loop {
             let probes =
@@ -232,7 +237,7 @@ pub(crate) async fn open_digits(
                 break;
             }
             let spare = Shares::from_iter(probes.iter().map(|&(i, digit)| batch[i].0.reach(total, digit) - batch[i].1));
-            let short = is_negative(cx, &spare, bits, &mut masks).await?;
+            let short = is_negative(cx, &spare, bits, masks).await?;
             for ((i, digit), short) in probes.into_iter().zip(cx.open(&short).await?) {
                 let (low, high) = bounds[i];
                 bounds[i] = if short == Fp::ONE { (digit + 1, high) } else { (low, high.min(digit)) };

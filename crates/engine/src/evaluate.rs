@@ -2,29 +2,31 @@
 //! but values under fresh masks.
 
 use std::borrow::Cow;
-use std::iter::repeat_n;
 
 use ledgerline_committee::{Context, Halt};
-use ledgerline_sharing::{Digest, Field, Fp, Product, Runs, Shares, vector};
+use ledgerline_sharing::{Digest, Factor, Field, Fp, Product, Runs, Shares, vector};
 
-use crate::Chunk;
 use crate::circuit::{Circuit, Source, Wire};
 use crate::tally::{Axis, Tallies, Tally};
+use crate::{Chunk, Summed};
 
 type Column<'a> = Cow<'a, [Fp]>;
 
+/// Runs one round's circuit and tallies on a chunk, given what the round before kept.
 pub(crate) async fn sum_chunk(
     cx: &mut Context,
     tallies: &Tallies,
     seed: Digest,
     chunk: &Chunk,
-) -> Result<Shares, Halt> {
+    kept: &[Shares],
+) -> Result<Summed, Halt> {
     if chunk.rows() == 0 {
-        return Ok(Shares::zeros(tallies.len));
+        return Ok(Summed { sums: Shares::zeros(tallies.len), kept: vec![Shares::default(); tallies.keeps.len()] });
     }
     let counts_drivers = tallies.list.iter().any(|tally| matches!(tally, Tally::Drivers { .. }));
     let mut values = Values {
         chunk,
+        kept,
         circuit: &tallies.circuit,
         lengths: chunk.runs.iter().map(|run| run.rows).collect(),
         gates: vec![Shares::default(); tallies.circuit.gates.len()],
@@ -40,7 +42,8 @@ pub(crate) async fn sum_chunk(
             *sums = shape.regroup(cx, sums).await?;
         }
     }
-    Ok(Shares::concat(sums))
+    let kept = tallies.keeps.iter().map(|wire| values.wire(wire).into_owned().into()).collect();
+    Ok(Summed { sums: Shares::concat(sums), kept })
 }
 
 /// For each exponent, that power of each run's driver's point.
@@ -84,6 +87,7 @@ async fn perform(cx: &mut Context, works: Vec<Work<'_>>) -> Result<Vec<Shares>, 
 /// This member's shares of every source.
 struct Values<'a> {
     chunk: &'a Chunk,
+    kept: &'a [Shares],
     circuit: &'a Circuit,
     lengths: Vec<usize>,
     gates: Vec<Shares>,
@@ -95,11 +99,15 @@ impl Values<'_> {
         let gates = &self.circuit.gates;
         for layer in 0..gates.iter().map(|gate| gate.layer + 1).max().unwrap_or(0) {
             let due: Vec<_> = (0..gates.len()).filter(|&gate| gates[gate].layer == layer).collect();
-            let sides = |&gate: &usize| gates[gate].terms.iter().map(|(a, b)| [self.wire(a), self.wire(b)]).collect();
-            let sides: Vec<Vec<[Column; 2]>> = due.iter().map(sides).collect();
+            let factor = |wire: &Wire| if wire.is_by_run() { self.of_each_run(wire).into() } else { self.wire(wire) };
+            let sides = |&gate: &usize| {
+                gates[gate].terms.iter().map(|(a, b)| (self.wire(a), factor(b), b.is_by_run())).collect()
+            };
+            let sides: Vec<Vec<(Column, Column, bool)>> = due.iter().map(sides).collect();
             let products = Vec::from_iter(sides.iter().map(|terms| {
-                let first = Product::each(&terms[0][0], &terms[0][1]);
-                terms[1..].iter().fold(first, |sum, [a, b]| sum.plus(vec![a], vec![b]))
+                Product::sum_each(terms.iter().map(|(a, b, by_run)| {
+                    (&a[..], if *by_run { Factor::ByRun(b, &self.lengths) } else { Factor::ByRow(b) })
+                }))
             }));
             let made = cx.multiply(&products).await?;
             due.into_iter().zip(made).for_each(|(gate, shares)| self.gates[gate] = shares);
@@ -111,10 +119,8 @@ impl Values<'_> {
         let source = |source| match source {
             Source::Stored(column) => Column::Borrowed(&self.chunk.columns[&column]),
             Source::Gate(gate) => Column::Borrowed(&self.gates[gate]),
-            Source::Cities(set) => {
-                let cities = self.cities(&self.circuit.city_sets[set]);
-                self.spread(&Shares::combine(&vec![Fp::ONE; cities.len()], &cities)).into()
-            }
+            Source::Kept(column) => Column::Borrowed(&self.kept[column]),
+            Source::Cities(set) => self.spread(&self.in_set(set)).into(),
         };
         let (mut columns, weights): (Vec<_>, Vec<_>) = wire.terms().map(|(of, weight)| (source(of), weight)).unzip();
         match weights[..] {
@@ -122,6 +128,21 @@ impl Values<'_> {
             [Fp::ONE] => columns.remove(0),
             _ => Shares::combine(&weights, &columns).into_vec().into(),
         }
+    }
+
+    /// A wire that reads only the city, with an element for each run.
+    fn of_each_run(&self, wire: &Wire) -> Vec<Fp> {
+        let sets =
+            wire.terms().filter_map(
+                |(of, weight)| if let Source::Cities(set) = of { Some(self.in_set(set) * weight) } else { None },
+            );
+        sets.fold(Shares::zeros(self.lengths.len()), |sum, set| sum + &set).into_vec()
+    }
+
+    /// For each run, whether its city is in one of the circuit's sets.
+    fn in_set(&self, set: usize) -> Shares {
+        let cities = self.cities(&self.circuit.city_sets[set]);
+        Shares::combine(&vec![Fp::ONE; cities.len()], &cities)
     }
 
     fn wires<'w>(&self, wires: impl IntoIterator<Item = &'w Wire>) -> Vec<Column<'_>> {
@@ -134,13 +155,11 @@ impl Values<'_> {
 
     /// Gives each row its run's element.
     fn spread(&self, by_run: &[Fp]) -> Vec<Fp> {
-        by_run.iter().zip(&self.lengths).flat_map(|(&element, &rows)| repeat_n(element, rows)).collect()
+        vector::spread(by_run, &self.lengths)
     }
 
     fn by_run(&self, wire: &Wire) -> Shares {
-        let column = self.wire(wire);
-        let mut rows = column.iter().copied();
-        self.lengths.iter().map(|&length| rows.by_ref().take(length).sum()).collect()
+        vector::sum_runs(&self.wire(wire), &self.lengths).into()
     }
 
     /// The step that sums rows. For a tally by city it leaves a sum for each run.

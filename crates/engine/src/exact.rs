@@ -103,13 +103,13 @@ impl CrossProducts {
     }
 
     /// Resolves the carries in the total, after which it may be opened.
-    pub async fn carry(&self, cx: &mut Context, total: &[Fp]) -> Result<Shares, Halt> {
+    pub async fn carry(&self, cx: &mut Context, total: &[Fp], masks: &mut Masks) -> Result<Shares, Halt> {
         let mut total = Shares::from(total);
         if self.carries() > 0 {
             let wide: Vec<_> = self.spans().filter(|span| span.len() > 1).map(|span| span.start).collect();
             let sums = (0..self.places).map(|place| wide.iter().map(|start| total[start + place]).collect()).collect();
-            let mut masks = Masks::new(cx, self.carries()).await?;
-            for (place, carried) in carry(cx, sums, LIMB_BITS, &mut masks).await?.iter().enumerate() {
+            masks.top_up(cx, self.carries()).await?;
+            for (place, carried) in carry(cx, sums, LIMB_BITS, masks).await?.iter().enumerate() {
                 wide.iter().zip(carried.iter()).for_each(|(start, &share)| total[start + place] = share);
             }
         }

@@ -1,17 +1,18 @@
 //! Jobs and their rounds.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_committee::gadget::power_sums_needed;
+use ledgerline_committee::gadget::{Masks, Stock, power_sums_needed};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Analysis, Format, Outputs, Plan, Refusal};
 use ledgerline_sharing::{Digest, Shares};
 
 use crate::regression::RegressionRound;
 use crate::table::TableRound;
-use crate::tally::Tallies;
-use crate::{Chunk, ChunkLimit, Run, evaluate};
+use crate::tally::{MAX_CHUNK_ROWS, Tallies};
+use crate::{Chunk, ChunkLimit, Run, Summed, evaluate};
 
 /// The most rows that a version may have. Any one column can be summed over so many without wrapping.
 pub const MAX_ROWS: u64 = 1 << 32;
@@ -116,27 +117,41 @@ impl Job {
             }
             Analysis::Regression(_) => return Err(ForeignProgress),
         };
-        Ok(Round { job: self.clone(), tallies, home })
+        Ok(Round { job: self.clone(), tallies, home, progress: progress.clone(), recap: OnceLock::new() })
     }
 
-    /// Counts the cost, by working the rounds out for made-up digits.
+    /// How large a chunk may be. It is the same in all rounds, so that each can use what the last kept.
+    pub fn limit(&self) -> ChunkLimit {
+        let limits = self.plausible_rounds().map(|round| round.tallies.limit());
+        let least = |a: ChunkLimit, b: ChunkLimit| ChunkLimit { rows: a.rows.min(b.rows), runs: a.runs.min(b.runs) };
+        limits.reduce(least).expect("every job has a first round")
+    }
+
+    /// Counts the cost.
     pub fn cost(&self) -> Cost {
-        let (mut cost, mut progress) = (Cost::default(), Progress::default());
-        while let Ok(Round { tallies, home, .. }) = self.round(&progress) {
+        let mut cost = Cost::default();
+        for round in self.plausible_rounds() {
             cost.rounds += 1;
-            cost.products_per_row += tallies.circuit.gates.len();
-            cost.products_per_run += tallies.products_per_run();
-            cost.sums += tallies.len;
-            match home {
-                Home::Table(round) => {
-                    cost.comparisons += round.masks(self.terms.rows);
-                    progress = round.plausible_progress();
-                }
-                Home::Regression(round) => return Cost { comparisons: round.masks(), ..cost },
-            }
+            cost.products_per_row += round.tallies.circuit.gates.len();
+            cost.products_per_run += round.tallies.products_per_run();
+            cost.sums += round.sums();
+            cost.comparisons += round.masks();
         }
         cost
     }
+
+    /// The rounds, worked out for made-up digits.
+    fn plausible_rounds(&self) -> impl Iterator<Item = Round> {
+        std::iter::successors(self.round(&Progress::default()).ok(), |round| match &round.home {
+            Home::Table(table) => self.round(&table.plausible_progress()).ok(),
+            Home::Regression(_) => None,
+        })
+    }
+}
+
+/// How many masks are enough for the home in one round of a quantile by city: four probes find any digit.
+pub fn masks_a_round(format: &Format) -> usize {
+    4 * format.schema().cities().len()
 }
 
 /// One pass over the rows, and what the home makes of it.
@@ -144,6 +159,9 @@ pub struct Round {
     job: Job,
     tallies: Tallies,
     home: Home,
+    progress: Progress,
+    /// The circuits of the earlier rounds, for a chunk that has lost what they kept.
+    recap: OnceLock<Vec<Tallies>>,
 }
 
 enum Home {
@@ -152,9 +170,12 @@ enum Home {
 }
 
 impl Round {
-    /// How large a chunk may be in this round.
-    pub fn limit(&self) -> ChunkLimit {
-        self.tallies.limit()
+    /// The fewest masks that the home spends, if no cell is withheld.
+    pub fn masks(&self) -> usize {
+        match &self.home {
+            Home::Table(round) => round.masks(self.job.terms.rows),
+            Home::Regression(round) => round.masks(),
+        }
     }
 
     /// How many sums each chunk gives.
@@ -163,42 +184,68 @@ impl Round {
     }
 
     /// Loads what this round reads of a chunk: `column` gives a stored column of its trips, and `city` one of the
-    /// headers, with an element for each run.
+    /// headers, with an element for each run. `before` is what the last round made of the same chunk; without it, the rows
+    /// in play are worked out from the start.
     ///
     /// # Panics
-    /// If the runs are over the [limit](Self::limit), or a column has the wrong length.
+    /// If the runs are far over the job's [limit](Job::limit), or a column has the wrong length.
     pub fn chunk<E>(
         &self,
         runs: Vec<Run>,
+        before: Option<&Summed>,
         mut column: impl FnMut(usize) -> Result<Shares, E>,
         mut city: impl FnMut(usize) -> Result<Shares, E>,
     ) -> Result<Chunk, E> {
-        let columns = self.tallies.columns().into_iter().map(|at| Ok((at, column(at)?))).collect::<Result<_, E>>()?;
-        let cities = self.tallies.cities().into_iter().map(|at| Ok((at, city(at)?))).collect::<Result<_, E>>()?;
-        let (chunk, limit) = (Chunk { runs, columns, cities }, self.limit());
+        let passes = || if before.is_some() { &[] } else { self.recap() }.iter().chain([&self.tallies]);
+        let (columns, cities) = (passes().flat_map(Tallies::columns), passes().flat_map(Tallies::cities));
+        let columns =
+            BTreeSet::from_iter(columns).into_iter().map(|at| Ok((at, column(at)?))).collect::<Result<_, E>>()?;
+        let cities = BTreeSet::from_iter(cities).into_iter().map(|at| Ok((at, city(at)?))).collect::<Result<_, E>>()?;
+        let chunk = Chunk { runs, columns, cities, kept: before.map(|before| before.kept.clone()) };
         let (rows, runs) = (chunk.rows(), chunk.runs.len());
-        assert!(rows <= limit.rows && runs <= limit.runs, "the chunk is over the round's limit");
+        assert!(rows <= MAX_CHUNK_ROWS, "a chunk's sums could wrap");
         assert!(chunk.columns.values().all(|column| column.len() == rows), "a column has an element for each row");
         assert!(chunk.cities.values().all(|city| city.len() == runs), "a city has an element for each run");
         Ok(chunk)
     }
 
     /// A partition's part. The round's total is the sum of this over every chunk of every partition.
-    pub async fn sum_chunk(&self, cx: &mut Context, chunk: &Chunk) -> Result<Shares, Halt> {
-        evaluate::sum_chunk(cx, &self.tallies, self.job.terms.seed, chunk).await
+    pub async fn sum_chunk(&self, cx: &mut Context, chunk: &Chunk) -> Result<Summed, Halt> {
+        let (seed, mut recapped) = (self.job.terms.seed, Vec::new());
+        for earlier in if chunk.kept.is_some() { &[] } else { self.recap() } {
+            recapped = evaluate::sum_chunk(cx, earlier, seed, chunk, &recapped).await?.kept;
+            cx.prove().await?;
+        }
+        evaluate::sum_chunk(cx, &self.tallies, seed, chunk, chunk.kept.as_ref().unwrap_or(&recapped)).await
     }
 
     /// The home's part. `kept` is what its last round left, and empty in the first. It abstains if that or the total has
-    /// the wrong length.
-    pub async fn conclude(&self, cx: &mut Context, total: &Shares, kept: &Shares) -> Result<Conclusion, Halt> {
-        let Job { format, plan, terms } = &self.job;
+    /// the wrong length. Masks that `stock` lacks are made on the spot.
+    pub async fn conclude(
+        &self,
+        cx: &mut Context,
+        total: &Shares,
+        kept: &Shares,
+        stock: Option<Stock>,
+    ) -> Result<Conclusion, Halt> {
+        let (Job { format, plan, terms }, masks) = (&self.job, &mut Masks::from_stock(cx, stock));
         match (&self.home, plan.analysis()) {
             _ if total.len() != self.sums() => Err(Halt::Abstained),
             (Home::Table(round), Analysis::Table(table)) if kept.len() == round.kept() => {
-                round.conclude(cx, (format, table, terms.rows), total, kept).await
+                round.conclude(cx, (format, table, terms.rows), total, kept, masks).await
             }
             (Home::Table(_), _) => Err(Halt::Abstained),
-            (Home::Regression(round), _) => round.conclude(cx, total).await.map(Conclusion::Done),
+            (Home::Regression(round), _) => round.conclude(cx, total, masks).await.map(Conclusion::Done),
         }
+    }
+
+    /// An earlier round matches only the digits that were open by then, so today's progress serves to rebuild it.
+    fn recap(&self) -> &[Tallies] {
+        let earlier = |round| {
+            let cells = if round == 0 { Vec::new() } else { self.progress.cells.clone() };
+            let tallies = self.job.round(&Progress { round, cells }).expect("this round came after it").tallies;
+            Tallies { list: Vec::new(), len: 0, ..tallies }
+        };
+        self.recap.get_or_init(|| (0..self.progress.round).map(earlier).collect())
     }
 }

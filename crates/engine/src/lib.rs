@@ -1,7 +1,7 @@
 //! Runs a plan on shares, with no I/O.
 //!
 //! A [`Job`] is a sequence of [`Round`]s, each worked out from the plan and the public [`Progress`] alone. In a round,
-//! every partition [sums](Round::sum_chunk) each [`Chunk`] of its rows, and keeps nothing. The sums are added up, still
+//! every partition [sums](Round::sum_chunk) each [`Chunk`] of its rows. The sums are added up, still
 //! shared, and the home [concludes](Round::conclude) from the total: it opens what the round publishes, and either
 //! finishes or gives the progress for the next round.
 //!
@@ -20,5 +20,5 @@ mod select;
 mod table;
 mod tally;
 
-pub use chunk::{Chunk, ChunkLimit, Run};
-pub use job::{Conclusion, Cost, ForeignProgress, Job, MAX_ROWS, Progress, Round, Terms};
+pub use chunk::{Chunk, ChunkLimit, Run, Summed};
+pub use job::{Conclusion, Cost, ForeignProgress, Job, MAX_ROWS, Progress, Round, Terms, masks_a_round};

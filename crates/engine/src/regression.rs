@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use ledgerline_committee::gadget::open_is_zero;
+use ledgerline_committee::gadget::{Masks, open_is_zero};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Format, LIMB_BITS, Outputs, Regression};
 use ledgerline_sharing::{Fp, Shares};
@@ -48,7 +48,7 @@ impl RegressionRound {
         self.shape.carries()
     }
 
-    pub async fn conclude(&self, cx: &mut Context, total: &[Fp]) -> Result<Outputs, Halt> {
+    pub async fn conclude(&self, cx: &mut Context, total: &[Fp], masks: &mut Masks) -> Result<Outputs, Halt> {
         let thin = self.thin_cells(cx, total).await?;
         if !thin.is_empty() {
             return Ok(Outputs::Thin(thin));
@@ -56,7 +56,7 @@ impl RegressionRound {
         let by_cell = self.drivers.iter().zip(&self.sums);
         let plain = by_cell.flat_map(|(powers, sums)| [powers.start].into_iter().chain(sums.clone()));
         let plain: Shares = plain.map(|at| total[at]).collect();
-        let cross = self.shape.carry(cx, &total[self.cross.clone()]).await?;
+        let cross = self.shape.carry(cx, &total[self.cross.clone()], masks).await?;
         let opened = cx.open(&Shares::concat([&plain, &cross])).await?;
         let (plain, cross) = opened.split_at(plain.len());
         Ok(Outputs::CrossProducts(plain.iter().map(|sum| sum.value().into()).chain(self.shape.read(cross)).collect()))

@@ -1,11 +1,12 @@
 //! A query. The first round tests the cells, and opens counts, sums and each quantile's leading digit. Any later ones
 //! find the other digits.
 
+use ledgerline_committee::gadget::Masks;
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Format, Measure, Outputs, Table};
 use ledgerline_sharing::{Fp, Shares};
 
-use crate::circuit::Wire;
+use crate::circuit::{Circuit, Wire};
 use crate::descent::{Descent, Probing, Search, open_digits};
 use crate::groups::{ByCell, Groups, have_enough};
 use crate::tally::Tallies;
@@ -57,31 +58,52 @@ impl TableRound {
         if !is_first && (progress.round == 0 || goes_on(format, table, progress) != Some(true)) {
             return Err(ForeignProgress);
         }
-        let chosen = tallies.circuit.filter(format, &table.filter);
         let groups = Groups::new(tallies, format, &table.grouping);
         let (drivers, sums, summed, searches) = Default::default();
         let shape = (table.grouping.cells(), table.measures.len());
         let mut round = Self { progress: progress.clone(), drivers, sums, summed, searches, shape };
         if is_first {
-            let feeding = tallies.circuit.filter(format, &table.feeding());
-            round.drivers = groups.drivers(tallies, &feeding);
-            let values = table.measures.iter().enumerate().filter_map(|(i, measure)| match *measure {
-                Measure::Count(None) => Some((i, Wire::present())),
-                Measure::Count(Some(attribute)) => Some((i, Wire::from(&format.column(attribute).known))),
-                Measure::Sum(attribute) => Some((i, Wire::from(&format.column(attribute).value))),
-                Measure::Quantile(_) => None,
-            });
-            let (summed, values): (_, Vec<_>) = values.unzip();
-            (round.summed, round.sums) = (summed, groups.sums(tallies, &chosen, &values));
-        }
-        for (measure, descent) in descents(format, table) {
-            round.searches.extend(if is_first {
-                descent.begin(tallies, &groups, &chosen)
-            } else {
-                descent.resume(tallies, &groups, &chosen, progress.round, published(&progress.cells, measure))
-            });
+            round.begin(tallies, format, table, &groups);
+        } else {
+            round.resume(tallies, format, table, &groups);
         }
         Ok(round)
+    }
+
+    /// Keeps the chosen rows, if there is a filter and will be another round.
+    fn begin(&mut self, tallies: &mut Tallies, format: &Format, table: &Table, groups: &Groups) {
+        let chosen = tallies.circuit.filter(format, &table.filter);
+        let feeding = tallies.circuit.filter(format, &table.feeding());
+        self.drivers = groups.drivers(tallies, &feeding);
+        let values = table.measures.iter().enumerate().filter_map(|(i, measure)| match *measure {
+            Measure::Count(None) => Some((i, Wire::present())),
+            Measure::Count(Some(attribute)) => Some((i, Wire::from(&format.column(attribute).known))),
+            Measure::Sum(attribute) => Some((i, Wire::from(&format.column(attribute).value))),
+            Measure::Quantile(_) => None,
+        });
+        let (summed, values): (_, Vec<_>) = values.unzip();
+        (self.summed, self.sums) = (summed, groups.sums(tallies, &chosen, &values));
+        self.searches =
+            descents(format, table).flat_map(|(_, descent)| descent.begin(tallies, groups, &chosen)).collect();
+        tallies.keeps.extend((!self.searches.is_empty() && !chosen.is_present()).then_some(chosen));
+    }
+
+    /// Keeps the rows in play for each quantile, if there will be another round.
+    fn resume(&mut self, tallies: &mut Tallies, format: &Format, table: &Table, groups: &Groups) {
+        let Progress { round, cells } = &self.progress;
+        for (quantile, (measure, descent)) in descents(format, table).enumerate() {
+            let before = match round {
+                1 if Circuit::default().filter(format, &table.filter).is_present() => Wire::present(),
+                1 => Wire::kept(0),
+                _ => Wire::kept(quantile),
+            };
+            let (searches, in_play) = descent.resume(tallies, groups, &before, *round, published(cells, measure));
+            self.searches.extend(searches);
+            tallies.keeps.push(in_play);
+        }
+        if goes_on(format, table, &Progress { round: round + 1, cells: cells.clone() }) != Some(true) {
+            tallies.keeps.clear();
+        }
     }
 
     /// How many elements the home brings from the round before: what is wanted, for each measure of each cell.
@@ -94,12 +116,13 @@ impl TableRound {
         Probing::new(self.searches.iter(), rows).masks
     }
 
-    /// Progress that this round could make: every cell published, and digits that are low but not all alike.
+    /// Progress that this round could make: every cell published, leading digits that are low, and others of every value.
     pub fn plausible_progress(&self) -> Progress {
         let (mut cells, (count, width)) = (self.progress.cells.clone(), self.shape);
         cells.resize(count, Some(vec![0; width]));
         for search in &self.searches {
-            let floor = search.floors[search.cell % 2 % search.floors.len()];
+            let floor = search.floors
+                [search.cell % if self.progress.round == 0 { 2 } else { usize::MAX } % search.floors.len()];
             cells[search.cell].iter_mut().for_each(|measures| measures[search.measure] = floor);
         }
         Progress { round: self.progress.round + 1, cells }
@@ -111,6 +134,7 @@ impl TableRound {
         (format, table, rows): (&Format, &Table, u64),
         total: &[Fp],
         kept: &[Fp],
+        masks: &mut Masks,
     ) -> Result<Conclusion, Halt> {
         let (is_first, width) = (self.progress.round == 0, table.measures.len());
         let mut cells = if is_first { self.open_cells(cx, total, width).await? } else { self.progress.cells.clone() };
@@ -119,7 +143,7 @@ impl TableRound {
         let searches = self.searches.iter().filter(|search| cells[search.cell].is_some());
         let searches: Vec<_> = searches.map(|search| (search, wanted(search))).collect();
 
-        let digits = open_digits(cx, total, &searches, rows).await?;
+        let digits = open_digits(cx, total, &searches, rows, masks).await?;
         let mut kept = Shares::zeros(cells.len() * width);
         for ((search, wanted), digit) in searches.into_iter().zip(digits) {
             kept[slot(search)] = search.still_wanted(total, wanted, digit);

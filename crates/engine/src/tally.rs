@@ -108,6 +108,8 @@ impl Block {
 pub(crate) struct Tallies {
     pub circuit: Circuit,
     pub list: Vec<Tally>,
+    /// The columns that are left for the next round.
+    pub keeps: Vec<Wire>,
     /// How many power sums the enough-drivers test takes.
     pub powers: usize,
     /// How many sums there are in all.
@@ -116,7 +118,7 @@ pub(crate) struct Tallies {
 
 impl Tallies {
     pub fn new(powers: usize) -> Self {
-        Self { circuit: Circuit::default(), list: Vec::new(), powers, len: 0 }
+        Self { circuit: Circuit::default(), list: Vec::new(), keeps: Vec::new(), powers, len: 0 }
     }
 
     fn push(&mut self, tally: Tally, entries: usize, width: usize) -> Block {
@@ -164,7 +166,7 @@ impl Tallies {
     /// The stored columns that are read.
     pub fn columns(&self) -> BTreeSet<usize> {
         let in_gates = self.circuit.gates.iter().flat_map(|gate| &gate.terms).flat_map(|(a, b)| [a, b]);
-        let sources = in_gates.chain(self.list.iter().flat_map(Tally::wires)).flat_map(Wire::terms);
+        let sources = in_gates.chain(self.list.iter().flat_map(Tally::wires)).chain(&self.keeps).flat_map(Wire::terms);
         sources
             .filter_map(|(source, _)| if let Source::Stored(column) = source { Some(column) } else { None })
             .collect()
@@ -181,14 +183,14 @@ impl Tallies {
 
     pub fn limit(&self) -> ChunkLimit {
         let gates = &self.circuit.gates;
-        let terms = gates.iter().map(|gate| gate.terms.len()).sum::<usize>();
+        let terms = gates.iter().flat_map(|gate| &gate.terms).filter(|(_, factor)| !factor.is_by_run()).count();
         let for_gates = gates.len() * HELD_FOR_AN_OUTPUT + terms * (HELD_FOR_A_TERM + 2);
         let for_tally = |tally: &Tally| match tally {
             Tally::Drivers { axis: Axis::Wires(_), weight } if !weight.is_present() => self.powers + HELD_FOR_A_TERM,
             _ => HELD_FOR_A_TERM,
         };
         let for_tallies: usize = self.list.iter().map(|tally| tally.wires().len() + for_tally(tally)).sum();
-        let per_row = 1 + self.columns().len() + for_gates + for_tallies;
+        let per_row = 1 + self.columns().len() + 2 * self.keeps.len() + for_gates + for_tallies;
         let per_run =
             self.cities().len() + self.products_per_run() * HELD_FOR_AN_OUTPUT + self.powers * (1 + self.list.len());
         ChunkLimit { rows: (ROW_BUDGET / per_row).clamp(1, MAX_CHUNK_ROWS), runs: (RUN_BUDGET / per_run).max(1) }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use ledgerline_committee::note::Purpose;
 use ledgerline_committee::{Conduct, Moment};
-use ledgerline_engine::{ChunkLimit, Conclusion, Job, Progress, Round, Run, Terms};
+use ledgerline_engine::{ChunkLimit, Conclusion, Job, Progress, Round, Run, Summed, Terms};
 use ledgerline_query::{Answer, Format, Plan, Question, Refusal, Schema, Trip, TripError};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
@@ -22,6 +22,8 @@ pub struct Rehearsal {
     pub min_drivers: usize,
     /// Cuts chunks shorter than the engine would.
     pub chunk_rows: usize,
+    /// Every so many chunks lose what they kept between rounds.
+    pub forgetting: usize,
     /// Counts every chunk this many times, which reaches the sums of billions of rows.
     pub copies: u64,
     format: Arc<Format>,
@@ -52,7 +54,16 @@ impl Rehearsal {
     pub fn new(schema: &Schema) -> Self {
         let format = Arc::new(Format::new(schema));
         let columns = vec![Vec::new(); format.trips().stored_width()];
-        Self { committee: 4, min_drivers: 10, chunk_rows: usize::MAX, copies: 1, format, columns, runs: Vec::new() }
+        Self {
+            committee: 4,
+            min_drivers: 10,
+            chunk_rows: usize::MAX,
+            forgetting: usize::MAX,
+            copies: 1,
+            format,
+            columns,
+            runs: Vec::new(),
+        }
     }
 
     /// Stores one upload, as a run for each of its cities.
@@ -86,14 +97,23 @@ impl Rehearsal {
         let mut stage = Stage { committee: self.committee, coins: Prg::new(&Seed([1; 32])), opened: Vec::new() };
         let (mut history, mut partition_bytes, mut home_bytes) = (Vec::new(), 0, 0);
         let mut kept = vec![Shares::default(); self.committee];
+        let (cuts, mut summed) = (self.cut(job.limit()), Vec::new());
         loop {
             let round = job.round(history.last().unwrap_or(&Progress::default())).expect("the home made it");
             let round = Arc::new(round);
-            let totals = self.sum_chunks(&mut stage, &round, &mut partition_bytes);
-            let states = totals.into_iter().zip(kept).map(|(total, kept)| (round.clone(), total, kept)).collect();
+            let before = |chunk: usize| {
+                summed.get(chunk).filter(|_| !(1 + chunk + history.len()).is_multiple_of(self.forgetting))
+            };
+            let sum = |(chunk, cut)| self.sum_chunk(&mut stage, &round, cut, before(chunk), &mut partition_bytes);
+            summed = cuts.iter().enumerate().map(sum).collect();
+            let add = |total, chunk: &Summed| chunk.sums.clone() * Fp::new(self.copies) + &total;
+            let total =
+                |member: usize| summed.iter().map(|chunk| &chunk[member]).fold(Shares::zeros(round.sums()), add);
+            let totals = (0..self.committee).map(total);
+            let states = totals.zip(kept).map(|(total, kept)| (round.clone(), total, kept)).collect();
             let conclusions = stage.perform(
                 states,
-                |(round, total, kept), cx| Box::pin(round.conclude(cx, total, kept)),
+                |(round, total, kept), cx| Box::pin(round.conclude(cx, total, kept, None)),
                 &mut home_bytes,
             );
             kept = Vec::new();
@@ -113,31 +133,34 @@ impl Rehearsal {
         }
     }
 
-    /// Each member's share of a round's total.
-    fn sum_chunks(&self, stage: &mut Stage, round: &Arc<Round>, bytes: &mut u64) -> Vec<Shares> {
-        let mut totals = vec![Shares::zeros(round.sums()); self.committee];
-        for (rows, runs) in self.cut(round.limit()) {
-            let cast = Cast::new(self.committee, &stage.coins.seed());
-            let (mut columns, mut cities) = (BTreeMap::new(), BTreeMap::new());
-            let (mut for_columns, mut for_cities) = (Prg::new(&stage.coins.seed()), Prg::new(&stage.coins.seed()));
-            let load = |member: usize| {
-                let column = |at: usize| {
-                    let deal = || cast.share(&self.columns[at][rows.clone()], &mut for_columns);
-                    Ok::<_, Infallible>(std::mem::take(&mut columns.entry(at).or_insert_with(deal)[member]))
-                };
-                let city = |at: usize| {
-                    let deal =
-                        || cast.share(&Shares::from_iter(runs.iter().map(|run| (run.1 == at).into())), &mut for_cities);
-                    Ok(std::mem::take(&mut cities.entry(at).or_insert_with(deal)[member]))
-                };
-                let Ok(chunk) = round.chunk(runs.iter().map(|run| run.0).collect(), column, city);
-                (round.clone(), Arc::new(chunk))
+    /// What each member makes of one chunk.
+    fn sum_chunk(
+        &self,
+        stage: &mut Stage,
+        round: &Arc<Round>,
+        (rows, runs): &(Range<usize>, Runs),
+        before: Option<&Vec<Summed>>,
+        bytes: &mut u64,
+    ) -> Vec<Summed> {
+        let cast = Cast::new(self.committee, &stage.coins.seed());
+        let (mut columns, mut cities) = (BTreeMap::new(), BTreeMap::new());
+        let (mut for_columns, mut for_cities) = (Prg::new(&stage.coins.seed()), Prg::new(&stage.coins.seed()));
+        let load = |member: usize| {
+            let column = |at: usize| {
+                let deal = || cast.share(&self.columns[at][rows.clone()], &mut for_columns);
+                Ok::<_, Infallible>(std::mem::take(&mut columns.entry(at).or_insert_with(deal)[member]))
             };
-            let states = (0..self.committee).map(load).collect();
-            let sums = stage.perform(states, |(round, chunk), cx| Box::pin(round.sum_chunk(cx, chunk)), bytes);
-            totals = totals.into_iter().zip(sums).map(|(total, sums)| sums * Fp::new(self.copies) + &total).collect();
-        }
-        totals
+            let city = |at: usize| {
+                let deal =
+                    || cast.share(&Shares::from_iter(runs.iter().map(|run| (run.1 == at).into())), &mut for_cities);
+                Ok(std::mem::take(&mut cities.entry(at).or_insert_with(deal)[member]))
+            };
+            let before = before.map(|summed| &summed[member]);
+            let Ok(chunk) = round.chunk(runs.iter().map(|run| run.0).collect(), before, column, city);
+            (round.clone(), Arc::new(chunk))
+        };
+        let states = (0..self.committee).map(load).collect();
+        stage.perform(states, |(round, chunk), cx| Box::pin(round.sum_chunk(cx, chunk)), bytes)
     }
 
     /// Fills each chunk to the limit, cutting runs where they fall.

@@ -83,6 +83,7 @@ pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
     tasks.spawn(parts.tasks.clone().tidy());
     tasks.spawn(parts.tasks.court.clone().reopen());
     tasks.spawn(parts.jobs.clone().run());
+    tasks.spawn(parts.jobs.clone().stock());
     tasks.spawn(parts.intake.clone().run(parts.tasks.clone()));
     tasks.spawn(parts.keeping.clone().run(seating.clone()));
     tasks.spawn(async move { node.join(vouch).await.map_err(NodeError::NotAdmitted) });

@@ -20,6 +20,6 @@ pub use decode::{Decoded, decode};
 pub use digest::Digest;
 pub use field::{Ext, Field, Fp};
 pub use prg::{Prg, Seed};
-pub use product::{Product, Runs};
+pub use product::{Factor, Product, Runs};
 pub use roots::inverse_square_roots;
 pub use shares::Shares;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::sumcheck::Claimed;
-use crate::vector::{self, CACHED, ExtVec};
+use crate::vector::{self, CACHED, ExtVec, spread};
 use crate::{Ext, Field, Fp, Prg};
 
 /// Which rows are summed together. This is public.
@@ -31,6 +31,18 @@ pub struct Product<'a> {
 struct Term<'a> {
     left: Vec<&'a [Fp]>,
     right: Vec<&'a [Fp]>,
+    /// If the right column has one element for each of some runs, their lengths.
+    spread: Option<&'a [usize]>,
+}
+
+/// What a column is multiplied by, row by row.
+#[derive(Clone, Copy)]
+pub enum Factor<'a> {
+    /// An element for each row.
+    ByRow(&'a [Fp]),
+    /// An element for each run of these lengths, such as what a logbook's city picks. The proof is then only as long as
+    /// the runs are many.
+    ByRun(&'a [Fp], &'a [usize]),
 }
 
 impl<'a> Product<'a> {
@@ -42,6 +54,21 @@ impl<'a> Product<'a> {
     /// Two vectors, element by element.
     pub fn each(left: &'a [Fp], right: &'a [Fp]) -> Self {
         Self::new(vec![left], vec![right], Runs::Each)
+    }
+
+    /// For each row, the sum of one or more products.
+    pub fn sum_each(terms: impl IntoIterator<Item = (&'a [Fp], Factor<'a>)>) -> Self {
+        let term = |(left, right): (&'a [Fp], _)| match right {
+            Factor::ByRow(right) => Term { left: vec![left], right: vec![right], spread: None },
+            Factor::ByRun(right, lengths) => Term { left: vec![left], right: vec![right], spread: Some(lengths) },
+        };
+        let product = Self { terms: terms.into_iter().map(term).collect(), runs: Runs::Each, symmetric: false };
+        for Term { left, right, spread } in &product.terms {
+            let (elements, rows) =
+                spread.map_or((left[0].len(), right[0].len()), |lengths| (lengths.len(), lengths.iter().sum()));
+            assert!(left[0].len() == product.rows() && rows == product.rows() && right[0].len() == elements);
+        }
+        product
     }
 
     /// The inner product of two vectors.
@@ -57,7 +84,7 @@ impl<'a> Product<'a> {
     /// Adds another term of the same shape to each output, which costs no traffic.
     pub fn plus(mut self, left: Vec<&'a [Fp]>, right: Vec<&'a [Fp]>) -> Self {
         assert!(!self.symmetric && !left.is_empty() && !right.is_empty());
-        self.terms.push(Term { left, right });
+        self.terms.push(Term { left, right, spread: None });
         let (first, last) = (&self.terms[0], &self.terms[self.terms.len() - 1]);
         assert!(last.left.len() == first.left.len() && last.right.len() == first.right.len());
         assert!(last.left.iter().chain(&last.right).all(|column| column.len() == self.rows()));
@@ -76,8 +103,11 @@ impl<'a> Product<'a> {
     pub fn evaluate(&self) -> Vec<Fp> {
         let runs = self.run_count();
         let mut outputs = vec![Fp::ZERO; self.outputs()];
-        for Term { left, right } in &self.terms {
-            if let Runs::Each = self.runs {
+        for Term { left, right, spread: lengths } in &self.terms {
+            if let Some(lengths) = lengths {
+                vector::add_products(&mut outputs, left[0], &spread(right[0], lengths));
+                continue;
+            } else if let Runs::Each = self.runs {
                 for (pair, (i, j)) in self.pairs().enumerate() {
                     vector::add_products(&mut outputs[pair * runs..][..runs], left[i], right[j]);
                 }
@@ -103,7 +133,7 @@ impl<'a> Product<'a> {
         let by_run = ExtVec::random(self.run_count(), challenge);
 
         self.fold_left(&by_left, &by_run, &mut claimed.left);
-        claimed.right.reserve(self.terms.len() * self.rows());
+        claimed.right.reserve(self.folded_len());
         self.terms.iter().for_each(|term| weigh(&by_right, &term.right, &mut claimed.right));
 
         if self.pairs().count() == 1 {
@@ -121,7 +151,7 @@ impl<'a> Product<'a> {
 
     /// Appends each term's weighted sum of its left columns, with each row times its run's weight.
     fn fold_left(&self, by_left: &[Ext], by_run: &ExtVec, folded: &mut ExtVec) {
-        folded.reserve(self.terms.len() * self.rows());
+        folded.reserve(self.folded_len());
         let by_row = match self.runs {
             Runs::Whole => {
                 let weights: Vec<_> = by_left.iter().map(|&weight| weight * by_run.at(0)).collect();
@@ -130,8 +160,11 @@ impl<'a> Product<'a> {
             Runs::Each => by_run,
             Runs::Ragged(lengths) => &ExtVec { re: spread(&by_run.re, lengths), im: spread(&by_run.im, lengths) },
         };
-        for Term { left, .. } in &self.terms {
-            if let [only] = left[..] {
+        for Term { left, spread, .. } in &self.terms {
+            if let Some(lengths) = spread {
+                let ExtVec { re, im } = by_row.times(left[0]);
+                folded.append(ExtVec { re: vector::sum_runs(&re, lengths), im: vector::sum_runs(&im, lengths) });
+            } else if let [only] = left[..] {
                 folded.append_times(by_row, only);
             } else {
                 let start = folded.len();
@@ -139,6 +172,10 @@ impl<'a> Product<'a> {
                 vector::multiply_ext(&mut folded.re[start..], &mut folded.im[start..], &by_row.re, &by_row.im);
             }
         }
+    }
+
+    fn folded_len(&self) -> usize {
+        self.terms.iter().map(|term| term.right[0].len()).sum()
     }
 
     fn rows(&self) -> usize {
@@ -166,7 +203,7 @@ impl<'a> Product<'a> {
     }
 
     fn pairs(&self) -> impl Iterator<Item = (usize, usize)> {
-        let Term { left, right } = &self.terms[0];
+        let Term { left, right, .. } = &self.terms[0];
         (0..left.len()).flat_map(move |i| (if self.symmetric { i } else { 0 }..right.len()).map(move |j| (i, j)))
     }
 }
@@ -179,11 +216,4 @@ fn weigh(weights: &[Ext], columns: &[&[Fp]], folded: &mut ExtVec) {
     } else {
         folded.append_combined(weights, columns);
     }
-}
-
-/// Each run's value, once for each of its rows.
-fn spread(by_run: &[Fp], lengths: &[usize]) -> Vec<Fp> {
-    let mut by_row = Vec::with_capacity(lengths.iter().sum());
-    by_run.iter().zip(lengths).for_each(|(&value, &rows)| by_row.resize(by_row.len() + rows, value));
-    by_row
 }

@@ -3,7 +3,7 @@
 use ledgerline_sharing::dealing::{self, Dealing, ParcelError};
 use ledgerline_sharing::polynomial::{Point, Polynomial, interpolate};
 use ledgerline_sharing::sumcheck::{Claimed, blinded_claim, halved_claim};
-use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg, Product, Runs, Seed, decode, inverse_square_roots};
+use ledgerline_sharing::{Digest, Ext, Factor, Field, Fp, Prg, Product, Runs, Seed, decode, inverse_square_roots};
 
 fn coins() -> Prg {
     Prg::new(&Seed([7; 32]))
@@ -103,6 +103,25 @@ fn proof_passes(product: &Product, outputs: &[Fp], coins: &mut Prg) -> bool {
     let (blinds, r) = ([coins.ext(), coins.ext()], coins.ext());
     let [u, v] = claimed.blinded(blinds, r);
     u * v == blinded_claim(claim, claimed.blinding_statement(blinds), r)
+}
+
+#[test]
+fn a_factor_that_is_alike_within_runs_gives_the_same_product_under_a_shorter_proof() {
+    let (mut coins, lengths) = (coins(), [3, 0, 1, 70]);
+    let [a, b, c, by_run] = [74, 74, 74, 4].map(|len| coins.elements(len));
+    let spread: Vec<_> = by_run.iter().zip(lengths).flat_map(|(&value, rows)| vec![value; rows]).collect();
+    let product = Product::sum_each([(&a[..], Factor::ByRun(&by_run, &lengths)), (&b, Factor::ByRow(&c))]);
+    let expected: Vec<_> = (0..74).map(|row| a[row] * spread[row] + b[row] * c[row]).collect();
+    assert_eq!(product.evaluate(), expected);
+    assert!(proof_passes(&product, &expected, &mut coins));
+
+    // Errors that cancel within a run must not slip through the sum over it.
+    let mut wrong = expected;
+    (wrong[0], wrong[1]) = (wrong[0] + Fp::ONE, wrong[1] - Fp::ONE);
+    assert!(!proof_passes(&product, &wrong, &mut coins));
+    let mut claimed = Claimed::default();
+    product.fold(&mut coins, &mut claimed);
+    assert_eq!(claimed.left.len(), 4 + 74);
 }
 
 #[test]

@@ -21,11 +21,23 @@ pub async fn random_bits(cx: &mut Context, count: usize) -> Result<Shares, Halt>
 }
 
 /// Uniform field elements with their binary digits shared. Use consumes them, and they serve only the attempt that made
-/// them. Making many at once saves steps.
+/// them or took them from [`Stock`]. Making many at once saves steps.
 pub struct Masks {
     attempt: Digest,
     /// For each binary place, lowest first, that digit of every mask.
     bits: Vec<Vec<Fp>>,
+}
+
+/// Masks that one attempt has made ahead of time, and that are its result. They cannot be copied or stored, so each member
+/// brings them to one later attempt at most, and none after a restart. Two crews always share an honest member, so no two
+/// attempts can both get as far as opening anything under them.
+pub struct Stock(Vec<Vec<Fp>>);
+
+impl Stock {
+    /// Makes `count` masks.
+    pub async fn new(cx: &mut Context, count: usize) -> Result<Self, Halt> {
+        Ok(Self(Masks::new(cx, count).await?.bits))
+    }
 }
 
 /// Values that have been hidden under masks and opened.
@@ -39,12 +51,23 @@ pub(super) struct Masked {
 impl Masks {
     /// Makes `count` masks.
     pub async fn new(cx: &mut Context, count: usize) -> Result<Self, Halt> {
-        let mut masks = Self { attempt: cx.attempt(), bits: vec![Vec::new(); BITS] };
-        while masks.len() < count {
-            let bits = random_bits(cx, BITS * (count - masks.len())).await?;
-            masks.append(Self::from_bits(cx, bits.pieces(BITS)).await?);
-        }
+        let mut masks = Self::from_stock(cx, None);
+        masks.top_up(cx, count).await?;
         Ok(masks)
+    }
+
+    /// Starts with a stock, if there is one. The attempt's inputs must name it.
+    pub fn from_stock(cx: &Context, stock: Option<Stock>) -> Self {
+        Self { attempt: cx.attempt(), bits: stock.map_or_else(|| vec![Vec::new(); BITS], |stock| stock.0) }
+    }
+
+    /// Makes more, in one batch, if fewer than `count` are left.
+    pub async fn top_up(&mut self, cx: &mut Context, count: usize) -> Result<(), Halt> {
+        while self.len() < count {
+            let bits = random_bits(cx, BITS * (count - self.len())).await?;
+            self.append(Self::from_bits(cx, bits.pieces(BITS)).await?);
+        }
+        Ok(())
     }
 
     /// Makes masks of 64 columns of uniform bits that serve nothing else, and throws away those that spell p - 1 or more.
@@ -75,9 +98,7 @@ impl Masks {
             // Other members may have spent these in an attempt that this one never saw fail.
             return Err(Halt::Abstained);
         }
-        if self.len() < values.len() {
-            self.append(Self::new(cx, values.len() - self.len()).await?);
-        }
+        self.top_up(cx, values.len()).await?;
         let rest = self.len() - values.len();
         let bits: Vec<Shares> = self.bits.iter_mut().map(|column| column.split_off(rest).into()).collect();
         let sums = cx.open(&(spell(&bits) + values)).await?;

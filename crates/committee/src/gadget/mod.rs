@@ -8,6 +8,6 @@ mod zero;
 
 pub use digits::{WIDEST_SPLIT, carry, is_negative, less_than, limbs, split};
 pub use drivers::{enough_drivers, power_sums_needed};
-pub use masks::{Masks, random_bits};
+pub use masks::{Masks, Stock, random_bits};
 pub use validity::{Form, Rules, validate};
 pub use zero::{is_zero, open_is_zero};

@@ -67,7 +67,9 @@ impl Unproved {
 
 impl Context {
     /// Proves every product since the last proof. The attempt names any dealer that fails, and does not go on.
-    pub(crate) async fn prove(&mut self) -> Result<(), Halt> {
+    ///
+    /// This happens anyway before anything is opened. Doing it sooner frees the memory that the products take until then.
+    pub async fn prove(&mut self) -> Result<(), Halt> {
         let Some(Unproved { mut claimed, mut dealers, own_pads }) = self.unproved.take() else { return Ok(()) };
         let mut round = 0;
         while claimed.halvings() > SOLO_HALVINGS {

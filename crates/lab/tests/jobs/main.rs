@@ -11,7 +11,7 @@ use ledgerline_query::Schema;
 /// Each driver's trips go up in two uploads, so drivers have several logbooks in a city, in different chunks.
 fn pool(schema: &Schema, trips: &oracle::Trips, min_drivers: usize) -> Rehearsal {
     let mut pool = Rehearsal::new(schema);
-    (pool.min_drivers, pool.chunk_rows) = (min_drivers, 301);
+    (pool.min_drivers, pool.chunk_rows, pool.forgetting) = (min_drivers, 301, 3);
     for half in trips.chunks(trips.len().div_ceil(2).max(1)) {
         for driver in std::collections::BTreeSet::from_iter(half.iter().map(|(driver, _)| driver)) {
             let own = Vec::from_iter(half.iter().filter(|row| row.0 == *driver).map(|row| row.1.clone()));

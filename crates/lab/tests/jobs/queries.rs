@@ -124,7 +124,7 @@ fn the_main_job_takes_six_products_a_row_and_rejects_foreign_progress() {
     let pool = pool(&oracle::schema(), &vec![(0, paying(2345, "oslo"))], 1);
     let job = |sql: &str| pool.job(&Question::Sql(sql.to_owned())).unwrap();
     let cost = job(MEDIAN_BY_CITY).cost();
-    assert_eq!((cost.rounds, cost.products_per_row, cost.products_per_run), (4, 6, 28));
+    assert_eq!((cost.rounds, cost.products_per_row, cost.products_per_run), (4, 5, 28));
 
     let progress: Vec<Progress> = run(&pool, MEDIAN_BY_CITY).progress;
     assert!(job(MEDIAN_BY_CITY).round(&progress[0]).is_ok());

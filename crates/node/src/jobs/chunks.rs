@@ -4,10 +4,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use ledgerline_committee::{Context, Halt, Input, Program, one_of_each};
-use ledgerline_engine::{Chunk, ChunkLimit, Round, Run};
+use ledgerline_engine::{Chunk, ChunkLimit, Round, Run, Summed};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::{BatchId, Error};
 
+use super::slot::Slot;
 use crate::seat::{LOGBOOKS, Saved, Seat, TRIPS};
 
 /// Where a chunk lies. It may begin and end anywhere, even inside a run.
@@ -53,15 +54,21 @@ pub(super) fn cut(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
     cuts
 }
 
-/// The task of summing one chunk. Its one input is the sharings of the chunk's batches, named together.
+/// The task of summing one chunk. Its first input is the sharings of the chunk's batches, named together. Its second is
+/// what the round before made of the chunk, unless the conductor lacks that.
 #[derive(Clone)]
 pub(super) struct SumChunk {
     pub seat: Arc<Seat>,
     pub round: Arc<Round>,
     pub cut: Arc<Cut>,
+    pub before: Arc<Slot<Summed>>,
 }
 
 impl SumChunk {
+    pub fn has_rows(&self) -> bool {
+        self.held().is_some()
+    }
+
     /// The sharings that the store has of the chunk's batches, if it has one of each.
     fn held(&self) -> Option<(Input, Vec<BatchId>)> {
         let held = self.seat.store.batches(self.cut.batches.clone()).ok()?;
@@ -70,13 +77,14 @@ impl SumChunk {
         ids.iter().map(|id| id.sequence).eq(self.cut.batches.clone()).then_some((Input { slot: 0, name }, ids))
     }
 
-    fn load(&self, ids: &[BatchId]) -> Result<Chunk, Error> {
+    fn load(&self, ids: &[BatchId], before: Option<&Summed>) -> Result<Chunk, Error> {
         let Cut { skipped_rows, skipped_runs, runs, .. } = &*self.cut;
         let (snapshot, rows) = (self.seat.store.snapshot(ids)?, runs.iter().map(|run| run.rows).sum::<usize>());
         let trips = snapshot.select(TRIPS, *skipped_rows..skipped_rows + rows)?;
         let logbooks = snapshot.select(LOGBOOKS, *skipped_runs..skipped_runs + runs.len())?;
         self.round.chunk(
             runs.clone(),
+            before,
             |at| trips.column(at).map(Shares::from),
             |at| logbooks.column(at).map(Shares::from),
         )
@@ -84,19 +92,25 @@ impl SumChunk {
 }
 
 impl Program for SumChunk {
-    type Output = Shares;
+    type Output = Summed;
 
     fn holdings(&self) -> Vec<Input> {
-        Vec::from_iter(self.held().map(|held| held.0))
+        self.held().map(|held| held.0).into_iter().chain(self.before.offers(1)).collect()
     }
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
-        one_of_each(1, offers, quorum)
+        let conductor_has = |inputs: &Vec<Input>| inputs.iter().all(|input| offers[0].contains(input));
+        one_of_each(2, offers, quorum).filter(conductor_has).or_else(|| one_of_each(1, offers, quorum))
     }
 
-    async fn run(&self, cx: &mut Context) -> Result<Shares, Halt> {
-        let (_, ids) = self.held().filter(|held| cx.inputs() == [held.0]).ok_or(Halt::Abstained)?;
-        let chunk = self.load(&ids).inspect_err(|error| {
+    async fn run(&self, cx: &mut Context) -> Result<Summed, Halt> {
+        let (batches, ids) = self.held().ok_or(Halt::Abstained)?;
+        let before = match cx.inputs() {
+            [only] if *only == batches => None,
+            [first, second] if *first == batches => Some(self.before.chosen(1, second).ok_or(Halt::Abstained)?),
+            _ => return Err(Halt::Abstained),
+        };
+        let chunk = self.load(&ids, before.as_deref()).inspect_err(|error| {
             tracing::warn!(%error, "cannot read a chunk");
             self.seat.doubt();
         });

@@ -16,17 +16,20 @@ use tokio::time::{Instant, sleep};
 
 use super::ballot::Ballot;
 use super::slot::Slot;
+use super::stock::{Shelf, Shelves};
 use super::{Duty, REPEAT, Work, has_rows, supervise};
 use crate::blocking;
 use crate::tasks::Pace;
 
 /// How long each member leaves it to the one before it to post the outcome.
 const POSTING_TURN: Duration = Duration::from_millis(500);
+/// Fewer masks than this are made on the spot, to leave the stock for a job that needs it.
+const WORTH_A_LOT: usize = 64;
 /// What a log entry has room for, beside its signatures.
 const MOST_OUTPUT_BYTES: usize = ledgerline_council::MAX_ENTRY_BYTES - (16 << 10);
 
-pub(super) async fn play(work: Arc<Work>, ballot: Arc<Ballot>) {
-    let mut home = Home { work, ballot, tasks: JoinSet::new(), rounds: 0 };
+pub(super) async fn play(work: Arc<Work>, ballot: Arc<Ballot>, shelves: Arc<Shelves>) {
+    let mut home = Home { work, ballot, shelves, tasks: JoinSet::new(), rounds: 0 };
     let answer = match home.work.plan().await {
         Err(refusal) => Answer::Refused(refusal.to_string()),
         Ok(job) => match wire::encode(&home.compute(job).await) {
@@ -34,7 +37,7 @@ pub(super) async fn play(work: Arc<Work>, ballot: Arc<Ballot>) {
             _ => Answer::Refused("the answer is too long for the log; ask for fewer cells".into()),
         },
     };
-    let Home { work, ballot, mut tasks, rounds } = home;
+    let Home { work, ballot, mut tasks, rounds, .. } = home;
     let outcome = ballot.attest(rounds, Outcome { job: work.id, version: work.version.position, answer }).await;
     sleep(POSTING_TURN * work.tasks.turn(&ballot.committee, &work.id.0)).await;
     match work.node.submit(&Entry::Outcome(outcome)).await {
@@ -47,6 +50,7 @@ pub(super) async fn play(work: Arc<Work>, ballot: Arc<Ballot>) {
 struct Home {
     work: Arc<Work>,
     ballot: Arc<Ballot>,
+    shelves: Arc<Shelves>,
     /// The tasks of every round so far, which go on serving those who lag.
     tasks: JoinSet<()>,
     rounds: u32,
@@ -101,11 +105,15 @@ impl Home {
         let summed = began.elapsed();
 
         let task = work.task(&collector.progress, Duty::Conclude, &self.ballot.committee, None);
-        let (program, conclusion) = (Conclude { round, totals, previous }, Slot::new());
+        let shelf =
+            self.shelves.for_round(self.rounds).filter(|_| round.masks() >= WORTH_A_LOT && work.is_first_at_home());
+        let (program, conclusion) = (Conclude { round, totals, previous, shelf: shelf.clone() }, Slot::new());
         let (running, slot) = (work.tasks.stand_by(task, self.ballot.seat, program.clone()), conclusion.clone());
         running.conduct_at(pace);
         self.tasks.spawn(async move { slot.fill(running, pace, || program.remake_inputs()).await });
         conclusion.first().await;
+        // If it was passed over, not all members hold it, and it should be made again.
+        shelf.inspect(|shelf| shelf.clear());
         tracing::info!(job = ?work.id.0, round = self.rounds, ?summed, concluded = ?(began.elapsed() - summed), "a round is over");
         conclusion
     }
@@ -180,12 +188,14 @@ impl Program for ReceiveTotal {
     }
 }
 
-/// The home's own task. Its inputs are exactly one total for each partition, and then the last round's conclusion.
+/// The home's own task. Its inputs are exactly one total for each partition, then the last round's conclusion, and then
+/// perhaps a lot of masks.
 #[derive(Clone)]
 struct Conclude {
     round: Arc<Round>,
     totals: Vec<Arc<Slot<Shares>>>,
     previous: Option<Arc<Slot<Conclusion>>>,
+    shelf: Option<Arc<Shelf>>,
 }
 
 impl Conclude {
@@ -204,15 +214,30 @@ impl Program for Conclude {
 
     fn holdings(&self) -> Vec<Input> {
         let totals = self.totals.iter().enumerate().flat_map(|(slot, total)| total.offers(slot));
-        totals.chain(self.previous.iter().flat_map(|previous| previous.offers(self.totals.len()))).collect()
+        totals
+            .chain(self.previous.iter().flat_map(|previous| previous.offers(self.totals.len())))
+            .chain(self.shelf.iter().flat_map(|shelf| shelf.offers(self.inputs())))
+            .collect()
     }
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
-        one_of_each(self.inputs(), offers, quorum)
+        // Stock is no reason to leave anybody out.
+        let needed = one_of_each(self.inputs(), offers, quorum)?;
+        let holders: Vec<_> =
+            offers.iter().copied().filter(|offer| needed.iter().all(|input| offer.contains(input))).collect();
+        let all_hold = |lot: &&Input| lot.slot == self.inputs() && holders.iter().all(|offer| offer.contains(lot));
+        let lot = holders.first()?.iter().find(all_hold).copied();
+        Some(needed.into_iter().chain(lot).collect())
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Conclusion, Halt> {
-        let inputs = Some(cx.inputs()).filter(|inputs| inputs.len() == self.inputs()).ok_or(Halt::Abstained)?;
+        let (inputs, stock) = match cx.inputs().split_at_checked(self.inputs()) {
+            Some((inputs, [])) => (inputs, None),
+            Some((inputs, [lot])) => {
+                (inputs, Some(self.shelf.as_ref().and_then(|shelf| shelf.take(&lot.name)).ok_or(Halt::Abstained)?))
+            }
+            _ => return Err(Halt::Abstained),
+        };
         let mut sum = Shares::zeros(self.round.sums());
         for (slot, total) in self.totals.iter().enumerate() {
             sum = sum + &*total.chosen(slot, &inputs[slot]).ok_or(Halt::Abstained)?;
@@ -221,8 +246,8 @@ impl Program for Conclude {
         let previous =
             self.previous.as_ref().map(|previous| previous.chosen(slot, &inputs[slot]).ok_or(Halt::Abstained));
         match previous.transpose()?.as_deref() {
-            Some(Conclusion::Next { kept, .. }) => self.round.conclude(cx, &sum, kept).await,
-            Some(Conclusion::Done(_)) | None => self.round.conclude(cx, &sum, &Shares::default()).await,
+            Some(Conclusion::Next { kept, .. }) => self.round.conclude(cx, &sum, kept, stock).await,
+            Some(Conclusion::Done(_)) | None => self.round.conclude(cx, &sum, &Shares::default(), stock).await,
         }
     }
 }

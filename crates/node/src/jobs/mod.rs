@@ -12,6 +12,7 @@ mod chunks;
 mod home;
 mod partition;
 mod slot;
+mod stock;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
@@ -27,6 +28,7 @@ use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 
 use self::ballot::Ballot;
+use self::stock::Stocks;
 use crate::seat::Seating;
 use crate::tasks::{Pace, Tasks};
 use crate::{Node, NodeError, blocking, lock};
@@ -43,6 +45,7 @@ pub(crate) struct Jobs {
     tasks: Arc<Tasks>,
     seating: Arc<Seating>,
     format: Arc<Format>,
+    stocks: Stocks,
     roles: Mutex<BTreeMap<RoleKey, Role>>,
 }
 
@@ -82,7 +85,7 @@ struct Work {
 impl Jobs {
     pub fn new(node: Arc<Node>, tasks: Arc<Tasks>, seating: Arc<Seating>) -> Arc<Self> {
         let format = Arc::new(Format::new(&node.network().charter().schema));
-        Arc::new(Self { node, tasks, seating, format, roles: Mutex::default() })
+        Arc::new(Self { node, tasks, seating, format, stocks: Stocks::default(), roles: Mutex::default() })
     }
 
     /// Takes up and lays down roles as the log admits and finishes jobs.
@@ -100,6 +103,11 @@ impl Jobs {
                 },
             }
         }
+    }
+
+    /// Keeps each of the node's committees in stock.
+    pub async fn stock(self: Arc<Self>) -> Result<(), NodeError> {
+        self.seating.each(|seat| self.stocks.keep(self.tasks.clone(), seat)).await
     }
 
     /// Takes a fellow home member's signature.
@@ -157,7 +165,7 @@ impl Jobs {
         match part {
             Part::Home => {
                 let ballot = Arc::new(Ballot::new(work.node.clone(), work.id, committee.clone()));
-                let playing = playing.spawn(home::play(work.clone(), ballot.clone()));
+                let playing = playing.spawn(home::play(work.clone(), ballot.clone(), self.stocks.of(committee)));
                 Role { work, mailbox: Mailbox::Home(ballot), playing }
             }
             Part::Partition(id) => {
@@ -198,6 +206,11 @@ impl Work {
             Job::new(work.format.clone(), Plan::new(work.format.schema(), &work.question)?, terms)
         })
         .await
+    }
+
+    /// Whether no older job is running at this one's home. Only then may it use the stock, so that two never want one lot.
+    fn is_first_at_home(&self) -> bool {
+        running(&self.node.replica().current()).find(|job| job.2 == self.home).is_some_and(|job| job.0.id == self.id)
     }
 
     /// A partition's committee, as the log has it now.

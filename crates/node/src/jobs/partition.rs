@@ -7,21 +7,24 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use ledgerline_client::rounds::Order;
 use ledgerline_committee::{Context, Halt, Input, Program, transfer};
-use ledgerline_engine::{Job, Progress};
+use ledgerline_engine::{Job, Progress, Summed};
 use ledgerline_ledger::PartitionId;
 use ledgerline_sharing::Shares;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 
-use super::chunks::{SumChunk, cut};
+use super::chunks::{Cut, SumChunk, cut};
 use super::slot::{Backoff, Slot};
 use super::{Duty, REPEAT, Work, supervise};
 use crate::blocking;
-use crate::seat::{Saved, Seat, Seating};
+use crate::seat::{Seat, Seating};
 use crate::tasks::Pace;
 
 /// How many chunks a member works towards at once. With two, one computes while the other waits for the network.
 const CHUNKS_AT_ONCE: usize = 2;
+
+/// What one round has made of each chunk.
+type Results = Arc<[Arc<Slot<Summed>>]>;
 
 pub(super) async fn play(work: Arc<Work>, seating: Arc<Seating>, id: PartitionId, mut orders: mpsc::Receiver<Order>) {
     let Ok(job) = work.plan().await else { return };
@@ -31,9 +34,10 @@ pub(super) async fn play(work: Arc<Work>, seating: Arc<Seating>, id: PartitionId
             None => tokio::time::sleep(REPEAT).await,
         }
     };
-    let version: Arc<[Saved]> = seat.version(work.version.position).await.into();
+    let (version, planned) = (seat.version(work.version.position).await, job.clone());
+    let cuts: Arc<[_]> = blocking(move || cut(&version, planned.limit()).into_iter().map(Arc::new).collect()).await;
     let (mut rounds, mut tasks) = (HashMap::<Vec<u8>, Arc<Notify>>::new(), JoinSet::new());
-    let mut pace = work.pace;
+    let (mut results, mut pace) = (HashMap::<Option<u32>, Results>::new(), work.pace);
     loop {
         let order = tokio::select! {
             Some(order) = orders.recv() => order,
@@ -44,10 +48,14 @@ pub(super) async fn play(work: Arc<Work>, seating: Arc<Seating>, id: PartitionId
             Entry::Occupied(_) => {}
             Entry::Vacant(round) => {
                 let Some(progress) = ordered(&work, &order) else { continue };
-                let summing = Summing { work: work.clone(), seat: seat.clone(), progress, pace };
+                let [before, slots] =
+                    [progress.rounds_done().checked_sub(1), Some(progress.rounds_done())].map(|round| {
+                        results.entry(round).or_insert_with(|| cuts.iter().map(|_| Slot::new()).collect()).clone()
+                    });
+                let summing = Summing { work: work.clone(), seat: seat.clone(), progress, pace, before, slots };
                 // The others begin any later round together with this member.
                 pace = Pace::InTurn;
-                tasks.spawn(summing.run(job.clone(), version.clone(), round.insert(Arc::default()).clone()));
+                tasks.spawn(summing.run(job.clone(), cuts.clone(), round.insert(Arc::default()).clone()));
             }
         }
     }
@@ -67,39 +75,38 @@ struct Summing {
     seat: Arc<Seat>,
     progress: Progress,
     pace: Pace,
+    before: Results,
+    slots: Results,
 }
 
 impl Summing {
-    async fn run(self, job: Job, version: Arc<[Saved]>, again: Arc<Notify>) {
-        let (progress, seat) = (self.progress.clone(), self.seat.clone());
-        let prepared = blocking(move || {
-            let round = Arc::new(job.round(&progress).ok()?);
-            let chunk = |cut| SumChunk { seat: seat.clone(), round: round.clone(), cut: Arc::new(cut) };
-            Some((round.sums(), Vec::from_iter(cut(&version, round.limit()).into_iter().map(chunk))))
-        });
-        let Some((len, chunks)) = prepared.await else { return };
+    async fn run(self, job: Job, cuts: Arc<[Arc<Cut>]>, again: Arc<Notify>) {
+        let (progress, slots) = (self.progress.clone(), &self.slots);
+        let Ok(round) = blocking(move || job.round(&progress).map(Arc::new)).await else { return };
+        let chunk = |(cut, before)| SumChunk { seat: self.seat.clone(), round: round.clone(), cut, before };
+        let chunks: Vec<_> = cuts.iter().cloned().zip(self.before.iter().cloned()).map(chunk).collect();
 
         // Every chunk is open from the start, so that a member that misses one can still join the next.
-        let (slots, mut tasks): (Vec<_>, _) = (chunks.iter().map(|_| Slot::new()).collect(), JoinSet::new());
-        for (index, (chunk, slot)) in chunks.iter().zip(slots.clone()).enumerate() {
+        let mut tasks = JoinSet::new();
+        for (index, (chunk, slot)) in chunks.iter().zip(slots.iter().cloned()).enumerate() {
             let duty = Duty::Chunk(self.seat.tenure.partition, index);
             let task = self.work.task(&self.progress, duty, &self.seat.committee, None);
             let running = self.work.tasks.stand_by(task, self.seat.place, chunk.clone());
             let pace = self.pace;
             tasks.spawn(async move { slot.fill(running, pace, || ()).await });
         }
-        sum_each(&chunks, &slots, |slot| slot.is_empty()).await;
+        sum_each(&chunks, slots, |slot| slot.is_empty()).await;
 
         let repeat = async {
             let mut backoff = Backoff::default();
             loop {
                 again.notified().await;
                 if backoff.is_due() {
-                    sum_each(&chunks, &slots, |_| true).await;
+                    sum_each(&chunks, slots, |_| true).await;
                 }
             }
         };
-        tokio::join!(self.send(SendTotal { len, chunks: slots.clone().into() }), repeat, supervise(&mut tasks));
+        tokio::join!(self.send(SendTotal { len: round.sums(), chunks: slots.clone() }), repeat, supervise(&mut tasks));
     }
 
     /// Offers the total to whichever committee is the home.
@@ -115,11 +122,11 @@ impl Summing {
 }
 
 /// Works through the chunks that are `wanted`, in order. It does not wait for one whose batches this member lacks.
-async fn sum_each(chunks: &[SumChunk], slots: &[Arc<Slot<Shares>>], wanted: fn(&Slot<Shares>) -> bool) {
+async fn sum_each(chunks: &[SumChunk], slots: &[Arc<Slot<Summed>>], wanted: fn(&Slot<Summed>) -> bool) {
     let sum = |index: usize| async move {
         if wanted(&slots[index]) {
             let (refilled, chunk) = (slots[index].refill(), chunks[index].clone());
-            if !blocking(move || chunk.holdings()).await.is_empty() {
+            if blocking(move || chunk.has_rows()).await {
                 refilled.await;
             }
         }
@@ -131,7 +138,7 @@ async fn sum_each(chunks: &[SumChunk], slots: &[Arc<Slot<Shares>>], wanted: fn(&
 #[derive(Clone)]
 struct SendTotal {
     len: usize,
-    chunks: Arc<[Arc<Slot<Shares>>]>,
+    chunks: Results,
 }
 
 impl Program for SendTotal {
@@ -146,7 +153,7 @@ impl Program for SendTotal {
         let mut total = Shares::zeros(self.len);
         for (slot, chunk) in self.chunks.iter().enumerate() {
             let input = cx.inputs().get(slot).filter(|_| cx.inputs().len() == self.chunks.len());
-            total = total + &*input.and_then(|input| chunk.chosen(slot, input)).ok_or(Halt::Abstained)?;
+            total = total + &input.and_then(|input| chunk.chosen(slot, input)).ok_or(Halt::Abstained)?.sums;
         }
         transfer(cx, self.len, Some(&total)).await.map(drop)
     }

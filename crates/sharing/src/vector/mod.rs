@@ -24,6 +24,24 @@ pub fn combine(weights: &[Fp], vectors: &[&[Fp]]) -> Vec<Fp> {
     sum
 }
 
+/// Each run's value, once for each of its rows.
+pub fn spread(by_run: &[Fp], lengths: &[usize]) -> Vec<Fp> {
+    let mut by_row = Vec::with_capacity(lengths.iter().sum());
+    by_run.iter().zip(lengths).for_each(|(&value, &rows)| by_row.resize(by_row.len() + rows, value));
+    by_row
+}
+
+/// The sum of each run of rows.
+pub fn sum_runs(mut by_row: &[Fp], lengths: &[usize]) -> Vec<Fp> {
+    let sum = |&rows: &usize| {
+        let run;
+        (run, by_row) = by_row.split_at(rows);
+        let wide = run.iter().fold(0u128, |sum, element| sum.wrapping_add(element.value().into()));
+        Fp::reduce(wide as u64, (wide >> 64) as u64)
+    };
+    lengths.iter().map(sum).collect()
+}
+
 /// A vector over the extension, kept as two base vectors so that the same kernels serve both fields.
 #[derive(Clone, Default)]
 pub struct ExtVec {
