@@ -88,6 +88,12 @@ def test_a_malformed_file_saves_nothing(network, tmp_path, command, case):
     rejected(network.run(command, tmp_path / "bad"), [2], *words)
 
 
+@pytest.mark.parametrize("bad", [GOOD[:5], GOOD._replace(tip_cents="five"), GOOD._replace(started_at="noon")])
+def test_a_malformed_line_stops_the_good_contributions_before_it(network, tmp_path, bad):
+    trips.write_csv(tmp_path / "bad.csv", [("first", [GOOD]), ("second", [GOOD]), ("third", [bad])])
+    rejected(network.run("load", tmp_path / "bad.csv"), [2], "line 4")
+
+
 def test_a_missing_file_is_named(network):
     rejected(network.run("load", "no-such-file.csv"), [2], "no-such-file.csv")
 
