@@ -92,7 +92,7 @@ impl Host for Dispatch {
 
     fn lost(&self, peer: &PublicKey) {
         if let Some(parts) = self.0.get() {
-            parts.tasks.bench().miss(*peer);
+            parts.tasks.lose(*peer);
         }
     }
 

@@ -45,10 +45,14 @@ struct Route {
     room: Vec<Arc<Semaphore>>,
 }
 
-struct Delivery {
-    from: PublicKey,
-    envelope: Envelope,
-    _held: (OwnedSemaphorePermit, Bytes),
+enum Delivery {
+    Message {
+        from: PublicKey,
+        envelope: Envelope,
+        _held: (OwnedSemaphorePermit, Bytes),
+    },
+    /// The link to this node has broken.
+    Loss(PublicKey, OwnedSemaphorePermit),
 }
 
 /// What a worker tells its owner. See [`Event`].
@@ -154,7 +158,22 @@ impl Tasks {
         if route.task.member(envelope.from).is_some_and(|member| member.id == from)
             && let Ok(room) = route.room[envelope.from].clone().try_acquire_owned()
         {
-            _ = route.inbox.send(Delivery { from, envelope, _held: (room, frame) });
+            _ = route.inbox.send(Delivery::Message { from, envelope, _held: (room, frame) });
+        }
+    }
+
+    /// Tells the workers that the link to a node has broken, unless it has not been heard from since the last time.
+    pub fn lose(&self, node: PublicKey) {
+        if !self.bench().is_expected(&node) {
+            return;
+        }
+        self.bench().miss(node);
+        for route in lock(&self.routes).values() {
+            let place =
+                (0..route.task.places()).find(|&place| route.task.member(place).is_some_and(|it| it.id == node));
+            if let Some(Ok(room)) = place.map(|place| route.room[place].clone().try_acquire_owned()) {
+                _ = route.inbox.send(Delivery::Loss(node, room));
+            }
         }
     }
 
@@ -232,8 +251,13 @@ impl<P: Program> Driver<P> {
     fn work(&mut self, first: Option<Delivery>, deliveries: &mut mpsc::UnboundedReceiver<Delivery>) -> Instant {
         let mut next = first;
         for _ in 0..INBOX {
-            if let Some(Delivery { from, envelope, _held }) = next.take().or_else(|| deliveries.try_recv().ok()) {
-                self.worker.receive(self.origin.elapsed(), &from, envelope);
+            if let Some(delivery) = next.take().or_else(|| deliveries.try_recv().ok()) {
+                match delivery {
+                    Delivery::Message { from, envelope, _held } => {
+                        self.worker.receive(self.origin.elapsed(), &from, envelope)
+                    }
+                    Delivery::Loss(node, _room) => self.worker.lose(&node),
+                }
                 self.pass_on_events();
                 self.tasks.worked.notify_one();
                 continue;

@@ -89,6 +89,12 @@ impl<O: Send> Attempt<O> {
         self.program.is_some()
     }
 
+    /// Whether the current step cannot end without `speaker`.
+    pub fn waits_for(&self, speaker: Place) -> bool {
+        let needs = |step: &Step| !step.round.purpose.opens() && step.missing().contains(&speaker);
+        self.is_running() && self.steps.last().is_some_and(needs)
+    }
+
     /// Whether `step` has begun here. Words about later steps have to wait.
     pub fn has_reached(&self, step: usize) -> bool {
         step < self.steps.len()

@@ -70,6 +70,10 @@ impl Conducting {
         }
     }
 
+    pub fn stop_holding_back(&mut self) {
+        self.held_until = None;
+    }
+
     /// Conducts at once, unless somebody else has begun to. `passer` is whoever gave its turn up.
     pub fn take_turn(&mut self, passer: Option<Place>) {
         let is_free = matches!(self.state, State::Waiting { .. }) && self.held_until.is_none();

@@ -7,6 +7,7 @@ mod backlog;
 mod bench;
 mod conductor;
 mod doubts;
+mod loss;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -72,6 +73,8 @@ struct Run<O> {
     waited: u32,
     /// When this member joined, or last told the conductor that it is getting somewhere.
     reported: Option<Duration>,
+    /// Those whose links have broken since it began.
+    lost: Vec<Place>,
 }
 
 /// One member's state machine for one task. It touches no socket, disk or clock.
@@ -117,10 +120,7 @@ impl<P: Program> Worker<P> {
             events: VecDeque::new(),
             busy_since: None,
         };
-        // Either this or the conductor's call comes second, so it does not matter who hears of the task first.
-        if let Some(first) = worker.turns().into_iter().next().filter(|&first| first != me) {
-            worker.answer_call(first, 0);
-        }
+        worker.volunteer();
         worker
     }
 
@@ -142,6 +142,7 @@ impl<P: Program> Worker<P> {
         let mut next = now + self.host.timeout * 64;
         for conductor in self.following.keys().copied().collect::<Vec<_>>() {
             self.report(conductor, now);
+            self.cut_losses(conductor);
             next = next.min(self.watch(conductor, now, start).unwrap_or(next));
         }
         next = next.min(self.conduct(now).unwrap_or(next));
@@ -219,6 +220,13 @@ impl<P: Program> Worker<P> {
         }
     }
 
+    /// Answers the first conductor unasked. Either this or its call comes second, so it does not matter who is ready first.
+    fn volunteer(&mut self) {
+        if let Some(first) = self.turns().into_iter().next().filter(|&first| first != self.me) {
+            self.answer_call(first, 0);
+        }
+    }
+
     fn answer_call(&mut self, conductor: Place, serial: u32) {
         let may_conduct = self.task.computes(conductor)
             && self.program.sole_conductor().is_none_or(|sole| sole == conductor)
@@ -236,7 +244,7 @@ impl<P: Program> Worker<P> {
     /// are deferred to, or a liar could keep the task to itself.
     fn is_deferring(&self, conductor: Place) -> bool {
         self.following.iter().filter(|(other, _)| **other != conductor).any(|(_, following)| {
-            let alive = following.run.as_ref().is_some_and(|run| run.attempt.is_running() && run.waited < STALL);
+            let alive = following.run.as_ref().is_some_and(|run| run.is_alive());
             alive && following.joined <= self.allowance()
         })
     }
@@ -261,7 +269,7 @@ impl<P: Program> Worker<P> {
             Setting { id: plan.attempt(&self.task), task: self.task.clone(), plan, me: self.me, keys, conduct };
         let attempt = Attempt::start(setting, self.program.clone(), self.coins.seed());
         following.joined = following.joined.saturating_add(1);
-        following.run = Some(Run { attempt, timeout, since: None, waited: 0, reported: None });
+        following.run = Some(Run { attempt, timeout, since: None, waited: 0, reported: None, lost: Vec::new() });
         self.follow_up(conductor);
     }
 
@@ -339,7 +347,7 @@ impl<P: Program> Worker<P> {
         let (allowance, task, bench) = (self.allowance(), &self.task, &self.host.bench);
         let following = self.following.get_mut(&conductor)?;
         let run = following.run.as_mut()?;
-        if run.since.is_none() && following.joined <= allowance && conductor != self.me {
+        if run.since.is_none() && following.joined <= allowance && conductor != self.me && !run.is_orphaned() {
             self.conducting.hold_back(start + run.timeout * (STALL + 1));
         }
         let due = *run.since.get_or_insert(start) + run.timeout * (run.waited + 1);

@@ -56,6 +56,7 @@ enum Action {
     Deliver { from: Place, bytes: Bytes },
     Tick,
     Crash,
+    Lose(Place),
     Start,
 }
 
@@ -142,6 +143,12 @@ impl<P: Program> Sim<P> {
         self.schedule(at, place, Action::Crash);
     }
 
+    /// Kills a place's process so that its links break, which the others notice after `lag`.
+    pub fn kill_at(&mut self, at: Duration, lag: Duration, place: Place) {
+        self.crash_at(at, place);
+        (0..self.nodes.len()).for_each(|other| self.schedule(at + lag, other, Action::Lose(place)));
+    }
+
     /// Starts a place's process, unless it is running.
     pub fn start_at(&mut self, at: Duration, place: Place) {
         self.schedule(at, place, Action::Start);
@@ -201,6 +208,9 @@ impl<P: Program> Sim<P> {
         let node = &mut self.nodes[place];
         match action {
             Action::Crash => (node.worker, node.next_tick) = (None, None),
+            Action::Lose(lost) => {
+                node.worker.iter_mut().for_each(|worker| worker.lose(&self.cast.keys[lost].signing.public()))
+            }
             Action::Start if node.worker.is_none() => {
                 let (keys, conduct) = (self.cast.keys[place].clone(), node.conduct.clone());
                 let host = Host { keys, conduct, bench: Bench::default(), timeout: TIMEOUT };

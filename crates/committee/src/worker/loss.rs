@@ -1,0 +1,47 @@
+//! Acting on a broken link at once. Most nodes that leave close their sockets, and need not cost anybody a timeout.
+//!
+//! A liar can break only its own links, which is a way of stalling, and earns it the same strike.
+
+use super::{Run, STALL, Worker};
+use crate::{Halt, Place, Program, PublicKey};
+
+impl<P: Program> Worker<P> {
+    /// Learns that the link to a node has broken.
+    pub fn lose(&mut self, node: &PublicKey) {
+        self.host.bench.miss(*node);
+        let places: Vec<_> =
+            (0..self.task.places()).filter(|&place| place != self.me && self.node(place) == *node).collect();
+        for run in self.following.values_mut().filter_map(|following| following.run.as_mut()) {
+            let was_alive = run.is_alive();
+            run.lost.retain(|place| !places.contains(place));
+            run.lost.extend(&places);
+            if was_alive && run.is_orphaned() {
+                self.conducting.stop_holding_back();
+            }
+        }
+        if self.following.values().all(|following| following.ticket.is_none()) {
+            self.volunteer();
+        }
+    }
+
+    /// Ends this member's own attempt if it has come to wait for somebody who is lost.
+    pub(super) fn cut_losses(&mut self, conductor: Place) {
+        let own = self.following.get_mut(&conductor).filter(|_| conductor == self.me);
+        let Some(run) = own.and_then(|following| following.run.as_mut()) else { return };
+        let Some(&lost) = run.lost.iter().find(|&&place| run.attempt.waits_for(place)) else { return };
+        run.attempt.halt(Halt::Spoilt);
+        self.host.bench.strike(self.node(lost));
+        self.follow_up(conductor);
+    }
+}
+
+impl<O: Send> Run<O> {
+    /// Whether the attempt may yet give a result.
+    pub(super) fn is_alive(&self) -> bool {
+        self.attempt.is_running() && self.waited < STALL && !self.is_orphaned()
+    }
+
+    pub(super) fn is_orphaned(&self) -> bool {
+        self.lost.contains(&self.attempt.setting.plan.conductor)
+    }
+}
