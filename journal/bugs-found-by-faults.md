@@ -10,6 +10,7 @@ wrong answer.
 | a full disk at a council member | The whole node stopped with a panic. It worked again once it had room and was restarted. | Commonware's voter panics when it cannot write its journal. | Open: `make check-full-disks` |
 | t+1 full disks in a committee | Uploads were refused, with the reason. But in two cases of three a job waited until there was room, and said only that it was being worked on. | Not found. In both cases a council member with a full disk had stopped. The client asks members only whether they answer. | Open: `make check-full-disks` |
 | council members restarted while other programs wrote heavily to the same disk | The log stood still for 162 s, with nothing in the nodes' logs, and then went on. | Commonware's runtime calls `syncfs` on the whole filesystem before it listens. | Open. It can make any test on real processes time out. |
+| the same, at a load of 500 | A partition stayed at 12 of 13 holders for over 180 s. A restarted council member took 195 s to rejoin, and began to top up only 3 s after that. | Probably the same `syncfs`, though that was not seen this time. The node seems to do no other work until its council seat runs. | Open |
 | two of a home's four members restarted | A job of 12 rounds sat 94 s in one round, with every node up and idle. A round otherwise took 0.2 to 0.8 s. | A restarted member works through the job from its start, and waited for its turn to conduct in every task. | Changed: a member that is behind conducts at once. This was slow and no violation, so no check holds it. |
 
 ## What changed in the checker after a failure
