@@ -40,6 +40,11 @@ pub enum Holdup {
     Gap { contributed: usize, needed: usize, last: Position },
     #[error("only {answering} members of partition {partition} answer, and {needed} must")]
     Quorum { partition: PartitionId, answering: usize, needed: usize },
+    #[error(
+        "only {holding} members of partition {partition} both answer and hold all of its shares, and {needed} must; \
+         the others are catching up, or their disks are full"
+    )]
+    Holders { partition: PartitionId, holding: usize, needed: usize },
     #[error("it is still being worked on")]
     Working,
 }
@@ -115,14 +120,16 @@ impl Client {
             return Holdup::Gap { contributed: jobs.contributors(), needed, last: last.position };
         }
         let answers = async |member: &Member| match self.follower().peer(&member.id) {
-            Some(peer) => wire::call(self.follower().endpoint(), peer, Probe, PATIENCE).await.is_ok(),
-            None => false,
+            Some(peer) => wire::call(self.follower().endpoint(), peer, Probe, PATIENCE).await.ok(),
+            None => None,
         };
         let short = current.state.partitions().map(async |partition| {
-            let answering =
-                join_all(partition.committee.members.iter().map(answers)).await.into_iter().filter(|&up| up).count();
-            let needed = partition.committee.quorum();
-            (answering < needed).then_some(Holdup::Quorum { partition: partition.id, answering, needed })
+            let healths = join_all(partition.committee.members.iter().map(answers)).await;
+            let (answering, needed) = (healths.iter().flatten().count(), partition.committee.quorum());
+            let keeps_up = |&seat: &usize| healths[seat].is_some_and(|health| is_fresh(health.tip));
+            let (holding, partition) = (partition.holders().iter().filter(keeps_up).count(), partition.id);
+            let unheld = (holding < needed).then_some(Holdup::Holders { partition, holding, needed });
+            (answering < needed).then_some(Holdup::Quorum { partition, answering, needed }).or(unheld)
         });
         join_all(short).await.into_iter().flatten().next().unwrap_or(Holdup::Working)
     }
