@@ -18,6 +18,8 @@ pub enum Command {
     Run { folder: PathBuf },
     /// Make the council's key together with its other founding members, and print it
     Found { folder: PathBuf },
+    /// Have the node of a folder hand over its shares. Keep it running until its log says that it has
+    Leave { folder: PathBuf },
 }
 
 impl Command {
@@ -29,6 +31,7 @@ impl Command {
         tracing_subscriber::registry().with(lines.flatten_event(true)).with(filter).init();
         match self {
             Self::Run { folder } => match ledgerline_node::run(Folder::new(folder)).await? {},
+            Self::Leave { folder } => Folder::new(folder).leave()?,
             Self::Found { folder } => println!("{}", ledgerline_node::found(&Folder::new(folder)).await?),
         }
         Ok(())

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::{age, is_fresh};
-use ledgerline_ledger::{Partition, Snapshot};
+use ledgerline_ledger::{Custody, Partition, Snapshot};
 use serde_json::{Value, json};
 
 use crate::home::anonymous;
@@ -23,6 +23,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         "height": current.tip.height,
         "age_ms": age(current.tip).as_millis() as u64,
         "nodes": state.roster().nodes().len(),
+        "absent": state.roster().nodes().filter(|it| state.roster().is_absent(&it.id)).map(|it| it.id.to_string()).collect::<Vec<_>>(),
         "council": council.iter().map(|seat| seat.id.to_string()).collect::<Vec<_>>(),
         "open_jobs": state.jobs().open().len(),
         "partitions": state.partitions().map(partition_record).collect::<Vec<_>>(),
@@ -71,10 +72,18 @@ fn partition_record(partition: &Partition) -> Value {
         "members": members,
         "holders": partition.holders().iter().map(|seat| &members[seat]).collect::<Vec<_>>(),
         "handoffs": partition.handoffs,
+        "tenure": partition.tenure,
+        "incoming": partition.incoming().map(custody_record),
+        "outgoing": partition.outgoing().map(custody_record).collect::<Vec<_>>(),
         "batches": partition.extent.batches,
         "uploads": partition.extent.uploads,
         "padded_rows": partition.extent.rows,
     })
+}
+
+fn custody_record(custody: &Custody) -> Value {
+    let members: Vec<_> = custody.committee.members.iter().map(|member| member.id.to_string()).collect();
+    json!({"tenure": custody.tenure, "members": members, "batches_to_come": custody.unshared().iter().count()})
 }
 
 fn partition_row(partition: &Partition) -> Vec<String> {

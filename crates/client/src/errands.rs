@@ -1,7 +1,7 @@
 //! What members ask of one another to get batches to those who lack them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_ledger::{PartitionId, Position, Ranges, Resharing};
+use ledgerline_ledger::{Handover, PartitionId, Position, Ranges, Resharing};
 use ledgerline_sharing::Digest;
 
 /// A try at making new sharings of some batches. A member of the receiving committee leads it.
@@ -46,3 +46,7 @@ pub struct Adopt {
 /// Asks a receiver to sign for what it has staged.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Countersign(pub Resharing);
+
+/// Asks a member to sign for a step of a handoff.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Approve(pub Handover);

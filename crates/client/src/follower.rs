@@ -192,7 +192,12 @@ impl Follower {
         if let History::Partition(id) = history
             && let Ok(partition) = self.replica.current().state.partition(id)
         {
-            others.extend(partition.committee.members.iter().filter_map(|member| self.peer(&member.id)));
+            others.extend(
+                partition
+                    .custodies()
+                    .flat_map(|custody| &custody.committee.members)
+                    .filter_map(|member| self.peer(&member.id)),
+            );
         }
         let upstreams = *self.upstreams.borrow();
         upstreams.into_iter().flatten().chain(shuffled(others)).collect()

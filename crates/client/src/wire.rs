@@ -13,7 +13,7 @@ use ledgerline_ledger::{CertifiedSnapshot, Entry, History, PartitionId, Position
 use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
-use crate::errands::{Adopt, Countersign, Join};
+use crate::errands::{Adopt, Approve, Countersign, Join};
 use crate::rounds::{Order, Vote};
 use crate::saving::{Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
 
@@ -85,6 +85,7 @@ calls! {
     Join => bool,
     Adopt => bool,
     Countersign => Option<Signature>,
+    Approve => Option<Signature>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.

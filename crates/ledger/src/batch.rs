@@ -26,6 +26,8 @@ pub struct Upload {
 pub struct Batch {
     /// Whose it is.
     pub partition: PartitionId,
+    /// The committee that holds it. The next may have most of the same members in the same seats, and other shares.
+    pub tenure: u64,
     /// How many batches the partition had before it.
     pub number: u64,
     /// The digest of the batch before it, which is [`crate::Partition::head`]. The log takes one successor.

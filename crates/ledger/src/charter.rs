@@ -17,6 +17,8 @@ pub struct Parameters {
     pub committee_size: u32,
     /// How long an epoch lasts. Clients refuse a view of the log that is older.
     pub epoch_ms: u64,
+    /// How long a node has to answer a muster. One that is back within this time costs no handoff.
+    pub grace_ms: u64,
     /// How many distinct drivers must feed a published cell.
     pub min_drivers: u32,
     /// How many distinct drivers must contribute between two versions that differ.
@@ -65,6 +67,8 @@ pub enum CharterError {
     NoGroups,
     #[error("an epoch must last at least a second")]
     EpochTooShort,
+    #[error("the grace period must last at least a second")]
+    GraceTooShort,
     #[error("a published cell needs at least one driver")]
     NoMinimum,
 }
@@ -79,6 +83,8 @@ impl Parameters {
             Err(CharterError::TooFewNodes { nodes: self.founding_nodes, committee })
         } else if self.epoch_ms < 1000 {
             Err(CharterError::EpochTooShort)
+        } else if self.grace_ms < 1000 {
+            Err(CharterError::GraceTooShort)
         } else if self.min_drivers == 0 {
             Err(CharterError::NoMinimum)
         } else {

@@ -59,6 +59,11 @@ impl Custody {
         self.seats_where(|missing| !missing.contains(batch))
     }
 
+    /// The seats that hold the current sharings of all of some saved batches.
+    pub fn holders_of_all(&self, batches: &Ranges) -> Seats {
+        self.seats_where(|missing| batches.without(missing) == *batches)
+    }
+
     /// The seats that hold the current sharing of any of some saved batches.
     pub fn holders_of_any(&self, batches: &Ranges) -> Seats {
         self.seats_where(|missing| !batches.without(missing).is_empty())

@@ -1,7 +1,4 @@
 //! Drawing committees from the beacon.
-//!
-//! The log first fixes the roster and names a round of the beacon that has not begun. That round has one value, which
-//! nobody knows until a quorum of the council has reached it, so neither a joining node nor a leader can steer the draw.
 
 use std::collections::BTreeMap;
 
@@ -9,13 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_sharing::{Digest, Prg};
 
-use crate::{Moment, Node, Position};
-
-/// How far ahead the named round lies. The next leader may already know the value of the round after this one.
-const LEAD: u64 = 2;
-
-/// After this many rounds without a [`Reveal`], the value is taken for lost, as when the whole council has restarted.
-const PATIENCE: u64 = 16;
+use crate::Node;
 
 /// Checks the council's threshold beacon, whose cryptography this crate does not name.
 pub trait Beacon {
@@ -32,54 +23,19 @@ pub struct Reveal {
     pub proof: Vec<u8>,
 }
 
-/// Where the draw stands.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Draw {
-    /// The founding nodes have not all joined.
-    #[default]
-    Gathering,
-    /// The roster is fixed, and the beacon is awaited.
-    Due {
-        /// Nodes that joined later take no part.
-        roster: Position,
-        /// The named round.
-        round: u64,
-    },
-    /// Committees were drawn. These are the inputs from which anybody can draw them again.
-    Made {
-        /// Nodes that joined later took no part.
-        roster: Position,
-        /// The beacon's value.
-        seed: Digest,
-    },
-}
-
-impl Draw {
-    pub(crate) fn due(roster: Position, now: Moment) -> Self {
-        Self::Due { roster, round: now.round + LEAD }
-    }
-
-    /// The round whose value a block of round `now` may reveal, if a draw is due.
-    pub fn awaited_round(&self, now: u64) -> Option<u64> {
-        let Self::Due { round, .. } = *self else { return None };
-        Some(round + now.saturating_sub(round) / PATIENCE * PATIENCE)
-    }
-}
-
 /// How many partitions a roster carries: enough to seat nine nodes in ten, and at least one.
 pub fn partition_count(nodes: usize, committee_size: usize) -> usize {
     (nodes * 9 / (10 * committee_size)).max(1)
 }
 
-/// Shuffles `nodes`, of which there must be at least `size`, into committees of `size`. A node has at most one seat, and
-/// a member group as few seats of one committee as still lets every seat be filled.
-pub fn draw(nodes: &[Node], size: usize, seed: Digest) -> Vec<Committee> {
-    let count = partition_count(nodes.len(), size);
+/// Shuffles `nodes`, of which there must be at least `size`, into `count` committees of `size`. If they are enough, a node
+/// has at most one seat, and a member group as few seats of one committee as still lets every seat be filled.
+pub fn draw(nodes: &[Node], size: usize, count: usize, seed: Digest) -> Vec<Committee> {
+    if nodes.len() < count * size {
+        return refill(&mut vec![vec![None; size]; count], &Vec::from_iter(0..count), nodes, seed);
+    }
     let mut coins = Prg::new(&Digest::of("draw", &seed).into());
-    let mut nodes = nodes.to_vec();
-    nodes.sort_by_key(|node| node.id);
-    shuffle(&mut nodes, &mut coins);
-
+    let nodes = shuffled(nodes, &mut coins);
     let mut groups = (1..=size).find_map(|cap| choose(&nodes, count * size, count * cap)).unwrap_or_default();
     shuffle(&mut groups, &mut coins);
 
@@ -90,6 +46,41 @@ pub fn draw(nodes: &[Node], size: usize, seed: Digest) -> Vec<Committee> {
     }
     committees.iter_mut().for_each(|committee| shuffle(&mut committee.members, &mut coins));
     committees
+}
+
+/// Fills the vacant seats of some of `tables`, in the given order, and returns those committees. The other tables show who
+/// else has a seat. There must be enough `nodes` for one committee.
+///
+/// A seat goes to a node of the group that has fewest at that table, and among those to one with the fewest seats. To keep
+/// groups apart a node may get one seat more than its share, but no more, or a small group would sit everywhere.
+pub fn refill(tables: &mut [Vec<Option<Node>>], order: &[usize], nodes: &[Node], seed: Digest) -> Vec<Committee> {
+    let mut coins = Prg::new(&Digest::of("refill", &seed).into());
+    let share = tables.iter().map(Vec::len).sum::<usize>().div_ceil(nodes.len());
+    let mut loads = BTreeMap::<PublicKey, usize>::new();
+    tables.iter().flatten().flatten().for_each(|node| *loads.entry(node.id).or_default() += 1);
+    let fill = |&index: &usize| {
+        let (table, nodes) = (&mut tables[index], shuffled(nodes, &mut coins));
+        while let Some(vacant) = table.iter().position(Option::is_none) {
+            let seated = || table.iter().flatten();
+            let merit = |node: &&Node| {
+                let load = loads.get(&node.id).copied().unwrap_or(0);
+                (load > share, seated().filter(|other| other.group == node.group).count(), load)
+            };
+            let free = nodes.iter().filter(|node| seated().all(|other| other.id != node.id));
+            let chosen = *free.min_by_key(merit).expect("there are nodes enough for a committee");
+            *loads.entry(chosen.id).or_default() += 1;
+            table[vacant] = Some(chosen);
+        }
+        Committee { members: table.iter().flatten().map(Node::member).collect() }
+    };
+    order.iter().map(fill).collect()
+}
+
+fn shuffled(nodes: &[Node], coins: &mut Prg) -> Vec<Node> {
+    let mut nodes = nodes.to_vec();
+    nodes.sort_by_key(|node| node.id);
+    shuffle(&mut nodes, coins);
+    nodes
 }
 
 /// The first `seats` nodes, by group, passing over those whose group already has `quota`. `None` if that leaves too few.

@@ -5,8 +5,8 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Accusation, Attested, Batch, Checkpoint, Contact, Holding, JobRequest, Outcome, PartitionId, Resharing, Reveal,
-    Signed, Vouch,
+    Accusation, Alarm, Attested, Batch, Checkpoint, Chime, Contact, Handover, Holding, JobRequest, Outcome,
+    PartitionId, Resharing, Reveal, Signed, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -42,7 +42,7 @@ pub enum Item {
 /// A change to the state.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Entry {
-    /// A node joins the roster, or says where it has moved to.
+    /// A node joins the roster, answers a muster, or says that it has moved or is leaving.
     Node {
         /// A member group's word for it.
         vouch: Signed<Vouch>,
@@ -65,6 +65,12 @@ pub enum Entry {
     Outcome(Attested<Outcome>),
     /// Evidence that a node lied.
     Verdict(Accusation),
+    /// It is time to open or to close a muster.
+    Chime(Chime),
+    /// A member that misses its fellows opens a muster.
+    Alarm(Signed<Alarm>),
+    /// A committee takes its seat, or releases another.
+    Handover(Attested<Handover>),
 }
 
 /// Why an entry changed nothing.
@@ -95,6 +101,10 @@ pub enum Rejection {
     NoCommittees,
     #[error("no draw is due on that round of the beacon")]
     DrawNotDue,
+    #[error("it is not the time for that muster to open or close")]
+    NotDue,
+    #[error("too few of the signers hold the batches that this step of a handoff calls for")]
+    NotReady,
     #[error("the beacon's proof is forged")]
     BadBeacon,
     #[error("there is no partition {0}")]

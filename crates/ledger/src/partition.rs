@@ -7,8 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_sharing::Digest;
 
+use crate::handoff::Succession;
 use crate::{
-    Accumulator, Attested, Batch, Custody, Extent, Holding, Network, Position, Rejection, Resharing, Statement,
+    Accumulator, Attested, Batch, Custody, Extent, Holding, Moment, Network, Position, Rejection, Resharing, Statement,
 };
 
 /// Names a partition.
@@ -90,7 +91,8 @@ pub struct Partition {
     pub first_saved: Option<Position>,
     /// Its batches and re-sharings.
     pub history: Accumulator,
-    sitting: Custody,
+    pub(crate) sitting: Custody,
+    pub(crate) succession: Succession,
 }
 
 impl Deref for Partition {
@@ -109,6 +111,7 @@ impl Partition {
             id: PartitionId(index as u32),
             range: (boundary(index) as u64, (boundary(index + 1) - 1) as u64),
             sitting: Custody::new(0, committee, 0),
+            succession: Succession::default(),
             handoffs: 0,
             extent: Extent::default(),
             head: Digest::default(),
@@ -130,7 +133,7 @@ impl Partition {
 
     /// Every committee that may hold shares of it.
     pub fn custodies(&self) -> impl Iterator<Item = &Custody> {
-        [&self.sitting].into_iter()
+        self.outgoing().chain([&self.sitting]).chain(self.incoming())
     }
 
     /// One of those.
@@ -140,11 +143,16 @@ impl Partition {
 
     /// Whether a committee may be given new sharings.
     pub fn receives(&self, tenure: u64) -> bool {
-        self.sitting.tenure == tenure
+        self.sitting.tenure == tenure || self.incoming().is_some_and(|incoming| incoming.tenure == tenure)
+    }
+
+    fn custodies_mut(&mut self) -> impl Iterator<Item = &mut Custody> {
+        let Succession { incoming, outgoing, .. } = &mut self.succession;
+        outgoing.iter_mut().map(|(custody, _)| custody).chain([&mut self.sitting]).chain(incoming)
     }
 
     fn custody_mut(&mut self, tenure: u64) -> Result<&mut Custody, Rejection> {
-        Some(&mut self.sitting).filter(|custody| custody.tenure == tenure).ok_or(Rejection::Outdated)
+        self.custodies_mut().find(|custody| custody.tenure == tenure).ok_or(Rejection::Outdated)
     }
 
     pub(crate) fn save(&mut self, network: &Network, at: Position, batch: &Batch, by: Seats) -> Result<(), Rejection> {
@@ -153,7 +161,7 @@ impl Partition {
             return Err(Rejection::Repeated);
         } else if batch.number > self.extent.batches {
             return Err(Rejection::Premature);
-        } else if (batch.number, batch.previous) != (self.extent.batches, self.head) {
+        } else if (batch.tenure, batch.number, batch.previous) != (self.tenure, self.extent.batches, self.head) {
             return Err(Rejection::NotTheSuccessor);
         } else if !batch.uploads.iter().all(|upload| self.covers(&upload.driver)) {
             return Err(Rejection::WrongPartition);
@@ -161,7 +169,9 @@ impl Partition {
         self.head = digest;
         self.extent = self.extent + batch.extent();
         self.first_saved.get_or_insert(at);
-        self.sitting.set_holders(batch.number, by);
+        for custody in self.custodies_mut() {
+            custody.set_holders(batch.number, if custody.tenure == batch.tenure { by } else { Seats::default() });
+        }
         Ok(())
     }
 
@@ -177,6 +187,7 @@ impl Partition {
         &mut self,
         network: &Network,
         at: Position,
+        now: Moment,
         attested: &Attested<Resharing>,
     ) -> Result<Seats, Rejection> {
         let Resharing { tenure, ref batches, .. } = attested.statement;
@@ -187,8 +198,13 @@ impl Partition {
         } else if !self.receives(tenure) {
             return Err(Rejection::Outdated);
         }
+        let stocks = tenure == self.tenure && batches.without(self.unshared()) != *batches;
         let custody = self.custody_mut(tenure)?;
         let signers = attested.verify(network, &custody.committee, custody.committee.quorum())?;
-        custody.reshare(at, &attested.statement, signers).map(|()| signers)
+        custody.reshare(at, &attested.statement, signers)?;
+        if stocks {
+            self.succession.stocked_ms = now.time_ms;
+        }
+        Ok(signers)
     }
 }

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_committee::{EpochKey, Member, PublicKey, Signature, SigningKey};
+use ledgerline_committee::{Committee, EpochKey, Member, PublicKey, Signature, SigningKey};
 use ledgerline_sharing::Digest;
 
-use crate::{Network, Position, Rejection, Signed, Statement};
+use crate::{Network, Position, Rejection, Seats, Signed, Statement};
 
 /// What a member group vouches for somebody to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,8 +49,12 @@ impl Signed<Vouch> {
 pub struct Contact {
     /// Where it listens.
     pub address: SocketAddr,
-    /// The key for its parcels, from the next draw on.
+    /// The key for its parcels in the seats that this muster's draw gives it, and in no others.
     pub epoch_key: EpochKey,
+    /// The muster that this answers.
+    pub muster: u64,
+    /// Whether it asks to be relieved of its seats, and given no more.
+    pub leaving: bool,
     /// Counts up, so that nobody can bring back an old contact.
     pub serial: u64,
 }
@@ -110,6 +114,9 @@ impl Node {
 pub struct Roster {
     nodes: BTreeMap<PublicKey, Node>,
     analysts: BTreeSet<PublicKey>,
+    named: BTreeSet<PublicKey>,
+    /// The last muster that closed.
+    counted: u64,
 }
 
 impl Roster {
@@ -126,6 +133,43 @@ impl Roster {
     /// Whether a key may ask for jobs.
     pub fn is_analyst(&self, key: &PublicKey) -> bool {
         self.analysts.contains(key)
+    }
+
+    /// Whether a node missed the last muster, and has not been heard from since.
+    pub fn is_absent(&self, id: &PublicKey) -> bool {
+        self.node(id).is_none_or(|node| node.contact.muster < self.counted)
+    }
+
+    /// Whether a node has asked to leave.
+    pub fn is_leaving(&self, id: &PublicKey) -> bool {
+        self.node(id).is_some_and(|node| node.contact.leaving)
+    }
+
+    /// Whether a node could be drawn: it is not absent, not leaving, and has never been named.
+    pub fn is_candidate(&self, id: &PublicKey) -> bool {
+        self.serves(id) && !self.is_leaving(id)
+    }
+
+    /// The nodes that could be drawn.
+    pub fn candidates(&self) -> impl Iterator<Item = &Node> {
+        self.nodes().filter(|node| self.is_candidate(&node.id))
+    }
+
+    /// The seats whose members are neither absent nor named.
+    pub fn serving(&self, committee: &Committee) -> Seats {
+        (0..committee.n()).filter(|&seat| self.serves(&committee.members[seat].id)).collect()
+    }
+
+    fn serves(&self, id: &PublicKey) -> bool {
+        !self.is_absent(id) && !self.named.contains(id)
+    }
+
+    pub(crate) fn count(&mut self, muster: u64) {
+        self.counted = muster;
+    }
+
+    pub(crate) fn name(&mut self, id: PublicKey) {
+        self.named.insert(id);
     }
 
     /// A node that is already known keeps its group, so that it cannot choose which cap it counts against.

@@ -6,10 +6,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 
 use crate::job::Present;
+use crate::muster::Musters;
+use crate::redraw::{depleted, redraw};
 use crate::{
-    Accumulator, Accusation, Attested, Batch, Beacon, Contact, Draw, Entry, Event, Extent, Filed, History, Holding,
-    JobRequest, Jobs, Moment, Named, Network, Node, Outcome, Partition, PartitionId, Position, Record, Rejection,
-    Resharing, Reveal, Role, Roster, Signed, Version, Vouch, draw,
+    Accumulator, Accusation, Alarm, Attested, Batch, Beacon, Chime, Contact, Custody, Draw, Entry, Event, Extent,
+    Filed, Handover, History, Holding, JobRequest, Jobs, Moment, Named, Network, Node, Outcome, Partition, PartitionId,
+    Position, Record, Rejection, Resharing, Reveal, Role, Roster, Signed, Version, Vouch, draw, partition_count,
 };
 
 /// What the log adds up to. A clone shares the large parts, and a change copies only the part that it touches.
@@ -17,8 +19,7 @@ use crate::{
 pub struct State {
     position: Position,
     changed_ms: u64,
-    epoch: u64,
-    draw: Draw,
+    musters: Musters,
     roster: Arc<Roster>,
     partitions: Vec<Arc<Partition>>,
     jobs: Arc<Jobs>,
@@ -49,14 +50,33 @@ impl State {
         self.changed_ms
     }
 
-    /// How many draws there have been.
+    /// How many epochs have begun.
     pub fn epoch(&self) -> u64 {
-        self.epoch
+        self.musters.epoch
+    }
+
+    /// The number of the latest muster.
+    pub fn muster(&self) -> u64 {
+        self.musters.number
+    }
+
+    /// The entry that the clock calls for, if any.
+    pub fn chime(&self, network: &Network, now: Moment) -> Option<Chime> {
+        self.musters.chime(network.parameters(), now, || {
+            !depleted(&self.partitions, &self.roster, |id| self.roster.is_candidate(id)).is_empty()
+                && self.roster.candidates().count() >= network.parameters().committee_size as usize
+        })
+    }
+
+    /// Whether a member may raise an [`Alarm`].
+    pub fn may_alarm(&self, network: &Network, member: &PublicKey, now: Moment) -> bool {
+        self.custodies_of(*member).any(|(_, custody, seat)| self.roster.serving(&custody.committee).contains(seat))
+            && self.musters.may_alarm(network.parameters(), member, now)
     }
 
     /// Where the draw stands.
     pub fn draw(&self) -> Draw {
-        self.draw
+        self.musters.draw
     }
 
     /// The nodes and analysts.
@@ -81,7 +101,20 @@ impl State {
         self.partitions().find(covers).ok_or(Rejection::NoCommittees)
     }
 
-    /// The partitions on whose committees a node sits, each with its seat.
+    /// Every committee of a node that is not yet released, each with its partition and the node's seat.
+    pub fn custodies_of(&self, node: PublicKey) -> impl Iterator<Item = (&Partition, &Custody, usize)> {
+        self.partitions().flat_map(move |partition| {
+            partition.custodies().filter_map(move |it| Some((partition, it, it.committee.seat_of(&node)?)))
+        })
+    }
+
+    /// Whether a node has asked to leave, holds nothing, and is in no draw that is yet to be made.
+    pub fn has_let_go(&self, node: &PublicKey) -> bool {
+        let is_drawing = matches!(self.musters.draw, Draw::Due { .. });
+        self.roster.is_leaving(node) && !is_drawing && self.custodies_of(*node).next().is_none()
+    }
+
+    /// The partitions on whose sitting committees a node is, each with its seat.
     pub fn seats_of(&self, node: PublicKey) -> impl Iterator<Item = (&Partition, usize)> {
         self.partitions().filter_map(move |partition| Some((partition, partition.committee.seat_of(&node)?)))
     }
@@ -124,10 +157,13 @@ impl State {
             Entry::Draw(reveal) => self.seat_committees(network, beacon, now, reveal),
             Entry::Batch(batch) => self.save(network, batch),
             Entry::Holding(claim) => self.claim(network, claim),
-            Entry::Resharing(resharing) => self.reshare(network, resharing),
+            Entry::Resharing(resharing) => self.reshare(network, now, resharing),
             Entry::Job(request) => self.ask(network, now, request),
             Entry::Outcome(outcome) => self.answer(network, now, outcome),
             Entry::Verdict(accusation) => self.name(network, accusation),
+            Entry::Chime(chime) => self.strike(network, now, *chime),
+            Entry::Alarm(alarm) => self.raise(network, now, alarm),
+            Entry::Handover(handover) => self.hand_over(network, now, handover),
         }?;
         let position = self.next();
         (self.position, self.changed_ms) = (position, now.time_ms);
@@ -144,12 +180,40 @@ impl State {
     ) -> Result<Filing, Rejection> {
         vouch.admits(network, contact.signer, Role::Node)?;
         contact.verify(network)?;
+        if contact.statement.muster > self.musters.number {
+            return Err(Rejection::Premature);
+        }
         let node = Node { id: contact.signer, group: vouch.signer, contact: contact.statement, joined: self.next() };
-        Arc::make_mut(&mut self.roster).add_node(node)?;
-        if self.draw == Draw::Gathering && self.roster.nodes().len() >= network.parameters().founding_nodes as usize {
-            self.draw = Draw::due(self.next(), now);
+        let roster = Arc::make_mut(&mut self.roster);
+        roster.add_node(node)?;
+        if self.musters.is_answered(network.parameters(), roster) {
+            self.musters.close(network.parameters(), roster, now);
         }
         Ok(None)
+    }
+
+    fn strike(&mut self, network: &Network, now: Moment, chime: Chime) -> Result<Filing, Rejection> {
+        match self.chime(network, now).filter(|due| *due == chime).ok_or(Rejection::NotDue)? {
+            Chime::Open(_) => self.musters.open(now),
+            Chime::Close(_) => self.musters.close(network.parameters(), Arc::make_mut(&mut self.roster), now),
+        }
+        Ok(None)
+    }
+
+    fn raise(&mut self, network: &Network, now: Moment, alarm: &Signed<Alarm>) -> Result<Filing, Rejection> {
+        if alarm.statement.muster <= self.musters.number {
+            return Err(Rejection::Repeated);
+        } else if alarm.statement.muster > self.musters.number + 1 || !self.may_alarm(network, &alarm.signer, now) {
+            return Err(Rejection::NotDue);
+        }
+        alarm.verify(network)?;
+        self.musters.alarm(alarm.signer, now);
+        Ok(None)
+    }
+
+    fn hand_over(&mut self, network: &Network, now: Moment, step: &Attested<Handover>) -> Result<Filing, Rejection> {
+        let roster = self.roster.clone();
+        self.partition_mut(step.statement.partition)?.hand_over(network, &roster, now, step).map(|()| None)
     }
 
     fn add_analyst(&mut self, network: &Network, vouch: &Signed<Vouch>) -> Result<Filing, Rejection> {
@@ -165,18 +229,21 @@ impl State {
         now: Moment,
         reveal: &Reveal,
     ) -> Result<Filing, Rejection> {
-        let roster = match self.draw {
-            Draw::Due { roster, .. } if self.draw.awaited_round(now.round) == Some(reveal.round) => roster,
-            _ => return Err(Rejection::DrawNotDue),
-        };
+        if self.musters.draw.awaited_round(now.round) != Some(reveal.round) {
+            return Err(Rejection::DrawNotDue);
+        }
         let seed = beacon.value(reveal.round, &reveal.proof).ok_or(Rejection::BadBeacon)?;
-        let nodes: Vec<_> = self.roster.nodes().filter(|node| node.joined <= roster).copied().collect();
-        let committees = draw(&nodes, network.parameters().committee_size as usize, seed);
-        let count = committees.len();
-        let partitions = committees.into_iter().enumerate();
-        self.partitions = partitions.map(|(index, committee)| Partition::new(index, count, committee).into()).collect();
-        self.draw = Draw::Made { roster, seed };
-        self.epoch += 1;
+        let (size, (candidates, renews)) =
+            (network.parameters().committee_size as usize, self.musters.reveal(seed, now));
+        if self.partitions.is_empty() {
+            let count = partition_count(candidates.len(), size);
+            let committees = draw(&candidates, size, count, seed).into_iter().enumerate();
+            self.partitions = committees.map(|(index, it)| Partition::new(index, count, it).into()).collect();
+        } else if candidates.len() >= size {
+            for (index, committee) in redraw(&self.partitions, &self.roster, &candidates, renews, seed) {
+                Arc::make_mut(&mut self.partitions[index]).appoint(committee);
+            }
+        }
         Ok(None)
     }
 
@@ -197,9 +264,9 @@ impl State {
         Ok(None)
     }
 
-    fn reshare(&mut self, network: &Network, attested: &Attested<Resharing>) -> Result<Filing, Rejection> {
+    fn reshare(&mut self, network: &Network, now: Moment, attested: &Attested<Resharing>) -> Result<Filing, Rejection> {
         let (resharing, at) = (attested.statement.clone(), self.next());
-        let signers = self.partition_mut(resharing.partition)?.reshare(network, at, attested)?;
+        let signers = self.partition_mut(resharing.partition)?.reshare(network, at, now, attested)?;
         Ok(Some((History::Partition(resharing.partition), Event::Reshared { resharing, signers })))
     }
 
@@ -228,8 +295,9 @@ impl State {
         if self.verdicts.iter().any(|named| (named.node, named.offence) == (node, offence)) {
             return Err(Rejection::Repeated);
         }
-        let named = Named { node, offence, position: self.next(), epoch: self.epoch, record: self.public.count() };
+        let named = Named { node, offence, position: self.next(), epoch: self.epoch(), record: self.public.count() };
         Arc::make_mut(&mut self.verdicts).push(named);
+        Arc::make_mut(&mut self.roster).name(node);
         Ok(Some((History::Public, Event::Named(accusation.clone()))))
     }
 

@@ -1,7 +1,9 @@
 //! A node's folder. The node touches nothing outside it.
 //!
 //! ```text
-//! config.json  identity.key  epoch.key  charter  vouch     who it is; written once
+//! config.json  identity.key  charter  vouch                who it is; written once
+//! epoch-keys/                                              one for each committee that it is on, and one for the next
+//! leaving                                                  there if its owner wants it relieved of its seats
 //! lock                                                     held, with its process id, by the node that runs
 //! data/                                                    all that it learns; may be lost or rolled back
 //! ```
@@ -13,10 +15,12 @@ use std::path::{Path, PathBuf};
 
 use ledgerline_client::files::{self, FileError};
 use ledgerline_client::wire;
-use ledgerline_committee::{EpochSecret, Keys, PublicKey, SigningKey};
+use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_ledger::{Network, Signed, Vouch};
 use ledgerline_sharing::Seed;
 use serde::{Deserialize, Serialize};
+
+use crate::Keyring;
 
 /// What a volunteer chooses.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,7 +84,6 @@ impl Folder {
     /// Makes a new node's keys, and returns its name.
     pub fn create(&self) -> Result<PublicKey, FileError> {
         fs::create_dir_all(self.data()).map_err(FileError::at(&self.0))?;
-        files::create_key(&self.0.join("epoch.key"))?;
         files::create_key(&self.0.join("identity.key")).map(|seed| SigningKey::new(&seed).public())
     }
 
@@ -112,9 +115,17 @@ impl Folder {
     }
 
     /// The node's secrets.
-    pub fn keys(&self) -> Result<Keys, FileError> {
-        let epoch = EpochSecret::new(&files::read_key(&self.0.join("epoch.key"))?);
-        Ok(Keys { signing: SigningKey::new(&self.identity()?), epoch })
+    pub fn keys(&self) -> Result<Keyring, FileError> {
+        Keyring::open(SigningKey::new(&self.identity()?), self.0.join("epoch-keys"))
+    }
+
+    /// Has the node ask to be relieved of its seats. It should go on running until it has been.
+    pub fn leave(&self) -> Result<(), FileError> {
+        files::replace(&self.0.join("leaving"), &[])
+    }
+
+    pub(crate) fn is_leaving(&self) -> bool {
+        self.0.join("leaving").exists()
     }
 
     pub(crate) fn network(&self) -> Result<Network, FileError> {

@@ -9,7 +9,9 @@ mod folder;
 mod intake;
 mod jobs;
 mod keeping;
+mod keyring;
 mod log;
+mod membership;
 mod memory;
 mod node;
 mod run;
@@ -19,6 +21,7 @@ mod tasks;
 use ledgerline_client::{blocking, lock};
 
 pub use folder::{Config, CouncilLinks, Folder, Lock};
+pub use keyring::Keyring;
 pub use memory::share_one_heap;
 pub use node::Node;
 pub use run::{NodeError, found, run};

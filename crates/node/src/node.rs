@@ -4,18 +4,18 @@ use std::sync::Arc;
 
 use ledgerline_client::wire::{self, Health, Message};
 use ledgerline_client::{Follower, Replica, is_fresh};
-use ledgerline_committee::{Keys, PublicKey};
+use ledgerline_committee::PublicKey;
 use ledgerline_council::Council;
-use ledgerline_ledger::{Accepted, Contact, Entry, History, Item, Network, Record, Rejection, Signed, Snapshot, Vouch};
+use ledgerline_ledger::{Accepted, Entry, History, Item, Network, Record, Rejection, Snapshot};
 
 use crate::log::Log;
-use crate::{Config, Folder};
+use crate::{Config, Folder, Keyring};
 
 /// A running node's keys, links and view of the log.
 pub struct Node {
     pub(crate) folder: Folder,
     pub(crate) config: Config,
-    pub(crate) keys: Arc<Keys>,
+    pub(crate) keys: Keyring,
     pub(crate) follower: Follower,
     pub(crate) log: Log,
     /// Its seat, if it has one.
@@ -29,7 +29,7 @@ impl Node {
     }
 
     /// Its secrets.
-    pub fn keys(&self) -> &Arc<Keys> {
+    pub fn keys(&self) -> &Keyring {
         &self.keys
     }
 
@@ -105,21 +105,6 @@ impl Node {
     pub(crate) fn offer(&self, item: Item) {
         if let Some(Err(reason)) = self.council.as_ref().map(|council| council.submit(wire::encode(&item))) {
             tracing::warn!(%reason, "the council's pool refused an entry");
-        }
-    }
-
-    /// Sees to it that the roster has this node, at its present address.
-    pub(crate) async fn join(&self, vouch: Signed<Vouch>) -> Result<(), Rejection> {
-        let listed = self.caught_up().await.state.roster().node(&self.id()).map(|node| node.contact);
-        let serial = listed.map_or(0, |contact| contact.serial);
-        let contact = Contact { address: self.config.address, epoch_key: self.keys.epoch.public(), serial };
-        if listed == Some(contact) {
-            return Ok(());
-        }
-        let contact = Signed::new(self.network(), &self.keys.signing, Contact { serial: serial + 1, ..contact });
-        match self.submit(&Entry::Node { vouch, contact }).await {
-            Ok(_) | Err(Rejection::Repeated) => Ok(()),
-            Err(rejection) => Err(rejection),
         }
     }
 

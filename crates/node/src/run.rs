@@ -22,7 +22,7 @@ use crate::keeping::Keeping;
 use crate::log::{self, Log};
 use crate::seat::Seating;
 use crate::tasks::Tasks;
-use crate::{Config, Folder, Lock, Node};
+use crate::{Config, Folder, Lock, Node, membership};
 
 /// A process that was just killed holds its folder for a moment longer.
 const LOCK_TRIES: u32 = 500;
@@ -86,7 +86,7 @@ pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
     tasks.spawn(parts.jobs.clone().stock());
     tasks.spawn(parts.intake.clone().run(parts.tasks.clone()));
     tasks.spawn(parts.keeping.clone().run(seating.clone()));
-    tasks.spawn(async move { node.join(vouch).await.map_err(NodeError::NotAdmitted) });
+    tasks.spawn(membership::attend(node, vouch));
     while let Some(ended) = tasks.join_next().await {
         ended.map_err(|_| NodeError::Panicked)??;
     }
@@ -95,7 +95,7 @@ pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
 
 async fn open(folder: Folder, dispatch: Arc<Dispatch>) -> Result<(Arc<Node>, Option<Blocks>), NodeError> {
     let (config, network) = (folder.config()?, Arc::new(folder.network()?));
-    let keys = Arc::new(folder.keys()?);
+    let keys = folder.keys()?;
     let key = &keys.signing;
     let replica = Replica::new(network.clone());
     let log = Log::open(folder.data().join("log"), key.public(), &replica)?;

@@ -32,7 +32,8 @@ pub(crate) struct Tasks {
     /// Where their verdicts go.
     pub court: Arc<Court>,
     node: Arc<Node>,
-    host: Host,
+    bench: Bench,
+    conduct: Arc<dyn Conduct>,
     routes: Mutex<HashMap<(Digest, Place), Arc<Route>>>,
     /// Told whenever a worker has computed.
     worked: Notify,
@@ -104,13 +105,13 @@ impl<O> Running<O> {
 
 impl Tasks {
     pub fn new(node: Arc<Node>, conduct: Arc<dyn Conduct>) -> Arc<Self> {
-        let host = Host { keys: node.keys().clone(), bench: Bench::default(), conduct, timeout: TIMEOUT };
-        Arc::new(Self { court: Court::new(node.clone()), node, host, routes: Mutex::default(), worked: Notify::new() })
+        let (court, bench) = (Court::new(node.clone()), Bench::default());
+        Arc::new(Self { court, node, bench, conduct, routes: Mutex::default(), worked: Notify::new() })
     }
 
     /// The node's opinion of the others.
     pub fn bench(&self) -> &Bench {
-        &self.host.bench
+        &self.bench
     }
 
     /// How many members that seem to be alive come before this one, in an order that `occasion` picks. When one member
@@ -134,12 +135,16 @@ impl Tasks {
         let (again, orders) = watch::channel(Pace::InTurn);
         let room = (0..task.places()).map(|_| Arc::new(Semaphore::new(INBOX))).collect();
         let (address, route) = ((task.id(), place), Arc::new(Route { task: task.clone(), inbox, room }));
+        let (tasks, running) = (self.clone(), Running { reports, again, news: Arc::default() });
+        // Without the key, the committee has been released, and whoever asked for this is about to find out.
+        let Some(keys) = task.member(place).and_then(|me| self.node.keys().behind(&me.epoch_key)) else {
+            return running;
+        };
+        let host = Host { keys, bench: self.bench.clone(), conduct: self.conduct.clone(), timeout: TIMEOUT };
         lock(&self.routes).insert(address, route.clone());
 
-        let (tasks, running) = (self.clone(), Running { reports, again, news: Arc::default() });
         let news = running.news.clone();
         tokio::spawn(async move {
-            let host = tasks.host.clone();
             let mut worker = blocking(move || Worker::new(task, place, program, host, &Seed::fresh())).await;
             worker.stand_by();
             let driver = Driver { tasks: tasks.clone(), worker, reporter, origin: Instant::now() };
@@ -180,7 +185,7 @@ impl Tasks {
     /// Keeps the bench in step with the log's verdicts, and tells fellow members to wait for this node again.
     pub async fn attend(self: Arc<Self>) -> Result<(), NodeError> {
         let current = self.node.caught_up().await;
-        let fellows = current.state.seats_of(self.node.id()).flat_map(|(partition, _)| &partition.committee.members);
+        let fellows = current.state.custodies_of(self.node.id()).flat_map(|(_, custody, _)| &custody.committee.members);
         fellows.for_each(|member| self.node.send(&member.id, &Message::Hello));
         let mut known = 0;
         loop {

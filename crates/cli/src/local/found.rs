@@ -37,6 +37,9 @@ pub struct Plan {
     /// How long an epoch lasts
     #[arg(long, default_value = "4h", value_parser = crate::parse_duration)]
     pub epoch: Duration,
+    /// How long a node may be away before it counts as absent [default: a third of an epoch, from 2s to 20s]
+    #[arg(long, value_parser = crate::parse_duration)]
+    pub grace: Option<Duration>,
     /// Its cities and platforms.
     #[command(flatten)]
     pub lists: Lists,
@@ -77,9 +80,11 @@ impl Plan {
     }
 
     fn parameters(&self) -> Parameters {
+        let usual_grace = (self.epoch / 3).clamp(Duration::from_secs(2), Duration::from_secs(20));
         Parameters {
             committee_size: self.committee,
             epoch_ms: self.epoch.as_millis().try_into().unwrap_or(u64::MAX),
+            grace_ms: self.grace.unwrap_or(usual_grace).as_millis().try_into().unwrap_or(u64::MAX),
             min_drivers: self.min_drivers,
             version_gap: self.version_gap,
             founding_nodes: self.nodes,

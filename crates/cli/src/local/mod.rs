@@ -36,6 +36,12 @@ pub(crate) enum Command {
     Start { dir: PathBuf, index: Vec<usize> },
     /// Have new nodes join
     Add { dir: PathBuf, count: usize },
+    /// Have nodes hand over their shares and take no more seats. They go on running, and can then be stopped at no cost
+    Leave {
+        dir: PathBuf,
+        #[arg(required = true)]
+        index: Vec<usize>,
+    },
     /// Stop every node. Their folders stay
     Down { dir: PathBuf },
 }
@@ -67,6 +73,12 @@ impl Command {
                 options.within(PATIENCE, awaited, add(&program, &Home::open(&dir)?, count)).await??;
                 output.say(format!("{count} nodes joined."));
             }
+            Self::Leave { dir, index } => {
+                let awaited =
+                    "the nodes still hold shares; do they run, and are there enough others to take their seats?";
+                options.within(PATIENCE, awaited, leave(&Home::open(&dir)?, &index)).await??;
+                output.say(format!("{} nodes have handed over their shares.", index.len()));
+            }
             Self::Down { dir } => {
                 let nodes = folders(&dir)?;
                 if nodes.is_empty() {
@@ -94,11 +106,7 @@ fn folder(home: &Path, index: usize) -> Folder {
 /// has its quorum, they have caught up when this returns.
 pub async fn restart(program: &Path, home: &Home, indices: &[usize]) -> anyhow::Result<usize> {
     let all = folders(home.path())?;
-    if let Some(index) = indices.iter().find(|&&index| index >= all.len()) {
-        return Err(
-            Failure::BadInput(format!("there is no node {index}: the network has {}, from 0", all.len())).into()
-        );
-    }
+    check_indices(&all, indices)?;
     let wanted = |&index: &usize| (indices.is_empty() || indices.contains(&index)) && !is_running(&all[index]);
     let stopped: Vec<_> = (0..all.len()).filter(wanted).map(|index| all[index].clone()).collect();
     start(program, &stopped).await?;
@@ -109,6 +117,22 @@ pub async fn restart(program: &Path, home: &Home, indices: &[usize]) -> anyhow::
         eprintln!("warning: the log stands still, and will until more than two thirds of the council are up");
     }
     Ok(stopped.len())
+}
+
+fn check_indices(all: &[Folder], indices: &[usize]) -> Result<(), Failure> {
+    let unknown = |index| Failure::BadInput(format!("there is no node {index}: the network has {}, from 0", all.len()));
+    indices.iter().find(|&&index| index >= all.len()).map_or(Ok(()), |index| Err(unknown(index)))
+}
+
+async fn leave(home: &Home, indices: &[usize]) -> anyhow::Result<()> {
+    let all = folders(home.path())?;
+    check_indices(&all, indices)?;
+    let ids = indices.iter().map(|&index| all[index].leave().and_then(|()| all[index].id()));
+    let (ids, client) = (ids.collect::<Result<Vec<_>, _>>()?, home.client(&anonymous()));
+    client.ready().await;
+    client.replica().until(|current| ids.iter().all(|id| current.state.has_let_go(id)).then_some(())).await;
+    home.remember(&client);
+    Ok(())
 }
 
 fn list(home: &Home, output: Output) -> anyhow::Result<()> {

@@ -10,7 +10,7 @@ use crate::harness::{Cooperative, eventually};
 
 /// One committee of four, and a council that outlasts any two nodes.
 fn loaded(rows: usize) -> (Cooperative, Books, Vec<usize>) {
-    let network = Cooperative::up("--nodes 7 --committee 4 --council 7 --min-drivers 1 --version-gap 0");
+    let network = Cooperative::up("--nodes 7 --committee 4 --council 7 --grace 1h --min-drivers 1 --version-gap 0");
     let mut books = Books::default();
     books.load(&network, rows);
     await_full_strength(&network);

@@ -54,7 +54,8 @@ fn evidence_of<O: Send + 'static>(
 async fn evidence_names_its_culprit_once_and_nobody_else() {
     let network = Cooperative::up("--nodes 4 --committee 4");
     let client = connect(&network).await;
-    let keys: Vec<_> = folders(network.dir()).unwrap().iter().map(|folder| Arc::new(folder.keys().unwrap())).collect();
+    let keys: Vec<_> =
+        folders(network.dir()).unwrap().iter().map(|folder| folder.keys().unwrap().for_muster(0).unwrap()).collect();
     let (id, accuse) = (client.network().id(), |verdict| Entry::Verdict(Accusation::Proved(Arc::new(verdict))));
     let genuine = evidence(id, keys.clone());
 
@@ -83,7 +84,8 @@ async fn evidence_names_its_culprit_once_and_nobody_else() {
 async fn long_evidence_that_reaches_one_juror_is_sworn_to_and_can_be_rechecked() {
     let network = Cooperative::up("--nodes 4 --committee 4");
     let client = connect(&network).await;
-    let keys: Vec<_> = folders(network.dir()).unwrap().iter().map(|folder| Arc::new(folder.keys().unwrap())).collect();
+    let keys: Vec<_> =
+        folders(network.dir()).unwrap().iter().map(|folder| folder.keys().unwrap().for_muster(0).unwrap()).collect();
     let genuine = Arc::new(long_evidence(client.network().id(), keys.clone()));
     assert_eq!(genuine.evidence.dealing_len(), 200_000);
     assert_eq!(client.submit(&Entry::Verdict(Accusation::Proved(genuine.clone()))).await, Err(Rejection::TooLarge));

@@ -9,13 +9,22 @@ use ledgerline_sharing::Digest;
 
 pub const FIRST: PartitionId = PartitionId(0);
 
+pub const EPOCH_MS: u64 = 600_000;
+pub const GRACE_MS: u64 = 10_000;
+
 pub fn key(kind: &str, index: u32) -> SigningKey {
     SigningKey::new(&Digest::of(kind, &index).into())
 }
 
 pub fn charter(nodes: u32, version_gap: u32) -> Charter {
-    let parameters =
-        Parameters { committee_size: 4, epoch_ms: 60_000, min_drivers: 10, version_gap, founding_nodes: nodes };
+    let parameters = Parameters {
+        committee_size: 4,
+        epoch_ms: EPOCH_MS,
+        grace_ms: GRACE_MS,
+        min_drivers: 10,
+        version_gap,
+        founding_nodes: nodes,
+    };
     let seat = |index| CouncilSeat { id: key("node", index).public(), address: ([127, 0, 0, 1], 1).into() };
     Charter {
         schema: Schema::new(vec!["oakland".into()], vec!["lyft".into()]).unwrap(),
@@ -77,7 +86,14 @@ impl Log {
     }
 
     pub fn contact(&self, index: u32, serial: u64) -> Signed<Contact> {
-        let contact = Contact { address: ([127, 0, 0, 1], serial as u16).into(), epoch_key: EpochKey([9; 32]), serial };
+        let muster = self.state.muster();
+        let contact = Contact {
+            address: ([127, 0, 0, 1], serial as u16).into(),
+            epoch_key: EpochKey([muster as u8; 32]),
+            muster,
+            leaving: false,
+            serial,
+        };
         Signed::new(&self.network, &key("node", index), contact)
     }
 
@@ -110,7 +126,14 @@ impl Log {
             runs: vec![8],
         };
         let (number, previous) = (self.first().extent.batches, self.first().head);
-        Batch { partition: FIRST, number, previous, sharing: Digest::default(), uploads: drivers.map(upload).collect() }
+        Batch {
+            partition: FIRST,
+            tenure: self.first().tenure,
+            number,
+            previous,
+            sharing: Digest::default(),
+            uploads: drivers.map(upload).collect(),
+        }
     }
 
     pub fn save(&mut self, drivers: Range<u32>, seats: &[u8]) -> Position {

@@ -84,7 +84,7 @@ fn a_draw_fills_every_seat_with_as_few_of_one_group_as_it_can() {
         let node = |index| Node { id: name(index), group: name(group(index)), contact, joined: Position(1) };
         let mut nodes: Vec<_> = (0..count).map(node).collect();
         let groups: BTreeMap<_, _> = nodes.iter().map(|node| (node.id, node.group)).collect();
-        let committees = draw(&nodes, 13, Digest::default());
+        let committees = draw(&nodes, 13, partition_count(nodes.len(), 13), Digest::default());
 
         let seated: BTreeSet<_> = committees.iter().flat_map(|c| &c.members).map(|member| member.id).collect();
         assert_eq!((committees.len(), seated.len()), (partitions, partitions * 13));
@@ -94,8 +94,8 @@ fn a_draw_fills_every_seat_with_as_few_of_one_group_as_it_can() {
             assert!(committee.members.iter().all(|member| seats(groups[&member.id]) <= cap));
         }
         nodes.reverse();
-        assert_eq!(draw(&nodes, 13, Digest::default()), committees);
-        assert_ne!(draw(&nodes, 13, Digest([1; 32])), committees);
+        assert_eq!(draw(&nodes, 13, partition_count(nodes.len(), 13), Digest::default()), committees);
+        assert_ne!(draw(&nodes, 13, partition_count(nodes.len(), 13), Digest([1; 32])), committees);
     }
 }
 

@@ -12,7 +12,7 @@ mod program;
 mod round;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 use ledgerline_client::saving::{Fate, Inquire, Introduce, Offer, Recall, Recalled, Refusal};
 use ledgerline_client::wire::BatchSignature;
@@ -30,7 +30,8 @@ pub(crate) struct Intake {
     node: Arc<Node>,
     seating: Arc<Seating>,
     guests: Mutex<Guests>,
-    desks: Mutex<BTreeMap<PartitionId, Arc<Desk>>>,
+    /// A desk goes when its committee stops sitting, and with it the shares in its pool.
+    desks: Mutex<BTreeMap<PartitionId, Weak<Desk>>>,
 }
 
 impl Intake {
@@ -42,7 +43,7 @@ impl Intake {
     pub async fn run(self: Arc<Self>, tasks: Arc<Tasks>) -> Result<(), NodeError> {
         let open = |seat| {
             let desk = Arc::new(Desk::new(seat));
-            lock(&self.desks).insert(desk.seat.tenure.partition, desk.clone());
+            lock(&self.desks).insert(desk.seat.tenure.partition, Arc::downgrade(&desk));
             round::make_batches(desk, tasks.clone())
         };
         self.seating.each(open).await
@@ -77,7 +78,7 @@ impl Intake {
     }
 
     pub fn take_signature(&self, from: PublicKey, signed: BatchSignature) {
-        if let Some(desk) = lock(&self.desks).get(&signed.partition)
+        if let Some(desk) = lock(&self.desks).get(&signed.partition).and_then(Weak::upgrade)
             && let Some(seat) = desk.seat.committee.seat_of(&from)
         {
             desk.signatures.send_modify(|signatures| signatures.keep(seat, signed.batch, signed.signature));
@@ -88,6 +89,7 @@ impl Intake {
         let current = self.node.replica().current();
         let partition = current.state.partition_of(driver).map_err(|_| Fate::Unknown)?;
         partition.committee.seat_of(&self.node.id()).ok_or(Fate::Refused(Refusal::WrongCommittee))?;
-        lock(&self.desks).get(&partition.id).cloned().ok_or(Fate::Unknown)
+        let desk = lock(&self.desks).get(&partition.id).and_then(Weak::upgrade);
+        desk.filter(|desk| desk.seat.tenure.number == partition.tenure).ok_or(Fate::Unknown)
     }
 }

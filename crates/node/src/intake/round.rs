@@ -132,7 +132,11 @@ impl Round {
         if let Some(uploads) = stage(&self.desk, self.number, name, output).await {
             let seat = &self.desk.seat;
             let (partition, number, previous) = (seat.tenure.partition, self.number, self.previous);
-            let ballot = Ballot::sign(seat, Batch { partition, number, previous, sharing: name, uploads }, members);
+            let ballot = Ballot::sign(
+                seat,
+                Batch { partition, tenure: seat.tenure.number, number, previous, sharing: name, uploads },
+                members,
+            );
             ballot.announce(seat);
             if self.ballots.is_empty() {
                 self.first_result = Some(Instant::now());

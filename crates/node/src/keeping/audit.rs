@@ -37,7 +37,7 @@ pub async fn run(seat: &Arc<Seat>) {
         if scrubbing {
             seat.reach(&*seat.node.caught_up().await).await;
             let (began, all) = (Instant::now(), Ranges::from(0..seat.index().borrow().batches.len() as u64));
-            doubts = lacking(seat, all).await.unwrap_or_default();
+            doubts = lacking(seat, all, Depth::Scrub).await.unwrap_or_default();
             next_scrub = Instant::now() + LEAST_SCRUB_REST.max(began.elapsed() * SCRUB_REST);
         }
         while audit(seat, &doubts).await == Some(Rejection::Outdated) {}
@@ -53,7 +53,7 @@ async fn audit(seat: &Arc<Seat>, doubts: &Ranges) -> Option<Rejection> {
     let (listed, batches) = (custody.missing(seat.place)?, partition.extent.batches);
     let mut suspects = doubts.below(batches);
     listed.as_slice().iter().for_each(|range| suspects.insert(range.clone()));
-    let missing = lacking(seat, suspects).await?;
+    let missing = lacking(seat, suspects, Depth::Scrub).await?;
 
     let lost = missing.without(listed);
     if lost.is_empty() && (missing == *listed || missing.as_slice().len() > Custody::MAX_MISSING_RANGES) {
@@ -66,8 +66,17 @@ async fn audit(seat: &Arc<Seat>, doubts: &Ranges) -> Option<Rejection> {
     node.submit(&Entry::Holding(Signed::new(node.network(), &node.keys().signing, claim))).await.err()
 }
 
-/// Those of some saved batches whose current sharing cannot be read through. `None` if the disk will not say.
-pub async fn lacking(seat: &Arc<Seat>, batches: Ranges) -> Option<Ranges> {
+/// How closely the disk is looked at.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Depth {
+    /// At what its segments say that they hold.
+    Listing,
+    /// At every byte.
+    Scrub,
+}
+
+/// Those of some saved batches whose current sharing is not on disk. `None` if the disk will not say.
+pub async fn lacking(seat: &Arc<Seat>, batches: Ranges, depth: Depth) -> Option<Ranges> {
     let seat = seat.clone();
     let examine = move || -> Result<Ranges, Error> {
         let mut lacking = batches.clone();
@@ -78,7 +87,8 @@ pub async fn lacking(seat: &Arc<Seat>, batches: Ranges) -> Option<Ranges> {
                 let held: Ranges = listed.iter().map(|held| held.id).filter(is_current).map(|id| id.sequence).collect();
                 for run in held.as_slice() {
                     lacking.remove(run.clone());
-                    seat.store.scrub(run.clone())?.iter().for_each(|id| lacking.insert(id.sequence..id.sequence + 1));
+                    let rotten = if depth == Depth::Scrub { seat.store.scrub(run.clone())? } else { Vec::new() };
+                    rotten.iter().for_each(|id| lacking.insert(id.sequence..id.sequence + 1));
                 }
             }
         }

@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use ledgerline_client::errands::{Adopt, Countersign, Errand, Join};
 use ledgerline_client::wire::Call;
 use ledgerline_committee::Committee;
-use ledgerline_ledger::{Attested, Entry, Position, Ranges, Rejection, Resharing, Seats, Snapshot, Statement};
+use ledgerline_ledger::{Attested, Entry, Position, Ranges, Rejection, Resharing, Seats, Snapshot, Stage, Statement};
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -22,7 +22,7 @@ use crate::tasks::Report;
 /// A member that did not sign a batch may be about to have it. It waits this long, which also gathers small batches.
 const SETTLING: Duration = Duration::from_millis(2500);
 /// How long each member waits for each one ahead of it in turn.
-const TURN: Duration = Duration::from_secs(1);
+pub const TURN: Duration = Duration::from_secs(1);
 /// A member holds back for this long after another's errand has moved on, but no longer than [`ABANDONED`] in all.
 const COURTESY: Duration = Duration::from_secs(3);
 /// How long one part may take at first. Each failure adds as much again.
@@ -31,6 +31,8 @@ const ATTEMPTS: Duration = Duration::from_secs(20);
 const STRAGGLING: Duration = Duration::from_secs(4);
 /// How long a member remembers who took no part in its errand, or that a transfer failed.
 const MEMORY: Duration = Duration::from_secs(120);
+/// What a routine handoff leaves to running jobs between two errands.
+const DEFERENCE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 
 /// What a member has learnt from errands.
@@ -125,14 +127,18 @@ impl Keeper {
         Some(own.missing(self.seat.place)?.without(&unsettled)).filter(|wanted| !wanted.is_empty())
     }
 
-    /// The log takes one re-sharing at a time, so the members that lack batches take turns.
+    /// The log takes one re-sharing at a time, so the members that lack batches take turns. Only a committee
+    /// that is whole, or nearly, gives way to jobs: the nearer a partition is to loss, the sooner it gets the machines.
     async fn await_turn(&self, current: &Snapshot) {
-        let Some((_, own)) = custody_of(&self.seat, current) else { return };
+        let Some((partition, own)) = custody_of(&self.seat, current) else { return };
         let members = own.committee.members.iter().enumerate().filter(|(seat, _)| !own.holders().contains(*seat));
         let lacking = Committee { members: members.map(|(_, member)| *member).collect() };
         let turn = TURN * self.tasks.turn(&lacking, &Digest::of("turn to lead", &(own.tenure, own.reshared)));
+        let is_routine = own.tenure != partition.tenure
+            && current.state.roster().serving(&partition.committee).count() + 1 >= partition.committee.n();
+        let defers = is_routine && current.state.jobs().open().iter().any(|job| job.stage != Stage::Waiting);
         let began = Instant::now();
-        sleep(turn).await;
+        sleep(turn + DEFERENCE * u32::from(defers)).await;
         let is_busy = |joined: Instant| joined > began && joined.elapsed() < COURTESY + turn;
         while began.elapsed() < ABANDONED && lock(&self.leading).joined.is_some_and(is_busy) {
             sleep(TURN).await;

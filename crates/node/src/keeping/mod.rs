@@ -2,7 +2,8 @@
 //!
 //! Each member [audits](audit) its own disk, and tells the log what it lacks. Then it [leads](lead) *errands* until it
 //! lacks nothing, and its fellows [serve] them. So nothing is done for a member that is not there, and all that is done
-//! is charged to the [allowance] of the one who asked. `docs/keeping.md` has the whole story.
+//! is charged to the [allowance] of the one who asked. A committee that has just been drawn lacks everything, so a
+//! handoff is the same errands, and then the two steps of the [succession]. `docs/keeping.md` has the whole story.
 
 mod allowance;
 mod audit;
@@ -11,12 +12,13 @@ mod lead;
 mod presence;
 mod route;
 mod serve;
+mod succession;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use ledgerline_client::errands::{Adopt, Countersign, Join};
+use ledgerline_client::errands::{Adopt, Approve, Countersign, Join};
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot};
 use tokio::sync::watch;
@@ -66,9 +68,18 @@ impl Keeping {
                 keepers.retain(|_, keeper| keeper.strong_count() > 0);
                 keepers.insert(keeper.seat.tenure, Arc::downgrade(&keeper));
             });
-            async move { _ = tokio::join!(audit::run(&keeper.seat), keeper.catch_up(), keeper.stand_in(), keeper.sweep()) }
+            async move {
+                _ = tokio::join!(
+                    audit::run(&keeper.seat),
+                    keeper.catch_up(),
+                    keeper.stand_in(),
+                    keeper.sweep(),
+                    keeper.watch(),
+                    keeper.hand_over()
+                )
+            }
         };
-        seating.each(keep).await
+        seating.each_held(keep).await
     }
 
     pub async fn join(&self, leader: PublicKey, join: Join) -> bool {
@@ -84,6 +95,12 @@ impl Keeping {
 
     pub async fn countersign(&self, leader: PublicKey, Countersign(resharing): Countersign) -> Option<Signature> {
         self.keeper(resharing.partition, resharing.tenure).await?.countersign(leader, resharing).await
+    }
+
+    pub async fn approve(&self, caller: PublicKey, Approve(handover): Approve) -> Option<Signature> {
+        let approved =
+            async { self.keeper(handover.partition, handover.tenure).await?.approve(caller, handover).await };
+        timeout(READYING, approved).await.ok()?
     }
 
     /// The caller may have seen the draw before this node has.

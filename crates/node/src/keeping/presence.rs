@@ -36,6 +36,11 @@ impl Presence {
         if trusted.count() >= committee.quorum() { trusted } else { present }
     }
 
+    /// For how long a node has failed every probe.
+    pub fn silence(&self, id: &PublicKey) -> Duration {
+        lock(&self.silent).get(id).filter(|_| !self.bench.is_expected(id)).map_or(Duration::ZERO, Instant::elapsed)
+    }
+
     /// Makes a call to a node on the roster.
     pub async fn ask<C: Call>(&self, id: &PublicKey, call: C, patience: Duration) -> Option<C::Reply> {
         let follower = self.node.follower();

@@ -43,7 +43,7 @@ fn relays(node: &Node, current: &Snapshot) -> Vec<Peer> {
     relays
 }
 
-/// A council member's duties beyond voting: it endorses snapshots, and reveals the beacon for a draw.
+/// A council member's duties beyond voting: it endorses snapshots, keeps the time for musters, and reveals the beacon for a draw.
 async fn sit(node: &Arc<Node>, mut blocks: Blocks) {
     while let Some(block) = blocks.next().await {
         let applier = node.clone();
@@ -54,6 +54,9 @@ async fn sit(node: &Arc<Node>, mut blocks: Blocks) {
         }
         if let Some(checkpoint) = due {
             node.offer(Item::Endorsement(Signed::new(node.network(), &node.keys.signing, checkpoint)));
+        }
+        if let Some(chime) = current.state.chime(node.network(), current.tip.moment) {
+            node.offer(Item::Entry(Entry::Chime(chime)));
         }
         if let Some(round) = current.state.draw().awaited_round(current.tip.moment.round)
             && let Some(proof) = node.council.as_ref().and_then(|council| council.beacon(round))

@@ -121,7 +121,9 @@ impl Log {
     /// The histories that this node keeps. The council keeps all, for a committee whose members were all away.
     fn kept(&self, network: &Network, state: &State) -> Vec<History> {
         let in_council = network.in_council(&self.me);
-        let partitions = state.partitions().filter(|it| in_council || it.committee.seat_of(&self.me).is_some());
+        let partitions = state
+            .partitions()
+            .filter(|it| in_council || it.custodies().any(|it| it.committee.seat_of(&self.me).is_some()));
         partitions.map(|partition| History::Partition(partition.id)).chain([History::Public]).collect()
     }
 

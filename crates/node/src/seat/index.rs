@@ -17,7 +17,7 @@ pub struct Saved {
     pub position: Position,
     /// The index of its record in the partition's history.
     pub record: u64,
-    /// The name of its current sharing.
+    /// The name of this committee's current sharing of it, or zeros if it has none yet.
     pub sharing: Digest,
     /// Each run's driver and padded length, in the order of the rows.
     pub runs: Arc<[(PublicKey, usize)]>,
@@ -32,7 +32,7 @@ pub struct Index {
     pub batches: Vec<Saved>,
     /// The digest of the last batch, or zeros.
     pub head: Digest,
-    /// The position of the last re-sharing, or 0.
+    /// The position of this committee's last re-sharing, or 0.
     pub reshared: Position,
     drivers: HashMap<PublicKey, Vec<u64>>,
 }
@@ -48,7 +48,7 @@ impl Index {
         self.batches.get(id.sequence as usize).is_some_and(|saved| saved.sharing == id.name)
     }
 
-    pub(super) fn apply(&mut self, network: &Network, record: &Record) {
+    pub(super) fn apply(&mut self, network: &Network, tenure: u64, record: &Record) {
         match &record.event {
             Event::Saved { batch, .. } => {
                 let mut runs = Vec::new();
@@ -56,11 +56,12 @@ impl Index {
                     self.drivers.entry(upload.driver).or_default().push(batch.number);
                     runs.extend(upload.runs.iter().map(|&rows| (upload.driver, rows as usize)));
                 }
-                let (number, position, sharing) = (batch.number, record.position, batch.sharing);
+                let sharing = if batch.tenure == tenure { batch.sharing } else { Digest::default() };
+                let (number, position) = (batch.number, record.position);
                 self.batches.push(Saved { number, position, record: self.records, sharing, runs: runs.into() });
                 self.head = batch.digest(network);
             }
-            Event::Reshared { resharing, .. } => {
+            Event::Reshared { resharing, .. } if resharing.tenure == tenure => {
                 resharing
                     .batches
                     .iter()

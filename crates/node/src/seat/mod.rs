@@ -6,16 +6,18 @@
 
 mod bids;
 mod contents;
+mod erasure;
 mod index;
 mod papers;
 mod seating;
 
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use ledgerline_client::saving::Papers;
 use ledgerline_client::wire;
-use ledgerline_committee::{Committee, Place};
-use ledgerline_ledger::{Event, History, PartitionId, Position, Ranges, Record, Snapshot};
+use ledgerline_committee::{Committee, Keys, Place};
+use ledgerline_ledger::{Custody, Event, History, Partition, PartitionId, Position, Ranges, Record, Seats, Snapshot};
 use ledgerline_query::Format;
 use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error, Store};
@@ -36,8 +38,38 @@ const STRIDE: u64 = 256;
 pub struct Tenure {
     /// The partition.
     pub partition: PartitionId,
-    /// How many handoffs came before.
+    /// How many committees were drawn for it before.
     pub number: u64,
+}
+
+impl Tenure {
+    fn of(partition: &Partition, custody: &Custody) -> Self {
+        Self { partition: partition.id, number: custody.tenure }
+    }
+
+    /// Where a node has a folder for each of its seats.
+    fn folders(node: &Node) -> PathBuf {
+        node.folder().data().join("seats")
+    }
+
+    fn folder_name(self) -> String {
+        format!("partition-{}-tenure-{}", self.partition, self.number)
+    }
+
+    fn parse(folder_name: &str) -> Option<Self> {
+        let (partition, number) = folder_name.strip_prefix("partition-")?.split_once("-tenure-")?;
+        Some(Self { partition: PartitionId(partition.parse().ok()?), number: number.parse().ok()? })
+    }
+}
+
+/// Why a seat cannot be opened.
+#[derive(Debug, thiserror::Error)]
+enum Closed {
+    /// With any other key the member would reject good parcels, and be named for it.
+    #[error("the epoch key that it was drawn with is gone")]
+    NoKey,
+    #[error(transparent)]
+    Store(#[from] Error),
 }
 
 /// A node's seat on one committee.
@@ -50,6 +82,8 @@ pub struct Seat {
     pub committee: Committee,
     /// The node's place in it.
     pub place: Place,
+    /// The secrets that it was drawn with.
+    pub keys: Arc<Keys>,
     /// The charter's encodings.
     pub format: Arc<Format>,
     /// The shares. A batch's number is its sequence, and its metadata is the papers of its uploads.
@@ -65,17 +99,17 @@ pub struct Seat {
 }
 
 impl Seat {
-    fn open(node: Arc<Node>, format: Arc<Format>, tenure: Tenure, committee: Committee) -> Result<Self, Error> {
-        let name = format!("partition-{}-tenure-{}", tenure.partition, tenure.number);
-        let folder = node.folder().data().join("seats").join(name);
-        let (bids, shares) = (Bids::open(folder.join("bids"))?, folder.join("shares"));
+    fn open(node: Arc<Node>, format: Arc<Format>, tenure: Tenure, committee: Committee) -> Result<Self, Closed> {
+        let place = committee.seat_of(&node.id()).expect("the log gave the node this seat");
+        let keys = node.keys().behind(&committee.members[place].epoch_key).ok_or(Closed::NoKey)?;
+        let folder = Tenure::folders(&node).join(tenure.folder_name());
+        let (bids, shares) = (Bids::open(folder.join("bids")).map_err(Error::from)?, folder.join("shares"));
         let store = match Store::open(&shares) {
             Err(Error::KeyLost) => Store::erase_folder(&shares).and_then(|()| Store::open(&shares)),
             opened => opened,
         }?;
-        let place = committee.seat_of(&node.id()).expect("the log gave the node this seat");
         let (index, settled, settling, recent, doubts) = Default::default();
-        Ok(Self { node, tenure, committee, place, format, store, bids, index, settled, settling, recent, doubts })
+        Ok(Self { node, tenure, committee, place, keys, format, store, bids, index, settled, settling, recent, doubts })
     }
 
     /// The partition's history as far as the seat has read it. Borrow it briefly, and never across an `await`.
@@ -148,7 +182,9 @@ impl Seat {
     }
 
     fn take(&self, records: &[Record]) {
-        self.index.send_modify(|index| records.iter().for_each(|record| index.apply(self.node.network(), record)));
+        self.index.send_modify(|index| {
+            records.iter().for_each(|record| index.apply(self.node.network(), self.tenure.number, record))
+        });
         if let Err(error) = self.settle(lock(&self.settling)) {
             tracing::error!(%error, "cannot commit a batch; it stays staged until the next");
         }
@@ -161,9 +197,10 @@ impl Seat {
     /// Whether the disk lacks what this member signed for. The signature may be older than the loss, and reach the log or
     /// this node only after the scrub with which it starts.
     fn belies(&self, event: &Event) -> bool {
+        let signed = |tenure, signers: &Seats| tenure == self.tenure.number && signers.contains(self.place);
         let batches = match event {
-            Event::Saved { batch, signers } if signers.contains(self.place) => (batch.number..batch.number + 1).into(),
-            Event::Reshared { resharing, signers } if signers.contains(self.place) => resharing.batches.clone(),
+            Event::Saved { batch, signers } if signed(batch.tenure, signers) => (batch.number..batch.number + 1).into(),
+            Event::Reshared { resharing, signers } if signed(resharing.tenure, signers) => resharing.batches.clone(),
             _ => Ranges::default(),
         };
         let is_held = |batch| {

@@ -46,18 +46,24 @@ impl Seat {
         Some(papers)
     }
 
-    /// Asks the members that signed for the batch and then the others.
+    /// Asks the members of all the partition's committees, likely holders first.
     async fn ask_fellows(&self, saved: &Saved) -> Option<Vec<Papers>> {
-        let (partition, node, n) = (self.tenure.partition, &self.node, self.committee.n());
-        let Event::Saved { batch, signers } = node.record(History::Partition(partition), saved.record).await.event
-        else {
+        let (partition, node) = (self.tenure.partition, &self.node);
+        let Event::Saved { batch, .. } = node.record(History::Partition(partition), saved.record).await.event else {
             return None;
         };
-        let mut fellows: Vec<_> = (1..n).map(|step| (self.place + step) % n).collect();
-        fellows.sort_by_key(|&seat| !signers.contains(seat));
+        let state = &node.replica().current().state;
+        let mut fellows = Vec::new();
+        for custody in state.partition(partition).ok()?.custodies() {
+            let (holders, n) = (custody.holders_of(saved.number), custody.committee.n());
+            let likely = holders.among(state.roster().serving(&custody.committee));
+            let seats = (0..n).map(|step| (self.place + step) % n);
+            fellows.extend(seats.map(|seat| (!likely.contains(seat), custody.committee.members[seat].id)));
+        }
+        fellows.sort_by_key(|&(unlikely, member)| (unlikely, member != node.id()));
         let mut calls = tokio::task::JoinSet::new();
-        for (turn, seat) in (0..).zip(fellows) {
-            let (node, member) = (node.clone(), self.committee.members[seat].id);
+        for (turn, (_, member)) in (0..).zip(fellows) {
+            let node = node.clone();
             let call = FetchPapers { partition, number: saved.number };
             calls.spawn(async move {
                 tokio::time::sleep(STAGGER * turn).await;
@@ -78,9 +84,12 @@ impl Seat {
 impl Seating {
     /// Answers another node from the disk alone.
     pub(crate) async fn serve_papers(&self, caller: PublicKey, call: FetchPapers) -> Option<Vec<Papers>> {
-        let seat = self.get(call.partition).await?;
-        seat.node.follower().peer(&caller)?;
-        let saved = seat.index.borrow().batches.get(usize::try_from(call.number).ok()?)?.clone();
-        blocking(move || seat.papers(&saved).ok()).await
+        self.node.follower().peer(&caller)?;
+        let seats = self.seats.borrow().values().flatten().cloned().collect::<Vec<_>>();
+        let read = move |seat: Arc<Seat>| {
+            let saved = seat.index.borrow().batches.get(usize::try_from(call.number).ok()?)?.clone();
+            seat.papers(&saved).ok()
+        };
+        blocking(move || seats.into_iter().filter(|seat| seat.tenure.partition == call.partition).find_map(read)).await
     }
 }

@@ -1,87 +1,129 @@
 //! Opening the seats that the log gives a node.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_ledger::{PartitionId, Snapshot};
+use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, State};
 use ledgerline_query::Format;
 use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 
+use super::erasure::is_released;
 use super::{Seat, Tenure};
 use crate::{Node, NodeError, blocking};
 
 const RETRY: Duration = Duration::from_secs(1);
 
-/// A node's seats.
+/// Picks some of a node's seats.
+pub(super) type Filter = fn(&Partition, &Custody) -> bool;
+
+const SITTING: Filter = |partition, custody| partition.tenure == custody.tenure;
+const ALL: Filter = |_, _| true;
+
+/// A node's seats, each from its committee's Draw to its Release.
 pub struct Seating {
-    node: Arc<Node>,
-    /// A seat whose store cannot be opened is `None` until it can.
-    seats: watch::Sender<BTreeMap<Tenure, Option<Arc<Seat>>>>,
+    pub(super) node: Arc<Node>,
+    /// A seat that cannot be opened is `None` until it can.
+    pub(super) seats: watch::Sender<BTreeMap<Tenure, Option<Arc<Seat>>>>,
+    /// Held while opening or erasing, so that no seat is opened behind the eraser.
+    pub(super) changing: tokio::sync::Mutex<()>,
 }
 
 impl Seating {
     pub(crate) fn new(node: Arc<Node>) -> Self {
-        Self { node, seats: watch::Sender::default() }
+        Self { node, seats: watch::Sender::default(), changing: Default::default() }
     }
 
-    /// The node's seat on a partition's committee, as the state now has it, unless it has none or its disk fails.
+    /// The node's seat on a partition's sitting committee, unless it has none or its disk fails.
     pub async fn get(&self, partition: PartitionId) -> Option<Arc<Seat>> {
-        let tenure = self.tenures(&self.node.replica().current()).into_iter().find(|it| it.partition == partition)?;
-        self.seats.subscribe().wait_for(|seats| seats.contains_key(&tenure)).await.ok()?[&tenure].clone()
+        let sitting = self.tenures(&self.node.replica().current().state, SITTING);
+        let tenure = sitting.into_iter().find(|it| it.partition == partition)?;
+        let is_settled = |seats: &BTreeMap<_, _>| {
+            seats.contains_key(&tenure) || is_released(&self.node.replica().current().state, tenure)
+        };
+        self.seats.subscribe().wait_for(is_settled).await.ok()?.get(&tenure)?.clone()
     }
 
-    /// Runs `work` for each seat that the node has or gets, each in a task of its own. It ends only if one panics.
+    /// Runs `work` for each seat while its committee sits. It ends only if some work panics.
     pub(crate) async fn each<F>(&self, work: impl Fn(Arc<Seat>) -> F) -> Result<(), NodeError>
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let (mut seats, mut started, mut tasks) = (self.seats.subscribe(), Vec::new(), JoinSet::new());
+        self.each_of(SITTING, work).await
+    }
+
+    /// Runs `work` for each seat, incoming and outgoing ones too.
+    pub(crate) async fn each_held<F>(&self, work: impl Fn(Arc<Seat>) -> F) -> Result<(), NodeError>
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        self.each_of(ALL, work).await
+    }
+
+    async fn each_of<F>(&self, filter: Filter, work: impl Fn(Arc<Seat>) -> F) -> Result<(), NodeError>
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let (mut seats, mut states) = (self.seats.subscribe(), self.node.replica().watch());
+        let (mut started, mut tasks) = (BTreeMap::<Tenure, AbortHandle>::new(), JoinSet::new());
         loop {
-            for seat in seats.borrow_and_update().values().flatten() {
-                if !started.contains(&seat.tenure) {
-                    started.push(seat.tenure);
-                    tasks.spawn(work(seat.clone()));
-                }
+            let wanted = self.tenures(&states.borrow_and_update().clone().state, filter);
+            started.extract_if(.., |tenure, _| !wanted.contains(tenure)).for_each(|(_, task)| task.abort());
+            for seat in seats.borrow_and_update().values().flatten().filter(|seat| wanted.contains(&seat.tenure)) {
+                started.entry(seat.tenure).or_insert_with(|| tasks.spawn(work(seat.clone())));
             }
             tokio::select! {
                 _ = seats.changed() => {}
-                Some(Err(_)) = tasks.join_next() => return Err(NodeError::Panicked),
+                _ = states.changed() => {}
+                Some(Err(error)) = tasks.join_next() => if error.is_panic() {
+                    return Err(NodeError::Panicked);
+                },
             }
         }
     }
 
-    /// Opens each seat, and has it follow its partition's history.
+    /// Opens each seat, has it follow its partition's history, and erases it in the end.
     pub(crate) async fn run(self: Arc<Self>) -> Result<(), NodeError> {
         tokio::select! {
-            ended = self.each(Seat::follow) => ended,
+            ended = self.each_held(Seat::follow) => ended,
             never = self.open_all() => match never {},
+            never = self.erase_all() => match never {},
         }
     }
 
-    async fn open_all(&self) -> std::convert::Infallible {
+    async fn open_all(&self) -> Infallible {
         let format = Arc::new(Format::new(&self.node.network().charter().schema));
         loop {
-            let is_closed = |tenure: &Tenure| self.seats.borrow().get(tenure).is_none_or(Option::is_none);
             let closed = |current: &Arc<Snapshot>| {
-                let tenure = self.tenures(current).into_iter().find(is_closed)?;
-                Some((tenure, current.state.partition(tenure.partition).ok()?.committee.clone()))
+                let is_closed = |tenure: &Tenure| self.seats.borrow().get(tenure).is_none_or(Option::is_none);
+                let seats = current.state.custodies_of(self.node.id());
+                let seats = seats.map(|(partition, custody, _)| (Tenure::of(partition, custody), &custody.committee));
+                let closed: Vec<_> = seats.filter(|it| is_closed(&it.0)).map(|it| (it.0, it.1.clone())).collect();
+                (!closed.is_empty()).then_some(closed)
             };
-            let (tenure, committee) = self.node.replica().until(closed).await;
-            let (node, format) = (self.node.clone(), format.clone());
-            let opened = blocking(move || Seat::open(node, format, tenure, committee)).await;
-            let seat = opened.inspect_err(|error| tracing::error!(?tenure, %error, "cannot open a seat")).ok();
-            let failed = seat.is_none();
-            self.seats.send_modify(|seats| _ = seats.insert(tenure, seat.map(Arc::new)));
+            let mut failed = false;
+            for (tenure, committee) in self.node.replica().until(closed).await {
+                let _opening = self.changing.lock().await;
+                if is_released(&self.node.replica().current().state, tenure) {
+                    self.seats.send_modify(|_| ());
+                    continue;
+                }
+                let (node, format) = (self.node.clone(), format.clone());
+                let opened = blocking(move || Seat::open(node, format, tenure, committee)).await;
+                let seat = opened.inspect_err(|error| tracing::warn!(?tenure, %error, "cannot open a seat")).ok();
+                failed |= seat.is_none();
+                self.seats.send_modify(|seats| _ = seats.insert(tenure, seat.map(Arc::new)));
+            }
             if failed {
                 tokio::time::sleep(RETRY).await;
             }
         }
     }
 
-    fn tenures(&self, current: &Snapshot) -> Vec<Tenure> {
-        let seats = current.state.seats_of(self.node.id());
-        seats.map(|(partition, _)| Tenure { partition: partition.id, number: partition.handoffs }).collect()
+    pub(super) fn tenures(&self, state: &State, filter: Filter) -> Vec<Tenure> {
+        let seats = state.custodies_of(self.node.id()).filter(|(partition, custody, _)| filter(partition, custody));
+        seats.map(|(partition, custody, _)| Tenure::of(partition, custody)).collect()
     }
 }

@@ -1,0 +1,138 @@
+//! Passing a partition from one committee to the next: Draw, Seat and Release.
+//!
+//! Only Release destroys anything, and it needs the fresh word of the sitting committee that it holds all that is
+//! destroyed. A committee that is drawn and never seated is released like any other, for it may have outlived its source.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::Committee;
+
+use crate::{Attested, Custody, Moment, Network, Partition, PartitionId, Ranges, Rejection, Roster, Seats, Statement};
+
+/// The steps of a handoff that follow its draw.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Stride {
+    /// The incoming committee takes over the saving and the jobs.
+    Seat,
+    /// The committee of this tenure erases its shares and its epoch keys.
+    Release(u64),
+}
+
+/// What members sign to take such a step: that they are there, with the batches that it calls for on their disks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Handover {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The signers' committee: the incoming one for Seat, and the sitting one for Release.
+    pub tenure: u64,
+    /// The step.
+    pub stride: Stride,
+    /// When they said so, by the council's clock.
+    pub made_ms: u64,
+}
+
+impl Handover {
+    /// How long the signatures count. Kept for later, they could release the only copy once their signers were gone.
+    pub const LIFE_MS: u64 = 15_000;
+}
+
+impl Statement for Handover {
+    const DOMAIN: &'static str = "handover";
+}
+
+/// A partition's committees other than the sitting one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Succession {
+    /// The last committee's tenure.
+    drawn: u64,
+    pub incoming: Option<Custody>,
+    /// How many batches there were when that was drawn.
+    bulk: u64,
+    /// Each with whether it ever sat.
+    pub outgoing: Vec<(Custody, bool)>,
+    /// When the sitting committee took its seat, or last got a batch that was new to it.
+    pub stocked_ms: u64,
+}
+
+impl Partition {
+    /// The committee that is being filled, to sit next.
+    pub fn incoming(&self) -> Option<&Custody> {
+        self.succession.incoming.as_ref()
+    }
+
+    /// The committees that wait to be released.
+    pub fn outgoing(&self) -> impl Iterator<Item = &Custody> {
+        self.succession.outgoing.iter().map(|(custody, _)| custody)
+    }
+
+    /// Whether a tenure has ended, for good. A state that is merely behind never says so of one that has not.
+    pub fn is_released(&self, tenure: u64) -> bool {
+        tenure <= self.succession.drawn && self.custody(tenure).is_none()
+    }
+
+    /// The committee whose members sign for a step, and the batches that each must hold.
+    ///
+    /// Seat waits for the batches saved before the draw, so that jobs can go on meanwhile. If they cannot anyway, it waits
+    /// for nothing, and the new committee takes contributions while it gets the rest.
+    pub fn demands(&self, stride: Stride, roster: &Roster) -> Option<(&Custody, Ranges)> {
+        match stride {
+            Stride::Seat => {
+                let bulk = Ranges::from(0..self.succession.bulk);
+                let working = self.holders_of_all(&bulk).among(roster.serving(&self.committee));
+                Some((
+                    self.incoming()?,
+                    if working.count() < self.committee.quorum() { Ranges::default() } else { bulk },
+                ))
+            }
+            Stride::Release(tenure) => {
+                let old = self.outgoing().find(|custody| custody.tenure == tenure)?;
+                Some((&self.sitting, Ranges::from(0..self.extent.batches).without(old.unshared())))
+            }
+        }
+    }
+
+    /// Whether the word of these holders is enough. Release waits for all n until a grace period has passed.
+    pub fn suffice(&self, network: &Network, roster: &Roster, stride: Stride, signers: Seats, now: Moment) -> bool {
+        let Some((custody, batches)) = self.demands(stride, roster) else { return false };
+        let (committee, holders) = (&custody.committee, custody.holders_of_all(&batches).among(signers));
+        let overdue = now.time_ms >= self.succession.stocked_ms.saturating_add(network.parameters().grace_ms);
+        holders.among(roster.serving(committee)).count() >= committee.quorum()
+            && (stride == Stride::Seat || overdue || holders.count() == committee.n())
+    }
+
+    /// Draw.
+    pub(crate) fn appoint(&mut self, committee: Committee) {
+        let succession = &mut self.succession;
+        (succession.drawn, succession.bulk) = (succession.drawn + 1, self.extent.batches);
+        let passed = succession.incoming.replace(Custody::new(succession.drawn, committee, self.extent.batches));
+        let has_shares = |custody: &Custody| *custody.unshared() != Ranges::from(0..self.extent.batches);
+        succession.outgoing.extend(passed.filter(has_shares).map(|custody| (custody, false)));
+    }
+
+    /// Seat or Release.
+    pub(crate) fn hand_over(
+        &mut self,
+        network: &Network,
+        roster: &Roster,
+        now: Moment,
+        attested: &Attested<Handover>,
+    ) -> Result<(), Rejection> {
+        let Handover { tenure, stride, made_ms, .. } = attested.statement;
+        let (custody, _) =
+            self.demands(stride, roster).filter(|it| it.0.tenure == tenure).ok_or(Rejection::Outdated)?;
+        let signers = attested.verify(network, &custody.committee, custody.committee.quorum())?;
+        if now.time_ms > made_ms.saturating_add(Handover::LIFE_MS) {
+            return Err(Rejection::Outdated);
+        } else if !self.suffice(network, roster, stride, signers, now) {
+            return Err(Rejection::NotReady);
+        }
+        let succession = &mut self.succession;
+        if let Stride::Release(tenure) = stride {
+            let released = succession.outgoing.extract_if(.., |(custody, _)| custody.tenure == tenure);
+            self.handoffs += released.filter(|&(_, sat)| sat).count() as u64;
+        } else if let Some(incoming) = succession.incoming.take() {
+            succession.outgoing.push((std::mem::replace(&mut self.sitting, incoming), true));
+            succession.stocked_ms = now.time_ms;
+        }
+        Ok(())
+    }
+}

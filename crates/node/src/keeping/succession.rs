@@ -1,0 +1,119 @@
+//! A member's part in handoffs, beyond getting the batches: missing its fellows, and signing for Seat and Release.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_client::errands::Approve;
+use ledgerline_committee::{Committee, PublicKey, Signature};
+use ledgerline_ledger::{Alarm, Entry, Handover, Seats, Signed, Snapshot, Statement, Stride, vacancies_to_repair};
+use ledgerline_sharing::Digest;
+use tokio::time::{Instant, sleep};
+
+use super::audit::{Depth, lacking};
+use super::lead::TURN;
+use super::{Keeper, custody_of};
+
+/// Jobs wait for what is left to move after Seat. So Seat waits, for a while, until that is no more batches than this.
+const TAIL: usize = 4;
+
+impl Keeper {
+    /// Raises the alarm when so many fellows are silent that the log would replace them.
+    pub(super) async fn watch(&self) {
+        let (node, committee) = (&self.seat.node, &self.seat.committee);
+        let period = Duration::from_millis(node.network().parameters().grace_ms / 4);
+        loop {
+            sleep(period).await;
+            self.presence.of(committee).await;
+            if self.alarm(&*node.caught_up().await, period).is_none() {
+                continue;
+            }
+            sleep(TURN * self.tasks.turn(committee, &Digest::of("turn to raise the alarm", &committee))).await;
+            if let Some(alarm) = self.alarm(&*node.caught_up().await, period) {
+                tracing::warn!(tenure = ?self.seat.tenure, "fellow members are silent; calling a muster");
+                _ = node.submit(&Entry::Alarm(Signed::new(node.network(), &node.keys().signing, alarm))).await;
+            }
+        }
+    }
+
+    fn alarm(&self, current: &Snapshot, silence: Duration) -> Option<Alarm> {
+        let (node, state) = (&self.seat.node, &current.state);
+        let (_, own) = custody_of(&self.seat, current).filter(|(partition, own)| partition.receives(own.tenure))?;
+        let (committee, serving) = (&own.committee, state.roster().serving(&own.committee));
+        let missed =
+            serving.iter().filter(|&seat| self.presence.silence(&committee.members[seat].id) >= silence).count();
+        let worthwhile = missed > 0 && missed + committee.n() - serving.count() >= vacancies_to_repair(committee);
+        let allowed = worthwhile && state.may_alarm(node.network(), &node.id(), current.tip.moment);
+        allowed.then_some(Alarm { muster: state.muster() + 1 })
+    }
+
+    /// Takes each step that this member's committee is ready for, unless a member earlier in turn does.
+    pub(super) async fn hand_over(&self) {
+        let (node, committee) = (&self.seat.node, &self.seat.committee);
+        loop {
+            let (stride, ready) = node.replica().until(|current| self.next_stride(current)).await;
+            let since = Instant::now();
+            let done =
+                |current: &Arc<Snapshot>| self.next_stride(current).is_none_or(|it| it.0 != stride).then_some(());
+            let take = async {
+                if stride == Stride::Seat {
+                    self.await_short_tail().await;
+                }
+                let ready = Committee { members: ready.iter().map(|seat| committee.members[seat]).collect() };
+                sleep(TURN * self.tasks.turn(&ready, &Digest::of("turn to hand over", &(stride, committee)))).await;
+                while !self.try_stride(stride).await {
+                    sleep(since.elapsed().clamp(TURN, 8 * TURN)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = node.replica().until(done) => {}
+                () = take => sleep(TURN).await,
+            }
+        }
+    }
+
+    /// A step that the log would take from the members who it believes are ready, and those members. This is one.
+    fn next_stride(&self, current: &Snapshot) -> Option<(Stride, Seats)> {
+        let (partition, own) = custody_of(&self.seat, current)?;
+        let (network, roster) = (self.seat.node.network(), current.state.roster());
+        let releases = partition.outgoing().map(|old| Stride::Release(old.tenure));
+        releases.chain([Stride::Seat]).find_map(|stride| {
+            let (signers, batches) = partition.demands(stride, roster).filter(|it| it.0.tenure == own.tenure)?;
+            let ready = signers.holders_of_all(&batches);
+            let due = ready.contains(self.seat.place)
+                && partition.suffice(network, roster, stride, ready, current.tip.moment);
+            due.then_some((stride, ready))
+        })
+    }
+
+    async fn await_short_tail(&self) {
+        let is_short = |current: &Arc<Snapshot>| {
+            let (partition, own) = custody_of(&self.seat, current)?;
+            let is_urgent = partition.demands(Stride::Seat, current.state.roster())?.1.is_empty();
+            (is_urgent || own.unshared().iter().nth(TAIL).is_none()).then_some(())
+        };
+        let grace = Duration::from_millis(self.seat.node.network().parameters().grace_ms);
+        _ = tokio::time::timeout(grace, self.seat.node.replica().until(is_short)).await;
+    }
+
+    async fn try_stride(&self, stride: Stride) -> bool {
+        let (node, tenure, present) = (&self.seat.node, self.seat.tenure, self.presence.of(&self.seat.committee).await);
+        let made_ms = node.caught_up().await.tip.moment.time_ms;
+        let handover = Handover { partition: tenure.partition, tenure: tenure.number, stride, made_ms };
+        let taken = node.submit(&Entry::Handover(self.attest(present, handover, Approve).await)).await;
+        taken.inspect(|_| tracing::info!(?tenure, ?stride, "took a step of a handoff")).is_ok()
+    }
+
+    /// Signs for a step if this member's disk, and not only the log, says that it has what the step calls for.
+    pub(super) async fn approve(&self, caller: PublicKey, handover: Handover) -> Option<Signature> {
+        self.seat.committee.seat_of(&caller)?;
+        // Waiting for the log's clock keeps a signature from being dated ahead.
+        let reached = |now: &Arc<Snapshot>| (now.tip.moment.time_ms >= handover.made_ms).then(|| now.clone());
+        let (node, current) = (&self.seat.node, self.seat.node.replica().until(reached).await);
+        self.seat.reach(&current).await;
+        let (partition, _) = custody_of(&self.seat, &current)?;
+        let (signers, batches) = partition.demands(handover.stride, current.state.roster())?;
+        let holds = signers.tenure == handover.tenure && lacking(&self.seat, batches, Depth::Listing).await?.is_empty();
+        holds.then(|| node.keys().signing.sign(&handover.digest(node.network())))
+    }
+}

@@ -1,0 +1,56 @@
+//! A node's place on the roster: joining, answering each muster, and leaving.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_ledger::{Contact, Entry, Rejection, Signed, Snapshot, Vouch};
+use tokio::time::{sleep, timeout};
+
+use crate::{Node, NodeError, blocking};
+
+/// How often the folder is looked at for a wish to leave, and how soon a failure is tried again.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// Sees to it that the roster has this node: at its present address, and with a key for the latest muster.
+pub(crate) async fn attend(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), NodeError> {
+    let mut farewell = false;
+    loop {
+        let current = node.caught_up().await;
+        let (muster, leaving) = (current.state.muster(), node.folder().is_leaving());
+        match announce(&node, &current, &vouch, leaving).await {
+            Ok(()) | Err(Rejection::Repeated | Rejection::Premature) => {}
+            Err(rejection) => return Err(NodeError::NotAdmitted(rejection)),
+        }
+        let free = leaving && current.state.has_let_go(&node.id());
+        if free && !farewell {
+            tracing::info!("this node has handed over all its shares");
+        }
+        farewell = free;
+        let mustered = |current: &Arc<Snapshot>| (current.state.muster() > muster).then_some(());
+        _ = timeout(PAUSE, node.replica().until(mustered)).await;
+    }
+}
+
+async fn announce(node: &Arc<Node>, current: &Snapshot, vouch: &Signed<Vouch>, leaving: bool) -> Result<(), Rejection> {
+    let (muster, address) = (current.state.muster(), node.config.address);
+    let listed = current.state.roster().node(&node.id()).map(|node| node.contact);
+    let is_true = |it: Contact| {
+        (it.muster, it.address, it.leaving) == (muster, address, leaving) && node.keys().behind(&it.epoch_key).is_some()
+    };
+    if listed.is_some_and(is_true) {
+        return Ok(());
+    }
+    let owner = node.clone();
+    let epoch_key = match blocking(move || owner.keys().for_muster(muster)).await {
+        Ok(keys) => keys.epoch.public(),
+        Err(error) => {
+            tracing::error!(?error, "cannot make an epoch key, and so cannot answer the muster");
+            sleep(PAUSE).await;
+            return Ok(());
+        }
+    };
+    let serial = listed.map_or(0, |contact| contact.serial) + 1;
+    let contact =
+        Signed::new(node.network(), &node.keys().signing, Contact { address, epoch_key, muster, leaving, serial });
+    node.submit(&Entry::Node { vouch: vouch.clone(), contact }).await.map(drop)
+}
