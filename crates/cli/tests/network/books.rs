@@ -43,6 +43,12 @@ impl Books {
         version
     }
 
+    /// Asks about an earlier version, and checks the answer.
+    #[track_caller]
+    pub fn check_version(&self, network: &Cooperative, version: u64) {
+        assert_eq!(self.ask(network, &["--version", &version.to_string()]), version);
+    }
+
     #[track_caller]
     fn ask(&self, network: &Cooperative, options: &[&str]) -> u64 {
         let done = network.run(&[&["query", QUESTION, "--timeout", "180s"], options].concat()).ok().pop().unwrap();

@@ -2,6 +2,7 @@
 
 mod batches;
 mod fixture;
+mod handoffs;
 mod jobs;
 mod membership;
 mod snapshots;

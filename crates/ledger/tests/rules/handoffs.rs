@@ -1,0 +1,246 @@
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::*;
+use ledgerline_sharing::Digest;
+
+use crate::fixture::*;
+
+const NODES: u32 = 8;
+const ALL: &[u8] = &[0, 1, 2, 3];
+
+impl Log {
+    fn wait(&mut self, ms: u64) {
+        (self.now.time_ms, self.now.round) = (self.now.time_ms + ms, self.now.round + ms / 1000);
+    }
+
+    fn chime(&mut self) -> Option<Position> {
+        let chime = self.state.chime(&self.network, self.now)?;
+        Some(self.apply(&Entry::Chime(chime)).unwrap())
+    }
+
+    fn alarm(&self, seat: u8) -> Entry {
+        Entry::Alarm(Signed::new(&self.network, &self.member(FIRST, seat), Alarm { muster: self.state.muster() + 1 }))
+    }
+
+    fn answer(&mut self, silent: &[PublicKey]) {
+        for index in (0..NODES).filter(|&index| !silent.contains(&key("node", index).public())) {
+            self.apply(&self.join(index, self.state.position().0)).unwrap();
+        }
+    }
+
+    /// Takes an open muster through to its draw.
+    fn muster(&mut self, silent: &[PublicKey]) {
+        self.answer(silent);
+        if matches!(self.state.draw(), Draw::Mustering { .. }) {
+            self.wait(GRACE_MS);
+            self.chime().unwrap();
+        }
+        self.apply(&reveal(self.state.draw().awaited_round(self.now.round).unwrap())).unwrap();
+    }
+
+    fn ids(&self, tenure: u64) -> Vec<PublicKey> {
+        self.first().custody(tenure).unwrap().committee.members.iter().map(|member| member.id).collect()
+    }
+
+    fn signed<T: Statement>(&self, tenure: u64, seats: &[u8], statement: T) -> Attested<T> {
+        let (ids, digest) = (self.ids(tenure), statement.digest(&self.network));
+        let key = |seat: u8| (0..).map(|index| key("node", index)).find(|it| it.public() == ids[usize::from(seat)]);
+        Attested { statement, signatures: seats.iter().map(|&seat| (seat, key(seat).unwrap().sign(&digest))).collect() }
+    }
+
+    fn carry(&mut self, tenure: u64, batch: u64, seats: &[u8]) {
+        let (previous, batches) = (self.first().custody(tenure).unwrap().reshared, (batch..batch + 1).into());
+        let (transcripts, passed_over) = Default::default();
+        let resharing = Resharing { partition: FIRST, tenure, previous, batches, transcripts, passed_over };
+        self.apply(&Entry::Resharing(self.signed(tenure, seats, resharing))).unwrap();
+    }
+
+    fn handover(&self, tenure: u64, stride: Stride, seats: &[u8]) -> Entry {
+        Entry::Handover(self.signed(
+            tenure,
+            seats,
+            Handover { partition: FIRST, tenure, stride, made_ms: self.now.time_ms },
+        ))
+    }
+
+    fn step(&mut self, tenure: u64, stride: Stride, seats: &[u8]) -> Result<Position, Rejection> {
+        self.apply(&self.handover(tenure, stride, seats))
+    }
+}
+
+/// A partition with one batch, whose next committee has just been drawn at an epoch.
+fn drawn() -> Log {
+    let mut log = Log::founded(NODES, 0);
+    log.save(0..1, ALL);
+    log.wait(EPOCH_MS - 1);
+    assert_eq!(log.apply(&Entry::Chime(Chime::Open(1))), Err(Rejection::NotDue));
+    log.wait(1);
+    log.chime().unwrap();
+    log.muster(&[]);
+    log
+}
+
+/// The same, but drawn because the first `lost` members are silent.
+fn repaired(lost: usize) -> Log {
+    let mut log = Log::founded(NODES, 0);
+    log.save(0..1, ALL);
+    log.wait(GRACE_MS);
+    log.apply(&log.alarm(3)).unwrap();
+    log.muster(&log.ids(0)[..lost]);
+    log
+}
+
+#[test]
+fn an_epoch_draws_a_committee_with_fresh_keys_that_anybody_can_draw_again() {
+    let log = drawn();
+    let Draw::Made { seed, .. } = log.state.draw() else { panic!() };
+    let nodes: Vec<_> = log.state.roster().nodes().copied().collect();
+    let incoming = &log.first().incoming().unwrap().committee;
+    assert_eq!((log.state.epoch(), log.first().tenure, incoming), (2, 0, &draw(&nodes, 4, 1, seed)[0]));
+    assert!(incoming.members.iter().all(|member| member.epoch_key.0 == [1; 32]));
+}
+
+#[test]
+fn seat_waits_for_the_bulk_and_release_for_every_batch_up_to_seat() {
+    let mut log = drawn();
+    log.save(1..2, ALL);
+    assert_eq!(log.step(1, Stride::Seat, ALL), Err(Rejection::NotReady));
+    log.carry(1, 0, ALL);
+    assert_eq!(log.step(0, Stride::Seat, ALL), Err(Rejection::Outdated));
+    assert_eq!(log.step(1, Stride::Release(0), ALL), Err(Rejection::Outdated));
+    log.step(1, Stride::Seat, &[0, 1, 2]).unwrap();
+    log.save(2..3, &[0, 1, 2]);
+
+    log.wait(10 * GRACE_MS);
+    assert_eq!(log.step(1, Stride::Release(0), ALL), Err(Rejection::NotReady));
+    assert!(!log.first().is_released(0));
+    log.carry(1, 1, ALL);
+    log.step(1, Stride::Release(0), ALL).unwrap();
+    assert_eq!((log.first().handoffs, [0, 1, 2].map(|it| log.first().is_released(it))), (1, [true, false, false]));
+}
+
+#[test]
+fn release_takes_a_bare_quorum_only_after_the_deadline_and_never_on_old_signatures() {
+    let mut log = drawn();
+    log.carry(1, 0, &[0, 1, 2]);
+    log.step(1, Stride::Seat, &[0, 1, 2]).unwrap();
+    let hoarded = log.handover(1, Stride::Release(0), &[0, 1, 2]);
+    assert_eq!(log.apply(&hoarded), Err(Rejection::NotReady));
+    assert_eq!(log.step(1, Stride::Release(0), ALL), Err(Rejection::NotReady));
+    log.wait(Handover::LIFE_MS + 1);
+    assert_eq!(log.apply(&hoarded), Err(Rejection::Outdated));
+    assert_eq!(log.step(1, Stride::Release(0), &[1, 2, 3]), Err(Rejection::NotReady));
+    log.step(1, Stride::Release(0), &[0, 1, 2]).unwrap();
+}
+
+#[test]
+fn a_batch_signed_under_the_old_committee_does_not_count_for_the_survivors_in_the_new() {
+    let mut log = repaired(1);
+    assert_eq!(log.ids(0)[1..], log.ids(1)[1..]);
+    let straggler = Entry::Batch(log.attest(FIRST, &[1, 2, 3], log.batch(1..2)));
+    log.carry(1, 0, ALL);
+    log.step(1, Stride::Seat, ALL).unwrap();
+    assert_eq!(log.apply(&straggler), Err(Rejection::NotTheSuccessor));
+}
+
+#[test]
+fn a_node_that_is_back_within_the_grace_period_costs_no_handoff() {
+    let mut log = Log::founded(NODES, 0);
+    log.wait(GRACE_MS);
+    log.apply(&log.alarm(3)).unwrap();
+    log.answer(&log.ids(0)[..2]);
+    log.wait(GRACE_MS - 1);
+    assert_eq!(log.chime(), None);
+    // Nor does time count in which the log stood still.
+    log.now = Moment { time_ms: log.now.time_ms + 10 * GRACE_MS, round: log.now.round - 8 };
+    assert_eq!(log.chime(), None);
+    log.muster(&[]);
+    assert_eq!((log.state.epoch(), log.first().incoming()), (1, None));
+}
+
+#[test]
+fn a_member_that_cries_wolf_waits_ever_longer() {
+    let (mut log, mut raised) = (Log::founded(NODES, 0), 0);
+    for _ in 0..EPOCH_MS / GRACE_MS - 1 {
+        log.wait(GRACE_MS);
+        if log.apply(&log.alarm(3)).is_ok() {
+            raised += 1;
+            log.muster(&[]);
+        }
+    }
+    assert_eq!(raised, 3);
+}
+
+#[test]
+fn without_a_quorum_seat_follows_draw_at_once_and_the_old_committee_is_kept_until_the_rescue() {
+    let mut log = repaired(2);
+    log.step(1, Stride::Seat, &[0, 1, 2]).unwrap();
+    log.save(1..2, ALL);
+    log.wait(EPOCH_MS);
+    assert_eq!(log.step(1, Stride::Release(0), ALL), Err(Rejection::NotReady));
+
+    // The new committee is replaced in turn. It can be released when its own batch is safe, and the first cannot.
+    log.chime().unwrap();
+    log.muster(&[&log.ids(0)[..2], &log.ids(1)[..1]].concat());
+    log.step(2, Stride::Seat, ALL).unwrap();
+    assert_eq!(log.step(2, Stride::Release(1), ALL), Err(Rejection::NotReady));
+    log.carry(2, 1, ALL);
+    log.step(2, Stride::Release(1), ALL).unwrap();
+    assert_eq!(log.step(2, Stride::Release(0), ALL), Err(Rejection::NotReady));
+    log.carry(2, 0, ALL);
+    log.step(2, Stride::Release(0), ALL).unwrap();
+}
+
+#[test]
+fn an_incoming_committee_that_loses_members_is_drawn_again_and_keeps_what_it_has_until_released() {
+    let mut log = drawn();
+    log.carry(1, 0, ALL);
+    log.wait(GRACE_MS);
+    let silent = log.ids(1)[..2].to_vec();
+    let caller = log.ids(0).iter().position(|id| !silent.contains(id)).unwrap();
+    log.apply(&log.alarm(caller as u8)).unwrap();
+    log.muster(&silent);
+    assert_eq!(log.first().custodies().map(|it| it.tenure).collect::<Vec<_>>(), [1, 0, 2]);
+    assert_eq!(log.ids(2)[2..], log.ids(1)[2..]);
+    assert_eq!(log.step(1, Stride::Seat, ALL), Err(Rejection::Outdated));
+}
+
+#[test]
+fn a_leaving_node_is_replaced_and_what_is_posted_after_the_close_does_not_move_the_draw() {
+    let mut log = Log::founded(NODES, 0);
+    let (leaver, id) = (log.member(FIRST, 0), log.ids(0)[0]);
+    let say = |log: &Log, leaving, serial| {
+        let contact = Signed::new(&log.network, &leaver, Contact { leaving, ..log.contact(0, serial).statement });
+        Entry::Node { vouch: log.vouch(0, id, Role::Node), contact }
+    };
+    log.apply(&say(&log, true, 1)).unwrap();
+    log.wait(GRACE_MS);
+    log.chime().unwrap();
+    log.answer(&[id]);
+    let (mut steered, reveal) =
+        (Log::founded(NODES, 0), reveal(log.state.draw().awaited_round(log.now.round).unwrap()));
+    (steered.state, steered.now) = (log.state.clone(), log.now);
+    steered.apply(&say(&log, false, 2)).unwrap();
+    log.apply(&reveal).unwrap();
+    steered.apply(&reveal).unwrap();
+    assert!(!log.ids(1).contains(&id) && log.ids(1) == steered.ids(1) && !log.state.has_let_go(&id));
+}
+
+#[test]
+fn vacancies_go_to_the_missing_group_and_a_short_roster_shares_the_seats_out() {
+    let contact = Log::empty(4, 0).contact(0, 0).statement;
+    let name = |index: u32| PublicKey(Digest::of("name", &index).0);
+    let node = |index| Node { id: name(index), group: name(index % 13), contact, joined: Position(1) };
+    let nodes: Vec<_> = (0..39).map(node).collect();
+    let committees = draw(&nodes, 13, 6, Digest::default());
+    let node_of = |id| *nodes.iter().find(|node| node.id == id).unwrap();
+    let is_diverse = |committee: &ledgerline_committee::Committee| {
+        committee.members.iter().map(|it| node_of(it.id).group).collect::<std::collections::BTreeSet<_>>().len() == 13
+    };
+    assert!(committees.iter().all(is_diverse));
+    assert!(nodes.iter().all(|node| committees.iter().filter(|it| it.seat_of(&node.id).is_some()).count() == 2));
+
+    let mut table: Vec<_> = committees[0].members.iter().map(|member| Some(node_of(member.id))).collect();
+    table[..4].fill(None);
+    let refilled = refill(&mut [table], &[0], &nodes, Digest::default()).remove(0);
+    assert!(is_diverse(&refilled) && refilled.members[4..] == committees[0].members[4..]);
+}
