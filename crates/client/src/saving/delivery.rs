@@ -130,8 +130,9 @@ impl Delivery<'_> {
         for fate in fates.iter().flatten() {
             match *fate {
                 Fate::Spent { record } if !records.contains(&record) => records.push(record),
-                // The member's state or the client's is behind, and will not be for long.
-                Fate::Refused(Refusal::WrongCommittee) => {}
+                // The member's state or the client's is behind, and will not be for long. To a member that kept its
+                // seat through a handoff, an upload for the other committee looks forged.
+                Fate::Refused(Refusal::WrongCommittee | Refusal::Forged) => {}
                 Fate::Refused(refusal) => refusals.push(refusal),
                 _ => {}
             }
