@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::{age, is_fresh};
-use ledgerline_ledger::{Custody, Partition, Snapshot};
+use ledgerline_ledger::{Custody, Partition, Roster, Seats, Snapshot};
 use serde_json::{Value, json};
 
 use crate::home::anonymous;
@@ -16,6 +16,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     let (home, output) = (options.home()?, options.output());
     let current = look(options, &home).await?;
     let (state, council) = (&current.state, &home.network().charter().council);
+    let absent = state.roster().nodes().filter(|node| state.roster().is_absent(&node.id));
     output.record(&json!({
         "network": home.network().id().to_string(),
         "position": state.position().0,
@@ -23,16 +24,16 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         "height": current.tip.height,
         "age_ms": age(current.tip).as_millis() as u64,
         "nodes": state.roster().nodes().len(),
-        "absent": state.roster().nodes().filter(|it| state.roster().is_absent(&it.id)).map(|it| it.id.to_string()).collect::<Vec<_>>(),
+        "absent": absent.map(|node| node.id.to_string()).collect::<Vec<_>>(),
         "council": council.iter().map(|seat| seat.id.to_string()).collect::<Vec<_>>(),
         "open_jobs": state.jobs().open().len(),
-        "partitions": state.partitions().map(partition_record).collect::<Vec<_>>(),
+        "partitions": state.partitions().map(|it| partition_record(it, state.roster())).collect::<Vec<_>>(),
     }));
 
     let (nodes, jobs) = (state.roster().nodes().len(), state.jobs().open().len());
     output.say(format!("Network {:?}: epoch {}, position {}", home.network().id(), state.epoch(), state.position()));
     output.say(format!("{nodes} nodes, {} of them on the council; {jobs} jobs open\n", council.len()));
-    let rows: Vec<_> = state.partitions().map(partition_row).collect();
+    let rows: Vec<_> = state.partitions().map(|it| partition_row(it, state.roster())).collect();
     output.table(&["partition", "members", "holders", "batches", "uploads", "padded rows", "handoffs"], &rows);
     Ok(())
 }
@@ -65,12 +66,17 @@ async fn look(options: &Options, home: &Home) -> anyhow::Result<Arc<Snapshot>> {
     Ok(current)
 }
 
-fn partition_record(partition: &Partition) -> Value {
+/// An absent member's disk may be gone, whatever it last said.
+fn holders(partition: &Partition, roster: &Roster) -> Seats {
+    partition.holders().iter().filter(|&seat| !roster.is_absent(&partition.committee.members[seat].id)).collect()
+}
+
+fn partition_record(partition: &Partition, roster: &Roster) -> Value {
     let members: Vec<_> = partition.committee.members.iter().map(|member| member.id.to_string()).collect();
     json!({
         "id": partition.id.0,
         "members": members,
-        "holders": partition.holders().iter().map(|seat| &members[seat]).collect::<Vec<_>>(),
+        "holders": holders(partition, roster).iter().map(|seat| &members[seat]).collect::<Vec<_>>(),
         "handoffs": partition.handoffs,
         "tenure": partition.tenure,
         "incoming": partition.incoming().map(custody_record),
@@ -86,8 +92,8 @@ fn custody_record(custody: &Custody) -> Value {
     json!({"tenure": custody.tenure, "members": members, "batches_to_come": custody.unshared().iter().count()})
 }
 
-fn partition_row(partition: &Partition) -> Vec<String> {
-    let (members, holders, extent) = (partition.committee.n(), partition.holders().count(), partition.extent);
+fn partition_row(partition: &Partition, roster: &Roster) -> Vec<String> {
+    let (members, holders, extent) = (partition.committee.n(), holders(partition, roster).count(), partition.extent);
     let seats = [u64::from(partition.id.0), members as u64, holders as u64];
     let data = [extent.batches, extent.uploads, extent.rows, partition.handoffs];
     seats.iter().chain(&data).map(u64::to_string).collect()

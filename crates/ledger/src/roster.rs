@@ -9,6 +9,9 @@ use ledgerline_sharing::Digest;
 
 use crate::{Network, Position, Rejection, Seats, Signed, Statement};
 
+/// A node that has missed this many musters in a row is forgotten. It may join again.
+const MUSTERS_REMEMBERED: u64 = 256;
+
 /// What a member group vouches for somebody to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Role {
@@ -168,6 +171,11 @@ impl Roster {
         self.counted = muster;
     }
 
+    /// Forgets the nodes that have long been absent, unless they may hold shares.
+    pub(crate) fn prune(&mut self, holds_shares: impl Fn(PublicKey) -> bool) {
+        self.nodes.retain(|&id, node| node.contact.muster + MUSTERS_REMEMBERED > self.counted || holds_shares(id));
+    }
+
     pub(crate) fn name(&mut self, id: PublicKey) {
         self.named.insert(id);
     }
@@ -177,6 +185,8 @@ impl Roster {
         match self.nodes.get_mut(&node.id) {
             Some(known) if node.contact.serial <= known.contact.serial => return Err(Rejection::Repeated),
             Some(known) => known.contact = node.contact,
+            // Or anybody could bring back a node that has been forgotten.
+            None if node.contact.muster < self.counted => return Err(Rejection::Repeated),
             None => _ = self.nodes.insert(node.id, node),
         }
         Ok(())

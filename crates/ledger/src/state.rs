@@ -244,6 +244,8 @@ impl State {
                 Arc::make_mut(&mut self.partitions[index]).appoint(committee);
             }
         }
+        let custodies = || self.partitions.iter().flat_map(|partition| partition.custodies());
+        Arc::make_mut(&mut self.roster).prune(|id| custodies().any(|it| it.committee.seat_of(&id).is_some()));
         Ok(None)
     }
 

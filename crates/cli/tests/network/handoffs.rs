@@ -5,13 +5,16 @@ use std::ops::Range;
 use std::path::Path;
 
 use ledgerline_cli::local::folders;
+use ledgerline_client::wire::{self, Probe};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Partition, PartitionId};
+use ledgerline_net::Peer;
+use ledgerline_query::Format;
 use ledgerline_sharing::Seed;
 use rustix::process::Signal;
 
 use crate::books::{Books, await_full_strength};
-use crate::harness::{Cooperative, eventually, in_time};
+use crate::harness::{Cooperative, DEADLINE, eventually, in_time};
 
 const OPEN: &str = "--committee 4 --min-drivers 1 --version-gap 0";
 
@@ -196,4 +199,30 @@ fn losing_a_dealer_a_receiver_and_a_council_member_at_each_step_of_a_handoff_los
         network.kill(&[new[3], 0]);
         network.wipe(new[3]);
     });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_handoff_between_committees_of_thirteen_moves_at_most_fifty_elements_for_each_one_stored() {
+    let network = Cooperative::up("--nodes 13 --min-drivers 1");
+    let mut books = Books::default();
+    books.load(&network, 10_000);
+    network.local("add", "13").ok();
+    await_full_strength(&network);
+    let client = network.home().client(&SigningKey::new(&Seed::fresh()));
+    let (state, follower) = (in_time("the client is ready", client.ready()).await.state.clone(), client.follower());
+    let sent = async || {
+        let mut sum = 0;
+        for folder in folders(network.dir()).unwrap() {
+            let peer = Peer { key: folder.id().unwrap(), address: folder.config().unwrap().address };
+            sum += wire::call(follower.endpoint(), peer, Probe, DEADLINE).await.unwrap().sent;
+        }
+        sum
+    };
+    let before = sent().await;
+    leave(&network, 0..13);
+    let width = Format::new(&client.network().charter().schema).trips().stored_width() as u64 + 1;
+    let moved = (sent().await - before) as f64 / (8 * width * state.extent().rows) as f64;
+    println!("{moved:.1} elements moved for each one stored");
+    assert!((40.0..=50.0).contains(&moved), "{moved}");
+    books.check(&network);
 }

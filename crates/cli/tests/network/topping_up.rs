@@ -105,3 +105,17 @@ fn the_data_is_rescued_from_t_plus_one_disks() {
     network.kill(&members[2..3]);
     books.check(&network);
 }
+
+#[test]
+fn a_holder_that_answers_probes_and_takes_no_part_is_passed_over() {
+    let (network, mut books, members) = loaded(300);
+    network.kill(&members[..1]);
+    books.load(&network, 300);
+    // Without its epoch key a member leaves its seat shut, and the log goes on taking it for a holder.
+    network.kill(&members[1..2]);
+    fs::remove_dir_all(network.data(members[1]).with_file_name("epoch-keys")).unwrap();
+    network.restart();
+    books.check(&network);
+    let holders = holders(&network, &network.status()["partitions"][0]);
+    assert!(holders.contains(&members[0]) && !holders.contains(&members[1]));
+}

@@ -244,3 +244,21 @@ fn vacancies_go_to_the_missing_group_and_a_short_roster_shares_the_seats_out() {
     let refilled = refill(&mut [table], &[0], &nodes, Digest::default()).remove(0);
     assert!(is_diverse(&refilled) && refilled.members[4..] == committees[0].members[4..]);
 }
+
+#[test]
+fn a_node_that_stays_away_is_forgotten_once_it_holds_nothing_and_only_it_can_bring_itself_back() {
+    let mut log = Log::founded(NODES, 0);
+    log.save(0..1, ALL);
+    let member = log.ids(0)[0];
+    let spare = (0..NODES).find(|&index| !log.ids(0).contains(&key("node", index).public())).unwrap();
+    let (id, replayed) = (key("node", spare).public(), log.join(spare, 0));
+    for _ in 0..256 {
+        assert!(log.state.roster().node(&id).is_some());
+        log.wait(EPOCH_MS);
+        log.chime().unwrap();
+        log.muster(&[member, id]);
+    }
+    assert!(log.state.roster().node(&id).is_none() && log.state.roster().node(&member).is_some());
+    assert_eq!(log.apply(&replayed), Err(Rejection::Repeated));
+    log.apply(&log.join(spare, 0)).unwrap();
+}

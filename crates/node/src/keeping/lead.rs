@@ -3,18 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use ledgerline_client::errands::{Adopt, Countersign, Errand, Join};
-use ledgerline_client::wire::Call;
 use ledgerline_committee::Committee;
-use ledgerline_ledger::{Attested, Entry, Position, Ranges, Rejection, Resharing, Seats, Snapshot, Stage, Statement};
+use ledgerline_ledger::{Attested, Entry, Position, Ranges, Rejection, Resharing, Seats, Snapshot};
 use ledgerline_sharing::Digest;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::ask::Audience;
 use super::cargo::{Cargo, fewest_senders};
 use super::route::Route;
 use super::serve::{ABANDONED, resharing};
+use super::succession::{is_routine, running};
 use super::{Keeper, READYING, custody_of};
 use crate::lock;
 use crate::tasks::Report;
@@ -27,8 +26,6 @@ pub const TURN: Duration = Duration::from_secs(1);
 const COURTESY: Duration = Duration::from_secs(3);
 /// How long one part may take at first. Each failure adds as much again.
 const ATTEMPTS: Duration = Duration::from_secs(20);
-/// How long those who lag are waited for: enough to get a parcel through the witnesses.
-const STRAGGLING: Duration = Duration::from_secs(4);
 /// How long a member remembers who took no part in its errand, or that a transfer failed.
 const MEMORY: Duration = Duration::from_secs(120);
 /// What a routine handoff leaves to running jobs between two errands.
@@ -38,7 +35,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 /// What a member has learnt from errands.
 #[derive(Default)]
 pub struct Leading {
-    /// Who did not sign for the last one that it led, and when that was.
+    /// Who answered probes and yet did not sign for the last one that it led, and when they last had a fair wait.
     idlers: Option<(Seats, Instant)>,
     /// When it last joined anybody's.
     joined: Option<Instant>,
@@ -49,6 +46,11 @@ pub struct Leading {
 impl Leading {
     pub fn idlers(&self) -> Seats {
         self.idlers.filter(|(_, at)| at.elapsed() < MEMORY).map_or(Seats::default(), |(seats, _)| seats)
+    }
+
+    fn note_idlers(&mut self, seats: Seats) {
+        let known = self.idlers.filter(|_| !seats.is_empty() && seats.without(self.idlers()).is_empty());
+        self.idlers = Some((seats, known.map_or_else(Instant::now, |(_, at)| at)));
     }
 
     pub fn note_errand(&mut self, joined: Instant) {
@@ -134,9 +136,8 @@ impl Keeper {
         let members = own.committee.members.iter().enumerate().filter(|(seat, _)| !own.holders().contains(*seat));
         let lacking = Committee { members: members.map(|(_, member)| *member).collect() };
         let turn = TURN * self.tasks.turn(&lacking, &Digest::of("turn to lead", &(own.tenure, own.reshared)));
-        let is_routine = own.tenure != partition.tenure
-            && current.state.roster().serving(&partition.committee).count() + 1 >= partition.committee.n();
-        let defers = is_routine && current.state.jobs().open().iter().any(|job| job.stage != Stage::Waiting);
+        let defers =
+            own.tenure != partition.tenure && is_routine(partition, current) && running(current).next().is_some();
         let began = Instant::now();
         sleep(turn + DEFERENCE * u32::from(defers)).await;
         let is_busy = |joined: Instant| joined > began && joined.elapsed() < COURTESY + turn;
@@ -176,54 +177,56 @@ impl Keeper {
 
     /// Carries each part in turn, and collects the signatures of those who got them all.
     async fn gather(&self, route: &Route, patience: Duration) -> Result<Attested<Resharing>, Setback> {
-        let (errand, own) = (&route.errand, &self.seat.committee);
+        let errand = &route.errand;
         let parts = Cargo::new(&self.seat, &errand.batches).ok_or(Rejection::Malformed)?.parts();
         let (mut receivers, mut names) = (route.receivers, Vec::new());
         for part in 0..parts as u32 {
             receivers = self.convene(route, part, receivers).await?;
             let name = timeout(patience, self.conduct()).await.ok().flatten().ok_or(Setback::Senders)?;
-            let adopted = self.ask(own, receivers, Adopt { errand: errand.clone(), name }, patience, |&it| it).await;
-            receivers = adopted.iter().map(|(seat, _)| *seat).collect();
+            receivers = self.poll(self.fellows(receivers), Adopt { errand: errand.clone(), name }, patience).await;
             names.push(name);
         }
-        let mut attested = self.attest(receivers, resharing(errand, &names), Countersign).await;
-        let signers: Seats = attested.signatures.iter().map(|(seat, _)| usize::from(*seat)).collect();
-        if signers.count() < own.quorum() {
-            return Err(Setback::Receivers);
-        }
-        lock(&self.leading).idlers = Some((Seats::from_iter(0..own.n()).without(signers), Instant::now()));
+        self.collect(route, receivers, resharing(errand, &names)).await
+    }
 
-        let current = self.seat.node.replica().current();
-        let holders = custody_of(&self.seat, &current).ok_or(Setback::Overtaken)?.1.holders_of_any(&errand.batches);
-        let passed_over = holders.without(signers);
-        if !passed_over.is_empty() {
-            attested = self.attest(signers, Resharing { passed_over, ..attested.statement }, Countersign).await;
+    /// Each time that a holder does not sign, the others are asked to sign again, passing it over.
+    async fn collect(
+        &self,
+        route: &Route,
+        mut signers: Seats,
+        mut statement: Resharing,
+    ) -> Result<Attested<Resharing>, Setback> {
+        loop {
+            let attested = self.attest(signers, statement, Countersign).await;
+            signers = attested.signatures.iter().map(|(seat, _)| usize::from(*seat)).collect();
+            if signers.count() < self.seat.committee.quorum() {
+                return Err(Setback::Receivers);
+            }
+            let (current, passed_over) = (self.seat.node.replica().current(), attested.statement.passed_over);
+            let (_, own) = custody_of(&self.seat, &current).ok_or(Setback::Overtaken)?;
+            let left_out = own.holders_of_any(&route.errand.batches).without(signers);
+            lock(&self.leading).note_idlers(route.receivers.without(signers));
+            if left_out.without(passed_over).is_empty() {
+                return Ok(attested);
+            }
+            let passed_over = left_out.iter().chain(passed_over.iter()).collect();
+            statement = Resharing { passed_over, ..attested.statement };
         }
-        // Whoever signed only the first time is left out too, and takes no part as far as this member is concerned.
-        let signers: Seats = attested.signatures.iter().map(|(seat, _)| usize::from(*seat)).collect();
-        let left_out = holders.without(signers);
-        if left_out != passed_over && signers.count() >= own.quorum() {
-            lock(&self.leading).idlers = Some((left_out, Instant::now()));
-            let statement = Resharing { passed_over: left_out, ..attested.statement };
-            attested = self.attest(signers, statement, Countersign).await;
-        }
-        Ok(attested)
     }
 
     /// Has senders and receivers take their places. Returns the receivers that did.
     async fn convene(&self, route: &Route, part: u32, receivers: Seats) -> Result<Seats, Setback> {
-        let (errand, own, current) = (&route.errand, &self.seat.committee, self.seat.node.replica().current());
-        let source =
-            &current.state.partition(errand.partition)?.custody(errand.from).ok_or(Setback::Overtaken)?.committee;
+        let (errand, current) = (&route.errand, self.seat.node.replica().current());
+        let source = current.state.partition(errand.partition)?.custody(errand.from).ok_or(Setback::Overtaken)?;
+        let senders = Audience { committee: &source.committee, seats: route.senders, spare: route.senders };
         let join = |sending| Join { errand: errand.clone(), part, sending };
         let (senders, receivers) = tokio::join!(
-            self.ask(source, route.senders, join(true), READYING, |&holds| holds),
-            self.ask(own, receivers, join(false), READYING, |&ready| ready),
+            self.poll(senders, join(true), READYING),
+            self.poll(self.fellows(receivers), join(false), READYING),
         );
-        let receivers: Seats = receivers.iter().map(|(seat, _)| *seat).collect();
-        if receivers.count() < own.quorum() || !receivers.contains(self.seat.place) {
+        if receivers.count() < self.seat.committee.quorum() || !receivers.contains(self.seat.place) {
             Err(Setback::Receivers)
-        } else if senders.len() < fewest_senders(source, errand.rescue) {
+        } else if senders.count() < fewest_senders(&source.committee, errand.rescue) {
             Err(Setback::Senders)
         } else {
             Ok(receivers)
@@ -238,43 +241,5 @@ impl Keeper {
         let Report::Done { name, output } = receiving.running.next().await else { return None };
         receiving.result = Some((name, output));
         Some(name)
-    }
-
-    /// Asks some fellows to sign a statement, and keeps the genuine signatures.
-    pub(super) async fn attest<T, C>(&self, seats: Seats, statement: T, request: impl Fn(T) -> C) -> Attested<T>
-    where
-        T: Statement + Clone,
-        C: Call<Reply = Option<ledgerline_committee::Signature>> + Clone,
-    {
-        let (own, digest) = (&self.seat.committee, statement.digest(self.seat.node.network()));
-        let replies = self.ask(own, seats, request(statement.clone()), READYING, Option::is_some).await;
-        let genuine = |(seat, reply): (usize, C::Reply)| {
-            reply.filter(|signature| own.members[seat].id.signed(&digest, signature)).map(|it| (seat as u8, it))
-        };
-        Attested { statement, signatures: replies.into_iter().filter_map(genuine).collect() }
-    }
-
-    /// Calls some members at once, and returns the good replies. Once 2t+1 are in, the rest get only a little longer.
-    async fn ask<C: Call + Clone>(
-        &self,
-        committee: &Committee,
-        seats: Seats,
-        call: C,
-        patience: Duration,
-        is_good: impl Fn(&C::Reply) -> bool,
-    ) -> Vec<(usize, C::Reply)> {
-        let mut calls = FuturesUnordered::new();
-        for (seat, call) in seats.iter().zip(std::iter::repeat(call)) {
-            calls.push(async move { (seat, self.presence.ask(&committee.members[seat].id, call, patience).await) });
-        }
-        let (began, mut good) = (Instant::now(), Vec::new());
-        let mut deadline = began + patience;
-        while let Ok(Some((seat, reply))) = timeout_at(deadline, calls.next()).await {
-            good.extend(reply.filter(&is_good).map(|reply| (seat, reply)));
-            if good.len() >= committee.quorum() {
-                deadline = deadline.min(Instant::now() + began.elapsed() + STRAGGLING);
-            }
-        }
-        good
     }
 }

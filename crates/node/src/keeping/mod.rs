@@ -6,6 +6,7 @@
 //! handoff is the same errands, and then the two steps of the [succession]. `docs/keeping.md` has the whole story.
 
 mod allowance;
+mod ask;
 mod audit;
 mod cargo;
 mod lead;

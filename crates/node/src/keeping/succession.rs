@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use ledgerline_client::errands::Approve;
 use ledgerline_committee::{Committee, PublicKey, Signature};
-use ledgerline_ledger::{Alarm, Entry, Handover, Seats, Signed, Snapshot, Statement, Stride, vacancies_to_repair};
+use ledgerline_ledger::{
+    Alarm, Entry, Handover, JobId, Partition, Seats, Signed, Snapshot, Stage, Statement, Stride, vacancies_to_repair,
+};
 use ledgerline_sharing::Digest;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::audit::{Depth, lacking};
 use super::lead::TURN;
@@ -15,6 +17,21 @@ use super::{Keeper, custody_of};
 
 /// Jobs wait for what is left to move after Seat. So Seat waits, for a while, until that is no more batches than this.
 const TAIL: usize = 4;
+
+/// A job starts afresh under a new committee. So a routine Seat waits for the jobs that are running, but only this long.
+const FOR_JOBS: Duration = Duration::from_secs(600);
+
+/// Whether a partition's handoff can wait, because its sitting committee is whole or nearly so.
+pub fn is_routine(partition: &Partition, current: &Snapshot) -> bool {
+    let (committee, roster) = (&partition.committee, current.state.roster());
+    committee.n() - roster.serving(committee).count() < vacancies_to_repair(committee)
+        && partition.demands(Stride::Seat, roster).is_some_and(|(_, bulk)| !bulk.is_empty())
+}
+
+/// The jobs that have been admitted and have no outcome.
+pub fn running(current: &Snapshot) -> impl Iterator<Item = JobId> {
+    current.state.jobs().open().iter().filter(|job| job.stage != Stage::Waiting).map(|job| job.id)
+}
 
 impl Keeper {
     /// Raises the alarm when so many fellows are silent that the log would replace them.
@@ -56,7 +73,7 @@ impl Keeper {
                 |current: &Arc<Snapshot>| self.next_stride(current).is_none_or(|it| it.0 != stride).then_some(());
             let take = async {
                 if stride == Stride::Seat {
-                    self.await_short_tail().await;
+                    self.await_lull().await;
                 }
                 let ready = Committee { members: ready.iter().map(|seat| committee.members[seat]).collect() };
                 sleep(TURN * self.tasks.turn(&ready, &Digest::of("turn to hand over", &(stride, committee)))).await;
@@ -86,14 +103,19 @@ impl Keeper {
         })
     }
 
-    async fn await_short_tail(&self) {
+    /// Waits for the moment at which Seat costs jobs least, unless the handoff cannot wait.
+    async fn await_lull(&self) {
+        let (node, jobs) = (&self.seat.node, Vec::from_iter(running(&self.seat.node.replica().current())));
+        let are_over = |current: &Arc<Snapshot>| {
+            let (partition, _) = custody_of(&self.seat, current)?;
+            (!is_routine(partition, current) || running(current).all(|job| !jobs.contains(&job))).then_some(())
+        };
+        _ = timeout(FOR_JOBS, node.replica().until(are_over)).await;
         let is_short = |current: &Arc<Snapshot>| {
             let (partition, own) = custody_of(&self.seat, current)?;
-            let is_urgent = partition.demands(Stride::Seat, current.state.roster())?.1.is_empty();
-            (is_urgent || own.unshared().iter().nth(TAIL).is_none()).then_some(())
+            (!is_routine(partition, current) || own.unshared().iter().nth(TAIL).is_none()).then_some(())
         };
-        let grace = Duration::from_millis(self.seat.node.network().parameters().grace_ms);
-        _ = tokio::time::timeout(grace, self.seat.node.replica().until(is_short)).await;
+        _ = timeout(Duration::from_millis(node.network().parameters().grace_ms), node.replica().until(is_short)).await;
     }
 
     async fn try_stride(&self, stride: Stride) -> bool {

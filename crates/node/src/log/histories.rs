@@ -95,6 +95,14 @@ impl Histories {
         proofs.unwrap_or_default()
     }
 
+    /// Deletes the open histories that are not among `kept`, or a node would end up with every partition's.
+    pub fn keep_only(&self, kept: &[History]) {
+        let mut books = lock(&self.books);
+        for (history, _) in books.extract_if(.., |history, _| !kept.contains(history)) {
+            _ = std::fs::remove_file(self.path(history));
+        }
+    }
+
     /// Waits until all that was appended is on disk, without holding up further appends.
     pub fn sync(&self) -> io::Result<()> {
         let unsynced = |(&history, book): (&History, &mut Book)| std::mem::take(&mut book.unsynced).then_some(history);

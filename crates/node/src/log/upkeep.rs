@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use ledgerline_client::is_fresh;
 use ledgerline_ledger::History;
 
 use crate::{Node, blocking};
@@ -34,11 +35,16 @@ pub async fn repair_histories(node: &Arc<Node>) -> Infallible {
     }
 }
 
-/// The histories that are shorter on disk than in the state, each with its length on disk.
+/// The histories that are shorter on disk than in the state, each with its length on disk. Those of partitions
+/// that the node has left are dropped.
 fn gaps(node: &Node) -> Vec<(History, u64)> {
-    let state = &node.replica().current().state;
+    let current = node.replica().current();
+    let (state, kept) = (&current.state, node.log.kept(node.network(), &current.state));
+    if is_fresh(current.tip) {
+        node.log.histories.keep_only(&kept);
+    }
     let gap = |history| Some((history, node.log.histories.first_missing(history, state.history(history).ok()?)?));
-    node.log.kept(node.network(), state).into_iter().filter_map(gap).collect()
+    kept.into_iter().filter_map(gap).collect()
 }
 
 /// Fetches one page, and says whether the disk took it.

@@ -1,0 +1,78 @@
+//! Calling a committee's members together.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledgerline_client::wire::Call;
+use ledgerline_committee::{Committee, Signature};
+use ledgerline_ledger::{Attested, Seats, Statement};
+use tokio::time::{Instant, timeout_at};
+
+use super::{Keeper, READYING};
+use crate::lock;
+
+/// How long those who lag are waited for once 2t+1 have answered: enough to get a parcel through the witnesses.
+const STRAGGLING: Duration = Duration::from_secs(4);
+/// The same, for those who can be done without.
+const GLANCE: Duration = Duration::from_millis(200);
+
+/// Some members of a committee.
+#[derive(Clone, Copy)]
+pub struct Audience<'a> {
+    pub committee: &'a Committee,
+    pub seats: Seats,
+    /// Those who are not worth a long wait.
+    pub spare: Seats,
+}
+
+impl Keeper {
+    /// Some of this member's fellows. One that has lately taken no part must not slow every errand.
+    pub(super) fn fellows(&self, seats: Seats) -> Audience<'_> {
+        Audience { committee: &self.seat.committee, seats, spare: lock(&self.leading).idlers() }
+    }
+
+    /// Asks some fellows to sign a statement, and keeps the genuine signatures.
+    pub(super) async fn attest<T, C>(&self, seats: Seats, statement: T, request: impl Fn(T) -> C) -> Attested<T>
+    where
+        T: Statement + Clone,
+        C: Call<Reply = Option<Signature>> + Clone,
+    {
+        let (members, digest) = (&self.seat.committee.members, statement.digest(self.seat.node.network()));
+        let genuine = |seat: usize, reply: C::Reply| reply.filter(|it| members[seat].id.signed(&digest, it));
+        let replies = self.ask(self.fellows(seats), request(statement.clone()), READYING, genuine).await;
+        Attested { statement, signatures: replies.into_iter().map(|(seat, it)| (seat as u8, it)).collect() }
+    }
+
+    /// Returns those who say yes to a call.
+    pub(super) async fn poll<C>(&self, audience: Audience<'_>, call: C, patience: Duration) -> Seats
+    where
+        C: Call<Reply = bool> + Clone,
+    {
+        self.ask(audience, call, patience, |_, yes| yes.then_some(())).await.iter().map(|reply| reply.0).collect()
+    }
+
+    async fn ask<C: Call + Clone, T>(
+        &self,
+        Audience { committee, seats, spare }: Audience<'_>,
+        call: C,
+        patience: Duration,
+        accept: impl Fn(usize, C::Reply) -> Option<T>,
+    ) -> Vec<(usize, T)> {
+        let mut calls = FuturesUnordered::new();
+        for (seat, call) in seats.iter().zip(std::iter::repeat(call)) {
+            calls.push(async move { (seat, self.presence.ask(&committee.members[seat].id, call, patience).await) });
+        }
+        let (began, mut heard, mut good) = (Instant::now(), spare, Vec::new());
+        let mut deadline = began + patience;
+        while let Ok(Some((seat, reply))) = timeout_at(deadline, calls.next()).await {
+            heard = heard.with(seat);
+            good.extend(reply.and_then(|reply| Some((seat, accept(seat, reply)?))));
+            if good.len() >= committee.quorum() {
+                let extra = if seats.without(heard).is_empty() { GLANCE } else { STRAGGLING };
+                deadline = deadline.min(Instant::now() + began.elapsed() + extra);
+            }
+        }
+        good
+    }
+}
