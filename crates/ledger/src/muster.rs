@@ -130,14 +130,19 @@ impl Musters {
     pub fn is_answered(&self, parameters: &Parameters, roster: &Roster) -> bool {
         match self.draw {
             Draw::Gathering => roster.candidates().count() >= parameters.founding_nodes as usize,
-            Draw::Mustering { .. } => roster.candidates().all(|node| node.contact.muster == self.number),
+            Draw::Mustering { .. } => roster.willing().all(|node| node.contact.muster == self.number),
             _ => false,
         }
     }
 
     pub fn close(&mut self, parameters: &Parameters, roster: &mut Roster, now: Moment) {
         roster.count(self.number);
-        self.candidates = Arc::new(roster.candidates().copied().collect());
+        let mut candidates: Vec<_> = roster.candidates().copied().collect();
+        // Fresh shares with a known liar among the holders are better than stale ones with the same liar.
+        let size = parameters.committee_size as usize;
+        let named = roster.willing().filter(|node| !roster.is_candidate(&node.id));
+        candidates.extend(named.take(size.saturating_sub(candidates.len()).min(size / 3)));
+        self.candidates = Arc::new(candidates);
         self.renews = self.epoch == 0 || self.is_epoch_over(parameters, now);
         self.draw = Draw::Due { round: now.round + LEAD };
     }

@@ -158,6 +158,11 @@ impl Roster {
         self.nodes().filter(|node| self.is_candidate(&node.id))
     }
 
+    /// The nodes that are there and would serve, named or not.
+    pub(crate) fn willing(&self) -> impl Iterator<Item = &Node> {
+        self.nodes().filter(|node| !self.is_absent(&node.id) && !node.contact.leaving)
+    }
+
     /// The seats whose members are neither absent nor named.
     pub fn serving(&self, committee: &Committee) -> Seats {
         (0..committee.n()).filter(|&seat| self.serves(&committee.members[seat].id)).collect()
