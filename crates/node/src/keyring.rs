@@ -8,8 +8,12 @@ use std::sync::{Arc, Mutex};
 
 use ledgerline_client::files::{self, FileError};
 use ledgerline_committee::{EpochKey, EpochSecret, Keys, SigningKey};
+use ledgerline_sharing::Seed;
 
 use crate::lock;
+
+/// An epoch key, and the secrets behind it.
+type Pair = (EpochKey, Arc<Keys>);
 
 /// A node's keys. Each epoch key is a file, named by the number of the muster that it answered.
 pub struct Keyring {
@@ -17,7 +21,7 @@ pub struct Keyring {
     pub signing: SigningKey,
     folder: PathBuf,
     /// A file that cannot be read is `None`, and is erased like the rest.
-    epochs: Mutex<BTreeMap<u64, Option<(EpochKey, Arc<Keys>)>>>,
+    epochs: Mutex<BTreeMap<u64, Option<Pair>>>,
 }
 
 impl Keyring {
@@ -75,7 +79,7 @@ impl Keyring {
     }
 }
 
-fn pair(signing: &SigningKey, seed: &ledgerline_sharing::Seed) -> (EpochKey, Arc<Keys>) {
+fn pair(signing: &SigningKey, seed: &Seed) -> Pair {
     let keys = Keys { signing: signing.clone(), epoch: EpochSecret::new(seed) };
     (keys.epoch.public(), Arc::new(keys))
 }

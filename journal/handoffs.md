@@ -1,0 +1,76 @@
+# Handoffs
+
+Volunteers leave, and an attacker has time. So partitions pass from committee to committee, and old shares are destroyed.
+[docs/keeping.md](../docs/keeping.md) says how. Figures are from a debug build at `opt-level = 2`, on a 32-core machine that
+others kept at a load of 100 to 190.
+
+## A handoff is topping up
+
+A committee that has just been drawn is one whose members lack every batch. The ledger keeps a *custody* for each committee
+of a partition, and an errand names the custody that sends and the one that receives. So there is no second mover of shares,
+a handoff resumes at any batch after any crash, and rescue needed no code of its own.
+
+The design has one old and one new committee. That is not enough. A committee that waits days for a fifth survivor is
+itself replaced meanwhile, and an incoming committee that is drawn again may by then hold the only copy. So a partition has
+any number of outgoing custodies, under one rule: a custody is released when the sitting committee holds every batch that
+it ever had.
+
+## Who is absent
+
+| Option | Why not, or why |
+| --- | --- |
+| heartbeats in the log | 800 nodes every 30 s is 27 entries a second (estimate), for every node to check, for ever |
+| t+1 members swear that a fellow is silent | fails just when it matters, with t or fewer left; and knows nothing of nodes without seats, so dead ones would be drawn |
+| the council probes everybody | 31 links into each node, and the council's word in place of evidence |
+| **a muster: on demand, every node answers in the log** | chosen |
+
+Only a node's own silence makes it absent, so one survivor may raise the alarm and a liar can evict nobody. The answer
+carries a fresh epoch key, which each draw needs anyway. A muster costs an entry a node. A node must wait four times as long
+before each further alarm, which with four-hour epochs and 20 s of grace allows it five.
+
+The price is time: replacement begins a quarter to half of a grace period after the loss, plus a whole one.
+
+## What could have lost data
+
+None of these happened in a run. Each was found by reading, and has a test in `crates/ledger/tests/rules/handoffs.rs`.
+
+- Survivors keep their seats, so 2t+1 signatures on a batch made under the old committee would verify under the new. The log
+  would credit the new committee with shares that lay in the old store, and then release that. A batch now names its tenure.
+- The log's list of holders can be hours old. Release needs fresh signatures, made after a look at the disk, which expire
+  after 15 s so that a liar cannot keep them until the signers are gone.
+- The deadline after which 2t+1 suffice was to run from Seat. A long rescue would then end in a Release with no time to top
+  up. It runs from the last batch to arrive.
+- If the council stands still, its clock jumps, and everybody would be absent. A muster also needs rounds to have passed.
+
+## Changes to the design
+
+- One vacancy is filled too when a twentieth of all seats are vacant. Otherwise a storm leaves many partitions at n − 1.
+- A job does not go on from its last chunk under a new committee; it starts afresh. To let a job outlast an epoch, a routine
+  Seat waits up to ten minutes for the jobs that are running. No test has a job that long.
+- "Closest to loss first" is only this: such partitions get first pick of the reserve, and their errands never pause for
+  jobs. Partitions mostly use different machines, so there is no queue among them.
+
+## Measured
+
+Between two disjoint committees of 13, with 10,000 trips, all nodes together sent **48.0** elements for each one stored,
+counting the log, the papers and the probes. The transfer alone is 45.
+
+One node in eight killed at once, with a driver's file of 60 trips and a `count, sum` query running in loops, and every
+answer checked. Grace was 20 s, and the council had 13 members.
+
+| Nodes, trips | Lost by committee | All back to 13 holders | Load, median and worst | Job, median and worst |
+| --- | --- | --- | --- | --- |
+| 64, 60,000 | 0, 3, 3, 1 | between 30 and 35 s | calm 0.29, 1.14 s; storm 0.21, 2.27 s | calm 0.84, 1.20 s; storm 0.48, 2.66 s |
+
+The samples are small (8 to 125), and the machine's other work moved them as much as the storm did.
+
+## What failed
+
+A driver whose members saw Seat a moment before it did was told that its upload was forged: the survivors checked it against
+the new committee. t+1 such answers ended the contribution. The client now waits for its own state to catch up.
+
+## Not built: splitting
+
+A batch mixes drivers from all over its partition's range, and a child would need its own view of the parent's history, of
+drivers' sequence numbers and of every version. A job that saw both parent and child would count rows twice. Errands could
+carry the rows, since a slice of a batch is already a sealed table; the bookkeeping is what is missing.
