@@ -19,6 +19,10 @@ pub(super) struct Conducting {
     held_until: Option<Duration>,
     /// Those whose turn this member has taken. Each can pass it once.
     passers: BTreeSet<Place>,
+    /// Those whose result this member has taken in place of its own. Each can give it one.
+    stand_ins: BTreeSet<Place>,
+    /// The inputs that it last chose, if some who answered lacked them.
+    partly_held: Option<Vec<Input>>,
     doubts: Doubts,
 }
 
@@ -30,10 +34,7 @@ enum State {
         since: Option<Duration>,
     },
     Calling(RollCall),
-    Running {
-        /// The attempt's inputs, if some who answered lack them.
-        partly_held: Option<Vec<Input>>,
-    },
+    Running,
 }
 
 struct RollCall {
@@ -47,8 +48,9 @@ struct RollCall {
 
 impl Conducting {
     pub fn new(may_conduct: bool) -> Self {
-        let (passers, doubts) = Default::default();
-        let mut conducting = Self { state: State::Stopped, serial: 0, held_until: None, passers, doubts };
+        let (passers, stand_ins, partly_held, doubts) = Default::default();
+        let mut conducting =
+            Self { state: State::Stopped, serial: 0, held_until: None, passers, stand_ins, partly_held, doubts };
         conducting.restart(may_conduct);
         conducting
     }
@@ -57,8 +59,20 @@ impl Conducting {
         self.state = State::Stopped;
     }
 
+    pub fn is_stopped(&self) -> bool {
+        matches!(self.state, State::Stopped)
+    }
+
+    /// Stops because of another conductor's result, but only once for each. A liar could else meet every wish for
+    /// another result with one that too few honest members hold.
+    pub fn make_do(&mut self, conductor: Place) {
+        if !self.is_stopped() && self.stand_ins.insert(conductor) {
+            self.stop();
+        }
+    }
+
     pub fn restart(&mut self, may_conduct: bool) {
-        if may_conduct && matches!(self.state, State::Stopped) {
+        if may_conduct && self.is_stopped() {
             (self.state, self.held_until) = (State::Waiting { pause: None, since: None }, None);
         }
     }
@@ -99,7 +113,7 @@ impl<P: Program> Worker<P> {
     pub(super) fn conduct(&mut self, now: Duration) -> Option<Duration> {
         let ahead = self.turns().into_iter().position(|seat| seat == self.me).unwrap_or(0) as u32;
         match &mut self.conducting.state {
-            State::Stopped | State::Running { .. } => None,
+            State::Stopped | State::Running => None,
             State::Waiting { pause, since } => {
                 let since = *since.get_or_insert(now);
                 let in_turn = since.max(self.conducting.held_until.unwrap_or(since)) + self.host.timeout * 2 * ahead;
@@ -198,28 +212,34 @@ impl<P: Program> Worker<P> {
             holders.truncate(in_good_standing.max(fewest));
         }
         roll.extend(holders);
+        self.conducting.partly_held = some_lacked.then(|| inputs.clone());
         if !roll.contains(&self.me) {
+            self.doubt_inputs();
             self.conducting.state = State::Waiting { pause: Some(self.host.timeout * 2 * places as u32), since: None };
             self.send(roll[0], Message::YourTurn);
             return true;
         }
 
         let roll = roll.into_iter().map(|place| (place, present[&place].0)).collect();
-        let partly_held = some_lacked.then(|| inputs.clone());
         let plan = Plan { conductor: self.me, serial: self.conducting.serial, roll, inputs };
         unheard.iter().for_each(|&place| self.host.bench.miss(self.node(place)));
         self.conducting.serial = self.conducting.serial.saturating_add(1);
-        self.conducting.state = State::Running { partly_held };
+        self.conducting.state = State::Running;
         plan.everybody().for_each(|place| self.send(place, Message::Plan(plan.clone())));
         true
     }
 
-    pub(super) fn own_attempt_failed(&mut self, why: Halt) {
-        let State::Running { partly_held } = &self.conducting.state else { return };
-        if let Some(inputs) = partly_held {
-            self.conducting.doubts.raise(inputs);
+    /// The last choice of inputs has come to nothing. If some lacked them, that may be why.
+    pub(super) fn doubt_inputs(&mut self) {
+        if let Some(inputs) = self.conducting.partly_held.take() {
+            self.conducting.doubts.raise(&inputs);
             self.events.push_back(Event::Lacking);
         }
+    }
+
+    pub(super) fn own_attempt_failed(&mut self, why: Halt) {
+        let State::Running = self.conducting.state else { return };
+        self.doubt_inputs();
         if why == Halt::Inconclusive {
             // The honest senders that were needed may be among the benched.
             (self.task.committee.n()..self.task.places())

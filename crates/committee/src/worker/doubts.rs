@@ -2,12 +2,14 @@
 //!
 //! Liars can make a sharing that only t+1 honest members hold, claim it, and then give wrong shares. All are heard, no
 //! 2t+1 agree, and nothing tells who lied. So the sharing takes the blame, and its rivals get their turn.
+//! Or they play along, and the result is as thin as the input. So it takes the blame too if the result is wanted again, or
+//! if it leaves the conductor itself out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{Input, Program};
 
-/// For each input, how many attempts on it have failed while some members lacked it.
+/// For each input, how often choosing it has come to nothing while some members lacked it.
 #[derive(Default)]
 pub(super) struct Doubts(BTreeMap<Input, u32>);
 

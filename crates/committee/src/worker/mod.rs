@@ -176,6 +176,9 @@ impl<P: Program> Worker<P> {
     /// Works towards another result, because too few members hold the last.
     pub fn again(&mut self) {
         self.resting = false;
+        if self.conducting.is_stopped() {
+            self.doubt_inputs();
+        }
         self.conducting.restart(self.task.computes(self.me));
     }
 
@@ -296,7 +299,11 @@ impl<P: Program> Worker<P> {
         }
         match effects.ending {
             Some(Ok((name, output))) => {
-                self.conducting.stop();
+                if conductor == self.me {
+                    self.conducting.stop()
+                } else {
+                    self.conducting.make_do(conductor)
+                }
                 self.events.push_back(Event::Done { name, output });
             }
             Some(Err(why)) if conductor == self.me => self.own_attempt_failed(why),

@@ -2,7 +2,7 @@
 
 use ledgerline_committee::note::Purpose;
 use ledgerline_committee::{Context, Halt, Input, Place, Program, one_of_each, transfer};
-use ledgerline_lab::sim::Cast;
+use ledgerline_lab::sim::{Cast, TIMEOUT};
 use ledgerline_sharing::{Digest, Prg, Shares};
 
 use crate::stage::{SECRET, SEED, Stage, usual_roll};
@@ -31,16 +31,21 @@ impl Program for Rivals {
 }
 
 /// All the honest hold one sharing. The liar offers only another, which the last in the roll lacks.
-fn moves_on_from_a_thin_sharing(cast: &Cast) {
+fn baited(cast: &Cast) -> (Stage<Rivals>, Place) {
     let [.., liar, _, last] = usual_roll(cast)[..] else { unreachable!() };
     let mut coins = Prg::new(&SEED);
     let sharings = [(1, liar), (2, last)].map(|(name, lacking): (u8, Place)| {
         (Input { slot: 0, name: Digest([name; 32]) }, lacking, cast.share(&[SECRET], &mut coins))
     });
-    let mut stage = Stage::of(cast, move |place| {
+    let stage = Stage::of(cast, move |place| {
         let held = sharings.iter().filter(|(_, lacking, shares)| place != *lacking && !shares[place].is_empty());
         Rivals(held.map(|(input, _, shares)| (*input, shares[place].clone())).collect())
     });
+    (stage, liar)
+}
+
+fn moves_on_from_a_thin_sharing(cast: &Cast) {
+    let (mut stage, liar) = baited(cast);
     stage.nudge(liar, &[Purpose::Values, Purpose::Shares, Purpose::Fingerprints], 0);
     let first = stage.begin();
     assert_eq!(first.inputs[0].name, Digest([2; 32]), "the bait was not taken");
@@ -56,4 +61,41 @@ fn an_opening_moves_on_from_a_sharing_that_too_few_honest_members_hold() {
 #[test]
 fn a_transfer_moves_on_from_a_sharing_that_too_few_honest_senders_hold() {
     moves_on_from_a_thin_sharing(&Cast::with_senders(4, 4, &SEED));
+}
+
+/// The liar plays along, so the attempt succeeds, and its result is as thin as its input.
+#[test]
+fn a_result_that_is_wanted_again_is_not_made_from_the_same_thin_sharing() {
+    let (mut stage, _) = baited(&Cast::new(4, &SEED));
+    let first = stage.begin();
+    assert_eq!((first.roll.len(), stage.sim.record.results[first.conductor].len()), (3, 1), "the bait was not taken");
+    stage.sim.worker_mut(first.conductor).unwrap().again();
+    assert!(stage.retry(&first).inputs != first.inputs, "the conductor chose the thin sharing again");
+    assert!(stage.sim.record.lacking.contains(&first.conductor), "it did not ask for a better one");
+}
+
+/// The others have their results and conduct no more, so passing the turn to one of them does nothing.
+#[test]
+fn a_member_that_lacks_the_thin_sharing_does_not_choose_it_for_ever() {
+    let (mut stage, liar) = baited(&Cast::new(4, &SEED));
+    assert!(stage.finishes_despite(&[liar]), "the member that was left out never got a result");
+}
+
+/// A liar's result may reach only t+1 honest members, and none of them can tell.
+#[test]
+fn a_liar_cannot_meet_every_wish_for_another_result() {
+    let cast = Cast::new(4, &SEED);
+    let [_, _, member, liar] = usual_roll(&cast)[..] else { unreachable!() };
+    let mut stage = Stage::multiplying(&cast);
+    stage.begin();
+    stage.sim.crash_at(stage.sim.now(), liar);
+    for (serial, conducts) in [(100, false), (101, true)] {
+        let before = stage.sim.record.results[member].len();
+        stage.sim.worker_mut(member).unwrap().again();
+        stage.convene(liar, serial);
+        assert_eq!(stage.sim.record.results[member].len(), before + 1, "the liar came first");
+        stage.sim.run_for(TIMEOUT * 100);
+        let plans = stage.wire.plans();
+        assert_eq!(plans.iter().any(|plan| plan.conductor == member), conducts, "whether the member conducted");
+    }
 }

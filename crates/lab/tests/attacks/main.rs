@@ -13,6 +13,7 @@ mod once;
 mod restarts;
 mod slow;
 mod stage;
+mod stock;
 mod verdicts;
 mod view;
 mod wire;

@@ -112,6 +112,11 @@ impl<P: Program> Stage<P> {
 
     /// Has `liar` conduct an attempt with all the others ahead of it in the plan, so that the crew is always the same.
     pub fn convene(&mut self, liar: Place, serial: u32) -> Plan {
+        self.convene_with(liar, serial, |_| ())
+    }
+
+    /// The same, with some changes to the plan.
+    pub fn convene_with(&mut self, liar: Place, serial: u32, change: impl FnOnce(&mut Plan)) -> Plan {
         self.broadcast(liar, &Message::Call { serial });
         let (mut roll, mut inputs) = (Vec::new(), Vec::new());
         for envelope in self.wire.sent().into_iter().filter(|envelope| envelope.to == liar) {
@@ -124,7 +129,8 @@ impl<P: Program> Stage<P> {
         }
         roll.sort_by_key(|entry| entry.0);
         roll.push((liar, Ticket([0; 16])));
-        let plan = Plan { conductor: liar, serial, roll, inputs };
+        let mut plan = Plan { conductor: liar, serial, roll, inputs };
+        change(&mut plan);
         self.broadcast(liar, &Message::Plan(plan.clone()));
         plan
     }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use ledgerline_committee::{Context, Halt, Input, Program, one_of_each};
+use ledgerline_committee::{Context, Halt, Input, Program, one_of_each_and_extra};
 use ledgerline_engine::{Chunk, ChunkLimit, Round, Run, Summed};
 use ledgerline_sharing::{Digest, Shares};
 use ledgerline_store::{BatchId, Error};
@@ -55,7 +55,7 @@ pub(super) fn cut(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
 }
 
 /// The task of summing one chunk. Its first input is the sharings of the chunk's batches, named together. Its second is
-/// what the round before made of the chunk, unless the conductor lacks that.
+/// what the round before made of the chunk, unless somebody lacks that.
 #[derive(Clone)]
 pub(super) struct SumChunk {
     pub seat: Arc<Seat>,
@@ -99,8 +99,7 @@ impl Program for SumChunk {
     }
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
-        let conductor_has = |inputs: &Vec<Input>| inputs.iter().all(|input| offers[0].contains(input));
-        one_of_each(2, offers, quorum).filter(conductor_has).or_else(|| one_of_each(1, offers, quorum))
+        one_of_each_and_extra(1, offers, quorum)
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Summed, Halt> {

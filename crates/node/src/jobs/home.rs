@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_client::rounds::{Milestone, Order};
 use ledgerline_client::wire::{self, Message};
-use ledgerline_committee::{Committee, Context, Halt, Input, Program, one_of_each, transfer};
+use ledgerline_committee::{Committee, Context, Halt, Input, Program, one_of_each, one_of_each_and_extra, transfer};
 use ledgerline_engine::{Conclusion, Job, Progress, Round};
 use ledgerline_ledger::{Answer, Attested, Entry, Outcome, PartitionId, Rejection};
 use ledgerline_query::Outputs;
@@ -221,13 +221,7 @@ impl Program for Conclude {
     }
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
-        // Stock is no reason to leave anybody out.
-        let needed = one_of_each(self.inputs(), offers, quorum)?;
-        let holders: Vec<_> =
-            offers.iter().copied().filter(|offer| needed.iter().all(|input| offer.contains(input))).collect();
-        let all_hold = |lot: &&Input| lot.slot == self.inputs() && holders.iter().all(|offer| offer.contains(lot));
-        let lot = holders.first()?.iter().find(all_hold).copied();
-        Some(needed.into_iter().chain(lot).collect())
+        one_of_each_and_extra(self.inputs(), offers, quorum)
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Conclusion, Halt> {

@@ -1,0 +1,136 @@
+//! Rule 3, for masks that were made ahead of time: a lot serves one attempt, whoever offers it to how many.
+
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+
+use ledgerline_committee::gadget::{Masks, Stock, less_than};
+use ledgerline_committee::note::Purpose;
+use ledgerline_committee::{Context, Halt, Input, Place, Plan, Program, one_of_each_and_extra};
+use ledgerline_lab::sim::{Cast, TIMEOUT, calmly};
+use ledgerline_sharing::{Digest, Fp, Prg, Shares};
+
+use crate::stage::{SEED, Stage, usual_roll};
+
+const BITS: u32 = 32;
+const TOP: u64 = (1 << BITS) - 1;
+const PAIRS: [(u64, u64); 7] = [(0, 0), (0, 1), (1, 0), (0, TOP), (TOP, 0), (TOP, TOP), (TOP - 1, TOP)];
+const VALUES: Input = Input { slot: 0, name: Digest([1; 32]) };
+const LOT: Input = Input { slot: 1, name: Digest([2; 32]) };
+
+/// Compares each pair, under a lot if the plan names one.
+struct Comparing {
+    sides: [Shares; 2],
+    /// An honest member has one copy of the lot at most.
+    copies: Mutex<Vec<Stock>>,
+    conductor: Option<Place>,
+}
+
+impl Program for Comparing {
+    type Output = Shares;
+
+    fn holdings(&self) -> Vec<Input> {
+        [VALUES].into_iter().chain(self.copies.lock().unwrap().first().map(|_| LOT)).collect()
+    }
+
+    fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
+        one_of_each_and_extra(1, offers, quorum)
+    }
+
+    fn sole_conductor(&self) -> Option<Place> {
+        self.conductor
+    }
+
+    async fn run(&self, cx: &mut Context) -> Result<Shares, Halt> {
+        let lot = match cx.inputs() {
+            [VALUES] => None,
+            [VALUES, LOT] => Some(self.copies.lock().unwrap().pop().ok_or(Halt::Abstained)?),
+            _ => return Err(Halt::Abstained),
+        };
+        let mut masks = Masks::from_stock(cx, lot);
+        less_than(cx, &self.sides[0], &self.sides[1], BITS, &mut masks).await
+    }
+}
+
+/// A committee in which each place has so many copies of one lot of `masks`. The simulator makes the same lot each time.
+fn stocked(
+    cast: &Cast,
+    masks: usize,
+    conductor: Option<Place>,
+    copies: impl Fn(Place) -> usize + 'static,
+) -> Stage<Comparing> {
+    let (n, mut coins) = (cast.task.places(), Prg::new(&SEED));
+    let sides = [PAIRS.map(|pair| pair.0), PAIRS.map(|pair| pair.1)];
+    let sides = sides.map(|side| cast.share(&side.map(Fp::new), &mut coins));
+    let mut shelves = Vec::from_iter((0..n).map(|_| Vec::new()));
+    for _ in 0..2 {
+        let lot = calmly(cast, vec![masks; n], |&masks, cx| Box::pin(Stock::new(cx, masks)));
+        shelves.iter_mut().zip(lot).for_each(|(shelf, copy)| shelf.push(copy));
+    }
+    let shelves = Mutex::new(shelves);
+    Stage::of(cast, move |place| Comparing {
+        sides: sides.each_ref().map(|side| side[place].clone()),
+        copies: Mutex::new(shelves.lock().unwrap()[place].drain(..).take(copies(place)).collect()),
+        conductor,
+    })
+}
+
+fn assert_exact(stage: &Stage<Comparing>) {
+    let results = stage.sim.record.results.iter().enumerate();
+    let shares = Vec::from_iter(results.filter_map(|(place, results)| Some((place, results.first()?.1.clone()))));
+    assert_eq!(stage.sim.cast.reconstruct(&shares).unwrap(), PAIRS.map(|(left, right)| Fp::from(left < right)));
+}
+
+#[test]
+fn a_stocked_comparison_is_exact_whether_the_lot_is_short_enough_or_long() {
+    for masks in [3, PAIRS.len(), 20] {
+        let mut stage = stocked(&Cast::new(4, &SEED), masks, None, |_| 1);
+        assert!(stage.finishes_despite(&[]));
+        assert_eq!(stage.wire.plans()[0].inputs, [VALUES, LOT]);
+        assert_exact(&stage);
+        let opened = stage.wire.opened(Purpose::Values).len();
+        assert_eq!(opened == 1, masks >= PAIRS.len(), "masks are made just if the lot is short");
+    }
+}
+
+/// Both liars know their own shares, so one honest share in a second opening would give them the masked value.
+#[test]
+fn a_lot_that_is_offered_to_two_attempts_opens_under_one_at_most() {
+    const ACCOMPLICE: Place = 5;
+    const CONDUCTOR: Place = 6;
+    // Member 4 is kept out of the first attempt, and brings its lot to the second: in the crew, or as a follower.
+    for second in [&[4, ACCOMPLICE, 0, 1, 2][..], &[ACCOMPLICE, 0, 1, 2, 3, 4]] {
+        let copies = |place| if place == ACCOMPLICE { 2 } else { 1 };
+        let mut stage = stocked(&Cast::new(7, &SEED), PAIRS.len(), Some(CONDUCTOR), copies);
+        stage.sim.keep_away(CONDUCTOR);
+        let plans = [(100, &[0, 1, 2, 3, ACCOMPLICE][..]), (101, second)].map(|(serial, roll)| {
+            let plan = stage.convene_with(CONDUCTOR, serial, |plan| {
+                plan.roll = roll.iter().chain(&[CONDUCTOR]).map(|&place| plan.roll[place]).collect();
+                plan.inputs = vec![VALUES, LOT];
+            });
+            stage.sim.run_for(TIMEOUT * 10);
+            plan
+        });
+        assert_exact(&stage);
+        assert_eq!(gave_shares(&stage, &plans[0]).len(), 5);
+        assert!(gave_shares(&stage, &plans[1]).is_subset(&[ACCOMPLICE].into()), "a lot was opened under twice");
+        assert!(stage.named().is_empty());
+    }
+}
+
+fn gave_shares(stage: &Stage<Comparing>, plan: &Plan) -> BTreeSet<Place> {
+    let opening = (plan.attempt(&stage.sim.cast.task), Purpose::Values);
+    let headers = stage.wire.notes().into_iter().map(|(_, note, _)| *note.header());
+    headers.filter(|header| (header.attempt, header.purpose) == opening).map(|header| header.speaker).collect()
+}
+
+/// A chunk's kept columns are chosen in the same way. Were a member left out for want of them, so would it be in every
+/// later round, and liars could withhold the total at will.
+#[test]
+fn nobody_is_left_out_for_want_of_an_input_that_can_be_done_without() {
+    let cast = Cast::new(4, &SEED);
+    let last = usual_roll(&cast)[3];
+    let mut stage = stocked(&cast, PAIRS.len(), None, move |place| usize::from(place != last));
+    assert_eq!(stage.begin().roll.len(), 4, "the result is as thin as the extra input");
+    assert!(stage.finishes_despite(&[]));
+    assert_exact(&stage);
+}
