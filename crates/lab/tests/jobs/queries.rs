@@ -109,6 +109,29 @@ fn four_billion_rows_wrap_nothing() {
     );
 }
 
+/// There are several lanes, and cells and quantiles whose tiers take four rounds and twelve.
+#[test]
+fn quantiles_are_exact_whichever_rounds_lose_the_rows_in_play() {
+    let mut dice = Dice::new(5);
+    let mut trips = dice.trips(4, 150);
+    for (_, trip) in &mut trips {
+        let cents = 1 + dice.below(if trip.city == CITIES[0] { 9000 } else { 20_000 }) as u32;
+        *trip = Trip { platform: trip.platform.clone(), ..paying(cents, &trip.city) };
+        trip.duration_s -= dice.below(300) as u32;
+    }
+    let filter: oracle::Test = std::rc::Rc::new(|trip| trip.duration_s >= 3350);
+    let filtered = ("duration_s >= 3350".to_owned(), filter);
+    for (keys, condition) in [(vec![KEYS[0], KEYS[1]], filtered), (vec![KEYS[1]], everything())] {
+        let aggregates = [(100, 0), (900, 0), (500, 1)].map(|(q, of)| (Aggregate::Thousandths(q), NUMBERS[of])).into();
+        let (query, mut pool) = (Query { keys, aggregates, condition }, pool(&oracle::schema(), &trips, 1));
+        for forgetting in [1, 2, usize::MAX] {
+            pool.forgetting = forgetting;
+            assert!(check(&pool, &trips, &query) > 1);
+        }
+        assert_eq!(run(&pool, &query.sql()).progress.len(), 11);
+    }
+}
+
 #[test]
 fn many_cells_are_searched_in_batches() {
     let trips = Dice::new(3).trips(4, 600);
@@ -120,7 +143,7 @@ fn many_cells_are_searched_in_batches() {
 }
 
 #[test]
-fn the_main_job_takes_six_products_a_row_and_rejects_foreign_progress() {
+fn the_main_job_takes_five_products_a_row_and_rejects_foreign_progress() {
     let pool = pool(&oracle::schema(), &vec![(0, paying(2345, "oslo"))], 1);
     let job = |sql: &str| pool.job(&Question::Sql(sql.to_owned())).unwrap();
     let cost = job(MEDIAN_BY_CITY).cost();
