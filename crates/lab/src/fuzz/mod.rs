@@ -18,7 +18,7 @@ use ledgerline_sharing::{Digest, Prg, Seed};
 
 pub use self::dice::Dice;
 pub use self::forger::Forger;
-pub use self::vandal::{Wreckage, vandalise};
+pub use self::vandal::{Siege, Wreckage, vandalise};
 use crate::liar::Attack;
 use crate::sim::Cast;
 use crate::trial::{Trial, Workload};

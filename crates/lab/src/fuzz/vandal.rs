@@ -13,7 +13,10 @@ use ledgerline_sharing::Digest;
 use super::{Dice, Forger};
 use crate::liar::Attack;
 use crate::sim::{TIMEOUT, Tap};
-use crate::trial::{Trial, Workload};
+use crate::trial::{Running, Trial, Workload};
+
+/// How far a siege moves on at a time.
+const SLICE: Duration = Duration::from_millis(1);
 
 /// What the vandals did in one run.
 #[derive(Debug, Default)]
@@ -32,34 +35,77 @@ pub struct Wreckage {
 ///
 /// Panics unless every honest member gets the right result, and only vandals are named.
 pub fn vandalise(n: usize, choices: &[u8]) -> Wreckage {
-    let mut dice = Dice::new(choices);
-    let workload = match dice.below(16) {
-        ..8 => Workload::Products { rows: dice.below(4) },
-        8..12 => Workload::Transfer { len: dice.below(4) },
-        12..15 => Workload::Rescue { rows: dice.below(3) },
-        _ => Workload::Products { rows: 4500 },
-    };
-    let committees = if matches!(workload, Workload::Products { .. }) { 1 } else { 2 };
-    let firsts: Vec<_> = (0..committees).map(|_| dice.below(n)).collect();
-    let vandals: Vec<_> = (0..committees)
-        .flat_map(|c| (0..n / 3).map(move |k| (c, k)))
-        .map(|(c, k)| c * n + (firsts[c] + k) % n)
-        .collect();
-    // The worker inside each vandal does nothing that anybody could notice.
-    let liars = vandals.iter().map(|&place| (place, (Attack::LoadedDice, 2))).collect();
-    let mut running = Trial { liars, ..Trial::calm(dice.below(4) as u64, n, workload) }.start();
+    let mut siege = Siege::new(n, choices);
+    while siege.advance() {}
+    siege.judge()
+}
 
-    let (cast, calm) = (running.sim.cast.clone(), dice.below(16) * dice.below(16) * n / 4);
-    let (adds_notes, swaps_notes) = (dice.one_in(3), dice.one_in(2));
-    let (places, forger) = (cast.task.places(), Forger::new(cast, vandals.clone(), dice));
-    let gang =
-        Rc::new(RefCell::new(Gang { forger, places, calm, adds_notes, swaps_notes, wreckage: Wreckage::default() }));
-    vandals.iter().for_each(|&place| running.sim.set_tap(place, Vandal(gang.clone())));
-    assert!(running.sim.finish(&running.honest, Duration::from_secs(3600)), "the honest finish");
-    running.sim.run_for(TIMEOUT * 2);
-    let summary = running.judge().expect("the promises hold");
-    let wreckage = std::mem::take(&mut gang.borrow_mut().wreckage);
-    Wreckage { offences: summary.named.into_iter().map(|named| named.1).collect(), ..wreckage }
+/// The same in slices, between which the members' memory can be told from the network's.
+pub struct Siege {
+    running: Running,
+    vandals: Vec<Place>,
+    gang: Rc<RefCell<Gang>>,
+    /// A little after the honest have finished.
+    end: Option<Duration>,
+}
+
+impl Siege {
+    /// Sets it up.
+    pub fn new(n: usize, choices: &[u8]) -> Self {
+        let mut dice = Dice::new(choices);
+        let workload = match dice.below(16) {
+            ..8 => Workload::Products { rows: dice.below(4) },
+            8..12 => Workload::Transfer { len: dice.below(4) },
+            12..15 => Workload::Rescue { rows: dice.below(3) },
+            _ => Workload::Products { rows: 4500 },
+        };
+        let committees = if matches!(workload, Workload::Products { .. }) { 1 } else { 2 };
+        let firsts: Vec<_> = (0..committees).map(|_| dice.below(n)).collect();
+        let vandals: Vec<_> = (0..committees)
+            .flat_map(|c| (0..n / 3).map(move |k| (c, k)))
+            .map(|(c, k)| c * n + (firsts[c] + k) % n)
+            .collect();
+        // The worker inside each vandal does nothing that anybody could notice.
+        let liars = vandals.iter().map(|&place| (place, (Attack::LoadedDice, 2))).collect();
+        let mut running = Trial { liars, ..Trial::calm(dice.below(4) as u64, n, workload) }.start();
+
+        let (cast, calm) = (running.sim.cast.clone(), dice.below(16) * dice.below(16) * n / 4);
+        let (adds_notes, swaps_notes) = (dice.one_in(3), dice.one_in(2));
+        let (places, forger) = (cast.task.places(), Forger::new(cast, vandals.clone(), dice));
+        let gang = Rc::new(RefCell::new(Gang {
+            forger,
+            places,
+            calm,
+            adds_notes,
+            swaps_notes,
+            wreckage: Wreckage::default(),
+        }));
+        vandals.iter().for_each(|&place| running.sim.set_tap(place, Vandal(gang.clone())));
+        Self { running, vandals, gang, end: None }
+    }
+
+    /// Runs one slice. Returns whether there is more.
+    pub fn advance(&mut self) -> bool {
+        let Running { sim, honest, .. } = &mut self.running;
+        match self.end {
+            Some(end) => sim.run_for(SLICE.min(end - sim.now())),
+            None => self.end = sim.finish(honest, SLICE).then(|| sim.now() + TIMEOUT * 2),
+        }
+        assert!(sim.now() < Duration::from_secs(3600), "the honest finish");
+        self.end != Some(sim.now())
+    }
+
+    /// How many of the vandals' bytes the network holds.
+    pub fn in_flight(&self) -> usize {
+        self.running.sim.in_flight(&self.vandals)
+    }
+
+    /// Checks the promises.
+    pub fn judge(self) -> Wreckage {
+        let summary = self.running.judge().expect("the promises hold");
+        let wreckage = std::mem::take(&mut self.gang.borrow_mut().wreckage);
+        Wreckage { offences: summary.named.into_iter().map(|named| named.1).collect(), ..wreckage }
+    }
 }
 
 struct Gang {

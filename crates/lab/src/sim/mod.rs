@@ -169,6 +169,15 @@ impl<P: Program> Sim<P> {
         self.now
     }
 
+    /// How many bytes that some places have sent are still on their way.
+    pub fn in_flight(&self, senders: &[Place]) -> usize {
+        let size = |(_, action): &(Place, Action)| match action {
+            Action::Deliver { from, bytes } if senders.contains(from) => bytes.len(),
+            _ => 0,
+        };
+        self.agenda.values().map(size).sum()
+    }
+
     /// A place's worker, if it is running.
     pub fn worker(&self, place: Place) -> Option<&Worker<P>> {
         self.nodes[place].worker.as_ref()

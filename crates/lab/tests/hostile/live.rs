@@ -1,15 +1,38 @@
 //! Working members, fed forgeries that t of them have signed.
 
-use ledgerline_lab::fuzz::{Wreckage, vandalise};
+use ledgerline_lab::fuzz::{Siege, Wreckage};
 
-use crate::{coins, measured};
+use crate::{Memory, coins, measured};
+
+/// One run. What the vandals have sent is allowed for at the peak, and at other times only while the network holds it.
+fn within_memory(n: usize, choices: &[u8]) -> Wreckage {
+    let (limit, mut held, mut peak) = (n * (3 << 20), 0usize, 0);
+    let mut count = |memory: Memory| {
+        peak = peak.max(held + memory.peak);
+        held = held.saturating_add_signed(memory.kept as isize);
+        held
+    };
+    let (mut siege, memory) = measured(|| Siege::new(n, choices));
+    count(memory);
+    loop {
+        let (more, memory) = measured(|| siege.advance());
+        let held = count(memory);
+        assert!(held < limit || held < limit + siege.in_flight(), "the members hold {held} bytes");
+        if !more {
+            break;
+        }
+    }
+    let (wreckage, memory) = measured(|| siege.judge());
+    count(memory);
+    assert!(peak < limit + wreckage.burst, "{peak} bytes");
+    wreckage
+}
 
 fn vandalised(n: usize, seeds: usize) -> Wreckage {
     let mut all = Wreckage::default();
     for seed in 0..seeds {
         println!("n = {n}, seed {seed}");
-        let (wreckage, memory) = measured(|| vandalise(n, &coins("vandals", seed).bytes::<3000>()));
-        assert!(memory.peak < n * (3 << 20) + wreckage.burst, "{} bytes", memory.peak);
+        let wreckage = within_memory(n, &coins("vandals", seed).bytes::<3000>());
         all.forged += wreckage.forged;
         all.stages.extend(wreckage.stages);
         all.offences.extend(wreckage.offences);
