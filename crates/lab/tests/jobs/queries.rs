@@ -113,14 +113,20 @@ fn four_billion_rows_wrap_nothing() {
 #[test]
 fn quantiles_are_exact_whichever_rounds_lose_the_rows_in_play() {
     let mut dice = Dice::new(5);
-    let mut trips = dice.trips(4, 150);
+    let mut trips = dice.trips(4, 400);
     for (_, trip) in &mut trips {
-        let cents = 1 + dice.below(if trip.city == CITIES[0] { 9000 } else { 20_000 }) as u32;
-        *trip = Trip { platform: trip.platform.clone(), ..paying(cents, &trip.city) };
-        trip.duration_s -= dice.below(300) as u32;
+        let (cents, duration_s) = match CITIES.iter().position(|city| *city == trip.city) {
+            Some(0) => (dice.below(9000), 3600 - dice.below(300)),
+            // Each of these differs from the others of its tier in one early digit, and in no other until the last few.
+            Some(1) if dice.below(3) == 0 => (((1 << (16 + dice.below(13))) + 9900) / 3600 + 1, 1),
+            Some(1) => (10_000 + dice.below(9000), 3600 - dice.below(300)),
+            _ => (dice.below(20_000), 3600 - dice.below(300)),
+        };
+        *trip =
+            Trip { platform: trip.platform.clone(), duration_s: duration_s as u32, ..paying(cents as u32, &trip.city) };
     }
-    let filter: oracle::Test = std::rc::Rc::new(|trip| trip.duration_s >= 3350);
-    let filtered = ("duration_s >= 3350".to_owned(), filter);
+    let filter: oracle::Test = std::rc::Rc::new(|trip| trip.duration_s <= 3550);
+    let filtered = ("duration_s <= 3550".to_owned(), filter);
     for (keys, condition) in [(vec![KEYS[0], KEYS[1]], filtered), (vec![KEYS[1]], everything())] {
         let aggregates = [(100, 0), (900, 0), (500, 1)].map(|(q, of)| (Aggregate::Thousandths(q), NUMBERS[of])).into();
         let (query, mut pool) = (Query { keys, aggregates, condition }, pool(&oracle::schema(), &trips, 1));
