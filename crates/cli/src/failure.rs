@@ -23,7 +23,8 @@ impl Failure {
     }
 }
 
-pub(crate) fn report(error: &anyhow::Error) -> ExitCode {
+/// Prints an error, and gives its exit code.
+pub fn report(error: &anyhow::Error) -> ExitCode {
     eprintln!("error: {error:#}");
     ExitCode::from(match error.downcast_ref() {
         Some(Failure::BadInput(_)) => 2,

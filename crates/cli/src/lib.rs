@@ -21,10 +21,11 @@ use std::time::Duration;
 
 use clap::{Args, Parser, Subcommand};
 
-pub use crate::failure::Failure;
+pub use crate::failure::{Failure, report};
 pub use crate::home::Home;
 pub use crate::lists::Lists;
 pub use crate::loader::{LoadError, Loaded, Loader};
+pub use crate::node::{LINK_THREADS, log_to_stderr};
 pub use crate::output::Output;
 pub use crate::progress::Progress;
 

@@ -24,11 +24,7 @@ pub enum Command {
 
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
-        let usual = || Targets::new().with_default(Level::ERROR).with_target("ledgerline", Level::INFO);
-        let filter = std::env::var("LEDGERLINE_LOG").map_or_else(|_| Ok(usual()), |text| text.parse())?;
-        // On a full disk the complaint about a lost line could not be written either, and would panic.
-        let lines = tracing_subscriber::fmt::layer().json().with_writer(std::io::stderr).log_internal_errors(false);
-        tracing_subscriber::registry().with(lines.flatten_event(true)).with(filter).init();
+        log_to_stderr()?;
         match self {
             Self::Run { folder } => match ledgerline_node::run(Folder::new(folder)).await? {},
             Self::Leave { folder } => Folder::new(folder).leave()?,
@@ -36,4 +32,14 @@ impl Command {
         }
         Ok(())
     }
+}
+
+/// Has this process log JSON lines, as LEDGERLINE_LOG filters them.
+pub fn log_to_stderr() -> anyhow::Result<()> {
+    let usual = || Targets::new().with_default(Level::ERROR).with_target("ledgerline", Level::INFO);
+    let filter = std::env::var("LEDGERLINE_LOG").map_or_else(|_| Ok(usual()), |text| text.parse())?;
+    // On a full disk the complaint about a lost line could not be written either, and would panic.
+    let lines = tracing_subscriber::fmt::layer().json().with_writer(std::io::stderr).log_internal_errors(false);
+    tracing_subscriber::registry().with(lines.flatten_event(true)).with(filter).init();
+    Ok(())
 }

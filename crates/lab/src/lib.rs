@@ -1,6 +1,7 @@
 //! Where Ledgerline is attacked and measured. All code that lies lives here.
 
 pub mod bench;
+pub mod corrupt;
 pub mod fuzz;
 pub mod hostile;
 pub mod liar;

@@ -5,10 +5,13 @@ use std::fmt::Display;
 use std::num::NonZero;
 use std::os::unix::process::CommandExt as _;
 use std::process;
+use std::process::ExitCode;
 
 use anyhow::{Context as _, ensure};
 use clap::Parser;
+use ledgerline_cli::LINK_THREADS;
 use ledgerline_lab::bench::{core, jobs};
+use ledgerline_lab::corrupt::Orders;
 use ledgerline_lab::sweep::Sweep;
 use ledgerline_lab::trial::Trial;
 use serde::Serialize;
@@ -17,6 +20,11 @@ use serde::Serialize;
 #[derive(Parser)]
 #[command(name = "ledgerline-lab", version)]
 enum Command {
+    /// Restart a node of a local network as a liar. Once it is killed, `ledgerline local start` brings back an honest one
+    Corrupt(Orders),
+    /// What `corrupt` starts
+    #[command(hide = true, subcommand)]
+    Node(NodeCommand),
     /// Simulate tasks with t liars in bad weather, one for each seed, and check the protocol core's promises
     Simulate {
         /// The committee size: 4, 7, 10, ...
@@ -60,6 +68,11 @@ enum Command {
 }
 
 #[derive(clap::Subcommand)]
+enum NodeCommand {
+    Run { folder: std::path::PathBuf },
+}
+
+#[derive(clap::Subcommand)]
 enum BenchPart {
     /// The protocol core's CPU and bytes in a committee of 13, beside plain arithmetic and MPyC
     Core(core::Options),
@@ -85,8 +98,25 @@ fn soak(options: &[OsString]) -> anyhow::Result<()> {
     Err(error).with_context(|| format!("cannot run {python}; the soak needs the source tree that built this program"))
 }
 
-fn main() -> anyhow::Result<()> {
-    match Command::parse() {
+fn block_on(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(LINK_THREADS).enable_all().build()?;
+    let outcome = runtime.block_on(work);
+    runtime.shutdown_background();
+    outcome
+}
+
+fn main() -> ExitCode {
+    run(Command::parse()).map_or_else(|error| ledgerline_cli::report(&error), |()| ExitCode::SUCCESS)
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Corrupt(orders) => block_on(orders.carry_out())?,
+        Command::Node(NodeCommand::Run { folder }) => {
+            ledgerline_node::share_one_heap();
+            ledgerline_cli::log_to_stderr()?;
+            block_on(Orders::obey(ledgerline_node::Folder::new(folder)))?
+        }
         Command::Simulate { committee, seeds, from, threads } => {
             let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
             let sweep = Sweep::run(committee, from..from + seeds, threads.get());

@@ -85,7 +85,9 @@ impl Host for Dispatch {
 
     fn message(&self, from: PublicKey, bytes: Bytes) -> BoxFuture<'_, ()> {
         Box::pin(async move {
-            if let (Some(parts), Ok(message)) = (self.0.get(), borsh::from_slice(&bytes)) {
+            if let (Some(parts), Ok(message)) = (self.0.get(), borsh::from_slice(&bytes))
+                && parts.node.tap.lets_in(&from, &message)
+            {
                 parts.message(from, message, bytes).await;
             }
         })
@@ -98,12 +100,17 @@ impl Host for Dispatch {
     }
 
     fn request(self: Arc<Self>, from: PublicKey, bytes: Bytes) -> BoxFuture<'static, Bytes> {
+        let (tap, asked) = (self.0.get().map(|parts| parts.node.tap.clone()), bytes.clone());
         // The bytes live as long as the handler, so that what they decode to counts against the caller's memory.
-        Box::pin(async move {
+        let reply = Box::pin(async move {
             match (self.0.get(), borsh::from_slice(&bytes)) {
                 (Some(parts), Ok(request)) => parts.request(from, request).await,
                 _ => Bytes::new(),
             }
-        })
+        });
+        match tap {
+            Some(tap) => tap.reply(asked, reply),
+            None => reply,
+        }
     }
 }

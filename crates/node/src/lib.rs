@@ -16,6 +16,7 @@ mod memory;
 mod node;
 mod run;
 pub mod seat;
+mod tap;
 mod tasks;
 
 use ledgerline_client::{blocking, lock};
@@ -24,4 +25,5 @@ pub use folder::{Config, CouncilLinks, Folder, Lock};
 pub use keyring::Keyring;
 pub use memory::share_one_heap;
 pub use node::Node;
-pub use run::{NodeError, found, run};
+pub use run::{NodeError, found, run, run_tapped};
+pub use tap::{Tap, Untapped};

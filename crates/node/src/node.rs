@@ -9,6 +9,7 @@ use ledgerline_council::Council;
 use ledgerline_ledger::{Accepted, Entry, History, Item, Network, Record, Rejection, Snapshot};
 
 use crate::log::Log;
+use crate::tap::Tap;
 use crate::{Config, Folder, Keyring};
 
 /// A running node's keys, links and view of the log.
@@ -17,6 +18,7 @@ pub struct Node {
     pub(crate) config: Config,
     pub(crate) keys: Keyring,
     pub(crate) follower: Follower,
+    pub(crate) tap: Arc<dyn Tap>,
     pub(crate) log: Log,
     /// Its seat, if it has one.
     pub(crate) council: Option<Council>,
@@ -76,7 +78,7 @@ impl Node {
 
     /// Sends a message to a node on the roster, without waiting. It may be lost.
     pub fn send(&self, to: &PublicKey, message: &Message) {
-        if let Some(peer) = self.follower.peer(to) {
+        if let Some(peer) = self.follower.peer(to).filter(|_| self.tap.lets_out(to, message)) {
             self.follower.endpoint().send(peer, wire::encode(message));
         }
     }
@@ -95,6 +97,9 @@ impl Node {
     }
 
     fn post(&self, entry: &Entry, again: bool) {
+        if !self.tap.lets_post(entry) {
+            return;
+        }
         self.offer(Item::Entry(entry.clone()));
         if self.council.is_none() || again {
             self.follower.post(entry, again);

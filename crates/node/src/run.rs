@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use ledgerline_client::files::FileError;
 use ledgerline_client::{Follower, Replica};
-use ledgerline_committee::Honest;
 use ledgerline_council::{Blocks, Council, GroupKey, Member};
 use ledgerline_ledger::Rejection;
 use ledgerline_net::Endpoint;
@@ -21,6 +20,7 @@ use crate::jobs::Jobs;
 use crate::keeping::Keeping;
 use crate::log::{self, Log};
 use crate::seat::Seating;
+use crate::tap::{Tap, Untapped};
 use crate::tasks::Tasks;
 use crate::{Config, Folder, Lock, Node, membership};
 
@@ -59,14 +59,20 @@ pub async fn found(folder: &Folder) -> Result<GroupKey, NodeError> {
 
 /// Runs the node of a folder, from whatever the folder's `data` holds, until something fails that it cannot do without.
 pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
+    run_tapped(folder, Arc::new(Untapped)).await
+}
+
+/// Does as [`run`], with a tap on the node.
+pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible, NodeError> {
     let _lock = lock(&folder).await?;
     let (vouch, dispatch) = (folder.vouch()?, Arc::<Dispatch>::default());
-    let (node, blocks) = open(folder, dispatch.clone()).await?;
+    let (node, blocks) = open(folder, dispatch.clone(), tap).await?;
+    node.tap.started(&node);
     let address = node.config.address;
     let listener = TcpListener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;
 
     let seating = Arc::new(Seating::new(node.clone()));
-    let workers = Tasks::new(node.clone(), Arc::new(Honest));
+    let workers = Tasks::new(node.clone(), node.tap.conduct());
     let jobs = Jobs::new(node.clone(), workers.clone(), seating.clone());
     let intake = Intake::new(node.clone(), seating.clone());
     let keeping = Keeping::new(node.clone(), workers.clone());
@@ -93,7 +99,11 @@ pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
     unreachable!("following the log ends only in an error")
 }
 
-async fn open(folder: Folder, dispatch: Arc<Dispatch>) -> Result<(Arc<Node>, Option<Blocks>), NodeError> {
+async fn open(
+    folder: Folder,
+    dispatch: Arc<Dispatch>,
+    tap: Arc<dyn Tap>,
+) -> Result<(Arc<Node>, Option<Blocks>), NodeError> {
     let (config, network) = (folder.config()?, Arc::new(folder.network()?));
     let keys = folder.keys()?;
     let key = &keys.signing;
@@ -106,7 +116,7 @@ async fn open(folder: Folder, dispatch: Arc<Dispatch>) -> Result<(Arc<Node>, Opt
         (None, None)
     };
     let follower = Follower::new(replica, Endpoint::new(key, ledgerline_net::Config::default(), dispatch));
-    Ok((Arc::new(Node { folder, config, keys, follower, log, council }), blocks))
+    Ok((Arc::new(Node { folder, config, keys, follower, log, council, tap }), blocks))
 }
 
 fn council_config(folder: &Folder, config: &Config) -> Result<ledgerline_council::Config, NodeError> {

@@ -145,6 +145,7 @@ impl Tasks {
 
         let news = running.news.clone();
         tokio::spawn(async move {
+            tasks.node.tap.joined(&task, place, &host.keys);
             let mut worker = blocking(move || Worker::new(task, place, program, host, &Seed::fresh())).await;
             worker.stand_by();
             let driver = Driver { tasks: tasks.clone(), worker, reporter, origin: Instant::now() };

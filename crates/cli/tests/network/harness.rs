@@ -142,6 +142,14 @@ impl Cooperative {
         move || fs::remove_dir_all(&data).and_then(|()| fs::rename(copy, data)).unwrap()
     }
 
+    /// `ledgerline-lab corrupt DIR INDEX ORDERS...`. Cargo builds that program for `cargo test --workspace`.
+    pub fn corrupt(&self, index: usize, orders: &str) {
+        let mut lab = Command::new(Path::new(PROGRAM).with_file_name("ledgerline-lab"));
+        lab.arg("corrupt").arg(&self.dir).arg(index.to_string()).args(orders.split_whitespace());
+        let output = lab.output().expect("ledgerline-lab has been built: add `-p ledgerline-lab` or `--workspace`");
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+
     /// Restarts every stopped node.
     pub fn restart(&self) {
         self.local("start", "").ok();

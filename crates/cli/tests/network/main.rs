@@ -4,6 +4,7 @@ mod books;
 mod handoffs;
 mod harness;
 mod hostile;
+mod liars;
 mod local;
 mod log;
 mod saving;

@@ -13,7 +13,7 @@ pub use self::forge::{babble, redeal, spoil_parcel};
 pub use self::tap::LyingTap;
 
 /// A way to misbehave.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
 pub enum Attack {
     /// Deals a product with one wrong element.
     WrongProduct,
@@ -32,7 +32,7 @@ pub enum Attack {
     /// Sends some members nothing until a witness demands it.
     Grudging,
     /// Sends some members nothing, and ignores the witnesses.
-    Forgetful,
+    Withholder,
     /// Sends some members nothing, and hands the witnesses rubbish for them.
     Garbler,
     /// Says that parcels never came, and then that they are unusable.

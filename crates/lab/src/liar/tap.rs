@@ -60,7 +60,7 @@ impl LyingTap {
                 let body = Fp::as_bytes(&coins.elements(note.body.len() / 8)).to_vec();
                 (Note::new(*note.header(), body.into(), key), None)
             }
-            Attack::Grudging | Attack::Forgetful | Attack::Garbler if slighted => return None,
+            Attack::Grudging | Attack::Withholder | Attack::Garbler if slighted => return None,
             Attack::Staller => {
                 self.stalled.insert(at.attempt);
                 return None;
@@ -74,7 +74,7 @@ impl LyingTap {
         match (self.liar.attack, word) {
             (_, Word::Note { note, parcel }) if note.header().speaker == self.me => self.own_note(to, note, parcel),
             // These would hand over the version that the honest worker inside made, and give the game away.
-            (Attack::Forgetful | Attack::BadParcel | Attack::TwoFaced, Word::Handover { .. } | Word::Differs(_)) => {
+            (Attack::Withholder | Attack::BadParcel | Attack::TwoFaced, Word::Handover { .. } | Word::Differs(_)) => {
                 None
             }
             (Attack::Garbler, Word::Handover { note, waybill, .. }) if note.header().speaker == self.me => {

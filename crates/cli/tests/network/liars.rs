@@ -1,0 +1,96 @@
+//! A member of a committee of four lies, as a real process, while trips are saved and jobs run.
+
+use std::collections::BTreeSet;
+
+use crate::books::{Books, await_full_strength};
+use crate::harness::{Cooperative, eventually};
+
+const FOUR: &str = "--nodes 4 --committee 4 --min-drivers 1 --version-gap 0";
+
+/// The log's verdicts, as a node's index and an offence.
+fn named(network: &Cooperative) -> BTreeSet<(usize, String)> {
+    let nodes = network.nodes();
+    let index = |id: &_| nodes.iter().position(|node| node["id"] == *id).unwrap();
+    let verdicts = network.run(&["verdicts"]).ok();
+    verdicts.iter().map(|it| (index(&it["node"]), it["offence"].as_str().unwrap().to_owned())).collect()
+}
+
+/// Saves and asks with a liar at node 1: until it is named for `offence`, if it is to be, and then again.
+fn withstands(orders: &str, offence: Option<&str>) {
+    let (network, mut books) = (Cooperative::up(FOUR), Books::default());
+    books.load(&network, 200);
+    network.corrupt(1, orders);
+    let mut work = || {
+        books.load(&network, 100);
+        books.check(&network);
+    };
+    eventually("the liar is named", || {
+        work();
+        offence.is_none() || !named(&network).is_empty()
+    });
+    work();
+    let verdicts = named(&network);
+    assert!(verdicts.iter().all(|verdict| verdict.0 == 1), "an honest node is named: {verdicts:?}");
+    assert!(offence.is_none_or(|offence| verdicts.contains(&(1, offence.to_owned()))), "{verdicts:?}");
+    assert_eq!(network.running(), [0, 1, 2, 3]);
+}
+
+macro_rules! liars {
+    ($($test:ident: $orders:literal => $offence:expr,)*) => {$(
+        #[test]
+        fn $test() {
+            withstands($orders, $offence);
+        }
+    )*};
+}
+
+liars! {
+    a_wrong_product_is_named: "wrong-product" => Some("wrong-product"),
+    a_rare_wrong_product_is_named: "wrong-product --one-in 5" => Some("wrong-product"),
+    a_wrong_transfer_is_named: "wrong-transfer" => Some("wrong-transfer"),
+    a_bad_parcel_is_named: "bad-parcel" => Some("bad-parcel"),
+    a_wrong_opening_is_named: "wrong-opening" => Some("wrong-opening"),
+    a_false_accuser_is_named: "false-accuser" => Some("false-complaint"),
+    a_two_faced_member_changes_no_answer: "two-faced" => None,
+    a_forgetful_member_loses_nothing: "forgetful" => None,
+    a_member_that_claims_what_it_lacks_stops_nothing: "braggart" => None,
+    a_staller_stops_nothing: "staller" => None,
+    a_member_that_is_always_late_stops_nothing: "dawdler" => None,
+    a_conductor_out_of_turn_stops_nothing: "tyrant" => None,
+    a_forging_gateway_fools_nobody: "forger" => None,
+    a_stale_gateway_holds_nobody_back: "stale-gateway" => None,
+    a_false_vote_or_order_changes_no_answer: "false-home" => None,
+    two_nodes_under_one_identity_change_no_answer: "twin" => None,
+}
+
+#[test]
+fn members_that_were_named_and_mended_make_up_the_quorum() {
+    let (network, mut books) = (Cooperative::up(FOUR), Books::default());
+    for liar in [0, 1] {
+        network.corrupt(liar, "wrong-opening");
+        eventually("the liar is named", || {
+            books.load(&network, 100);
+            named(&network).iter().any(|verdict| verdict.0 == liar)
+        });
+        books.load(&network, 100);
+        books.check(&network);
+        network.kill(&[liar]);
+        network.restart();
+    }
+    network.kill(&[2]);
+    books.load(&network, 100);
+    books.check(&network);
+    network.restart();
+    assert_eq!(Vec::from_iter(named(&network).into_iter().map(|verdict| verdict.0)), [0, 1]);
+}
+
+#[test]
+fn what_a_forgetful_member_signed_for_with_only_t_plus_one_others_is_rescued() {
+    let (network, mut books) = (Cooperative::up(FOUR), Books::default());
+    network.corrupt(1, "forgetful");
+    network.kill(&[2]);
+    books.load(&network, 200);
+    network.restart();
+    books.check(&network);
+    await_full_strength(&network);
+}

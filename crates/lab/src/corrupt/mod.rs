@@ -1,0 +1,122 @@
+//! Liars on a real network. Each is the real node, run by this program with a [`Tap`](ledgerline_node::Tap) on it.
+
+mod gateway;
+mod holdings;
+mod home;
+mod rogue;
+mod twin;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::ValueEnum;
+use clap::builder::PossibleValue;
+use ledgerline_cli::{Home, local};
+use ledgerline_committee::PublicKey;
+use ledgerline_node::Folder;
+use serde::{Deserialize, Serialize};
+
+use self::rogue::Rogue;
+use crate::liar::Attack;
+
+/// The file in a node's folder that tells this program how to lie. `ledgerline` never reads it.
+const ORDERS: &str = "lab-orders.json";
+
+/// A way for a node to misbehave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// In its committee's attempts.
+    Member(Attack),
+    /// In the rest of what a node does.
+    Node(Vice),
+}
+
+/// A way to misbehave that the simulator knows nothing of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+pub enum Vice {
+    /// Signs for shares, loses them, and never says so.
+    Forgetful,
+    /// Is forgetful, and also claims whatever others hold, and signs whatever they sign.
+    Braggart,
+    /// Sends everything late, by --delay.
+    Dawdler,
+    /// Serves forged blocks, snapshots and records, and tells drivers that their uploads are saved or invalid.
+    Forger,
+    /// Says that the log has not moved since it started, and passes on nobody's entries.
+    StaleGateway,
+    /// In a job's home, votes for and posts a wrong outcome, and orders false and needless rounds.
+    FalseHome,
+    /// Runs twice, with two disks and addresses and one identity.
+    Twin,
+}
+
+impl ValueEnum for Kind {
+    fn value_variants<'a>() -> &'a [Self] {
+        static ALL: std::sync::LazyLock<Vec<Kind>> = std::sync::LazyLock::new(|| {
+            let attacks = Attack::value_variants().iter().copied().map(Kind::Member);
+            attacks.chain(Vice::value_variants().iter().copied().map(Kind::Node)).collect()
+        });
+        &ALL
+    }
+
+    fn to_possible_value(&self) -> Option<PossibleValue> {
+        match self {
+            Self::Member(attack) => attack.to_possible_value(),
+            Self::Node(vice) => vice.to_possible_value(),
+        }
+    }
+}
+
+/// What to do to which node.
+#[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
+pub struct Orders {
+    /// The network's folder
+    dir: PathBuf,
+    /// The node, as `ledgerline local nodes` numbers them
+    index: usize,
+    /// How it lies
+    kind: Kind,
+    /// Take one chance to lie in this many. A lie changes one value, however long the vector
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    one_in: u64,
+    /// The indices of fellow liars, whom it spares and favours
+    #[arg(long, value_delimiter = ',', value_name = "INDEX,...")]
+    with: Vec<usize>,
+    /// How late a dawdler is. Members complain after a second
+    #[arg(long, default_value = "900ms", value_parser = humantime::parse_duration)]
+    delay: Duration,
+}
+
+impl Orders {
+    /// Stops the node if it runs, and starts it again as a liar. It stays one until it is killed.
+    pub async fn carry_out(mut self) -> anyhow::Result<()> {
+        self.dir = std::path::absolute(&self.dir)?;
+        let (home, folder) = (Home::open(&self.dir)?, self.folder(self.index)?);
+        self.accomplices()?;
+        std::fs::write(folder.path().join(ORDERS), serde_json::to_vec(&self)?)?;
+        local::stop(std::slice::from_ref(&folder)).await;
+        local::restart(&std::env::current_exe()?, &home, &[self.index]).await.map(drop)
+    }
+
+    /// Runs the node of a folder under the orders that were left there.
+    pub async fn obey(folder: Folder) -> anyhow::Result<()> {
+        let orders = std::fs::read(folder.path().join(ORDERS)).context("start liars with `corrupt`")?;
+        let orders: Self = serde_json::from_slice(&orders)?;
+        if orders.kind == Kind::Node(Vice::Twin) {
+            tokio::spawn(twin::run(folder.clone()));
+        }
+        match ledgerline_node::run_tapped(folder, Rogue::new(orders.accomplices()?, orders)).await? {}
+    }
+
+    /// The liars, this one among them.
+    fn accomplices(&self) -> anyhow::Result<Vec<PublicKey>> {
+        self.with.iter().chain([&self.index]).map(|&index| Ok(self.folder(index)?.id()?)).collect()
+    }
+
+    fn folder(&self, index: usize) -> anyhow::Result<Folder> {
+        let missing =
+            || ledgerline_cli::Failure::BadInput(format!("there is no node {index} in {}", self.dir.display()));
+        Ok(local::folders(&self.dir)?.into_iter().nth(index).ok_or_else(missing)?)
+    }
+}

@@ -1,0 +1,165 @@
+//! The tap that makes a node lie.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_client::lock;
+use ledgerline_client::wire::{self, Message, Request};
+use ledgerline_committee::message::{self, Envelope};
+use ledgerline_committee::{Conduct, Honest, Keys, Place, PublicKey, Signature, Task};
+use ledgerline_ledger::Entry;
+use ledgerline_net::BoxFuture;
+use ledgerline_node::{Node, Tap};
+use ledgerline_sharing::{Digest, Seed};
+use tokio::time::sleep;
+
+use super::gateway::Gateway;
+use super::holdings::{self, Bragging};
+use super::{Kind, Orders, Vice, home};
+use crate::liar::{Liar, LyingTap};
+use crate::sim;
+
+/// How many of its latest places in tasks a liar remembers. In older ones it is honest.
+const PLACES: usize = 4096;
+
+type Address = (Digest, Place);
+type Meddling = (Arc<Task>, Mutex<Box<dyn sim::Tap + Send>>);
+
+pub struct Rogue {
+    orders: Orders,
+    accomplices: Vec<PublicKey>,
+    liar: Option<Arc<Liar>>,
+    node: OnceLock<Arc<Node>>,
+    places: Mutex<(HashMap<Address, Arc<Meddling>>, VecDeque<Address>)>,
+    gateway: Gateway,
+}
+
+impl Rogue {
+    pub fn new(accomplices: Vec<PublicKey>, orders: Orders) -> Arc<Self> {
+        let liar = match orders.kind {
+            Kind::Member(attack) => Some(Liar::new(attack, orders.one_in, Seed::fresh())),
+            Kind::Node(_) => None,
+        };
+        let (node, places, gateway) = Default::default();
+        Arc::new(Self { orders, accomplices, liar, node, places, gateway })
+    }
+
+    fn is(&self, vice: Vice) -> bool {
+        self.orders.kind == Kind::Node(vice)
+    }
+
+    fn forgets(&self) -> bool {
+        self.is(Vice::Forgetful) || self.is(Vice::Braggart)
+    }
+
+    fn node(&self) -> &Arc<Node> {
+        self.node.get().expect("a node does nothing before it has started")
+    }
+
+    /// Sends past the tap.
+    fn send(&self, to: &PublicKey, message: &Message, delay: Duration) {
+        let (node, bytes) = (self.node().clone(), wire::encode(message));
+        let Some(peer) = node.follower().peer(to) else { return };
+        match delay {
+            Duration::ZERO => node.follower().endpoint().send(peer, bytes),
+            _ => drop(tokio::spawn(async move {
+                sleep(delay).await;
+                node.follower().endpoint().send(peer, bytes);
+            })),
+        }
+    }
+
+    /// Sends whatever the meddler at a place comes up with. Returns whether there is one.
+    fn meddle(&self, at: Address, act: impl FnOnce(&mut dyn sim::Tap) -> Vec<Envelope>) -> bool {
+        let Some(meddling) = lock(&self.places).0.get(&at).cloned() else { return false };
+        let (task, meddler) = &*meddling;
+        let envelopes = act(&mut **lock(meddler));
+        for envelope in envelopes {
+            if let Some(member) = task.member(envelope.to) {
+                self.send(&member.id, &Message::Task(envelope), Duration::ZERO);
+            }
+        }
+        true
+    }
+}
+
+impl Tap for Rogue {
+    fn conduct(&self) -> Arc<dyn Conduct> {
+        self.liar.clone().map_or(Arc::new(Honest), |liar| liar)
+    }
+
+    fn started(&self, node: &Arc<Node>) {
+        _ = self.node.set(node.clone());
+        if self.forgets() {
+            let data = node.folder().data();
+            std::thread::spawn(move || holdings::keep_losing(&data));
+        }
+    }
+
+    fn joined(&self, task: &Arc<Task>, place: Place, keys: &Arc<Keys>) {
+        let is_accomplice = |&place: &Place| task.member(place).is_some_and(|it| self.accomplices.contains(&it.id));
+        let accomplices = (0..task.places()).filter(is_accomplice).collect();
+        let meddler: Box<dyn sim::Tap + Send> = match &self.liar {
+            Some(liar) => Box::new(LyingTap::new(liar.clone(), task.clone(), place, keys.clone(), accomplices)),
+            None if self.is(Vice::Braggart) => Box::new(Bragging::new(task.clone())),
+            None => return,
+        };
+        let (address, (places, order)) = ((task.id(), place), &mut *lock(&self.places));
+        if places.insert(address, Arc::new((task.clone(), meddler.into()))).is_none() {
+            order.push_front(address);
+        }
+        order.drain(PLACES.min(order.len())..).for_each(|old| drop(places.remove(&old)));
+    }
+
+    fn lets_out(&self, to: &PublicKey, message: &Message) -> bool {
+        match message {
+            Message::Task(Envelope { message: message::Message::Verdict(_), .. }) => {}
+            _ if self.is(Vice::Dawdler) => self.send(to, message, self.orders.delay),
+            Message::Task(envelope) => {
+                return !self.meddle((envelope.task, envelope.from), |meddler| meddler.outgoing(envelope.clone()));
+            }
+            Message::Vote(_) | Message::Order(_) if self.is(Vice::FalseHome) => {
+                home::falsify(self.node(), message).iter().for_each(|lie| self.send(to, lie, Duration::ZERO));
+            }
+            _ => return true,
+        }
+        false
+    }
+
+    fn lets_in(&self, from: &PublicKey, message: &Message) -> bool {
+        match message {
+            Message::Task(envelope) => _ = self.meddle((envelope.task, envelope.to), |it| it.incoming(envelope)),
+            Message::Signed(signed) if self.is(Vice::Braggart) && !self.accomplices.contains(from) => {
+                let signature = self.node().keys().signing.sign(&signed.batch);
+                self.send(from, &Message::Signed(wire::BatchSignature { signature, ..*signed }), Duration::ZERO);
+            }
+            Message::Post(_) => return !self.is(Vice::StaleGateway),
+            _ => {}
+        }
+        true
+    }
+
+    /// No liar helps to name anybody.
+    fn lets_post(&self, entry: &Entry) -> bool {
+        match entry {
+            Entry::Verdict(_) => false,
+            Entry::Holding(claim) => !(self.forgets() && claim.signer == self.node().id()),
+            Entry::Outcome(_) => !self.is(Vice::FalseHome),
+            _ => true,
+        }
+    }
+
+    fn reply(self: Arc<Self>, request: Bytes, reply: BoxFuture<'static, Bytes>) -> BoxFuture<'static, Bytes> {
+        Box::pin(async move {
+            match borsh::from_slice(&request) {
+                Ok(Request::Judge(_)) => wire::encode(&None::<Signature>),
+                Ok(request) if self.is(Vice::Forger) => self.gateway.forge(request, reply.await),
+                Ok(Request::Follow(follow)) if self.is(Vice::StaleGateway) => self.gateway.freeze(follow, reply.await),
+                _ if self.is(Vice::Dawdler) => tokio::join!(reply, sleep(self.orders.delay)).0,
+                _ => reply.await,
+            }
+        })
+    }
+}

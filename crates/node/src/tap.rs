@@ -1,0 +1,50 @@
+//! The seam through which the lab watches a node, or makes a liar of it. Volunteers run [`Untapped`].
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ledgerline_client::wire::Message;
+use ledgerline_committee::{Conduct, Honest, Keys, Place, PublicKey, Task};
+use ledgerline_ledger::Entry;
+use ledgerline_net::BoxFuture;
+
+use crate::Node;
+
+/// Sits between a node and the others. Every method changes nothing by default.
+pub trait Tap: Send + Sync {
+    /// How the node's workers behave.
+    fn conduct(&self) -> Arc<dyn Conduct> {
+        Arc::new(Honest)
+    }
+
+    /// The node is about to listen.
+    fn started(&self, _node: &Arc<Node>) {}
+
+    /// The node is taking up a place in a task.
+    fn joined(&self, _task: &Arc<Task>, _place: Place, _keys: &Arc<Keys>) {}
+
+    /// Whether a message is sent.
+    fn lets_out(&self, _to: &PublicKey, _message: &Message) -> bool {
+        true
+    }
+
+    /// Whether a message is heard.
+    fn lets_in(&self, _from: &PublicKey, _message: &Message) -> bool {
+        true
+    }
+
+    /// Whether an entry is sent towards the log.
+    fn lets_post(&self, _entry: &Entry) -> bool {
+        true
+    }
+
+    /// What a caller gets, given its encoded request and the node's reply, which is worked out only if it is awaited.
+    fn reply(self: Arc<Self>, _request: Bytes, reply: BoxFuture<'static, Bytes>) -> BoxFuture<'static, Bytes> {
+        reply
+    }
+}
+
+/// Leaves a node alone.
+pub struct Untapped;
+
+impl Tap for Untapped {}
