@@ -29,6 +29,7 @@ def parse():
     soak = commands.add_parser("soak", parents=[run], help="contributions and questions while nodes fail")
     soak.add_argument("--rounds", type=int, default=3, help="how many times each fault strikes (default: 3)")
     soak.add_argument("--faults", nargs="+", choices=faults.MENU, metavar="FAULT", help=", ".join(faults.MENU))
+    soak.add_argument("--liars", action="store_true", help="add every corrupt-KIND; needs ledgerline-lab beside it")
     commands.add_parser("audit", help="check a record that was kept").add_argument("record", type=Path)
     return parser.parse_args()
 
@@ -50,7 +51,7 @@ def main():
     if options.command == "answers":
         runs.answers(options.binary, folder, settings, options.seed, options.questions, options.quantiles)
     else:
-        menu = options.faults or faults.menu(settings)
+        menu = (options.faults or faults.menu(settings)) + faults.LIARS * options.liars
         runs.soak(options.binary, folder, settings, options.seed, options.rounds, menu, options.quantiles)
     held = judge(folder / runs.RECORD)
     if held and not options.keep:

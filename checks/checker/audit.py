@@ -161,6 +161,14 @@ class Audit:
                 promise = "durability" if question == questions.CENSUS else "exactness"
                 self.violate(promise, job["at"], f"{question.arguments()} at version {version}: {wrong}")
 
+    def check_verdicts(self):
+        lies = {(node, it) for liars in self.entries["liars"] for node in liars["nodes"] for it in liars["offences"]}
+        for entry in self.entries["verdicts"]:
+            for verdict in entry["found"]:
+                self.report.counts[f"verdicts: {verdict['offence']}"] += 1
+                if (verdict["node"], verdict["offence"]) not in lies:
+                    self.violate("innocence", entry["at"], f"verdicts: {verdict}")
+
     def check_observations(self):
         self.report.counts.update(f"faults: {fault['name']}" for fault in self.entries["fault"])
         self.report.counts.update({"bytes searched": sum(entry["searched"] for entry in self.entries["leak"])})
@@ -169,7 +177,8 @@ class Audit:
             self.report.counts.update({"partitions": len(handoffs), "handoffs": sum(handoffs)})
             if self.entries["charter"][0]["epoch"] and min(handoffs) == 0:
                 self.violate("handoffs", status["at"], "epochs turned, and a partition was never handed over")
-        promises = {"holders": "holders", "verdicts": "innocence", "crash": "commands", "leak": "secrecy"}
+        self.check_verdicts()
+        promises = {"holders": "holders", "impunity": "naming", "crash": "commands", "leak": "secrecy"}
         for kind, promise in promises.items():
             for entry in self.entries[kind]:
                 for finding in entry["found"]:

@@ -5,6 +5,7 @@ To add one, write a function of a `Stage` and mark it `@fault`. Stay within what
 
 import shutil
 from contextlib import contextmanager
+from functools import partial
 
 from . import disks, questions
 from .clients import WAIT
@@ -14,6 +15,19 @@ NEEDS_EPOCHS = {"replace"}
 NEEDS_ROOT = {"fill-t-disks", "fill-too-many-disks"}
 # The system does not yet survive this one, so `make check` gives it a run of its own. See docs/reliability.md.
 KNOWN_TO_FAIL = {"rot-council"}
+# For each kind of `ledgerline-lab corrupt`, what the log may name it for. It must be named for one of those, if any.
+OFFENCES = {
+    "wrong-product": ["wrong-product"],
+    "wrong-proof": ["wrong-product"],
+    "wrong-transfer": ["wrong-transfer"],
+    "wrong-opening": ["wrong-opening"],
+    "bad-parcel": ["bad-parcel"],
+    "two-faced": ["two-faced", "wrong-opening"],
+    "false-accuser": ["false-complaint"],
+    **dict.fromkeys(["forgetful", "braggart", "staller", "dawdler", "mute", "tyrant", "babbler", "loaded-dice"], []),
+    **dict.fromkeys(["grudging", "withholder", "garbler", "forger", "stale-gateway", "false-home", "twin"], []),
+}
+LIARS = [f"corrupt-{kind}" for kind in OFFENCES]
 
 
 def fault(strike):
@@ -23,7 +37,7 @@ def fault(strike):
 
 def menu(settings):
     """The faults that strike unless others are asked for."""
-    left_out = NEEDS_ROOT | KNOWN_TO_FAIL | (set() if settings.epoch else NEEDS_EPOCHS)
+    left_out = NEEDS_ROOT | KNOWN_TO_FAIL | set(LIARS) | (set() if settings.epoch else NEEDS_EPOCHS)
     return [name for name in MENU if name not in left_out]
 
 
@@ -203,3 +217,25 @@ def replace(stage):
     stage.demand_progress()
     stage.demand_unseated(victims)
     stage.demand_holders()
+
+
+def corrupt(kind, stage):
+    """t of each committee lie, and then come back honest. Nodes that were named before are left out of the work."""
+    named, nodes = stage.named(), stage.network.nodes()
+    unnamed = set.union(*stage.network.seats()[0]) - named
+    liars = stage.tolerable(among=unnamed)
+    stage.record.add("liars", lie=kind, nodes=[nodes[liar]["id"] for liar in liars], offences=OFFENCES[kind])
+    stage.network.corrupt(liars, kind)
+    try:
+        for _ in range(3):
+            stage.demand_progress()
+        if OFFENCES[kind]:
+            stage.demand_named(liars)
+        stage.demand_progress()
+        stage.look_for_crashes()
+    finally:
+        with killed(stage, liars):
+            pass
+
+
+MENU.update({name: partial(corrupt, kind) for name, kind in zip(LIARS, OFFENCES)})

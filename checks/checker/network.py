@@ -125,6 +125,15 @@ class Network:
             self.local("start", *indexes)
         self.down -= indexes
 
+    def corrupt(self, indexes, kind):
+        lab, fellows = self.binary.with_name("ledgerline-lab"), "--with=" + ",".join(map(str, indexes))
+        for index in indexes:
+            done = subprocess.run(
+                [lab, "corrupt", self.home, str(index), kind, fellows], capture_output=True, text=True, timeout=PATIENCE
+            )
+            if done.returncode != 0:
+                raise RuntimeError(f"node {index} was not corrupted: {done.stderr}")
+
     def pause(self, indexes):
         self.down |= indexes
         self.signal(indexes, signal.SIGSTOP)

@@ -92,6 +92,20 @@ class Stage:
             self.record.add("holders", found=[f"nodes {seated()} are gone, and keep their seats"])
             raise Stuck
 
+    def named(self):
+        named = {verdict["node"] for verdict in self.network.lines("verdicts")}
+        return {index for index, node in self.network.nodes().items() if node["id"] in named}
+
+    def demand_named(self, liars):
+        """A liar is caught only when it has work to do, so this keeps making some. One that loses its seat has none."""
+
+        def at_large():
+            return sorted((liars - self.named()) & set.union(*self.network.seats()[0]))
+
+        if not eventually(lambda: not at_large() or self.demand_progress()):
+            self.record.add("impunity", found=[f"nodes {at_large()} lie, and are not named"])
+            raise Stuck
+
     def look_for_crashes(self):
         nodes = self.network.nodes()
         if dead := [index for index, node in nodes.items() if not node["running"] and index not in self.network.down]:

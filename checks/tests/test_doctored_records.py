@@ -150,3 +150,12 @@ def test_an_honest_node_that_is_named(story):
     [verdicts] = (entry for entry in story.entries if entry["kind"] == "verdicts")
     verdicts["found"].append({"node": "00", "offence": "two-faced", "position": 9, "epoch": 1})
     assert story.broken() == {"innocence"}
+
+
+def test_a_liar_that_is_named_for_what_it_did_not_do(story):
+    [verdicts] = (entry for entry in story.entries if entry["kind"] == "verdicts")
+    verdicts["found"].append({"node": "00", "offence": "two-faced", "position": 9, "epoch": 1})
+    story.entries.append(liars := {"kind": "liars", "at": 0, "nodes": ["00"], "offences": ["two-faced"]})
+    assert story.broken() == set()
+    liars["offences"] = ["bad-parcel"]
+    assert story.broken() == {"innocence"}
