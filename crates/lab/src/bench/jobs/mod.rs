@@ -23,6 +23,7 @@ use self::network::{Network, Usage};
 use self::pool::Pool;
 use self::questions::{Asked, Kind};
 pub use self::report::Report;
+use crate::corrupt;
 
 /// How often the drivers who contribute during the jobs send what they have.
 const TRICKLE: Duration = Duration::from_secs(1);
@@ -57,6 +58,9 @@ pub struct Options {
     /// How many drivers contribute in an hour while the jobs run
     #[arg(long, default_value_t = 50_000)]
     contributions: u64,
+    /// After loading, corrupt t members of each committee in this way
+    #[arg(long, value_name = "KIND")]
+    liars: Option<corrupt::Kind>,
     /// Decides the trips and the filters [default: a new one]
     #[arg(long)]
     seed: Option<u32>,
@@ -81,12 +85,15 @@ impl Report {
         let options = Options { seed: Some(seed), ..options.clone() };
         let schema = Schema::new(cities(options.cities), default_platforms())?;
         eprintln!("Starting {} nodes...", options.nodes);
-        let network = Network::up(&options, &schema)?;
+        let mut network = Network::up(&options, &schema)?;
         let idle = network.watch(|| std::thread::sleep(CALM))?.1;
 
         eprintln!("Loading {} trips...", options.rows);
         let mut pool = Pool::default();
         let loading = pool.contribute(&network, synthesize(&schema, options.rows, u64::from(seed) << 32).collect())?;
+        if let Some(kind) = options.liars {
+            network.corrupt(kind)?;
+        }
 
         let over = AtomicBool::new(false);
         let (measured, acknowledged) = std::thread::scope(|scope| {

@@ -7,11 +7,13 @@ use std::process::{Child, Command, Stdio};
 use std::time::Instant;
 
 use anyhow::{Context, ensure};
+use clap::ValueEnum;
 use ledgerline_query::Schema;
 use serde::Serialize;
 use serde_json::Value;
 
 use super::Options;
+use crate::corrupt::Kind;
 
 /// What the nodes used during some stretch of time.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -48,9 +50,28 @@ impl Network {
         let sizes = format!("--nodes {} --committee {} --version-gap 0", options.nodes, options.committee);
         let up = [OsStr::new("local"), "up".as_ref(), home.as_ref(), "--cities".as_ref(), cities.as_ref()];
         network.run(up.into_iter().chain(sizes.split(' ').map(OsStr::new)))?;
-        let nodes = network.run([OsStr::new("local"), "nodes".as_ref(), home.as_ref()])?;
-        network.pids = nodes.iter().filter_map(|node| node["pid"].as_u64()).collect();
+        network.find_nodes()?;
         Ok(network)
+    }
+
+    /// Makes liars of the first t members of each committee.
+    pub fn corrupt(&mut self, kind: Kind) -> anyhow::Result<()> {
+        let (nodes, status) = (self.find_nodes()?, self.run(["status"])?.pop().unwrap_or_default());
+        let kind = kind.to_possible_value().context("every kind has a name")?;
+        for members in status["partitions"].as_array().into_iter().flatten().filter_map(|it| it["members"].as_array()) {
+            for node in nodes.iter().filter(|node| members[..members.len() / 3].contains(&node["id"])) {
+                let mut lab = Command::new(std::env::current_exe()?);
+                lab.arg("corrupt").arg(self.file("network")).arg(node["index"].to_string()).arg(kind.get_name());
+                ensure!(lab.status()?.success(), "node {} was not corrupted", node["index"]);
+            }
+        }
+        self.find_nodes().map(drop)
+    }
+
+    fn find_nodes(&mut self) -> anyhow::Result<Vec<Value>> {
+        let nodes = self.run([OsStr::new("local"), "nodes".as_ref(), self.file("network").as_ref()])?;
+        self.pids = nodes.iter().filter_map(|node| node["pid"].as_u64()).collect();
+        Ok(nodes)
     }
 
     /// A path that is deleted with the network.
