@@ -119,7 +119,7 @@ impl Tasks {
     pub fn turn(&self, committee: &Committee, occasion: &Digest) -> u32 {
         let order = committee.members.iter().cycle().skip(usize::from(occasion.0[0])).take(committee.n());
         let before = order.take_while(|member| member.id != self.node.id());
-        before.filter(|member| self.bench().is_expected(&member.id)).count() as u32
+        before.filter(|member| self.bench().is_reliable(committee, &member.id)).count() as u32
     }
 
     /// Takes up a place in a task, and works until there is a result.

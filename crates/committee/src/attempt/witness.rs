@@ -75,11 +75,15 @@ impl<O: Send> Attempt<O> {
     /// Once the network is timely these are never honest, for an honest member is only ever held up by an earlier debt.
     pub fn holding_up(&self, is_barred: impl Fn(Place) -> bool) -> Vec<Place> {
         let debts: Vec<_> = self.debts().into_iter().filter(|&(_, member, _)| !is_barred(member)).collect();
-        match (debts.first(), self.steps.last()) {
-            (Some(first), _) => debts.iter().filter(|debt| debt.0 == first.0).map(|debt| debt.2).collect(),
-            (None, Some(current)) if self.is_running() => current.missing(),
-            (None, _) => Vec::new(),
+        match debts.first() {
+            Some(first) => debts.iter().filter(|debt| debt.0 == first.0).map(|debt| debt.2).collect(),
+            None => self.awaited(),
         }
+    }
+
+    /// The speakers that this member has not heard in its current step.
+    pub fn awaited(&self) -> Vec<Place> {
+        self.steps.last().filter(|_| self.is_running()).map_or_else(Vec::new, |current| current.missing())
     }
 
     /// Step, member and dealer, earliest first.

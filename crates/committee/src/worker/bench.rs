@@ -5,47 +5,50 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::{Committee, PublicKey};
 
+/// Marks for lateness count quarters of a timeout. Fewer than this many make nobody a laggard.
+const FEWEST_MARKS: u32 = 8;
+/// A member that mends its ways works off its marks in this many attempts at most.
+const MOST_MARKS: u32 = 64;
+
 /// Who has been slow, absent or named. A node keeps one for all its tasks; clones share it.
 #[derive(Clone, Default)]
 pub struct Bench(Arc<Mutex<Opinion>>);
 
 #[derive(Default)]
 struct Opinion {
-    /// The number of each node's latest strike. Crews take those struck longest ago, so nobody is barred for good, and
-    /// once only stallers get strikes, they sink below all the honest.
+    /// The number of each node's latest strike. Crews take those struck longest ago, so nobody is left out for good, and
+    /// once only liars get strikes, they sink below all the honest.
     strikes: BTreeMap<PublicKey, u64>,
-    /// Numbers the strikes and verdicts.
-    count: u64,
-    absent: BTreeSet<PublicKey>,
     /// The number of each node's latest verdict.
     named: BTreeMap<PublicKey, u64>,
-}
-
-impl Opinion {
-    fn next(&mut self) -> u64 {
-        self.count += 1;
-        self.count
-    }
-}
-
-/// Whether a member has one of the t highest marks in its committee.
-fn is_among_latest(marks: &BTreeMap<PublicKey, u64>, committee: &Committee, node: &PublicKey) -> bool {
-    let later = |mark| committee.members.iter().filter(|member| marks.get(&member.id) > Some(mark)).count();
-    marks.get(node).is_some_and(|mark| later(mark) < committee.t())
+    /// Numbers the strikes and verdicts.
+    count: u64,
+    /// How long each node has kept this one waiting, in anybody's attempts. A lying conductor can make the honest look late,
+    /// so marks never outweigh a strike.
+    marks: BTreeMap<PublicKey, u32>,
+    absent: BTreeSet<PublicKey>,
 }
 
 impl Bench {
-    /// Notes a checked verdict on a node. Returns whether it is the first.
+    /// Notes a checked verdict on a node, which is also a strike. Returns whether it is the first.
     pub fn name(&self, node: PublicKey) -> bool {
-        let mut opinion = self.opinion();
-        let number = opinion.next();
-        opinion.named.insert(node, number).is_none()
+        let number = self.strike(node);
+        self.opinion().named.insert(node, number).is_none()
     }
 
-    /// Whether a member is left out while the others suffice: it is among the last t of its committee to be named. If more
-    /// have been, the committee can go on only if the earlier ones have been mended.
+    /// Whether a member may not conduct: it is among the last t of its committee to be named. If more have been, the
+    /// committee can go on only if the earlier ones have been mended.
     pub fn is_barred(&self, committee: &Committee, node: &PublicKey) -> bool {
-        is_among_latest(&self.opinion().named, committee, node)
+        let named = &self.opinion().named;
+        let later = |number| committee.members.iter().filter(|member| named.get(&member.id) > Some(number)).count();
+        named.get(node).is_some_and(|number| later(number) < committee.t())
+    }
+
+    /// Whether a member has been far later than most of its committee, as at most t can have been.
+    pub fn is_laggard(&self, committee: &Committee, node: &PublicKey) -> bool {
+        let marks = &self.opinion().marks;
+        let comparable = |own| committee.members.iter().filter(|it| marks.get(&it.id) >= Some(&(own / 2))).count();
+        marks.get(node).is_some_and(|&own| own >= FEWEST_MARKS && comparable(own) <= committee.t())
     }
 
     /// Stops waiting for a node until it is heard from.
@@ -58,29 +61,34 @@ impl Bench {
         self.opinion().absent.remove(node);
     }
 
-    /// Whether a node is worth waiting for.
+    /// Whether a node is worth waiting for at all.
     pub fn is_expected(&self, node: &PublicKey) -> bool {
-        let opinion = self.opinion();
-        !opinion.absent.contains(node) && !opinion.named.contains_key(node)
+        !self.opinion().absent.contains(node)
     }
 
-    pub(super) fn is_absent(&self, node: &PublicKey) -> bool {
-        self.opinion().absent.contains(node)
+    /// Whether a member can be left to act in its turn.
+    pub fn is_reliable(&self, committee: &Committee, node: &PublicKey) -> bool {
+        self.is_expected(node) && !self.is_barred(committee, node) && !self.is_laggard(committee, node)
     }
 
-    /// Zero for a node that was never named; higher is more recent.
-    pub(super) fn latest_verdict(&self, node: &PublicKey) -> u64 {
-        self.opinion().named.get(node).copied().unwrap_or(0)
+    pub(super) fn strike(&self, node: PublicKey) -> u64 {
+        let opinion = &mut *self.opinion();
+        opinion.count += 1;
+        opinion.strikes.insert(node, opinion.count);
+        opinion.count
     }
 
-    pub(super) fn strike(&self, node: PublicKey) {
-        let mut opinion = self.opinion();
-        let number = opinion.next();
-        opinion.strikes.insert(node, number);
+    /// Adds marks for lateness, or takes some away.
+    pub(super) fn mark(&self, node: PublicKey, change: i32) {
+        let marks = &mut self.opinion().marks;
+        let own = marks.entry(node).or_default();
+        *own = own.saturating_add_signed(change).min(MOST_MARKS);
     }
 
     pub(super) fn forgive(&self, node: &PublicKey) {
-        self.opinion().strikes.remove(node);
+        let mut opinion = self.opinion();
+        opinion.strikes.remove(node);
+        opinion.marks.remove(node);
     }
 
     /// Zero for a node in good standing; higher is worse.

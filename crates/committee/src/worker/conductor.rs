@@ -4,13 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::doubts::Doubts;
+use super::standing::MARKS;
 use super::{Event, Worker, patience};
 use crate::message::Message;
 use crate::task::MOST_INPUTS;
 use crate::{Halt, Input, Place, Plan, Program, PublicKey, Ticket};
-
-/// After a roll call of this many timeouts, barred members make up the number.
-const LAST_RESORT: u32 = 2;
 
 pub(super) struct Conducting {
     state: State,
@@ -105,8 +103,7 @@ impl<P: Program> Worker<P> {
         }
         let n = self.task.committee.n();
         let first = usize::from(u16::from_le_bytes([self.id.0[0], self.id.0[1]]));
-        let expected = |&seat: &Place| seat == self.me || self.is_expected(seat);
-        (first..first + n).map(|seat| seat % n).filter(expected).collect()
+        (first..first + n).map(|seat| seat % n).filter(|&seat| self.is_reliable(seat)).collect()
     }
 
     /// Moves the conducting on. Returns its next deadline.
@@ -130,18 +127,20 @@ impl<P: Program> Worker<P> {
     }
 
     fn call_roll(&mut self, now: Duration) -> Option<Duration> {
-        let (timeout, quorate) = (patience(self.host.timeout, self.conducting.serial), self.answered(now).is_some());
+        let (timeout, quorate) = (patience(self.host.timeout, self.conducting.serial), self.answered().is_some());
+        let State::Calling(RollCall { present, .. }) = &self.conducting.state else { return None };
+        let unheard: Vec<_> = (0..self.task.places()).filter(|place| !present.contains_key(place)).collect();
+        let wait = unheard.iter().map(|&place| self.grace(place, timeout)).max().unwrap_or_default();
         let State::Calling(call) = &mut self.conducting.state else { return None };
-        let grace = quorate.then(|| *call.quorate.get_or_insert(now) + timeout / 2);
+        let quorate = quorate.then(|| *call.quorate.get_or_insert(now));
         let recall = now >= call.again;
         if recall {
             call.again = now + (now - call.began).clamp(timeout, timeout * 4);
         }
-        let next = grace.filter(|&grace| now < grace).map_or(call.again, |grace| grace.min(call.again));
-        let unheard: Vec<_> = (0..self.task.places()).filter(|place| !call.present.contains_key(place)).collect();
-        let overdue = grace.is_some_and(|grace| now >= grace);
-        let awaited = unheard.iter().any(|&place| self.is_expected(place));
-        if (overdue || !awaited) && self.send_plan(now, &unheard, overdue && recall) {
+        let closes = quorate.map(|since| since + wait);
+        let next = closes.filter(|&closes| now < closes).map_or(call.again, |closes| closes.min(call.again));
+        let overdue = quorate.is_some_and(|since| now >= since + timeout / 2);
+        if closes.is_some_and(|closes| now >= closes) && self.send_plan(&unheard, overdue && recall) {
             return None;
         }
         if recall {
@@ -150,6 +149,15 @@ impl<P: Program> Worker<P> {
             (0..self.task.places()).for_each(|place| self.send(place, Message::Call { serial }));
         }
         Some(next)
+    }
+
+    /// How long a member is waited for once enough others have answered.
+    fn grace(&self, place: Place, timeout: Duration) -> Duration {
+        match (self.is_reliable(place), self.host.bench.is_expected(&self.node(place))) {
+            (true, _) => timeout / 2,
+            (false, true) => timeout / 64,
+            (false, false) => Duration::ZERO,
+        }
     }
 
     pub(super) fn count_present(&mut self, from: Place, serial: u32, ticket: Ticket, holdings: Vec<Input>) {
@@ -162,35 +170,24 @@ impl<P: Program> Worker<P> {
     }
 
     /// Those who have answered, most trusted first, if they are enough: who should hold the inputs, and the others.
-    ///
-    /// A named node may have been mended since, and a lie costs only an attempt. So rather than wait for ever, the conductor
-    /// takes as few of the barred as will do, those named longest ago first.
-    fn answered(&self, now: Duration) -> Option<(Vec<Place>, Vec<Place>)> {
-        let State::Calling(RollCall { present, began, .. }) = &self.conducting.state else { return None };
+    fn answered(&self) -> Option<(Vec<Place>, Vec<Place>)> {
+        let State::Calling(RollCall { present, .. }) = &self.conducting.state else { return None };
         let (task, bench) = (&self.task, &self.host.bench);
         let mut order: Vec<_> = present.keys().copied().collect();
         order.sort_by_cached_key(|&place| {
-            let (node, barred) = (self.node(place), self.is_barred(place));
-            let verdict = if barred { bench.latest_verdict(&node) } else { 0 };
-            (verdict, place != self.me, bench.latest_strike(&node), self.rotated(place))
+            (place != self.me, bench.latest_strike(&self.node(place)), self.is_laggard(place), self.rotated(place))
         });
         let is_source = |place: &Place| task.computes(*place) == task.senders.is_none();
-        let (mut sources, mut receivers): (Vec<_>, Vec<_>) = order.into_iter().partition(is_source);
-        let (fewest, pressed) =
-            (self.program.fewest_holders(task.source()), now >= *began + self.host.timeout * LAST_RESORT);
-        for (places, needed) in [(&mut sources, fewest), (&mut receivers, task.committee.quorum())] {
-            let trusted = places.iter().filter(|&&place| !self.is_barred(place)).count();
-            places.truncate(if pressed { trusted.max(needed) } else { trusted });
-        }
+        let (sources, receivers): (Vec<_>, Vec<_>) = order.into_iter().partition(is_source);
         let enough = present.contains_key(&self.me)
-            && sources.len() >= fewest
+            && sources.len() >= self.program.fewest_holders(task.source())
             && (task.senders.is_none() || receivers.len() >= task.committee.quorum());
         enough.then_some((sources, receivers))
     }
 
     /// Starts an attempt with those present, if they suffice. If only inputs are lacking, and `overdue`, says so.
-    fn send_plan(&mut self, now: Duration, unheard: &[Place], overdue: bool) -> bool {
-        let Some((sources, mut roll)) = self.answered(now) else { return false };
+    fn send_plan(&mut self, unheard: &[Place], overdue: bool) -> bool {
+        let Some((sources, mut roll)) = self.answered() else { return false };
         let State::Calling(RollCall { present, .. }) = &self.conducting.state else { return false };
         let (task, bench, places) = (&self.task, &self.host.bench, self.task.places());
         let fewest = self.program.fewest_holders(task.source());
@@ -208,8 +205,9 @@ impl<P: Program> Worker<P> {
         };
         if task.senders.is_some() {
             // Every sender in a plan is waited for, so the benched come in only to make up the number.
-            let in_good_standing = holders.iter().filter(|&&place| bench.latest_strike(&self.node(place)) == 0).count();
-            holders.truncate(in_good_standing.max(fewest));
+            let in_good_standing =
+                |&&place: &&Place| bench.latest_strike(&self.node(place)) == 0 && !self.is_laggard(place);
+            holders.truncate(holders.iter().filter(in_good_standing).count().max(fewest));
         }
         roll.extend(holders);
         self.conducting.partly_held = some_lacked.then(|| inputs.clone());
@@ -222,7 +220,12 @@ impl<P: Program> Worker<P> {
 
         let roll = roll.into_iter().map(|place| (place, present[&place].0)).collect();
         let plan = Plan { conductor: self.me, serial: self.conducting.serial, roll, inputs };
-        unheard.iter().for_each(|&place| self.host.bench.miss(self.node(place)));
+        for &place in unheard {
+            if self.is_reliable(place) {
+                bench.mark(self.node(place), MARKS as i32 / 2);
+            }
+            bench.miss(self.node(place));
+        }
         self.conducting.serial = self.conducting.serial.saturating_add(1);
         self.conducting.state = State::Running;
         plan.everybody().for_each(|place| self.send(place, Message::Plan(plan.clone())));
@@ -246,13 +249,10 @@ impl<P: Program> Worker<P> {
                 .for_each(|sender| self.host.bench.forgive(&self.node(sender)));
             self.events.push_back(Event::Inconclusive);
         }
-        let pause =
-            if why == Halt::Spoilt { Duration::ZERO } else { self.host.timeout * self.conducting.serial.min(64) };
+        // Once every liar has spoilt an attempt, the crew has one only for want of others, and hurrying will not help.
+        let excused = if why == Halt::Spoilt { self.allowance() } else { 0 };
+        let pause = self.host.timeout * self.conducting.serial.saturating_sub(excused).min(64);
         self.conducting.state = State::Waiting { pause: Some(pause), since: None };
-    }
-
-    fn is_expected(&self, place: Place) -> bool {
-        !self.host.bench.is_absent(&self.node(place)) && !self.is_barred(place)
     }
 
     /// Orders equals. It differs by task, which spreads the dealing over all the members and senders.

@@ -8,6 +8,7 @@ mod bench;
 mod conductor;
 mod doubts;
 mod loss;
+mod standing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -20,7 +21,7 @@ pub use self::bench::Bench;
 use self::conductor::Conducting;
 use crate::attempt::{Attempt, Setting};
 use crate::message::{Envelope, Message};
-use crate::{Conduct, Halt, Keys, Place, Plan, Program, PublicKey, Task, Ticket, Verdict};
+use crate::{Conduct, Evidence, Halt, Keys, Place, Plan, Program, PublicKey, Task, Ticket, Verdict};
 
 /// What a node lends to each of its workers.
 #[derive(Clone)]
@@ -71,6 +72,8 @@ struct Run<O> {
     since: Option<Duration>,
     /// How many timeouts have passed since then.
     waited: u32,
+    /// How often those that it waits for have been marked since then.
+    marked: u32,
     /// When this member joined, or last told the conductor that it is getting somewhere.
     reported: Option<Duration>,
     /// Those whose links have broken since it began.
@@ -144,6 +147,7 @@ impl<P: Program> Worker<P> {
             self.report(conductor, now);
             self.cut_losses(conductor);
             next = next.min(self.watch(conductor, now, start).unwrap_or(next));
+            next = next.min(self.mark_late(conductor, now).unwrap_or(next));
         }
         next = next.min(self.conduct(now).unwrap_or(next));
         // What this member says to itself waits until here, so that the host can first send what it says to others.
@@ -231,10 +235,7 @@ impl<P: Program> Worker<P> {
     }
 
     fn answer_call(&mut self, conductor: Place, serial: u32) {
-        let may_conduct = self.task.computes(conductor)
-            && self.program.sole_conductor().is_none_or(|sole| sole == conductor)
-            && !self.is_barred(conductor);
-        if self.resting || !may_conduct || self.is_deferring(conductor) {
+        if self.resting || !self.may_conduct(conductor) || self.is_deferring(conductor) {
             return;
         }
         let following = self.following.entry(conductor).or_insert(Following { ticket: None, joined: 0, run: None });
@@ -246,9 +247,9 @@ impl<P: Program> Worker<P> {
     /// Whether an attempt of somebody other than `conductor` is getting somewhere. Only a conductor's first few attempts
     /// are deferred to, or a liar could keep the task to itself.
     fn is_deferring(&self, conductor: Place) -> bool {
-        self.following.iter().filter(|(other, _)| **other != conductor).any(|(_, following)| {
+        self.following.iter().filter(|(other, _)| **other != conductor).any(|(&other, following)| {
             let alive = following.run.as_ref().is_some_and(|run| run.is_alive());
-            alive && following.joined <= self.allowance()
+            alive && following.joined <= self.allowance() && !self.is_laggard(other)
         })
     }
 
@@ -272,7 +273,8 @@ impl<P: Program> Worker<P> {
             Setting { id: plan.attempt(&self.task), task: self.task.clone(), plan, me: self.me, keys, conduct };
         let attempt = Attempt::start(setting, self.program.clone(), self.coins.seed());
         following.joined = following.joined.saturating_add(1);
-        following.run = Some(Run { attempt, timeout, since: None, waited: 0, reported: None, lost: Vec::new() });
+        following.run =
+            Some(Run { attempt, timeout, since: None, waited: 0, marked: 0, reported: None, lost: Vec::new() });
         self.follow_up(conductor);
     }
 
@@ -287,12 +289,15 @@ impl<P: Program> Worker<P> {
         }
         let (effects, setting) = (std::mem::take(&mut attempt.effects), attempt.setting.clone());
         if effects.progress {
-            (run.since, run.waited) = (None, 0);
+            (run.since, run.waited, run.marked) = (None, 0, 0);
         }
         effects.sends.into_iter().for_each(|(to, message)| self.send(to, message));
         for verdict in effects.verdicts {
-            // Everybody is told each time, for a conductor that never hears of a liar would go on choosing it.
-            for place in setting.plan.everybody().filter(|&place| place != setting.me) {
+            // Everybody is told each time, for a conductor that never hears of a liar would go on choosing it. But a known
+            // liar's wrong share stops nobody.
+            let is_news =
+                !matches!(verdict.evidence, Evidence::WrongOpening { .. }) || !self.is_barred(verdict.culprit);
+            for place in setting.plan.everybody().filter(|&place| is_news && place != setting.me) {
                 self.send(place, Message::Verdict(Box::new(verdict.clone())));
             }
             self.learn(self.me, verdict);
@@ -304,6 +309,7 @@ impl<P: Program> Worker<P> {
                 } else {
                     self.conducting.make_do(conductor)
                 }
+                self.credit(&setting.plan);
                 self.events.push_back(Event::Done { name, output });
             }
             Some(Err(why)) if conductor == self.me => self.own_attempt_failed(why),
@@ -316,7 +322,7 @@ impl<P: Program> Worker<P> {
         let (conductor, spoils) = (verdict.plan.conductor, verdict.evidence.spoils_attempt());
         let is_spoilt = |run: &Run<_>| spoils && run.attempt.is_running() && run.attempt.setting.plan == verdict.plan;
         let run = self.following.get(&conductor).and_then(|following| following.run.as_ref());
-        let matters = run.is_some_and(is_spoilt) || !is_barred(&self.host.bench, &self.task, verdict.culprit);
+        let matters = from == self.me || run.is_some_and(is_spoilt) || !self.is_barred(verdict.culprit);
         if !matters || self.slanderers.contains(&from) {
             return;
         }
@@ -351,10 +357,11 @@ impl<P: Program> Worker<P> {
 
     /// Keeps one attempt's clock. Returns its next deadline.
     fn watch(&mut self, conductor: Place, now: Duration, start: Duration) -> Option<Duration> {
-        let (allowance, task, bench) = (self.allowance(), &self.task, &self.host.bench);
+        let (allowance, is_awaited) = (self.allowance(), conductor != self.me && !self.is_laggard(conductor));
+        let (task, bench) = (&self.task, &self.host.bench);
         let following = self.following.get_mut(&conductor)?;
         let run = following.run.as_mut()?;
-        if run.since.is_none() && following.joined <= allowance && conductor != self.me && !run.is_orphaned() {
+        if run.since.is_none() && following.joined <= allowance && is_awaited && !run.is_orphaned() {
             self.conducting.hold_back(start + run.timeout * (STALL + 1));
         }
         let due = *run.since.get_or_insert(start) + run.timeout * (run.waited + 1);
@@ -375,19 +382,13 @@ impl<P: Program> Worker<P> {
             run.attempt.grumble();
         } else if conductor == self.me {
             // Only a member's own attempts teach it whom to bench: another conductor can make anybody look slow.
-            let slow = run.attempt.holding_up(|place| is_barred(bench, task, place));
-            slow.into_iter().filter_map(|place| task.member(place)).for_each(|member| bench.strike(member.id));
+            let is_barred = |place| task.member(place).is_some_and(|it| bench.is_barred(&task.committee, &it.id));
+            let slow = run.attempt.holding_up(is_barred);
+            slow.into_iter().filter_map(|place| task.member(place)).for_each(|member| _ = bench.strike(member.id));
             run.attempt.halt(Halt::Spoilt);
         }
         self.follow_up(conductor);
         Some(next)
-    }
-
-    /// Whoever starts a task with a sole conductor has decided to let that one conduct.
-    fn is_barred(&self, place: Place) -> bool {
-        place != self.me
-            && self.program.sole_conductor() != Some(place)
-            && is_barred(&self.host.bench, &self.task, place)
     }
 
     fn send(&mut self, to: Place, message: Message) {
@@ -397,11 +398,6 @@ impl<P: Program> Worker<P> {
             self.events.push_back(Event::Send(member.id, Envelope { task: self.id, from: self.me, to, message }));
         }
     }
-}
-
-fn is_barred(bench: &Bench, task: &Task, place: Place) -> bool {
-    let committee = if task.computes(place) { &task.committee } else { task.source() };
-    task.member(place).is_some_and(|member| bench.is_barred(committee, &member.id))
 }
 
 /// Timeouts grow by half their first length with each failure, so that any network is in the end slow enough for them.

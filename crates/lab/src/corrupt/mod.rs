@@ -95,8 +95,13 @@ impl Orders {
         let (home, folder) = (Home::open(&self.dir)?, self.folder(self.index)?);
         self.accomplices()?;
         std::fs::write(folder.path().join(ORDERS), serde_json::to_vec(&self)?)?;
-        local::stop(std::slice::from_ref(&folder)).await;
-        local::restart(&std::env::current_exe()?, &home, &[self.index]).await.map(drop)
+        let (program, folder) = (std::env::current_exe()?, [folder]);
+        local::stop(&folder).await;
+        match self.kind {
+            // Twins take each other's links, so neither may ever vote on the council again.
+            Kind::Node(Vice::Twin) => local::start(&program, &folder).await,
+            _ => local::restart(&program, &home, &[self.index]).await.map(drop),
+        }
     }
 
     /// Runs the node of a folder under the orders that were left there.

@@ -27,13 +27,10 @@ impl Presence {
         Self { node, bench, silent: Mutex::default() }
     }
 
-    /// The seats whose members answer, without those caught lying unless they are needed for a quorum.
+    /// The seats whose members answer. One that was named may have been mended, and needed.
     pub async fn of(self: &Arc<Self>, committee: &Committee) -> Seats {
         let answers = join_all(committee.members.iter().map(|member| self.answers(member.id))).await;
-        let present: Seats = (0..committee.n()).filter(|&seat| answers[seat]).collect();
-        let is_trusted = |&seat: &usize| !self.bench.is_barred(committee, &committee.members[seat].id);
-        let trusted: Seats = present.iter().filter(is_trusted).collect();
-        if trusted.count() >= committee.quorum() { trusted } else { present }
+        (0..committee.n()).filter(|&seat| answers[seat]).collect()
     }
 
     /// For how long a node has failed every probe.

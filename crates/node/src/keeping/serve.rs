@@ -95,9 +95,6 @@ impl Keeper {
         let (receivers, senders) = committees(&errand, &current)?;
         let (cargo, part) = (Cargo::new(&self.seat, &errand.batches)?, part as usize);
         let seat = receivers.seat_of(&leader).filter(|_| part < cargo.parts())?;
-        if self.tasks.bench().is_barred(receivers, &leader) && !self.presence.of(receivers).await.contains(seat) {
-            return None;
-        }
         let carry = Carry { tables: cargo.tables(part), rescue: errand.rescue, leader: seat, held: None };
         let task = Arc::new(Task {
             network: self.seat.node.network().id(),
