@@ -27,12 +27,18 @@ const PLACES: usize = 4096;
 type Address = (Digest, Place);
 type Meddling = (Arc<Task>, Mutex<Box<dyn sim::Tap + Send>>);
 
+#[derive(Default)]
+struct Places {
+    meddling: HashMap<Address, Arc<Meddling>>,
+    newest_first: VecDeque<Address>,
+}
+
 pub struct Rogue {
     orders: Orders,
     accomplices: Vec<PublicKey>,
     liar: Option<Arc<Liar>>,
     node: OnceLock<Arc<Node>>,
-    places: Mutex<(HashMap<Address, Arc<Meddling>>, VecDeque<Address>)>,
+    places: Mutex<Places>,
     gateway: Gateway,
 }
 
@@ -73,7 +79,7 @@ impl Rogue {
 
     /// Sends whatever the meddler at a place comes up with. Returns whether there is one.
     fn meddle(&self, at: Address, act: impl FnOnce(&mut dyn sim::Tap) -> Vec<Envelope>) -> bool {
-        let Some(meddling) = lock(&self.places).0.get(&at).cloned() else { return false };
+        let Some(meddling) = lock(&self.places).meddling.get(&at).cloned() else { return false };
         let (task, meddler) = &*meddling;
         let envelopes = act(&mut **lock(meddler));
         for envelope in envelopes {
@@ -106,11 +112,11 @@ impl Tap for Rogue {
             None if self.is(Vice::Braggart) => Box::new(Bragging::new(task.clone())),
             None => return,
         };
-        let (address, (places, order)) = ((task.id(), place), &mut *lock(&self.places));
-        if places.insert(address, Arc::new((task.clone(), meddler.into()))).is_none() {
-            order.push_front(address);
+        let (address, Places { meddling, newest_first }) = ((task.id(), place), &mut *lock(&self.places));
+        if meddling.insert(address, Arc::new((task.clone(), meddler.into()))).is_none() {
+            newest_first.push_front(address);
         }
-        order.drain(PLACES.min(order.len())..).for_each(|old| drop(places.remove(&old)));
+        newest_first.drain(PLACES.min(newest_first.len())..).for_each(|old| drop(meddling.remove(&old)));
     }
 
     fn lets_out(&self, to: &PublicKey, message: &Message) -> bool {
