@@ -10,6 +10,7 @@ mod loader;
 pub mod local;
 mod node;
 mod output;
+mod plan;
 mod progress;
 mod recheck;
 mod status;
@@ -79,6 +80,8 @@ enum Command {
     Verdicts,
     /// Check the evidence behind a verdict for yourself
     Recheck(recheck::Command),
+    /// Forecast the risks of a network, and what each node needs
+    Plan(plan::Command),
     /// Make up believable trips
     Synth(synth::Command),
 }
@@ -114,6 +117,7 @@ impl Command {
             Self::Status => status::status(options).await,
             Self::Verdicts => status::verdicts(options).await,
             Self::Recheck(command) => command.run(options).await,
+            Self::Plan(command) => command.run(options.output()),
             Self::Synth(command) => command.run(options),
         }
     }

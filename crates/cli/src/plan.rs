@@ -1,0 +1,174 @@
+//! `ledgerline plan`
+
+use std::time::Duration;
+
+use clap::Args;
+use ledgerline_forecast::{Colluders, Forecast, Scenario};
+
+use crate::{Failure, Output, parse_duration};
+
+#[derive(Args)]
+pub struct Command {
+    /// How many nodes
+    #[arg(long, default_value_t = 800)]
+    nodes: u32,
+    /// How many member groups, of equal size [default: 40, or one for each node]
+    #[arg(long)]
+    groups: Option<u32>,
+    /// How many nodes collude, spread over the groups [default: one in 50]
+    #[arg(long)]
+    colluders: Option<u32>,
+    /// How many whole groups collude, in place of single nodes
+    #[arg(long, conflicts_with = "colluders")]
+    colluding_groups: Option<u32>,
+    /// The seats of a committee, which is 3t+1 to withstand t liars
+    #[arg(long, default_value_t = 13)]
+    committee: u32,
+    /// How many of the nodes order the log [default: 31, and at least a committee]
+    #[arg(long)]
+    council: Option<u32>,
+    /// How long an epoch lasts
+    #[arg(long, default_value = "4h", value_parser = parse_duration)]
+    epoch: Duration,
+    /// How long a node has to answer a muster
+    #[arg(long, default_value = "20s", value_parser = parse_duration)]
+    grace: Duration,
+    /// The percentage of nodes that vanish in an hour, disks and all
+    #[arg(long, default_value_t = 5.0)]
+    churn: f64,
+    /// How many nodes vanish at once in a storm [default: one in 8]
+    #[arg(long)]
+    storm: Option<u32>,
+    /// How many storms there are in a year
+    #[arg(long, default_value_t = 12.0)]
+    storms: f64,
+    /// How many trips are stored to begin with
+    #[arg(long, default_value_t = 40_000_000)]
+    trips: u64,
+    /// Contributions an hour
+    #[arg(long, default_value_t = 50_000.0)]
+    intake: f64,
+    /// Add the intake of so long, such as 365d, to what is stored
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    after: Duration,
+    /// The mean number of trips in a contribution
+    #[arg(long, default_value_t = 20.0)]
+    trips_each: f64,
+    /// A node's link in Mbit/s, in its slower direction
+    #[arg(long, default_value_t = 50.0)]
+    link: f64,
+}
+
+impl Command {
+    pub fn run(self, output: Output) -> anyhow::Result<()> {
+        let scenario = self.scenario();
+        let forecast = scenario.forecast().map_err(Failure::bad_input)?;
+        output.record(&serde_json::to_value(forecast)?);
+        describe(&scenario, &forecast, output);
+        for (title, rows) in [risks(&forecast), waits(&forecast), needs(&forecast)] {
+            output.say("");
+            output
+                .table(&[title, ""], &Vec::from_iter(rows.into_iter().map(|(what, it)| vec![format!("  {what}"), it])));
+        }
+        if forecast.cost.handoff_mbit > scenario.link_mbit {
+            output.say("\nThe handoffs need more than the link carries. This network cannot keep its data.");
+        }
+        output.say("\nThese come from a model. docs/sizing.md says what it assumes, and which inputs were measured.");
+        Ok(())
+    }
+
+    fn scenario(&self) -> Scenario {
+        let single = Colluders::Nodes(self.colluders.unwrap_or(self.nodes / 50));
+        Scenario {
+            nodes: self.nodes,
+            groups: self.groups.unwrap_or(self.nodes.min(40)),
+            colluders: self.colluding_groups.map_or(single, Colluders::Groups),
+            committee: self.committee,
+            council: self.council.unwrap_or(self.nodes.min(31).max(self.committee)),
+            epoch: self.epoch,
+            grace: self.grace,
+            churn: self.churn / 100.0,
+            storm: self.storm.unwrap_or(self.nodes / 8),
+            storms_a_year: self.storms,
+            trips: self.trips,
+            intake: self.intake,
+            after: self.after,
+            trips_each: self.trips_each,
+            link_mbit: self.link,
+        }
+    }
+}
+
+fn describe(scenario: &Scenario, forecast: &Forecast, output: Output) {
+    let Scenario { nodes, groups, committee, council, storm, storms_a_year, link_mbit, .. } = scenario;
+    let (partitions, cap, trips) = (forecast.partitions, forecast.seats_a_group, forecast.cost.trips);
+    let (epoch, churn) = (humantime::format_duration(scenario.epoch), figure(scenario.churn * 100.0));
+    let colluders = match scenario.colluders {
+        Colluders::Nodes(count) => format!("{count} nodes"),
+        Colluders::Groups(count) => format!("{count} whole groups"),
+    };
+    output.say(format!("{nodes} nodes in {groups} groups hold {trips:.0} trips, on links of {link_mbit} Mbit/s."));
+    output
+        .say(format!("{partitions} committees of {committee} are drawn every {epoch}, with at most {cap} of a group."));
+    output.say(format!("The council has {council} seats. {colluders} collude, and never leave."));
+    output.say(format!("Of the others {churn}% vanish in an hour, and {storm} at once {storms_a_year} times a year."));
+}
+
+type Section = (&'static str, Vec<(&'static str, String)>);
+
+fn risks(Forecast { capture, loss, quorum, .. }: &Forecast) -> Section {
+    let rows = [
+        ("colluders can read a partition, by the draws alone", capture.by_draws),
+        ("  counting early replacements", capture.with_repairs),
+        ("  at most, if they wait in the reserve for those", capture.from_the_reserve),
+        ("colluders hold over a third of the council", capture.council),
+        ("a partition is lost", loss.yearly),
+        ("  to steady churn", loss.from_churn),
+        ("  in any one storm", loss.in_a_storm),
+        ("the council is lost, and must be decreed anew", quorum.council_lost),
+    ];
+    ("The risk in a year that", rows.map(|(what, it)| (what, chance(it))).to_vec())
+}
+
+fn waits(Forecast { quorum, .. }: &Forecast) -> Section {
+    let rows = vec![
+        ("from steady churn", format!("{} times a year", figure(quorum.lost_to_churn))),
+        ("chance in a storm", chance(quorum.any_in_a_storm)),
+        ("committees in a storm", format!("{} on average", figure(quorum.lost_in_a_storm))),
+    ];
+    ("A committee lacks its quorum, and jobs wait", rows)
+}
+
+fn needs(Forecast { cost, .. }: &Forecast) -> Section {
+    let gigabytes = |bytes: f64| format!("{} GB", figure(bytes / 1e9));
+    let rows = vec![
+        ("disk for a seat", gigabytes(cost.disk_bytes)),
+        ("  in a handoff", gigabytes(cost.disk_bytes_in_a_handoff)),
+        (
+            "handoffs",
+            format!("{} a day, of {} minutes", figure(cost.handoffs_a_day), figure(cost.handoff_seconds / 60.0)),
+        ),
+        ("  mean traffic, each way", format!("{} Mbit/s", figure(cost.handoff_mbit))),
+        ("contributions received", format!("{} Mbit/s", figure(cost.intake_mbit))),
+        ("one median, each way", gigabytes(cost.median_bytes)),
+    ];
+    ("Each node", rows)
+}
+
+fn chance(chance: f64) -> String {
+    match chance {
+        0.0 => "none".into(),
+        ..1e-5 => format!("{chance:.1e}"),
+        ..0.99 => format!("{}%", figure(chance * 100.0)),
+        _ => "over 99%".into(),
+    }
+}
+
+/// Two significant digits, or all of a whole number's.
+fn figure(value: f64) -> String {
+    match value {
+        0.0 => "0".into(),
+        ..1e-3 => format!("{value:.1e}"),
+        _ => format!("{value:.*}", (1.0 - value.log10().floor()).max(0.0) as usize),
+    }
+}

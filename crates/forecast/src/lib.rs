@@ -1,0 +1,51 @@
+//! What a network of a given shape risks, and what it costs each node. Nothing here does I/O.
+//!
+//! A [`Scenario`] gives a [`Forecast`]. The rules that it models are those of the ledger's draw, repairs and council, and
+//! `docs/sizing.md` lists what it assumes. Every probability is a sum of products of positive terms, so a tiny one is as
+//! accurate as a large one.
+
+mod capture;
+mod cost;
+mod loss;
+mod odds;
+mod scenario;
+
+use serde::Serialize;
+
+pub use crate::capture::Capture;
+pub use crate::cost::Cost;
+pub use crate::loss::{Loss, Quorum};
+pub use crate::scenario::{Colluders, Scenario, ScenarioError};
+
+/// What to expect of a scenario.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Forecast {
+    /// How many committees sit at once.
+    pub partitions: u32,
+    /// The most seats of one committee that a member group gets.
+    pub seats_a_group: u32,
+    /// The risk that colluders get too many seats.
+    pub capture: Capture,
+    /// The risk that too few honest members are left.
+    pub loss: Loss,
+    /// How often work has to wait.
+    pub quorum: Quorum,
+    /// What a node needs.
+    pub cost: Cost,
+}
+
+impl Scenario {
+    /// Works out the risks and the costs.
+    pub fn forecast(&self) -> Result<Forecast, ScenarioError> {
+        self.check()?;
+        let cost = Cost::of(self);
+        Ok(Forecast {
+            partitions: self.partitions(),
+            seats_a_group: self.committee.div_ceil(self.groups),
+            capture: Capture::of(self),
+            loss: Loss::of(self, &cost),
+            quorum: Quorum::of(self, &cost),
+            cost,
+        })
+    }
+}
