@@ -57,6 +57,9 @@ pub struct Command {
     /// A node's link in Mbit/s, in its slower direction
     #[arg(long, default_value_t = 50.0)]
     link: f64,
+    /// What moving each 2 MB of shares takes besides its bytes: round trips, disks and the log
+    #[arg(long, default_value = "1s", value_parser = parse_duration)]
+    errand: Duration,
 }
 
 impl Command {
@@ -70,8 +73,8 @@ impl Command {
             output
                 .table(&[title, ""], &Vec::from_iter(rows.into_iter().map(|(what, it)| vec![format!("  {what}"), it])));
         }
-        if forecast.cost.handoff_mbit > scenario.link_mbit {
-            output.say("\nThe handoffs need more than the link carries. This network cannot keep its data.");
+        if forecast.cost.handoffs_a_day * forecast.cost.handoff_seconds > 86_400.0 {
+            output.say("\nHandoffs fall due faster than they can finish. This network cannot keep its data.");
         }
         output.say("\nThese come from a model. docs/sizing.md says what it assumes, and which inputs were measured.");
         Ok(())
@@ -95,6 +98,7 @@ impl Command {
             after: self.after,
             trips_each: self.trips_each,
             link_mbit: self.link,
+            errand: self.errand,
         }
     }
 }

@@ -18,6 +18,7 @@ const PADDING: f64 = 1.11;
 const ROUNDING_ROWS: f64 = 1.5;
 const TAG_BYTES: f64 = 16.0;
 const PAPERS_BYTES: f64 = 750.0;
+const ERRAND_ELEMENTS: f64 = 262_144.0;
 /// A transfer's measured bytes over those of its parcels alone, at n = 13.
 const TRANSFER_OVERHEAD: f64 = 362.0 / 360.0;
 /// A median's measured bytes a trip at n = 13, over the 72 elements that one product sends there.
@@ -34,7 +35,7 @@ pub struct Cost {
     pub disk_bytes_in_a_handoff: f64,
     /// How often a partition is handed over, repairs included.
     pub handoffs_a_day: f64,
-    /// How long a repair takes at the link's full speed, if it is not restarted.
+    /// How long a handoff takes with the links to itself, if it is not restarted.
     pub handoff_seconds: f64,
     /// The mean rate that keeps up with the handoffs.
     pub handoff_mbit: f64,
@@ -57,6 +58,8 @@ impl Cost {
 
         // t+1 members deal, and t of each dealing's parcels are only seeds.
         let handoff_bytes = contributions * elements * (t + 1.0) * (n - t) * ELEMENT_BYTES * TRANSFER_OVERHEAD;
+        // Errands run one after another, so a handoff goes at the pace of one dealer. So does a rescue.
+        let errands = contributions * elements / ERRAND_ELEMENTS;
         let handoffs_a_day = scenario.handoffs_an_epoch() * 24.0 / scenario.epoch_hours();
         let dealt_bytes = (rows * DEALT_ROW + DEALT_HEADER) * (n - t) * ELEMENT_BYTES;
         Self {
@@ -64,7 +67,8 @@ impl Cost {
             disk_bytes,
             disk_bytes_in_a_handoff: 2.0 * disk_bytes,
             handoffs_a_day,
-            handoff_seconds: mbit(handoff_bytes) / (n - f64::from(scenario.tolerance())) / scenario.link_mbit,
+            handoff_seconds: mbit(handoff_bytes) / (t + 1.0) / scenario.link_mbit
+                + errands * scenario.errand.as_secs_f64(),
             handoff_mbit: mbit(handoff_bytes) * partitions * handoffs_a_day / 86_400.0 / nodes,
             intake_mbit: mbit(dealt_bytes) * scenario.intake / 3600.0 / nodes,
             median_bytes: trips * MEDIAN_BYTES * (2.0 * t + 1.0) * (n - t - 1.0) / nodes,

@@ -77,15 +77,6 @@ fn handoffs_a_year(scenario: &Scenario) -> f64 {
     f64::from(scenario.partitions()) * scenario.epochs_a_year() * scenario.handoffs_an_epoch()
 }
 
-/// From the departure that calls for a repair to the end of its transfer.
-fn hours_to_repair(scenario: &Scenario, cost: &Cost, holders: u32) -> f64 {
-    // A quorum shares t+1 dealings between them. In a rescue every holder deals everything.
-    let sharing = if holders > 2 * scenario.t() { holders } else { scenario.t() + 1 };
-    let transfer = cost.handoff_seconds * f64::from(scenario.committee - scenario.tolerance()) / f64::from(sharing);
-    // A quarter of the grace period to miss a member, a quarter between musters, and the whole for the muster.
-    (1.5 * scenario.grace.as_secs_f64() + transfer) / 3600.0
-}
-
 /// One committee's repair. The survivors sit in the incoming committee too, and when that has lost enough members it is
 /// drawn again, and the transfer starts over. So the departures that use up the holders also keep moving the finish.
 struct Race<'a> {
@@ -98,10 +89,12 @@ struct Race<'a> {
 impl<'a> Race<'a> {
     /// `members` of the committee count, and may leave. It takes `needed` of them to finish.
     fn new(scenario: &'a Scenario, cost: &Cost, members: u32, needed: u32) -> Self {
-        let (tolerance, mut risk) = (scenario.tolerance(), vec![1.0; needed as usize]);
+        // A quarter of the grace period to miss a member, a quarter between musters, and the whole for the muster.
+        let hours = (1.5 * scenario.grace.as_secs_f64() + cost.handoff_seconds) / 3600.0;
+        let (leavers, tolerance) = (leavers(members, scenario.churn * hours), scenario.tolerance());
+        let (finishes, restarts) = (&leavers[..tolerance as usize], at_least(&leavers, tolerance));
+        let mut risk = vec![1.0; needed as usize];
         for holders in needed..=members {
-            let leavers = leavers(members, scenario.churn * hours_to_repair(scenario, cost, holders));
-            let (finishes, restarts) = (&leavers[..tolerance as usize], at_least(&leavers, tolerance));
             let among = |gone| hypergeometric(members.into(), holders.into(), gone);
             let too_late = expect(finishes, |gone| at_least(&among(gone), holders - needed + 1));
             let thinned = among(tolerance);

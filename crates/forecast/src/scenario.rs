@@ -49,6 +49,8 @@ pub struct Scenario {
     pub trips_each: f64,
     /// What a node can send and receive, each, in Mbit/s.
     pub link_mbit: f64,
+    /// What each errand of a handoff takes besides its bytes: turns, round trips, disks and an entry in the log.
+    pub errand: Duration,
 }
 
 /// Why there is no forecast for a scenario.

@@ -28,6 +28,7 @@ const CALM: Scenario = Scenario {
     after: Duration::ZERO,
     trips_each: 20.0,
     link_mbit: 50.0,
+    errand: Duration::from_secs(1),
 };
 
 struct Dice(Prg);

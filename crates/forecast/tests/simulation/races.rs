@@ -6,15 +6,13 @@ use crate::{CALM, Dice, HOUR, assert_ratio};
 
 const RUNS: usize = 20_000;
 
-/// One partition of 13, whose handoff takes about an hour.
-const SLOW: Scenario = Scenario { nodes: 14, groups: 14, churn: 0.05, trips: 3_600_000, ..CALM };
+/// One partition of 13, whose handoff takes about an hour and a half.
+const SLOW: Scenario = Scenario { nodes: 14, groups: 14, churn: 0.05, trips: 2_000_000, ..CALM };
 
 /// Runs a repair that starts with so many holders. Returns how many are left when it ends.
 fn repair(cost: &Cost, mut holders: usize, dice: &mut Dice) -> usize {
-    let whole_dealing = cost.handoff_seconds * 11.0 / 5.0;
+    let hours = (cost.handoff_seconds + 30.0) / 3600.0;
     loop {
-        let dealings_each = if holders >= 9 { 5.0 / holders as f64 } else { 1.0 };
-        let hours = (whole_dealing * dealings_each + 30.0) / 3600.0;
         let mut leaves: Vec<_> = (0..13).map(|seat| (dice.wait(SLOW.churn), seat < holders)).collect();
         leaves.sort_by(|a, b| a.0.total_cmp(&b.0));
         holders -= leaves[..2].iter().filter(|(when, held)| *when < hours && *held).count();
