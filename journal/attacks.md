@@ -1,6 +1,6 @@
 # Each attack test goes red without its defence
 
-A test that mounts an attack and sees it fail proves little until the attack has been seen to succeed. So for each of the 52
+A test that mounts an attack and sees it fail proves little until the attack has been seen to succeed. So for each of the
 tests in `crates/lab/tests/attacks` the defence was taken out of a scratch copy, one at a time, and the tests were run. With
 nothing taken out all pass. Where a secret is at stake the test works it out from the messages, as the liars would.
 
@@ -63,6 +63,17 @@ The rest hold the fixes from [the review](review-of-the-core.md). Each change he
 | `a_bloated_parcel_counts_as_never_sent` | none in `take_note` | "an honest member sent 1051105 bytes" |
 | `a_bloated_handover_is_not_passed_on` | none in `take_handover` | "an honest member sent 1049352 bytes" |
 | `whoever_sends_a_false_verdict_has_no_more_checked` | `slanderers` is not consulted | "the liar's next verdict was checked" |
+
+These came with [the review of jobs](review-of-jobs.md). All but the first were changed at once.
+
+| Test | What was changed | What the failure said |
+| --- | --- | --- |
+| `a_lot_that_is_offered_to_two_attempts_opens_under_one_at_most` | `endorse` does nothing | "a lot was opened under twice" |
+| `a_stocked_comparison_is_exact_…` | `from_stock` ignores the long lot | "masks are made just if the lot is short" |
+| `nobody_is_left_out_for_want_of_an_input_that_can_be_done_without` | the extra input needs only 2t+1 offers | "the result is as thin as the extra input" |
+| `a_result_that_is_wanted_again_is_not_made_from_the_same_thin_sharing` | `again` raises no doubt | "the conductor chose the thin sharing again" |
+| `a_member_that_lacks_the_thin_sharing_does_not_choose_it_for_ever` | nor does passing the turn | "the member that was left out never got a result" |
+| `a_liar_cannot_meet_every_wish_for_another_result` | `make_do` always stops | the member never conducted |
 
 ## What stayed green at first
 

@@ -66,6 +66,16 @@ One long run failed its memory limit, then 4 MB a member: 31.8 MB at n = 7. The 
 verdict to 14 places, and the simulated network held those 28.9 MB. The limit is now 3 MB a member plus the forgers' largest
 burst, and that seed met it before the forger was changed.
 
+Somebody who did not make that change checked it. The old test did count the network's bytes as the members'. But the new one
+was as strict only while the burst was under 1 MB a member: it allowed for the burst throughout the run, so members that kept
+every copy of that verdict for good would have passed. Now the memory is also read after each virtual millisecond, when it must
+be within 3 MB a member plus what the network holds of the forgers' bytes just then. Seeds and schedules are as they were.
+
+The floods once counted a trial's observer, which records every note that its member examines, as the victim's memory. It is
+now detached from the victim. That was checked too, by reading: the record belongs to the test, and a node has none. It serves
+only to decide whether a lie should have been caught, which it never does for the floods' two kinds of liar, so nothing is
+lost. The version that failed was never committed, so its limits could not be compared.
+
 ## Not bounded, or not covered
 
 - A backlog is 48 MB for each sender **and task**, counted in wire bytes. A node with many tasks needs a budget over all.
