@@ -19,7 +19,7 @@ use ledgerline_sharing::{Prg, Seed};
 use ledgerline_trips::{cities, default_platforms, synthesize};
 use serde_json::Value;
 
-use self::network::{Network, Usage};
+use self::network::{Loss, Network, Usage};
 use self::pool::Pool;
 use self::questions::{Asked, Kind};
 pub use self::report::Report;
@@ -52,6 +52,9 @@ pub struct Options {
     /// The seconds between one job's answer and the next job. What the nodes use then is reported apart
     #[arg(long, default_value_t = 3)]
     pause: u64,
+    /// Lose one committee member during each job, and bring it back afterwards
+    #[arg(long, value_enum)]
+    lose: Option<Loss>,
     /// Only these kinds of job
     #[arg(long, value_enum, value_delimiter = ',')]
     only: Vec<Kind>,
@@ -85,7 +88,7 @@ impl Report {
         let options = Options { seed: Some(seed), ..options.clone() };
         let schema = Schema::new(cities(options.cities), default_platforms())?;
         eprintln!("Starting {} nodes...", options.nodes);
-        let mut network = Network::up(&options, &schema)?;
+        let network = Network::up(&options, &schema)?;
         let idle = network.watch(|| std::thread::sleep(CALM))?.1;
 
         eprintln!("Loading {} trips...", options.rows);
@@ -117,10 +120,12 @@ impl Report {
 fn run_jobs(options: &Options, network: &Network, schema: &Schema) -> anyhow::Result<(Usage, Vec<Sample>)> {
     let calm = network.watch(|| std::thread::sleep(CALM))?.1;
     let (mut coins, mut samples) = (Prg::new(&Seed([0; 32]).derive(&options.seed)), Vec::new());
+    let mut dice = Prg::new(&Seed([1; 32]).derive(&options.seed));
     for run in 1..=options.runs.get() {
         for kind in Kind::ALL.into_iter().filter(|kind| options.only.is_empty() || options.only.contains(kind)) {
             let asked = kind.ask(schema, &mut coins);
-            let (lines, usage) = network.watch(|| network.run(&asked.arguments))?;
+            let (ask, victim) = (|| network.watch(|| network.run(&asked.arguments)), dice.below(u64::MAX) as usize);
+            let (lines, usage) = options.lose.map_or_else(ask, |loss| network.losing(loss, victim, ask)?)?;
             let done = lines?.pop().filter(|line| line["event"] == "done").context("a job was not answered")?;
             eprintln!("{kind}, run {run}: {:.2} s", usage.seconds);
             let after = network.watch(|| std::thread::sleep(Duration::from_secs(options.pause)))?.1;

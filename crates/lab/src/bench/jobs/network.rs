@@ -4,11 +4,13 @@ use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::time::Instant;
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use ledgerline_query::Schema;
+use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -26,10 +28,23 @@ pub struct Usage {
     pub bytes: u64,
 }
 
+/// A way to lose a node.
+#[derive(Clone, Copy, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Loss {
+    /// Its links break.
+    Killed,
+    /// It falls silent, as if its power had failed.
+    Paused,
+}
+
+/// How far into a job a node is lost.
+const LOST_AFTER: Duration = Duration::from_millis(300);
+
 pub(super) struct Network {
     program: PathBuf,
     folder: PathBuf,
-    pids: Vec<u64>,
+    pids: Mutex<Vec<u64>>,
     /// Stops the nodes and deletes the folder when its input closes, which it does however this process ends.
     janitor: Child,
 }
@@ -43,7 +58,7 @@ impl Network {
         let mut janitor = Command::new("sh");
         janitor.args(["-c", r#"trap '' INT TERM; cat; "$0" local down "$1/network"; rm -rf "$1""#]);
         janitor.args([&program, &folder]).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-        let mut network = Self { program, folder, pids: Vec::new(), janitor: janitor.spawn()? };
+        let network = Self { program, folder, pids: Mutex::default(), janitor: janitor.spawn()? };
 
         let (home, cities) = (network.file("network"), network.file("cities"));
         fs::write(&cities, schema.cities().join("\n"))?;
@@ -55,7 +70,7 @@ impl Network {
     }
 
     /// Makes liars of the first t members of each committee.
-    pub fn corrupt(&mut self, kind: Kind) -> anyhow::Result<()> {
+    pub fn corrupt(&self, kind: Kind) -> anyhow::Result<()> {
         let (nodes, status) = (self.find_nodes()?, self.run(["status"])?.pop().unwrap_or_default());
         let kind = kind.to_possible_value().context("every kind has a name")?;
         for members in status["partitions"].as_array().into_iter().flatten().filter_map(|it| it["members"].as_array()) {
@@ -68,10 +83,33 @@ impl Network {
         self.find_nodes().map(drop)
     }
 
-    fn find_nodes(&mut self) -> anyhow::Result<Vec<Value>> {
+    /// Does something, meanwhile losing the member that `victim` picks, and then brings that member back.
+    pub fn losing<T: Send>(&self, loss: Loss, victim: usize, work: impl FnOnce() -> T + Send) -> anyhow::Result<T> {
+        let status = self.run(["status"])?.pop().context("there is no status")?;
+        let partitions = status["partitions"].as_array().into_iter().flatten();
+        let members: Vec<_> = partitions.filter_map(|partition| partition["members"].as_array()).flatten().collect();
+        let node = self.find_nodes()?.into_iter().find(|node| node["id"] == *members[victim % members.len()]);
+        let pid =
+            node.and_then(|node| Pid::from_raw(node["pid"].as_i64()? as i32)).context("a member is not running")?;
+        let done = std::thread::scope(|scope| {
+            let working = scope.spawn(work);
+            std::thread::sleep(LOST_AFTER);
+            kill_process(pid, if let Loss::Killed = loss { Signal::KILL } else { Signal::STOP })?;
+            anyhow::Ok(working.join().expect("a job's command does not panic"))
+        });
+        _ = kill_process(pid, Signal::CONT);
+        self.run([OsStr::new("local"), "start".as_ref(), self.file("network").as_ref()])?;
+        self.find_nodes().and(done)
+    }
+
+    fn find_nodes(&self) -> anyhow::Result<Vec<Value>> {
         let nodes = self.run([OsStr::new("local"), "nodes".as_ref(), self.file("network").as_ref()])?;
-        self.pids = nodes.iter().filter_map(|node| node["pid"].as_u64()).collect();
+        *self.pids() = nodes.iter().filter_map(|node| node["pid"].as_u64()).collect();
         Ok(nodes)
+    }
+
+    fn pids(&self) -> MutexGuard<'_, Vec<u64>> {
+        self.pids.lock().expect("nothing panics while it holds the list")
     }
 
     /// A path that is deleted with the network.
@@ -91,30 +129,23 @@ impl Network {
         Ok(serde_json::Deserializer::from_slice(&output.stdout).into_iter().collect::<Result<_, _>>()?)
     }
 
-    /// Does something, and says what the nodes used meanwhile.
+    /// Does something, and says what the nodes that lived through it used.
     pub fn watch<T>(&self, work: impl FnOnce() -> T) -> anyhow::Result<(T, Usage)> {
-        let (cpu, bytes, began) = (self.cpu_seconds()?, loopback_bytes()?, Instant::now());
+        let pids = self.pids().clone();
+        let (before, bytes, began) = (Vec::from_iter(pids.iter().map(cpu_ticks)), loopback_bytes()?, Instant::now());
         let (done, seconds) = (work(), began.elapsed().as_secs_f64());
-        Ok((done, Usage { seconds, cpu_seconds: self.cpu_seconds()? - cpu, bytes: loopback_bytes()? - bytes }))
+        let ticks: u64 = pids.iter().zip(before).filter_map(|(pid, before)| cpu_ticks(pid)?.checked_sub(before?)).sum();
+        let cpu_seconds = ticks as f64 / rustix::param::clock_ticks_per_second() as f64;
+        Ok((done, Usage { seconds, cpu_seconds, bytes: loopback_bytes()? - bytes }))
     }
 
     /// The most memory that any node has held at once, in bytes.
     pub fn most_memory(&self) -> anyhow::Result<u64> {
         let peak = |pid| {
-            let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
+            let status = fs::read_to_string(format!("/proc/{pid}/status")).context("a node has died")?;
             field(status.split_once("VmHWM:").map(|parts| parts.1), 0).map(|kilobytes| kilobytes << 10)
         };
-        self.pids.iter().try_fold(0, |most, pid| Ok(peak(pid)?.max(most)))
-    }
-
-    fn cpu_seconds(&self) -> anyhow::Result<f64> {
-        let ticks = |pid| {
-            let stat = fs::read_to_string(format!("/proc/{pid}/stat")).context("a node has died")?;
-            let after_name = stat.rsplit_once(')').map(|parts| parts.1);
-            Ok(field(after_name, 11)? + field(after_name, 12)?)
-        };
-        let ticks = self.pids.iter().map(ticks).sum::<anyhow::Result<u64>>()?;
-        Ok(ticks as f64 / rustix::param::clock_ticks_per_second() as f64)
+        self.pids().iter().try_fold(0, |most, pid| Ok(peak(pid)?.max(most)))
     }
 }
 
@@ -122,6 +153,12 @@ impl Drop for Network {
     fn drop(&mut self) {
         _ = self.janitor.wait();
     }
+}
+
+fn cpu_ticks(pid: &u64) -> Option<u64> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let after_name = stat.rsplit_once(')').map(|parts| parts.1);
+    Some(field(after_name, 11).ok()? + field(after_name, 12).ok()?)
 }
 
 fn loopback_bytes() -> anyhow::Result<u64> {
