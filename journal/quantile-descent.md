@@ -1,5 +1,8 @@
 # Finding quantiles
 
+This is the first design, with its figures. Partitions have since begun to [keep the rows in play](keeping-rows-in-play.md),
+and the home to [stock its masks](stock.md).
+
 ## The problem
 
 Median pay by city should cost at most 4,000 bytes a trip at n = 13, where a product with an output costs 576. The city is

@@ -23,6 +23,8 @@ Each subset needs a blinded product and an opening, about 14 kB at n = 31 by cou
 What keeps a subset cheap is that its gap is a quadratic form in its Lagrange weights. One matrix product of every sender's
 key with every sender's folded row serves all subsets, so the data is touched once however long the search is.
 
+The worst case, 11 honest survivors among 10 liars at n = 31, ran once in the simulator: 30 s for all 52 nodes on one core.
+
 **Soundness** is that of one 64-bit seal: about 2/p for each subset tried, so 2^-53 an attempt at n = 13, and 2^-37 for an
 exhaustive search at n = 31. Unlike the other checks it cannot be tried offline, since it rests on the secret key. A second
 seal column would square it, for one more element a row.

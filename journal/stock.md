@@ -1,0 +1,28 @@
+# Masks made ahead of time
+
+**The problem.** The home of a median by city makes about 6,000 comparisons, each with a mask of 64 random bits. That is the
+same for a thousand trips as for forty million, and all of it is on the researcher's wait: the partitions are idle meanwhile.
+On 15 nodes with 150,000 trips, the home took 0.5 to 0.8 s of each of the four rounds.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| shorter masks, hiding statistically | the field has 64 bits, so a 27-bit count would get about 35 bits of cover; and a liar's part of the mask would need a range proof |
+| lots numbered by the job that will use them | a regression would waste a median's worth |
+| lots on disk | an old disk could bring a spent lot back, and there would be more to erase |
+| **a shelf in memory for each round, refilled when no job is running** | chosen |
+
+Only the last was built. A lot is the result of an ordinary task and the input of another, so naming, blame and proof come for
+free. It cannot be cloned, and leaves the shelf when an attempt starts with it. With no lot, masks are made on the spot.
+
+## What it costs elsewhere
+
+- **More work in all, not less.** A lot is sized for every city, at four probes each, and what a round leaves over is thrown
+  away. Refilling four shelves for 512 cities moves about 1 GB and takes about 7 CPU-seconds, however few cities were
+  published. The benchmark reports that apart, as what the nodes use after a job.
+- A lot is used only if every member who holds the other inputs has it too. So one liar can deny the stock, and a restarted
+  member has its committee make all four lots again.
+- Under an unbroken stream of jobs nothing is refilled, and only the oldest job at a home may draw on it.
+
+The design's other stock, random sharings for products through a king, is not built.
