@@ -70,6 +70,7 @@ Somebody who did not make that change checked it. The old test did count the net
 was as strict only while the burst was under 1 MB a member: it allowed for the burst throughout the run, so members that kept
 every copy of that verdict for good would have passed. Now the memory is also read after each virtual millisecond, when it must
 be within 3 MB a member plus what the network holds of the forgers' bytes just then. Seeds and schedules are as they were.
+All 11,100 seeds of the long run passed it.
 
 The floods once counted a trial's observer, which records every note that its member examines, as the victim's memory. It is
 now detached from the victim. That was checked too, by reading: the record belongs to the test, and a node has none. It serves
