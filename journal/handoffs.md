@@ -61,8 +61,10 @@ answer checked. Grace was 20 s, and the council had 13 members.
 | Nodes, trips | Lost by committee | All back to 13 holders | Load, median and worst | Job, median and worst |
 | --- | --- | --- | --- | --- |
 | 64, 60,000 | 0, 3, 3, 1 | between 30 and 35 s | calm 0.29, 1.14 s; storm 0.21, 2.27 s | calm 0.84, 1.20 s; storm 0.48, 2.66 s |
+| 200, 200,000 | 0 to 3, in 13 committees | between 61 and 66 s | calm 0.86, 1.94 s; storm 1.41, 4.15 s | calm 3.15, 3.37 s; storm 3.38, 6.08 s |
 
-The samples are small (8 to 125), and the machine's other work moved them as much as the storm did.
+The samples are small (4 to 125), too small for a 99th percentile, and the load reached 325 in the second run. The largest
+peak memory of a node outside the council was 146 and 161 MB; loading alone had taken it to 104 and 90.
 
 ## What failed
 

@@ -122,8 +122,9 @@ impl Keeper {
         let (node, tenure, present) = (&self.seat.node, self.seat.tenure, self.presence.of(&self.seat.committee).await);
         let made_ms = node.caught_up().await.tip.moment.time_ms;
         let handover = Handover { partition: tenure.partition, tenure: tenure.number, stride, made_ms };
-        let taken = node.submit(&Entry::Handover(self.attest(present, handover, Approve).await)).await;
-        taken.inspect(|_| tracing::info!(?tenure, ?stride, "took a step of a handoff")).is_ok()
+        let attested = self.attest(present, handover, Approve).await;
+        tracing::info!(?tenure, ?stride, signers = attested.signatures.len(), "asking for a step of a handoff");
+        node.submit(&Entry::Handover(attested)).await.is_ok()
     }
 
     /// Signs for a step if this member's disk, and not only the log, says that it has what the step calls for.

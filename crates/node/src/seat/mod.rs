@@ -185,8 +185,9 @@ impl Seat {
         self.index.send_modify(|index| {
             records.iter().for_each(|record| index.apply(self.node.network(), self.tenure.number, record))
         });
-        if let Err(error) = self.settle(lock(&self.settling)) {
-            tracing::error!(%error, "cannot commit a batch; it stays staged until the next");
+        match self.settle(lock(&self.settling)) {
+            Ok(()) | Err(Error::Erased) => {}
+            Err(error) => tracing::error!(%error, "cannot commit a batch; it stays staged until the next"),
         }
         self.settled.send_modify(|settled| *settled += records.len() as u64);
         if records.iter().any(|record| self.belies(&record.event)) {
