@@ -27,7 +27,8 @@ are ever busy, and varying the dealers saves no time. Nobody has timed a handoff
 
 ## What the model found
 
-None of these is fixed, and none has been seen on real processes.
+None has been seen on real processes. The first two have since been [fixed](handoffs.md), and the forecast does not yet count
+that: with vacated seats held against them, the lurkers below won 3.5% of epochs.
 
 - **A restart forgets what is urgent.** A committee that is drawn again fetches from the first batch, which the committee
   that it replaces already has. The last batches wait with the old holders, whose departures are what caused the restart.

@@ -47,8 +47,8 @@ None of these happened in a run. Each was found by reading, and has a test in `c
 - One vacancy is filled too when a twentieth of all seats are vacant. Otherwise a storm leaves many partitions at n − 1.
 - A job does not go on from its last chunk under a new committee; it starts afresh. To let a job outlast an epoch, a routine
   Seat waits up to ten minutes for the jobs that are running. No test has a job that long.
-- "Closest to loss first" is only this: such partitions get first pick of the reserve, and their errands never pause for
-  jobs. Partitions mostly use different machines, so there is no queue among them.
+- "Closest to loss first" orders the batches within a partition. Among partitions it only gives first pick of the reserve,
+  and errands that never pause for jobs. They mostly use different machines, so there is no queue among them.
 
 ## Measured
 
@@ -70,6 +70,15 @@ peak memory of a node outside the council was 146 and 161 MB; loading alone had 
 
 A driver whose members saw Seat a moment before it did was told that its upload was forged: the survivors checked it against
 the new committee. t+1 such answers ended the contribution. The client now waits for its own state to catch up.
+
+The test of traffic once gave 54.6 in place of 48, which is about one slice moved twice. The logs did not say why. Reading the
+code showed that a member could overlook an errand that began just before it started to wait for its own turn, and that it
+held back only 3 s for one that it knew of. It now looks last thing before it leads, and holds back for 8 s.
+
+Modelling the risks found two more faults, neither seen on processes. A committee that was drawn again fetched from batch 0,
+leaving the last batches with the dwindling old holders; errands now take the batches with the fewest holders first. And
+since vacancies go to nodes without a seat, colluders could leave useless seats and be first in line; a vacated seat now
+counts until the epoch ends.
 
 ## Not built: splitting
 

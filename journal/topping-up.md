@@ -21,11 +21,10 @@ The design said "only if the new one has more holders". That is wrong both ways.
 
 `passed_over` is part of what 2t+1 members sign, so t+1 honest ones vouch for it. A member passes over a holder only if
 
-1. a verdict names it, or
-2. it does not answer this member's probe, or
-3. it answers, but did not sign for the last errand that *this member itself* led.
+1. it does not answer this member's probe, or
+2. it answers, but did not sign for the last errand that *this member itself* led.
 
-The third is for a liar that answers probes and takes no part. Seen from outside, that cannot be told from an honest
+The second is for a liar that answers probes and takes no part. Seen from outside, that cannot be told from an honest
 member whom a lying leader left out. So a member that is asked to pass over a live holder refuses, and leads the same
 errand itself. If the holder signs, nobody is dropped. If not, this member has seen it for itself.
 

@@ -1,6 +1,6 @@
 //! Drawing committees from the beacon.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
@@ -32,7 +32,7 @@ pub fn partition_count(nodes: usize, committee_size: usize) -> usize {
 /// has at most one seat, and a member group as few seats of one committee as still lets every seat be filled.
 pub fn draw(nodes: &[Node], size: usize, count: usize, seed: Digest) -> Vec<Committee> {
     if nodes.len() < count * size {
-        return refill(&mut vec![vec![None; size]; count], &Vec::from_iter(0..count), nodes, seed);
+        return refill(&mut vec![vec![None; size]; count], &Vec::from_iter(0..count), nodes, &BTreeSet::new(), seed);
     }
     let mut coins = Prg::new(&Digest::of("draw", &seed).into());
     let nodes = shuffled(nodes, &mut coins);
@@ -52,11 +52,18 @@ pub fn draw(nodes: &[Node], size: usize, count: usize, seed: Digest) -> Vec<Comm
 /// else has a seat. There must be enough `nodes` for one committee.
 ///
 /// A seat goes to a node of the group that has fewest at that table, and among those to one with the fewest seats. To keep
-/// groups apart a node may get one seat more than its share, but no more, or a small group would sit everywhere.
-pub fn refill(tables: &mut [Vec<Option<Node>>], order: &[usize], nodes: &[Node], seed: Digest) -> Vec<Committee> {
+/// groups apart a node may get one seat more than its share, but no more, or a small group would sit everywhere. A seat
+/// that was `vacated` still counts, or colluders would leave the committees that they cannot capture and be first in line.
+pub fn refill(
+    tables: &mut [Vec<Option<Node>>],
+    order: &[usize],
+    nodes: &[Node],
+    vacated: &BTreeSet<PublicKey>,
+    seed: Digest,
+) -> Vec<Committee> {
     let mut coins = Prg::new(&Digest::of("refill", &seed).into());
     let share = tables.iter().map(Vec::len).sum::<usize>().div_ceil(nodes.len());
-    let mut loads = BTreeMap::<PublicKey, usize>::new();
+    let mut loads = BTreeMap::from_iter(vacated.iter().map(|&id| (id, 1usize)));
     tables.iter().flatten().flatten().for_each(|node| *loads.entry(node.id).or_default() += 1);
     let fill = |&index: &usize| {
         let (table, nodes) = (&mut tables[index], shuffled(nodes, &mut coins));

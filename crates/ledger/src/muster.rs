@@ -5,7 +5,7 @@
 //! the candidates are fixed, and the log names a round of the beacon that has not begun. That round has one value, which
 //! nobody knows until a quorum of the council has reached it, so neither a node nor a leader can steer the draw.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -88,6 +88,8 @@ pub(crate) struct Musters {
     candidates: Arc<Vec<Node>>,
     /// Whether the draw that is due begins an epoch.
     renews: bool,
+    /// The nodes that have been replaced in this epoch.
+    pub vacated: Arc<BTreeSet<PublicKey>>,
     /// How many alarms each node has raised in this epoch, and when it raised the last.
     alarms: Arc<BTreeMap<PublicKey, (u32, u64)>>,
 }

@@ -46,11 +46,12 @@ pub fn vacancies_to_repair(committee: &Committee) -> usize {
 /// The new committees, by partition. `candidates` must be enough for one.
 ///
 /// At an epoch every partition that is not in a handoff gets a fresh committee. Otherwise a depleted one keeps its
-/// survivors, so that forcing a draw wins an attacker only the vacant seats.
+/// survivors, so that forcing a draw wins an attacker only the vacant seats. Those who lose theirs join `vacated`.
 pub(crate) fn redraw(
     partitions: &[Arc<Partition>],
     roster: &Roster,
     candidates: &[Node],
+    vacated: &mut BTreeSet<PublicKey>,
     renews: bool,
     seed: Digest,
 ) -> BTreeMap<usize, Committee> {
@@ -58,6 +59,7 @@ pub(crate) fn redraw(
     let depleted = depleted(partitions, roster, |id| by_id.contains_key(id));
     let mut drawn = BTreeMap::new();
     if renews {
+        vacated.clear();
         let committees = draw(candidates, partitions[0].committee.n(), partitions.len(), seed).into_iter().enumerate();
         drawn.extend(committees.filter(|(index, _)| partitions[*index].custodies().count() == 1));
     }
@@ -68,6 +70,8 @@ pub(crate) fn redraw(
     };
     let mut tables: Vec<_> = partitions.iter().enumerate().map(survivors).collect();
     let order: Vec<_> = depleted.into_iter().filter(|index| repaired.contains(index)).collect();
-    drawn.extend(order.iter().copied().zip(refill(&mut tables, &order, candidates, seed)));
+    drawn.extend(order.iter().copied().zip(refill(&mut tables, &order, candidates, vacated, seed)));
+    let replaced = order.iter().flat_map(|&index| &partitions[index].latest().members);
+    vacated.extend(replaced.map(|member| member.id).filter(|id| !by_id.contains_key(id)));
     drawn
 }

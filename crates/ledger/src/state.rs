@@ -240,7 +240,8 @@ impl State {
             let committees = draw(&candidates, size, count, seed).into_iter().enumerate();
             self.partitions = committees.map(|(index, it)| Partition::new(index, count, it).into()).collect();
         } else if candidates.len() >= size {
-            for (index, committee) in redraw(&self.partitions, &self.roster, &candidates, renews, seed) {
+            let vacated = Arc::make_mut(&mut self.musters.vacated);
+            for (index, committee) in redraw(&self.partitions, &self.roster, &candidates, vacated, renews, seed) {
                 Arc::make_mut(&mut self.partitions[index]).appoint(committee);
             }
         }

@@ -94,3 +94,31 @@ fn what_a_forgetful_member_signed_for_with_only_t_plus_one_others_is_rescued() {
     books.check(&network);
     await_full_strength(&network);
 }
+
+/// A member of the old committee and of the new, lying as told, while a large batch and some small ones are handed over.
+fn hands_over_despite(orders: &str) {
+    let (network, mut books) = (Cooperative::up(&format!("{FOUR} --grace 4s")), Books::default());
+    books.load(&network, 5_000);
+    books.load(&network, 100);
+    await_full_strength(&network);
+    network.corrupt(1, orders);
+    network.local("add", "2").ok();
+    network.local("leave", "0 --timeout 180s").ok();
+    books.check(&network);
+    assert!(named(&network).iter().all(|verdict| verdict.0 == 1));
+}
+
+#[test]
+fn a_wrong_transfer_spoils_no_handoff() {
+    hands_over_despite("wrong-transfer");
+}
+
+#[test]
+fn a_staller_stops_no_handoff() {
+    hands_over_despite("staller");
+}
+
+#[test]
+fn a_member_that_claims_what_it_lacks_stops_no_handoff() {
+    hands_over_despite("braggart");
+}

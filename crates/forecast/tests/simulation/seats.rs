@@ -15,6 +15,8 @@ struct Network {
     nodes: Vec<Node>,
     colluders: BTreeSet<PublicKey>,
     tables: Vec<Vec<Option<Node>>>,
+    /// The colluders that have given up a seat in this epoch, if that is held against them.
+    vacated: Option<BTreeSet<PublicKey>>,
     dice: Dice,
 }
 
@@ -31,10 +33,11 @@ impl Network {
             Colluders::Groups(count) => index % scenario.groups < count,
         };
         let colluders = (0..).zip(&nodes).filter(colludes).map(|(_, node)| node.id).collect();
-        Self { nodes, colluders, tables: Vec::new(), dice }
+        Self { nodes, colluders, tables: Vec::new(), vacated: None, dice }
     }
 
     fn draw(&mut self) {
+        self.vacated.iter_mut().for_each(BTreeSet::clear);
         let by_id: BTreeMap<_, _> = self.nodes.iter().map(|node| (node.id, *node)).collect();
         let committees = draw(&self.nodes, 13, partition_count(self.nodes.len(), 13), self.dice.seed());
         let table =
@@ -56,7 +59,13 @@ impl Network {
                 let depleted = |&at: &usize| self.tables[at].iter().filter(|seat| seat.is_none()).count() >= tolerance;
                 let order: Vec<_> = (0..self.tables.len()).filter(depleted).collect();
                 if !order.is_empty() {
-                    refill(&mut self.tables, &order, &self.nodes, self.dice.seed());
+                    refill(
+                        &mut self.tables,
+                        &order,
+                        &self.nodes,
+                        &self.vacated.clone().unwrap_or_default(),
+                        self.dice.seed(),
+                    );
                 }
             }
         }
@@ -65,10 +74,12 @@ impl Network {
     /// The colluders give up every seat but those at the first table, and come back once the seats are filled.
     fn lurk(&mut self) {
         let colludes = |node: &Node| self.colluders.contains(&node.id);
-        self.tables[1..].iter_mut().flatten().for_each(|seat| _ = seat.take_if(|node| colludes(node)));
+        for left in self.tables[1..].iter_mut().flatten().filter_map(|seat| seat.take_if(|node| colludes(node))) {
+            self.vacated.iter_mut().for_each(|vacated| _ = vacated.insert(left.id));
+        }
         let honest: Vec<_> = self.nodes.iter().copied().filter(|node| !colludes(node)).collect();
         let order = Vec::from_iter(1..self.tables.len());
-        refill(&mut self.tables, &order, &honest, self.dice.seed());
+        refill(&mut self.tables, &order, &honest, &BTreeSet::new(), self.dice.seed());
     }
 
     fn held(&self, table: usize) -> usize {
@@ -122,10 +133,8 @@ fn four_whole_groups_never_capture_a_committee() {
     assert_eq!(captured(&scenario, 100, |network| network.churn(0.2, 2)), 0.0);
 }
 
-#[test]
-fn colluders_who_wait_in_the_reserve_do_far_better_but_within_the_bound() {
-    let scenario = Scenario { colluders: Colluders::Nodes(16), churn: CHURN, ..CALM };
-    let (capture, mut network) = (scenario.forecast().unwrap().capture, Network::new(&scenario));
+/// The part of 200 epochs in which colluders who give up their other seats capture their best committee.
+fn captured_by_lurking(mut network: Network) -> f64 {
     let epoch = |_: &usize| {
         network.draw();
         let best = (0..13).max_by_key(|&table| network.held(table)).unwrap();
@@ -136,7 +145,21 @@ fn colluders_who_wait_in_the_reserve_do_far_better_but_within_the_bound() {
         }
         network.held(0) > 4
     };
-    let seen = (0..200).filter(epoch).count() as f64 / 200.0;
+    (0..200).filter(epoch).count() as f64 / 200.0
+}
+
+const LURKERS: Scenario = Scenario { colluders: Colluders::Nodes(16), churn: CHURN, ..CALM };
+
+#[test]
+fn counting_vacated_seats_takes_away_what_lurking_gains() {
+    let seen = captured_by_lurking(Network { vacated: Some(BTreeSet::new()), ..Network::new(&LURKERS) });
+    assert_ratio("vacated seats count", LURKERS.forecast().unwrap().capture.with_repairs, seen, 0.8, 4.0);
+}
+
+/// The ledger does count them. This is what the forecast's bound is a bound on.
+#[test]
+fn colluders_whose_vacated_seats_did_not_count_would_do_far_better_but_within_the_bound() {
+    let (capture, seen) = (LURKERS.forecast().unwrap().capture, captured_by_lurking(Network::new(&LURKERS)));
     assert_ratio("lurking", capture.from_the_reserve, seen, 1.0, 6.0);
     assert_ratio("not lurking", capture.with_repairs, seen, 0.0, 0.5);
 }

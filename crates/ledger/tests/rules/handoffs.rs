@@ -241,7 +241,10 @@ fn vacancies_go_to_the_missing_group_and_a_short_roster_shares_the_seats_out() {
 
     let mut table: Vec<_> = committees[0].members.iter().map(|member| Some(node_of(member.id))).collect();
     table[..4].fill(None);
-    let refilled = refill(&mut [table], &[0], &nodes, Digest::default()).remove(0);
+    // Only one node of each group has not given up a seat.
+    let vacated = nodes[13..].iter().map(|node| node.id).collect();
+    let refilled = refill(&mut [table], &[0], &nodes, &vacated, Digest::default()).remove(0);
+    assert!(refilled.members[..4].iter().all(|member| !vacated.contains(&member.id)));
     assert!(is_diverse(&refilled) && refilled.members[4..] == committees[0].members[4..]);
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::errands::{Adopt, Countersign, Errand, Join};
-use ledgerline_committee::Committee;
+use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{Attested, Entry, Position, Ranges, Rejection, Resharing, Seats, Snapshot};
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, timeout};
@@ -23,7 +23,7 @@ const SETTLING: Duration = Duration::from_millis(2500);
 /// How long each member waits for each one ahead of it in turn.
 pub const TURN: Duration = Duration::from_secs(1);
 /// A member holds back for this long after another's errand has moved on, but no longer than [`ABANDONED`] in all.
-const COURTESY: Duration = Duration::from_secs(3);
+const COURTESY: Duration = Duration::from_secs(8);
 /// How long one part may take at first. Each failure adds as much again.
 const ATTEMPTS: Duration = Duration::from_secs(20);
 /// How long a member remembers who took no part in its errand, or that a transfer failed.
@@ -37,8 +37,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 pub struct Leading {
     /// Who answered probes and yet did not sign for the last one that it led, and when they last had a fair wait.
     idlers: Option<(Seats, Instant)>,
-    /// When it last joined anybody's.
-    joined: Option<Instant>,
+    /// The last fellow whose errand it heard from, the re-sharing that this is to follow, and when that was.
+    rival: Option<(PublicKey, Position, Instant)>,
     /// What it would not sign, because a holder that seems alive was passed over.
     pub plea: Option<Resharing>,
 }
@@ -51,10 +51,6 @@ impl Leading {
     fn note_idlers(&mut self, seats: Seats) {
         let known = self.idlers.filter(|_| !seats.is_empty() && seats.without(self.idlers()).is_empty());
         self.idlers = Some((seats, known.map_or_else(Instant::now, |(_, at)| at)));
-    }
-
-    pub fn note_errand(&mut self, joined: Instant) {
-        self.joined = Some(joined);
     }
 }
 
@@ -74,7 +70,7 @@ enum Setback {
 impl Keeper {
     /// Leads errands whenever the log says that this member lacks batches.
     pub(super) async fn catch_up(&self) {
-        let (mut failures, mut start, mut failed_transfer, mut settled) = (0, 0, None::<Instant>, 0);
+        let (mut failures, mut failed, mut failed_transfer, mut settled) = (0, Ranges::default(), None::<Instant>, 0);
         loop {
             let current = self.seat.node.replica().until(|it| self.wants(it, u64::MAX).map(|_| it.clone())).await;
             let (Some(wanted), Some((_, own))) = (self.wants(&current, settled), custody_of(&self.seat, &current))
@@ -83,18 +79,26 @@ impl Keeper {
                 sleep(SETTLING).await;
                 continue;
             };
-            if self.unless_overtaken(own.reshared, self.await_turn(&current)).await.is_none() {
-                continue;
-            }
-            // Batches that cannot be had must not keep the member from those that can.
-            let (current, passed) = (self.seat.node.caught_up().await, wanted.below(start));
-            let later = wanted.without(&passed);
             let rescue = failed_transfer.is_some_and(|at| at.elapsed() < MEMORY);
-            if let Some(route) = self.route(&current, later.iter().chain(passed.iter()), rescue).await {
+            let in_turn = async {
+                let turn = self.turn(&current);
+                sleep(turn).await;
+                let route = self.route(&*self.seat.node.caught_up().await, &wanted, &failed, rescue).await?;
+                self.await_rivals(own.reshared, turn).await;
+                Some(route)
+            };
+            let Some(route) = self.unless_overtaken(own.reshared, in_turn).await else { continue };
+            if let Some(route) = route {
+                if route.errand.batches.iter().any(|batch| failed.contains(batch)) {
+                    failed = Ranges::default();
+                }
                 match self.lead(&route, failures).await {
-                    Ok(()) | Err(Setback::Overtaken) => (failures, start) = (0, 0),
+                    Ok(()) | Err(Setback::Overtaken) => failures = 0,
                     Err(Setback::Senders) if !route.errand.rescue => failed_transfer = Some(Instant::now()),
-                    Err(_) => (failures, start) = (failures + 1, route.errand.batches.iter().last().unwrap_or(0) + 1),
+                    Err(_) => {
+                        failures += 1;
+                        route.errand.batches.as_slice().iter().for_each(|range| failed.insert(range.clone()));
+                    }
                 }
             } else {
                 failures += 1;
@@ -115,7 +119,8 @@ impl Keeper {
             let turn = sleep(TURN * self.tasks.turn(&self.seat.committee, &plea.transcripts));
             if self.unless_overtaken(plea.previous, turn).await.is_some()
                 && !plea.passed_over.without(lock(&self.leading).idlers()).is_empty()
-                && let Some(route) = self.route(&*self.seat.node.caught_up().await, plea.batches.iter(), true).await
+                && let Some(route) =
+                    self.route(&*self.seat.node.caught_up().await, &plea.batches, &Ranges::default(), true).await
             {
                 _ = self.lead(&route, 0).await;
             }
@@ -131,18 +136,31 @@ impl Keeper {
 
     /// The log takes one re-sharing at a time, so the members that lack batches take turns. Only a committee
     /// that is whole, or nearly, gives way to jobs: the nearer a partition is to loss, the sooner it gets the machines.
-    async fn await_turn(&self, current: &Snapshot) {
-        let Some((partition, own)) = custody_of(&self.seat, current) else { return };
+    fn turn(&self, current: &Snapshot) -> Duration {
+        let Some((partition, own)) = custody_of(&self.seat, current) else { return TURN };
         let members = own.committee.members.iter().enumerate().filter(|(seat, _)| !own.holders().contains(*seat));
         let lacking = Committee { members: members.map(|(_, member)| *member).collect() };
         let turn = TURN * self.tasks.turn(&lacking, &Digest::of("turn to lead", &(own.tenure, own.reshared)));
         let defers =
             own.tenure != partition.tenure && is_routine(partition, current) && running(current).next().is_some();
+        turn + DEFERENCE * u32::from(defers)
+    }
+
+    /// Notes that a fellow's errand has moved on.
+    pub(super) fn hear_of(&self, leader: PublicKey, previous: Position) {
+        if leader != self.seat.node.id() && self.seat.committee.seat_of(&leader).is_some() {
+            lock(&self.leading).rival = Some((leader, previous, Instant::now()));
+        }
+    }
+
+    /// Of two errands at once, one is wasted.
+    async fn await_rivals(&self, previous: Position, turn: Duration) {
+        let is_live = |(leader, after, at): (PublicKey, Position, Instant)| {
+            after >= previous && at.elapsed() < COURTESY + turn && self.tasks.bench().is_expected(&leader)
+        };
         let began = Instant::now();
-        sleep(turn + DEFERENCE * u32::from(defers)).await;
-        let is_busy = |joined: Instant| joined > began && joined.elapsed() < COURTESY + turn;
-        while began.elapsed() < ABANDONED && lock(&self.leading).joined.is_some_and(is_busy) {
-            sleep(TURN).await;
+        while began.elapsed() < ABANDONED && lock(&self.leading).rival.is_some_and(is_live) {
+            sleep(TURN + turn).await;
         }
     }
 
@@ -161,16 +179,18 @@ impl Keeper {
 
     async fn lead(&self, route: &Route, failures: u32) -> Result<(), Setback> {
         let (Errand { partition, from, to, previous, rescue, .. }, began) = (route.errand.clone(), Instant::now());
+        let mut submitted = false;
         let run = async {
             let attested = self.gather(route, ATTEMPTS * (1 + failures.min(7))).await?;
             let (batches, holders, took) =
                 (route.errand.batches.iter().count(), attested.signatures.len(), began.elapsed());
             tracing::info!(%partition, from, to, rescue, batches, holders, ?took, "made new sharings");
+            submitted = true;
             Ok(self.seat.node.submit(&Entry::Resharing(attested)).await.map(drop)?)
         };
         let outcome = self.unless_overtaken(previous, run).await.unwrap_or(Err(Setback::Overtaken));
-        if let Some(setback) = outcome.as_ref().err().filter(|setback| !matches!(setback, Setback::Overtaken)) {
-            tracing::warn!(%partition, from, to, rescue, %setback, "an errand failed");
+        if let Some(setback) = outcome.as_ref().err().filter(|_| !submitted) {
+            tracing::warn!(%partition, from, to, rescue, %setback, "an errand came to nothing");
         }
         outcome
     }

@@ -1,5 +1,8 @@
 //! Choosing what the next errand carries, from whom, and how.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
 use futures::future::join_all;
 use ledgerline_client::errands::Errand;
 use ledgerline_ledger::{Custody, Ranges, Resharing, Seats, Snapshot};
@@ -16,11 +19,13 @@ pub struct Route {
 }
 
 impl Keeper {
-    /// The next errand for the first of `wanted` that enough members are there to send. It is a rescue if it must be.
+    /// The next errand for some of `wanted` that enough members are there to send. It is a rescue if it must be. Batches
+    /// closest to loss go first, except that those which have `failed` must not keep the member from the others.
     pub(super) async fn route(
         &self,
         current: &Snapshot,
-        wanted: impl Iterator<Item = u64>,
+        wanted: &Ranges,
+        failed: &Ranges,
         rescue: bool,
     ) -> Option<Route> {
         self.seat.reach(current).await;
@@ -31,8 +36,16 @@ impl Keeper {
         if receivers.count() < own.committee.quorum() {
             return None;
         }
-        let mut wanted = wanted.filter(|&batch| !receivers.without(own.holders_of(batch)).is_empty());
-        let (first, (source, senders)) = wanted.find_map(|batch| Some((batch, best_source(&sources, batch)?)))?;
+        let mut stretches = stretches(wanted, failed, &sources);
+        stretches.retain(|stretch| !receivers.without(own.holders_of(stretch.start)).is_empty());
+        stretches.retain(|stretch| best_source(&sources, stretch.start).is_some());
+        stretches.sort_by_cached_key(|Range { start, .. }| {
+            (failed.contains(*start), best_source(&sources, *start).map(|source| holders(source, *start)))
+        });
+        let has_failed = failed.contains(stretches.first()?.start);
+        let mut wanted = stretches.into_iter().filter(|stretch| failed.contains(stretch.start) == has_failed).flatten();
+        let first = wanted.next()?;
+        let (source, senders) = best_source(&sources, first)?;
         let holders = source.holders_of(first).among(senders);
         let rescue = rescue || holders.count() < source.committee.quorum();
 
@@ -54,8 +67,24 @@ impl Keeper {
     }
 }
 
+/// A committee, and its members who are present.
+type Source<'a> = (&'a Custody, Seats);
+
+/// Cuts `wanted` wherever anybody's holdings change, so that the work of choosing does not grow with the batches.
+fn stretches(wanted: &Ranges, failed: &Ranges, sources: &[Source<'_>]) -> Vec<Range<u64>> {
+    let shelves =
+        sources.iter().flat_map(|(custody, _)| (0..custody.committee.n()).filter_map(|seat| custody.missing(seat)));
+    let ranges = shelves.chain([wanted, failed]).flat_map(Ranges::as_slice);
+    let cuts = Vec::from_iter(BTreeSet::from_iter(ranges.flat_map(|range| [range.start, range.end])));
+    cuts.windows(2).map(|pair| pair[0]..pair[1]).filter(|stretch| wanted.contains(stretch.start)).collect()
+}
+
 /// The committee with the most holders present, if they are enough for a rescue.
-fn best_source<'a>(sources: &[(&'a Custody, Seats)], batch: u64) -> Option<(&'a Custody, Seats)> {
-    let holders = |&(custody, present): &(&Custody, Seats)| custody.holders_of(batch).among(present).count();
-    sources.iter().copied().max_by_key(holders).filter(|best| holders(best) >= fewest_senders(&best.0.committee, true))
+fn best_source<'a>(sources: &[Source<'a>], batch: u64) -> Option<Source<'a>> {
+    let best = sources.iter().copied().max_by_key(|&source| holders(source, batch))?;
+    (holders(best, batch) >= fewest_senders(&best.0.committee, true)).then_some(best)
+}
+
+fn holders((custody, present): Source<'_>, batch: u64) -> usize {
+    custody.holders_of(batch).among(present).count()
 }

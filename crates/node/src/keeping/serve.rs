@@ -82,6 +82,9 @@ fn committees<'a>(errand: &Errand, current: &'a Snapshot) -> Option<(&'a Committ
 impl Keeper {
     /// Takes this member's place in one part. Shares go only to a committee that a fresh state says should have them.
     pub(super) async fn join(&self, leader: PublicKey, Join { errand, part, sending }: Join) -> Option<()> {
+        if !sending {
+            self.hear_of(leader, errand.previous);
+        }
         let reached = |current: &Arc<Snapshot>| {
             let partition = current.state.partition(errand.partition).ok()?;
             let known =
@@ -157,12 +160,12 @@ impl Keeper {
         };
         let (running, joined) = (self.tasks.stand_by(task, self.seat.place, carry), Instant::now());
         desk.receiving = Some(Receiving { errand, cargo, papers, flats, names, running, result: None, joined });
-        lock(&self.leading).note_errand(joined);
         Some(())
     }
 
     /// Waits for the result that the leader names, and keeps it. With the last part it stages the batches.
     pub(super) async fn adopt(&self, leader: PublicKey, Adopt { errand, name }: Adopt) -> Option<()> {
+        self.hear_of(leader, errand.previous);
         let mut desk = self.serving.desks[self.seat.committee.seat_of(&leader)?].lock().await;
         let Desk { allowance, receiving } = &mut *desk;
         let open = receiving.as_mut().filter(|it| it.errand == errand && it.names.len() < it.cargo.parts())?;
@@ -196,6 +199,7 @@ impl Keeper {
     /// Signs for sharings that are on this member's disk, unless that would drop a holder that it has no reason to.
     pub(super) async fn countersign(&self, leader: PublicKey, resharing: Resharing) -> Option<Signature> {
         self.seat.committee.seat_of(&leader).filter(|_| Resharing::may_cover(&resharing.batches))?;
+        self.hear_of(leader, resharing.previous);
         let store = self.seat.store.clone();
         let staged = blocking(move || store.staged()).await.ok()?;
         if !resharing.batches.iter().all(|batch| staged.contains(&resharing.sharing(batch))) {
