@@ -220,7 +220,7 @@ def replace(stage):
 
 
 def corrupt(kind, stage):
-    """t of each committee lie, and then come back honest. Nodes that were named before are left out of the work."""
+    """t of each committee lie, and then come back honest. Those named before are seldom given work."""
     named, nodes = stage.named(), stage.network.nodes()
     unnamed = set.union(*stage.network.seats()[0]) - named
     liars = stage.tolerable(among=unnamed)
@@ -231,6 +231,8 @@ def corrupt(kind, stage):
             stage.demand_progress()
         if OFFENCES[kind]:
             stage.demand_named(liars)
+        if stage.network.settings.epoch:
+            stage.demand_handoffs()
         stage.demand_progress()
         stage.look_for_crashes()
     finally:

@@ -97,13 +97,22 @@ class Stage:
         return {index for index, node in self.network.nodes().items() if node["id"] in named}
 
     def demand_named(self, liars):
-        """A liar is caught only when it has work to do, so this keeps making some. One that loses its seat has none."""
+        """A liar is caught only when it has work to do, so this keeps making some."""
 
         def at_large():
-            return sorted((liars - self.named()) & set.union(*self.network.seats()[0]))
+            return sorted(liars - self.named())
 
         if not eventually(lambda: not at_large() or self.demand_progress()):
             self.record.add("impunity", found=[f"nodes {at_large()} lie, and are not named"])
+            raise Stuck
+
+    def demand_handoffs(self):
+        def counts():
+            return {partition["id"]: partition["handoffs"] for partition in self.network.status()["partitions"]}
+
+        before = counts()
+        if not eventually(lambda: all(count > before.get(id, -1) for id, count in counts().items())):
+            self.record.add("holders", found=[f"handoffs stay at {counts()}"])
             raise Stuck
 
     def look_for_crashes(self):
