@@ -148,3 +148,35 @@ async fn an_upload_that_only_some_members_get_is_saved_if_they_are_a_quorum_and_
     assert!(matches!(gateway.verdict(&just_enough, 3).await, Fate::Spent { .. }));
     assert_eq!(network.totals()[0][0], 505);
 }
+
+/// Uploads that only t+1 honest members get can never be saved if the liars who hold them stall. To an honest conductor
+/// they look like an honest upload that the liars disown.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_liar_and_a_stream_of_uploads_that_cannot_be_saved_keep_nobody_from_saving() {
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}"));
+    network.corrupt(network.members(0)[N - 1], "staller");
+    let (gateway, trips) = (Gateway::new(&network).await, trips(&network, 2));
+    let plant = async |round: usize| {
+        let upload = gateway.upload(&trips, Cheat::None).remove(0);
+        for seat in (0..N).filter(|&seat| seat != round % (N - 1)) {
+            gateway.call(seat, upload[seat].clone()).await;
+        }
+    };
+    let sabotage = async {
+        for round in 0.. {
+            plant(round).await;
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let honest = async {
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        for seats in [N - 1, N - 1, N, N] {
+            let fate = gateway.verdict(&gateway.upload(&trips, Cheat::None), seats).await;
+            assert!(matches!(fate, Fate::Spent { .. }), "{fate:?}");
+        }
+    };
+    tokio::select! {
+        () = sabotage => {}
+        () = honest => {}
+    }
+}

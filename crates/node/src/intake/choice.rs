@@ -3,8 +3,12 @@
 //! A member that lacks one upload of a batch lacks the whole batch. So the usual batch has only uploads that *every* member
 //! at the roll call holds. One that stays with fewer, a *straggler*, goes in a batch apart, where it costs no other upload
 //! a holder.
+//!
+//! A straggler may be a trap: liars and a driver can arrange that only t+1 of its holders are honest. It then looks just like
+//! an honest upload that the liars disown. So once a try has failed, age no longer counts.
 
-use std::collections::{HashMap, HashSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use ledgerline_committee::{Input, PublicKey};
@@ -26,27 +30,50 @@ pub(super) struct Candidate {
     pub age: Duration,
 }
 
-/// Chooses among `candidates`, which are oldest first. Stragglers go before other work only if it is `their_turn`.
+/// Where an upload is offered. Each has a slot of its own, since uploads are no rivals: doubts about one must not let a
+/// stream of others pass it for ever.
+pub(super) fn input(name: Digest) -> Input {
+    let [a, b, c, d, ..] = name.0;
+    Input { slot: u32::from_le_bytes([a, b, c, d]) as usize, name }
+}
+
+/// Chooses among `candidates`, which are oldest first, after so many `tries` at this batch. Stragglers go before other work
+/// only at the first, and if it is `their_turn`.
 pub(super) fn choose(
     candidates: &[Candidate],
     offers: &[&[Input]],
     quorum: usize,
     their_turn: bool,
+    tries: u32,
 ) -> Option<Vec<Digest>> {
     let mut holders: HashMap<_, _> = candidates.iter().map(|candidate| (candidate.name, Seats::default())).collect();
     for (member, offer) in offers.iter().enumerate() {
-        for input in offer.iter().filter(|input| input.slot == 0) {
+        for input in offer.iter().filter(|offered| **offered == input(offered.name)) {
             holders.entry(input.name).and_modify(|seats| *seats = seats.with(member));
         }
     }
     let savable = candidates.iter().filter(|candidate| holders[&candidate.name].count() >= quorum);
     let (common, rare): (Vec<_>, Vec<_>) = savable.partition(|it| holders[&it.name].count() == offers.len());
     let due = |it: &&&Candidate| if common.is_empty() { it.age >= RIPE } else { their_turn && it.age >= OVERDUE };
-    let chosen = match rare.first().filter(due) {
-        Some(oldest) => fill(rare.iter().filter(|it| holders[&it.name] == holders[&oldest.name])),
+    let mut ripe = rare.iter().filter(due).map(|it| holders[&it.name]);
+    let group = if tries == 0 { ripe.next() } else { safest(ripe, tries).filter(|_| common.is_empty()) };
+    let chosen = match group {
+        Some(group) => fill(rare.iter().filter(|it| holders[&it.name] == group)),
         None => fill(common.iter()),
     };
     (!chosen.is_empty()).then_some(chosen)
+}
+
+/// By turns, the holders that leave out only the least trusted, which is right once the liars have had strikes, and holders
+/// drawn by lot, in case they earn none.
+fn safest(groups: impl Iterator<Item = Seats>, tries: u32) -> Option<Seats> {
+    let groups = BTreeSet::from_iter(groups.map(|group| Vec::from_iter(group.iter())));
+    let trusted = |group: &Vec<usize>| group.iter().zip(0..).take_while(|(member, rank)| *member == rank).count();
+    let chosen = match tries % 2 {
+        1 => groups.into_iter().min_by_key(|group| Reverse(trusted(group))),
+        _ => groups.into_iter().min_by_key(|group| Digest::of("lot among stragglers", &(tries, group))),
+    };
+    chosen.map(Seats::from_iter)
 }
 
 /// As many as fit in a batch, and one of each driver.
@@ -70,6 +97,10 @@ mod tests {
     const ALL: u8 = 0b111_1111;
 
     fn chosen(uploads: &[Held], their_turn: bool) -> Vec<u8> {
+        chosen_after(uploads, their_turn, 0)
+    }
+
+    fn chosen_after(uploads: &[Held], their_turn: bool, tries: u32) -> Vec<u8> {
         let name = |index: usize| Digest([index as u8; 32]);
         let candidate = |(index, &(driver, elements, age, _)): (usize, &Held)| Candidate {
             name: name(index),
@@ -79,11 +110,16 @@ mod tests {
         };
         let offer = |member: usize| -> Vec<_> {
             let held = (0..uploads.len()).filter(|&index| uploads[index].3 >> member & 1 == 1);
-            held.map(|index| Input { slot: 0, name: name(index) }).collect()
+            held.map(|index| input(name(index))).collect()
         };
         let (candidates, offers) = (uploads.iter().enumerate().map(candidate), Vec::from_iter((0..7).map(offer)));
-        let names =
-            choose(&Vec::from_iter(candidates), &Vec::from_iter(offers.iter().map(Vec::as_slice)), 5, their_turn);
+        let names = choose(
+            &Vec::from_iter(candidates),
+            &Vec::from_iter(offers.iter().map(Vec::as_slice)),
+            5,
+            their_turn,
+            tries,
+        );
         names.unwrap_or_default().iter().map(|name| name.0[0]).collect()
     }
 
@@ -102,6 +138,15 @@ mod tests {
     fn an_overdue_straggler_goes_first_but_only_in_its_turn() {
         let uploads = [(0, 9, 30, 0b001_1111), (1, 9, 0, ALL)];
         assert_eq!((chosen(&uploads, true), chosen(&uploads, false)), (vec![0], vec![1]));
+    }
+
+    #[test]
+    fn older_stragglers_that_keep_failing_keep_no_other_upload_waiting() {
+        let (trap, other_trap, disowned) = ((0, 9, 30, 0b111_1100), (1, 9, 30, 0b110_0111), (2, 9, 2, 0b001_1111));
+        assert_eq!(chosen_after(&[trap, (3, 9, 0, ALL)], true, 1), [3]);
+        assert_eq!(chosen_after(&[trap, other_trap, disowned], true, 1), [2]);
+        let by_lot = (1..40).flat_map(|tries| chosen_after(&[trap, other_trap, disowned], true, 2 * tries));
+        assert_eq!(BTreeSet::from_iter(by_lot), [0, 1, 2].into());
     }
 
     #[test]

@@ -2,13 +2,15 @@
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_committee::gadget::{Rules, validate};
 use ledgerline_committee::{Context, Halt, Input, Place, Program, SealKey};
 use ledgerline_query::{Encoding, Form, Format, PRESENT};
 use ledgerline_sharing::{Fp, Shares};
 
-use super::choice::{BATCH_ELEMENTS, Candidate, choose};
+use super::choice::{BATCH_ELEMENTS, Candidate, choose, input};
 use super::desk::Desk;
 use super::pool::Pooled;
 use crate::seat::{Contents, Unsealed};
@@ -22,6 +24,8 @@ const SLICE: usize = 1 << 19;
 pub(super) struct Saving {
     pub desk: Arc<Desk>,
     pub number: u64,
+    /// How often this member has chosen uploads for it.
+    pub tries: AtomicU32,
 }
 
 /// What an attempt leaves a member with.
@@ -38,7 +42,7 @@ impl Program for Saving {
     type Output = Tested;
 
     fn holdings(&self) -> Vec<Input> {
-        self.on_offer().iter().map(|pooled| Input { slot: 0, name: pooled.name }).collect()
+        self.on_offer().iter().map(|pooled| input(pooled.name)).collect()
     }
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
@@ -48,9 +52,10 @@ impl Program for Saving {
             elements: pooled.shares.len(),
             age: pooled.since.elapsed(),
         };
-        let names =
-            choose(&Vec::from_iter(self.on_offer().iter().map(candidate)), offers, quorum, self.number % 2 == 1)?;
-        Some(names.into_iter().map(|name| Input { slot: 0, name }).collect())
+        let (candidates, tries) = (Vec::from_iter(self.on_offer().iter().map(candidate)), self.tries.load(Relaxed));
+        let names = choose(&candidates, offers, quorum, self.number % 2 == 1, tries)?;
+        self.tries.store(tries.wrapping_add(1), Relaxed);
+        Some(names.into_iter().map(input).collect())
     }
 
     /// Sealing comes before the test, though it is wasted on invalid uploads, so that one proof covers both.

@@ -69,7 +69,8 @@ impl Round {
         };
         let work = Digest::of("saving a batch", &(seat.tenure.partition, number, previous));
         let task = Task { network: seat.node.network().id(), work, committee: seat.committee.clone(), senders: None };
-        let running = tasks.stand_by(Arc::new(task), seat.place, Saving { desk: desk.clone(), number });
+        let running =
+            tasks.stand_by(Arc::new(task), seat.place, Saving { desk: desk.clone(), number, tries: 0.into() });
         let (ballots, submitting, turn) = (VecDeque::new(), JoinSet::new(), tasks.turn(&seat.committee, &work));
         Self { desk, number, previous, running, conducting: false, first_result: None, turn, ballots, submitting }
     }
