@@ -53,7 +53,8 @@ None of these happened in a run. Each was found by reading, and has a test in `c
 ## Measured
 
 Between two disjoint committees of 13, with 10,000 trips, all nodes together sent **48.0** elements for each one stored,
-counting the log, the papers and the probes. The transfer alone is 45.
+counting the log, the papers and the probes. The transfer alone is 45. Later runs gave 49.6 to 49.8, probably because a committee
+now makes its stock on taking its seat, which the test cannot tell from the handoff.
 
 One node in eight killed at once, with a driver's file of 60 trips and a `count, sum` query running in loops, and every
 answer checked. Grace was 20 s, and the council had 13 members.

@@ -49,7 +49,16 @@ fn names_in(folder: &Path) -> Vec<String> {
 
 #[test]
 fn the_data_outlives_every_original_member_twice_over() {
-    let network = Cooperative::up(&format!("{OPEN} --nodes 9 --council 4 --grace 4s"));
+    replace_everybody_twice("4h", 1);
+}
+
+#[test]
+fn the_data_outlives_every_original_member_twice_over_across_twenty_epochs() {
+    replace_everybody_twice("3s", 21);
+}
+
+fn replace_everybody_twice(epoch: &str, last_epoch: u64) {
+    let network = Cooperative::up(&format!("{OPEN} --nodes 9 --council 4 --grace 4s --epoch {epoch}"));
     let (mut books, mut versions) = (Books::default(), Vec::new());
     for generation in [0..9, 9..18] {
         books.load(&network, 2_000);
@@ -63,6 +72,10 @@ fn the_data_outlives_every_original_member_twice_over() {
         let gone: Vec<_> = generation.filter(|&index| index >= 4).collect();
         network.kill(&gone);
         gone.into_iter().for_each(|index| network.wipe(index));
+    }
+    while network.status()["epoch"].as_u64() < Some(last_epoch) {
+        books.load(&network, 100);
+        books.check(&network);
     }
     assert!((0..2).all(|partition| network.members(partition).iter().all(|&index| index >= 18)));
     books.check(&network);

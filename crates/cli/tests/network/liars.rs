@@ -122,3 +122,23 @@ fn a_staller_stops_no_handoff() {
 fn a_member_that_claims_what_it_lacks_stops_no_handoff() {
     hands_over_despite("braggart");
 }
+
+#[test]
+fn five_honest_members_and_two_liars_are_rescued_and_four_are_not_enough() {
+    let (network, mut books) =
+        (Cooperative::up("--nodes 13 --min-drivers 1 --version-gap 0 --grace 6s"), Books::default());
+    network.local("add", "22").ok();
+    network.local("leave", "0 1 2 3 4 5 6 7 8 9 10 11 12 --timeout 180s").ok();
+    books.load(&network, 1_000);
+    await_full_strength(&network);
+    let old = network.members(0);
+    network.kill(&old[..7]);
+    old[7..9].iter().for_each(|&liar| network.corrupt(liar, "wrong-transfer"));
+
+    books.load(&network, 200);
+    let late = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "10s"]);
+    assert!(matches!(late.code, Some(3 | 4)), "{late:#?}");
+    network.local("start", &old[0].to_string()).ok();
+    books.check(&network);
+    assert!(named(&network).iter().all(|verdict| old[7..9].contains(&verdict.0)));
+}
