@@ -23,6 +23,8 @@ free. It cannot be cloned, and leaves the shelf when an attempt starts with it. 
   published. The benchmark reports that apart, as what the nodes use after a job.
 - A lot is used only if every member who holds the other inputs has it too. So one liar can deny the stock, and a restarted
   member has its committee make all four lots again.
+- A new committee starts with empty shelves. Filling them at once took a small handoff from 48 to 54.5 elements for each one
+  stored, and failed its test. Now it waits for Release, and for a first job ever to have been asked.
 - Under an unbroken stream of jobs nothing is refilled, and only the oldest job at a home may draw on it.
 
 The design's other stock, random sharings for products through a king, is not built.

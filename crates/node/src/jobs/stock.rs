@@ -50,8 +50,9 @@ impl Stocks {
         async move {
             seat.node.caught_up().await;
             loop {
-                let spell = seat.node.replica().until(|current| idle_spell(current)).await;
-                let over = seat.node.replica().until(|current| (idle_spell(current) != Some(spell)).then_some(()));
+                let spell = seat.node.replica().until(|current| idle_spell(current, &seat)).await;
+                let over =
+                    seat.node.replica().until(|current| (idle_spell(current, &seat) != Some(spell)).then_some(()));
                 tokio::select! {
                     () = over => {}
                     () = shelves.fill(&tasks, &seat, spell) => {}
@@ -61,10 +62,16 @@ impl Stocks {
     }
 }
 
-/// Names the present time without jobs, alike at all members.
-fn idle_spell(current: &Snapshot) -> Option<u64> {
-    let is_idle = current.state.extent().rows > 0 && running(current).next().is_none();
-    current.state.history(History::Public).ok().filter(|_| is_idle).map(|history| history.count())
+/// Names the present time without jobs, alike at all members, if the seat's committee should use it to make stock.
+///
+/// Stock does not survive a handoff and is costly beside a small one. So a new committee first sees its handoff through, and
+/// then makes stock again only if anybody has ever asked for a job.
+fn idle_spell(current: &Snapshot, seat: &Seat) -> Option<u64> {
+    let state = &current.state;
+    let is_wanted = state.extent().rows > 0 && (seat.tenure.number == 0 || state.jobs().last_version().is_some());
+    let is_idle =
+        running(current).next().is_none() && state.partition(seat.tenure.partition).ok()?.outgoing().next().is_none();
+    state.history(History::Public).ok().filter(|_| is_wanted && is_idle).map(|history| history.count())
 }
 
 impl Shelves {
