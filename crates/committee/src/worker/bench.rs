@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use crate::{Committee, PublicKey};
 
 /// Marks for lateness count quarters of a timeout. Fewer than this many make nobody a laggard.
-const FEWEST_MARKS: u32 = 8;
+const FEWEST_MARKS: u32 = 12;
 /// A member that mends its ways works off its marks in this many attempts at most.
 const MOST_MARKS: u32 = 64;
 

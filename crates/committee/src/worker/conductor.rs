@@ -130,7 +130,7 @@ impl<P: Program> Worker<P> {
         let (timeout, quorate) = (patience(self.host.timeout, self.conducting.serial), self.answered().is_some());
         let State::Calling(RollCall { present, .. }) = &self.conducting.state else { return None };
         let unheard: Vec<_> = (0..self.task.places()).filter(|place| !present.contains_key(place)).collect();
-        let wait = unheard.iter().map(|&place| self.grace(place, timeout)).max().unwrap_or_default();
+        let wait = self.grace(&unheard, timeout);
         let State::Calling(call) = &mut self.conducting.state else { return None };
         let quorate = quorate.then(|| *call.quorate.get_or_insert(now));
         let recall = now >= call.again;
@@ -149,15 +149,6 @@ impl<P: Program> Worker<P> {
             (0..self.task.places()).for_each(|place| self.send(place, Message::Call { serial }));
         }
         Some(next)
-    }
-
-    /// How long a member is waited for once enough others have answered.
-    fn grace(&self, place: Place, timeout: Duration) -> Duration {
-        match (self.is_reliable(place), self.host.bench.is_expected(&self.node(place))) {
-            (true, _) => timeout / 2,
-            (false, true) => timeout / 64,
-            (false, false) => Duration::ZERO,
-        }
     }
 
     pub(super) fn count_present(&mut self, from: Place, serial: u32, ticket: Ticket, holdings: Vec<Input>) {

@@ -74,6 +74,8 @@ struct Run<O> {
     waited: u32,
     /// How often those that it waits for have been marked since then.
     marked: u32,
+    /// And how often in all, after the first step.
+    marked_later: u32,
     /// When this member joined, or last told the conductor that it is getting somewhere.
     reported: Option<Duration>,
     /// Those whose links have broken since it began.
@@ -273,8 +275,16 @@ impl<P: Program> Worker<P> {
             Setting { id: plan.attempt(&self.task), task: self.task.clone(), plan, me: self.me, keys, conduct };
         let attempt = Attempt::start(setting, self.program.clone(), self.coins.seed());
         following.joined = following.joined.saturating_add(1);
-        following.run =
-            Some(Run { attempt, timeout, since: None, waited: 0, marked: 0, reported: None, lost: Vec::new() });
+        following.run = Some(Run {
+            attempt,
+            timeout,
+            since: None,
+            waited: 0,
+            marked: 0,
+            marked_later: 0,
+            reported: None,
+            lost: Vec::new(),
+        });
         self.follow_up(conductor);
     }
 

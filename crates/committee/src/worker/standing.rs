@@ -10,6 +10,8 @@ use crate::{Committee, Place, Plan, Program, PublicKey};
 
 /// How many marks a whole timeout of lateness earns.
 pub(super) const MARKS: u32 = 4;
+/// How many times as much lateness counts in an attempt's first step.
+const INEXCUSABLE: i32 = 3;
 
 impl<P: Program> Worker<P> {
     /// Whoever starts a task with a sole conductor has decided to let that one conduct.
@@ -29,21 +31,45 @@ impl<P: Program> Worker<P> {
         place == self.me || self.consult(place, Bench::is_reliable)
     }
 
+    /// How long a roll call waits for the `unheard` once enough have answered.
+    ///
+    /// Liars are quick to answer, and a result that 2t+1 hold only with their help is theirs to stall. So the wait is long
+    /// while too few of those present are reliable.
+    pub(super) fn grace(&self, unheard: &[Place], timeout: Duration) -> Duration {
+        let counts = |place: &Place| !unheard.contains(place) && self.is_reliable(*place);
+        let (n, places) = (self.task.committee.n(), self.task.places());
+        let is_short = (0..n).filter(counts).count() < self.task.committee.quorum()
+            || (n < places && (n..places).filter(counts).count() < self.program.fewest_holders(self.task.source()));
+        let grace = |&place: &Place| match (self.is_reliable(place), is_short) {
+            _ if !self.host.bench.is_expected(&self.node(place)) => Duration::ZERO,
+            (true, true) => timeout * (STALL + 1),
+            (true, false) | (false, true) => timeout / 2,
+            (false, false) => timeout / 64,
+        };
+        unheard.iter().map(grace).max().unwrap_or_default()
+    }
+
     /// Marks the speakers that an attempt has been waiting for, if they are few. Returns when to look again.
+    ///
+    /// After the first step a speaker may be late because a liar kept something from it, so that counts for less, and only
+    /// up to a point. In a laggard's attempt, it counts against nobody else.
     pub(super) fn mark_late(&mut self, conductor: Place, now: Duration) -> Option<Duration> {
+        let (is_fair, few) = (!self.is_laggard(conductor), self.allowance() as usize - 1);
         let run = self.following.get_mut(&conductor)?.run.as_mut()?;
         let (since, unit) = (run.since.filter(|_| run.attempt.is_running())?, run.timeout / MARKS);
-        if run.marked >= STALL * MARKS {
+        let is_first = !run.attempt.has_reached(1);
+        if run.marked >= STALL * MARKS || run.marked_later >= STALL * MARKS {
             return None;
         } else if now < since + unit * (run.marked + 1) {
             return Some(since + unit * (run.marked + 1));
         }
         run.marked += 1;
-        let (late, next) = (run.attempt.awaited(), now.max(since + unit * run.marked) + unit / 2);
-        if late.len() <= self.task.committee.t() + self.task.senders.as_ref().map_or(0, Committee::t) {
-            late.into_iter().for_each(|place| self.host.bench.mark(self.node(place), 1));
+        run.marked_later += u32::from(!is_first);
+        let late = Some(run.attempt.awaited()).filter(|late| late.len() <= few).unwrap_or_default();
+        for place in late.into_iter().filter(|&place| is_fair || place == conductor) {
+            self.host.bench.mark(self.node(place), if is_first { INEXCUSABLE } else { 1 });
         }
-        Some(next)
+        Some(now + unit / 2)
     }
 
     /// Takes a mark off each member that an attempt had to wait for, and that saw it through.
