@@ -7,8 +7,8 @@ use crate::{Committee, PublicKey};
 
 /// Marks for lateness count quarters of a timeout. Fewer than this many make nobody a laggard.
 const FEWEST_MARKS: u32 = 12;
-/// A member that mends its ways works off its marks in this many attempts at most.
-const MOST_MARKS: u32 = 64;
+/// When anybody has more, everybody's are halved. A ceiling would in the end make all look alike.
+const MOST_MARKS: u32 = 512;
 
 /// Who has been slow, absent or named. A node keeps one for all its tasks; clones share it.
 #[derive(Clone, Default)]
@@ -78,11 +78,18 @@ impl Bench {
         opinion.count
     }
 
-    /// Adds marks for lateness, or takes some away.
-    pub(super) fn mark(&self, node: PublicKey, change: i32) {
+    pub(super) fn mark(&self, node: PublicKey, more: u32) {
         let marks = &mut self.opinion().marks;
         let own = marks.entry(node).or_default();
-        *own = own.saturating_add_signed(change).min(MOST_MARKS);
+        *own += more;
+        if *own > MOST_MARKS {
+            marks.values_mut().for_each(|marks| *marks /= 2);
+        }
+    }
+
+    /// Takes away an eighth of a node's marks.
+    pub(super) fn credit(&self, node: PublicKey) {
+        self.opinion().marks.entry(node).and_modify(|marks| *marks -= marks.div_ceil(8));
     }
 
     pub(super) fn forgive(&self, node: &PublicKey) {

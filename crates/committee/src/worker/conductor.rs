@@ -213,7 +213,7 @@ impl<P: Program> Worker<P> {
         let plan = Plan { conductor: self.me, serial: self.conducting.serial, roll, inputs };
         for &place in unheard {
             if self.is_reliable(place) {
-                bench.mark(self.node(place), MARKS as i32 / 2);
+                bench.mark(self.node(place), MARKS / 2);
             }
             bench.miss(self.node(place));
         }

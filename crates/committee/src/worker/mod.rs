@@ -57,6 +57,8 @@ pub enum Event<O> {
 
 /// An attempt with no progress for this many timeouts has stalled: one to complain, two for the witness, one to spare.
 const STALL: u32 = 4;
+/// How many of a conductor's attempts at a task the others hold back for. Each that fails takes longer than the last.
+const DEFERRED: u32 = 2;
 
 /// What a member keeps for each conductor.
 struct Following<O> {
@@ -251,7 +253,7 @@ impl<P: Program> Worker<P> {
     fn is_deferring(&self, conductor: Place) -> bool {
         self.following.iter().filter(|(other, _)| **other != conductor).any(|(&other, following)| {
             let alive = following.run.as_ref().is_some_and(|run| run.is_alive());
-            alive && following.joined <= self.allowance() && !self.is_laggard(other)
+            alive && following.joined <= DEFERRED && !self.is_laggard(other)
         })
     }
 
@@ -367,11 +369,11 @@ impl<P: Program> Worker<P> {
 
     /// Keeps one attempt's clock. Returns its next deadline.
     fn watch(&mut self, conductor: Place, now: Duration, start: Duration) -> Option<Duration> {
-        let (allowance, is_awaited) = (self.allowance(), conductor != self.me && !self.is_laggard(conductor));
+        let is_awaited = conductor != self.me && !self.is_laggard(conductor);
         let (task, bench) = (&self.task, &self.host.bench);
         let following = self.following.get_mut(&conductor)?;
         let run = following.run.as_mut()?;
-        if run.since.is_none() && following.joined <= allowance && is_awaited && !run.is_orphaned() {
+        if run.since.is_none() && following.joined <= DEFERRED && is_awaited && !run.is_orphaned() {
             self.conducting.hold_back(start + run.timeout * (STALL + 1));
         }
         let due = *run.since.get_or_insert(start) + run.timeout * (run.waited + 1);

@@ -11,7 +11,7 @@ use crate::{Committee, Place, Plan, Program, PublicKey};
 /// How many marks a whole timeout of lateness earns.
 pub(super) const MARKS: u32 = 4;
 /// How many times as much lateness counts in an attempt's first step.
-const INEXCUSABLE: i32 = 3;
+const INEXCUSABLE: u32 = 3;
 
 impl<P: Program> Worker<P> {
     /// Whoever starts a task with a sole conductor has decided to let that one conduct.
@@ -72,10 +72,10 @@ impl<P: Program> Worker<P> {
         Some(now + unit / 2)
     }
 
-    /// Takes a mark off each member that an attempt had to wait for, and that saw it through.
+    /// Credits each member that an attempt had to wait for, and that saw it through.
     pub(super) fn credit(&self, plan: &Plan) {
         let speakers = plan.crew(&self.task).into_iter().chain(plan.senders(&self.task));
-        speakers.for_each(|place| self.host.bench.mark(self.node(place), -1));
+        speakers.for_each(|place| self.host.bench.credit(self.node(place)));
     }
 
     fn consult(&self, place: Place, question: fn(&Bench, &Committee, &PublicKey) -> bool) -> bool {
