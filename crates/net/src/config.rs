@@ -96,7 +96,7 @@ impl Default for Config {
             handshakes: 256,
             queue: 128 * MB,
             connect: Duration::from_secs(10),
-            idle: Duration::from_secs(120),
+            idle: Duration::from_secs(30),
             stall: Duration::from_secs(30),
             patience: Duration::from_secs(5),
         }

@@ -197,14 +197,18 @@ impl Tasks {
         }
     }
 
-    /// Gives memory back whenever the node falls quiet.
+    /// Gives memory back whenever the node falls quiet, and again once its idle links have closed.
     pub async fn tidy(self: Arc<Self>) -> Result<(), NodeError> {
         loop {
             self.worked.notified().await;
-            while timeout(QUIET, self.worked.notified()).await.is_ok() {
-                sleep(TIMEOUT).await;
+            for quiet in [QUIET, ledgerline_net::Config::default().idle] {
+                if timeout(quiet, self.worked.notified()).await.is_ok() {
+                    self.worked.notify_one();
+                    break;
+                }
+                blocking(memory::give_back).await;
             }
-            blocking(memory::give_back).await;
+            sleep(TIMEOUT).await;
         }
     }
 }
