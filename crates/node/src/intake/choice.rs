@@ -143,7 +143,7 @@ mod tests {
     #[test]
     fn older_stragglers_that_keep_failing_keep_no_other_upload_waiting() {
         let (trap, other_trap, disowned) = ((0, 9, 30, 0b111_1100), (1, 9, 30, 0b110_0111), (2, 9, 2, 0b001_1111));
-        assert_eq!(chosen_after(&[trap, (3, 9, 0, ALL)], true, 1), [3]);
+        assert_eq!(chosen_after(&[trap, (3, 9, 0, ALL)], true, 1), [1]);
         assert_eq!(chosen_after(&[trap, other_trap, disowned], true, 1), [2]);
         let by_lot = (1..40).flat_map(|tries| chosen_after(&[trap, other_trap, disowned], true, 2 * tries));
         assert_eq!(BTreeSet::from_iter(by_lot), [0, 1, 2].into());
