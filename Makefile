@@ -20,7 +20,7 @@ check:
 	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS))
 
 CHECKS := answers-4 answers-13 soak-4 soak-13 epochs-4 epochs-13 rot-council full-disks
-answers-4 := answers --questions 600 --quantiles 64
+answers-4 := answers --questions 600
 answers-13 := answers --questions 150 --committee 13
 soak-4 := soak --rounds 3
 soak-13 := soak --rounds 1 --committee 13

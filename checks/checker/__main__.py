@@ -19,7 +19,6 @@ def parse():
     run.add_argument("--council", type=int, help="default: as large as a committee")
     run.add_argument("--epoch", help="such as 20s, to have committees hand over (default: they never do)")
     run.add_argument("--seed", type=int, default=1, help="fixes the faults and the workload, though not their timing")
-    run.add_argument("--quantiles", type=int, default=8, help="the most cells' quantiles in one query (default: 8)")
     run.add_argument("--keep", action="store_true", help="keep the record and the nodes' folders even if all is well")
 
     parser = argparse.ArgumentParser(prog="checker", description=__doc__)
@@ -49,10 +48,10 @@ def main():
     print(f"Recording in {folder}, which is kept if a promise is broken.", flush=True)
     settings = Settings(options.committee, options.nodes, options.council, options.epoch)
     if options.command == "answers":
-        runs.answers(options.binary, folder, settings, options.seed, options.questions, options.quantiles)
+        runs.answers(options.binary, folder, settings, options.seed, options.questions)
     else:
         menu = (options.faults or faults.menu(settings)) + faults.LIARS * options.liars
-        runs.soak(options.binary, folder, settings, options.seed, options.rounds, menu, options.quantiles)
+        runs.soak(options.binary, folder, settings, options.seed, options.rounds, menu)
     held = judge(folder / runs.RECORD)
     if held and not options.keep:
         shutil.rmtree(folder)

@@ -1,6 +1,5 @@
 """Random questions of every kind that docs/queries.md allows."""
 
-import math
 from dataclasses import asdict, dataclass, field
 
 from . import trips
@@ -115,13 +114,10 @@ def aggregate(rng):
     ])
 
 
-def query(rng, most_quantiles):
+def query(rng):
     keys = list(dict(key(rng) for _ in range(rng.choice([0, 1, 1, 1, 2]))).items())
     where = condition(rng, 2) if rng.random() < 0.75 else None
     asked = Query([aggregate(rng) for _ in range(rng.randint(1, 3))], keys, where)
-    cells = math.prod(len((CATEGORIES | CALENDAR)[name]) for name, _ in keys)
-    if cells * sum(function in ("median", "quantile_disc") for function, *_ in asked.aggregates) > most_quantiles:
-        return query(rng, most_quantiles)
     if keys:
         aliases = asked.names()[: len(keys)]
         spelling = rng.choice([[sql for _, sql in keys], aliases, ["1", "2"][: len(keys)], ["ALL"]])
@@ -149,6 +145,5 @@ def regression(rng):
     return Regression(response, terms, intercept=rng.random() < 0.8, where=where)
 
 
-def question(rng, most_quantiles):
-    """Each cell's quantile costs comparisons, however few the trips, so their number is bounded."""
-    return query(rng, most_quantiles) if rng.random() < 0.65 else regression(rng)
+def question(rng):
+    return query(rng) if rng.random() < 0.65 else regression(rng)

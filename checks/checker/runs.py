@@ -33,7 +33,7 @@ def staged(binary, folder, settings, seed):
     stage.inspect(network.home / "nodes")
 
 
-def answers(binary, folder, settings, seed, count, most_quantiles):
+def answers(binary, folder, settings, seed, count):
     """Asks `count` random questions, a third each time that more trips have come in."""
     with staged(binary, folder, settings, seed) as stage, ThreadPoolExecutor(3) as analysts:
         rng, clients = stage.rng, stage.clients
@@ -42,17 +42,17 @@ def answers(binary, folder, settings, seed, count, most_quantiles):
             sent = [trips.Contribution(d, trips.some_trips(rng, rng.choice([1, 2, 9, 33, 70]))) for d in drivers]
             if not all(map(clients.load, into_files(sent))):
                 raise Stuck
-            asked = [questions.CENSUS, *(questions.question(rng, most_quantiles) for _ in range(part, count, 3))]
+            asked = [questions.CENSUS, *(questions.question(rng) for _ in range(part, count, 3))]
             list(analysts.map(clients.ask, asked))
         clients.ask(*clients.answered[0])
 
 
-def soak(binary, folder, settings, seed, rounds, menu, most_quantiles):
+def soak(binary, folder, settings, seed, rounds, menu):
     """Strikes with each fault on the menu `rounds` times, in random order, while clients contribute and ask."""
     with staged(binary, folder, settings, seed) as stage:
         stage.demand_progress()
         try:
-            with crowd(stage, seed, most_quantiles):
+            with crowd(stage, seed):
                 for name in [name for _ in range(rounds) for name in stage.rng.sample(menu, len(menu))]:
                     stage.linger(3)
                     stage.look_for_crashes()
@@ -70,11 +70,11 @@ def soak(binary, folder, settings, seed, rounds, menu, most_quantiles):
 
 
 @contextmanager
-def crowd(stage, seed, most_quantiles):
+def crowd(stage, seed):
     """Two devices that contribute for the same drivers, and two analysts, until the block ends."""
     stop, sent = threading.Event(), []
     turns = [Device(stage, home, sent).turn for home in [stage.network.home, stage.network.device("second-device")]]
-    turns += [Analyst(stage, most_quantiles).turn] * 2
+    turns += [Analyst(stage).turn] * 2
 
     def repeat(turn, rng):
         while not stop.wait(rng.uniform(0, 0.3)):
@@ -116,12 +116,11 @@ class Device:
 
 
 class Analyst:
-    def __init__(self, stage, most_quantiles):
-        self.clients, self.most_quantiles = stage.clients, most_quantiles
+    def __init__(self, stage):
+        self.clients = stage.clients
 
     def turn(self, rng, **how):
-        question = questions.CENSUS if rng.random() < 0.33 else questions.question(rng, self.most_quantiles)
-        version = None
+        question, version = rng.choice([questions.CENSUS, questions.question(rng), questions.question(rng)]), None
         if rng.random() < 0.25:
             earlier, version = rng.choice(self.clients.answered)
             question = rng.choice([question, earlier])

@@ -15,7 +15,7 @@ HARD_CASES = [
 
 
 def test_random_questions_get_exact_answers(binary, committee, tmp_path):
-    runs.answers(binary, tmp_path, Settings(committee), seed=1, count=60, most_quantiles=8)
+    runs.answers(binary, tmp_path, Settings(committee), seed=1, count=60)
     entries = record.read(tmp_path / runs.RECORD)
     report = audit(entries)
     assert not report.violations, str(report)
