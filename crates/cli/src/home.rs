@@ -3,6 +3,7 @@
 //! ```text
 //! charter        all that a client trusts
 //! checkpoint     the last state that it verified
+//! hints          nodes through which to find the network, should those in the charter and the checkpoint be gone
 //! keys/          analyst.key, driver.key; on a local network also drivers.key, from which `load` derives each driver's,
 //!                enrolment.key and the member groups' keys
 //! nodes/0, ...   on a local network, the nodes' folders
@@ -55,7 +56,12 @@ impl Home {
 
     /// A client that starts from the last state verified here. Await [`Client::ready`] before believing it.
     pub fn client(&self, key: &SigningKey) -> Client {
-        Client::start(self.network.clone(), key, Some(&self.path.join("checkpoint")))
+        Client::start(self.network.clone(), key, Some(&self.path.join("checkpoint")), files::read_hints(&self.hints()))
+    }
+
+    /// Lists nodes through which to find the network, as lines of `ID@ADDRESS`.
+    pub fn hints(&self) -> PathBuf {
+        self.path.join("hints")
     }
 
     /// Keeps a client's state for the next command, which starts faster for it, and never sees an older one.

@@ -13,6 +13,7 @@ mod output;
 mod plan;
 mod progress;
 mod recheck;
+mod recover;
 mod status;
 mod synth;
 
@@ -82,6 +83,9 @@ enum Command {
     Recheck(recheck::Command),
     /// Forecast the risks of a network, and what each node needs
     Plan(plan::Command),
+    /// As a member group, replace a council that has lost its quorum for good
+    #[command(subcommand)]
+    Recover(recover::Command),
     /// Make up believable trips
     Synth(synth::Command),
 }
@@ -118,6 +122,7 @@ impl Command {
             Self::Verdicts => status::verdicts(options).await,
             Self::Recheck(command) => command.run(options).await,
             Self::Plan(command) => command.run(options.output()),
+            Self::Recover(command) => command.run(options).await,
             Self::Synth(command) => command.run(options),
         }
     }

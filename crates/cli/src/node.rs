@@ -9,6 +9,8 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
+use crate::recover::Draft;
+
 /// A node computes and waits for its disk on other threads, which come and go.
 pub const LINK_THREADS: usize = 2;
 
@@ -17,7 +19,12 @@ pub enum Command {
     /// Run the node of a folder until it is killed. It logs JSON lines to stderr, as LEDGERLINE_LOG filters them
     Run { folder: PathBuf },
     /// Make the council's key together with its other founding members, and print it
-    Found { folder: PathBuf },
+    Found {
+        folder: PathBuf,
+        /// Found the council of this draft from `ledgerline recover draft`, not the network's first
+        #[arg(long)]
+        draft: Option<PathBuf>,
+    },
     /// Have the node of a folder hand over its shares. Keep it running until its log says that it has
     Leave { folder: PathBuf },
 }
@@ -28,7 +35,14 @@ impl Command {
         match self {
             Self::Run { folder } => match ledgerline_node::run(Folder::new(folder)).await? {},
             Self::Leave { folder } => Folder::new(folder).leave()?,
-            Self::Found { folder } => println!("{}", ledgerline_node::found(&Folder::new(folder)).await?),
+            Self::Found { folder, draft } => {
+                let folder = Folder::new(folder);
+                let (term, members) = match draft {
+                    Some(draft) => Draft::read(&draft).map(|draft| (draft.term, draft.members))?,
+                    None => (0, folder.config()?.founders()),
+                };
+                println!("{}", ledgerline_node::found(&folder, term, &members).await?);
+            }
         }
         Ok(())
     }

@@ -15,7 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub async fn status(options: &Options) -> anyhow::Result<()> {
     let (home, output) = (options.home()?, options.output());
     let current = look(options, &home).await?;
-    let (state, council) = (&current.state, &home.network().charter().council);
+    let (state, council) = (&current.state, current.state.council().members(home.network()));
     let absent = state.roster().nodes().filter(|node| state.roster().is_absent(&node.id));
     output.record(&json!({
         "network": home.network().id().to_string(),
@@ -25,7 +25,8 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         "age_ms": age(current.tip).as_millis() as u64,
         "nodes": state.roster().nodes().len(),
         "absent": absent.map(|node| node.id.to_string()).collect::<Vec<_>>(),
-        "council": council.iter().map(|seat| seat.id.to_string()).collect::<Vec<_>>(),
+        "council": council.iter().map(ToString::to_string).collect::<Vec<_>>(),
+        "term": state.council().term(),
         "open_jobs": state.jobs().open().len(),
         "partitions": state.partitions().map(|it| partition_record(it, state.roster())).collect::<Vec<_>>(),
     }));

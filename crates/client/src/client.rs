@@ -27,13 +27,14 @@ pub struct Client {
 
 impl Client {
     /// Starts following the log under `key`, from the state that was [remembered](Self::remember) in `cache` if there is
-    /// one. Nothing is known to be current until [`Client::ready`].
-    pub fn start(network: Arc<Network>, key: &SigningKey, cache: Option<&Path>) -> Self {
+    /// one. `hints` are nodes to try besides those in that state or the charter.
+    /// Nothing is known to be current until [`Client::ready`].
+    pub fn start(network: Arc<Network>, key: &SigningKey, cache: Option<&Path>, hints: Vec<Peer>) -> Self {
         let replica = Replica::new(network);
         if let Some(snapshot) = cache.and_then(|cache| recall(replica.network(), cache)) {
             replica.publish(snapshot.into());
         }
-        let follower = Arc::new(Follower::new(replica, Endpoint::client(key)));
+        let follower = Arc::new(Follower::new(replica, Endpoint::client(key), hints));
         let mut following = JoinSet::new();
         following.spawn(follow(follower.clone()));
         Self { follower, _following: Arc::new(following) }
@@ -95,15 +96,10 @@ fn recall(network: &Network, cache: &Path) -> Option<Snapshot> {
 
 /// Both of the follower's listeners run in this one task, so the replica has one writer.
 async fn follow(follower: Arc<Follower>) {
-    let gateways = |current: &Snapshot| {
-        let nodes = current.state.roster().nodes().map(|node| Peer { key: node.id, address: node.contact.address });
-        let others = nodes.filter(|peer| !follower.replica().network().in_council(&peer.key));
-        follower.council().into_iter().chain(others).collect()
-    };
-    follower.run(gateways, |update| std::future::ready(take(follower.replica(), update)), true).await;
+    follower.run(|_| follower.everybody(), |update| std::future::ready(take(follower.replica(), update)), true).await;
 }
 
-fn take(replica: &Replica, update: Update) -> Result<(), BadUpdate> {
+pub(crate) fn take(replica: &Replica, update: Update) -> Result<(), BadUpdate> {
     let verified = replica.verify(update)?;
     if let Some((_, snapshot)) = verified.snapshot {
         replica.publish(snapshot.into());

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::BorshDeserialize;
 use ledgerline_ledger::Network;
+use ledgerline_net::Peer;
 use ledgerline_sharing::Seed;
 
 /// What went wrong, and with which file.
@@ -36,6 +37,23 @@ pub fn read_charter(path: &Path) -> Result<Network, FileError> {
     Network::new(read(path)?).map_err(io::Error::other).map_err(FileError::at(path))
 }
 
+/// Reads where some nodes were last seen, as lines of `ID@ADDRESS`. Nothing rests on these but finding the network, so
+/// a missing file or a bad line is passed over.
+pub fn read_hints(path: &Path) -> Vec<Peer> {
+    fs::read_to_string(path).unwrap_or_default().lines().filter_map(parse_peer).collect()
+}
+
+/// Reads `ID@ADDRESS`.
+pub fn parse_peer(text: &str) -> Option<Peer> {
+    let (key, address) = text.trim().split_once('@')?;
+    Some(Peer { key: key.parse().ok()?, address: address.parse().ok()? })
+}
+
+/// Replaces a file of hints.
+pub fn write_hints(path: &Path, peers: &[Peer]) -> Result<(), FileError> {
+    replace(path, peers.iter().map(|peer| format!("{}@{}\n", peer.key, peer.address)).collect::<String>().as_bytes())
+}
+
 /// Reads a key.
 pub fn read_key(path: &Path) -> Result<Seed, FileError> {
     let parse = |text: String| hex::FromHex::from_hex(text.trim()).map(Seed).map_err(io::Error::other);
@@ -59,4 +77,12 @@ pub fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
     let draft = path.with_extension(format!("{}.draft", std::process::id()));
     let replaced = fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, path));
     replaced.inspect_err(|_| _ = fs::remove_file(&draft)).map_err(FileError::at(path))
+}
+
+/// Replaces a file in one step, and waits for the disk.
+pub fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = path.with_extension("draft");
+    File::create(&draft).and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all()))?;
+    fs::rename(draft, path)?;
+    path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }

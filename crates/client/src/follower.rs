@@ -4,6 +4,7 @@
 //! stalls or withholds costs no time at all, and is replaced in the background. Entries travel the same links the other
 //! way, since those are known to be alive.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,6 +40,8 @@ const REPOST: Duration = Duration::from_secs(1);
 pub struct Follower {
     replica: Replica,
     endpoint: Endpoint,
+    /// Nodes to try while the state is old, since all that it names may be gone.
+    hints: Vec<Peer>,
     /// The nodes whose last answers were good.
     upstreams: watch::Sender<[Option<Peer>; 2]>,
     /// Whether any answer has been good.
@@ -47,8 +50,8 @@ pub struct Follower {
 
 impl Follower {
     /// A follower that hears nothing until it is [run](Self::run).
-    pub fn new(replica: Replica, endpoint: Endpoint) -> Self {
-        Self { replica, endpoint, upstreams: watch::Sender::default(), heard: watch::Sender::default() }
+    pub fn new(replica: Replica, endpoint: Endpoint, hints: Vec<Peer>) -> Self {
+        Self { replica, endpoint, hints, upstreams: watch::Sender::default(), heard: watch::Sender::default() }
     }
 
     /// The state.
@@ -61,10 +64,20 @@ impl Follower {
         &self.endpoint
     }
 
-    /// The council's members.
+    /// The sitting council's members.
     pub fn council(&self) -> Vec<Peer> {
-        let seats = self.replica.network().charter().council.iter();
-        seats.map(|seat| Peer { key: seat.id, address: seat.address }).collect()
+        let network = self.replica.network();
+        let founder = |id| network.charter().council.iter().find(|seat| seat.id == id);
+        let find = |id| self.peer(&id).or_else(|| founder(id).map(|seat| Peer { key: id, address: seat.address }));
+        self.replica.current().state.council().members(network).into_iter().filter_map(find).collect()
+    }
+
+    /// Every node that has been heard of: the council, the rest of the roster, and the hints.
+    pub fn everybody(&self) -> Vec<Peer> {
+        let current = self.replica.current();
+        let roster = current.state.roster().nodes().map(|node| Peer { key: node.id, address: node.contact.address });
+        let hints = self.hints.iter().copied().filter(|_| !is_fresh(current.tip));
+        self.council().into_iter().chain(roster).chain(hints).collect::<HashSet<_>>().into_iter().collect()
     }
 
     /// Where a node on the roster is to be found.
@@ -79,6 +92,7 @@ impl Follower {
         take: impl Fn(Update) -> F,
         starting: bool,
     ) {
+        let _leaves_no_upstreams = Unfollow(&self.upstreams);
         tokio::join!(self.listen(0, &candidates, &take, starting), self.listen(1, &candidates, &take, starting));
     }
 
@@ -201,6 +215,14 @@ impl Follower {
         }
         let upstreams = *self.upstreams.borrow();
         upstreams.into_iter().flatten().chain(shuffled(others)).collect()
+    }
+}
+
+struct Unfollow<'a>(&'a watch::Sender<[Option<Peer>; 2]>);
+
+impl Drop for Unfollow<'_> {
+    fn drop(&mut self) {
+        self.0.send_replace([None; 2]);
     }
 }
 

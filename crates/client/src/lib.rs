@@ -11,12 +11,14 @@ mod follower;
 mod replica;
 pub mod rounds;
 pub mod saving;
+mod survey;
 pub mod wire;
 
 pub use analyst::{Holdup, Refused};
 pub use client::Client;
 pub use follower::Follower;
 pub use replica::{Applied, BadUpdate, Replica, Step, Verified, age, is_fresh, now_ms};
+pub use survey::{Survey, survey};
 
 /// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.
 pub fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

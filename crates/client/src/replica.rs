@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use ledgerline_council::{Block, CertifiedBlock, Forged, GroupKey};
+use ledgerline_council::{Block, CertifiedBlock, Forged, GroupKey, Header, Stage};
 use ledgerline_ledger::{
-    Accepted, Beacon, CertifiedSnapshot, Checkpoint, Entry, Item, Moment, Network, Rejection, Signed, Snapshot,
+    Accepted, Beacon, CertifiedSnapshot, Endorsed, Entry, Item, LastBlock, Moment, Network, Rejection, Snapshot,
     SnapshotError, Tip,
 };
 use ledgerline_sharing::Digest;
@@ -81,7 +81,7 @@ pub struct Step {
     /// The block's entries, in order.
     pub applied: Vec<Applied>,
     /// The block's endorsements, unchecked.
-    pub endorsements: Vec<Signed<Checkpoint>>,
+    pub endorsements: Vec<Endorsed>,
 }
 
 impl From<Snapshot> for Step {
@@ -101,7 +101,6 @@ impl Beacon for CouncilBeacon {
 /// The state after the last block that is known to be final. It has many readers, and must have one writer at a time.
 pub struct Replica {
     network: Arc<Network>,
-    council: CouncilBeacon,
     current: watch::Sender<Arc<Snapshot>>,
     steps: broadcast::Sender<Arc<Step>>,
 }
@@ -109,8 +108,7 @@ pub struct Replica {
 impl Replica {
     /// Starts from the empty state before the first block.
     pub fn new(network: Arc<Network>) -> Self {
-        let council = CouncilBeacon(GroupKey(network.charter().council_key));
-        Self { network, council, current: watch::Sender::default(), steps: broadcast::Sender::new(BACKLOG) }
+        Self { network, current: watch::Sender::default(), steps: broadcast::Sender::new(BACKLOG) }
     }
 
     /// Whose log it is.
@@ -121,6 +119,11 @@ impl Replica {
     /// The state now.
     pub fn current(&self) -> Arc<Snapshot> {
         self.current.borrow().clone()
+    }
+
+    /// The key under which the next block is certified.
+    pub fn council_key(&self) -> GroupKey {
+        GroupKey(self.current().state.council().key(&self.network))
     }
 
     /// The latest state, with a wake-up at every block, empty ones included.
@@ -149,26 +152,28 @@ impl Replica {
     /// Whether an entry would count if it were the next.
     pub fn rehearse(&self, entry: &Entry) -> Result<(), Rejection> {
         let Snapshot { tip, mut state } = Snapshot::clone(&self.current());
-        state.apply(&self.network, &self.council, tip.moment, entry).map(drop)
+        state.apply(&self.network, &CouncilBeacon(self.council_key()), tip.moment, entry).map(drop)
     }
 
     /// Checks what is new in `update`. One certificate covers all of its blocks, which are chained by their hashes.
     pub fn verify(&self, Update { snapshot, mut blocks, .. }: Update) -> Result<Verified, BadUpdate> {
-        let height = self.current().tip.height;
-        let snapshot = match snapshot.filter(|certified| certified.height > height) {
-            Some(certified) => Some(certified.verify(&self.network).map(|snapshot| (certified, snapshot))?),
+        let known = self.current();
+        let endorsed = |key, digest: &_, endorsement: &_| GroupKey(key).endorsed(digest, endorsement);
+        let snapshot = match snapshot.filter(|certified| certified.height > known.tip.height) {
+            Some(certified) => Some(certified.verify(&self.network, &known, endorsed).map(|it| (certified, it))?),
             None => None,
         };
-        let height = snapshot.as_ref().map_or(height, |(_, snapshot)| snapshot.tip.height);
+        let start = snapshot.as_ref().map_or(&*known, |(_, snapshot)| snapshot);
+        let (height, key) = (start.tip.height, GroupKey(start.state.council().key(&self.network)));
         blocks.retain(|certified| certified.block.header.height > height);
         if let (Some(first), Some(last)) = (blocks.first(), blocks.last()) {
-            let chained = blocks.windows(2).all(|pair| pair[1].block.header.parent == pair[0].block.header.digest());
+            let chained = blocks.windows(2).all(|pair| pair[1].block.header.follows(&pair[0].block.header));
             if first.block.header.height != height + 1 || !chained {
                 return Err(BadUpdate::Gap);
             } else if !blocks.iter().all(|certified| certified.block.is_whole()) {
                 return Err(Forged::Entries.into());
             }
-            last.certificate.verify(&self.council.0, &last.block.header)?;
+            last.certificate.verify(&key, &last.block.header)?;
         }
         Ok(Verified { snapshot, blocks })
     }
@@ -176,18 +181,21 @@ impl Replica {
     /// Works out what the next final block does. Nobody sees the result before it is [published](Self::publish).
     pub fn step(&self, block: &Block) -> Step {
         let moment = Moment { round: block.header.round, time_ms: block.header.time_ms };
-        let mut state = self.current().state.clone();
+        let (mut state, beacon) = (self.current().state.clone(), CouncilBeacon(self.council_key()));
         let (mut applied, mut endorsements) = (Vec::new(), Vec::new());
         for item in block.entries.iter().filter_map(|bytes| borsh::from_slice(bytes).ok()) {
             match item {
                 Item::Entry(entry) => {
-                    let outcome = state.apply(&self.network, &self.council, moment, &entry);
+                    let outcome = state.apply(&self.network, &beacon, moment, &entry);
                     applied.push(Applied { entry: Applied::name(&entry), outcome });
                 }
                 Item::Endorsement(endorsement) => endorsements.push(endorsement),
             }
         }
-        let reached = Arc::new(Snapshot { tip: Tip { height: block.header.height, moment }, state });
+        let Header { height, time_ms, stage, .. } = block.header;
+        let last = (stage == Stage::Last).then(|| LastBlock { height, time_ms, digest: block.header.digest() });
+        state.end_block(&self.network, moment, last);
+        let reached = Arc::new(Snapshot { tip: Tip { height, moment }, state });
         Step { reached, applied, endorsements }
     }
 

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ledgerline_committee::message::Envelope;
 use ledgerline_committee::{Signature, Verdict};
-use ledgerline_council::CertifiedBlock;
+use ledgerline_council::{CertifiedBlock, Letter};
 use ledgerline_ledger::{CertifiedSnapshot, Entry, History, PartitionId, Position, Proved, Tip};
 use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
@@ -77,6 +77,7 @@ calls! {
     Records => Vec<Proved>,
     Probe => Health,
     Judge => Option<Signature>,
+    Bequeath => Option<Vec<u8>>,
     Introduce => bool,
     Offer => Fate,
     Inquire => Fate,
@@ -135,6 +136,15 @@ impl fmt::Debug for Judge {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("Judge").finish_non_exhaustive()
     }
+}
+
+/// A sitting council member gives a nominee its part of the key, and asks for an acknowledgement.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Bequeath {
+    /// The term that is to sit.
+    pub term: u32,
+    /// For this nominee's eyes only.
+    pub letter: Letter,
 }
 
 /// Asks how a node is doing.

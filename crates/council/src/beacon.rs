@@ -11,13 +11,13 @@ use commonware_actor::Feedback;
 use commonware_codec::{Copying, DecodeExt, EncodeFixed};
 use commonware_consensus::simplex::scheme::bls12381_threshold::vrf::Seed;
 use commonware_consensus::simplex::types::Activity;
-use commonware_consensus::types::{Epoch, Round, View};
-use commonware_consensus::{Reporter, Viewable};
+use commonware_consensus::types::Round;
+use commonware_consensus::{Epochable, Reporter, Viewable};
 use commonware_cryptography::blake3;
 use ledgerline_sharing::Digest;
 
-use crate::GroupKey;
 use crate::keys::Scheme;
+use crate::{GroupKey, term};
 
 const KEPT_ROUNDS: usize = 4096;
 
@@ -26,7 +26,7 @@ type Proof = [u8; 48];
 impl GroupKey {
     /// The beacon's value in `round`, if `proof` is what [`Council::beacon`](crate::Council::beacon) gives for it.
     pub fn beacon(&self, round: u64, proof: &[u8]) -> Option<Digest> {
-        let seed = Seed::new(Round::new(Epoch::zero(), View::new(round)), DecodeExt::decode(Copying(proof)).ok()?);
+        let seed = Seed::new(term::round_of(round), DecodeExt::decode(Copying(proof)).ok()?);
         seed.verify(&self.verifier()?).then(|| Digest::of("council beacon", &seed.signature.encode_fixed::<48>()))
     }
 }
@@ -57,7 +57,10 @@ impl Reporter for Beacons {
         };
         if let Some(signatures) = signatures {
             let mut proofs = self.lock();
-            proofs.insert(activity.view().get(), signatures.seed_signature.encode_fixed());
+            proofs.insert(
+                term::number_of(Round::new(activity.epoch(), activity.view())),
+                signatures.seed_signature.encode_fixed(),
+            );
             if proofs.len() > KEPT_ROUNDS {
                 proofs.pop_first();
             }

@@ -6,6 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ledgerline_sharing::Digest;
 
+use crate::Opening;
+
 /// The longest entry.
 pub const MAX_ENTRY_BYTES: usize = 1 << 20;
 /// The most that the lengths of a block's entries add up to.
@@ -13,18 +15,32 @@ pub const MAX_BLOCK_BYTES: usize = 2 << 20;
 /// The most entries in a block.
 pub const MAX_BLOCK_ENTRIES: usize = 4096;
 
+/// Where a block stands in its term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Stage {
+    /// The same council makes the next block.
+    Within,
+    /// The next council makes the next block.
+    Last,
+    /// After the last. It is empty and no part of the log, and serves only to make the last block final.
+    Void,
+}
+
 /// All that a certificate signs of a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Header {
     /// Counts from 1, without gaps.
     pub height: u64,
-    /// The round of agreement in which it was proposed. Rounds that fail make no block, so these have gaps.
+    /// The round of agreement in which it was proposed. Rounds that fail make no block, so these have gaps, and each
+    /// term starts far beyond the one before.
     pub round: u64,
-    /// The digest of the previous header.
+    /// See [`Header::follows`].
     pub parent: Digest,
     /// The proposer's clock, in milliseconds of Unix time. It is later than the parent's, and honest voters found it
     /// at most a second ahead of their own clocks and at most ten behind.
     pub time_ms: u64,
+    /// Whether it ends its term.
+    pub stage: Stage,
     /// [`Header::commit`] of the entries.
     pub entries: Digest,
 }
@@ -33,6 +49,15 @@ impl Header {
     /// Names the block, and through `parent` every block before it.
     pub fn digest(&self) -> Digest {
         Digest::of("council header", self)
+    }
+
+    /// Whether this is the block after `previous`, in the same term or as the first of the next.
+    pub fn follows(&self, previous: &Self) -> bool {
+        match previous.stage {
+            Stage::Within => self.parent == previous.digest(),
+            Stage::Last => self.parent == Opening::after(previous).stand_in().digest(),
+            Stage::Void => false,
+        }
     }
 
     /// Binds a header to its entries and their order.

@@ -13,7 +13,7 @@ use commonware_utils::sys_rng;
 
 use crate::chain::Finalization;
 use crate::keys::{Scheme, VOTE_NAMESPACE};
-use crate::{Block, Header};
+use crate::{Block, Header, Stage};
 
 /// The public key of the whole council: a BLS12-381 point of G2, compressed.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -54,6 +54,9 @@ pub enum Forged {
     /// The certificate's descendants are not this header's.
     #[error("the certificate's headers do not descend from the block")]
     Ancestry,
+    /// The block came after the end of its term.
+    #[error("the block was made by a council whose term had ended")]
+    Void,
     /// The signature is wrong, or is of another block or council.
     #[error("the council did not sign this block")]
     Signature,
@@ -85,6 +88,9 @@ impl Certificate {
 
     /// Checks that the council of `group` finalized `header`.
     pub fn verify(&self, group: &GroupKey, header: &Header) -> Result<(), Forged> {
+        if header.stage == Stage::Void {
+            return Err(Forged::Void);
+        }
         let signed = self.descendants.iter().try_fold(header.digest(), |parent, child| {
             if child.parent == parent { Ok(child.digest()) } else { Err(Forged::Ancestry) }
         })?;

@@ -12,17 +12,17 @@ use commonware_consensus::simplex::types;
 use commonware_consensus::types::Height;
 use commonware_consensus::{Application, BoundedBlock, Heightable, marshal};
 use commonware_cryptography::{Digested, Digestible, blake3};
-use futures::{FutureExt, StreamExt};
+use futures::StreamExt;
 use ledgerline_sharing::Digest;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::block::Room;
 use crate::config::Peer;
 use crate::keys::Scheme;
 use crate::pool::{self, Pool};
 use crate::runtime::Context;
-use crate::{Block, GroupKey, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES};
+use crate::{Block, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Opening, Stage, term};
 
 /// How far ahead of a voter's clock a block's time may be when it votes, and how far behind.
 const MAX_EARLY_MS: u64 = 1_000;
@@ -65,16 +65,21 @@ impl Read for Entries {
 
 /// A block that is whole and within the limits. The header's commitment is never sent, but computed on arrival.
 #[derive(Clone, Debug)]
-pub struct Link(Block);
+pub struct Link {
+    block: Block,
+    /// The height of the term's opening, from which the engine counts.
+    base: u64,
+}
 
 impl Link {
-    fn new(height: u64, round: u64, parent: Digest, time_ms: u64, entries: Vec<Bytes>) -> Self {
-        Self(Block { header: Header { height, round, parent, time_ms, entries: Header::commit(&entries) }, entries })
+    /// The block that `header` becomes once it commits to `entries`.
+    fn new(base: u64, header: Header, entries: Vec<Bytes>) -> Self {
+        Self { block: Block { header: Header { entries: Header::commit(&entries), ..header }, entries }, base }
     }
 
-    /// The block of height 0, which every member knows and none delivers.
-    pub fn genesis(group: &GroupKey) -> Digested<Self> {
-        Self::new(0, 0, Digest::of("council genesis", group), 0, Vec::new()).digested()
+    /// What the term starts from, which every member knows and none delivers.
+    pub fn genesis(opening: &Opening) -> Digested<Self> {
+        Self::new(opening.height, opening.stand_in(), Vec::new()).digested()
     }
 
     fn digested(self) -> Digested<Self> {
@@ -83,45 +88,50 @@ impl Link {
     }
 
     pub fn block(&self) -> &Block {
-        &self.0
+        &self.block
     }
 
     pub fn names(&self) -> Vec<Digest> {
-        self.0.entries.iter().map(|entry| pool::name(entry)).collect()
+        self.block.entries.iter().map(|entry| pool::name(entry)).collect()
     }
 
-    fn prefix(&self) -> (u64, u64, [u8; 32], u64) {
-        let Header { height, round, parent, time_ms, .. } = self.0.header;
-        (height, round, parent.0, time_ms)
+    fn prefix(&self) -> (u64, u64, [u8; 32], u64, u8) {
+        let Header { height, round, parent, time_ms, stage, .. } = self.block.header;
+        (height, round, parent.0, time_ms, stage as u8)
     }
 }
 
 impl Write for Link {
     fn write(&self, buf: &mut impl BufMut) {
         self.prefix().write(buf);
-        self.0.entries.write(buf);
+        self.block.entries.write(buf);
     }
 }
 
 impl EncodeSize for Link {
     fn encode_size(&self) -> usize {
-        self.prefix().encode_size() + self.0.entries.encode_size()
+        self.prefix().encode_size() + self.block.entries.encode_size()
     }
 }
 
 impl Read for Link {
-    type Cfg = ();
+    type Cfg = u64;
 
-    fn read_cfg(buf: &mut impl Buf, (): &()) -> Result<Self, Error> {
-        let (height, round, parent, time_ms) = Read::read_cfg(buf, &Default::default())?;
-        Ok(Self::new(height, round, Digest(parent), time_ms, Entries::read(buf)?.0))
+    fn read_cfg(buf: &mut impl Buf, &base: &u64) -> Result<Self, Error> {
+        let (height, round, parent, time_ms, stage) = Read::read_cfg(buf, &Default::default())?;
+        let stage = borsh::from_slice(&[stage]).map_err(|_| Error::InvalidEnum(stage))?;
+        if height < base {
+            return Err(Error::Invalid("Link", "from before the term"));
+        }
+        let header = Header { height, round, parent: Digest(parent), time_ms, stage, entries: Digest::default() };
+        Ok(Self::new(base, header, Entries::read(buf)?.0))
     }
 }
 
 impl BoundedBlock for Link {
-    fn max_encode_size((): &()) -> usize {
+    fn max_encode_size(_: &u64) -> usize {
         // The prefix, then varints of at most three bytes for the count and for each length.
-        56 + 3 * (1 + MAX_BLOCK_ENTRIES) + MAX_BLOCK_BYTES
+        57 + 3 * (1 + MAX_BLOCK_ENTRIES) + MAX_BLOCK_BYTES
     }
 }
 
@@ -129,19 +139,19 @@ impl Digestible for Link {
     type Digest = blake3::Digest;
 
     fn digest(&self) -> blake3::Digest {
-        blake3::Digest(self.0.header.digest().0)
+        blake3::Digest(self.block.header.digest().0)
     }
 }
 
 impl Heightable for Link {
     fn height(&self) -> Height {
-        Height::new(self.0.header.height)
+        Height::new(self.block.header.height - self.base)
     }
 }
 
 impl commonware_consensus::Block for Link {
     fn parent(&self) -> blake3::Digest {
-        blake3::Digest(self.0.header.parent.0)
+        blake3::Digest(self.block.header.parent.0)
     }
 }
 
@@ -151,6 +161,8 @@ pub struct Rules {
     pub pool: Arc<Pool>,
     /// The height up to which the pool has been rid of final entries.
     pub settled: watch::Receiver<u64>,
+    /// Whether the next term is ready to sit.
+    pub closing: watch::Receiver<bool>,
     pub heartbeat: Duration,
     pub spacing: Duration,
 }
@@ -161,44 +173,71 @@ impl Application<Context> for Rules {
     type Block = Link;
     type Input = ();
 
-    /// Proposes as soon as there is an entry, and an empty block when the heartbeat is due.
+    /// Proposes as soon as there is an entry or the term may end, and an empty block when the heartbeat is due.
     async fn propose(&mut self, (_, turn): Turn, mut ancestry: impl Ancestry<Link>, (): ()) -> Option<Digested<Link>> {
-        let parent = ancestry.peek()?.inner().0.header;
+        let (parent, base) = ancestry.peek().map(|link| (link.inner().block.header, link.inner().base))?;
         let unsettled = parent.height.saturating_sub(*self.settled.borrow()).min(MAX_UNSETTLED);
         let mut proposed = HashSet::new();
         for _ in 0..unsettled {
             proposed.extend(ancestry.next().await?.inner().names());
         }
         let age = Duration::from_millis(now_ms().saturating_sub(parent.time_ms));
-        let some_entries = async {
-            if age < self.spacing {
-                sleep(self.spacing - age).await;
-            }
-            loop {
-                let grown = self.pool.grown.notified();
-                match self.pool.fill(&proposed) {
-                    entries if entries.is_empty() => grown.await,
-                    entries => return entries,
-                }
+        let heartbeat = sleep(self.heartbeat.saturating_sub(age));
+        let (stage, entries) = match parent.stage {
+            Stage::Within => tokio::select! {
+                biased;
+                true = self.closed() => (Stage::Last, self.pool.fill(&proposed)),
+                entries = self.some_entries(&proposed, age) => (Stage::Within, entries),
+                () = heartbeat => (Stage::Within, Vec::new()),
+            },
+            Stage::Last | Stage::Void => {
+                heartbeat.await;
+                (Stage::Void, Vec::new())
             }
         };
-        let entries = timeout(self.heartbeat.saturating_sub(age), some_entries).await.unwrap_or_default();
-        let time_ms = now_ms().max(parent.time_ms + 1);
-        Some(Link::new(parent.height + 1, turn.round.view().get(), parent.digest(), time_ms, entries).digested())
+        let (round, time_ms) = (term::number_of(turn.round), now_ms().max(parent.time_ms + 1));
+        let header = Header { height: parent.height + 1, round, parent: parent.digest(), time_ms, stage, ..parent };
+        Some(Link::new(base, header, entries).digested())
     }
 
+    /// The engine drops the waits in here when the view times out.
     async fn verify(&mut self, (_, turn): Turn, mut ancestry: impl Ancestry<Link>) -> bool {
         let (Some(block), Some(parent)) = (ancestry.next().await, ancestry.next().await) else { return false };
-        let header = block.inner().0.header;
-        if header.round != turn.round.view().get() {
-            return false;
+        let (Block { header, entries }, parent) = (block.inner().block(), parent.inner().block.header);
+        let fits = header.round == term::number_of(turn.round) && may_follow(parent.stage, header.stage, entries.len());
+        let Some(wait) = timely(header.time_ms, parent.time_ms, now_ms()).filter(|_| fits) else { return false };
+        if !wait.is_zero() {
+            sleep(wait).await;
         }
-        match timely(header.time_ms, parent.inner().0.header.time_ms, now_ms()) {
-            Some(wait) if wait.is_zero() => true,
-            // The engine drops this wait when the view times out.
-            Some(wait) => sleep(wait).map(|()| true).await,
-            None => false,
+        header.stage != Stage::Last || self.closed().await
+    }
+}
+
+impl Rules {
+    /// Waits until the term may end. False means that the member is stopping.
+    async fn closed(&self) -> bool {
+        self.closing.clone().wait_for(|closing| *closing).await.is_ok()
+    }
+
+    async fn some_entries(&self, proposed: &HashSet<Digest>, age: Duration) -> Vec<Bytes> {
+        if age < self.spacing {
+            sleep(self.spacing - age).await;
         }
+        loop {
+            let grown = self.pool.grown.notified();
+            match self.pool.fill(proposed) {
+                entries if entries.is_empty() => grown.await,
+                entries => return entries,
+            }
+        }
+    }
+}
+
+/// This is what keeps two terms from ever both making a block of the log at one height.
+fn may_follow(parent: Stage, stage: Stage, entries: usize) -> bool {
+    match parent {
+        Stage::Within => stage != Stage::Void,
+        Stage::Last | Stage::Void => stage == Stage::Void && entries == 0,
     }
 }
 
@@ -214,7 +253,7 @@ fn now_ms() -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use commonware_codec::{DecodeExt, Encode};
+    use commonware_codec::{Decode, Encode};
 
     use super::*;
 
@@ -229,11 +268,23 @@ mod tests {
     }
 
     #[test]
+    fn only_void_and_empty_blocks_follow_the_last() {
+        use Stage::*;
+        let follows = |parent, entries| [Within, Last, Void].map(|stage| may_follow(parent, stage, entries));
+        assert_eq!(follows(Within, 1), [true, true, false]);
+        assert_eq!(follows(Within, 0), [true, true, false]);
+        for parent in [Last, Void] {
+            assert_eq!((follows(parent, 0), follows(parent, 1)), ([false, false, true], [false; 3]));
+        }
+    }
+
+    #[test]
     fn a_block_over_any_limit_does_not_decode() {
         let decodes = |lengths: &[usize]| {
             let entries = lengths.iter().map(|&length| vec![0; length].into()).collect();
-            let bytes = Link::new(1, 1, Digest::default(), 1, entries).encode();
-            Link::decode(bytes.clone()).inspect(|_| assert!(bytes.len() <= Link::max_encode_size(&()))).is_ok()
+            let bytes =
+                Link::new(0, Opening { height: 1, time_ms: 1, digest: Digest::default() }.stand_in(), entries).encode();
+            Link::decode_cfg(bytes.clone(), &0).inspect(|_| assert!(bytes.len() <= Link::max_encode_size(&0))).is_ok()
         };
         assert!(decodes(&[MAX_ENTRY_BYTES, MAX_ENTRY_BYTES]));
         assert!(decodes(&[MAX_BLOCK_BYTES / MAX_BLOCK_ENTRIES; MAX_BLOCK_ENTRIES]));

@@ -26,7 +26,9 @@ pub struct Member {
 /// One member's settings.
 #[derive(Clone)]
 pub struct Config {
-    /// Holds this member's share, its votes and every block.
+    /// The term. The founders' is 0, and no two sets of members may ever be given the same.
+    pub term: u32,
+    /// Holds this member's share, its votes and every block, of this term alone.
     pub folder: PathBuf,
     /// The seed of this node's [`SigningKey`](ledgerline_committee::SigningKey).
     pub identity: Seed,
@@ -42,9 +44,10 @@ pub struct Config {
 }
 
 impl Config {
-    /// Settings with a heartbeat of one second, and at most twenty blocks a second.
+    /// Settings for the founders' term, with a heartbeat of one second, and at most twenty blocks a second.
     pub fn new(folder: PathBuf, identity: Seed, listen: SocketAddr, members: Vec<Member>) -> Self {
         Self {
+            term: 0,
             folder,
             identity,
             listen,
@@ -67,6 +70,9 @@ pub enum Error {
     /// The folder was founded with other members, or under another group key.
     #[error("the folder belongs to another council")]
     OtherCouncil,
+    /// It has lost its share, and the others have not made up for it yet.
+    #[error("this member has no share")]
+    NoShare,
     /// The member sent a bad dealing, or arrived at another key. Found again without it.
     #[error("founding failed: member {0} dealt badly or arrived at another key")]
     Dissent(PublicKey),
@@ -87,6 +93,15 @@ pub enum Error {
 /// A member, as the engine names it.
 pub(crate) type Peer = ed25519::PublicKey;
 
+pub(crate) fn peer(key: &PublicKey) -> Option<Peer> {
+    Peer::decode(Copying(&key.0)).ok()
+}
+
+pub(crate) fn peers(keys: &[PublicKey]) -> Result<Set<Peer>, Error> {
+    let peers: Vec<_> = keys.iter().map(peer).collect::<Option<_>>().ok_or(Error::BadMembers)?;
+    peers.try_into().map_err(|_| Error::BadMembers)
+}
+
 /// A checked [`Config`]'s account of who is who.
 #[derive(Clone)]
 pub(crate) struct Seats {
@@ -98,7 +113,7 @@ pub(crate) struct Seats {
 impl Seats {
     pub fn new(config: &Config) -> Result<Self, Error> {
         let signer = ed25519::PrivateKey::decode(Copying(&config.identity.0)).expect("any 32 bytes are a private key");
-        let seat = |member: &Member| Some((Peer::decode(Copying(&member.key.0)).ok()?, member.address.into()));
+        let seat = |member: &Member| Some((peer(&member.key)?, member.address.into()));
         let seats: Vec<_> = config.members.iter().map(seat).collect::<Option<_>>().ok_or(Error::BadMembers)?;
         let addresses: Map<Peer, Address> = seats.try_into().map_err(|_| Error::BadMembers)?;
         let mine = addresses.keys().index(&signer.public_key()).ok_or(Error::NotAMember)?;

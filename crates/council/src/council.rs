@@ -3,49 +3,68 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tokio::sync::{Mutex, mpsc, watch};
+use ledgerline_sharing::Digest;
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
 use crate::beacon::Beacons;
 use crate::config::Seats;
-use crate::engine::Engine;
+use crate::endorse::Endorser;
+use crate::engine::{Engine, Summons};
 use crate::keys::{self, Keys};
 use crate::pool::Pool;
-use crate::rejoin::Position;
+use crate::rejoin::{Journal, Position};
 use crate::runtime::Running;
-use crate::{CertifiedBlock, Config, Error, GroupKey, Rejected};
+use crate::{CertifiedBlock, Config, Endorsement, Error, GroupKey, Inheritance, Opening, Rejected};
 
 /// How many blocks are read from disk ahead of the node.
 const READ_AHEAD: usize = 8;
 
-/// This node's seat on the council. The member stops when the last clone is dropped.
+/// This node's seat on the council, for one term. The member stops when the last clone is dropped.
 #[derive(Clone)]
 pub struct Council {
     pool: Arc<Pool>,
     beacons: Beacons,
     position: Position,
+    endorser: Arc<Endorser>,
+    closing: watch::Sender<bool>,
     /// Closes when the engine ends.
     alive: watch::Receiver<()>,
     running: Arc<Mutex<Option<Running<()>>>>,
 }
 
-/// The final blocks, in order and without gaps. Each is on this member's disk before it is seen here.
+/// A member whose links are up, and that waits to be told where its term starts. Dropping this stops it.
+pub struct Convened {
+    council: Council,
+    summons: oneshot::Sender<Summons>,
+}
+
+/// The term's final blocks, in order and without gaps. Each is on this member's disk before it is seen here.
 pub struct Blocks(mpsc::Receiver<CertifiedBlock>);
 
-impl Council {
-    /// Starts this member of the council of `group`, on threads of its own, with the blocks from `from_height` on.
+impl Convened {
+    /// Starts a member from whatever its folder holds, on threads of its own.
     ///
-    /// The folder may be old, or empty: the other members then supply the blocks and the share that it lacks. This
-    /// returns without waiting for them, and entries may be submitted at once.
-    pub async fn start(config: Config, group: GroupKey, from_height: u64) -> Result<(Self, Blocks), Error> {
+    /// The folder may be old, or empty: the other members then supply the blocks and the share that it lacks.
+    pub fn resume(config: Config, group: GroupKey) -> Result<Self, Error> {
+        let stored = Keys::load(&config.folder, &Seats::new(&config)?)?;
+        Self::new(config, group, stored.map(|keys| (keys, Journal::Kept)))
+    }
+
+    /// Starts a member of a term that has not opened. Its share is on disk when this returns.
+    pub fn inherit(config: Config, group: GroupKey, Inheritance(keys): Inheritance) -> Result<Self, Error> {
+        keys.save(&config.folder)?;
+        Self::new(config, group, Some((keys, Journal::New)))
+    }
+
+    fn new(config: Config, group: GroupKey, stored: Option<(Keys, Journal)>) -> Result<Self, Error> {
         let seats = Seats::new(&config)?;
-        let stored = Keys::load(&config.folder, &seats)?;
-        if stored.as_ref().is_some_and(|stored| keys::group_key(&stored.outcome) != group) {
+        if stored.as_ref().is_some_and(|(stored, _)| keys::group_key(&stored.outcome) != group) {
             return Err(Error::OtherCouncil);
         }
         let pool = Arc::new(Pool::new(seats.all().len(), seats.mine.into()));
-        let (out, blocks) = mpsc::channel(READ_AHEAD);
-        let (living, alive) = watch::channel(());
-        let (beacons, position) = (Beacons::default(), Position::default());
+        let endorser = Arc::new(Endorser::new(group, seats.all().len()));
+        let ((living, alive), (summons, summoned)) = (watch::channel(()), oneshot::channel());
+        let (beacons, position, closing) = (Beacons::default(), Position::default(), watch::Sender::new(false));
         let engine = Engine {
             config: config.clone(),
             seats,
@@ -53,14 +72,47 @@ impl Council {
             pool: pool.clone(),
             beacons: beacons.clone(),
             position: position.clone(),
+            endorser: endorser.clone(),
+            closing: closing.subscribe(),
         };
         let running = Running::start(&config, async move |context| {
             let _living = living;
-            if let Err(error) = engine.run(context, stored, (from_height.max(1), out)).await {
+            if let Err(error) = engine.run(context, stored, summoned).await {
                 tracing::error!(?error, "this council member has stopped");
             }
         })?;
-        Ok((Self { pool, beacons, position, alive, running: Arc::new(Mutex::new(Some(running))) }, Blocks(blocks)))
+        let running = Arc::new(Mutex::new(Some(running)));
+        Ok(Self { council: Council { pool, beacons, position, endorser, closing, alive, running }, summons })
+    }
+
+    /// Has the member sit, and send the blocks from `from_height` on. Entries may be submitted at once.
+    pub fn open(self, opening: Opening, from_height: u64) -> (Council, Blocks) {
+        let (out, blocks) = mpsc::channel(READ_AHEAD);
+        _ = self.summons.send((opening, from_height.max(opening.height + 1), out));
+        (self.council, Blocks(blocks))
+    }
+
+    /// Stops the member, and waits until its port and its folder are free.
+    pub async fn stop(self) {
+        self.council.stop().await;
+    }
+}
+
+impl Council {
+    /// Lets this member propose the term's last block, and vote for it. Call it only once a final block has shown that
+    /// the next term can sit: after the last block, this one orders nothing.
+    pub fn close(&self) {
+        self.closing.send_if_modified(|closing| !std::mem::replace(closing, true));
+    }
+
+    /// The entries that were submitted here and are not final yet, which the next term may want.
+    pub fn waiting(&self) -> Vec<Bytes> {
+        self.pool.waiting()
+    }
+
+    /// The group's signature on `digest`, for [`GroupKey::endorsed`], if a quorum asks for it within a few seconds.
+    pub async fn endorse(&self, digest: Digest) -> Option<Endorsement> {
+        self.endorser.endorse(digest).await
     }
 
     /// Offers an entry to the log, through every member.

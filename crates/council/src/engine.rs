@@ -13,11 +13,12 @@ use commonware_parallel::Sequential;
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use commonware_utils::NonZeroDuration;
 use futures::FutureExt;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::beacon::Beacons;
 use crate::chain::{Finalization, Link, Marshal, Rules};
 use crate::config::Seats;
+use crate::endorse::Endorser;
 use crate::feed::{Feed, Settler};
 use crate::inquiry::{Informant, Inquirer};
 use crate::keys::{Keys, Scheme};
@@ -25,8 +26,9 @@ use crate::mesh::{Channel, MAILBOX, Mesh, Oracle, Receiver, Sender};
 use crate::pool::Pool;
 use crate::rejoin::{Journal, Position, Rejoin};
 use crate::runtime::Context;
-use crate::storage::{self, BUFFER, EPOCHS, FETCH_RETRY, FETCH_TIMEOUT, RETENTION, Storage};
-use crate::{CertifiedBlock, Config, Error, GroupKey, repair, spread};
+use crate::storage::{self, BUFFER, FETCH_RETRY, FETCH_TIMEOUT, RETENTION, Storage};
+use crate::term::Endless;
+use crate::{CertifiedBlock, Config, Error, GroupKey, Opening, repair, spread};
 
 // An idle leader may take a whole heartbeat, so each of these is counted from the end of one.
 /// For the leader's proposal.
@@ -45,10 +47,16 @@ pub struct Engine {
     pub pool: Arc<Pool>,
     pub beacons: Beacons,
     pub position: Position,
+    pub endorser: Arc<Endorser>,
+    pub closing: watch::Receiver<bool>,
 }
+
+/// What a member needs beyond its links: where the term starts, and where and from what height to send its blocks.
+pub type Summons = (Opening, u64, mpsc::Sender<CertifiedBlock>);
 
 /// What the engine votes with.
 struct Ballot {
+    opening: Opening,
     scheme: Scheme,
     marshal: Marshal,
     oracle: Oracle,
@@ -62,16 +70,17 @@ impl Engine {
     pub async fn run(
         self,
         context: Context,
-        stored: Option<Keys>,
-        (from_height, out): (u64, mpsc::Sender<CertifiedBlock>),
+        stored: Option<(Keys, Journal)>,
+        summons: oneshot::Receiver<Summons>,
     ) -> Result<(), Error> {
         let Self { config, seats, group, pool, .. } = &self;
-        let namespace = [b"ledgerline council ", &group.0[..]].concat();
+        let namespace = [b"ledgerline council ", &group.0[..], &config.term.to_le_bytes()].concat();
         let mut mesh = Mesh::new(&context, seats, config.listen, &namespace);
         let channels = [Channel::Votes, Channel::Certificates, Channel::MissingCertificates].map(|id| mesh.open(id));
         let [proposed, missing, entries, questions, answers] =
             [Channel::Blocks, Channel::MissingBlocks, Channel::Entries, Channel::Questions, Channel::Answers]
                 .map(|id| mesh.open(id));
+        let endorsements = mesh.open(Channel::Endorsements);
         let oracle = mesh.oracle.clone();
         let inquirer = Inquirer::new(questions.0, seats);
         let mut tasks = vec![
@@ -79,19 +88,22 @@ impl Engine {
             spawn(&context, "answers", inquirer.clone().listen(answers.1)),
             spawn(&context, "spread", spread::send(pool.clone(), entries.0, config.heartbeat)),
             spawn(&context, "gather", spread::receive(pool.clone(), entries.1, seats.clone())),
+            spawn(&context, "endorsements", self.endorser.clone().listen(endorsements.1, seats.clone())),
         ];
+        let Ok((opening, from_height, out)) = summons.await else { return Ok(()) };
 
         let (keys, journal) = match stored {
-            Some(keys) => (keys, Journal::Kept),
+            Some(stored) => stored,
             None => (repair::recover(inquirer.clone(), seats, group).await, Journal::Lost),
         };
         let scheme = keys.scheme().ok_or(Error::OtherCouncil)?;
+        _ = self.endorser.means.set((keys.clone(), endorsements.0));
 
         let (settler, settled) = watch::channel(0);
         let settler = Settler { pool: pool.clone(), settled: settler };
-        let (me, position) = (seats.me(), self.position.clone());
+        let (me, position, epoch) = (seats.me(), self.position.clone(), self.epoch());
         let storage =
-            Storage { me, group: *group, scheme: scheme.clone(), oracle: oracle.clone(), proposed, missing, settler };
+            Storage { me, epoch, opening, scheme: scheme.clone(), oracle: oracle.clone(), proposed, missing, settler };
         let marshal = storage.start(&context, &mut tasks).await?;
         let informant = Informant { keys: keys.clone(), position: position.clone(), marshal: marshal.clone() };
         tasks.push(spawn(&context, "questions", informant.serve(questions.1, answers.0)));
@@ -100,25 +112,42 @@ impl Engine {
             settled: settled.clone(),
             inquirer: inquirer.clone(),
             scheme: scheme.clone(),
+            base: opening.height,
         };
         tasks.push(spawn(&context, "feed", feed.run(from_height, out).map(drop)));
 
         let patience = config.heartbeat + STALL;
         let floor =
-            Rejoin { seats, scheme: &scheme, inquirer, marshal: marshal.clone(), journal, patience }.floor().await;
+            Rejoin { seats, scheme: &scheme, inquirer, marshal: marshal.clone(), epoch: epoch.0, journal, patience }
+                .floor()
+                .await;
         if journal == Journal::Lost {
             // Not before now: a share on disk says that the journal beside it was kept.
             keys.save(&config.folder)?;
         }
-        tasks.push(self.vote(&context, Ballot { scheme, marshal, oracle, position, settled, channels }, floor));
+        tasks.push(self.vote(
+            &context,
+            Ballot { opening, scheme, marshal, oracle, position, settled, channels },
+            floor,
+        ));
         let _ = Handle::select(tasks).await;
         Err(Error::Crashed)
     }
 
+    fn epoch(&self) -> Endless {
+        Endless(Epoch::new(self.config.term.into()))
+    }
+
     fn vote(&self, context: &Context, ballot: Ballot, floor: Option<Finalization>) -> Handle<()> {
         let Config { heartbeat, spacing, .. } = self.config;
-        let rules = Rules { pool: self.pool.clone(), settled: ballot.settled, heartbeat, spacing };
-        let automaton = Inline::new(context.child("rules"), rules, ballot.marshal, EPOCHS);
+        let rules = Rules {
+            pool: self.pool.clone(),
+            settled: ballot.settled,
+            closing: self.closing.clone(),
+            heartbeat,
+            spacing,
+        };
+        let automaton = Inline::new(context.child("rules"), rules, ballot.marshal, self.epoch());
         let config = simplex::Config {
             scheme: ballot.scheme,
             elector: RoundRobin::<Blake3>::default(),
@@ -130,8 +159,8 @@ impl Engine {
             strategy: Sequential,
             partition: "votes".into(),
             mailbox_size: MAILBOX,
-            epoch: Epoch::zero(),
-            floor: floor.map_or_else(|| Floor::Genesis(Link::genesis(&self.group).digest()), Floor::Finalized),
+            epoch: self.epoch().0,
+            floor: floor.map_or_else(|| Floor::Genesis(Link::genesis(&ballot.opening).digest()), Floor::Finalized),
             replay_buffer: BUFFER,
             write_buffer: BUFFER,
             page_cache: storage::page_cache(),

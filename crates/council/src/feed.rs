@@ -19,7 +19,7 @@ use crate::chain::{Finalization, Link, Marshal};
 use crate::inquiry::{Inquirer, Question};
 use crate::keys::Scheme;
 use crate::pool::Pool;
-use crate::{Block, Certificate, CertifiedBlock, Header};
+use crate::{Block, Certificate, CertifiedBlock, Header, Stage};
 
 /// Blocks that were fetched backwards, by their hashes, come without finalizations. Asking the others for one in this
 /// many keeps their certificates short.
@@ -51,10 +51,12 @@ pub struct Feed {
     pub settled: watch::Receiver<u64>,
     pub inquirer: Inquirer,
     pub scheme: Scheme,
+    /// The height from which the marshal counts.
+    pub base: u64,
 }
 
 impl Feed {
-    /// Sends every block from `height` on. It returns only if the disk fails it.
+    /// Sends every block from `height` to the term's last. It returns only if the disk fails it.
     pub async fn run(mut self, mut height: u64, out: mpsc::Sender<CertifiedBlock>) -> Option<()> {
         loop {
             let first = self.block(height).await?;
@@ -66,8 +68,9 @@ impl Feed {
                     None => self.block(height).await?,
                 };
                 let certificate = Certificate::new(&finalization, headers[later..].to_vec());
-                if out.send(CertifiedBlock { block, certificate }).await.is_err() {
-                    // A member votes whether or not anybody reads.
+                let last = block.header.stage != Stage::Within;
+                if out.send(CertifiedBlock { block, certificate }).await.is_err() || last {
+                    // A member votes whether or not anybody reads, and until the others have the last block too.
                     return std::future::pending().await;
                 }
                 height += 1;
@@ -77,7 +80,7 @@ impl Feed {
 
     async fn block(&mut self, height: u64) -> Option<Block> {
         self.settled.wait_for(|settled| *settled >= height).await.ok()?;
-        Some(self.marshal.get_block(Height::new(height)).await?.inner().block().clone())
+        Some(self.marshal.get_block(Height::new(height - self.base)).await?.inner().block().clone())
     }
 
     /// The headers from `last` up to the first that has a finalization of its own, and that finalization.
@@ -85,7 +88,7 @@ impl Feed {
         let mut headers = Vec::new();
         loop {
             headers.push(last);
-            let finalization = match self.marshal.get_finalization(Height::new(last.height)).await {
+            let finalization = match self.marshal.get_finalization(Height::new(last.height - self.base)).await {
                 None if headers.len().is_multiple_of(RUN) => self.fetch_finalization(&last).await,
                 stored => stored,
             };
@@ -97,7 +100,7 @@ impl Feed {
     }
 
     async fn fetch_finalization(&mut self, header: &Header) -> Option<Finalization> {
-        let mut answers = self.inquirer.ask(&Question::Finalization { height: header.height }, PATIENCE);
+        let mut answers = self.inquirer.ask(&Question::Finalization { height: header.height - self.base }, PATIENCE);
         loop {
             if let Ok(finalization) = Finalization::decode(answers.next().await?.1)
                 && finalization.proposal.payload.0 == header.digest().0

@@ -31,7 +31,7 @@ pub enum Question {
     Piece { helpers: Vec<u32> },
     /// The latest certificates of a member that votes.
     Position,
-    /// The finalization of the block at this height.
+    /// The finalization of the block at this height, counted from the term's opening.
     Finalization { height: u64 },
 }
 

@@ -68,14 +68,39 @@ impl Keys {
     /// Writes the keys durably, whole or not at all, for their owner's eyes only.
     pub fn save(&self, folder: &Path) -> io::Result<()> {
         let body = Zeroizing::new(Vec::from((self.outcome.clone(), self.share.clone()).encode()));
+        fs::create_dir_all(folder)?;
         let draft = folder.join(FILE).with_extension("new");
         let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
         file.write_all(&checksum(&body))?;
         file.write_all(&body)?;
         file.sync_all()?;
         fs::rename(draft, folder.join(FILE))?;
-        File::open(folder)?.sync_all()
+        // A new folder is not on disk until those above it say so.
+        folder.ancestors().take(3).filter_map(|folder| File::open(folder).ok()).try_for_each(|folder| folder.sync_all())
     }
+}
+
+/// Erases what a member kept of a term that is over, its share first. The member must have stopped.
+pub fn erase(folder: &Path) -> io::Result<()> {
+    for path in [folder.join(FILE), folder.join(FILE).with_extension("new")] {
+        if let Ok(mut file) = OpenOptions::new().write(true).open(path) {
+            file.write_all(&vec![0; file.metadata()?.len() as usize])?;
+            file.sync_all()?;
+        }
+    }
+    fs::remove_dir_all(folder)
+}
+
+/// The keys of a whole council, from a trusted dealer.
+#[cfg(test)]
+pub fn dealt(size: u64) -> Vec<Keys> {
+    use commonware_cryptography::bls12381::{dkg::feldman_desmedt::deal, primitives::sharing::Mode};
+    use commonware_cryptography::{Signer, ed25519};
+    use commonware_utils::{N3f1, ordered::Set, sys_rng};
+
+    let members = Set::from_iter_dedup((0..size).map(|seed| ed25519::PrivateKey::from_seed(seed).public_key()));
+    let (outcome, shares) = deal::<_, _, N3f1>(sys_rng(), Mode::NonZeroCounter, members).unwrap();
+    shares.values().iter().map(|share| Keys { outcome: outcome.clone(), share: share.clone() }).collect()
 }
 
 fn checksum(body: &[u8]) -> [u8; 32] {

@@ -4,6 +4,10 @@
 //! then runs a [`Council`], hands it entries and reads [`Blocks`]. Everybody else needs only
 //! [`CertifiedBlock::verify`], which starts nothing.
 //!
+//! Members sit for a *term*. Towards its end each becomes a [`Predecessor`] and deals its share to the [`Successor`]s.
+//! When those are ready, it [closes](Council::close) the term, and they [open](Convened::open) theirs. Who they are, and
+//! when they are ready, is for the log's own state to say.
+//!
 //! Of n members, f = (n - 1) / 3 may lie, and a *quorum* of n - f must be up for the log to grow. Agreement is
 //! Commonware's simplex, with its marshal to store and fetch blocks. No other crate names Commonware, and none of its
 //! types appears in this one's interface.
@@ -14,6 +18,7 @@ mod certificate;
 mod chain;
 mod config;
 mod council;
+mod endorse;
 mod engine;
 mod feed;
 mod founding;
@@ -23,13 +28,19 @@ mod mesh;
 mod pool;
 mod rejoin;
 mod repair;
+mod resharing;
 mod runtime;
 mod spread;
 mod storage;
+mod term;
 
-pub use block::{Block, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES};
+pub use block::{Block, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Stage};
 pub use certificate::{Certificate, CertifiedBlock, Forged, GroupKey};
 pub use config::{Config, Error, Member};
-pub use council::{Blocks, Council};
+pub use council::{Blocks, Convened, Council};
+pub use endorse::Endorsement;
 pub use founding::found;
+pub use keys::erase;
 pub use pool::Rejected;
+pub use resharing::{Inheritance, Letter, Predecessor, Successor};
+pub use term::Opening;

@@ -139,6 +139,11 @@ impl Pool {
             .collect()
     }
 
+    /// This member's own entries that still wait.
+    pub fn waiting(&self) -> Vec<Bytes> {
+        self.state().queues[self.mine].entries.iter().map(|waiting| waiting.entry.clone()).collect()
+    }
+
     /// Drops the entries of a final block.
     pub fn settle(&self, names: &[Digest]) {
         let mut left: HashSet<_> = names.iter().copied().collect();

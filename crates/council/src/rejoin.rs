@@ -16,7 +16,8 @@ use std::time::Duration;
 use commonware_actor::Feedback;
 use commonware_codec::Decode;
 use commonware_consensus::simplex::types::{self, Activity};
-use commonware_consensus::{Reporter, Viewable};
+use commonware_consensus::types::Epoch;
+use commonware_consensus::{Epochable, Reporter, Viewable};
 use commonware_cryptography::blake3;
 use commonware_parallel::Sequential;
 use commonware_utils::sys_rng;
@@ -79,6 +80,8 @@ fn view_of(finalization: Option<&Finalization>) -> u64 {
 /// Whether this member's journal may hold all of its votes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Journal {
+    /// The share was made by this process, so nobody has voted with it.
+    New,
     Kept,
     Lost,
 }
@@ -129,6 +132,7 @@ pub struct Rejoin<'a> {
     pub inquirer: Inquirer,
     /// Is told of the finalizations that are heard of, so that the member catches up while it waits.
     pub marshal: Marshal,
+    pub epoch: Epoch,
     pub journal: Journal,
     /// A council that makes no certificate for this long has stalled.
     pub patience: Duration,
@@ -137,6 +141,9 @@ pub struct Rejoin<'a> {
 impl Rejoin<'_> {
     /// Waits until this member may vote, and returns the latest finalization, at or below which it must not.
     pub async fn floor(mut self) -> Option<Finalization> {
+        if self.journal == Journal::New {
+            return None;
+        }
         let mut hearing = Hearing::new(self.seats.all().len(), self.seats.quorum());
         let (mut floor, mut progress) = (None, Instant::now());
         loop {
@@ -163,6 +170,10 @@ impl Rejoin<'_> {
     /// Takes in a report. Only what is news needs its signature checked.
     fn weigh(&mut self, peer: Peer, report: Report, hearing: &mut Hearing, floor: &mut Option<Finalization>) {
         let Some((latest, finalization)) = report else { return hearing.hear(peer, None) };
+        // Other terms' certificates are under the same key.
+        if latest.epoch() != self.epoch || finalization.as_ref().is_some_and(|it| it.epoch() != self.epoch) {
+            return;
+        }
         if latest.view().get() <= hearing.latest || latest.verify(&mut sys_rng(), self.scheme, &Sequential) {
             hearing.hear(peer, Some(latest.view().get()));
         }

@@ -101,19 +101,13 @@ pub fn piece(keys: &Keys, asker: &Peer, helpers: &[u32]) -> Option<Scalar> {
 
 #[cfg(test)]
 mod tests {
-    use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal;
-    use commonware_cryptography::bls12381::primitives::sharing::Mode;
-    use commonware_cryptography::{Signer, ed25519};
     use commonware_utils::ordered::Set;
-    use commonware_utils::{N3f1, sys_rng};
 
     use super::*;
 
     fn council(size: u64) -> (Set<Peer>, Vec<Keys>) {
-        let members = Set::from_iter_dedup((0..size).map(|seed| ed25519::PrivateKey::from_seed(seed).public_key()));
-        let (outcome, shares) = deal::<_, _, N3f1>(sys_rng(), Mode::NonZeroCounter, members.clone()).unwrap();
-        let keys = shares.values().iter().map(|share| Keys { outcome: outcome.clone(), share: share.clone() });
-        (members, keys.collect())
+        let keys = keys::dealt(size);
+        (keys[0].outcome.players().clone(), keys)
     }
 
     #[test]

@@ -1,11 +1,11 @@
 //! The marshal: it spreads proposed blocks, fetches missing ones, and keeps the final ones on disk.
 
-use std::num::{NonZeroU64, NonZeroUsize};
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use commonware_broadcast::buffered;
 use commonware_consensus::marshal::{self, Start, core::Actor, resolver};
-use commonware_consensus::types::{Epoch, FixedEpocher, ViewDelta};
+use commonware_consensus::types::{Epoch, ViewDelta};
 use commonware_cryptography::certificate::ConstantProvider;
 use commonware_parallel::Sequential;
 use commonware_runtime::buffer::paged::{self, CacheRef};
@@ -14,16 +14,15 @@ use commonware_storage::archive::prunable::{self, Archive};
 use commonware_storage::translator::EightCap;
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
 
-use crate::GroupKey;
+use crate::Opening;
 use crate::chain::{Link, Marshal};
 use crate::config::Peer;
 use crate::feed::Settler;
 use crate::keys::Scheme;
 use crate::mesh::{MAILBOX, Oracle, Receiver, Sender};
 use crate::runtime::Context;
+use crate::term::Endless;
 
-/// The council is fixed, so its first epoch never ends.
-pub const EPOCHS: FixedEpocher = FixedEpocher::new(NonZeroU64::MAX);
 pub const BUFFER: NonZeroUsize = NZUsize!(64 << 10);
 /// How many views back votes and unfinalized blocks are kept, for members that lag.
 pub const RETENTION: ViewDelta = ViewDelta::new(16);
@@ -36,7 +35,8 @@ pub fn page_cache() -> CacheRef {
 
 pub struct Storage {
     pub me: Peer,
-    pub group: GroupKey,
+    pub epoch: Endless,
+    pub opening: Opening,
     pub scheme: Scheme,
     pub oracle: Oracle,
     pub proposed: (Sender, Receiver),
@@ -48,20 +48,21 @@ impl Storage {
     /// Opens the disk, and adds the tasks that it starts to `tasks`.
     pub async fn start(self, context: &Context, tasks: &mut Vec<Handle<()>>) -> Result<Marshal, std::io::Error> {
         let cache = page_cache();
-        let finalizations = Archive::init(context.child("finalizations"), archive("finalizations", &cache));
+        let finalizations = Archive::init(context.child("finalizations"), archive("finalizations", &cache, ()));
         let finalizations = finalizations.await.map_err(std::io::Error::other)?;
-        let blocks = Archive::init(context.child("blocks"), archive("blocks", &cache));
+        let blocks = Archive::init(context.child("blocks"), archive("blocks", &cache, self.opening.height));
         let blocks = blocks.await.map_err(std::io::Error::other)?;
         let (actor, marshal, _) =
             Actor::init(context.child("marshal"), finalizations, blocks, self.marshal(cache)).await;
 
+        let base = self.opening.height;
         let (buffer, proposed) = buffered::Engine::new(context.child("proposed"), self.buffer());
         let missing = resolver::p2p::init(context.child("missing"), self.resolver(), self.missing);
         let settled = self.settler.settled.clone();
         tasks.extend([buffer.start(self.proposed), actor.start(self.settler, proposed, missing)]);
 
         // The marshal does not report again the blocks that it reported before a restart.
-        let processed = marshal.get_processed().await.map_or(0, |processed| processed.height().get());
+        let processed = base + marshal.get_processed().await.map_or(0, |processed| processed.height().get());
         settled.send_modify(|settled| *settled = processed.max(*settled));
         Ok(marshal)
     }
@@ -69,8 +70,8 @@ impl Storage {
     fn marshal(&self, page_cache: CacheRef) -> MarshalConfig {
         marshal::Config {
             provider: ConstantProvider::new(self.scheme.clone()),
-            epocher: EPOCHS,
-            start: Start::Genesis(Link::genesis(&self.group)),
+            epocher: self.epoch,
+            start: Start::Genesis(Link::genesis(&self.opening)),
             partition_prefix: "marshal".into(),
             mailbox_size: MAILBOX,
             view_retention: RETENTION,
@@ -79,20 +80,20 @@ impl Storage {
             replay_buffer: BUFFER,
             key_write_buffer: BUFFER,
             value_write_buffer: BUFFER,
-            block_codec_config: (),
+            block_codec_config: self.opening.height,
             max_repair: NZUsize!(32),
             max_pending_acks: NZUsize!(8),
             strategy: Sequential,
         }
     }
 
-    fn buffer(&self) -> buffered::Config<Peer, (), Oracle, Sequential> {
+    fn buffer(&self) -> buffered::Config<Peer, u64, Oracle, Sequential> {
         buffered::Config {
             public_key: self.me.clone(),
             mailbox_size: MAILBOX,
             deque_size: 2,
             priority: true,
-            codec_config: (),
+            codec_config: self.opening.height,
             peer_provider: self.oracle.clone(),
             strategy: Sequential,
         }
@@ -114,13 +115,13 @@ impl Storage {
 
 type MarshalConfig = marshal::Config<
     ConstantProvider<Scheme, Epoch>,
-    FixedEpocher,
+    Endless,
     Sequential,
     Link,
     commonware_cryptography::Digested<Link>,
 >;
 
-fn archive(name: &str, cache: &CacheRef) -> prunable::Config<EightCap, ()> {
+fn archive<C>(name: &str, cache: &CacheRef, codec_config: C) -> prunable::Config<EightCap, C> {
     prunable::Config {
         translator: EightCap,
         metadata_partition: format!("{name}-metadata"),
@@ -128,7 +129,7 @@ fn archive(name: &str, cache: &CacheRef) -> prunable::Config<EightCap, ()> {
         key_page_cache: cache.clone(),
         value_partition: format!("{name}-values"),
         compression: None,
-        codec_config: (),
+        codec_config,
         items_per_section: NZU64!(1 << 16),
         key_write_buffer: BUFFER,
         value_write_buffer: BUFFER,

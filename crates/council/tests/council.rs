@@ -10,7 +10,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_council::{Certificate, Council, Error, Forged, GroupKey, Header, MAX_ENTRY_BYTES, Rejected, found};
+use ledgerline_council::{Certificate, Convened, Error, Forged, GroupKey, Header, MAX_ENTRY_BYTES, Rejected, found};
 use threads::{DEADLINE, Threads};
 use tokio::time::{sleep, timeout};
 
@@ -51,14 +51,14 @@ async fn founding_waits_for_every_member() {
 #[tokio::test]
 async fn a_member_refuses_settings_that_are_not_its_councils() {
     let mut council = Threads::found(1).await;
-    let start = async |config, group| Council::start(config, group, 1).await.err().unwrap();
+    let start = |config, group| Convened::resume(config, group).err().unwrap();
     council.next(0).await;
-    assert!(matches!(start(council.config(0), council.group).await, Error::Listen(..)));
+    assert!(matches!(start(council.config(0), council.group), Error::Listen(..)));
     let stopped = council.member(0).clone();
     council.stop(0).await;
     assert_eq!(stopped.submit("late".into()), Err(Rejected::Stopped));
-    assert!(matches!(start(council.config(0), GroupKey([0; 96])).await, Error::OtherCouncil));
-    assert!(matches!(start(council.config(1), council.group).await, Error::NotAMember));
+    assert!(matches!(start(council.config(0), GroupKey([0; 96])), Error::OtherCouncil));
+    assert!(matches!(start(council.config(1), council.group), Error::NotAMember));
 }
 
 #[tokio::test]

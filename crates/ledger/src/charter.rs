@@ -129,13 +129,13 @@ impl Network {
         self.id
     }
 
-    /// Whether a node sits on the council.
-    pub fn in_council(&self, id: &PublicKey) -> bool {
+    /// Whether a node sat on the founding council.
+    pub fn is_founder(&self, id: &PublicKey) -> bool {
         self.charter.council.iter().any(|seat| seat.id == *id)
     }
 
-    /// How many council members must endorse a snapshot for one of them to be honest.
-    pub fn endorsements_needed(&self) -> usize {
-        (self.charter.council.len() - 1) / 3 + 1
+    /// How many members every council has.
+    pub fn council_size(&self) -> usize {
+        self.charter.council.len()
     }
 }

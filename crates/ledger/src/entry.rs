@@ -5,7 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Accusation, Alarm, Attested, Batch, Checkpoint, Chime, Contact, Handover, Holding, JobRequest, Outcome,
+    Accusation, Alarm, Attested, Batch, Chime, Contact, Endorsed, Handover, Holding, JobRequest, Motion, Outcome,
     PartitionId, Resharing, Reveal, Signed, Vouch,
 };
 
@@ -34,9 +34,9 @@ pub struct Moment {
 pub enum Item {
     /// A change to the state.
     Entry(Entry),
-    /// A council member's word on what the state was. The log only carries it: if it changed the state, each snapshot
+    /// The council's word on what the state was. The log only carries it: if it changed the state, each snapshot
     /// would call for another.
-    Endorsement(Signed<Checkpoint>),
+    Endorsement(Endorsed),
 }
 
 /// A change to the state.
@@ -71,6 +71,8 @@ pub enum Entry {
     Alarm(Signed<Alarm>),
     /// A committee takes its seat, or releases another.
     Handover(Attested<Handover>),
+    /// A node takes part in the council's rotation.
+    Council(Signed<Motion>),
 }
 
 /// Why an entry changed nothing.
@@ -131,6 +133,8 @@ pub enum Rejection {
     NotRunning,
     #[error("the evidence does not show that a node of this network lied")]
     NotProved,
+    #[error("the council's rotation is not at that step")]
+    OutOfTurn,
 }
 
 impl Rejection {

@@ -10,6 +10,7 @@
 
 mod batch;
 mod charter;
+mod council;
 mod custody;
 mod draw;
 mod entry;
@@ -29,6 +30,7 @@ mod verdict;
 
 pub use batch::{Batch, Extent, Holding, Resharing, Upload};
 pub use charter::{Charter, CharterError, CouncilSeat, Network, Parameters};
+pub use council::{Council, Councillor, Decree, Decreed, LastBlock, Motion, Readiness, Rotation, Speech, Term};
 pub use custody::Custody;
 pub use draw::{Beacon, Reveal, draw, partition_count, refill};
 pub use entry::{Entry, Item, Moment, Position, Rejection};
@@ -42,6 +44,6 @@ pub use ranges::Ranges;
 pub use redraw::vacancies_to_repair;
 pub use roster::{Contact, Enrolment, Node, Role, Roster, Vouch};
 pub use signed::{Attested, Signed, Statement};
-pub use snapshot::{CertifiedSnapshot, Checkpoint, Snapshot, SnapshotError, Tip};
+pub use snapshot::{CertifiedSnapshot, Checkpoint, Endorsed, Snapshot, SnapshotError, Tip};
 pub use state::{Accepted, State};
 pub use verdict::{Accusation, Finding, Named};

@@ -1,12 +1,9 @@
 //! Certified snapshots, from which nodes and clients start without replaying the log.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_sharing::Digest;
 
-use crate::{Moment, Network, State, Statement};
+use crate::{Decreed, Moment, Network, State, Statement};
 
 /// How often a changing state is certified. A client that starts now replays about this much of the log.
 const BUSY_PERIOD_MS: u64 = 4_000;
@@ -42,14 +39,14 @@ impl Snapshot {
         begins(IDLE_PERIOD_MS) || (begins(BUSY_PERIOD_MS) && changed)
     }
 
-    /// The snapshot as it travels, still without endorsements.
+    /// The snapshot as it travels, still without anybody's word for it.
     pub fn encode(&self) -> CertifiedSnapshot {
         let bytes = borsh::to_vec(self).expect("a vector accepts every write");
-        CertifiedSnapshot { height: self.tip.height, bytes, endorsements: BTreeMap::new() }
+        CertifiedSnapshot { height: self.tip.height, bytes, endorsement: None, decreed: None }
     }
 }
 
-/// What a council member signs for a snapshot.
+/// What the council signs for a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
     /// The snapshot's block.
@@ -62,41 +59,86 @@ impl Statement for Checkpoint {
     const DOMAIN: &'static str = "checkpoint";
 }
 
-/// A snapshot's bytes, with council members' signatures on its [`Checkpoint`].
+/// A checkpoint with the council's threshold signature, which needs no knowledge of who sat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Endorsed {
+    /// What is signed.
+    pub checkpoint: Checkpoint,
+    /// On its digest.
+    pub endorsement: [u8; 48],
+}
+
+/// A snapshot's bytes, and the reason to believe them.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedSnapshot {
-    /// The snapshot's block.
+    /// The height that it brings its reader to.
     pub height: u64,
     /// The encoded [`Snapshot`]. It is decoded only once it is known to be genuine.
     pub bytes: Vec<u8>,
-    /// By council member.
-    pub endorsements: BTreeMap<PublicKey, Signature>,
+    /// The council's signature on its [`Checkpoint`]. There is none on the state that a decree starts from.
+    pub endorsement: Option<[u8; 48]>,
+    /// Where the council's key is from, if not from the charter.
+    pub decreed: Option<Decreed>,
 }
 
 /// Why a snapshot is not believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SnapshotError {
-    /// Too few endorsements, or a bad one.
+    /// No endorsement, or a bad one.
     #[error("the council has not endorsed this snapshot")]
     NotEndorsed,
+    /// Too few signatures on its decree, a bad one, or a decree that makes no sense.
+    #[error("a majority of the member groups has not decreed this council")]
+    NotDecreed,
+    /// Its reader knows of a later decree.
+    #[error("the member groups have replaced the council that endorsed this snapshot")]
+    Deposed,
+    /// Its reader has blocks that the log no longer has. Going on would quietly undo what they did.
+    #[error("the member groups restarted the log from height {0}, and final blocks beyond that are held here")]
+    Diverged(u64),
     /// Genuine, but in another format.
     #[error("this version of the program cannot read the snapshot")]
     Unreadable,
 }
 
 impl CertifiedSnapshot {
-    /// What its endorsers sign.
+    /// The state that a decree starts from, for the new council and all who follow it.
+    pub fn decreed(bytes: Vec<u8>, decreed: Decreed) -> Self {
+        Self { height: decreed.decree.from.height.saturating_add(1), bytes, endorsement: None, decreed: Some(decreed) }
+    }
+
+    /// What the council signs.
     pub fn checkpoint(&self) -> Checkpoint {
         Checkpoint { height: self.height, snapshot: Digest::of("snapshot", &self.bytes) }
     }
 
-    /// The snapshot, if enough of the council endorsed it for one endorser to be honest.
-    pub fn verify(&self, network: &Network) -> Result<Snapshot, SnapshotError> {
-        let digest = self.checkpoint().digest(network);
-        let genuine = |(member, signature)| network.in_council(member) && member.signed(&digest, signature);
-        if self.endorsements.len() < network.endorsements_needed() || !self.endorsements.iter().all(genuine) {
-            return Err(SnapshotError::NotEndorsed);
+    /// The snapshot, if it is genuine and may take the place of `known`. `endorsed` checks a threshold signature, given
+    /// the key and the digest.
+    pub fn verify(
+        &self,
+        network: &Network,
+        known: &Snapshot,
+        endorsed: impl Fn([u8; 96], &Digest, &[u8; 48]) -> bool,
+    ) -> Result<Snapshot, SnapshotError> {
+        let (checkpoint, key) = (self.checkpoint(), self.key(network, known)?);
+        let decode = || borsh::from_slice(&self.bytes).map_err(|_| SnapshotError::Unreadable);
+        let before = Checkpoint { height: self.height.saturating_sub(1), ..checkpoint };
+        match (&self.endorsement, &self.decreed) {
+            (Some(endorsement), _) if endorsed(key, &checkpoint.digest(network), endorsement) => decode(),
+            (None, Some(decreed)) if decreed.decree.from == before => decreed.enact(network, decode()?),
+            _ => Err(SnapshotError::NotEndorsed),
         }
-        borsh::from_slice(&self.bytes).map_err(|_| SnapshotError::Unreadable)
+    }
+
+    fn key(&self, network: &Network, known: &Snapshot) -> Result<[u8; 96], SnapshotError> {
+        self.decreed.as_ref().map_or(Ok(()), |decreed| decreed.verify(network))?;
+        match (self.decreed.as_ref().map(|decreed| &decreed.decree), known.state.council().decree()) {
+            (theirs, ours) if theirs == ours => Ok(known.state.council().key(network)),
+            (Some(theirs), ours) if ours.is_none_or(|ours| ours.term < theirs.term) => {
+                let continues = known.tip.height <= theirs.from.height;
+                continues.then_some(theirs.key).ok_or(SnapshotError::Diverged(theirs.from.height))
+            }
+            _ => Err(SnapshotError::Deposed),
+        }
     }
 }

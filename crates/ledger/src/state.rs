@@ -9,9 +9,10 @@ use crate::job::Present;
 use crate::muster::Musters;
 use crate::redraw::{depleted, redraw};
 use crate::{
-    Accumulator, Accusation, Alarm, Attested, Batch, Beacon, Chime, Contact, Custody, Draw, Entry, Event, Extent,
-    Filed, Handover, History, Holding, JobRequest, Jobs, Moment, Named, Network, Node, Outcome, Partition, PartitionId,
-    Position, Record, Rejection, Resharing, Reveal, Role, Roster, Signed, Version, Vouch, draw, partition_count,
+    Accumulator, Accusation, Alarm, Attested, Batch, Beacon, Chime, Contact, Council, Custody, Draw, Entry, Event,
+    Extent, Filed, Handover, History, Holding, JobRequest, Jobs, LastBlock, Moment, Motion, Named, Network, Node,
+    Outcome, Partition, PartitionId, Position, Record, Rejection, Resharing, Reveal, Role, Roster, Signed, Version,
+    Vouch, draw, partition_count,
 };
 
 /// What the log adds up to. A clone shares the large parts, and a change copies only the part that it touches.
@@ -21,6 +22,7 @@ pub struct State {
     changed_ms: u64,
     musters: Musters,
     roster: Arc<Roster>,
+    council: Arc<Council>,
     partitions: Vec<Arc<Partition>>,
     jobs: Arc<Jobs>,
     verdicts: Arc<Vec<Named>>,
@@ -45,7 +47,7 @@ impl State {
         self.position
     }
 
-    /// The time of that entry.
+    /// When the state last changed.
     pub fn changed_ms(&self) -> u64 {
         self.changed_ms
     }
@@ -82,6 +84,11 @@ impl State {
     /// The nodes and analysts.
     pub fn roster(&self) -> &Roster {
         &self.roster
+    }
+
+    /// Who orders the log.
+    pub fn council(&self) -> &Council {
+        &self.council
     }
 
     /// The partitions, of which there are none before the first draw.
@@ -164,11 +171,30 @@ impl State {
             Entry::Chime(chime) => self.strike(network, now, *chime),
             Entry::Alarm(alarm) => self.raise(network, now, alarm),
             Entry::Handover(handover) => self.hand_over(network, now, handover),
+            Entry::Council(motion) => self.hear(network, motion),
         }?;
         let position = self.next();
         (self.position, self.changed_ms) = (position, now.time_ms);
         let filed = filing.map(|(history, event)| self.file(history, Record { position, time_ms: now.time_ms, event }));
         Ok(Accepted { position, filed })
+    }
+
+    /// Does what is due after a block's entries, even if it had none. `last` is the block, if it ended its term.
+    pub fn end_block(&mut self, network: &Network, now: Moment, last: Option<LastBlock>) {
+        let council = match last {
+            Some(last) => self.council.succeeded(self, last),
+            None => self.council.advanced(network, self, now.time_ms),
+        };
+        council.into_iter().for_each(|council| self.install(council, now.time_ms));
+    }
+
+    pub(crate) fn install(&mut self, council: Council, now_ms: u64) {
+        (self.council, self.changed_ms) = (Arc::new(council), now_ms);
+    }
+
+    fn hear(&mut self, network: &Network, motion: &Signed<Motion>) -> Result<Filing, Rejection> {
+        self.roster.node(&motion.signer).ok_or(Rejection::NotAMember)?;
+        Arc::make_mut(&mut self.council).hear(network, motion).map(|()| None)
     }
 
     fn add_node(

@@ -12,7 +12,7 @@ use crate::jobs::Jobs;
 use crate::keeping::Keeping;
 use crate::seat::Seating;
 use crate::tasks::Tasks;
-use crate::{Node, log};
+use crate::{Node, council, log};
 
 /// The parts of a node that peers talk to.
 pub(crate) struct Parts {
@@ -27,7 +27,7 @@ pub(crate) struct Parts {
 impl Parts {
     fn standing(&self, peer: &PublicKey) -> Standing {
         let current = self.node.replica().current();
-        if current.state.roster().node(peer).is_some() || self.node.network().in_council(peer) {
+        if current.state.roster().node(peer).is_some() || self.node.network().is_founder(peer) {
             Standing::Node
         } else if current.state.roster().is_analyst(peer) || self.intake.knows(peer) {
             Standing::Client
@@ -56,6 +56,7 @@ impl Parts {
             Request::Records(call) => answer(call, |call| log::serve_records(self.node.clone(), call)).await,
             Request::Probe(call) => answer(call, |Probe| async { self.node.health() }).await,
             Request::Judge(call) => answer(call, |call| self.tasks.court.judge(from, call)).await,
+            Request::Bequeath(call) => answer(call, |call| council::read_letter(&self.node, from, call)).await,
             Request::Introduce(call) => answer(call, |call| self.intake.introduce(from, call)).await,
             Request::Offer(call) => answer(call, |call| self.intake.offer(call)).await,
             Request::Inquire(call) => answer(call, |call| self.intake.inquire(call)).await,

@@ -4,6 +4,8 @@
 //! config.json  identity.key  charter  vouch                who it is; written once
 //! epoch-keys/                                              one for each committee that it is on, and one for the next
 //! leaving                                                  there if its owner wants it relieved of its seats
+//! hints                                                    where other nodes were last seen
+//! decree                                                   only for a member of a council that replaces a lost one
 //! lock                                                     held, with its process id, by the node that runs
 //! data/                                                    all that it learns; may be lost or rolled back
 //! ```
@@ -16,7 +18,7 @@ use std::path::{Path, PathBuf};
 use ledgerline_client::files::{self, FileError};
 use ledgerline_client::wire;
 use ledgerline_committee::{PublicKey, SigningKey};
-use ledgerline_ledger::{Network, Signed, Vouch};
+use ledgerline_ledger::{Councillor, Network, Signed, Vouch};
 use ledgerline_sharing::Seed;
 use serde::{Deserialize, Serialize};
 
@@ -27,9 +29,19 @@ use crate::Keyring;
 pub struct Config {
     /// Where the node listens for nodes and clients.
     pub address: SocketAddr,
-    /// For a member of the council: where each member, itself included, listens for the others' votes.
+    /// Two more ports, on which it takes part in consensus in turn. Without them it never stands for the council.
+    #[serde(default)]
+    pub council_ports: Option<[u16; 2]>,
+    /// For a founding member of the council: where each member, itself included, listens for the others' votes.
     #[serde(default)]
     pub council: Vec<CouncilLinks>,
+}
+
+impl Config {
+    /// The founding council, if this node was on it.
+    pub fn founders(&self) -> Vec<Councillor> {
+        self.council.iter().map(|&CouncilLinks { id, address }| Councillor { id, address }).collect()
+    }
 }
 
 /// Where one council member takes part in consensus.
@@ -79,6 +91,16 @@ impl Folder {
     /// Where the node keeps all that it learns.
     pub fn data(&self) -> PathBuf {
         self.0.join("data")
+    }
+
+    /// Lists nodes through which to find the network, as lines of `ID@ADDRESS`.
+    pub fn hints(&self) -> PathBuf {
+        self.0.join("hints")
+    }
+
+    /// May hold the member groups' decree, with the state that it starts from. The node reads it when it starts.
+    pub fn decree(&self) -> PathBuf {
+        self.0.join("decree")
     }
 
     /// Makes a new node's keys, and returns its name.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use ledgerline_client::wire::{self, Health, Message};
 use ledgerline_client::{Follower, Replica, is_fresh};
 use ledgerline_committee::PublicKey;
-use ledgerline_council::Council;
 use ledgerline_ledger::{Accepted, Entry, History, Item, Network, Record, Rejection, Snapshot};
 
+use crate::council::Chamber;
 use crate::log::Log;
 use crate::tap::Tap;
 use crate::{Config, Folder, Keyring};
@@ -20,8 +20,7 @@ pub struct Node {
     pub(crate) follower: Follower,
     pub(crate) tap: Arc<dyn Tap>,
     pub(crate) log: Log,
-    /// Its seat, if it has one.
-    pub(crate) council: Option<Council>,
+    pub(crate) chamber: Chamber,
 }
 
 impl Node {
@@ -101,21 +100,22 @@ impl Node {
             return;
         }
         self.offer(Item::Entry(entry.clone()));
-        if self.council.is_none() || again {
+        if self.chamber.seat().is_none() || again {
             self.follower.post(entry, again);
         }
     }
 
     /// Hands an item to this node's seat on the council, if it has one.
     pub(crate) fn offer(&self, item: Item) {
-        if let Some(Err(reason)) = self.council.as_ref().map(|council| council.submit(wire::encode(&item))) {
+        if let Some(Err(reason)) = self.chamber.seat().map(|council| council.submit(wire::encode(&item))) {
             tracing::warn!(%reason, "the council's pool refused an entry");
         }
     }
 
     pub(crate) fn health(&self) -> Health {
         let (current, traffic) = (self.replica().current(), self.follower.endpoint().traffic());
-        let rejoining = self.council.as_ref().is_some_and(|council| !council.is_voting());
+        let rejoining = current.state.council().has(self.network(), &self.id())
+            && !self.chamber.seat().is_some_and(|seat| seat.is_voting());
         Health {
             tip: current.tip,
             position: current.state.position(),

@@ -6,14 +6,15 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::files::FileError;
+use ledgerline_client::files::{self, FileError};
 use ledgerline_client::{Follower, Replica};
-use ledgerline_council::{Blocks, Council, GroupKey, Member};
-use ledgerline_ledger::Rejection;
+use ledgerline_council::GroupKey;
+use ledgerline_ledger::{Councillor, Rejection};
 use ledgerline_net::Endpoint;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
+use crate::council::{self, Chamber};
 use crate::dispatch::{Dispatch, Parts};
 use crate::intake::Intake;
 use crate::jobs::Jobs;
@@ -22,7 +23,7 @@ use crate::log::{self, Log};
 use crate::seat::Seating;
 use crate::tap::{Tap, Untapped};
 use crate::tasks::Tasks;
-use crate::{Config, Folder, Lock, Node, membership};
+use crate::{Folder, Lock, Node, membership};
 
 /// A process that was just killed holds its folder for a moment longer.
 const LOCK_TRIES: u32 = 500;
@@ -51,10 +52,10 @@ pub enum NodeError {
     Panicked,
 }
 
-/// Makes the council's key together with the other members in the folder's config, who must do so at about the same time.
-pub async fn found(folder: &Folder) -> Result<GroupKey, NodeError> {
+/// Makes a council's key together with the other `members` of its first term, who must do so at about the same time.
+pub async fn found(folder: &Folder, term: u32, members: &[Councillor]) -> Result<GroupKey, NodeError> {
     let _lock = lock(folder).await?;
-    Ok(ledgerline_council::found(&council_config(folder, &folder.config()?)?).await?)
+    Ok(ledgerline_council::found(&council::settings(folder, term, members)?).await?)
 }
 
 /// Runs the node of a folder, from whatever the folder's `data` holds, until something fails that it cannot do without.
@@ -66,7 +67,7 @@ pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
 pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible, NodeError> {
     let _lock = lock(&folder).await?;
     let (vouch, dispatch) = (folder.vouch()?, Arc::<Dispatch>::default());
-    let (node, blocks) = open(folder, dispatch.clone(), tap).await?;
+    let node = open(folder, dispatch.clone(), tap)?;
     node.tap.started(&node);
     let address = node.config.address;
     let listener = TcpListener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;
@@ -80,10 +81,11 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     let parts = dispatch.0.get_or_init(|| parts);
     node.follower.endpoint().listen(listener);
     let height = node.replica().current().tip.height;
-    tracing::info!(id = %node.id(), %address, height, council = blocks.is_some(), "started");
+    tracing::info!(id = %node.id(), %address, height, "started");
 
     let mut tasks = JoinSet::new();
-    tasks.spawn(log::run(node.clone(), blocks));
+    tasks.spawn(log::run(node.clone()));
+    tasks.spawn(council::run(node.clone()));
     tasks.spawn(seating.clone().run());
     tasks.spawn(parts.tasks.clone().attend());
     tasks.spawn(parts.tasks.clone().tidy());
@@ -99,31 +101,15 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     unreachable!("following the log ends only in an error")
 }
 
-async fn open(
-    folder: Folder,
-    dispatch: Arc<Dispatch>,
-    tap: Arc<dyn Tap>,
-) -> Result<(Arc<Node>, Option<Blocks>), NodeError> {
+fn open(folder: Folder, dispatch: Arc<Dispatch>, tap: Arc<dyn Tap>) -> Result<Arc<Node>, NodeError> {
     let (config, network) = (folder.config()?, Arc::new(folder.network()?));
     let keys = folder.keys()?;
     let key = &keys.signing;
     let replica = Replica::new(network.clone());
-    let log = Log::open(folder.data().join("log"), key.public(), &replica)?;
-    let (council, blocks) = if network.in_council(&key.public()) {
-        let (group, next) = (GroupKey(network.charter().council_key), replica.current().tip.height + 1);
-        Some(Council::start(council_config(&folder, &config)?, group, next).await?).unzip()
-    } else {
-        (None, None)
-    };
-    let follower = Follower::new(replica, Endpoint::new(key, ledgerline_net::Config::default(), dispatch));
-    Ok((Arc::new(Node { folder, config, keys, follower, log, council, tap }), blocks))
-}
-
-fn council_config(folder: &Folder, config: &Config) -> Result<ledgerline_council::Config, NodeError> {
-    let id = folder.id()?;
-    let listen = config.council.iter().find(|seat| seat.id == id).ok_or(ledgerline_council::Error::NotAMember)?.address;
-    let members = config.council.iter().map(|seat| Member { key: seat.id, address: seat.address }).collect();
-    Ok(ledgerline_council::Config::new(folder.data().join("council"), folder.identity()?, listen, members))
+    let log = Log::open(&folder, key.public(), &replica)?;
+    let endpoint = Endpoint::new(key, ledgerline_net::Config::default(), dispatch);
+    let follower = Follower::new(replica, endpoint, files::read_hints(&folder.hints()));
+    Ok(Arc::new(Node { folder, config, keys, follower, log, chamber: Chamber::default(), tap }))
 }
 
 async fn lock(folder: &Folder) -> Result<Lock, NodeError> {

@@ -13,7 +13,7 @@ use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::{Charter, CouncilSeat, Entry, Parameters, Position, Role, Signed, Vouch};
 use ledgerline_net::Endpoint;
-use ledgerline_node::{Config, CouncilLinks, Folder};
+use ledgerline_node::{CouncilLinks, Folder};
 use serde_json::json;
 use tokio::task::JoinSet;
 
@@ -102,7 +102,7 @@ pub async fn up(program: &Path, dir: &Path, plan: &Plan, output: Output) -> anyh
     let council = prepare(&folders, council_size)?;
 
     output.say(format!("The council's {council_size} members are making its key..."));
-    let council_key = make_council_key(program, &folders[..council_size]).await?;
+    let council_key = make_council_key(program, &folders[..council_size], None).await?;
     let home = write_charter(dir, plan, council, council_key)?;
     folders.iter().enumerate().try_for_each(|(index, folder)| enlist(&home, folder, index))?;
 
@@ -128,16 +128,22 @@ fn prepare(folders: &[Folder], council_size: usize) -> anyhow::Result<Vec<Counci
     let links: Vec<_> = (0..council_size).map(|i| CouncilLinks { id: ids[i], address: site.council(i) }).collect();
     for (index, folder) in folders.iter().enumerate() {
         let council = if index < council_size { links.clone() } else { Vec::new() };
-        folder.configure(&Config { address: site.node(index), council })?;
+        folder.configure(&site.config(index, council))?;
     }
     Ok((0..council_size).map(|index| CouncilSeat { id: ids[index], address: site.node(index) }).collect())
 }
 
 /// Each member's process keeps its share to itself, and prints the public key.
-async fn make_council_key(program: &Path, members: &[Folder]) -> anyhow::Result<GroupKey> {
+pub(super) async fn make_council_key(
+    program: &Path,
+    members: &[Folder],
+    draft: Option<&Path>,
+) -> anyhow::Result<GroupKey> {
     let mut founders = JoinSet::new();
     for folder in members {
-        let child = process::command(program, "found", folder)?.stdout(Stdio::piped()).kill_on_drop(true).spawn()?;
+        let mut command = process::command(program, "found", folder)?;
+        command.args(draft.iter().flat_map(|draft| [Path::new("--draft"), draft]));
+        let child = command.stdout(Stdio::piped()).kill_on_drop(true).spawn()?;
         let folder = folder.clone();
         founders.spawn(async move {
             let printed = String::from_utf8(child.wait_with_output().await?.stdout)?;

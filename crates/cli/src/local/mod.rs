@@ -4,13 +4,17 @@
 
 mod found;
 mod process;
+mod recover;
 mod site;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use clap::Subcommand;
-use ledgerline_node::{Config, Folder};
+use ledgerline_client::{files, is_fresh};
+use ledgerline_committee::PublicKey;
+use ledgerline_net::Peer;
+use ledgerline_node::Folder;
 use serde_json::json;
 
 pub use self::found::{Plan, up};
@@ -42,6 +46,8 @@ pub(crate) enum Command {
         #[arg(required = true)]
         index: Vec<usize>,
     },
+    /// Act as the member groups, and replace a council that has lost its quorum for good with running nodes
+    Recover { dir: PathBuf },
     /// Stop every node. Their folders stay
     Down { dir: PathBuf },
 }
@@ -79,6 +85,9 @@ impl Command {
                 options.within(PATIENCE, awaited, leave(&Home::open(&dir)?, &index)).await??;
                 output.say(format!("{} nodes have handed over their shares.", index.len()));
             }
+            Self::Recover { dir } => {
+                options.within(PATIENCE, awaited, recover::recover(&program, &Home::open(&dir)?, output)).await??;
+            }
             Self::Down { dir } => {
                 let nodes = folders(&dir)?;
                 if nodes.is_empty() {
@@ -109,11 +118,15 @@ pub async fn restart(program: &Path, home: &Home, indices: &[usize]) -> anyhow::
     check_indices(&all, indices)?;
     let wanted = |&index: &usize| (indices.is_empty() || indices.contains(&index)) && !is_running(&all[index]);
     let stopped: Vec<_> = (0..all.len()).filter(wanted).map(|index| all[index].clone()).collect();
+    leave_hints(home, &stopped)?;
     start(program, &stopped).await?;
 
-    let seats = home.network().charter().council.len();
-    let present = all.iter().take(seats).filter(|folder| is_running(folder)).count();
-    if seats - present >= home.network().endorsements_needed() || !process::rejoined(&stopped).await? {
+    let running: Vec<_> = all.iter().filter(|folder| is_running(folder)).map(Folder::id).collect::<Result<_, _>>()?;
+    let rejoined = tokio::select! {
+        rejoined = process::rejoined(&stopped) => rejoined?,
+        () = lacks_quorum(home, &running) => false,
+    };
+    if !rejoined {
         eprintln!("warning: the log stands still, and will until more than two thirds of the council are up");
     }
     Ok(stopped.len())
@@ -135,11 +148,33 @@ async fn leave(home: &Home, indices: &[usize]) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Returns once the log is seen to stand still under a council of which too few are `running`.
+async fn lacks_quorum(home: &Home, running: &[PublicKey]) {
+    let client = home.client(&anonymous());
+    loop {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        let current = client.replica().current();
+        let members = current.state.council().members(home.network());
+        if !is_fresh(current.tip) && 3 * members.iter().filter(|id| !running.contains(id)).count() >= members.len() {
+            return;
+        }
+    }
+}
+
+/// Tells clients, and the nodes that are `starting`, which nodes are up. All that they knew of may be gone.
+fn leave_hints(home: &Home, starting: &[Folder]) -> anyhow::Result<()> {
+    let all = folders(home.path())?;
+    let peer = |folder: &Folder| anyhow::Ok(Peer { key: folder.id()?, address: folder.config()?.address });
+    let peers: Vec<_> = all.iter().filter(|it| is_running(it)).chain(starting).map(peer).collect::<Result<_, _>>()?;
+    let mut paths = starting.iter().map(Folder::hints).chain([home.hints()]);
+    Ok(paths.try_for_each(|path| files::write_hints(&path, &peers))?)
+}
+
 fn list(home: &Home, output: Output) -> anyhow::Result<()> {
-    let mut rows = Vec::new();
+    let (mut rows, last_seen) = (Vec::new(), home.client(&anonymous()).replica().current());
     for (index, folder) in folders(home.path())?.iter().enumerate() {
         let (id, address, running) = (folder.id()?, folder.config()?.address, is_running(folder));
-        let (pid, council) = (folder.last_pid(), home.network().in_council(&id));
+        let (pid, council) = (folder.last_pid(), last_seen.state.council().has(home.network(), &id));
         output.record(&json!({
             "index": index, "id": id.to_string(), "pid": pid, "data": folder.data().to_string_lossy(),
             "running": running, "address": address, "council": council,
@@ -161,10 +196,11 @@ pub async fn add(program: &Path, home: &Home, count: usize) -> anyhow::Result<()
     for index in first..first + count {
         let folder = folder(home.path(), index);
         ids.push(folder.create()?);
-        folder.configure(&Config { address: site.node(index), council: Vec::new() })?;
+        folder.configure(&site.config(index, Vec::new()))?;
         found::enlist(home, &folder, index)?;
         added.push(folder);
     }
+    leave_hints(home, &added)?;
     start(program, &added).await?;
     let client = home.client(&anonymous());
     client

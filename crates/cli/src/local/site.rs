@@ -7,11 +7,14 @@
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::Context;
+use ledgerline_node::{Config, CouncilLinks};
 use ledgerline_sharing::{Prg, Seed};
 
 use crate::Failure;
 
 const MAX_NODES: usize = 5000;
+/// Each node has one for nodes and clients, and two for the council.
+const PORTS: usize = 3;
 const LOWEST_PORT: u16 = 10_000;
 const EPHEMERAL_PORTS: u16 = 32_768;
 
@@ -30,10 +33,10 @@ impl Site {
         let mut draw = || {
             let [a, b, c] = coins.bytes().map(|byte| byte.clamp(1, 254));
             let host = Some(Ipv4Addr::new(127, a, b, c)).filter(|&host| TcpListener::bind((host, 0)).is_ok());
-            let choices = EPHEMERAL_PORTS - LOWEST_PORT - 2 * MAX_NODES as u16;
+            let choices = EPHEMERAL_PORTS - LOWEST_PORT - (PORTS * MAX_NODES) as u16;
             Self((host.unwrap_or(Ipv4Addr::LOCALHOST), LOWEST_PORT + coins.below(choices.into()) as u16).into())
         };
-        let free = |site: &Self| (0..2 * nodes).all(|offset| TcpListener::bind(site.port(offset)).is_ok());
+        let free = |site: &Self| (0..PORTS * nodes).all(|offset| TcpListener::bind(site.port(offset)).is_ok());
         (0..100).map(|_| draw()).find(free).context("cannot find free ports on the loopback interface")
     }
 
@@ -44,12 +47,18 @@ impl Site {
 
     /// Where a node serves nodes and clients.
     pub fn node(self, index: usize) -> SocketAddr {
-        self.port(2 * index)
+        self.port(PORTS * index)
     }
 
-    /// Where it takes part in consensus, if it is on the council.
+    /// Where it takes part in consensus, in the first term that it sits.
     pub fn council(self, index: usize) -> SocketAddr {
-        self.port(2 * index + 1)
+        self.port(PORTS * index + 1)
+    }
+
+    /// A node's settings. Only a founder of the council needs the `founders`.
+    pub fn config(self, index: usize, founders: Vec<CouncilLinks>) -> Config {
+        let council_ports = Some([1, 2].map(|offset| self.port(PORTS * index + offset).port()));
+        Config { address: self.node(index), council_ports, council: founders }
     }
 
     fn port(self, offset: usize) -> SocketAddr {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledgerline_cli::local::folders;
 use ledgerline_client::wire::{self, Call, Follow, Records, Update};
-use ledgerline_client::{BadUpdate, Client, Replica, now_ms};
+use ledgerline_client::{BadUpdate, Client, Replica, files, now_ms};
 use ledgerline_committee::SigningKey;
 use ledgerline_council::{Forged, Header};
 use ledgerline_ledger::*;
@@ -16,7 +16,8 @@ use rustix::process::Signal;
 use crate::harness::{Cooperative, in_time};
 
 pub async fn connect(network: &Cooperative) -> Client {
-    let client = Client::start(network.home().network().clone(), &SigningKey::new(&Seed::fresh()), None);
+    let (home, key) = (network.home(), SigningKey::new(&Seed::fresh()));
+    let client = Client::start(home.network().clone(), &key, None, files::read_hints(&home.hints()));
     in_time("a client is ready", client.ready()).await;
     client
 }
@@ -27,7 +28,7 @@ fn request(client: &Client, analyst: &SigningKey, nonce: u64) -> Signed<JobReque
 }
 
 /// Adds a record to the public history.
-async fn ask(network: &Cooperative, client: &Client, nonce: u64) -> Filed {
+pub async fn ask(network: &Cooperative, client: &Client, nonce: u64) -> Filed {
     let entry = Entry::Job(request(client, &network.home().key("analyst").unwrap(), nonce));
     in_time("the log has the request", client.submit(&entry)).await.unwrap().filed.unwrap()
 }
@@ -56,7 +57,7 @@ async fn poll<C: Call + Copy, T>(
 /// A node's snapshot of `position` or later, and at least two blocks after it.
 async fn snapshot_and_blocks(network: &Cooperative, client: &Client, index: usize, position: Position) -> Update {
     poll((network, client), index, Follow { after: 0, starting: true }, |update| {
-        let snapshot = update.snapshot.as_ref()?.verify(client.network()).unwrap();
+        let (_, snapshot) = Replica::new(client.network().clone()).verify(update.clone()).unwrap().snapshot?;
         (snapshot.state.position() >= position && update.blocks.len() >= 2).then_some(update)
     })
     .await
@@ -113,7 +114,11 @@ async fn a_gateway_cannot_alter_add_or_leave_out_anything() {
     assert_eq!(verify(|update| update.snapshot = None), Err(BadUpdate::Gap));
     let not_endorsed = Err(SnapshotError::NotEndorsed.into());
     assert_eq!(verify(|update| update.snapshot.as_mut().unwrap().bytes[30] ^= 1), not_endorsed);
-    assert_eq!(verify(|update| _ = update.snapshot.as_mut().unwrap().endorsements.pop_first()), not_endorsed);
+    assert_eq!(verify(|update| update.snapshot.as_mut().unwrap().endorsement = None), not_endorsed);
+    assert_eq!(
+        verify(|update| update.snapshot.as_mut().unwrap().endorsement.as_mut().unwrap()[0] ^= 0x20),
+        not_endorsed
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

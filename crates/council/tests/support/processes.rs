@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
-use ledgerline_council::{CertifiedBlock, Council, GroupKey, found};
+use ledgerline_council::{CertifiedBlock, Convened, GroupKey, Opening, found};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, Command};
@@ -26,7 +26,7 @@ pub async fn be_member_if_asked() {
     let config = plan::config(Path::new(folder), size.parse().unwrap(), index.parse().unwrap());
     let mut entries = BufReader::new(tokio::io::stdin()).lines();
     let group = found(&config).await.unwrap();
-    let (council, mut blocks) = Council::start(config, group, 1).await.unwrap();
+    let (council, mut blocks) = Convened::resume(config, group).unwrap().open(Opening::genesis(&group), 1);
     loop {
         tokio::select! {
             entry = entries.next_line() => match entry {

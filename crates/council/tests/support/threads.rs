@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use ledgerline_council::{Blocks, CertifiedBlock, Config, Council, GroupKey, found};
+use ledgerline_council::{Blocks, CertifiedBlock, Config, Convened, Council, GroupKey, Opening, found};
 use tempfile::TempDir;
 use tokio::time::timeout;
 
@@ -46,7 +46,8 @@ impl Threads {
     }
 
     pub async fn start(&mut self, index: usize, from_height: u64) {
-        let (council, blocks) = Council::start(self.config(index), self.group, from_height).await.unwrap();
+        let convened = Convened::resume(self.config(index), self.group).unwrap();
+        let (council, blocks) = convened.open(Opening::genesis(&self.group), from_height);
         self.members[index] = Some(Seat { council, blocks, next_height: from_height });
     }
 
@@ -70,7 +71,7 @@ impl Threads {
             assert_eq!(known.block, certified.block);
         } else {
             let parent = self.log.last().map(|parent| parent.block.header);
-            assert!(parent.is_none_or(|parent| parent.digest() == header.parent && parent.time_ms < header.time_ms));
+            assert!(parent.is_none_or(|parent| header.follows(&parent) && parent.time_ms < header.time_ms));
             self.log.push(certified.clone());
         }
         certified

@@ -1,6 +1,7 @@
 //! The log's rules, each held by a test that plays entries into a state.
 
 mod batches;
+mod council;
 mod fixture;
 mod handoffs;
 mod jobs;

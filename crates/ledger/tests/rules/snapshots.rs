@@ -1,4 +1,5 @@
 use ledgerline_ledger::*;
+use ledgerline_sharing::Digest;
 
 use crate::fixture::*;
 
@@ -6,23 +7,81 @@ fn tip(time_ms: u64) -> Tip {
     Tip { height: 9, moment: Moment { round: 9, time_ms } }
 }
 
+/// Stands in for a threshold signature.
+fn sign(key: [u8; 96], digest: &Digest) -> [u8; 48] {
+    std::array::from_fn(|index| key[0] ^ digest.0[index % 32])
+}
+
+fn endorsed(log: &Log, snapshot: &Snapshot, key: [u8; 96], decreed: Option<&Decreed>) -> CertifiedSnapshot {
+    let certified = snapshot.encode();
+    let endorsement = Some(sign(key, &certified.checkpoint().digest(&log.network)));
+    CertifiedSnapshot { endorsement, decreed: decreed.cloned(), ..certified }
+}
+
+fn verify(log: &Log, certified: &CertifiedSnapshot, known: &Snapshot) -> Result<Snapshot, SnapshotError> {
+    certified.verify(&log.network, known, |key, digest, endorsement| sign(key, digest) == *endorsement)
+}
+
+/// Seats nodes 2 to 5 under the key of ones.
+fn decree(log: &Log, from: &Snapshot, signers: &[(&str, u32)]) -> Decreed {
+    let seat = |index| Councillor { id: key("node", index).public(), address: ([127, 0, 0, 1], 9).into() };
+    let decree =
+        Decree { from: from.encode().checkpoint(), term: 1, members: (2..6).map(seat).collect(), key: [1; 96] };
+    let sign = |&(kind, index)| (key(kind, index).public(), key(kind, index).sign(&decree.digest(&log.network)));
+    Decreed { signatures: signers.iter().map(sign).collect(), decree }
+}
+
+const MAJORITY: [(&str, u32); 3] = [("group", 0), ("group", 1), ("group", 2)];
+
 #[test]
-fn a_snapshot_is_believed_only_with_an_honest_council_members_word() {
+fn a_snapshot_is_believed_only_with_the_councils_word() {
     let log = Log::founded(6, 0);
     let snapshot = Snapshot { tip: tip(1), state: log.state.clone() };
-    let endorsed_by = |nodes: &[u32]| {
-        let mut certified = snapshot.encode();
-        let digest = certified.checkpoint().digest(&log.network);
-        certified.endorsements =
-            nodes.iter().map(|&i| (key("node", i).public(), key("node", i).sign(&digest))).collect();
-        certified
-    };
-    assert_eq!(endorsed_by(&[0, 3]).verify(&log.network).as_ref(), Ok(&snapshot));
-    let mut altered = endorsed_by(&[0, 3]);
+    let genuine = endorsed(&log, &snapshot, [0; 96], None);
+    assert_eq!(verify(&log, &genuine, &Snapshot::default()).as_ref(), Ok(&snapshot));
+    let mut altered = genuine;
     altered.bytes[0] ^= 1;
-    for forged in [endorsed_by(&[0]), endorsed_by(&[0, 5]), altered] {
-        assert_eq!(forged.verify(&log.network), Err(SnapshotError::NotEndorsed));
+    for forged in [snapshot.encode(), endorsed(&log, &snapshot, [1; 96], None), altered] {
+        assert_eq!(verify(&log, &forged, &Snapshot::default()), Err(SnapshotError::NotEndorsed));
     }
+}
+
+#[test]
+fn a_decree_needs_a_majority_of_the_groups_and_the_very_state_that_they_signed() {
+    let log = Log::founded(6, 0);
+    let last = Snapshot { tip: tip(1), state: log.state.clone() };
+    let obey = |bytes, decreed| verify(&log, &CertifiedSnapshot::decreed(bytes, decreed), &last);
+    let next = obey(last.encode().bytes, decree(&log, &last, &MAJORITY)).unwrap();
+    assert_eq!((next.tip.height, next.state.council().key(&log.network)), (10, [1; 96]));
+    assert_eq!(next.state.position(), last.state.position());
+    let others = [("group", 1), ("group", 2), ("group", 3)];
+    assert_eq!(obey(last.encode().bytes, decree(&log, &last, &others)), Ok(next));
+
+    for signers in [&MAJORITY[..2], &[("group", 0), ("group", 1), ("node", 0)]] {
+        assert_eq!(obey(last.encode().bytes, decree(&log, &last, signers)), Err(SnapshotError::NotDecreed));
+    }
+    let mut rekeyed = decree(&log, &last, &MAJORITY);
+    rekeyed.decree.key = [2; 96];
+    assert_eq!(obey(last.encode().bytes, rekeyed), Err(SnapshotError::NotDecreed));
+    let other_state = Snapshot { tip: tip(1), state: State::default() }.encode().bytes;
+    assert_eq!(obey(other_state, decree(&log, &last, &MAJORITY)), Err(SnapshotError::NotEndorsed));
+}
+
+#[test]
+fn after_a_decree_the_old_key_counts_for_nothing_and_no_final_block_is_quietly_undone() {
+    let log = Log::founded(6, 0);
+    let last = Snapshot { tip: tip(1), state: log.state.clone() };
+    let decreed = decree(&log, &last, &MAJORITY);
+    let next = verify(&log, &CertifiedSnapshot::decreed(last.encode().bytes, decreed.clone()), &last).unwrap();
+    let at = |height, snapshot: &Snapshot| Snapshot { tip: Tip { height, ..snapshot.tip }, ..snapshot.clone() };
+    let later = endorsed(&log, &at(20, &next), [1; 96], Some(&decreed));
+    for known in [&Snapshot::default(), &last, &next] {
+        assert_eq!(verify(&log, &later, known), Ok(at(20, &next)));
+    }
+    assert_eq!(verify(&log, &later, &at(10, &last)), Err(SnapshotError::Diverged(9)));
+    assert_eq!(verify(&log, &endorsed(&log, &at(20, &last), [0; 96], None), &next), Err(SnapshotError::Deposed));
+    let old_key = endorsed(&log, &at(20, &next), [0; 96], Some(&decreed));
+    assert_eq!(verify(&log, &old_key, &next), Err(SnapshotError::NotEndorsed));
 }
 
 #[test]

@@ -1,65 +1,87 @@
-//! Where a node's blocks come from: its own seat on the council, or else relays.
+//! Where a node's blocks come from when its own seat on the council gives none: relays.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::age;
-use ledgerline_council::Blocks;
-use ledgerline_ledger::{Entry, Item, Reveal, Signed, Snapshot};
+use ledgerline_client::{age, is_fresh};
+use ledgerline_ledger::{Endorsed, Entry, Item, Reveal, Snapshot, Statement};
 use ledgerline_net::Peer;
+use tokio::time::timeout;
 
 use crate::{Node, blocking};
 
 /// Each relay has about this many nodes that may pick it, for each of their two upstreams.
 const FAN_OUT: usize = 16;
 
+/// A member whose seat delivers nothing for this long asks other nodes. Its term may have ended without it.
+const SILENCE: Duration = Duration::from_secs(3);
+
 /// A member that is catching up does not endorse snapshots older than this, which nobody is waiting for.
 const WORTH_ENDORSING: Duration = Duration::from_secs(30);
 
-/// Applies blocks for as long as they come. From relays, that is for ever.
-pub async fn follow(node: &Arc<Node>, council: Option<Blocks>) {
+/// Follows relays whenever this node has no seat, or its seat is silent. It picks them afresh for each new council.
+pub async fn follow(node: &Arc<Node>) -> Infallible {
     let take = |update| {
         let node = node.clone();
         blocking(move || node.log.take(node.replica(), update))
     };
-    match council {
-        Some(blocks) => sit(node, blocks).await,
-        None => node.follower.run(|current| relays(node, current), take, false).await,
+    let mut pulse = node.chamber.pulse.subscribe();
+    loop {
+        tokio::select! {
+            () = node.follower.run(|current| relays(node, current), take, false) => {}
+            _ = pulse.changed() => {}
+        }
+        let is_seated = || node.chamber.seat().is_some() && is_fresh(node.replica().current().tip);
+        while is_seated() && timeout(SILENCE, pulse.changed()).await.is_ok() {}
     }
 }
 
 /// The nodes that this one may follow. With the council first and the rest in order of joining, they are the first
-/// sixteenth of those before it, or the council if that is more. So there are no cycles, and few hops.
+/// sixteenth of those before it, or the council if that is more. So there are no cycles, and few hops. A node that is
+/// behind does not know who those are today, and tries everybody.
 fn relays(node: &Node, current: &Snapshot) -> Vec<Peer> {
-    let roster = current.state.roster();
-    let joined = roster.node(&node.id()).map(|me| me.joined);
-    let mut earlier: Vec<_> =
-        roster.nodes().filter(|other| Some(other.joined) < joined && !node.network().in_council(&other.id)).collect();
-    earlier.sort_by_key(|other| other.joined);
-
-    let mut relays = node.follower.council();
-    let beyond_council = ((relays.len() + earlier.len()) / FAN_OUT).saturating_sub(relays.len());
-    relays.extend(earlier[..beyond_council].iter().map(|other| Peer { key: other.id, address: other.contact.address }));
+    let (roster, council) = (current.state.roster(), current.state.council());
+    let mut relays = if is_fresh(current.tip) { node.follower.council() } else { node.follower.everybody() };
+    if is_fresh(current.tip) && !council.has(node.network(), &node.id()) {
+        let joined = roster.node(&node.id()).map(|me| me.joined);
+        let mut earlier: Vec<_> = roster
+            .nodes()
+            .filter(|other| Some(other.joined) < joined && !council.has(node.network(), &other.id))
+            .collect();
+        earlier.sort_by_key(|other| other.joined);
+        let beyond_council = ((relays.len() + earlier.len()) / FAN_OUT).saturating_sub(relays.len());
+        relays.extend(earlier[..beyond_council].iter().map(|it| Peer { key: it.id, address: it.contact.address }));
+    }
+    relays.retain(|relay| relay.key != node.id());
     relays
 }
 
-/// A council member's duties beyond voting: it endorses snapshots, keeps the time for musters, and reveals the beacon for a draw.
-async fn sit(node: &Arc<Node>, mut blocks: Blocks) {
-    while let Some(block) = blocks.next().await {
-        let applier = node.clone();
-        let due = blocking(move || applier.log.take_final(applier.replica(), block)).await;
-        let current = node.replica().current();
-        if age(current.tip) > WORTH_ENDORSING {
-            continue;
+/// A council member's duty beyond voting: it endorses the snapshots that are due.
+pub async fn endorse_snapshots(node: &Node) -> Infallible {
+    let mut due = node.log.due.subscribe();
+    loop {
+        due.changed().await.expect("the node holds the sender");
+        let checkpoint = due.borrow_and_update().filter(|_| age(node.replica().current().tip) < WORTH_ENDORSING);
+        if let (Some(checkpoint), Some(seat)) = (checkpoint, node.chamber.seat()) {
+            tokio::select! {
+                Some(endorsement) = seat.endorse(checkpoint.digest(node.network())) => {
+                    node.offer(Item::Endorsement(Endorsed { checkpoint, endorsement }));
+                }
+                _ = due.changed() => due.mark_changed(),
+            }
         }
-        if let Some(checkpoint) = due {
-            node.offer(Item::Endorsement(Signed::new(node.network(), &node.keys.signing, checkpoint)));
-        }
-        if let Some(chime) = current.state.chime(node.network(), current.tip.moment) {
-            node.offer(Item::Entry(Entry::Chime(chime)));
-        }
+    }
+}
+
+/// Its other duty: it reveals the beacon for a draw.
+pub async fn reveal_beacons(node: &Node) -> Infallible {
+    let mut states = node.replica().watch();
+    loop {
+        states.changed().await.expect("the node holds the sender");
+        let current = states.borrow_and_update().clone();
         if let Some(round) = current.state.draw().awaited_round(current.tip.moment.round)
-            && let Some(proof) = node.council.as_ref().and_then(|council| council.beacon(round))
+            && let Some(proof) = node.chamber.seat().and_then(|seat| seat.beacon(round))
         {
             node.offer(Item::Entry(Entry::Draw(Reveal { round, proof })));
         }

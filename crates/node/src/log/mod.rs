@@ -19,16 +19,16 @@ use ledgerline_client::files::{self, FileError};
 use ledgerline_client::wire::{self, Update};
 use ledgerline_client::{BadUpdate, Replica, Step};
 use ledgerline_committee::PublicKey;
-use ledgerline_council::{Blocks, CertifiedBlock};
+use ledgerline_council::CertifiedBlock;
 use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, History, Network, State};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use self::frames::Frames;
 use self::histories::Histories;
 pub(crate) use self::serve::{serve_records, serve_update};
 use self::snapshots::Candidates;
 use self::tail::Tail;
-use crate::{Node, NodeError, lock};
+use crate::{Folder, Node, NodeError, lock};
 
 /// How many callers' records are read at once. Anybody may ask, and must not get a thread for it.
 const READERS: usize = 2;
@@ -41,6 +41,10 @@ pub(crate) struct Log {
     writer: Mutex<Writer>,
     tail: Mutex<Tail>,
     unsaved: Notify,
+    /// The latest snapshot that is due for the council's endorsement.
+    due: watch::Sender<Option<Checkpoint>>,
+    /// The height of the latest snapshot that is known to have reached the disk.
+    pub secured: watch::Sender<u64>,
     readers: Arc<Semaphore>,
     pub histories: Histories,
 }
@@ -53,7 +57,8 @@ struct Writer {
 
 impl Log {
     /// Brings `replica` as far as the disk allows.
-    pub fn open(folder: PathBuf, me: PublicKey, replica: &Replica) -> Result<Self, FileError> {
+    pub fn open(node: &Folder, me: PublicKey, replica: &Replica) -> Result<Self, FileError> {
+        let folder = node.data().join("log");
         std::fs::create_dir_all(&folder).map_err(FileError::at(&folder))?;
         let (snapshot_path, blocks_path) = (folder.join("snapshot"), folder.join("blocks"));
         let (snapshot, mut blocks) = (files::read(&snapshot_path).ok(), Vec::new());
@@ -67,6 +72,8 @@ impl Log {
             writer,
             tail: Mutex::default(),
             unsaved: Notify::new(),
+            due: watch::Sender::default(),
+            secured: watch::Sender::default(),
             readers: Arc::new(Semaphore::new(READERS)),
             histories: Histories::new(folder),
         };
@@ -74,6 +81,11 @@ impl Log {
             if let Err(error) = log.take(replica, update) {
                 tracing::warn!(%error, "part of the log on disk is unusable, and will be fetched again");
             }
+        }
+        if let Err(error) =
+            log.take(replica, Update { snapshot: files::read(&node.decree()).ok(), ..Update::default() })
+        {
+            tracing::error!(%error, "the decree in this node's folder cannot be obeyed");
         }
         Ok(log)
     }
@@ -87,27 +99,31 @@ impl Log {
             self.rest_on(certified);
             replica.publish(snapshot.into());
         }
-        verified.blocks.into_iter().for_each(|block| _ = self.apply(&mut writer, replica, block));
+        verified.blocks.into_iter().for_each(|block| self.apply(&mut writer, replica, block));
         Ok(())
     }
 
-    /// Applies the next block from this node's own seat on the council. Returns a snapshot to endorse, if one is due.
-    fn take_final(&self, replica: &Replica, block: CertifiedBlock) -> Option<Checkpoint> {
-        self.apply(&mut lock(&self.writer), replica, block)
+    /// Applies a block from this node's own seat in `term`, unless a relay was first with it.
+    pub fn take_final(&self, replica: &Replica, term: u32, block: CertifiedBlock) {
+        let mut writer = lock(&self.writer);
+        let current = replica.current();
+        if current.state.council().term() == term && current.tip.height + 1 == block.block.header.height {
+            self.apply(&mut writer, replica, block);
+        }
     }
 
-    fn apply(&self, writer: &mut Writer, replica: &Replica, block: CertifiedBlock) -> Option<Checkpoint> {
+    fn apply(&self, writer: &mut Writer, replica: &Replica, block: CertifiedBlock) {
         let (previous, step) = (replica.current().tip, replica.step(&block.block));
         self.file(replica.network(), &step);
         if let Err(error) = writer.blocks.append(&block) {
             tracing::warn!(%error, "cannot write a block");
         }
         lock(&self.tail).push(block);
-        let certified = writer.candidates.endorse(replica.network(), &step.endorsements);
+        let certified = writer.candidates.endorse(replica, &step.endorsements);
         let due = step.reached.is_due(previous).then(|| writer.candidates.add(&step.reached));
         replica.publish(step);
         certified.into_iter().for_each(|certified| self.rest_on(certified));
-        due
+        due.into_iter().for_each(|due| _ = self.due.send_replace(Some(due)));
     }
 
     fn file(&self, network: &Network, step: &Step) {
@@ -120,7 +136,7 @@ impl Log {
 
     /// The histories that this node keeps. The council keeps all, for a committee whose members were all away.
     fn kept(&self, network: &Network, state: &State) -> Vec<History> {
-        let in_council = network.in_council(&self.me);
+        let in_council = state.council().has(network, &self.me);
         let partitions = state
             .partitions()
             .filter(|it| in_council || it.custodies().any(|it| it.committee.seat_of(&self.me).is_some()));
@@ -133,12 +149,17 @@ impl Log {
         self.unsaved.notify_one();
     }
 
-    /// Writes the last snapshot, and lets go of the blocks before it.
-    fn save_snapshot(&self) -> io::Result<()> {
+    /// Writes the last snapshot, and lets go of the blocks before it. It waits for the disk only if `durably`.
+    fn save_snapshot(&self, durably: bool) -> io::Result<()> {
         let Some(snapshot) = lock(&self.tail).snapshot() else { return Ok(()) };
         // The records must be safe before the blocks that they came from are gone.
         self.histories.sync()?;
-        files::replace(&self.snapshot_path, &wire::encode(&*snapshot)).map_err(|error| error.source)?;
+        if durably {
+            files::replace_durably(&self.snapshot_path, &wire::encode(&*snapshot))?;
+            self.secured.send_replace(snapshot.height);
+        } else {
+            files::replace(&self.snapshot_path, &wire::encode(&*snapshot)).map_err(|error| error.source)?;
+        }
         let mut writer = lock(&self.writer);
         let later: Vec<_> = lock(&self.tail).after(snapshot.height).cloned().collect();
         writer.blocks.clear()?;
@@ -146,10 +167,12 @@ impl Log {
     }
 }
 
-/// Follows the log, and keeps the disk in step with it, until this node's seat on the council fails.
-pub(crate) async fn run(node: Arc<Node>, council: Option<Blocks>) -> Result<(), NodeError> {
+/// Follows the log, and keeps the disk in step with it, for ever.
+pub(crate) async fn run(node: Arc<Node>) -> Result<(), NodeError> {
     tokio::select! {
-        () = follow::follow(&node, council) => Err(ledgerline_council::Error::Crashed.into()),
+        never = follow::follow(&node) => match never {},
+        never = follow::endorse_snapshots(&node) => match never {},
+        never = follow::reveal_beacons(&node) => match never {},
         never = upkeep::repair_histories(&node) => match never {},
         never = upkeep::save_snapshots(&node) => match never {},
     }

@@ -1,10 +1,11 @@
-//! Snapshots that wait for the council's endorsements.
+//! Snapshots that wait for the council's endorsement.
 
 use std::collections::VecDeque;
 
-use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, Network, Signed, Snapshot};
+use ledgerline_client::Replica;
+use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, Endorsed, Snapshot, Statement};
 
-/// Endorsements land within a block or two. A snapshot that has waited for this many successors never will get them.
+/// An endorsement lands within a block or two. A snapshot that has waited for this many successors never will get one.
 const WAITING: usize = 3;
 
 #[derive(Default)]
@@ -21,19 +22,16 @@ impl Candidates {
         checkpoint
     }
 
-    /// Counts a block's endorsements, and returns the latest snapshot that they complete. Those that come after enough
-    /// have been counted are not even checked.
-    pub fn endorse(&mut self, network: &Network, endorsements: &[Signed<Checkpoint>]) -> Option<CertifiedSnapshot> {
-        let mut certified = None;
-        for endorsement in endorsements.iter().filter(|endorsement| network.in_council(&endorsement.signer)) {
-            if let Some(index) = self.0.iter().position(|(checkpoint, _)| *checkpoint == endorsement.statement)
-                && endorsement.verify(network).is_ok()
+    /// Reads a block's endorsements, and returns the latest snapshot that they certify. Each costs a pairing, so it
+    /// reads no more than the members could honestly have offered.
+    pub fn endorse(&mut self, replica: &Replica, endorsements: &[Endorsed]) -> Option<CertifiedSnapshot> {
+        let (network, mut certified) = (replica.network(), None);
+        for &Endorsed { checkpoint, endorsement } in endorsements.iter().take(network.council_size()) {
+            if let Some(index) = self.0.iter().position(|(candidate, _)| *candidate == checkpoint)
+                && replica.council_key().endorsed(&checkpoint.digest(network), &endorsement)
             {
-                let collected = &mut self.0[index].1.endorsements;
-                collected.insert(endorsement.signer, endorsement.signature);
-                if collected.len() >= network.endorsements_needed() {
-                    certified = self.0.drain(..=index).next_back().map(|(_, snapshot)| snapshot);
-                }
+                let snapshot = self.0.drain(..=index).next_back().map(|(_, snapshot)| snapshot);
+                certified = snapshot.map(|snapshot| CertifiedSnapshot { endorsement: Some(endorsement), ..snapshot });
             }
         }
         certified

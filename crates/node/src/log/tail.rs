@@ -43,8 +43,9 @@ impl Tail {
         self.blocks.push_back(block);
     }
 
-    /// Takes a newer snapshot.
-    pub fn rest_on(&mut self, snapshot: CertifiedSnapshot) {
+    /// Takes a newer snapshot, which is under the same decree as the last unless it has its own.
+    pub fn rest_on(&mut self, mut snapshot: CertifiedSnapshot) {
+        snapshot.decreed = snapshot.decreed.or_else(|| self.snapshot.as_ref()?.decreed.clone());
         if self.blocks.back().is_some_and(|last| height(last) < snapshot.height) {
             self.blocks.clear();
         }

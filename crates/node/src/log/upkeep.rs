@@ -1,11 +1,13 @@
 //! Keeping the disk in step with the state, in the background.
 
 use std::convert::Infallible;
+use std::fs::read_dir;
 use std::sync::Arc;
 
 use ledgerline_client::is_fresh;
 use ledgerline_ledger::History;
 
+use crate::council::terms_path;
 use crate::{Node, blocking};
 
 /// How many records are asked for at once.
@@ -15,7 +17,9 @@ pub async fn save_snapshots(node: &Arc<Node>) -> Infallible {
     loop {
         node.log.unsaved.notified().await;
         let node = node.clone();
-        if let Err(error) = blocking(move || node.log.save_snapshot()).await {
+        // Whoever has sat on the council is about to prune the blocks that the snapshot stands in for.
+        let has_sat = |node: &Node| read_dir(terms_path(&node.folder)).is_ok_and(|mut terms| terms.next().is_some());
+        if let Err(error) = blocking(move || node.log.save_snapshot(has_sat(&node))).await {
             tracing::warn!(%error, "cannot write a snapshot");
         }
     }

@@ -1,0 +1,47 @@
+//! All the steps of `ledgerline recover`, with this process as the member groups.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::Context;
+use ledgerline_ledger::{Councillor, Decreed, Snapshot};
+use ledgerline_node::Folder;
+
+use super::{folders, found, is_running, leave_hints, process};
+use crate::recover::{Draft, last_state};
+use crate::{Failure, Home, Output};
+
+pub async fn recover(program: &Path, home: &Home, output: Output) -> anyhow::Result<()> {
+    let from = last_state(home, output).await?;
+    let (members, seats): (Vec<_>, Vec<_>) = choose(home, &from)?.into_iter().unzip();
+    let (draft, desk) = (Draft::new(home, from, seats)?, tempfile::tempdir_in(home.path())?);
+    let (draft_path, decree_path) = (desk.path().join("draft"), desk.path().join("decree"));
+    draft.write(&draft_path)?;
+
+    output.say(format!("The new council's {} members are making its key...", members.len()));
+    process::stop(&members).await;
+    let key = found::make_council_key(program, &members, Some(&draft_path)).await?;
+    for group in 0..Decreed::majority(home.network()) {
+        draft.sign(home, key, &home.key(&format!("group-{group}"))?, &decree_path)?;
+    }
+    members.iter().try_for_each(|member| std::fs::copy(&decree_path, member.decree()).map(drop))?;
+    leave_hints(home, &members)?;
+    process::start(program, &members).await?;
+    anyhow::ensure!(process::rejoined(&members).await?, "the new council makes no blocks");
+    output.say("The log goes on under the new council.");
+    Ok(())
+}
+
+/// The first running nodes that are on the roster, each with its seat.
+fn choose(home: &Home, from: &Snapshot) -> anyhow::Result<Vec<(Folder, Councillor)>> {
+    let (size, mut chosen) = (home.network().council_size(), Vec::new());
+    for folder in folders(home.path())?.into_iter().filter(is_running) {
+        let (id, config) = (folder.id()?, folder.config()?);
+        let [port, _] = config.council_ports.context("a node has no council ports")?;
+        if chosen.len() < size && from.state.roster().node(&id).is_some() {
+            chosen.push((folder, Councillor { id, address: SocketAddr::new(config.address.ip(), port) }));
+        }
+    }
+    let too_few = || Failure::Refused(format!("a new council needs {size} running nodes that are on the roster"));
+    Ok((chosen.len() == size).then_some(chosen).ok_or_else(too_few)?)
+}

@@ -1,0 +1,159 @@
+//! The council outlives its members, and the log outlives the council.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::time::Duration;
+
+use ledgerline_cli::local::folders;
+use ledgerline_client::Client;
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::{Council, History, Rotation};
+use rustix::process::Signal;
+
+use crate::harness::{Cooperative, eventually, in_time};
+use crate::log::{ask, connect};
+
+async fn until<T>(client: &Client, what: &str, find: impl Fn(&Council) -> Option<T>) -> T {
+    in_time(what, client.replica().until(|current| find(current.state.council()))).await
+}
+
+fn ids(network: &Cooperative) -> Vec<PublicKey> {
+    folders(network.dir()).unwrap().iter().map(|folder| folder.id().unwrap()).collect()
+}
+
+/// The indices of the sitting members.
+fn members(network: &Cooperative, client: &Client) -> Vec<usize> {
+    let (ids, current) = (ids(network), client.replica().current());
+    (0..ids.len()).filter(|&index| current.state.council().has(client.network(), &ids[index])).collect()
+}
+
+/// Waits for a later term than the present one, whose members all run and none of whom is `unwanted`.
+async fn renewed(network: &Cooperative, client: &Client, unwanted: &[usize]) {
+    let (ids, term) = (ids(network), client.replica().current().state.council().term());
+    let running: Vec<_> = network.running().into_iter().filter(|it| !unwanted.contains(it)).map(|it| ids[it]).collect();
+    let all_run = |council: &Council| council.members(client.network()).iter().all(|id| running.contains(id));
+    until(client, "the council is renewed", |council| (council.term() > term && all_run(council)).then_some(())).await;
+}
+
+/// The terms of which a node has anything on its disk.
+fn terms_on_disk(network: &Cooperative, index: usize) -> BTreeSet<u32> {
+    let entries = fs::read_dir(network.data(index).join("council")).into_iter().flatten();
+    entries.map(|entry| entry.unwrap().file_name().to_str().unwrap().parse().unwrap()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_outlives_every_node_twice_over() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --epoch 4s");
+    let client = connect(&network).await;
+    let mut filed = vec![ask(&network, &client, 0).await];
+    for leaver in 0..8 {
+        network.local("add", "1").ok();
+        network.kill(&[leaver]);
+        renewed(&network, &client, &[]).await;
+        filed.push(ask(&network, &client, leaver as u64 + 1).await);
+    }
+    assert_eq!(members(&network, &client), [8, 9, 10, 11]);
+
+    // This client has the charter, all of whose nodes are gone, and one address.
+    let hints = fs::read_to_string(network.home().hints()).unwrap();
+    fs::write(network.home().hints(), hints.lines().last().unwrap()).unwrap();
+    let newcomer = connect(&network).await;
+    for filed in filed {
+        assert_eq!(in_time("it is proved", newcomer.record(History::Public, filed.index)).await, filed.record);
+    }
+
+    // A founder that was away erases its share when it is back, and the others keep only the last terms.
+    let term = client.replica().current().state.council().term();
+    assert!(!terms_on_disk(&network, 0).is_empty());
+    network.local("start", "0").ok();
+    for index in [0, 8, 9, 10, 11] {
+        eventually("old terms are erased", || terms_on_disk(&network, index).iter().all(|&kept| kept > term));
+    }
+}
+
+type Step = fn(&Rotation) -> bool;
+
+const STEPS: [Step; 4] = [
+    |rotation| matches!(rotation, Rotation::RollCall(_)),
+    |rotation| matches!(rotation, Rotation::Resharing { .. }),
+    |rotation| matches!(rotation, Rotation::Resharing { records, .. } if !records.is_empty()),
+    |rotation| matches!(rotation, Rotation::Closing { .. }),
+];
+
+/// Waits for a block that leaves the rotation at `step`. The state alone might pass it unseen.
+async fn reach(client: &Client, step: Step) {
+    let mut steps = client.replica().subscribe();
+    let reached = async { while !steps.recv().await.is_ok_and(|it| step(it.reached.state.council().rotation())) {} };
+    in_time("the rotation reaches the step", reached).await;
+}
+
+/// Signals nodes at once, which the harness would take too long for.
+fn signal(network: &Cooperative, signal: Signal, indices: &[usize]) {
+    let folders = folders(network.dir()).unwrap();
+    for pid in indices.iter().map(|&index| folders[index].last_pid().unwrap() as i32) {
+        rustix::process::kill_process(rustix::process::Pid::from_raw(pid).unwrap(), signal).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_hangs_at_any_step_of_a_rotation_is_replaced() {
+    let network = Cooperative::up("--nodes 5 --committee 4 --epoch 4s");
+    let client = connect(&network).await;
+    for (nonce, step) in (0..).zip(STEPS) {
+        let victim = [members(&network, &client)[0]];
+        reach(&client, step).await;
+        signal(&network, Signal::STOP, &victim);
+        renewed(&network, &client, &victim).await;
+        ask(&network, &client, nonce).await;
+        signal(&network, Signal::CONT, &victim);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn killing_everybody_at_any_step_of_a_rotation_loses_nothing() {
+    let network = Cooperative::up("--nodes 5 --committee 4 --epoch 4s");
+    let (client, mut filed) = (connect(&network).await, Vec::new());
+    let just_seated: Step = |rotation| matches!(rotation, Rotation::Resting);
+    for (nonce, step) in (0..).zip(STEPS.into_iter().chain([just_seated])) {
+        filed.push(ask(&network, &client, nonce).await);
+        if nonce == 4 {
+            reach(&client, STEPS[3]).await;
+        }
+        reach(&client, step).await;
+        signal(&network, Signal::KILL, &[0, 1, 2, 3, 4]);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        network.restart();
+        renewed(&network, &client, &[]).await;
+    }
+    let newcomer = connect(&network).await;
+    for filed in filed {
+        assert_eq!(in_time("it is proved", newcomer.record(History::Public, filed.index)).await, filed.record);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_member_groups_replace_a_council_that_is_lost() {
+    let network = Cooperative::up("--nodes 8 --committee 4 --council 4 --epoch 10s");
+    let client = connect(&network).await;
+    network.local("recover", "").fails(3, "it is not lost");
+    renewed(&network, &client, &[]).await;
+    let (before, old_key) = (ask(&network, &client, 0).await, client.replica().council_key());
+    let lost = &members(&network, &client)[..2];
+    network.kill(lost);
+
+    eventually("the groups have recovered", || network.local("recover", "").code == Some(0));
+    let after = ask(&network, &client, 1).await;
+    assert_ne!(client.replica().council_key(), old_key);
+
+    // The deposed members come back, and the new council rotates like any other.
+    network.restart();
+    renewed(&network, &client, &[]).await;
+    let newcomer = connect(&network).await;
+    for filed in [before, after] {
+        assert_eq!(in_time("it is proved", newcomer.record(History::Public, filed.index)).await, filed.record);
+    }
+    let decreed = client.replica().current().state.council().decree().unwrap().term;
+    for index in 0..8 {
+        eventually("the old key is erased", || terms_on_disk(&network, index).iter().all(|&kept| kept >= decreed));
+    }
+}

@@ -1,0 +1,130 @@
+//! Who orders the log, and how they are replaced.
+//!
+//! The council sits for a *term* of minutes. Then the log holds a roll call, nominates the next members from those who
+//! answer, and carries the records by which the sitting members reshare the council's key to them. When *every* nominee
+//! has said that it holds its share, the sitting council may make its last block. Until that block it goes on as if
+//! nothing were happening, so a rotation that fails at any step costs nothing, and is begun again.
+
+mod decree;
+mod nominate;
+mod rotation;
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::PublicKey;
+use ledgerline_sharing::Digest;
+
+pub use self::decree::{Decree, Decreed};
+pub use self::rotation::{Motion, Readiness, Rotation, Speech};
+use crate::{Network, Position};
+
+/// A member of the council, or a nominee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Councillor {
+    /// The node.
+    pub id: PublicKey,
+    /// Where it takes part in consensus during this term.
+    pub address: SocketAddr,
+}
+
+/// The block that ended a term, and that the next term's first block follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LastBlock {
+    /// Its height.
+    pub height: u64,
+    /// Its time.
+    pub time_ms: u64,
+    /// Its header's digest.
+    pub digest: Digest,
+}
+
+/// A term after the founders'.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Term {
+    /// Each attempt at a rotation takes the next number, so those of the terms that sat have gaps.
+    pub number: u32,
+    /// As many as the charter's founders.
+    pub members: Vec<Councillor>,
+    /// Where it starts.
+    pub after: LastBlock,
+    /// Ranks the nodes for the next term's empty seats.
+    seed: Digest,
+    /// Nodes that joined after this position could know that seed, and rank last.
+    roster: Position,
+}
+
+/// The sitting council, and how far its replacement has come.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Council {
+    sitting: Option<Term>,
+    decree: Option<Decree>,
+    /// The last number given to a term, whether or not it came to sit.
+    issued: u32,
+    /// When the rotation came to its present step, or 0 before the first term's clock has started.
+    since_ms: u64,
+    rotation: Rotation,
+    /// How many resharings in a row have run out of time.
+    overruns: u32,
+    /// Nominees that have held up a resharing during this term. They are nominated again only for want of others.
+    benched: BTreeSet<PublicKey>,
+}
+
+impl Council {
+    /// The sitting term, unless that is the founders'.
+    pub fn sitting(&self) -> Option<&Term> {
+        self.sitting.as_ref()
+    }
+
+    /// The sitting term's number. The founders' is 0.
+    pub fn term(&self) -> u32 {
+        self.sitting.as_ref().map_or(0, |term| term.number)
+    }
+
+    /// The height of the block that the sitting term follows.
+    pub fn opened_after(&self) -> u64 {
+        self.sitting.as_ref().map_or(0, |term| term.after.height)
+    }
+
+    /// The sitting members.
+    pub fn members(&self, network: &Network) -> Vec<PublicKey> {
+        match &self.sitting {
+            Some(term) => term.members.iter().map(|member| member.id).collect(),
+            None => network.charter().council.iter().map(|seat| seat.id).collect(),
+        }
+    }
+
+    /// Whether a node sits.
+    pub fn has(&self, network: &Network, id: &PublicKey) -> bool {
+        match &self.sitting {
+            Some(term) => term.members.iter().any(|member| member.id == *id),
+            None => network.is_founder(id),
+        }
+    }
+
+    /// The key that certifies blocks, snapshots and the beacon. Only a [`Decree`] changes it.
+    pub fn key(&self, network: &Network) -> [u8; 96] {
+        self.decree.as_ref().map_or(network.charter().council_key, |decree| decree.key)
+    }
+
+    /// The last time that the member groups replaced a lost council.
+    pub fn decree(&self) -> Option<&Decree> {
+        self.decree.as_ref()
+    }
+
+    /// The number of the term that the rotation is about, or was last about.
+    pub fn issued(&self) -> u32 {
+        self.issued
+    }
+
+    /// Where the rotation stands.
+    pub fn rotation(&self) -> &Rotation {
+        &self.rotation
+    }
+
+    /// Whether a term was planned and will never sit. Shares that were made for it must be erased.
+    pub fn has_given_up(&self, term: u32) -> bool {
+        (self.term() + 1..self.issued).contains(&term)
+    }
+}

@@ -1,0 +1,201 @@
+//! The steps from one term to the next. Nodes move it on with [`Motion`]s, and so does the blocks' clock.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::PublicKey;
+use ledgerline_sharing::Digest;
+
+use super::nominate::Nomination;
+use super::{Council, Councillor, Decree, LastBlock, Term};
+use crate::{Network, Rejection, Signed, State, Statement};
+
+/// A term lasts half an epoch, and at most this long.
+const LONGEST_TERM_MS: u64 = 300_000;
+/// How long a roll call waits for a sitting member before it gives the seat to another.
+const ROLL_CALL_MS: u64 = 3_000;
+/// How long a resharing may take. It doubles with each that runs out of time, this many times at most.
+const RESHARING_MS: u64 = 9_000;
+const MAX_DOUBLINGS: u32 = 4;
+/// A record has a point of 96 bytes and a key and a signature of as many for each member, at most.
+const RECORD_BYTES_A_MEMBER: usize = 256;
+
+/// Where the council's replacement stands.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Rotation {
+    /// The term is young.
+    #[default]
+    Resting,
+    /// Nodes say that they are present, and where they would take part in consensus.
+    RollCall(BTreeMap<PublicKey, SocketAddr>),
+    /// The sitting members deal the key to the nominees.
+    Resharing {
+        /// The next term's members.
+        nominees: Vec<Councillor>,
+        /// What the dealers published, in the log's order. Only nominees read these.
+        records: Vec<(PublicKey, Vec<u8>)>,
+        /// What the nominees made of them.
+        ready: BTreeMap<PublicKey, Readiness>,
+    },
+    /// Every nominee has its share. There is no way back from here, since the council acts on it.
+    Closing {
+        /// The next term's members.
+        nominees: Vec<Councillor>,
+        /// Names their sharing.
+        sharing: Digest,
+    },
+}
+
+/// A nominee's word that its share is on its disk.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Readiness {
+    /// Names the sharing.
+    pub sharing: Digest,
+    /// The nominees that were so slow that the records may give their shares away.
+    pub exposed: Vec<PublicKey>,
+}
+
+/// What a node says in a rotation.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Speech {
+    /// Any node answers the roll call.
+    Present(SocketAddr),
+    /// A sitting member has dealt.
+    Dealt(Vec<u8>),
+    /// A nominee has its share, and its links are up.
+    Ready(Readiness),
+}
+
+/// A node's part in one attempt at a rotation.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Motion {
+    /// The term that is to sit.
+    pub term: u32,
+    /// What it says.
+    pub speech: Speech,
+}
+
+impl Statement for Motion {
+    const DOMAIN: &'static str = "council motion";
+}
+
+impl Rotation {
+    /// The next term's members, once they are known.
+    pub fn nominees(&self) -> &[Councillor] {
+        match self {
+            Self::Resharing { nominees, .. } | Self::Closing { nominees, .. } => nominees,
+            Self::Resting | Self::RollCall(_) => &[],
+        }
+    }
+}
+
+impl Council {
+    /// How long a dealer waits for the nominees' acknowledgements.
+    pub fn dealers_patience(&self) -> Duration {
+        Duration::from_millis(self.resharing_ms() / 3)
+    }
+
+    fn resharing_ms(&self) -> u64 {
+        RESHARING_MS << self.overruns.min(MAX_DOUBLINGS)
+    }
+
+    /// Takes the motion of a node on the roster.
+    pub(crate) fn hear(&mut self, network: &Network, motion: &Signed<Motion>) -> Result<(), Rejection> {
+        let (speaker, size) = (motion.signer, network.council_size());
+        if motion.statement.term != self.issued {
+            return Err(Rejection::OutOfTurn);
+        }
+        motion.verify(network)?;
+        let sits = self.has(network, &speaker);
+        let nominated = self.rotation.nominees().iter().any(|nominee| nominee.id == speaker);
+        let check = |entitled: bool, spoke: bool, fits: bool| match (entitled, spoke, fits) {
+            (false, ..) => Err(Rejection::NotAMember),
+            (_, true, _) => Err(Rejection::Repeated),
+            (.., false) => Err(Rejection::TooLarge),
+            _ => Ok(()),
+        };
+        match (&mut self.rotation, &motion.statement.speech) {
+            (Rotation::RollCall(present), Speech::Present(address)) => {
+                check(true, present.contains_key(&speaker), true)?;
+                present.insert(speaker, *address);
+            }
+            (Rotation::Resharing { records, .. }, Speech::Dealt(record)) => {
+                let spoke = records.iter().any(|(dealer, _)| *dealer == speaker);
+                check(sits, spoke, record.len() <= RECORD_BYTES_A_MEMBER * (size + 1))?;
+                records.push((speaker, record.clone()));
+            }
+            (Rotation::Resharing { ready, .. }, Speech::Ready(readiness)) => {
+                check(nominated, ready.contains_key(&speaker), readiness.exposed.len() <= size)?;
+                ready.insert(speaker, readiness.clone());
+            }
+            _ => return Err(Rejection::OutOfTurn),
+        }
+        Ok(())
+    }
+
+    /// What the council becomes at the end of a block of time `now`, unless it stays as it is.
+    pub(crate) fn advanced(&self, network: &Network, state: &State, now: u64) -> Option<Self> {
+        let (waited, term_ms) = (now.saturating_sub(self.since_ms), term_ms(network));
+        let next = match &self.rotation {
+            Rotation::Resting if self.since_ms == 0 => (state.epoch() > 0).then(|| self.clone()),
+            Rotation::Resting => (waited >= term_ms).then(|| self.calling_the_roll()),
+            Rotation::RollCall(present) => {
+                let nomination = Nomination { council: self, network, state, present };
+                match (waited >= ROLL_CALL_MS || nomination.changes_nothing()).then(|| nomination.choose())? {
+                    Some(nominees) => {
+                        let rotation = Rotation::Resharing { nominees, records: Vec::new(), ready: BTreeMap::new() };
+                        Some(Self { rotation, ..self.clone() })
+                    }
+                    // Too few have answered, and their answers are getting old.
+                    None => (waited >= term_ms.max(2 * ROLL_CALL_MS)).then(|| self.calling_the_roll()),
+                }
+            }
+            Rotation::Resharing { nominees, ready, .. } => self.judge(nominees, ready, waited >= self.resharing_ms()),
+            Rotation::Closing { .. } => None,
+        };
+        next.map(|next| Self { since_ms: now, ..next })
+    }
+
+    fn calling_the_roll(&self) -> Self {
+        Self { issued: self.issued + 1, rotation: Rotation::RollCall(BTreeMap::new()), ..self.clone() }
+    }
+
+    /// A quorum of nominees would not do: f of them could be lying, and the rest could never make a block.
+    fn judge(&self, nominees: &[Councillor], ready: &BTreeMap<PublicKey, Readiness>, late: bool) -> Option<Self> {
+        let quorum = nominees.len() - (nominees.len() - 1) / 3;
+        let backers = |readiness| ready.values().filter(|other| *other == readiness).count();
+        let agreed = ready.values().find(|readiness| backers(*readiness) >= quorum);
+        let benched = match agreed {
+            Some(agreed) if !agreed.exposed.is_empty() => agreed.exposed.clone(),
+            Some(agreed) if backers(agreed) == nominees.len() => {
+                let rotation = Rotation::Closing { nominees: nominees.to_vec(), sharing: agreed.sharing };
+                return Some(Self { rotation, ..self.clone() });
+            }
+            _ if !late => return None,
+            Some(agreed) => nominees.iter().map(|it| it.id).filter(|id| ready.get(id) != Some(agreed)).collect(),
+            None => Vec::new(),
+        };
+        let mut next = self.calling_the_roll();
+        next.overruns += u32::from(late || benched.iter().any(|id| self.benched.contains(id)));
+        next.benched.extend(benched);
+        Some(next)
+    }
+
+    /// The council that sits after the `last` block. No quorum makes one before the rotation is closing.
+    pub(crate) fn succeeded(&self, state: &State, last: LastBlock) -> Option<Self> {
+        let Rotation::Closing { nominees, sharing } = &self.rotation else { return None };
+        let (members, roster) = (nominees.clone(), state.position());
+        let term = Term { number: self.issued, members, after: last, seed: *sharing, roster };
+        Some(Self::seating(term, self.decree.clone()))
+    }
+
+    pub(super) fn seating(term: Term, decree: Option<Decree>) -> Self {
+        Self { issued: term.number, since_ms: term.after.time_ms, sitting: Some(term), decree, ..Self::default() }
+    }
+}
+
+fn term_ms(network: &Network) -> u64 {
+    LONGEST_TERM_MS.min(network.parameters().epoch_ms / 2)
+}

@@ -1,0 +1,136 @@
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::*;
+use ledgerline_sharing::Digest;
+
+use crate::fixture::*;
+
+const TERM_MS: u64 = 30_000;
+const LAST: LastBlock = LastBlock { height: 7, time_ms: 20_000_000, digest: Digest([7; 32]) };
+
+fn id(index: u32) -> PublicKey {
+    key("node", index).public()
+}
+
+fn ready(sharing: u8, exposed: &[u32]) -> Speech {
+    Speech::Ready(Readiness { sharing: Digest([sharing; 32]), exposed: exposed.iter().copied().map(id).collect() })
+}
+
+impl Log {
+    /// Nodes 0 to 3 sit, and node i is of group i % 4.
+    fn calling_the_roll(nodes: u32) -> Self {
+        let mut log = Self::founded(nodes, 0);
+        log.wait(0);
+        log.wait(TERM_MS - 1);
+        assert_eq!(log.rotation(), &Rotation::Resting);
+        log.wait(1);
+        log
+    }
+
+    fn resharing(nodes: u32) -> Self {
+        let mut log = Self::calling_the_roll(nodes);
+        log.answer(0..4);
+        log
+    }
+
+    fn rotation(&self) -> &Rotation {
+        self.state.council().rotation()
+    }
+
+    fn wait(&mut self, ms: u64) {
+        self.now.time_ms += ms;
+        self.state.end_block(&self.network, self.now, None);
+    }
+
+    fn say(&mut self, node: u32, speech: Speech) -> Result<Position, Rejection> {
+        let motion = Motion { term: self.state.council().issued(), speech };
+        self.apply(&Entry::Council(Signed::new(&self.network, &key("node", node), motion)))
+    }
+
+    fn all_say(&mut self, nodes: Range<u32>, speech: Speech) {
+        nodes.for_each(|node| _ = self.say(node, speech.clone()).unwrap());
+        self.wait(1);
+    }
+
+    fn answer(&mut self, nodes: Range<u32>) {
+        self.all_say(nodes, Speech::Present(([127, 0, 0, 1], 9).into()));
+    }
+
+    fn nominees(&self) -> Vec<u32> {
+        let nominees: BTreeSet<_> = self.rotation().nominees().iter().map(|nominee| nominee.id).collect();
+        (0..20).filter(|&index| nominees.contains(&id(index))).collect()
+    }
+}
+
+#[test]
+fn survivors_keep_their_seats_and_an_empty_one_goes_to_the_group_that_lacks_one() {
+    assert_eq!(Log::resharing(8).nominees(), [0, 1, 2, 3], "there is nobody to wait for");
+    let mut log = Log::calling_the_roll(8);
+    log.answer(1..8);
+    assert_eq!(log.nominees(), [], "the absent member has a few seconds");
+    log.wait(3_000);
+    assert_eq!(log.nominees(), [1, 2, 3, 4]);
+}
+
+#[test]
+fn a_council_never_shrinks_and_calls_the_roll_again_instead() {
+    let mut log = Log::calling_the_roll(8);
+    log.answer(0..3);
+    log.wait(TERM_MS);
+    assert_eq!((log.rotation(), log.state.council().issued()), (&Rotation::RollCall(Default::default()), 2));
+    assert!(log.state.council().has_given_up(1) && !log.state.council().has_given_up(2));
+    log.answer(0..3);
+    log.answer(5..6);
+    log.wait(3_000);
+    assert_eq!(log.nominees(), [0, 1, 2, 5], "a group passes its cap for want of others");
+}
+
+#[test]
+fn a_term_ends_only_when_every_nominee_holds_the_same_sharing() {
+    let mut log = Log::resharing(8);
+    log.all_say(0..3, ready(1, &[]));
+    log.state.end_block(&log.network, log.now, Some(LAST));
+    assert_eq!(log.state.council().term(), 0);
+
+    log.all_say(3..4, ready(1, &[]));
+    log.wait(100 * TERM_MS);
+    assert!(matches!(log.rotation(), Rotation::Closing { .. }), "the council may have acted on it");
+    log.state.end_block(&log.network, log.now, Some(LAST));
+    assert_eq!(log.state.council().sitting().map(|term| (term.number, term.after)), Some((1, LAST)));
+    assert!(!log.state.council().has_given_up(1));
+}
+
+#[test]
+fn a_nominee_that_holds_up_the_resharing_or_is_exposed_makes_way() {
+    let silent: fn(&mut Log) = |log| log.all_say(0..3, ready(1, &[]));
+    let dissenting: fn(&mut Log) = |log| {
+        log.all_say(3..4, ready(2, &[0]));
+        log.all_say(0..3, ready(1, &[]));
+    };
+    let exposed: fn(&mut Log) = |log| log.all_say(0..4, ready(1, &[3]));
+    for fault in [silent, dissenting, exposed] {
+        let mut log = Log::resharing(8);
+        fault(&mut log);
+        log.wait(9_000);
+        log.answer(0..8);
+        log.wait(3_000);
+        assert_eq!((log.nominees(), log.state.council().issued()), (vec![0, 1, 2, 7], 2));
+    }
+}
+
+#[test]
+fn a_motion_counts_once_at_its_step_and_from_those_whom_it_concerns() {
+    let mut log = Log::resharing(8);
+    let late = Signed::new(&log.network, &key("node", 0), Motion { term: 0, speech: ready(1, &[]) });
+    assert_eq!(log.apply(&Entry::Council(late)), Err(Rejection::OutOfTurn));
+    let forged = Signed::new(&log.network, &key("node", 5), Motion { term: 1, speech: ready(1, &[]) });
+    assert_eq!(log.apply(&Entry::Council(Signed { signer: id(0), ..forged })), Err(Rejection::BadSignature));
+    assert_eq!(log.say(5, Speech::Present(([127, 0, 0, 1], 9).into())), Err(Rejection::OutOfTurn));
+    assert_eq!(log.say(5, Speech::Dealt(vec![])), Err(Rejection::NotAMember));
+    assert_eq!(log.say(5, ready(1, &[])), Err(Rejection::NotAMember));
+    assert_eq!(log.say(0, Speech::Dealt(vec![0; 10_000])), Err(Rejection::TooLarge));
+    assert!(log.say(0, Speech::Dealt(vec![1])).is_ok());
+    assert_eq!(log.say(0, Speech::Dealt(vec![2])), Err(Rejection::Repeated));
+}

@@ -1,0 +1,152 @@
+//! What a node does at each step of a rotation. Each duty is dropped when the log moves on, done or not.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_client::wire::{self, Bequeath};
+use ledgerline_committee::PublicKey;
+use ledgerline_council::{Convened, Inheritance, Predecessor, Successor};
+use ledgerline_ledger::{Council, Entry, Motion, Readiness, Rotation, Signed, Snapshot, Speech};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{settings, sitting_members};
+use crate::{Node, NodeError, blocking, lock};
+
+/// Most roll calls are over by then, with every sitting member present, and the rest of the roster need say nothing.
+const OUTSIDERS_WAIT: Duration = Duration::from_secs(1);
+/// The pause before a letter is sent again. It doubles, up to a second.
+const RESEND: Duration = Duration::from_millis(25);
+
+/// Starts this node's duties at the step that `current` has reached.
+pub(super) fn begin(node: &Arc<Node>, current: &Arc<Snapshot>, duties: &mut JoinSet<()>) {
+    let (council, duty) = (current.state.council(), || Duty { node: node.clone(), current: current.clone() });
+    match council.rotation() {
+        Rotation::RollCall(_) => _ = duties.spawn(duty().perform(Duty::answer)),
+        Rotation::Resharing { nominees, .. } => {
+            if council.has(node.network(), &node.id()) {
+                duties.spawn(duty().perform(Duty::deal));
+            }
+            if nominees.iter().any(|nominee| nominee.id == node.id()) {
+                duties.spawn(duty().perform(Duty::succeed));
+            }
+        }
+        Rotation::Resting | Rotation::Closing { .. } => {}
+    }
+}
+
+/// Hands a sitting member's letter to this node as a nominee, and gives the acknowledgement.
+pub async fn read_letter(node: &Node, from: PublicKey, Bequeath { term, letter }: Bequeath) -> Option<Vec<u8>> {
+    node.replica().current().state.council().has(node.network(), &from).then_some(())?;
+    let mut successor = node.chamber.successor.clone().lock_owned().await;
+    blocking(move || successor.as_mut().filter(|(mine, _)| *mine == term)?.1.read(&from, &letter)).await
+}
+
+#[derive(Clone)]
+struct Duty {
+    node: Arc<Node>,
+    current: Arc<Snapshot>,
+}
+
+/// What a duty has to tell the log, if anything.
+type Done = Result<Option<Speech>, NodeError>;
+
+impl Duty {
+    fn council(&self) -> &Council {
+        self.current.state.council()
+    }
+
+    async fn perform<F: Future<Output = Done>>(self, work: impl FnOnce(Self) -> F) {
+        let (node, term) = (&self.node, self.council().issued());
+        // A node that replays an old log must not deal to nominees of long ago.
+        if node.caught_up().await.state.council().issued() != term {
+            return;
+        }
+        match work(self.clone()).await {
+            Ok(Some(speech)) => {
+                let motion = Signed::new(node.network(), &node.keys.signing, Motion { term, speech });
+                _ = node.submit(&Entry::Council(motion)).await;
+            }
+            Ok(None) => {}
+            Err(error) => tracing::warn!(term, ?error, "this node cannot do its part in the council's rotation"),
+        }
+    }
+
+    /// Offers the council port that the sitting term does not use.
+    async fn answer(self) -> Done {
+        let (node, config) = (&self.node, &self.node.config);
+        if !self.council().has(node.network(), &node.id()) {
+            sleep(OUTSIDERS_WAIT).await;
+        }
+        let members = sitting_members(config, self.council());
+        let in_use = members.iter().find(|member| member.id == node.id()).map(|member| member.address.port());
+        let port = config.council_ports.into_iter().flatten().find(|&port| Some(port) != in_use);
+        Ok(port.map(|port| Speech::Present(SocketAddr::new(config.address.ip(), port))))
+    }
+
+    async fn deal(self) -> Done {
+        let (node, council) = (&self.node, self.council());
+        let sitting = settings(&node.folder, council.term(), &sitting_members(&node.config, council))?;
+        let (term, nominees) = (council.issued(), council.rotation().nominees().iter());
+        let nominees: Vec<_> = nominees.map(|nominee| nominee.id).collect();
+        let (mut predecessor, letters) = blocking(move || Predecessor::deal(&sitting, term, &nominees)).await?;
+
+        let (deadline, mut posts) = (Instant::now() + council.dealers_patience(), JoinSet::new());
+        for (to, letter) in letters {
+            posts.spawn(deliver(node.clone(), to, Bequeath { term, letter }, council.dealers_patience()));
+        }
+        while let Ok(Some(Ok((by, acknowledgement)))) = timeout_at(deadline, posts.join_next()).await {
+            predecessor.acknowledged(&by, &acknowledgement);
+        }
+        Ok(Some(Speech::Dealt(predecessor.record())))
+    }
+
+    /// Gets this node's share of the next term, saves it, and starts that term's links.
+    async fn succeed(self) -> Done {
+        let (node, council, key) = (&self.node, self.council(), self.node.replica().council_key());
+        let (term, chamber) = (council.issued(), &node.chamber);
+        let next = settings(&node.folder, term, council.rotation().nominees())?;
+        *chamber.successor.lock().await = Some((term, Successor::new(&next, key, &council.members(node.network()))?));
+
+        let inheritance = self.inheritance().await;
+        let readiness = Readiness { sharing: inheritance.sharing(), exposed: inheritance.exposed() };
+        if readiness.exposed.is_empty() {
+            let convened = blocking(move || Convened::inherit(next, key, inheritance)).await?;
+            *lock(&chamber.incoming) = Some((term, convened));
+        }
+        Ok(Some(Speech::Ready(readiness)))
+    }
+
+    async fn inheritance(&self) -> Inheritance {
+        let (term, mut states) = (self.council().issued(), self.node.replica().watch());
+        loop {
+            let current = states.borrow_and_update().clone();
+            let mut successor = self.node.chamber.successor.clone().lock_owned().await;
+            let inherit = move || match current.state.council().rotation() {
+                Rotation::Resharing { records, .. } if current.state.council().issued() == term => {
+                    successor.as_mut()?.1.inherit(records.iter().map(|(dealer, record)| (*dealer, &record[..])))
+                }
+                _ => None,
+            };
+            if let Some(inheritance) = blocking(inherit).await {
+                return inheritance;
+            }
+            states.changed().await.expect("the node holds the sender");
+        }
+    }
+}
+
+/// Sends a letter until it is acknowledged.
+async fn deliver(node: Arc<Node>, to: PublicKey, call: Bequeath, patience: Duration) -> (PublicKey, Vec<u8>) {
+    let mut pause = RESEND;
+    loop {
+        if let Some(peer) = node.follower.peer(&to)
+            && let Ok(Some(acknowledgement)) = wire::call(node.follower.endpoint(), peer, call.clone(), patience).await
+        {
+            return (to, acknowledgement);
+        }
+        sleep(pause).await;
+        pause = Duration::from_secs(1).min(pause * 2);
+    }
+}

@@ -1,0 +1,54 @@
+//! This node's seat on the council, if it has one, and its part in passing the seats on. Both follow the log's state.
+//!
+//! Each term has an engine and a folder of its own. A member of two terms in a row runs both for a moment, on its two
+//! council ports: the next is up before the last block, and the old stays until the next has made its first.
+
+mod duties;
+mod seats;
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use ledgerline_council::{Config, Convened, Council, Member, Successor};
+use ledgerline_ledger::Councillor;
+use tokio::sync::watch;
+
+pub(crate) use self::duties::read_letter;
+pub(crate) use self::seats::run;
+use crate::{Folder, NodeError, lock};
+
+/// What the rest of the node sees of its seat.
+#[derive(Default)]
+pub(crate) struct Chamber {
+    sitting: Mutex<Option<Council>>,
+    /// This node as a nominee, by term: while it reads its letters, and then once it has its share.
+    successor: Arc<tokio::sync::Mutex<Option<(u32, Successor)>>>,
+    incoming: Mutex<Option<(u32, Convened)>>,
+    /// Beats when the seat delivers a fresh block, and when the council's members change.
+    pub pulse: watch::Sender<()>,
+}
+
+impl Chamber {
+    /// This node's seat in the sitting term.
+    pub fn seat(&self) -> Option<Council> {
+        lock(&self.sitting).clone()
+    }
+}
+
+/// Holds a folder for each term of which this node still has something.
+pub(crate) fn terms_path(folder: &Folder) -> PathBuf {
+    folder.data().join("council")
+}
+
+/// This node's settings as one of the `members` of a term.
+pub(crate) fn settings(folder: &Folder, term: u32, members: &[Councillor]) -> Result<Config, NodeError> {
+    let id = folder.id()?;
+    let listen = members.iter().find(|member| member.id == id).ok_or(ledgerline_council::Error::NotAMember)?.address;
+    let members = members.iter().map(|member| Member { key: member.id, address: member.address }).collect();
+    Ok(Config { term, ..Config::new(terms_path(folder).join(term.to_string()), folder.identity()?, listen, members) })
+}
+
+/// The sitting members. Where the founders listen is in their own settings alone.
+fn sitting_members(config: &crate::Config, council: &ledgerline_ledger::Council) -> Vec<Councillor> {
+    council.sitting().map_or_else(|| config.founders(), |term| term.members.clone())
+}
