@@ -1,5 +1,6 @@
 //! Questions that a member puts to the others when its own disk will not do. No answer is taken on trust.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +20,9 @@ use crate::repair;
 
 /// Answers are short: the longest is the outcome of founding, at some 200 bytes a member.
 const MAX_ANSWER_BYTES: usize = 64 << 10;
+
+/// A piece costs a curve multiplication for each helper. An honest asker wants one no more often than this.
+const PIECE_GAP: Duration = Duration::from_millis(400);
 
 /// Ties an answer to its question, so that it is known to be newer than the question.
 type Ticket = [u8; 16];
@@ -93,8 +97,10 @@ pub struct Informant {
 
 impl Informant {
     pub async fn serve(self, mut questions: Receiver, mut answers: Sender) {
+        let mut pieces = Ration::default();
         while let Ok((peer, bytes)) = questions.recv().await {
             if let Ok((ticket, question)) = borsh::from_slice::<(Ticket, Question)>(bytes.as_ref())
+                && pieces.allows(&peer, &question, Instant::now())
                 && let Some(answer) = self.answer(&peer, question).await
             {
                 answers.send(Recipients::One(peer), encode(&(ticket, answer)), false);
@@ -113,6 +119,38 @@ impl Informant {
     }
 }
 
+/// When each member last asked for a piece. Without this, a few liars could keep the others too busy to vote.
+#[derive(Default)]
+struct Ration(BTreeMap<Peer, Instant>);
+
+impl Ration {
+    fn allows(&mut self, asker: &Peer, question: &Question, now: Instant) -> bool {
+        if !matches!(question, Question::Piece { .. }) {
+            return true;
+        }
+        let due = self.0.get(asker).is_none_or(|last| now >= *last + PIECE_GAP);
+        if due {
+            self.0.insert(asker.clone(), now);
+        }
+        due
+    }
+}
+
 fn encode(message: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(message).expect("a vector accepts every write")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_are_rationed_by_asker_and_other_answers_are_not() {
+        let members = crate::keys::dealt(4)[0].outcome.players().clone();
+        let (mut ration, piece, now) = (Ration::default(), Question::Piece { helpers: vec![0, 1, 2] }, Instant::now());
+        assert!(ration.allows(&members[3], &piece, now));
+        assert!(!ration.allows(&members[3], &piece, now + PIECE_GAP / 2));
+        assert!(ration.allows(&members[3], &Question::Position, now) && ration.allows(&members[2], &piece, now));
+        assert!(ration.allows(&members[3], &piece, now + PIECE_GAP));
+    }
 }

@@ -1,6 +1,6 @@
 //! Entries that wait for a block. Each member has a queue and a quota of its own, so none can crowd out another.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -16,6 +16,8 @@ const QUOTA: usize = 4 * MAX_BLOCK_BYTES;
 const OVERHEAD: usize = 256;
 /// An entry that comes this soon after its block is a straggling copy. One that comes later is meant.
 const STRAGGLE: Duration = Duration::from_secs(2);
+/// An entry that has waited this long may be stuck in a liar's queue, so whoever offers it again queues it too.
+const STUCK: Duration = Duration::from_millis(500);
 const MAX_SETTLED: usize = 1 << 16;
 
 /// Why an entry was not taken.
@@ -46,8 +48,10 @@ pub struct Pool {
 #[derive(Default)]
 struct State {
     queues: Vec<Queue>,
-    /// The entries that wait, and those in `settled`.
-    known: HashSet<Digest>,
+    /// The entries that wait, each since when and in whose queues.
+    waiting: HashMap<Digest, (Instant, Vec<usize>)>,
+    /// The entries in `settled`.
+    done: HashSet<Digest>,
     settled: VecDeque<(Instant, Digest)>,
 }
 
@@ -86,7 +90,8 @@ impl Pool {
         let name = name(entry);
         let mut state = self.state();
         state.forget_settled();
-        if state.known.contains(&name) {
+        let is_queued = |(since, seats): &(Instant, Vec<usize>)| since.elapsed() < STUCK || seats.contains(&seat);
+        if state.done.contains(&name) || state.waiting.get(&name).is_some_and(is_queued) {
             return Ok(());
         }
         let queue = &mut state.queues[seat];
@@ -95,7 +100,7 @@ impl Pool {
         }
         queue.used += entry.len() + OVERHEAD;
         queue.entries.push_back(Waiting { name, entry: Bytes::copy_from_slice(entry), spread: None });
-        state.known.insert(name);
+        state.waiting.entry(name).or_insert_with(|| (Instant::now(), Vec::new())).1.push(seat);
         self.grown.notify_waiters();
         Ok(())
     }
@@ -105,9 +110,9 @@ impl Pool {
         let state = self.state();
         let mut turns: VecDeque<_> = state.queues.iter().map(|queue| queue.entries.iter()).collect();
         turns.rotate_left(self.mine);
-        let (mut room, mut entries) = (Room::of_block(), Vec::new());
+        let (mut room, mut entries, mut taken) = (Room::of_block(), Vec::new(), HashSet::new());
         while let Some(mut queue) = turns.pop_front() {
-            if let Some(next) = queue.find(|waiting| !proposed.contains(&waiting.name))
+            if let Some(next) = queue.find(|waiting| !proposed.contains(&waiting.name) && taken.insert(waiting.name))
                 && room.take(&next.entry)
             {
                 entries.push(next.entry.clone());
@@ -146,20 +151,20 @@ impl Pool {
 
     /// Drops the entries of a final block.
     pub fn settle(&self, names: &[Digest]) {
-        let mut left: HashSet<_> = names.iter().copied().collect();
+        let settled: HashSet<_> = names.iter().copied().collect();
         let state = &mut *self.state();
         for Queue { entries, used } in &mut state.queues {
             entries.retain(|waiting| {
-                let keep = !left.remove(&waiting.name);
+                let keep = !settled.contains(&waiting.name);
                 if !keep {
                     *used -= waiting.entry.len() + OVERHEAD;
-                    state.known.remove(&waiting.name);
+                    state.waiting.remove(&waiting.name);
                 }
                 keep
             });
         }
         let now = Instant::now();
-        state.settled.extend(names.iter().filter(|name| state.known.insert(**name)).map(|name| (now, *name)));
+        state.settled.extend(names.iter().filter(|name| state.done.insert(**name)).map(|name| (now, *name)));
         state.forget_settled();
     }
 }
@@ -170,7 +175,7 @@ impl State {
             && (self.settled.len() > MAX_SETTLED || at.elapsed() > STRAGGLE)
         {
             self.settled.pop_front();
-            self.known.remove(&name);
+            self.done.remove(&name);
         }
     }
 }
@@ -192,6 +197,20 @@ mod tests {
         let block = pool.fill(&HashSet::new());
         assert!(block.contains(&Bytes::from("modest")));
         assert!(block.iter().map(Bytes::len).sum::<usize>() <= MAX_BLOCK_BYTES);
+    }
+
+    #[test]
+    fn a_liar_cannot_hold_an_entry_back_by_queueing_it_first_behind_a_flood() {
+        let pool = Pool::new(4, 0);
+        (0..6).for_each(|byte| pool.add(1, &vec![byte; MAX_ENTRY_BYTES]).unwrap());
+        pool.add(1, b"victim").unwrap();
+        std::thread::sleep(STUCK);
+        pool.submit(b"victim").unwrap();
+        pool.add(2, b"victim").unwrap();
+        assert_eq!(pool.unspread(), ["victim"]);
+        assert_eq!(pool.fill(&HashSet::new()).iter().filter(|entry| *entry == "victim").count(), 1);
+        pool.settle(&[name(b"victim")]);
+        assert!(!pool.fill(&HashSet::new()).contains(&Bytes::from("victim")));
     }
 
     #[test]
