@@ -157,3 +157,21 @@ async fn the_member_groups_replace_a_council_that_is_lost() {
         eventually("the old key is erased", || terms_on_disk(&network, index).iter().all(|&kept| kept >= decreed));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_whose_council_files_have_rotted_stays_up_and_votes_again() {
+    let network = Cooperative::up("--nodes 4 --committee 4");
+    let client = connect(&network).await;
+    ask(&network, &client, 0).await;
+    network.kill(&[0]);
+    let mut paths = vec![network.data(0).join("council/0/log")];
+    while let Some(path) = paths.pop() {
+        match fs::read_dir(&path) {
+            Ok(entries) => paths.extend(entries.map(|entry| entry.unwrap().path())),
+            Err(_) => fs::write(&path, fs::read(&path).unwrap().iter().map(|byte| !byte).collect::<Vec<_>>()).unwrap(),
+        }
+    }
+    network.restart();
+    network.kill(&[1]);
+    ask(&network, &client, 1).await;
+}

@@ -26,7 +26,7 @@ struct Gateway<'a> {
 impl<'a> Gateway<'a> {
     async fn new(network: &'a Cooperative) -> Self {
         let key = SigningKey::new(&Seed::fresh());
-        let client = Client::start(network.home().network().clone(), &key, None);
+        let client = Client::start(network.home().network().clone(), &key, None, Vec::new());
         let current = in_time("a client is ready", client.ready()).await;
         let committee = current.state.partition(PartitionId(0)).unwrap().committee.clone();
         let gateway = Self { network, client, committee };

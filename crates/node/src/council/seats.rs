@@ -9,30 +9,46 @@ use ledgerline_committee::PublicKey;
 use ledgerline_council::{Blocks, Convened, Council, Error, GroupKey, Opening};
 use ledgerline_ledger::{LastBlock, Rotation, Snapshot};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 
 use super::{duties, settings, sitting_members, terms_path};
 use crate::{Node, NodeError, blocking, lock};
 
-/// An engine that was given up on holds its port for a moment longer.
-const PORT_TRIES: u32 = 100;
-const PORT_PAUSE: Duration = Duration::from_millis(50);
+/// The pause before a seat that failed is taken again. It doubles with each failure in a term, five times at most.
+const RETRY: Duration = Duration::from_millis(500);
 
-/// Keeps this node's engines and duties in step with the state, until its seat fails.
+/// Keeps this node's engines and duties in step with the state, for ever. A seat that fails, as on a damaged or full
+/// disk, costs the council a vote for a while, and the rest of the node nothing.
 pub async fn run(node: Arc<Node>) -> Result<(), NodeError> {
     let (mut states, mut secured) = (node.replica().watch(), node.log.secured.subscribe());
     let mut usher = Usher::default();
     loop {
         let current = states.borrow_and_update().clone();
-        usher.change_seats(&node, &current).await?;
+        usher.change_seats(&node, &current).await;
         usher.rotate(&node, &current).await;
         let secured_height = *secured.borrow_and_update();
         usher.tidy(&node, &current, secured_height).await;
+        let retry = usher.setback.map(|setback| setback.retry);
         tokio::select! {
             _ = states.changed() => {}
             _ = secured.changed() => {}
-            Some(_) = usher.feed.join_next() => return Err(Error::Crashed.into()),
+            Some(ended) = usher.feed.join_next() => {
+                ended.map_err(|_| NodeError::Panicked)?;
+                usher.fail(&node, Error::Crashed.into()).await;
+            }
+            () = sleep_until(retry.unwrap_or_else(Instant::now)), if retry.is_some() => usher.retry(&node).await,
         }
     }
+}
+
+/// A failure of this node's seat.
+#[derive(Clone, Copy)]
+struct Setback {
+    retry: Instant,
+    /// The tip when the engine stopped.
+    height: u64,
+    /// Whether the term's folder may be to blame.
+    suspect: bool,
 }
 
 #[derive(Default)]
@@ -42,6 +58,8 @@ struct Usher {
     /// Whether the hints on disk name those members.
     hinted: bool,
     feed: JoinSet<()>,
+    failures: u32,
+    setback: Option<Setback>,
     /// The term before, which goes on voting in case others still lack its last block.
     outgoing: Option<Council>,
     step: Option<(u32, Discriminant<Rotation>)>,
@@ -51,25 +69,20 @@ struct Usher {
 }
 
 impl Usher {
-    async fn change_seats(&mut self, node: &Arc<Node>, current: &Arc<Snapshot>) -> Result<(), NodeError> {
+    async fn change_seats(&mut self, node: &Arc<Node>, current: &Arc<Snapshot>) {
         let council = current.state.council();
         if self.term.replace(council.term()) == Some(council.term()) {
-            return Ok(());
+            return;
         }
         self.feed.shutdown().await;
         self.dismiss().await;
-        let seat = match council.has(node.network(), &node.id()) {
-            true => {
-                let (seat, blocks) = convene(node, current).await?.open(opening(node, current), current.tip.height + 1);
-                self.feed.spawn(feed(node.clone(), council.term(), blocks));
-                Some(seat)
-            }
-            false => None,
-        };
-        tracing::info!(term = council.term(), height = current.tip.height, seated = seat.is_some(), "a council sits");
-        self.outgoing = std::mem::replace(&mut *lock(&node.chamber.sitting), seat.clone());
-        if let (Some(outgoing), Some(seat)) = (&self.outgoing, seat) {
-            outgoing.waiting().into_iter().for_each(|entry| _ = seat.submit(entry));
+        (self.failures, self.setback) = (0, None);
+        self.outgoing = node.chamber.seat();
+        let seated = council.has(node.network(), &node.id());
+        tracing::info!(term = council.term(), height = current.tip.height, seated, "a council sits");
+        match seated {
+            true => self.sit(node, current).await,
+            false => *lock(&node.chamber.sitting) = None,
         }
         let mut members = council.members(node.network());
         members.sort();
@@ -77,7 +90,59 @@ impl Usher {
             (self.members, self.hinted) = (members, false);
             node.chamber.pulse.send_replace(());
         }
-        Ok(())
+    }
+
+    /// Takes this node's seat in the sitting term, and hands it the entries that the term before left over.
+    async fn sit(&mut self, node: &Arc<Node>, current: &Snapshot) {
+        let (seat, blocks) = match self.convene(node, current).await {
+            Ok(convened) => convened.open(opening(node, current), current.tip.height + 1),
+            Err(error) => return self.fail(node, error).await,
+        };
+        self.feed.spawn(feed(node.clone(), current.state.council().term(), blocks));
+        *lock(&node.chamber.sitting) = Some(seat.clone());
+        self.outgoing.iter().flat_map(Council::waiting).for_each(|entry| _ = seat.submit(entry));
+    }
+
+    /// The sitting term's engine: the one that has been waiting since this node got its share, or else one from the disk.
+    async fn convene(&mut self, node: &Node, current: &Snapshot) -> Result<Convened, NodeError> {
+        let council = current.state.council();
+        let incoming = lock(&node.chamber.incoming).take_if(|(term, _)| *term <= council.term());
+        match incoming {
+            Some((term, convened)) if term == council.term() => return Ok(convened),
+            Some((_, convened)) => convened.stop().await,
+            None => {}
+        }
+        // After a jump over several terms the two seats may have the same port.
+        self.dismiss().await;
+        let config = settings(&node.folder, council.term(), &sitting_members(&node.config, council))?;
+        Ok(Convened::resume(config, GroupKey(council.key(node.network())))?)
+    }
+
+    async fn fail(&mut self, node: &Node, error: NodeError) {
+        tracing::error!(?error, "this node's seat on the council has failed, and will be taken again");
+        let seat = lock(&node.chamber.sitting).take();
+        if let Some(seat) = seat {
+            seat.stop().await;
+        }
+        node.chamber.pulse.send_replace(());
+        let suspect = self.failures > 0 && !matches!(error, NodeError::Council(Error::Listen(..)));
+        let retry = Instant::now() + RETRY * (1 << self.failures.min(5));
+        self.setback = Some(Setback { retry, height: node.replica().current().tip.height, suspect });
+        self.failures += 1;
+    }
+
+    /// A folder that has failed twice is given up, but only while the log is seen to grow without it. If the disks of
+    /// more than f members failed together, and each of them threw its own away, the log would be lost.
+    async fn retry(&mut self, node: &Arc<Node>) {
+        let current = node.replica().current();
+        let Some(setback) = self.setback.take().filter(|_| self.term == Some(current.state.council().term())) else {
+            return;
+        };
+        if setback.suspect && is_fresh(current.tip) && current.tip.height > setback.height + 2 {
+            let (node, failed) = (node.clone(), current.state.council().term());
+            blocking(move || erase(&node, |term| term == failed)).await;
+        }
+        self.sit(node, &current).await;
     }
 
     async fn dismiss(&mut self) {
@@ -89,13 +154,12 @@ impl Usher {
     async fn rotate(&mut self, node: &Arc<Node>, current: &Arc<Snapshot>) {
         let council = current.state.council();
         let step = (council.issued(), discriminant(council.rotation()));
-        if self.step.replace(step) == Some(step) {
+        if let Rotation::Closing { .. } = council.rotation() {
+            return node.chamber.seat().iter().for_each(Council::close);
+        } else if self.step.replace(step) == Some(step) {
             return;
         }
         self.duties.shutdown().await;
-        if let Rotation::Closing { .. } = council.rotation() {
-            return node.chamber.seat().iter().for_each(Council::close);
-        }
         *node.chamber.successor.lock().await = None;
         let given_up = lock(&node.chamber.incoming).take();
         if let Some((_, convened)) = given_up {
@@ -127,30 +191,6 @@ impl Usher {
             }
         }
     }
-}
-
-/// The sitting term's engine: the one that is waiting since this node got its share, or else one from the disk.
-async fn convene(node: &Arc<Node>, current: &Snapshot) -> Result<Convened, NodeError> {
-    let (council, incoming) = (current.state.council(), lock(&node.chamber.incoming).take());
-    match incoming {
-        Some((term, convened)) if term == council.term() => return Ok(convened),
-        Some((_, convened)) => convened.stop().await,
-        None => {}
-    }
-    // After a jump over several terms the two seats may have the same port.
-    let former = lock(&node.chamber.sitting).take();
-    if let Some(former) = former {
-        former.stop().await;
-    }
-    let config = settings(&node.folder, council.term(), &sitting_members(&node.config, council))?;
-    let resume = || Convened::resume(config.clone(), GroupKey(council.key(node.network())));
-    for _ in 1..PORT_TRIES {
-        match resume() {
-            Err(Error::Listen(..)) => tokio::time::sleep(PORT_PAUSE).await,
-            resumed => return Ok(resumed?),
-        }
-    }
-    Ok(resume()?)
 }
 
 fn opening(node: &Node, current: &Snapshot) -> Opening {
