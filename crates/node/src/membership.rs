@@ -21,7 +21,8 @@ pub(crate) async fn attend(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), 
             Ok(()) | Err(Rejection::Repeated | Rejection::Premature) => {}
             Err(rejection) => return Err(NodeError::NotAdmitted(rejection)),
         }
-        let free = leaving && (farewell || current.state.has_let_go(&node.id()));
+        let on_council = current.state.council().needs(node.network(), &node.id());
+        let free = leaving && (farewell || (current.state.has_let_go(&node.id()) && !on_council));
         if free && !farewell {
             tracing::info!("this node has handed over all its shares");
         }

@@ -13,8 +13,9 @@ use std::time::Duration;
 use clap::Subcommand;
 use ledgerline_client::{files, is_fresh};
 use ledgerline_committee::PublicKey;
+use ledgerline_ledger::State;
 use ledgerline_net::Peer;
-use ledgerline_node::Folder;
+use ledgerline_node::{Config, Folder};
 use serde_json::json;
 
 pub use self::found::{Plan, up};
@@ -39,12 +40,21 @@ pub(crate) enum Command {
     /// Restart stopped nodes (all by default) from whatever their folders hold
     Start { dir: PathBuf, index: Vec<usize> },
     /// Have new nodes join
-    Add { dir: PathBuf, count: usize },
+    Add {
+        dir: PathBuf,
+        count: usize,
+        /// They hold shares, but never stand for the council
+        #[arg(long)]
+        no_council: bool,
+    },
     /// Have nodes hand over their shares and take no more seats. They go on running, and can then be stopped at no cost
     Leave {
         dir: PathBuf,
         #[arg(required = true)]
         index: Vec<usize>,
+        /// Return once their shares are handed over, even if the council still needs them
+        #[arg(long)]
+        shares_only: bool,
     },
     /// Act as the member groups, and replace a council that has lost its quorum for good with running nodes
     Recover { dir: PathBuf },
@@ -75,14 +85,13 @@ impl Command {
                     options.within(PATIENCE, awaited, restart(&program, &Home::open(&dir)?, &index)).await??;
                 output.say(format!("Started {started} nodes."));
             }
-            Self::Add { dir, count } => {
-                options.within(PATIENCE, awaited, add(&program, &Home::open(&dir)?, count)).await??;
+            Self::Add { dir, count, no_council } => {
+                options.within(PATIENCE, awaited, add(&program, &Home::open(&dir)?, count, !no_council)).await??;
                 output.say(format!("{count} nodes joined."));
             }
-            Self::Leave { dir, index } => {
-                let awaited =
-                    "the nodes still hold shares; do they run, and are there enough others to take their seats?";
-                options.within(PATIENCE, awaited, leave(&Home::open(&dir)?, &index)).await??;
+            Self::Leave { dir, index, shares_only } => {
+                let awaited = "the nodes still hold shares or sit on the council; do they run, and are there enough others to take their seats?";
+                options.within(PATIENCE, awaited, leave(&Home::open(&dir)?, &index, shares_only)).await??;
                 output.say(format!("{} nodes have handed over their shares.", index.len()));
             }
             Self::Recover { dir } => {
@@ -137,13 +146,15 @@ fn check_indices(all: &[Folder], indices: &[usize]) -> Result<(), Failure> {
     indices.iter().find(|&&index| index >= all.len()).map_or(Ok(()), |index| Err(unknown(index)))
 }
 
-async fn leave(home: &Home, indices: &[usize]) -> anyhow::Result<()> {
+async fn leave(home: &Home, indices: &[usize], shares_only: bool) -> anyhow::Result<()> {
     let all = folders(home.path())?;
     check_indices(&all, indices)?;
     let ids = indices.iter().map(|&index| all[index].leave().and_then(|()| all[index].id()));
     let (ids, client) = (ids.collect::<Result<Vec<_>, _>>()?, home.client(&anonymous()));
     client.ready().await;
-    client.replica().until(|current| ids.iter().all(|id| current.state.has_let_go(id)).then_some(())).await;
+    let is_free =
+        |state: &State, id| state.has_let_go(id) && (shares_only || !state.council().needs(home.network(), id));
+    client.replica().until(|current| ids.iter().all(|id| is_free(&current.state, id)).then_some(())).await;
     home.remember(&client);
     Ok(())
 }
@@ -188,7 +199,7 @@ fn list(home: &Home, output: Output) -> anyhow::Result<()> {
 }
 
 /// Makes and starts `count` more nodes, and waits until the roster has them.
-pub async fn add(program: &Path, home: &Home, count: usize) -> anyhow::Result<()> {
+pub async fn add(program: &Path, home: &Home, count: usize, for_council: bool) -> anyhow::Result<()> {
     let first = folders(home.path())?.len();
     let site = Site::of(folder(home.path(), 0).config()?.address);
     Site::check(first.saturating_add(count))?;
@@ -196,7 +207,8 @@ pub async fn add(program: &Path, home: &Home, count: usize) -> anyhow::Result<()
     for index in first..first + count {
         let folder = folder(home.path(), index);
         ids.push(folder.create()?);
-        folder.configure(&site.config(index, Vec::new()))?;
+        let config = site.config(index, Vec::new());
+        folder.configure(&Config { council_ports: config.council_ports.filter(|_| for_council), ..config })?;
         found::enlist(home, &folder, index)?;
         added.push(folder);
     }

@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 use std::path::Path;
 
-use anyhow::Context;
 use ledgerline_ledger::{Councillor, Decreed, Snapshot};
 use ledgerline_node::Folder;
 
@@ -32,13 +31,15 @@ pub async fn recover(program: &Path, home: &Home, output: Output) -> anyhow::Res
     Ok(())
 }
 
-/// The first running nodes that are on the roster, each with its seat.
+/// The first running nodes that are on the roster and stand for the council, each with its seat.
 fn choose(home: &Home, from: &Snapshot) -> anyhow::Result<Vec<(Folder, Councillor)>> {
     let (size, mut chosen) = (home.network().council_size(), Vec::new());
     for folder in folders(home.path())?.into_iter().filter(is_running) {
         let (id, config) = (folder.id()?, folder.config()?);
-        let [port, _] = config.council_ports.context("a node has no council ports")?;
-        if chosen.len() < size && from.state.roster().node(&id).is_some() {
+        if let Some([port, _]) = config.council_ports
+            && chosen.len() < size
+            && from.state.roster().node(&id).is_some()
+        {
             chosen.push((folder, Councillor { id, address: SocketAddr::new(config.address.ip(), port) }));
         }
     }

@@ -26,8 +26,9 @@ fn leave(network: &Cooperative, indices: impl IntoIterator<Item = usize>) {
 /// One partition, whose members are drawn from `volunteers` and never from the council, so any of them can be killed.
 fn apart_from_the_council(volunteers: Range<usize>, rows: usize) -> (Cooperative, Books) {
     let network = Cooperative::up(&format!("{OPEN} --nodes {0} --council {0} --grace 4s", volunteers.start));
-    network.local("add", &volunteers.len().to_string()).ok();
-    leave(&network, 0..volunteers.start);
+    network.local("add", &format!("{} --no-council", volunteers.len())).ok();
+    let council: Vec<_> = (0..volunteers.start).map(|index| index.to_string()).collect();
+    network.local("leave", &format!("{} --shares-only --timeout 180s", council.join(" "))).ok();
     let mut books = Books::default();
     books.load(&network, rows);
     await_full_strength(&network);
@@ -68,8 +69,7 @@ fn replace_everybody_twice(epoch: &str, last_epoch: u64) {
             scope.spawn(|| leave(&network, generation.clone()));
             books.load(&network, 2_000);
         });
-        // The council's members go on ordering the log, without shares.
-        let gone: Vec<_> = generation.filter(|&index| index >= 4).collect();
+        let gone: Vec<_> = generation.collect();
         network.kill(&gone);
         gone.into_iter().for_each(|index| network.wipe(index));
     }
@@ -146,7 +146,7 @@ fn with_too_few_holders_contributions_go_on_and_jobs_wait_until_one_more_is_back
     assert!(matches!(late.code, Some(3 | 4)), "{late:#?}");
 
     // The new committee is itself replaced before the old one is heard from.
-    network.local("add", "1").ok();
+    network.local("add", "1 --no-council").ok();
     let newcomer = network.members(0)[0];
     network.kill(&[newcomer]);
     eventually("a third committee sits", || !network.members(0).contains(&newcomer));

@@ -53,6 +53,8 @@ pub struct Term {
     seed: Digest,
     /// Nodes that joined after this position could know that seed, and rank last.
     roster: Position,
+    /// How many of the members were unfit from the start, for want of others.
+    unfit: u32,
 }
 
 /// The sitting council, and how far its replacement has come.
@@ -93,6 +95,11 @@ impl Council {
             Some(term) => term.members.iter().map(|member| member.id).collect(),
             None => network.charter().council.iter().map(|seat| seat.id).collect(),
         }
+    }
+
+    /// Whether a node sits, or is about to.
+    pub fn needs(&self, network: &Network, id: &PublicKey) -> bool {
+        self.has(network, id) || self.rotation.nominees().iter().any(|nominee| nominee.id == *id)
     }
 
     /// Whether a node sits.

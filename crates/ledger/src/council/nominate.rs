@@ -26,15 +26,15 @@ impl Nomination<'_> {
             };
             let held = seats.entry(node.group).or_default();
             *held += 1;
-            *held <= self.cap() && !self.is_named(id) && !self.council.benched.contains(id)
+            *held <= self.cap() && self.blemishes(node) == (false, false)
         })
     }
 
     /// Fills the seats one by one, if enough nodes are present. The council never shrinks, or delaying honest nodes'
     /// answers would raise the liars' part of it.
     ///
-    /// Named and then benched nodes come last. Before them come those whose group has its cap, and before those the
-    /// newcomers, by lot. Survivors come first.
+    /// Survivors come first and then newcomers, by lot. After them come those whose group has its cap, then the benched,
+    /// and last the nodes that are named, leaving or absent.
     pub fn choose(&self) -> Option<Vec<Councillor>> {
         let size = self.network.council_size();
         let nodes = self.present.keys().filter_map(|id| self.state.roster().node(id));
@@ -58,12 +58,8 @@ impl Nomination<'_> {
         self.network.council_size().div_ceil(self.network.charter().groups.len())
     }
 
-    fn is_named(&self, id: &PublicKey) -> bool {
-        self.state.verdicts().iter().any(|named| named.node == *id)
-    }
-
     fn blemishes(&self, node: &Node) -> (bool, bool) {
-        (self.is_named(&node.id), self.council.benched.contains(&node.id))
+        (!self.state.roster().is_candidate(&node.id), self.council.benched.contains(&node.id))
     }
 
     fn rank(&self, node: &Node) -> (bool, bool, [u8; 32]) {

@@ -140,7 +140,9 @@ impl Council {
         let (waited, term_ms) = (now.saturating_sub(self.since_ms), term_ms(network));
         let next = match &self.rotation {
             Rotation::Resting if self.since_ms == 0 => (state.epoch() > 0).then(|| self.clone()),
-            Rotation::Resting => (waited >= term_ms).then(|| self.calling_the_roll()),
+            Rotation::Resting => {
+                (waited >= term_ms || self.could_be_fitter(network, state)).then(|| self.calling_the_roll())
+            }
             Rotation::RollCall(present) => {
                 let nomination = Nomination { council: self, network, state, present };
                 match (waited >= ROLL_CALL_MS || nomination.changes_nothing()).then(|| nomination.choose())? {
@@ -156,6 +158,14 @@ impl Council {
             Rotation::Closing { .. } => None,
         };
         next.map(|next| Self { since_ms: now, ..next })
+    }
+
+    /// Whether to end the term early: a member has become absent, been named or asked to leave, or one that already had
+    /// might now be replaced by a node that has joined since.
+    fn could_be_fitter(&self, network: &Network, state: &State) -> bool {
+        let now = unfit(state, self.members(network));
+        let (before, since) = self.sitting.as_ref().map_or((0, state.position()), |term| (term.unfit, term.roster));
+        now > before || (now > 0 && state.roster().candidates().any(|node| node.joined > since))
     }
 
     fn calling_the_roll(&self) -> Self {
@@ -187,13 +197,18 @@ impl Council {
     pub(crate) fn succeeded(&self, state: &State, last: LastBlock) -> Option<Self> {
         let Rotation::Closing { nominees, sharing } = &self.rotation else { return None };
         let (members, roster) = (nominees.clone(), state.position());
-        let term = Term { number: self.issued, members, after: last, seed: *sharing, roster };
+        let unfit = unfit(state, members.iter().map(|member| member.id));
+        let term = Term { number: self.issued, members, after: last, seed: *sharing, roster, unfit };
         Some(Self::seating(term, self.decree.clone()))
     }
 
     pub(super) fn seating(term: Term, decree: Option<Decree>) -> Self {
         Self { issued: term.number, since_ms: term.after.time_ms, sitting: Some(term), decree, ..Self::default() }
     }
+}
+
+fn unfit(state: &State, members: impl IntoIterator<Item = PublicKey>) -> u32 {
+    members.into_iter().filter(|id| !state.roster().is_candidate(id)).count() as u32
 }
 
 fn term_ms(network: &Network) -> u64 {

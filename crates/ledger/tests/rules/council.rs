@@ -7,7 +7,7 @@ use ledgerline_sharing::Digest;
 
 use crate::fixture::*;
 
-const TERM_MS: u64 = 30_000;
+const TERM_MS: u64 = if EPOCH_MS < 600_000 { EPOCH_MS / 2 } else { 300_000 };
 const LAST: LastBlock = LastBlock { height: 7, time_ms: 20_000_000, digest: Digest([7; 32]) };
 
 fn id(index: u32) -> PublicKey {
@@ -22,16 +22,16 @@ impl Log {
     /// Nodes 0 to 3 sit, and node i is of group i % 4.
     fn calling_the_roll(nodes: u32) -> Self {
         let mut log = Self::founded(nodes, 0);
-        log.wait(0);
-        log.wait(TERM_MS - 1);
+        log.tick(0);
+        log.tick(TERM_MS - 1);
         assert_eq!(log.rotation(), &Rotation::Resting);
-        log.wait(1);
+        log.tick(1);
         log
     }
 
     fn resharing(nodes: u32) -> Self {
         let mut log = Self::calling_the_roll(nodes);
-        log.answer(0..4);
+        log.attend(0..4);
         log
     }
 
@@ -39,7 +39,7 @@ impl Log {
         self.state.council().rotation()
     }
 
-    fn wait(&mut self, ms: u64) {
+    fn tick(&mut self, ms: u64) {
         self.now.time_ms += ms;
         self.state.end_block(&self.network, self.now, None);
     }
@@ -51,10 +51,10 @@ impl Log {
 
     fn all_say(&mut self, nodes: Range<u32>, speech: Speech) {
         nodes.for_each(|node| _ = self.say(node, speech.clone()).unwrap());
-        self.wait(1);
+        self.tick(1);
     }
 
-    fn answer(&mut self, nodes: Range<u32>) {
+    fn attend(&mut self, nodes: Range<u32>) {
         self.all_say(nodes, Speech::Present(([127, 0, 0, 1], 9).into()));
     }
 
@@ -68,22 +68,22 @@ impl Log {
 fn survivors_keep_their_seats_and_an_empty_one_goes_to_the_group_that_lacks_one() {
     assert_eq!(Log::resharing(8).nominees(), [0, 1, 2, 3], "there is nobody to wait for");
     let mut log = Log::calling_the_roll(8);
-    log.answer(1..8);
+    log.attend(1..8);
     assert_eq!(log.nominees(), [], "the absent member has a few seconds");
-    log.wait(3_000);
+    log.tick(3_000);
     assert_eq!(log.nominees(), [1, 2, 3, 4]);
 }
 
 #[test]
 fn a_council_never_shrinks_and_calls_the_roll_again_instead() {
     let mut log = Log::calling_the_roll(8);
-    log.answer(0..3);
-    log.wait(TERM_MS);
+    log.attend(0..3);
+    log.tick(TERM_MS);
     assert_eq!((log.rotation(), log.state.council().issued()), (&Rotation::RollCall(Default::default()), 2));
     assert!(log.state.council().has_given_up(1) && !log.state.council().has_given_up(2));
-    log.answer(0..3);
-    log.answer(5..6);
-    log.wait(3_000);
+    log.attend(0..3);
+    log.attend(5..6);
+    log.tick(3_000);
     assert_eq!(log.nominees(), [0, 1, 2, 5], "a group passes its cap for want of others");
 }
 
@@ -95,7 +95,7 @@ fn a_term_ends_only_when_every_nominee_holds_the_same_sharing() {
     assert_eq!(log.state.council().term(), 0);
 
     log.all_say(3..4, ready(1, &[]));
-    log.wait(100 * TERM_MS);
+    log.tick(100 * TERM_MS);
     assert!(matches!(log.rotation(), Rotation::Closing { .. }), "the council may have acted on it");
     log.state.end_block(&log.network, log.now, Some(LAST));
     assert_eq!(log.state.council().sitting().map(|term| (term.number, term.after)), Some((1, LAST)));
@@ -113,9 +113,9 @@ fn a_nominee_that_holds_up_the_resharing_or_is_exposed_makes_way() {
     for fault in [silent, dissenting, exposed] {
         let mut log = Log::resharing(8);
         fault(&mut log);
-        log.wait(9_000);
-        log.answer(0..8);
-        log.wait(3_000);
+        log.tick(9_000);
+        log.attend(0..8);
+        log.tick(3_000);
         assert_eq!((log.nominees(), log.state.council().issued()), (vec![0, 1, 2, 7], 2));
     }
 }
@@ -133,4 +133,26 @@ fn a_motion_counts_once_at_its_step_and_from_those_whom_it_concerns() {
     assert_eq!(log.say(0, Speech::Dealt(vec![0; 10_000])), Err(Rejection::TooLarge));
     assert!(log.say(0, Speech::Dealt(vec![1])).is_ok());
     assert_eq!(log.say(0, Speech::Dealt(vec![2])), Err(Rejection::Repeated));
+}
+
+#[test]
+fn a_member_that_asks_to_leave_ends_the_term_early_and_again_only_when_somebody_joins() {
+    let mut log = Log::founded(4, 0);
+    log.tick(0);
+    let contact = Signed::new(&log.network, &key("node", 0), Contact { leaving: true, ..log.contact(0, 1).statement });
+    log.apply(&Entry::Node { vouch: log.vouch(0, id(0), Role::Node), contact }).unwrap();
+    log.tick(1);
+    log.attend(0..4);
+    log.tick(3_000);
+    log.all_say(0..4, ready(1, &[]));
+    log.state.end_block(&log.network, log.now, Some(LastBlock { time_ms: log.now.time_ms, ..LAST }));
+    log.tick(1);
+    assert_eq!((log.state.council().term(), log.rotation()), (1, &Rotation::Resting));
+
+    log.apply(&log.join(5, 0)).unwrap();
+    log.tick(1);
+    log.attend(0..4);
+    log.attend(5..6);
+    log.tick(3_000);
+    assert_eq!(log.nominees(), [1, 2, 3, 5]);
 }

@@ -79,6 +79,7 @@ impl Duty {
         if !self.council().has(node.network(), &node.id()) {
             sleep(OUTSIDERS_WAIT).await;
         }
+        node.replica().until(|current| current.state.roster().node(&node.id()).map(drop)).await;
         let members = sitting_members(config, self.council());
         let in_use = members.iter().find(|member| member.id == node.id()).map(|member| member.address.port());
         let port = config.council_ports.into_iter().flatten().find(|&port| Some(port) != in_use);

@@ -17,8 +17,8 @@ const FAN_OUT: usize = 16;
 /// A member whose seat delivers nothing for this long asks other nodes. Its term may have ended without it.
 const SILENCE: Duration = Duration::from_secs(3);
 
-/// A member that is catching up does not endorse snapshots older than this, which nobody is waiting for.
-const WORTH_ENDORSING: Duration = Duration::from_secs(30);
+/// A member that is catching up does nothing about states older than this, for which nobody is waiting.
+const WORTH_ACTING_ON: Duration = Duration::from_secs(30);
 
 /// Follows relays whenever this node has no seat, or its seat is silent. It picks them afresh for each new council.
 pub async fn follow(node: &Arc<Node>) -> Infallible {
@@ -62,7 +62,7 @@ pub async fn endorse_snapshots(node: &Node) -> Infallible {
     let mut due = node.log.due.subscribe();
     loop {
         due.changed().await.expect("the node holds the sender");
-        let checkpoint = due.borrow_and_update().filter(|_| age(node.replica().current().tip) < WORTH_ENDORSING);
+        let checkpoint = due.borrow_and_update().filter(|_| age(node.replica().current().tip) < WORTH_ACTING_ON);
         if let (Some(checkpoint), Some(seat)) = (checkpoint, node.chamber.seat()) {
             tokio::select! {
                 Some(endorsement) = seat.endorse(checkpoint.digest(node.network())) => {
@@ -74,14 +74,18 @@ pub async fn endorse_snapshots(node: &Node) -> Infallible {
     }
 }
 
-/// Its other duty: it reveals the beacon for a draw.
-pub async fn reveal_beacons(node: &Node) -> Infallible {
+/// Its other duties: it keeps the time for musters, and reveals the beacon for a draw.
+pub async fn prompt_draws(node: &Node) -> Infallible {
     let mut states = node.replica().watch();
     loop {
         states.changed().await.expect("the node holds the sender");
         let current = states.borrow_and_update().clone();
+        let Some(seat) = node.chamber.seat().filter(|_| age(current.tip) < WORTH_ACTING_ON) else { continue };
+        if let Some(chime) = current.state.chime(node.network(), current.tip.moment) {
+            node.offer(Item::Entry(Entry::Chime(chime)));
+        }
         if let Some(round) = current.state.draw().awaited_round(current.tip.moment.round)
-            && let Some(proof) = node.chamber.seat().and_then(|seat| seat.beacon(round))
+            && let Some(proof) = seat.beacon(round)
         {
             node.offer(Item::Entry(Entry::Draw(Reveal { round, proof })));
         }

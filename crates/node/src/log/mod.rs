@@ -172,7 +172,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), NodeError> {
     tokio::select! {
         never = follow::follow(&node) => match never {},
         never = follow::endorse_snapshots(&node) => match never {},
-        never = follow::reveal_beacons(&node) => match never {},
+        never = follow::prompt_draws(&node) => match never {},
         never = upkeep::repair_histories(&node) => match never {},
         never = upkeep::save_snapshots(&node) => match never {},
     }
