@@ -1,6 +1,7 @@
 //! The handle on a running member.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_sharing::Digest;
@@ -18,6 +19,8 @@ use crate::{CertifiedBlock, Config, Endorsement, Error, GroupKey, Inheritance, O
 
 /// How many blocks are read from disk ahead of the node.
 const READ_AHEAD: usize = 8;
+/// A term that opens before all its links are up waits out the turns of those that are missing.
+const STRAGGLERS: Duration = Duration::from_secs(1);
 
 /// This node's seat on the council, for one term. The member stops when the last clone is dropped.
 #[derive(Clone)]
@@ -36,6 +39,8 @@ pub struct Council {
 pub struct Convened {
     council: Council,
     summons: oneshot::Sender<Summons>,
+    reached: watch::Receiver<usize>,
+    seats: Seats,
 }
 
 /// The term's final blocks, in order and without gaps. Each is on this member's disk before it is seen here.
@@ -65,9 +70,11 @@ impl Convened {
         let endorser = Arc::new(Endorser::new(group, seats.all().len()));
         let ((living, alive), (summons, summoned)) = (watch::channel(()), oneshot::channel());
         let (beacons, position, closing) = (Beacons::default(), Position::default(), watch::Sender::new(false));
+        let (reaching, reached) = watch::channel(0);
         let engine = Engine {
             config: config.clone(),
-            seats,
+            seats: seats.clone(),
+            reached: reaching,
             group,
             pool: pool.clone(),
             beacons: beacons.clone(),
@@ -82,7 +89,21 @@ impl Convened {
             }
         })?;
         let running = Arc::new(Mutex::new(Some(running)));
-        Ok(Self { council: Council { pool, beacons, position, endorser, closing, alive, running }, summons })
+        Ok(Self {
+            council: Council { pool, beacons, position, endorser, closing, alive, running },
+            summons,
+            reached,
+            seats,
+        })
+    }
+
+    /// Waits until this member has heard from a quorum over the term's links, and a moment longer for the rest. If its
+    /// engine has stopped, that is for ever.
+    pub async fn linked(&mut self) {
+        if self.reached.wait_for(|&count| count >= self.seats.quorum()).await.is_err() {
+            return std::future::pending().await;
+        }
+        _ = tokio::time::timeout(STRAGGLERS, self.reached.wait_for(|&count| count == self.seats.all().len())).await;
     }
 
     /// Has the member sit, and send the blocks from `from_height` on. Entries may be submitted at once.

@@ -28,7 +28,7 @@ use crate::rejoin::{Journal, Position, Rejoin};
 use crate::runtime::Context;
 use crate::storage::{self, BUFFER, FETCH_RETRY, FETCH_TIMEOUT, RETENTION, Storage};
 use crate::term::Endless;
-use crate::{CertifiedBlock, Config, Error, GroupKey, Opening, repair, spread};
+use crate::{CertifiedBlock, Config, Error, GroupKey, Opening, greeting, repair, spread};
 
 // An idle leader may take a whole heartbeat, so each of these is counted from the end of one.
 /// For the leader's proposal.
@@ -49,6 +49,8 @@ pub struct Engine {
     pub position: Position,
     pub endorser: Arc<Endorser>,
     pub closing: watch::Receiver<bool>,
+    /// How many members it has heard before the term opens.
+    pub reached: watch::Sender<usize>,
 }
 
 /// What a member needs beyond its links: where the term starts, and where and from what height to send its blocks.
@@ -80,7 +82,7 @@ impl Engine {
         let [proposed, missing, entries, questions, answers] =
             [Channel::Blocks, Channel::MissingBlocks, Channel::Entries, Channel::Questions, Channel::Answers]
                 .map(|id| mesh.open(id));
-        let endorsements = mesh.open(Channel::Endorsements);
+        let [endorsements, greetings] = [Channel::Endorsements, Channel::Greetings].map(|id| mesh.open(id));
         let oracle = mesh.oracle.clone();
         let inquirer = Inquirer::new(questions.0, seats);
         let mut tasks = vec![
@@ -90,7 +92,11 @@ impl Engine {
             spawn(&context, "gather", spread::receive(pool.clone(), entries.1, seats.clone())),
             spawn(&context, "endorsements", self.endorser.clone().listen(endorsements.1, seats.clone())),
         ];
-        let Ok((opening, from_height, out)) = summons.await else { return Ok(()) };
+        let summons = tokio::select! {
+            summons = summons => summons,
+            never = greeting::greet(greetings.0, greetings.1, &self.reached) => match never {},
+        };
+        let Ok((opening, from_height, out)) = summons else { return Ok(()) };
 
         let (keys, journal) = match stored {
             Some(stored) => stored,

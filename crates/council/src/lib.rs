@@ -22,6 +22,7 @@ mod endorse;
 mod engine;
 mod feed;
 mod founding;
+mod greeting;
 mod inquiry;
 mod keys;
 mod mesh;

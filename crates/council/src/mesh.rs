@@ -38,13 +38,16 @@ pub enum Channel {
     Questions,
     Answers,
     Endorsements,
+    Greetings,
 }
 
 impl Channel {
     /// What one member may send another. The burst also sizes the channel's queue.
     fn quota(self) -> Quota {
         match self {
-            Self::Founding | Self::Questions | Self::Answers | Self::Endorsements => Quota::per_second(NZU32!(64)),
+            Self::Founding | Self::Questions | Self::Answers | Self::Endorsements | Self::Greetings => {
+                Quota::per_second(NZU32!(64))
+            }
             Self::Blocks | Self::Entries => Quota::per_second(NZU32!(1000)).allow_burst(NZU32!(16)),
             _ => Quota::per_second(NZU32!(2000)).allow_burst(NZU32!(64)),
         }

@@ -158,3 +158,13 @@ async fn one_founders_word_for_the_old_sharing_is_not_enough_and_a_strangers_is_
     assert!(successor.read(&founders[1], &letter(1, 3)).is_some());
     assert_eq!(successor.read(&founders[2], &letter(0, 3)), None, "it is not that founder's share");
 }
+
+#[tokio::test]
+async fn a_successor_is_linked_only_once_it_hears_a_quorum() {
+    let terms = Terms::found().await;
+    let convene = |index: usize| Convened::resume(terms.next[index].clone(), terms.group).unwrap();
+    let (mut first, _second) = (convene(0), convene(1));
+    assert!(timeout(Duration::from_secs(3), first.linked()).await.is_err());
+    let _third = convene(2);
+    timeout(DEADLINE, first.linked()).await.unwrap();
+}

@@ -103,7 +103,7 @@ impl Duty {
         Ok(Some(Speech::Dealt(predecessor.record())))
     }
 
-    /// Gets this node's share of the next term, saves it, and starts that term's links.
+    /// Gets this node's share of the next term, saves it, and waits for that term's links.
     async fn succeed(self) -> Done {
         let (node, council, key) = (&self.node, self.council(), self.node.replica().council_key());
         let (term, chamber) = (council.issued(), &node.chamber);
@@ -113,7 +113,8 @@ impl Duty {
         let inheritance = self.inheritance().await;
         let readiness = Readiness { sharing: inheritance.sharing(), exposed: inheritance.exposed() };
         if readiness.exposed.is_empty() {
-            let convened = blocking(move || Convened::inherit(next, key, inheritance)).await?;
+            let mut convened = blocking(move || Convened::inherit(next, key, inheritance)).await?;
+            convened.linked().await;
             *lock(&chamber.incoming) = Some((term, convened));
         }
         Ok(Some(Speech::Ready(readiness)))
