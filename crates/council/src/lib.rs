@@ -18,6 +18,7 @@ mod certificate;
 mod chain;
 mod config;
 mod council;
+mod door;
 mod endorse;
 mod engine;
 mod feed;

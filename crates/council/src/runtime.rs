@@ -1,13 +1,15 @@
 //! Runs Commonware's runtime on a thread of its own, so that the caller's can be any tokio runtime.
 
 use std::net::TcpListener;
+use std::path::Path;
 use std::time::Duration;
-use std::{fs, thread};
+use std::{io, thread};
 
 use commonware_runtime::Runner as _;
 use commonware_runtime::tokio::{self as commonware, Runner};
 use tokio::sync::oneshot;
 
+use crate::door::Door;
 use crate::{Config, Error};
 
 pub type Context = commonware::Context;
@@ -28,26 +30,20 @@ impl<T: Send + 'static> Running<T> {
     where
         F: Future<Output = T>,
     {
-        // The runtime would panic on either of these.
-        let storage = config.folder.join("log");
-        fs::create_dir_all(&storage)?;
+        // The runtime would panic on this.
         TcpListener::bind(config.listen).map_err(|error| Error::Listen(config.listen, error))?;
-
-        let settings = commonware::Config::new()
-            .with_worker_threads(WORKERS)
-            .with_storage_directory(storage)
-            .with_tcp_nodelay(Some(true))
-            .with_read_write_timeout(SILENCE);
+        let folder = config.folder.clone();
         let (stop, stopped) = oneshot::channel();
         let (report, outcome) = oneshot::channel();
         thread::Builder::new().name("council".into()).spawn(move || {
-            let output = Runner::new(settings).start(async |context| {
+            let output = run(&folder, async |context| {
                 tokio::select! {
                     output = work(context) => Some(output),
                     _ = stopped => None,
                 }
             });
-            let _ = report.send(output);
+            let output = output.inspect_err(|error| tracing::error!(%error, "cannot use the council's folder"));
+            let _ = report.send(output.ok().flatten());
         })?;
         Ok(Self { stop, outcome })
     }
@@ -63,4 +59,17 @@ impl<T: Send + 'static> Running<T> {
         drop(self.stop);
         let _ = self.outcome.await;
     }
+}
+
+fn run<T>(folder: &Path, work: impl AsyncFnOnce(Context) -> T) -> io::Result<T> {
+    let door = Door::new(folder)?;
+    let settings = commonware::Config::new()
+        .with_worker_threads(WORKERS)
+        .with_storage_directory(door.path())
+        .with_tcp_nodelay(Some(true))
+        .with_read_write_timeout(SILENCE);
+    Runner::new(settings).start(async |context| {
+        door.open()?;
+        Ok(work(context).await)
+    })
 }

@@ -7,7 +7,7 @@ use ledgerline_sharing::Digest;
 
 use crate::fixture::*;
 
-const TERM_MS: u64 = if EPOCH_MS < 600_000 { EPOCH_MS / 2 } else { 300_000 };
+const TERM_MS: u64 = EPOCH_MS / 2;
 const LAST: LastBlock = LastBlock { height: 7, time_ms: 20_000_000, digest: Digest([7; 32]) };
 
 fn id(index: u32) -> PublicKey {
