@@ -23,12 +23,17 @@ fn leave(network: &Cooperative, indices: impl IntoIterator<Item = usize>) {
     network.local("leave", &format!("{} --timeout 180s", indices.join(" "))).ok();
 }
 
+/// Has nodes leave, and does not wait for the council to let them go.
+fn hand_over_shares(network: &Cooperative, indices: Range<usize>) {
+    let indices: Vec<_> = indices.map(|index| index.to_string()).collect();
+    network.local("leave", &format!("{} --shares-only --timeout 180s", indices.join(" "))).ok();
+}
+
 /// One partition, whose members are drawn from `volunteers` and never from the council, so any of them can be killed.
 fn apart_from_the_council(volunteers: Range<usize>, rows: usize) -> (Cooperative, Books) {
     let network = Cooperative::up(&format!("{OPEN} --nodes {0} --council {0} --grace 4s", volunteers.start));
     network.local("add", &format!("{} --no-council", volunteers.len())).ok();
-    let council: Vec<_> = (0..volunteers.start).map(|index| index.to_string()).collect();
-    network.local("leave", &format!("{} --shares-only --timeout 180s", council.join(" "))).ok();
+    hand_over_shares(&network, 0..volunteers.start);
     let mut books = Books::default();
     books.load(&network, rows);
     await_full_strength(&network);
@@ -232,7 +237,7 @@ async fn a_handoff_between_committees_of_thirteen_moves_at_most_fifty_elements_f
         sum
     };
     let before = sent().await;
-    leave(&network, 0..13);
+    hand_over_shares(&network, 0..13);
     let width = Format::new(&client.network().charter().schema).trips().stored_width() as u64 + 1;
     let moved = (sent().await - before) as f64 / (8 * width * state.extent().rows) as f64;
     println!("{moved:.1} elements moved for each one stored");

@@ -58,10 +58,10 @@ impl Decreed {
         snapshot.tip.height += 1;
         let (digest, time_ms) = (self.decree.digest(network), snapshot.tip.moment.time_ms);
         let after = LastBlock { height: snapshot.tip.height, time_ms, digest };
-        let term =
-            Term { number, members: members.clone(), after, seed: digest, roster: snapshot.state.position(), unfit: 0 };
+        let term = Term { number, members: members.clone(), after, position: snapshot.state.position(), unfit: 0 };
         // The signatures stay out of the state, since two majorities for one decree must give the same.
-        let council = Council { since_ms: 0, ..Council::seating(term, Some(self.decree.clone())) };
+        let council =
+            Council { since_ms: 0, decree: Some(self.decree.clone()), ..snapshot.state.council().seating(term) };
         snapshot.state.install(council, time_ms);
         Ok(snapshot)
     }

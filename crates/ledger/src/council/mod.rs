@@ -17,6 +17,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
 pub use self::decree::{Decree, Decreed};
+use self::nominate::Lot;
 pub use self::rotation::{Motion, Readiness, Rotation, Speech};
 use crate::{Network, Position};
 
@@ -45,14 +46,12 @@ pub struct LastBlock {
 pub struct Term {
     /// Each attempt at a rotation takes the next number, so those of the terms that sat have gaps.
     pub number: u32,
-    /// As many as the charter's founders.
+    /// As many as the charter's founders, those who have sat longest first.
     pub members: Vec<Councillor>,
     /// Where it starts.
     pub after: LastBlock,
-    /// Ranks the nodes for the next term's empty seats.
-    seed: Digest,
-    /// Nodes that joined after this position could know that seed, and rank last.
-    roster: Position,
+    /// The log's position by then.
+    position: Position,
     /// How many of the members were unfit from the start, for want of others.
     unfit: u32,
 }
@@ -62,6 +61,9 @@ pub struct Term {
 pub struct Council {
     sitting: Option<Term>,
     decree: Option<Decree>,
+    lot: Lot,
+    /// When a member last had to stand for its seat like any other node, or 0 before the clock has started.
+    retired_ms: u64,
     /// The last number given to a term, whether or not it came to sit.
     issued: u32,
     /// When the rotation came to its present step, or 0 before the first term's clock has started.

@@ -9,11 +9,14 @@ use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
 use super::nominate::Nomination;
-use super::{Council, Councillor, Decree, LastBlock, Term};
+use super::{Council, Councillor, LastBlock, Term};
 use crate::{Network, Rejection, Signed, State, Statement};
 
 /// A term lasts half an epoch, and at most this long.
 const LONGEST_TERM_MS: u64 = 300_000;
+/// This often, the member that has sat longest gives up its claim to a seat. Honest volunteers leave and colluders need
+/// not, so without this the colluders would collect seats until they had a third.
+const RETIREMENT_MS: u64 = 1_800_000;
 /// How long a roll call waits for a sitting member before it gives the seat to another.
 const ROLL_CALL_MS: u64 = 3_000;
 /// How long a resharing may take. It doubles with each that runs out of time, this many times at most.
@@ -34,6 +37,8 @@ pub enum Rotation {
     Resharing {
         /// The next term's members.
         nominees: Vec<Councillor>,
+        /// Whether the senior member had to stand for its seat.
+        retiring: bool,
         /// What the dealers published, in the log's order. Only nominees read these.
         records: Vec<(PublicKey, Vec<u8>)>,
         /// What the nominees made of them.
@@ -43,8 +48,8 @@ pub enum Rotation {
     Closing {
         /// The next term's members.
         nominees: Vec<Councillor>,
-        /// Names their sharing.
-        sharing: Digest,
+        /// Whether the senior member had to stand for its seat.
+        retiring: bool,
     },
 }
 
@@ -137,24 +142,34 @@ impl Council {
 
     /// What the council becomes at the end of a block of time `now`, unless it stays as it is.
     pub(crate) fn advanced(&self, network: &Network, state: &State, now: u64) -> Option<Self> {
+        let redrawn =
+            Some(self.lot.after(state)).filter(|lot| *lot != self.lot).map(|lot| Self { lot, ..self.clone() });
+        redrawn.as_ref().unwrap_or(self).stepped(network, state, now).or(redrawn)
+    }
+
+    fn stepped(&self, network: &Network, state: &State, now: u64) -> Option<Self> {
         let (waited, term_ms) = (now.saturating_sub(self.since_ms), term_ms(network));
         let next = match &self.rotation {
-            Rotation::Resting if self.since_ms == 0 => (state.epoch() > 0).then(|| self.clone()),
+            Rotation::Resting if self.since_ms == 0 => {
+                (state.epoch() > 0).then(|| Self { retired_ms: now, ..self.clone() })
+            }
             Rotation::Resting => {
                 (waited >= term_ms || self.could_be_fitter(network, state)).then(|| self.calling_the_roll())
             }
             Rotation::RollCall(present) => {
-                let nomination = Nomination { council: self, network, state, present };
+                let retiring = self.since_ms >= self.retired_ms.saturating_add(RETIREMENT_MS);
+                let nomination = Nomination { council: self, network, state, present, retiring };
                 match (waited >= ROLL_CALL_MS || nomination.changes_nothing()).then(|| nomination.choose())? {
                     Some(nominees) => {
-                        let rotation = Rotation::Resharing { nominees, records: Vec::new(), ready: BTreeMap::new() };
+                        let rotation =
+                            Rotation::Resharing { nominees, retiring, records: Vec::new(), ready: BTreeMap::new() };
                         Some(Self { rotation, ..self.clone() })
                     }
                     // Too few have answered, and their answers are getting old.
                     None => (waited >= term_ms.max(2 * ROLL_CALL_MS)).then(|| self.calling_the_roll()),
                 }
             }
-            Rotation::Resharing { nominees, ready, .. } => self.judge(nominees, ready, waited >= self.resharing_ms()),
+            Rotation::Resharing { .. } => self.judge(waited >= self.resharing_ms()),
             Rotation::Closing { .. } => None,
         };
         next.map(|next| Self { since_ms: now, ..next })
@@ -164,7 +179,7 @@ impl Council {
     /// might now be replaced by a node that has joined since.
     fn could_be_fitter(&self, network: &Network, state: &State) -> bool {
         let now = unfit(state, self.members(network));
-        let (before, since) = self.sitting.as_ref().map_or((0, state.position()), |term| (term.unfit, term.roster));
+        let (before, since) = self.sitting.as_ref().map_or((0, state.position()), |term| (term.unfit, term.position));
         now > before || (now > 0 && state.roster().candidates().any(|node| node.joined > since))
     }
 
@@ -173,14 +188,15 @@ impl Council {
     }
 
     /// A quorum of nominees would not do: f of them could be lying, and the rest could never make a block.
-    fn judge(&self, nominees: &[Councillor], ready: &BTreeMap<PublicKey, Readiness>, late: bool) -> Option<Self> {
+    fn judge(&self, late: bool) -> Option<Self> {
+        let Rotation::Resharing { ref nominees, retiring, ref ready, .. } = self.rotation else { return None };
         let quorum = nominees.len() - (nominees.len() - 1) / 3;
         let backers = |readiness| ready.values().filter(|other| *other == readiness).count();
         let agreed = ready.values().find(|readiness| backers(*readiness) >= quorum);
         let benched = match agreed {
             Some(agreed) if !agreed.exposed.is_empty() => agreed.exposed.clone(),
             Some(agreed) if backers(agreed) == nominees.len() => {
-                let rotation = Rotation::Closing { nominees: nominees.to_vec(), sharing: agreed.sharing };
+                let rotation = Rotation::Closing { nominees: nominees.to_vec(), retiring };
                 return Some(Self { rotation, ..self.clone() });
             }
             _ if !late => return None,
@@ -195,15 +211,16 @@ impl Council {
 
     /// The council that sits after the `last` block. No quorum makes one before the rotation is closing.
     pub(crate) fn succeeded(&self, state: &State, last: LastBlock) -> Option<Self> {
-        let Rotation::Closing { nominees, sharing } = &self.rotation else { return None };
-        let (members, roster) = (nominees.clone(), state.position());
-        let unfit = unfit(state, members.iter().map(|member| member.id));
-        let term = Term { number: self.issued, members, after: last, seed: *sharing, roster, unfit };
-        Some(Self::seating(term, self.decree.clone()))
+        let Rotation::Closing { nominees, retiring } = &self.rotation else { return None };
+        let (members, unfit) = (nominees.clone(), unfit(state, nominees.iter().map(|member| member.id)));
+        let term = Term { number: self.issued, members, after: last, position: state.position(), unfit };
+        Some(Self { retired_ms: if *retiring { last.time_ms } else { self.retired_ms }, ..self.seating(term) })
     }
 
-    pub(super) fn seating(term: Term, decree: Option<Decree>) -> Self {
-        Self { issued: term.number, since_ms: term.after.time_ms, sitting: Some(term), decree, ..Self::default() }
+    pub(super) fn seating(&self, term: Term) -> Self {
+        let Self { decree, lot, retired_ms, .. } = self.clone();
+        let (issued, since_ms) = (term.number, term.after.time_ms);
+        Self { sitting: Some(term), decree, lot, retired_ms, issued, since_ms, ..Self::default() }
     }
 }
 

@@ -156,3 +156,21 @@ fn a_member_that_asks_to_leave_ends_the_term_early_and_again_only_when_somebody_
     log.tick(3_000);
     assert_eq!(log.nominees(), [1, 2, 3, 5]);
 }
+
+#[test]
+fn members_that_never_leave_retire_in_turn_one_every_half_hour() {
+    let (mut log, mut councils) = (Log::founded(12, 0), Vec::new());
+    log.tick(0);
+    for _ in 0..25 {
+        log.tick(TERM_MS);
+        log.attend(0..12);
+        log.tick(3_000);
+        let nominees = log.nominees();
+        nominees.iter().for_each(|&node| log.all_say(node..node + 1, ready(1, &[])));
+        log.state.end_block(&log.network, log.now, Some(LastBlock { time_ms: log.now.time_ms, ..LAST }));
+        councils.push(nominees.into_iter().filter(|&node| node < 4).collect::<Vec<_>>());
+    }
+    assert_eq!(councils[4], [0, 1, 2, 3]);
+    councils.dedup();
+    assert_eq!(councils, [&[0, 1, 2, 3][..], &[1, 2, 3], &[2, 3], &[3], &[]]);
+}
