@@ -19,7 +19,7 @@ fn copy_of(original: &Folder) -> anyhow::Result<Folder> {
     copy(original.path(), twin.path())?;
     fs::create_dir(twin.data())?;
     let free = |beside: SocketAddr| TcpListener::bind((beside.ip(), 0))?.local_addr();
-    config.address = free(config.address)?;
+    (config.address, config.council_ports) = (free(config.address)?, None);
     for links in config.council.iter_mut().filter(|links| links.id == id) {
         links.address = free(links.address)?;
     }
