@@ -37,7 +37,7 @@ longer than its proposal timeout, which must be longer than the heartbeat. So wh
 measured at 2 s, or 4 s when two of them lead in a row; after that their turns cost one round of votes. A shorter
 heartbeat would shorten the stall and raise the idle cost of every follower. Stable leaders would avoid most stalls, but
 let one liar hold entries back for a whole term and leave some rounds without a beacon; we did not try them.
-**A liar that votes but never proposes costs 2 s at each of its turns, for ever.** Only rotation will cure that.
+**A liar that votes but never proposes costs 2 s at each of its turns,** for as long as it sits.
 
 ## Founding
 
@@ -73,10 +73,10 @@ a second signature from an old disk. One known gap: a peer asked while it replay
 
 ## A lost share
 
-The council is fixed for now, so each wiped disk would cost it a seat for ever. Leaving each share with the others,
+Each wiped disk would cost the council a seat until its next term. Leaving each share with the others,
 encrypted to its member's identity key, is simple, but the group key never changes: those copies would outlive every
 later erasure. Instead a quorum of the others rebuilds the share, each sending its Lagrange term under pairwise masks
-(`repair.rs`). It is a known construction but our own code, and has had no review. Whoever holds a member's identity
+(`repair.rs`). It is a known construction but our own code. Whoever holds a member's identity
 key can get its share this way. A lying helper spoils an attempt unnamed; with several among 31 members, drawing a clean
 quorum at random is hopeless. Commitments to the masks would name them.
 
@@ -91,7 +91,19 @@ We first offered the seed inside a block's certificate as the beacon. That was w
 certificates for one block, and leaders can steer which rounds finalize. The beacon is now asked for by round, and
 rounds that made no block have one too. Members keep the last 4,096 proofs, in memory.
 
+## A second reading
+
+Somebody who had not written this crate attacked it on paper.
+
+- **Repair holds.** A piece goes only to the seat that asks. Its masks are bound to the asker, the helpers and the shares,
+  so pieces for other helpers, or from another term, do not combine, and f liars learn only a share of their own.
+- **Fixed: repair as a load.** A member could ask for 64 pieces a second, each a curve multiplication for every helper, on
+  the threads that vote. Each asker now gets one in 400 ms.
+- **Fixed: holding an entry back.** The pool took an entry only once. A liar that queued it first, behind megabytes of its
+  own, kept the honest copies out. One that has waited half a second is now queued for whoever offers it again.
+- **Open.** f liars who say that they are starting too make a restarted member trust its journal at once, without the
+  stall described above. A follower checks only the last certificate of a run of blocks, and passes the others on unchecked.
+
 ## Not done
 
-Rotation and resharing. Pruning: every block is kept, and indexed in memory, and an empty member fetches them all.
-Starting the engine syncs the whole file system, which can take seconds on a busy disk. No test runs a lying member.
+No test runs a lying member. Rotation, pruning and the slow start are in `council-rotation.md`.

@@ -17,11 +17,11 @@ vanish. A job's wait contains two trips through the log and the start of a comma
   hop first rehearses the entry on its own state, so forgeries and replays never reach the log. A client rehearses too,
   which is how it can *verify* a refusal without a gateway's word.
 - **Nodes and clients run the same follower.** A client replays entries as a node does, from the last snapshot.
-- **Snapshots are endorsed by f+1 council members, in the log.** Which blocks get one follows from their times: every four
+- **Snapshots are endorsed by the council, in the log.** Which blocks get one follows from their times: every four
   seconds while the state changes, and every minute otherwise. Endorsements take no position, or each snapshot would call
   for the next. The other way was to have voters check a state hash before voting, so that the block's own certificate
   covers the snapshot. That is smaller, and survives a change of council for free, but makes consensus wait on the
-  ledger. *When councils rotate, clients will need a certified list of the endorsers.*
+  ledger. The endorsement was f+1 signatures at first, and is now a threshold one: see `council-rotation.md`.
 - **The council keeps every partition's history.** Otherwise a committee that is killed between signing a batch and seeing
   its block could come back past a snapshot, and find the record nowhere.
 - **Histories are flushed before the snapshot that covers them is written,** and nothing else here is flushed: all of it
