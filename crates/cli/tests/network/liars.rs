@@ -127,8 +127,8 @@ fn a_member_that_claims_what_it_lacks_stops_no_handoff() {
 fn five_honest_members_and_two_liars_are_rescued_and_four_are_not_enough() {
     let (network, mut books) =
         (Cooperative::up("--nodes 13 --min-drivers 1 --version-gap 0 --grace 6s"), Books::default());
-    network.local("add", "22").ok();
-    network.local("leave", "0 1 2 3 4 5 6 7 8 9 10 11 12 --timeout 180s").ok();
+    network.local("add", "22 --no-council").ok();
+    network.local("leave", "0 1 2 3 4 5 6 7 8 9 10 11 12 --shares-only --timeout 180s").ok();
     books.load(&network, 1_000);
     await_full_strength(&network);
     let old = network.members(0);
