@@ -164,13 +164,22 @@ impl Follower {
         let mut steps = self.replica.subscribe();
         let (first_height, mut again) = (self.replica.current().tip.height, false);
         loop {
-            let tip = self.replica.current().tip;
+            let (tip, term) = (self.replica.current().tip, self.replica.current().state.council().term());
             match self.replica.rehearse(entry) {
                 Ok(()) => post(std::mem::replace(&mut again, true)),
                 Err(rejection) if rejection.may_pass() && (tip.height == first_height || !is_fresh(tip)) => {}
                 Err(rejection) => return outcome_so_far(&mut steps, name).unwrap_or(Err(rejection)),
             }
-            if let Ok(Some((height, outcome))) = timeout(REPOST, next_outcome(&mut steps, name)).await {
+            // A council that ends takes with it what was waiting at the members who leave.
+            let replaced = self.replica.until(|current| (current.state.council().term() != term).then_some(None));
+            let news = async {
+                tokio::select! {
+                    biased;
+                    outcome = next_outcome(&mut steps, name) => outcome,
+                    nothing = replaced => nothing,
+                }
+            };
+            if let Ok(Some((height, outcome))) = timeout(REPOST, news).await {
                 self.replica.until(|current| (current.tip.height >= height).then_some(())).await;
                 return outcome;
             }
