@@ -13,8 +13,6 @@ from .clients import WAIT
 MENU = {}
 NEEDS_EPOCHS = {"replace"}
 NEEDS_ROOT = {"fill-t-disks", "fill-too-many-disks"}
-# The system does not yet survive this one, so `make check` gives it a run of its own. See docs/reliability.md.
-KNOWN_TO_FAIL = {"rot-council"}
 # For each kind of `ledgerline-lab corrupt`, what the log may name it for. It must be named for one of those, if any.
 OFFENCES = {
     "wrong-product": ["wrong-product"],
@@ -37,7 +35,7 @@ def fault(strike):
 
 def menu(settings):
     """The faults that strike unless others are asked for."""
-    left_out = NEEDS_ROOT | KNOWN_TO_FAIL | set(LIARS) | (set() if settings.epoch else NEEDS_EPOCHS)
+    left_out = NEEDS_ROOT | set(LIARS) | (set() if settings.epoch else NEEDS_EPOCHS)
     return [name for name in MENU if name not in left_out]
 
 
