@@ -3,12 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use super::marks::Marks;
 use crate::{Committee, PublicKey};
-
-/// Marks for lateness count quarters of a timeout. Fewer than this many make nobody a laggard.
-const FEWEST_MARKS: u32 = 12;
-/// When anybody has more, everybody's are halved. A ceiling would in the end make all look alike.
-const MOST_MARKS: u32 = 512;
 
 /// Who has been slow, absent or named. A node keeps one for all its tasks; clones share it.
 #[derive(Clone, Default)]
@@ -25,7 +21,9 @@ struct Opinion {
     count: u64,
     /// How long each node has kept this one waiting, in anybody's attempts. A lying conductor can make the honest look late,
     /// so marks never outweigh a strike.
-    marks: BTreeMap<PublicKey, u32>,
+    lateness: Marks,
+    /// How often each node's attempts have stalled, which is what catches a conductor that does so.
+    waste: Marks,
     absent: BTreeSet<PublicKey>,
 }
 
@@ -44,11 +42,10 @@ impl Bench {
         named.get(node).is_some_and(|number| later(number) < committee.t())
     }
 
-    /// Whether a member has been far later than most of its committee, as at most t can have been.
+    /// Whether a member has been far later than most of its committee, or its attempts have stalled far more often.
     pub fn is_laggard(&self, committee: &Committee, node: &PublicKey) -> bool {
-        let marks = &self.opinion().marks;
-        let comparable = |own| committee.members.iter().filter(|it| marks.get(&it.id) >= Some(&(own / 2))).count();
-        marks.get(node).is_some_and(|&own| own >= FEWEST_MARKS && comparable(own) <= committee.t())
+        let opinion = self.opinion();
+        opinion.lateness.stands_out(committee, node) || opinion.waste.stands_out(committee, node)
     }
 
     /// Stops waiting for a node until it is heard from.
@@ -79,23 +76,25 @@ impl Bench {
     }
 
     pub(super) fn mark(&self, node: PublicKey, more: u32) {
-        let marks = &mut self.opinion().marks;
-        let own = marks.entry(node).or_default();
-        *own += more;
-        if *own > MOST_MARKS {
-            marks.values_mut().for_each(|marks| *marks /= 2);
-        }
+        self.opinion().lateness.add(node, more);
     }
 
-    /// Takes away an eighth of a node's marks.
-    pub(super) fn credit(&self, node: PublicKey) {
-        self.opinion().marks.entry(node).and_modify(|marks| *marks -= marks.div_ceil(8));
+    /// Notes that a conductor's attempt has stalled. Twice in a row can cost it its turns.
+    pub(super) fn mark_conductor(&self, node: PublicKey) {
+        self.opinion().waste.add(node, 8);
+    }
+
+    /// Notes that an attempt has succeeded.
+    pub(super) fn credit(&self, conductor: PublicKey, speakers: impl Iterator<Item = PublicKey>) {
+        let mut opinion = self.opinion();
+        opinion.waste.credit(conductor);
+        speakers.for_each(|node| opinion.lateness.credit(node));
     }
 
     pub(super) fn forgive(&self, node: &PublicKey) {
         let mut opinion = self.opinion();
         opinion.strikes.remove(node);
-        opinion.marks.remove(node);
+        opinion.lateness.clear(node);
     }
 
     /// Zero for a node in good standing; higher is worse.

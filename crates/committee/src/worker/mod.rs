@@ -8,6 +8,7 @@ mod bench;
 mod conductor;
 mod doubts;
 mod loss;
+mod marks;
 mod standing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -389,6 +390,9 @@ impl<P: Program> Worker<P> {
         // After a pause, each timeout still gets its full length.
         run.since = Some(now - run.timeout * (run.waited + 1));
         run.waited += 1;
+        if run.waited == STALL - 1 && run.attempt.is_running() {
+            bench.mark_conductor(task.committee.members[conductor].id);
+        }
         let next = now + run.timeout;
         if run.waited < STALL {
             run.attempt.grumble();

@@ -72,10 +72,10 @@ impl<P: Program> Worker<P> {
         Some(now + unit / 2)
     }
 
-    /// Credits each member that an attempt had to wait for, and that saw it through.
+    /// Credits a successful attempt's conductor, and each member that it had to wait for.
     pub(super) fn credit(&self, plan: &Plan) {
         let speakers = plan.crew(&self.task).into_iter().chain(plan.senders(&self.task));
-        speakers.for_each(|place| self.host.bench.credit(self.node(place)));
+        self.host.bench.credit(self.node(plan.conductor), speakers.map(|place| self.node(place)));
     }
 
     fn consult(&self, place: Place, question: fn(&Bench, &Committee, &PublicKey) -> bool) -> bool {
