@@ -35,12 +35,8 @@ After these fixes, seeds from 1,000 on passed: 3,000 at n = 4, 1,500 at n = 7, 4
 
 ## Still open
 
-- **Long evidence does not reach the log.** A bad parcel or false complaint in a dealing of over about 130,000 elements makes
-  a verdict longer than an entry. Members bar the liar, but the log does not name it. See [verdicts](verdicts.md).
-- **The log has no defence against 10.** A node of the roster can sign such a note itself, and post the verdict again and again.
-- **Slowness goes unpunished.** A crew member can hold each step for a few timeouts and never get a strike, and each lying
-  conductor is deferred to for t+1 such attempts in every task. By estimate that is minutes to an hour for one task at n = 13.
-  The work ends, but the researcher's wait is in the liars' hands. A budget of time for a whole attempt would narrow this.
+Long evidence, and the log's defence against 10, have since been [dealt with](verdicts.md), and [slowness](stallers.md) in part.
+
 - **A liar can multiply the work.** It can conduct without end, and one `YourTurn` to all makes every member conduct once.
   Early messages are bounded at 48 MB for each sender *and task*, so the node must bound their sum.
 - **Thin sharings in several slots** can alternate so that no choice is good in all. Then only making the inputs again helps,
