@@ -118,7 +118,8 @@ class Audit:
                 self.violate("progress", run["at"], story)
             elif not ended:
                 self.report.counts["commands that waited or were refused"] += 1
-                if run["expected"] == WAIT and not CAUSE.search(run["stderr"]):
+                in_json = run["kind"] == "load" or any(line.get("reason") for line in lines)
+                if run["expected"] == WAIT and not (in_json and CAUSE.search(run["stderr"])):
                     self.violate("reasons", run["at"], story)
 
     def check_versions(self):
