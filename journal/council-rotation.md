@@ -84,8 +84,11 @@ Three networks of 13 at the same time, at a load of 200, with some 250 entries e
 
 Over 34 terms a node's memory went from 37 MB to 47 MB in the first nine, and to 48 MB in the rest.
 
+When a whole council was replaced at once, a waiting entry went with the old members' pools, and a Release came a second
+late. Whoever waits for an entry now posts it again as soon as the term changes. The table is from before that.
+
 ## Not done
 
-No test runs a lying voter, and lying dealers and nominees are tested only without a network. Rotation has not run with 31
-members, or across a power cut. A member that votes but never proposes keeps its seat until it retires. A quorum of any
+No test runs a lying voter, and lying dealers and nominees are tested only without a network. Rotation has run only once
+with 31 members, where it replaced three dead ones, and never across a power cut. A member that votes but never proposes keeps its seat until it retires. A quorum of any
 past term that kept its shares can forge the log for a client with no recent checkpoint.
