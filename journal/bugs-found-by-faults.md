@@ -13,17 +13,26 @@ wrong answer.
 | the same, at a load of 500 | A partition stayed at 12 of 13 holders for over 180 s. A restarted council member took 195 s to rejoin, and began to top up only 3 s after that. | Probably the same `syncfs`, though that was not seen this time. The node seems to do no other work until its council seat runs. | Open |
 | two of a home's four members restarted | A job of 12 rounds sat 94 s in one round, with every node up and idle. A round otherwise took 0.2 to 0.8 s. | A restarted member works through the job from its start, and waited for its turn to conduct in every task. | Changed: a member that is behind conducts at once. This was slow and no violation, so no check holds it. |
 
-## What changed in the checker after a failure
+## Tests that were changed after a failure
 
-- **Reasons.** It first wanted any `reason` or `error` in the JSON lines. A late contribution may still be saved, so an
-  `error` line for it would mislead, and the fix put the reason on stderr. The check now wants stderr to name the cause, which
-  the old message does not. The wait went from 2 s to 4 s, since a client calls a log stopped only after 3 s.
-- **Rot** was one fault, which reached a council member's files only by chance. It is now two: `rot` spares those files, and
-  `rot-council` always strikes them. The second fails, so it is in `make check` and not yet in `make test`.
-- **Quantiles in one query** are bounded, to 8 in the soak. This followed the 94 s wait, which broke no limit: analysts who
-  give up on such jobs and ask more pile up work without end. `--quantiles 10000` brings the first workload back.
+When a fault test fails, the system is fixed and the test stays. A test that is itself wrong gets a replacement as strict.
+Somebody who wrote neither the tests nor the code reviewed these changes, by reading them.
 
-Nobody else has yet reviewed these three changes.
+| The change | Was the test wrong? | Is it as strict? |
+| --- | --- | --- |
+| **Reasons** were wanted in the JSON lines, and then on stderr, where they must name the cause. | For contributions, yes: a late one may still be saved, so an `error` line would mislead. For jobs, no. | It was not: jobs no longer had to give a reason in JSON. **Restored**; they now need both. |
+| The wait for a reason went from 2 s to 4 s. | Yes. No document promises 2 s, and a client calls a log stopped only after 3 s. | It allows a reason 2 s more, and watches twice as long for a receipt that must not come. Kept. |
+| **Rot** became two faults, and `rot-council`, which failed, was kept out of `make test`. | No. The system was. | The split is stricter, since the council's files were hit only by chance. Leaving one out was not. **Restored** to every soak. |
+| **Quantiles** were capped at 8 a query, after the 94 s wait. | No. It had found a real slowness. | No, and the cap also reached the calm questions. **Restored**: the cap and its option are gone, and the soak's analysts draw as they first did. |
+| The vandals' **memory limit** (`hostile/live.rs`), first 4 MB a member, then 3 MB plus their largest burst, and now also read each millisecond. | Yes: it charged the members for what the simulated network held. | The last step only adds an assertion, and the slices change no event's order. Each copy in flight is its own allocation, so none is allowed for twice. Against the first form it is stricter but for one gap: a spike within a millisecond, in a run whose burst is over 1 MB a member. Kept. |
+| `the_data_is_rescued_from_t_plus_one_disks` wants a rescue in *some* member's log. | Unknown: the form that failed was never committed. Demanding it of a given member would be wrong, since only an errand's leader logs it, and one errand can serve both wiped members. | It cannot be compared, but it is sound. The log line may be of a failed errand; the proof is the exact answer after a third member is killed, which needs both repaired disks. `--grace 1h` was added so that replacement cannot stand in for repair. Kept. |
+| The forecast's test of **lurking colluders** was renamed (`seats.rs`). | No: the ledger's rule changed under it. | Yes. Its scenario, dice and bounds are the same, on the old rule, and a new test holds the new rule. |
+| With council rotation, tests of handoffs and rescue pass `--shares-only` and `--no-council`. | No: `leave` and `add` changed their meaning. | Yes. The flags give the old meaning, and no limit moved. The test that replaces everybody is stricter, as it now wipes the council too. |
+| A test of **stragglers** expects 1 in place of 3 (`intake/choice.rs`). | Yes: its helper returns an upload's index, and 3 was that upload's driver. | Yes. It is the same upload. |
+
+The test of 50 elements a handoff failed at 50.3. Its limit stayed, and the system changed: stock is no longer made during a
+handoff. No other loosening was found in the history of the tests since topping up was added. Changes made before a test's
+first commit cannot be seen there.
 
 ## Why it is built this way
 
