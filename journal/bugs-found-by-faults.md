@@ -13,6 +13,17 @@ wrong answer.
 | the same, at a load of 500 | A partition stayed at 12 of 13 holders for over 180 s. A restarted council member took 195 s to rejoin, and began to top up only 3 s after that. | Probably the same `syncfs`, though that was not seen this time. The node seems to do no other work until its council seat runs. | Open |
 | two of a home's four members restarted | A job of 12 rounds sat 94 s in one round, with every node up and idle. A round otherwise took 0.2 to 0.8 s. | A restarted member works through the job from its start, and waited for its turn to conduct in every task. | Changed: a member that is behind conducts at once. This was slow and no violation, so no check holds it. |
 
+## Found with liars
+
+| Fault | What happened | Cause | State |
+| --- | --- | --- | --- |
+| a member is named and comes back honest, and then another lies | Nothing was saved again, with three of four members honest. | A named node was left out for good. | Fixed: [it follows](verdicts.md). |
+| a named liar, with only 2t honest members up | After that fix, attempts failed and began again as fast as the CPU allowed (in the simulator). | A spoilt attempt was retried at once. | Fixed: pauses grow once each liar has had its chance. |
+| t stallers, or members that withhold from some | Jobs took minutes. | See [stallers](stallers.md). | Fixed for the lab's liars. |
+| a staller, and a stream of uploads given only to it and t+1 honest members | Four honest uploads took about 130 s, and 13 s after the fix, on a less busy machine. By our reading it could have gone on for ever; the test did not show that. | The oldest straggler went first, and each new one came with no doubts against it. | Fixed where liars earn strikes. Against those who do not, holders are drawn by lot, and many drivers can lengthen the odds. Passing parcels on to those who lack them would close it. |
+
+The check of naming first excused a liar that lost its seat, and one run with epochs passed with nobody named. It excuses none now.
+
 ## Tests that were changed after a failure
 
 When a fault test fails, the system is fixed and the test stays. A test that is itself wrong gets a replacement as strict.
