@@ -143,10 +143,11 @@ impl Cooperative {
     }
 
     /// `ledgerline-lab corrupt DIR INDEX ORDERS...`. Cargo builds that program for `cargo test --workspace`.
+    /// With `--test network` it does not, so run `cargo build` first: an old program makes a poor liar.
     pub fn corrupt(&self, index: usize, orders: &str) {
         let mut lab = Command::new(Path::new(PROGRAM).with_file_name("ledgerline-lab"));
         lab.arg("corrupt").arg(&self.dir).arg(index.to_string()).args(orders.split_whitespace());
-        let output = lab.output().expect("ledgerline-lab has been built: add `-p ledgerline-lab` or `--workspace`");
+        let output = lab.output().expect("ledgerline-lab has been built");
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     }
 
