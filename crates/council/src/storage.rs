@@ -1,21 +1,24 @@
 //! The marshal: it spreads proposed blocks, fetches missing ones, and keeps the final ones on disk.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::time::Duration;
 
 use commonware_broadcast::buffered;
+use commonware_codec::CodecShared;
 use commonware_consensus::marshal::{self, Start, core::Actor, resolver};
+use commonware_consensus::simplex::types::Notarization;
 use commonware_consensus::types::{Epoch, ViewDelta};
+use commonware_cryptography::blake3::Digest;
 use commonware_cryptography::certificate::ConstantProvider;
 use commonware_parallel::Sequential;
 use commonware_runtime::buffer::paged::{self, CacheRef};
-use commonware_runtime::{Handle, Supervisor};
+use commonware_runtime::{Handle, Storage as _, Supervisor};
 use commonware_storage::archive::prunable::{self, Archive};
 use commonware_storage::translator::EightCap;
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
 
 use crate::Opening;
-use crate::chain::{Link, Marshal};
+use crate::chain::{Finalization, Link, Marshal};
 use crate::config::Peer;
 use crate::feed::Settler;
 use crate::keys::Scheme;
@@ -28,6 +31,8 @@ pub const BUFFER: NonZeroUsize = NZUsize!(64 << 10);
 pub const RETENTION: ViewDelta = ViewDelta::new(16);
 pub const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 pub const FETCH_RETRY: Duration = Duration::from_millis(50);
+
+const CACHE_SECTION: NonZeroU64 = NZU64!(256);
 
 pub fn page_cache() -> CacheRef {
     CacheRef::new(paged::page_size(4096), NZUsize!(128))
@@ -47,6 +52,7 @@ pub struct Storage {
 impl Storage {
     /// Opens the disk, and adds the tasks that it starts to `tasks`.
     pub async fn start(self, context: &Context, tasks: &mut Vec<Handle<()>>) -> Result<Marshal, std::io::Error> {
+        self.try_caches(context).await?;
         let cache = page_cache();
         let finalizations = Archive::init(context.child("finalizations"), archive("finalizations", &cache, ()));
         let finalizations = finalizations.await.map_err(std::io::Error::other)?;
@@ -67,6 +73,38 @@ impl Storage {
         Ok(marshal)
     }
 
+    /// The marshal panics if it cannot open one of its caches. So each is opened here first, where damage is an error.
+    async fn try_caches(&self, context: &Context) -> Result<(), std::io::Error> {
+        for partition in ["marshal-cache-metadata", "marshal-application-metadata", "votes"] {
+            for name in context.scan(partition).await.unwrap_or_default() {
+                context.open(partition, &name).await.map_err(std::io::Error::other)?;
+            }
+        }
+        for name in ["verified", "notarized", "certified"] {
+            self.try_cache::<Link>(context, name, self.opening.height).await?;
+        }
+        self.try_cache::<Notarization<Scheme, Digest>>(context, "notarizations", ()).await?;
+        self.try_cache::<Finalization>(context, "finalizations", ()).await
+    }
+
+    async fn try_cache<T: CodecShared>(
+        &self,
+        context: &Context,
+        name: &'static str,
+        codec: T::Cfg,
+    ) -> Result<(), std::io::Error> {
+        let partition = |kind| format!("marshal-cache-cache-{}-{name}-{kind}", self.epoch.0);
+        let config = prunable::Config {
+            metadata_partition: partition("metadata"),
+            key_partition: partition("key"),
+            value_partition: partition("value"),
+            items_per_section: CACHE_SECTION,
+            ..archive(name, &page_cache(), codec)
+        };
+        let opened = Archive::<_, _, Digest, T>::init(context.child("trial").child(name), config).await;
+        opened.map(drop).map_err(std::io::Error::other)
+    }
+
     fn marshal(&self, page_cache: CacheRef) -> MarshalConfig {
         marshal::Config {
             provider: ConstantProvider::new(self.scheme.clone()),
@@ -75,7 +113,7 @@ impl Storage {
             partition_prefix: "marshal".into(),
             mailbox_size: MAILBOX,
             view_retention: RETENTION,
-            prunable_items_per_section: NZU64!(256),
+            prunable_items_per_section: CACHE_SECTION,
             page_cache,
             replay_buffer: BUFFER,
             key_write_buffer: BUFFER,
