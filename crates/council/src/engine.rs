@@ -163,7 +163,7 @@ impl Engine {
             reporter: Reporters::from((Reporters::from((ballot.position, self.beacons.clone())), automaton)),
             track_historical_votes: false,
             strategy: Sequential,
-            partition: "votes".into(),
+            partition: storage::VOTES.into(),
             mailbox_size: MAILBOX,
             epoch: self.epoch().0,
             floor: floor.map_or_else(|| Floor::Genesis(Link::genesis(&ballot.opening).digest()), Floor::Finalized),

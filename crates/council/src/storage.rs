@@ -6,14 +6,15 @@ use std::time::Duration;
 use commonware_broadcast::buffered;
 use commonware_codec::CodecShared;
 use commonware_consensus::marshal::{self, Start, core::Actor, resolver};
-use commonware_consensus::simplex::types::Notarization;
+use commonware_consensus::simplex::types::{Artifact, Notarization};
 use commonware_consensus::types::{Epoch, ViewDelta};
 use commonware_cryptography::blake3::Digest;
 use commonware_cryptography::certificate::ConstantProvider;
 use commonware_parallel::Sequential;
 use commonware_runtime::buffer::paged::{self, CacheRef};
-use commonware_runtime::{Handle, Storage as _, Supervisor};
+use commonware_runtime::{Handle, ReadOptions, Storage as _, Supervisor};
 use commonware_storage::archive::prunable::{self, Archive};
+use commonware_storage::journal::{self, segmented::variable};
 use commonware_storage::translator::EightCap;
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
 
@@ -32,6 +33,8 @@ pub const RETENTION: ViewDelta = ViewDelta::new(16);
 pub const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 pub const FETCH_RETRY: Duration = Duration::from_millis(50);
 
+/// Where the voter keeps its journal.
+pub const VOTES: &str = "votes";
 const CACHE_SECTION: NonZeroU64 = NZU64!(256);
 
 pub fn page_cache() -> CacheRef {
@@ -53,6 +56,7 @@ impl Storage {
     /// Opens the disk, and adds the tasks that it starts to `tasks`.
     pub async fn start(self, context: &Context, tasks: &mut Vec<Handle<()>>) -> Result<Marshal, std::io::Error> {
         self.try_caches(context).await?;
+        try_votes(context).await.map_err(std::io::Error::other)?;
         let cache = page_cache();
         let finalizations = Archive::init(context.child("finalizations"), archive("finalizations", &cache, ()));
         let finalizations = finalizations.await.map_err(std::io::Error::other)?;
@@ -75,7 +79,7 @@ impl Storage {
 
     /// The marshal panics if it cannot open one of its caches. So each is opened here first, where damage is an error.
     async fn try_caches(&self, context: &Context) -> Result<(), std::io::Error> {
-        for partition in ["marshal-cache-metadata", "marshal-application-metadata", "votes"] {
+        for partition in ["marshal-cache-metadata", "marshal-application-metadata"] {
             for name in context.scan(partition).await.unwrap_or_default() {
                 context.open(partition, &name).await.map_err(std::io::Error::other)?;
             }
@@ -149,6 +153,24 @@ impl Storage {
             priority_responses: false,
         }
     }
+}
+
+/// The voter likewise panics on a journal that it cannot read to the end.
+async fn try_votes(context: &Context) -> Result<(), journal::Error> {
+    let config = variable::Config {
+        partition: VOTES.into(),
+        compression: None,
+        codec_config: (),
+        page_cache: page_cache(),
+        write_buffer: BUFFER,
+    };
+    let journal =
+        variable::Journal::<_, Artifact<Scheme, Digest>>::init(context.child("trial").child(VOTES), config).await?;
+    let mut replay = journal.replay(0, 0, BUFFER, ReadOptions::DONT_CACHE).await?;
+    while let Some(artifact) = replay.next().await {
+        artifact?;
+    }
+    replay.finish().map(drop)
 }
 
 type MarshalConfig = marshal::Config<
