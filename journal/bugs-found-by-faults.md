@@ -6,11 +6,11 @@ wrong answer.
 | Fault | What happened | Cause | State |
 | --- | --- | --- | --- |
 | t+1 members down, or the council's quorum | `load` gave up with "Is the network up?", while `query` said which partition was short. | Only jobs asked the client for the holdup. | Fixed: `load` and `contribute` ask too. |
-| a flipped bit or a missing file in a council member's folder | The whole node stopped, at every start, though a wiped folder recovered. Its committee was a member short for good. | Commonware returns an error or panics on a damaged archive, and the node ended when its council seat did. | Open: `make check-rot-council` |
-| a full disk at a council member | The whole node stopped with a panic. It worked again once it had room and was restarted. | Commonware's voter panics when it cannot write its journal. | Open: `make check-full-disks` |
-| t+1 full disks in a committee | Uploads were refused, with the reason. But in two cases of three a job waited until there was room, and said only that it was being worked on. | Not found. In both cases a council member with a full disk had stopped. The client asks members only whether they answer. | Open: `make check-full-disks` |
-| council members restarted while other programs wrote heavily to the same disk | The log stood still for 162 s, with nothing in the nodes' logs, and then went on. | Commonware's runtime calls `syncfs` on the whole filesystem before it listens. | Open. It can make any test on real processes time out. |
-| the same, at a load of 500 | A partition stayed at 12 of 13 holders for over 180 s. A restarted council member took 195 s to rejoin, and began to top up only 3 s after that. | Probably the same `syncfs`, though that was not seen this time. The node seems to do no other work until its council seat runs. | Open |
+| a flipped bit or a missing file in a council member's folder | The whole node stopped, at every start, though a wiped folder recovered. Its committee was a member short for good. | Commonware returns an error or panics on a damaged archive, and the node ended when its council seat did. | Fixed: the node stays up, and takes its seat again. For the panic, see the next table. |
+| a full disk at a council member | The whole node stopped with a panic. It worked again once it had room and was restarted. | Commonware's voter panics when it cannot write its journal. | In part: the node stays up. The panic is still **open**: `make check-full-disks` |
+| t+1 full disks in a committee | Uploads were refused, with the reason. But in two cases of three a job waited until there was room, and said only that it was being worked on. | Not found. In both cases a council member with a full disk had stopped. The client asks members only whether they answer. | Not seen again in two strikes on 3a249b1, where both jobs finished. |
+| council members restarted while other programs wrote heavily to the same disk | The log stood still for 162 s, with nothing in the nodes' logs, and then went on. | Commonware's runtime calls `syncfs` on the whole filesystem before it listens. | Changed: the runtime [no longer flushes the whole disk](council-rotation.md). Not seen since. |
+| the same, at a load of 500 | A partition stayed at 12 of 13 holders for over 180 s. A restarted council member took 195 s to rejoin, and began to top up only 3 s after that. | Probably the same `syncfs`, though that was not seen this time. The node seems to do no other work until its council seat runs. | Not seen since that change, at loads of up to about 200. |
 | two of a home's four members restarted | A job of 12 rounds sat 94 s in one round, with every node up and idle. A round otherwise took 0.2 to 0.8 s. | A restarted member works through the job from its start, and waited for its turn to conduct in every task. | Changed: a member that is behind conducts at once. This was slow and no violation, so no check holds it. |
 
 ## Found with liars
@@ -23,6 +23,17 @@ wrong answer.
 | a staller, and a stream of uploads given only to it and t+1 honest members | Four honest uploads took about 130 s, and 13 s after the fix, on a less busy machine. By our reading it could have gone on for ever; the test did not show that. | The oldest straggler went first, and each new one came with no doubts against it. | Fixed where liars earn strikes. Against those who do not, holders are drawn by lot, and many drivers can lengthen the odds. Passing parcels on to those who lack them would close it. |
 
 The check of naming first excused a liar that lost its seat, and one run with epochs passed with nobody named. It excuses none now.
+
+## Found by the repeat on 3a249b1
+
+Each is a panic in a task of the BFT library. The node catches it, stays up as an ordinary member and tries its seat again, so
+no client noticed. They break "nothing panics" all the same, and the check was left as it is.
+
+| Fault | Where it panics | State |
+| --- | --- | --- |
+| `rot-council` | opening a damaged cache (`marshal/core/cache.rs:360`), or a damaged journal of votes (`voter/actor.rs:1081`) | Fixed in abb72e2, which opens those files before the engine does. The three runs that had failed then passed, with the same seeds. A seed does not fix which files exist to be damaged, and damage that only shows later could still panic. |
+| a full disk at a council member | appending a vote (`voter/actor.rs:328`), and once opening a cache at the retry | **Open** |
+| the liar `twin`, on a council member | binding the council's port (`listener.rs:219`). The log is that of the liar's node, and the two copies presumably wanted one port. An honest node whose port is taken at that moment would panic likewise. | **Open**: `make check-liars-2`, when the twin is on the council |
 
 ## Tests that were changed after a failure
 
@@ -39,6 +50,7 @@ Somebody who wrote neither the tests nor the code reviewed these changes, by rea
 | `the_data_is_rescued_from_t_plus_one_disks` wants a rescue in *some* member's log. | Unknown: the form that failed was never committed. Demanding it of a given member would be wrong, since only an errand's leader logs it, and one errand can serve both wiped members. | It cannot be compared, but it is sound. The log line may be of a failed errand; the proof is the exact answer after a third member is killed, which needs both repaired disks. `--grace 1h` was added so that replacement cannot stand in for repair. Kept. |
 | The forecast's test of **lurking colluders** was renamed (`seats.rs`). | No: the ledger's rule changed under it. | Yes. Its scenario, dice and bounds are the same, on the old rule, and a new test holds the new rule. |
 | With council rotation, tests of handoffs and rescue pass `--shares-only` and `--no-council`. | No: `leave` and `add` changed their meaning. | Yes. The flags give the old meaning, and no limit moved. The test that replaces everybody is stricter, as it now wipes the council too. |
+| Snapshots are now signed with the council's key, and the tests of **endorsements** changed with them. | No: the design changed. | Yes. A missing, foreign or altered endorsement is still refused. The ledger's test uses a stand-in signature; `log.rs` uses the real one. |
 | A test of **stragglers** expects 1 in place of 3 (`intake/choice.rs`). | Yes: its helper returns an upload's index, and 3 was that upload's driver. | Yes. It is the same upload. |
 
 The test of 50 elements a handoff failed at 50.3. Its limit stayed, and the system changed: stock is no longer made during a
