@@ -31,9 +31,12 @@ no client noticed. They break "nothing panics" all the same, and the check was l
 
 | Fault | Where it panics | State |
 | --- | --- | --- |
-| `rot-council` | opening a damaged cache (`marshal/core/cache.rs:360`), or a damaged journal of votes (`voter/actor.rs:1081`) | Fixed in abb72e2, which opens those files before the engine does. The three runs that had failed then passed, with the same seeds. A seed does not fix which files exist to be damaged, and damage that only shows later could still panic. |
+| `rot-council` | opening a damaged cache (`marshal/core/cache.rs:360`), or a damaged journal of votes (`voter/actor.rs:1081`) | Fixed in abb72e2, which opens those files before the engine does. The three runs that had failed then passed, with the same seeds. dbcaa11 also reads the votes to their end first. A seed does not fix which files exist to be damaged, and damage that only shows later could still panic. |
 | a full disk at a council member | appending a vote (`voter/actor.rs:328`), and once opening a cache at the retry | **Open** |
 | the liar `twin`, on a council member | binding the council's port (`listener.rs:219`). The log is that of the liar's node, and the two copies presumably wanted one port. An honest node whose port is taken at that moment would panic likewise. | **Open**: `make check-liars-2`, when the twin is on the council |
+
+Not a violation, and not diagnosed: in the three repeats on abb72e2, nodes twice logged as an error that the log had refused a
+batch for its signatures. A batch that is overtaken by a handoff's Seat might do that.
 
 ## Tests that were changed after a failure
 
