@@ -34,6 +34,12 @@ fn thirty_one_members_keep_the_promises() {
     sweep(31, 12);
 }
 
+/// Two honest senders' attempts stalled in the storm. They were then left out for good, so that no 2t+1 ever agreed.
+#[test]
+fn laggards_are_taken_back_after_an_inconclusive_transfer() {
+    Trial::random(101_916, 13).run().unwrap();
+}
+
 #[test]
 fn a_seed_replays_message_for_message() {
     let run = |seed| Trial::random(seed, 7).run().unwrap();

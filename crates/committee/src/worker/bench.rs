@@ -91,10 +91,12 @@ impl Bench {
         speakers.for_each(|node| opinion.lateness.credit(node));
     }
 
+    /// Clears all that could keep a sender out of a plan, since one that is left out has no way to earn its place back.
     pub(super) fn forgive(&self, node: &PublicKey) {
         let mut opinion = self.opinion();
         opinion.strikes.remove(node);
         opinion.lateness.clear(node);
+        opinion.waste.clear(node);
     }
 
     /// Zero for a node in good standing; higher is worse.
