@@ -132,6 +132,7 @@ impl Cooperative {
 
     /// Deletes all that a stopped node has learnt.
     pub fn wipe(&self, index: usize) {
+        _ = fs::copy(self.log(index), self.wiped_log(index));
         fs::remove_dir_all(self.data(index)).unwrap();
     }
 
@@ -155,16 +156,40 @@ impl Cooperative {
     pub fn restart(&self) {
         self.local("start", "").ok();
     }
+
+    /// Copies the nodes' logs and the network's status to `target/tmp/failed/TEST`, in place of the last failure's.
+    fn keep_evidence(&self) {
+        let test = std::thread::current().name().unwrap_or("unnamed").replace("::", "-");
+        let kept = Path::new(env!("CARGO_TARGET_TMPDIR")).join("failed").join(test);
+        _ = fs::remove_dir_all(&kept);
+        _ = fs::create_dir_all(&kept);
+        if let Ok(status) = self.command().args(["status", "--timeout", "5s"]).output() {
+            _ = fs::write(kept.join("status.json"), status.stdout);
+        }
+        for index in 0..ledgerline_cli::local::folders(&self.dir).unwrap_or_default().len() {
+            let read = |path| fs::read_to_string(path).unwrap_or_default();
+            let log = read(self.wiped_log(index)) + &read(self.log(index));
+            let lines: Vec<_> = log.lines().collect();
+            eprintln!("--- node {index}\n{}", lines[lines.len().saturating_sub(15)..].join("\n"));
+            _ = fs::write(kept.join(format!("node-{index}.log")), log);
+        }
+        eprintln!("--- the whole logs are in {}", kept.display());
+    }
+
+    fn log(&self, index: usize) -> PathBuf {
+        ledgerline_cli::local::folders(&self.dir).unwrap()[index].data().join("node.log")
+    }
+
+    /// What a node had logged when it was last wiped.
+    fn wiped_log(&self, index: usize) -> PathBuf {
+        self.dir.join(format!("wiped-{index}.log"))
+    }
 }
 
 impl Drop for Cooperative {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            for (index, folder) in ledgerline_cli::local::folders(&self.dir).unwrap_or_default().iter().enumerate() {
-                let log = fs::read_to_string(folder.data().join("node.log")).unwrap_or_default();
-                let lines: Vec<_> = log.lines().collect();
-                eprintln!("--- node {index}\n{}", lines[lines.len().saturating_sub(15)..].join("\n"));
-            }
+            self.keep_evidence();
         }
         _ = self.janitor.wait();
     }
