@@ -40,6 +40,12 @@ fn laggards_are_taken_back_after_an_inconclusive_transfer() {
     Trial::random(101_916, 13).run().unwrap();
 }
 
+/// One sender of six dealt a wrong share and another dealt at random, so no 2t+1 agreed and nobody could be named.
+#[test]
+fn a_wrong_share_goes_unnamed_only_where_too_few_senders_are_right() {
+    Trial::random(129_906, 7).run().unwrap();
+}
+
 #[test]
 fn a_seed_replays_message_for_message() {
     let run = |seed| Trial::random(seed, 7).run().unwrap();

@@ -87,9 +87,13 @@ impl Audit {
         match lie.attack {
             Attack::WrongProduct | Attack::WrongProof => finished_later(Purpose::ProofCheck),
             Attack::WrongTransfer => {
-                let lying =
-                    all.iter().filter(|(_, other)| other.at.attempt == attempt && other.attack == lie.attack).count();
-                finished_later(Purpose::Differences) && plan.senders(task).len() - lying >= task.source().quorum()
+                // Whoever spoils a parcel first deals random values in place of its shares, so it is a wrong sender too.
+                let dealt_wrongly = |sender: &Place| {
+                    let mut its = all.iter().filter(|(by, other)| by == sender && other.at.attempt == attempt);
+                    its.any(|(_, other)| matches!(other.attack, Attack::WrongTransfer | Attack::BadParcel))
+                };
+                let right = plan.senders(task).into_iter().filter(|sender| !dealt_wrongly(sender)).count();
+                finished_later(Purpose::Differences) && right >= task.source().quorum()
             }
             Attack::WrongOpening => !went_on.is_empty(),
             Attack::BadParcel => examined.contains_key(&running.liars[&liar].victim(lie.at, liar, task.committee.n())),
