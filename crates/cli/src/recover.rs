@@ -135,7 +135,7 @@ impl Draft {
         };
         signatures.insert(group.public(), group.sign(&decree.digest(home.network())));
         let count = signatures.len();
-        files::replace(path, &wire::encode(&CertifiedSnapshot::decreed(from.bytes, Decreed { decree, signatures })))?;
+        files::replace(path, &wire::encode(&CertifiedSnapshot::decreed(from, Decreed { decree, signatures })))?;
         Ok(count)
     }
 }

@@ -12,6 +12,7 @@ mod replica;
 pub mod rounds;
 pub mod saving;
 mod survey;
+pub mod testimony;
 pub mod wire;
 
 pub use analyst::{Holdup, Refused};

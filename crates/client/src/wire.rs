@@ -16,6 +16,7 @@ use ledgerline_sharing::Digest;
 use crate::errands::{Adopt, Approve, Countersign, Join};
 use crate::rounds::{Order, Vote};
 use crate::saving::{Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
+use crate::testimony::{Testify, Testimony};
 
 /// What is sent without waiting for an answer. It may be lost.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -87,6 +88,7 @@ calls! {
     Adopt => bool,
     Countersign => Option<Signature>,
     Approve => Option<Signature>,
+    Testify => Option<Testimony>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.

@@ -9,6 +9,7 @@
 //! can prove any [`Record`] of it to anybody who has the state.
 
 mod batch;
+mod bulletin;
 mod charter;
 mod council;
 mod custody;
@@ -29,6 +30,7 @@ mod state;
 mod verdict;
 
 pub use batch::{Batch, Extent, Holding, Resharing, Upload};
+pub use bulletin::{Bulletin, CertifiedBulletin};
 pub use charter::{Charter, CharterError, CouncilSeat, Network, Parameters};
 pub use council::{Council, Councillor, Decree, Decreed, LastBlock, Motion, Readiness, Rotation, Speech, Term};
 pub use custody::Custody;

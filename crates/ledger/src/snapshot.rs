@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::Digest;
 
-use crate::{Decreed, Moment, Network, State, Statement};
+use crate::{Bulletin, Decreed, Moment, Network, State, Statement};
 
 /// How often a changing state is certified. A client that starts now replays about this much of the log.
 const BUSY_PERIOD_MS: u64 = 4_000;
@@ -42,7 +42,8 @@ impl Snapshot {
     /// The snapshot as it travels, still without anybody's word for it.
     pub fn encode(&self) -> CertifiedSnapshot {
         let bytes = borsh::to_vec(self).expect("a vector accepts every write");
-        CertifiedSnapshot { height: self.tip.height, bytes, endorsement: None, decreed: None }
+        let bulletin = Bulletin::of(self).digest();
+        CertifiedSnapshot { height: self.tip.height, bytes, bulletin, endorsement: None, decreed: None }
     }
 }
 
@@ -51,7 +52,7 @@ impl Snapshot {
 pub struct Checkpoint {
     /// The snapshot's block.
     pub height: u64,
-    /// The hash of its bytes.
+    /// The hash of its [`Bulletin`]'s hash and of its bytes' hash, so that either can be checked without the other.
     pub snapshot: Digest,
 }
 
@@ -75,6 +76,8 @@ pub struct CertifiedSnapshot {
     pub height: u64,
     /// The encoded [`Snapshot`]. It is decoded only once it is known to be genuine.
     pub bytes: Vec<u8>,
+    /// The hash of its [`Bulletin`].
+    pub bulletin: Digest,
     /// The council's signature on its [`Checkpoint`]. There is none on the state that a decree starts from.
     pub endorsement: Option<[u8; 48]>,
     /// Where the council's key is from, if not from the charter.
@@ -103,13 +106,18 @@ pub enum SnapshotError {
 
 impl CertifiedSnapshot {
     /// The state that a decree starts from, for the new council and all who follow it.
-    pub fn decreed(bytes: Vec<u8>, decreed: Decreed) -> Self {
-        Self { height: decreed.decree.from.height.saturating_add(1), bytes, endorsement: None, decreed: Some(decreed) }
+    pub fn decreed(from: Self, decreed: Decreed) -> Self {
+        Self { height: decreed.decree.from.height.saturating_add(1), endorsement: None, decreed: Some(decreed), ..from }
     }
 
     /// What the council signs.
     pub fn checkpoint(&self) -> Checkpoint {
-        Checkpoint { height: self.height, snapshot: Digest::of("snapshot", &self.bytes) }
+        Checkpoint { height: self.height, snapshot: Digest::of("snapshot", &(self.bulletin, self.state())) }
+    }
+
+    /// The hash of its bytes.
+    pub fn state(&self) -> Digest {
+        Digest::of("state", &self.bytes)
     }
 
     /// The snapshot, if it is genuine and may take the place of `known`. `endorsed` checks a threshold signature, given

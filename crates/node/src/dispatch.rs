@@ -12,7 +12,7 @@ use crate::jobs::Jobs;
 use crate::keeping::Keeping;
 use crate::seat::Seating;
 use crate::tasks::Tasks;
-use crate::{Node, council, log};
+use crate::{Node, council, log, witness};
 
 /// The parts of a node that peers talk to.
 pub(crate) struct Parts {
@@ -61,6 +61,7 @@ impl Parts {
             Request::Offer(call) => answer(call, |call| self.intake.offer(call)).await,
             Request::Inquire(call) => answer(call, |call| self.intake.inquire(call)).await,
             Request::Recall(call) => answer(call, |call| self.intake.recall(call)).await,
+            Request::Testify(call) => answer(call, |call| witness::testify(&self.node, &self.intake, call)).await,
             Request::FetchPapers(call) => answer(call, |call| self.seating.serve_papers(from, call)).await,
             Request::Join(call) => answer(call, |call| self.keeping.join(from, call)).await,
             Request::Adopt(call) => answer(call, |call| self.keeping.adopt(from, call)).await,

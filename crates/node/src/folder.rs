@@ -32,6 +32,9 @@ pub struct Config {
     /// Two more ports, on which it takes part in consensus in turn. Without them it never stands for the council.
     #[serde(default)]
     pub council_ports: Option<[u16; 2]>,
+    /// Where it serves browsers, if it does. See `docs/web.md`.
+    #[serde(default)]
+    pub gateway: Option<SocketAddr>,
     /// For a founding member of the council: where each member, itself included, listens for the others' votes.
     #[serde(default)]
     pub council: Vec<CouncilLinks>,

@@ -19,6 +19,7 @@ mod run;
 pub mod seat;
 mod tap;
 mod tasks;
+mod witness;
 
 use ledgerline_client::{blocking, lock};
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ledgerline_client::wire::{self, Health, Message};
 use ledgerline_client::{Follower, Replica, is_fresh};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Accepted, Entry, History, Item, Network, Record, Rejection, Snapshot};
+use ledgerline_ledger::{Accepted, CertifiedSnapshot, Entry, History, Item, Network, Record, Rejection, Snapshot};
 
 use crate::council::Chamber;
 use crate::log::Log;
@@ -123,5 +123,15 @@ impl Node {
             sent: traffic.sent,
             received: traffic.received,
         }
+    }
+}
+
+impl ledgerline_gateway::Host for Node {
+    fn follower(&self) -> &Follower {
+        &self.follower
+    }
+
+    fn certified(&self) -> Option<Arc<CertifiedSnapshot>> {
+        self.log.certified()
     }
 }

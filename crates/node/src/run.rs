@@ -94,11 +94,18 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     tasks.spawn(parts.jobs.clone().stock());
     tasks.spawn(parts.intake.clone().run(parts.tasks.clone()));
     tasks.spawn(parts.keeping.clone().run(seating.clone()));
+    tasks.spawn(serve_browsers(node.clone()));
     tasks.spawn(membership::attend(node, vouch));
     while let Some(ended) = tasks.join_next().await {
         ended.map_err(|_| NodeError::Panicked)??;
     }
     unreachable!("following the log ends only in an error")
+}
+
+async fn serve_browsers(node: Arc<Node>) -> Result<(), NodeError> {
+    let Some(address) = node.config.gateway else { return Ok(()) };
+    let listener = TcpListener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;
+    match ledgerline_gateway::serve(listener, node).await {}
 }
 
 fn open(folder: Folder, dispatch: Arc<Dispatch>, tap: Arc<dyn Tap>) -> Result<Arc<Node>, NodeError> {

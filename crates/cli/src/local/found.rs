@@ -13,7 +13,7 @@ use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::{Charter, CouncilSeat, Entry, Parameters, Position, Role, Signed, Vouch};
 use ledgerline_net::Endpoint;
-use ledgerline_node::{CouncilLinks, Folder};
+use ledgerline_node::{Config, CouncilLinks, Folder};
 use serde_json::json;
 use tokio::task::JoinSet;
 
@@ -49,6 +49,9 @@ pub struct Plan {
     /// How many distinct drivers must contribute between two versions; 0 lets a job run however little has changed
     #[arg(long, default_value_t = 10)]
     pub version_gap: u32,
+    /// How many of the nodes serve browsers
+    #[arg(long, default_value_t = 0)]
+    pub gateways: usize,
 }
 
 impl Plan {
@@ -99,7 +102,7 @@ pub async fn up(program: &Path, dir: &Path, plan: &Plan, output: Output) -> anyh
     let dir = &std::path::absolute(dir)?;
     let (nodes, council_size) = (plan.nodes as usize, plan.council_size() as usize);
     let folders: Vec<_> = (0..nodes).map(|index| folder(dir, index)).collect();
-    let council = prepare(&folders, council_size)?;
+    let council = prepare(&folders, council_size, plan.gateways)?;
 
     output.say(format!("The council's {council_size} members are making its key..."));
     let council_key = make_council_key(program, &folders[..council_size], None).await?;
@@ -122,13 +125,14 @@ pub async fn up(program: &Path, dir: &Path, plan: &Plan, output: Output) -> anyh
 }
 
 /// Gives each node its keys and its addresses, and returns the council, which is the first of them.
-fn prepare(folders: &[Folder], council_size: usize) -> anyhow::Result<Vec<CouncilSeat>> {
+fn prepare(folders: &[Folder], council_size: usize, gateways: usize) -> anyhow::Result<Vec<CouncilSeat>> {
     let site = Site::find(folders.len())?;
     let ids = folders.iter().map(Folder::create).collect::<Result<Vec<_>, _>>()?;
     let links: Vec<_> = (0..council_size).map(|i| CouncilLinks { id: ids[i], address: site.council(i) }).collect();
     for (index, folder) in folders.iter().enumerate() {
         let council = if index < council_size { links.clone() } else { Vec::new() };
-        folder.configure(&site.config(index, council))?;
+        let gateway = (index < gateways).then(|| site.gateway(index));
+        folder.configure(&Config { gateway, ..site.config(index, council) })?;
     }
     Ok((0..council_size).map(|index| CouncilSeat { id: ids[index], address: site.node(index) }).collect())
 }

@@ -13,8 +13,8 @@ use ledgerline_sharing::{Prg, Seed};
 use crate::Failure;
 
 const MAX_NODES: usize = 5000;
-/// Each node has one for nodes and clients, and two for the council.
-const PORTS: usize = 3;
+/// Each node has one for nodes and clients, two for the council, and one for browsers.
+const PORTS: usize = 4;
 const LOWEST_PORT: u16 = 10_000;
 const EPHEMERAL_PORTS: u16 = 32_768;
 
@@ -55,10 +55,15 @@ impl Site {
         self.port(PORTS * index + 1)
     }
 
+    /// Where it may serve browsers.
+    pub fn gateway(self, index: usize) -> SocketAddr {
+        self.port(PORTS * index + 3)
+    }
+
     /// A node's settings. Only a founder of the council needs the `founders`.
     pub fn config(self, index: usize, founders: Vec<CouncilLinks>) -> Config {
         let council_ports = Some([1, 2].map(|offset| self.port(PORTS * index + offset).port()));
-        Config { address: self.node(index), council_ports, council: founders }
+        Config { address: self.node(index), council_ports, gateway: None, council: founders }
     }
 
     fn port(self, offset: usize) -> SocketAddr {

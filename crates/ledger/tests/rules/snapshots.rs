@@ -51,19 +51,19 @@ fn a_decree_needs_a_majority_of_the_groups_and_the_very_state_that_they_signed()
     let log = Log::founded(6, 0);
     let last = Snapshot { tip: tip(1), state: log.state.clone() };
     let obey = |bytes, decreed| verify(&log, &CertifiedSnapshot::decreed(bytes, decreed), &last);
-    let next = obey(last.encode().bytes, decree(&log, &last, &MAJORITY)).unwrap();
+    let next = obey(last.encode(), decree(&log, &last, &MAJORITY)).unwrap();
     assert_eq!((next.tip.height, next.state.council().key(&log.network)), (10, [1; 96]));
     assert_eq!(next.state.position(), last.state.position());
     let others = [("group", 1), ("group", 2), ("group", 3)];
-    assert_eq!(obey(last.encode().bytes, decree(&log, &last, &others)), Ok(next));
+    assert_eq!(obey(last.encode(), decree(&log, &last, &others)), Ok(next));
 
     for signers in [&MAJORITY[..2], &[("group", 0), ("group", 1), ("node", 0)]] {
-        assert_eq!(obey(last.encode().bytes, decree(&log, &last, signers)), Err(SnapshotError::NotDecreed));
+        assert_eq!(obey(last.encode(), decree(&log, &last, signers)), Err(SnapshotError::NotDecreed));
     }
     let mut rekeyed = decree(&log, &last, &MAJORITY);
     rekeyed.decree.key = [2; 96];
-    assert_eq!(obey(last.encode().bytes, rekeyed), Err(SnapshotError::NotDecreed));
-    let other_state = Snapshot { tip: tip(1), state: State::default() }.encode().bytes;
+    assert_eq!(obey(last.encode(), rekeyed), Err(SnapshotError::NotDecreed));
+    let other_state = Snapshot { tip: tip(1), state: State::default() }.encode();
     assert_eq!(obey(other_state, decree(&log, &last, &MAJORITY)), Err(SnapshotError::NotEndorsed));
 }
 
@@ -72,7 +72,7 @@ fn after_a_decree_the_old_key_counts_for_nothing_and_no_final_block_is_quietly_u
     let log = Log::founded(6, 0);
     let last = Snapshot { tip: tip(1), state: log.state.clone() };
     let decreed = decree(&log, &last, &MAJORITY);
-    let next = verify(&log, &CertifiedSnapshot::decreed(last.encode().bytes, decreed.clone()), &last).unwrap();
+    let next = verify(&log, &CertifiedSnapshot::decreed(last.encode(), decreed.clone()), &last).unwrap();
     let at = |height, snapshot: &Snapshot| Snapshot { tip: Tip { height, ..snapshot.tip }, ..snapshot.clone() };
     let later = endorsed(&log, &at(20, &next), [1; 96], Some(&decreed));
     for known in [&Snapshot::default(), &last, &next] {

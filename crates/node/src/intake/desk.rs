@@ -6,7 +6,8 @@ use std::time::Duration;
 use ledgerline_client::saving::{
     Fate, Filing, MAX_ROWS, Manifest, Offer, PIECE, Papers, Recall, Recalled, Refusal, TAG_BYTES,
 };
-use ledgerline_committee::UploadError;
+use ledgerline_committee::{PublicKey, UploadError};
+use ledgerline_ledger::Position;
 use ledgerline_sharing::Fp;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::timeout;
@@ -82,6 +83,11 @@ impl Desk {
             }
         }
         Recalled { uploads, filings }
+    }
+
+    pub fn positions(&self, driver: &PublicKey) -> Vec<Position> {
+        let index = self.index.borrow();
+        index.uploads_of(driver).iter().map(|&number| index.batches[number as usize].position).collect()
     }
 
     /// Drops from the pool what no batch will take.

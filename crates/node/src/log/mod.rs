@@ -90,6 +90,11 @@ impl Log {
         Ok(log)
     }
 
+    /// The last snapshot that is known to be certified.
+    pub fn certified(&self) -> Option<Arc<CertifiedSnapshot>> {
+        lock(&self.tail).snapshot()
+    }
+
     /// Verifies what another node sent, and applies what is new in it.
     fn take(&self, replica: &Replica, update: Update) -> Result<(), BadUpdate> {
         let mut writer = lock(&self.writer);

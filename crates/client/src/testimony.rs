@@ -1,0 +1,57 @@
+//! A node's signed word on what the log says, for browsers, which can neither replay the log nor plan a query.
+//!
+//! One node's word proves nothing. The same words from t+1 members of a committee have an honest member behind them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::Signature;
+use ledgerline_ledger::Statement;
+use serde::{Deserialize, Serialize};
+
+/// Asks for a node's account of some matter.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Testify {
+    /// What about.
+    pub matter: Matter,
+    /// The caller's own, so that no earlier testimony can be passed off as this one.
+    #[serde(with = "hex")]
+    pub nonce: [u8; 16],
+}
+
+/// What a node can testify to.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(tag = "about", rename_all = "snake_case")]
+pub enum Matter {
+    /// A driver's saved uploads. Only the members of its committee know.
+    Uploads {
+        /// The pseudonym.
+        #[serde(with = "hex")]
+        driver: [u8; 32],
+        /// The sequence number of the first that is wanted.
+        from: u64,
+    },
+    /// The latest questions.
+    Questions,
+    /// How far a recent job has come, and its answer.
+    Job {
+        /// Its name.
+        #[serde(with = "hex")]
+        job: [u8; 32],
+    },
+}
+
+/// JSON: the [`Testify`] as `asked`, and what the log says as `found`. Honest nodes write the same bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Account(pub String);
+
+impl Statement for Account {
+    const DOMAIN: &'static str = "testimony";
+}
+
+/// An account, and its witness's signature.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Testimony {
+    /// What is said.
+    pub account: Account,
+    /// On its digest.
+    pub signature: Signature,
+}

@@ -1,0 +1,92 @@
+//! Carrying a browser's calls to the members of a committee.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{Path, State};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledgerline_client::saving::{Fate, Inquire, Offer, Refusal};
+use ledgerline_client::testimony::{Account, Testify};
+use ledgerline_client::wire::{self, Call};
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::Statement;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::Gateway;
+use crate::http::{Problem, parse};
+
+/// A member may make an offer wait for room in its pool.
+const OFFER_PATIENCE: Duration = Duration::from_secs(30);
+const PATIENCE: Duration = Duration::from_secs(10);
+
+impl Gateway {
+    pub async fn call<C: Call>(&self, member: &PublicKey, call: C, patience: Duration) -> Result<C::Reply, Problem> {
+        let follower = self.host.follower();
+        let peer = follower.peer(member).ok_or_else(|| Problem::unavailable("no such node is on the roster"))?;
+        wire::call(follower.endpoint(), peer, call, patience).await.map_err(Problem::unavailable)
+    }
+}
+
+pub async fn offer(gateway: State<Arc<Gateway>>, member: Path<String>, body: Bytes) -> Result<Json<Value>, Problem> {
+    let offer: Offer = borsh::from_slice(&body).map_err(Problem::malformed)?;
+    let member = member.parse().map_err(Problem::malformed)?;
+    drop(body);
+    // A stranger must not get this node's room at the members.
+    if offer.enrolment.verify(gateway.host.follower().replica().network()).is_err() {
+        return Ok(describe(Fate::Refused(Refusal::NotEnrolled)));
+    }
+    gateway.call(&member, offer, OFFER_PATIENCE).await.map(describe)
+}
+
+pub async fn inquire(gateway: State<Arc<Gateway>>, member: Path<String>, body: Bytes) -> Result<Json<Value>, Problem> {
+    let inquiry: Inquire = borsh::from_slice(&body).map_err(Problem::malformed)?;
+    gateway.call(&member.parse().map_err(Problem::malformed)?, inquiry, PATIENCE).await.map(describe)
+}
+
+fn describe(fate: Fate) -> Json<Value> {
+    Json(match fate {
+        Fate::Held => json!({"fate": "held"}),
+        Fate::Unknown => json!({"fate": "unknown"}),
+        Fate::Spent { .. } => json!({"fate": "spent"}),
+        // To a member that kept its seat through a handoff, an upload for the other committee looks forged.
+        Fate::Refused(Refusal::WrongCommittee | Refusal::Forged) => json!({"fate": "moved"}),
+        Fate::Refused(refusal) => json!({"fate": "refused", "reason": refusal.to_string()}),
+    })
+}
+
+#[derive(Deserialize)]
+struct Summons {
+    members: BTreeSet<String>,
+    #[serde(flatten)]
+    testify: Testify,
+}
+
+/// Asks all the members at once, and answers with the first account that t+1 of them sign.
+pub async fn testimony(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Json<Value>, Problem> {
+    let (Summons { members, testify }, gateway) = (parse(&body)?, &gateway);
+    let network = gateway.host.follower().replica().network();
+    let size = network.parameters().committee_size as usize;
+    if members.len() != size {
+        return Err(Problem::malformed(format!("a committee has {size} members")));
+    }
+    let members = members.iter().map(|id| id.parse()).collect::<Result<Vec<_>, _>>().map_err(Problem::malformed)?;
+    let summon = |member| async move { (member, gateway.call(&member, testify, PATIENCE).await) };
+    let mut calls: FuturesUnordered<_> = members.into_iter().map(summon).collect();
+    let mut accounts = HashMap::<Account, BTreeMap<String, String>>::new();
+    while let Some((member, reply)) = calls.next().await {
+        let Ok(Some(testimony)) = reply else { continue };
+        if member.signed(&testimony.account.digest(network), &testimony.signature) {
+            let signatures = accounts.entry(testimony.account.clone()).or_default();
+            signatures.insert(member.to_string(), hex::encode(testimony.signature.0));
+            if signatures.len() > size / 3 {
+                return Ok(Json(json!({"account": testimony.account, "signatures": signatures})));
+            }
+        }
+    }
+    Err(Problem::unavailable("too few members gave one account"))
+}

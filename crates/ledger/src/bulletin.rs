@@ -1,0 +1,94 @@
+//! What a browser needs of the state. It cannot replay the log, so each checkpoint also covers this summary.
+//!
+//! `web/src/pool/bulletin.ts` decodes it, and `web/vectors.json` holds the two together. So it is made of plain numbers
+//! and keys, and the rest of the state may change its form freely.
+
+use borsh::BorshSerialize;
+use ledgerline_committee::{Committee, PublicKey};
+use ledgerline_sharing::Digest;
+
+use crate::{CertifiedSnapshot, Partition, Roster, Snapshot};
+
+/// A summary of one [`Snapshot`].
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct Bulletin {
+    time_ms: u64,
+    position: u64,
+    epoch: u64,
+    nodes: u32,
+    absent: u32,
+    open_jobs: u32,
+    partitions: Vec<Sitting>,
+    /// Each node that has been named, with its offence and the verdict's position.
+    verdicts: Vec<(PublicKey, String, u64)>,
+}
+
+/// A partition, and the committee that saves its uploads.
+#[derive(Clone, Debug, BorshSerialize)]
+struct Sitting {
+    id: u32,
+    range: (u64, u64),
+    committee: Committee,
+    /// By seat: whether the member is present, and holds every batch.
+    holds: Vec<bool>,
+    handoffs: u64,
+    handing_over: bool,
+    uploads: u64,
+    rows: u64,
+}
+
+impl Bulletin {
+    /// Sums a snapshot up.
+    pub fn of(Snapshot { tip, state }: &Snapshot) -> Self {
+        let roster = state.roster();
+        Self {
+            time_ms: tip.moment.time_ms,
+            position: state.position().0,
+            epoch: state.epoch(),
+            nodes: roster.nodes().len() as u32,
+            absent: roster.nodes().filter(|node| roster.is_absent(&node.id)).count() as u32,
+            open_jobs: state.jobs().open().len() as u32,
+            partitions: state.partitions().map(|partition| Sitting::of(partition, roster)).collect(),
+            verdicts: state.verdicts().iter().map(|it| (it.node, it.offence.to_string(), it.position.0)).collect(),
+        }
+    }
+
+    /// What a checkpoint covers.
+    pub fn digest(&self) -> Digest {
+        Digest::of("bulletin", self)
+    }
+}
+
+impl Sitting {
+    fn of(partition: &Partition, roster: &Roster) -> Self {
+        let (holders, members) = (partition.holders(), partition.committee.members.iter().enumerate());
+        Self {
+            id: partition.id.0,
+            range: partition.range,
+            committee: partition.committee.clone(),
+            holds: members.map(|(seat, member)| holders.contains(seat) && !roster.is_absent(&member.id)).collect(),
+            handoffs: partition.handoffs,
+            handing_over: partition.custodies().count() > 1,
+            uploads: partition.extent.uploads,
+            rows: partition.extent.rows,
+        }
+    }
+}
+
+/// A bulletin, with all that it takes to check the council's endorsement of its [`crate::Checkpoint`].
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct CertifiedBulletin {
+    height: u64,
+    state: Digest,
+    endorsement: [u8; 48],
+    bulletin: Bulletin,
+}
+
+impl CertifiedBulletin {
+    /// That of a verified snapshot, unless it is the state that a decree starts from, which no council has endorsed.
+    pub fn of(certified: &CertifiedSnapshot) -> Option<Self> {
+        let (endorsement, bulletin) =
+            (certified.endorsement?, Bulletin::of(&borsh::from_slice(&certified.bytes).ok()?));
+        Some(Self { height: certified.height, state: certified.state(), endorsement, bulletin })
+    }
+}

@@ -1,0 +1,104 @@
+//! Giving [testimony](ledgerline_client::testimony). All that it says is public, so anybody may ask.
+
+use std::sync::Arc;
+
+use ledgerline_client::saving::Recall;
+use ledgerline_client::testimony::{Account, Matter, Testify, Testimony};
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::{Answer, Event, History, JobId, JobRequest, Signed, Stage, Statement};
+use ledgerline_query::{Plan, Question, Refusal, Schema};
+use ledgerline_sharing::Digest;
+use serde_json::{Value, json};
+use tokio::sync::Semaphore;
+
+use crate::intake::Intake;
+use crate::{Node, blocking};
+
+/// How many questions are listed.
+const LISTED: usize = 20;
+/// How far back in the public history one call looks.
+const SEARCHED: usize = 1024;
+
+/// Reading the history and finishing an answer are done for one caller at a time, so strangers get one core at most.
+static TURN: Semaphore = Semaphore::const_new(1);
+
+pub async fn testify(node: &Arc<Node>, intake: &Intake, asked: Testify) -> Option<Testimony> {
+    let found = match asked.matter {
+        Matter::Uploads { driver, from } => uploads(intake, PublicKey(driver), from).await?,
+        Matter::Questions => questions(node).await?,
+        Matter::Job { job } => self::job(node, JobId(Digest(job))).await?,
+    };
+    let account = Account(json!({"asked": asked, "found": found}).to_string());
+    Some(Testimony { signature: node.keys.signing.sign(&account.digest(node.network())), account })
+}
+
+async fn uploads(intake: &Intake, driver: PublicKey, from: u64) -> Option<Value> {
+    let recalled = intake.recall(Recall { driver, from }).await?;
+    let positions = intake.positions(&driver)?;
+    let uploads = recalled.filings.iter().map(|filing| {
+        let (manifest, tags) = (&filing.papers.manifest, hex::encode(&filing.papers.tags));
+        let position = positions.get(manifest.sequence as usize)?;
+        Some(json!({"position": position.0, "nonce": hex::encode(manifest.nonce), "tags": tags}))
+    });
+    Some(json!({"count": recalled.uploads, "uploads": uploads.collect::<Option<Vec<_>>>()?}))
+}
+
+async fn questions(node: &Arc<Node>) -> Option<Value> {
+    let _turn = TURN.acquire().await;
+    let end = node.replica().current().state.history(History::Public).ok()?.count();
+    let describe = |(request, time_ms): (Signed<JobRequest>, u64)| {
+        let (job, analyst) = (request.id(node.network()).to_string(), request.signer.to_string());
+        json!({"job": job, "analyst": analyst, "time_ms": time_ms, "question": request.statement.question})
+    };
+    Some(asked_before(node, end, LISTED, |_| true).await.into_iter().map(describe).collect())
+}
+
+async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
+    let current = node.replica().current();
+    let jobs = current.state.jobs();
+    if let Some(open) = jobs.get(&id) {
+        return Some(match open.stage {
+            Stage::Running { version, .. } => json!({"stage": "running", "version": version.position.0}),
+            _ => json!({"stage": "waiting", "last_version": jobs.last_version().map(|last| last.position.0)}),
+        });
+    }
+    let Some(finished) = jobs.finished(&id) else { return Some(json!({"stage": "unknown"})) };
+    let turn = TURN.acquire().await;
+    let Event::Answered(outcome) = node.record(History::Public, finished.record).await.event else { return None };
+    let (request, _) = asked_before(node, finished.record, 1, |it| it.id(node.network()) == id).await.pop()?;
+    let (network, version) = (node.network().clone(), outcome.version.0);
+    let finishing = move || (finish(&network.charter().schema, &request.statement.question, outcome.answer), turn).0;
+    Some(match blocking(finishing).await {
+        Ok(answer) => json!({"stage": "done", "version": version, "answer": answer}),
+        Err(reason) => json!({"stage": "refused", "reason": reason}),
+    })
+}
+
+fn finish(schema: &Schema, question: &Question, answer: Answer) -> Result<ledgerline_query::Answer, String> {
+    let outputs = match answer {
+        Answer::Published(outputs) => borsh::from_slice(&outputs).map_err(|_| Refusal::ForeignOutputs),
+        Answer::Refused(reason) => return Err(reason),
+    };
+    outputs.and_then(|outputs| Plan::new(schema, question)?.finish(&outputs)).map_err(|refusal| refusal.to_string())
+}
+
+/// Up to `most` of the requests before record `end` that are `wanted`, latest first, each with its time.
+async fn asked_before(
+    node: &Arc<Node>,
+    end: u64,
+    most: usize,
+    wanted: impl Fn(&Signed<JobRequest>) -> bool,
+) -> Vec<(Signed<JobRequest>, u64)> {
+    let mut found = Vec::new();
+    for index in (0..end).rev().take(SEARCHED) {
+        let record = node.record(History::Public, index).await;
+        match record.event {
+            Event::Asked(request) if wanted(&request) => found.push((request, record.time_ms)),
+            _ => {}
+        }
+        if found.len() == most {
+            break;
+        }
+    }
+    found
+}
