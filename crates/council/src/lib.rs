@@ -23,6 +23,7 @@ mod endorse;
 mod engine;
 mod feed;
 mod founding;
+mod fuse;
 mod greeting;
 mod inquiry;
 mod keys;

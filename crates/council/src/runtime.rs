@@ -10,9 +10,10 @@ use commonware_runtime::tokio::{self as commonware, Runner};
 use tokio::sync::oneshot;
 
 use crate::door::Door;
+use crate::fuse::Fused;
 use crate::{Config, Error};
 
-pub type Context = commonware::Context;
+pub type Context = Fused<commonware::Context>;
 
 /// Signatures are made on one while they are checked on the other.
 const WORKERS: usize = 2;
@@ -30,7 +31,7 @@ impl<T: Send + 'static> Running<T> {
     where
         F: Future<Output = T>,
     {
-        // The runtime would panic on this.
+        // This says why, which the fuse would not. If the port is taken a moment later, the fuse blows.
         TcpListener::bind(config.listen).map_err(|error| Error::Listen(config.listen, error))?;
         let folder = config.folder.clone();
         let (stop, stopped) = oneshot::channel();
@@ -42,7 +43,7 @@ impl<T: Send + 'static> Running<T> {
                     _ = stopped => None,
                 }
             });
-            let output = output.inspect_err(|error| tracing::error!(%error, "cannot use the council's folder"));
+            let output = output.inspect_err(|error| tracing::error!(%error, "cannot use the council's folder or port"));
             let _ = report.send(output.ok().flatten());
         })?;
         Ok(Self { stop, outcome })
@@ -70,6 +71,30 @@ fn run<T>(folder: &Path, work: impl AsyncFnOnce(Context) -> T) -> io::Result<T> 
         .with_read_write_timeout(SILENCE);
     Runner::new(settings).start(async |context| {
         door.open()?;
-        Ok(work(context).await)
+        let (context, mut blown) = Fused::new(context);
+        tokio::select! {
+            output = work(context) => Ok(output),
+            Some(failure) = blown.recv() => Err(io::Error::other(failure)),
+        }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_runtime::{Network, Storage};
+
+    use super::*;
+
+    #[test]
+    fn a_taken_port_or_a_file_that_cannot_be_made_ends_the_run_and_never_reaches_the_engine() {
+        let (folder, taken) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let bind = async |context: Context| context.bind(taken.local_addr().unwrap()).await.is_ok();
+        assert!(run(folder.path(), bind).is_err());
+
+        let open = async |context: Context| context.open("votes", b"0").await.is_ok();
+        std::fs::write(folder.path().join("log/votes"), "in the way").unwrap();
+        assert!(run(folder.path(), open).is_err());
+        std::fs::remove_file(folder.path().join("log/votes")).unwrap();
+        assert!(run(folder.path(), open).unwrap());
+    }
 }

@@ -12,7 +12,7 @@ use commonware_cryptography::blake3::Digest;
 use commonware_cryptography::certificate::ConstantProvider;
 use commonware_parallel::Sequential;
 use commonware_runtime::buffer::paged::{self, CacheRef};
-use commonware_runtime::{Handle, ReadOptions, Storage as _, Supervisor};
+use commonware_runtime::{Handle, ReadOptions, Supervisor};
 use commonware_storage::archive::prunable::{self, Archive};
 use commonware_storage::journal::{self, segmented::variable};
 use commonware_storage::translator::EightCap;
@@ -79,11 +79,6 @@ impl Storage {
 
     /// The marshal panics if it cannot open one of its caches. So each is opened here first, where damage is an error.
     async fn try_caches(&self, context: &Context) -> Result<(), std::io::Error> {
-        for partition in ["marshal-cache-metadata", "marshal-application-metadata"] {
-            for name in context.scan(partition).await.unwrap_or_default() {
-                context.open(partition, &name).await.map_err(std::io::Error::other)?;
-            }
-        }
         for name in ["verified", "notarized", "certified"] {
             self.try_cache::<Link>(context, name, self.opening.height).await?;
         }

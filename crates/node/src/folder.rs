@@ -96,6 +96,12 @@ impl Folder {
         self.0.join("data")
     }
 
+    /// How much more the disk that holds its data has room for.
+    pub fn free_bytes(&self) -> std::io::Result<u64> {
+        let disk = rustix::fs::statvfs(self.data())?;
+        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
     /// Lists nodes through which to find the network, as lines of `ID@ADDRESS`.
     pub fn hints(&self) -> PathBuf {
         self.0.join("hints")

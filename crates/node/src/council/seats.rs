@@ -16,6 +16,8 @@ use crate::{Node, NodeError, blocking, lock};
 
 /// The pause before a seat that failed is taken again. It doubles with each failure in a term, five times at most.
 const RETRY: Duration = Duration::from_millis(500);
+/// The free space without which a seat that has failed is not taken again: a full block, with its copies and its votes.
+const ROOM: u64 = 4 * ledgerline_council::MAX_BLOCK_BYTES as u64;
 
 /// Keeps this node's engines and duties in step with the state, for ever. A seat that fails, as on a damaged or full
 /// disk, costs the council a vote for a while, and the rest of the node nothing.
@@ -138,6 +140,10 @@ impl Usher {
         let Some(setback) = self.setback.take().filter(|_| self.term == Some(current.state.council().term())) else {
             return;
         };
+        if node.folder.free_bytes().is_ok_and(|free| free < ROOM) {
+            // The files are not to blame, and a share that was thrown away could not be saved again.
+            return self.setback = Some(Setback { retry: Instant::now() + RETRY, suspect: false, ..setback });
+        }
         if setback.suspect && is_fresh(current.tip) && current.tip.height > setback.height + 2 {
             let (node, failed) = (node.clone(), current.state.council().term());
             blocking(move || erase(&node, |term| term == failed)).await;

@@ -146,9 +146,9 @@ impl Desk {
 
     /// Refuses while the disk still has room for the log, without which a node could not even say why it stopped.
     fn check_space(&self, manifest: &Manifest) -> Result<(), Refusal> {
-        let disk = rustix::fs::statvfs(self.seat.node.folder().data()).map_err(|_| Refusal::DiskFailed)?;
+        let free = self.seat.node.folder().free_bytes().map_err(|_| Refusal::DiskFailed)?;
         let needed = RESERVE + (manifest.elements(&self.seat.format) * size_of::<Fp>()) as u64;
-        (disk.f_bavail.saturating_mul(disk.f_frsize) >= needed).then_some(()).ok_or(Refusal::DiskFull)
+        (free >= needed).then_some(()).ok_or(Refusal::DiskFull)
     }
 
     /// Waits in line, which slows a bulk load to the committee's pace.

@@ -1,0 +1,220 @@
+//! The runtime as the engine sees it: one in which no write fails and no port is taken.
+//!
+//! The engine panics on either. It is made to survive a crash at any moment, though. So a failed call never returns to it,
+//! but blows a fuse, and whoever holds the other end stops the engine there and then.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::time::{Duration, SystemTime};
+
+use commonware_runtime::signal::Signal;
+use commonware_runtime::telemetry::metrics::{Metric, Registered};
+use commonware_runtime::tokio::Context as Bare;
+use commonware_runtime::{
+    Blob, BlobVersion, Clock, Error, Handle, IoBufs, IoBufsMut, Metrics, Name, Network, ReadOptions, Resolver, SinkOf,
+    Spawner, Storage, StreamOf, Supervisor, WriteOptions,
+};
+use tokio::sync::mpsc;
+
+#[derive(Clone)]
+struct Fuse(mpsc::Sender<Error>);
+
+impl Fuse {
+    async fn guard<T>(&self, outcome: Result<T, Error>) -> Result<T, Error> {
+        let Err(error) = outcome else { return outcome };
+        _ = self.0.try_send(error);
+        pending().await
+    }
+}
+
+/// A context or a file, behind the fuse.
+pub struct Fused<T> {
+    inner: T,
+    fuse: Fuse,
+}
+
+impl Fused<Bare> {
+    /// Returns the context, and where the failure that blows its fuse arrives.
+    pub fn new(inner: Bare) -> (Self, mpsc::Receiver<Error>) {
+        let (fuse, blown) = mpsc::channel(1);
+        (Self { inner, fuse: Fuse(fuse) }, blown)
+    }
+
+    fn map(self, change: impl FnOnce(Bare) -> Bare) -> Self {
+        Self { inner: change(self.inner), fuse: self.fuse }
+    }
+}
+
+impl Storage for Fused<Bare> {
+    type Blob = Fused<<Bare as Storage>::Blob>;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
+        let (inner, len, version) = self.fuse.guard(self.inner.open_versioned(partition, name, versions).await).await?;
+        Ok((Fused { inner, fuse: self.fuse.clone() }, len, version))
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        match self.inner.remove(partition, name).await {
+            expected @ Err(Error::PartitionMissing(_) | Error::BlobMissing(..)) => expected,
+            outcome => self.fuse.guard(outcome).await,
+        }
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        self.inner.scan(partition).await
+    }
+}
+
+impl<B: Blob> Blob for Fused<B> {
+    async fn read_at_buf(
+        &self,
+        offset: u64,
+        len: usize,
+        bufs: impl Into<IoBufsMut> + Send,
+        options: ReadOptions,
+    ) -> Result<IoBufsMut, Error> {
+        self.inner.read_at_buf(offset, len, bufs, options).await
+    }
+
+    async fn read_at(&self, offset: u64, len: usize, options: ReadOptions) -> Result<IoBufsMut, Error> {
+        self.inner.read_at(offset, len, options).await
+    }
+
+    async fn write_at(&self, offset: u64, bufs: impl Into<IoBufs> + Send, options: WriteOptions) -> Result<(), Error> {
+        self.fuse.guard(self.inner.write_at(offset, bufs, options).await).await
+    }
+
+    async fn resize(&self, len: u64) -> Result<(), Error> {
+        self.fuse.guard(self.inner.resize(len).await).await
+    }
+
+    async fn sync(&self) -> Result<(), Error> {
+        self.fuse.guard(self.inner.sync().await).await
+    }
+
+    async fn start_sync(&self) -> Handle<()> {
+        let (syncing, fuse) = (self.inner.start_sync().await, self.fuse.clone());
+        Handle::from_future(async move { fuse.guard(syncing.await).await })
+    }
+}
+
+impl Network for Fused<Bare> {
+    type Listener = <Bare as Network>::Listener;
+
+    async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
+        self.fuse.guard(self.inner.bind(socket).await).await
+    }
+
+    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
+        self.inner.dial(socket).await
+    }
+}
+
+// The rest only passes calls on.
+
+impl Supervisor for Fused<Bare> {
+    fn name(&self) -> Name {
+        self.inner.name()
+    }
+
+    fn child(&self, label: &'static str) -> Self {
+        Self { inner: self.inner.child(label), fuse: self.fuse.clone() }
+    }
+
+    fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
+        self.map(|inner| inner.with_attribute(key, value))
+    }
+}
+
+impl Spawner for Fused<Bare> {
+    fn shared(self, blocking: bool) -> Self {
+        self.map(|inner| inner.shared(blocking))
+    }
+
+    fn dedicated(self) -> Self {
+        self.map(Bare::dedicated)
+    }
+
+    fn spawn<F, Fut, T>(self, task: F) -> Handle<T>
+    where
+        F: FnOnce(Self) -> Fut + Send + 'static,
+        Fut: Future<Output = T> + Send + 'static,
+        T: Send + 'static,
+    {
+        let Self { inner, fuse } = self;
+        inner.spawn(move |inner| task(Self { inner, fuse }))
+    }
+
+    async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
+        self.inner.stop(value, timeout).await
+    }
+
+    fn stopped(&self) -> Signal {
+        self.inner.stopped()
+    }
+}
+
+impl Metrics for Fused<Bare> {
+    fn register<N: Into<String>, H: Into<String>, M: Metric>(&self, name: N, help: H, metric: M) -> Registered<M> {
+        self.inner.register(name, help, metric)
+    }
+
+    fn encode(&self) -> String {
+        self.inner.encode()
+    }
+}
+
+impl Clock for Fused<Bare> {
+    fn current(&self) -> SystemTime {
+        self.inner.current()
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {
+        self.inner.sleep(duration)
+    }
+
+    fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<> {
+        self.inner.sleep_until(deadline)
+    }
+}
+
+impl governor::clock::Clock for Fused<Bare> {
+    type Instant = SystemTime;
+
+    fn now(&self) -> SystemTime {
+        self.current()
+    }
+}
+
+impl governor::clock::ReasonablyRealtime for Fused<Bare> {}
+
+impl Resolver for Fused<Bare> {
+    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        self.inner.resolve(host).await
+    }
+}
+
+impl engine_rand::TryRng for Fused<Bare> {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        self.inner.try_next_u32()
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        self.inner.try_next_u64()
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
+        self.inner.try_fill_bytes(bytes)
+    }
+}
+
+impl engine_rand::TryCryptoRng for Fused<Bare> {}
