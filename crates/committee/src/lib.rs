@@ -36,4 +36,4 @@ pub use protocol::{SealKey, SealedTable, rescue, transfer};
 pub use task::{Input, Place, Plan, Program, Task, Ticket, one_of_each, one_of_each_and_extra};
 pub use upload::{Upload, UploadError};
 pub use verdict::{Evidence, Offence, Verdict};
-pub use worker::{Bench, Event, Host, Worker};
+pub use worker::{Bench, Event, Host, WaitingRoom, Worker};

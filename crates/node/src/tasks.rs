@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_client::wire::Message;
 use ledgerline_committee::message::Envelope;
-use ledgerline_committee::{Bench, Committee, Conduct, Event, Host, Place, Program, PublicKey, Task, Worker};
+use ledgerline_committee::{
+    Bench, Committee, Conduct, Event, Host, Place, Program, PublicKey, Task, WaitingRoom, Worker,
+};
 use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::{Digest, Seed};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
@@ -33,6 +35,7 @@ pub(crate) struct Tasks {
     pub court: Arc<Court>,
     node: Arc<Node>,
     bench: Bench,
+    room: WaitingRoom,
     conduct: Arc<dyn Conduct>,
     routes: Mutex<HashMap<(Digest, Place), Arc<Route>>>,
     /// Told whenever a worker has computed.
@@ -58,7 +61,7 @@ enum Delivery {
 
 /// What a worker tells its owner. See [`Event`].
 pub(crate) enum Report<O> {
-    Done { name: Digest, output: O },
+    Done { name: Digest, conductor: Place, output: O },
     Lacking,
     Inconclusive,
 }
@@ -106,7 +109,15 @@ impl<O> Running<O> {
 impl Tasks {
     pub fn new(node: Arc<Node>, conduct: Arc<dyn Conduct>) -> Arc<Self> {
         let (court, bench) = (Court::new(node.clone()), Bench::default());
-        Arc::new(Self { court, node, bench, conduct, routes: Mutex::default(), worked: Notify::new() })
+        Arc::new(Self {
+            court,
+            node,
+            bench,
+            room: WaitingRoom::default(),
+            conduct,
+            routes: Mutex::default(),
+            worked: Notify::new(),
+        })
     }
 
     /// The node's opinion of the others.
@@ -140,7 +151,13 @@ impl Tasks {
         let Some(keys) = task.member(place).and_then(|me| self.node.keys().behind(&me.epoch_key)) else {
             return running;
         };
-        let host = Host { keys, bench: self.bench.clone(), conduct: self.conduct.clone(), timeout: TIMEOUT };
+        let host = Host {
+            keys,
+            bench: self.bench.clone(),
+            room: self.room.clone(),
+            conduct: self.conduct.clone(),
+            timeout: TIMEOUT,
+        };
         lock(&self.routes).insert(address, route.clone());
 
         let news = running.news.clone();
@@ -292,7 +309,9 @@ impl<P: Program> Driver<P> {
                 Event::Send(to, envelope) if to == tasks.node.id() => tasks.deliver(to, envelope, Bytes::new()),
                 Event::Send(to, envelope) => tasks.node.send(&to, &Message::Task(envelope)),
                 Event::Verdict(verdict) => tasks.court.accuse(verdict.into()),
-                Event::Done { name, output } => _ = self.reporter.try_send(Report::Done { name, output }),
+                Event::Done { name, conductor, output } => {
+                    _ = self.reporter.try_send(Report::Done { name, conductor, output })
+                }
                 Event::Lacking => _ = self.reporter.try_send(Report::Lacking),
                 Event::Inconclusive => _ = self.reporter.try_send(Report::Inconclusive),
             }

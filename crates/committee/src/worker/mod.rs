@@ -9,6 +9,7 @@ mod conductor;
 mod doubts;
 mod loss;
 mod marks;
+mod ration;
 mod standing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,9 +18,11 @@ use std::time::Duration;
 
 use ledgerline_sharing::{Digest, Prg, Seed};
 
+pub use self::backlog::WaitingRoom;
 use self::backlog::{Backlog, Early};
 pub use self::bench::Bench;
 use self::conductor::Conducting;
+use self::ration::Ration;
 use crate::attempt::{Attempt, Setting};
 use crate::message::{Envelope, Message};
 use crate::{Conduct, Evidence, Halt, Keys, Place, Plan, Program, PublicKey, Task, Ticket, Verdict};
@@ -31,6 +34,8 @@ pub struct Host {
     pub keys: Arc<Keys>,
     /// Its opinion of the others.
     pub bench: Bench,
+    /// Its memory for words that come early.
+    pub room: WaitingRoom,
     /// How it behaves.
     pub conduct: Arc<dyn Conduct>,
     /// How long a message is waited for before complaining: a few slow round trips. It grows with each failed attempt.
@@ -45,6 +50,8 @@ pub enum Event<O> {
     Done {
         /// The hash of the transcript, which names the sharing.
         name: Digest,
+        /// Whose attempt it was.
+        conductor: Place,
         /// This member's result.
         output: O,
     },
@@ -65,6 +72,7 @@ const DEFERRED: u32 = 2;
 struct Following<O> {
     ticket: Option<(u32, Ticket)>,
     joined: u32,
+    ration: Ration,
     run: Option<Run<O>>,
 }
 
@@ -106,6 +114,8 @@ pub struct Worker<P: Program> {
     events: VecDeque<Event<P::Output>>,
     /// When the host began to feed the messages that the next tick follows.
     busy_since: Option<Duration>,
+    /// The time that the host last gave.
+    now: Duration,
 }
 
 impl<P: Program> Worker<P> {
@@ -127,6 +137,7 @@ impl<P: Program> Worker<P> {
             to_self: VecDeque::new(),
             events: VecDeque::new(),
             busy_since: None,
+            now: Duration::ZERO,
         };
         worker.volunteer();
         worker
@@ -136,6 +147,7 @@ impl<P: Program> Worker<P> {
     pub fn receive(&mut self, now: Duration, sender: &PublicKey, envelope: Envelope) {
         let genuine = self.task.member(envelope.from).is_some_and(|member| member.id == *sender);
         if genuine && envelope.task == self.id && envelope.to == self.me {
+            self.now = now;
             self.busy_since.get_or_insert(now);
             self.host.bench.hear(sender);
             let size = envelope.size();
@@ -145,6 +157,7 @@ impl<P: Program> Worker<P> {
 
     /// Acts on the time. Returns when to call again at the latest.
     pub fn tick(&mut self, now: Duration) -> Duration {
+        self.now = now;
         // The others have the same work to do as this member had, on machines that may be slower.
         let start = now + 2 * now.saturating_sub(self.busy_since.take().unwrap_or(now));
         let mut next = now + self.host.timeout * 64;
@@ -185,6 +198,7 @@ impl<P: Program> Worker<P> {
     /// Works towards another result, because too few members hold the last.
     pub fn again(&mut self) {
         self.resting = false;
+        self.following.values_mut().for_each(|following| following.ration.reopen());
         if self.conducting.is_stopped() {
             self.doubt_inputs();
         }
@@ -226,7 +240,7 @@ impl<P: Program> Worker<P> {
                         self.follow_up(conductor);
                     }
                     Some((_, run)) if !run.attempt.is_running() => {}
-                    _ => self.backlog.keep(from, early),
+                    _ => self.backlog.keep(&self.host.room, self.node(from), from, early),
                 }
             }
         }
@@ -243,7 +257,11 @@ impl<P: Program> Worker<P> {
         if self.resting || !self.may_conduct(conductor) || self.is_deferring(conductor) {
             return;
         }
-        let following = self.following.entry(conductor).or_insert(Following { ticket: None, joined: 0, run: None });
+        let fresh = Following { ticket: None, joined: 0, ration: Ration::default(), run: None };
+        let following = self.following.entry(conductor).or_insert(fresh);
+        if !following.ration.is_open(self.now) {
+            return;
+        }
         let outstanding = following.ticket.filter(|ticket| ticket.0 == serial);
         let (_, ticket) = *following.ticket.insert(outstanding.unwrap_or_else(|| (serial, Ticket(self.coins.bytes()))));
         self.send(conductor, Message::Present { serial, ticket, holdings: self.program.holdings() });
@@ -323,7 +341,8 @@ impl<P: Program> Worker<P> {
                     self.conducting.make_do(conductor)
                 }
                 self.credit(&setting.plan);
-                self.events.push_back(Event::Done { name, output });
+                self.following.entry(conductor).and_modify(|it| it.ration.spend(self.now, self.host.timeout));
+                self.events.push_back(Event::Done { name, conductor, output });
             }
             Some(Err(why)) if conductor == self.me => self.own_attempt_failed(why),
             Some(Err(_)) | None => {}

@@ -222,7 +222,7 @@ impl<P: Program> Sim<P> {
             }
             Action::Start if node.worker.is_none() => {
                 let (keys, conduct) = (self.cast.keys[place].clone(), node.conduct.clone());
-                let host = Host { keys, conduct, bench: Bench::default(), timeout: TIMEOUT };
+                let host = Host { keys, conduct, bench: Bench::default(), room: Default::default(), timeout: TIMEOUT };
                 let seed = node.salt.iter().fold(self.coins.seed(), |seed, salt| seed.derive(salt));
                 node.worker = Some(Worker::new(self.cast.task.clone(), place, (self.program)(place), host, &seed));
             }
@@ -246,7 +246,7 @@ impl<P: Program> Sim<P> {
             match (event, &mut node.tap) {
                 (Event::Send(_, envelope), Some(tap)) => sends.extend(tap.outgoing(envelope)),
                 (Event::Send(_, envelope), None) => sends.push(envelope),
-                (Event::Done { name, output }, _) => self.record.results[place].push((name, output)),
+                (Event::Done { name, output, .. }, _) => self.record.results[place].push((name, output)),
                 (Event::Verdict(verdict), _) => self.record.verdicts.push((place, *verdict)),
                 (Event::Lacking, _) => self.record.lacking.push(place),
                 (Event::Inconclusive, _) => self.record.inconclusive.push(place),

@@ -99,3 +99,24 @@ fn a_liar_cannot_meet_every_wish_for_another_result() {
         assert_eq!(plans.iter().any(|plan| plan.conductor == member), conducts, "whether the member conducted");
     }
 }
+
+/// Each is a sharing that nobody doubts yet, and costs the next task an attempt to find out.
+#[test]
+fn a_liar_cannot_make_fresh_sharings_without_end() {
+    let cast = Cast::new(4, &SEED);
+    let [_, _, member, liar] = usual_roll(&cast)[..] else { unreachable!() };
+    let mut stage = Stage::multiplying(&cast);
+    stage.begin();
+    stage.sim.crash_at(stage.sim.now(), liar);
+    let results = |stage: &Stage| stage.sim.record.results[member].len();
+    for serial in 100..200 {
+        stage.convene(liar, serial);
+        stage.sim.run_for(TIMEOUT);
+    }
+    let unasked = results(&stage);
+    assert!((6..=16).contains(&unasked), "{unasked} results in a hundred timeouts");
+    stage.sim.worker_mut(member).unwrap().again();
+    stage.convene(liar, 200);
+    stage.sim.run_for(TIMEOUT * 20);
+    assert_eq!(results(&stage), unasked + 1, "an honest conductor is not held to the liar's pauses");
+}

@@ -126,7 +126,7 @@ impl Round {
     }
 
     async fn hear(&mut self, report: Report<Tested>) {
-        let Report::Done { name, output } = report else { return };
+        let Report::Done { name, output, .. } = report else { return };
         self.conducting = false;
         self.first_result.get_or_insert_with(Instant::now);
         let members = output.members.clone();
@@ -176,7 +176,7 @@ impl Round {
     /// A member that is only slow goes on with the winning attempt, which spares it being topped up.
     async fn finish(mut self, winner: Digest) {
         loop {
-            if let Report::Done { name, output } = self.running.next().await
+            if let Report::Done { name, output, .. } = self.running.next().await
                 && name == winner
             {
                 return drop(stage(&self.desk, self.number, name, output).await);

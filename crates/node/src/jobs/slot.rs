@@ -4,19 +4,19 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_committee::Input;
+use ledgerline_committee::{Input, Place};
 use ledgerline_sharing::Digest;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use crate::tasks::{Pace, Report, Running};
 
-/// How many of a task's results are kept: its first, and its latest ones.
-const KEPT: usize = 8;
+/// How many of each conductor's results are kept, beside the task's first. A liar's push out only its own.
+const KEPT: usize = 2;
 
 /// The sharings that this member has of one value. There are several if the task was run again for somebody.
 pub(super) struct Slot<O> {
-    results: watch::Sender<VecDeque<(Digest, Arc<O>)>>,
+    results: watch::Sender<VecDeque<(Digest, Arc<O>, Place)>>,
     wanted: Notify,
 }
 
@@ -54,6 +54,15 @@ impl<O> Slot<O> {
         async move { _ = results.changed().await }
     }
 
+    fn keep(&self, name: Digest, conductor: Place, output: O) {
+        self.results.send_modify(|results| {
+            results.push_back((name, Arc::new(output), conductor));
+            if let Some(oldest) = (1..results.len()).rev().filter(|&at| results[at].2 == conductor).nth(KEPT) {
+                results.remove(oldest);
+            }
+        });
+    }
+
     /// Keeps what a worker makes, for ever. `pace` is that at which it goes for its first result.
     /// Calls `lacking` when its own inputs should be made again.
     pub async fn fill(&self, mut running: Running<O>, pace: Pace, mut lacking: impl FnMut()) {
@@ -62,12 +71,7 @@ impl<O> Slot<O> {
             tokio::select! {
                 () = self.wanted.notified() => running.conduct_at(if self.is_empty() { pace } else { Pace::Behind }),
                 report = running.next() => match report {
-                    Report::Done { name, output } => self.results.send_modify(|results| {
-                        results.push_back((name, Arc::new(output)));
-                        if results.len() > KEPT {
-                            results.remove(1);
-                        }
-                    }),
+                    Report::Done { name, conductor, output } => self.keep(name, conductor, output),
                     Report::Lacking | Report::Inconclusive if backoff.is_due() => lacking(),
                     Report::Lacking | Report::Inconclusive => {}
                 },
@@ -95,5 +99,17 @@ impl Backoff {
             self.times += 1;
         }
         next.is_some_and(|next| now >= next)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lying_conductors_results_push_out_only_its_own() {
+        let (slot, liar, honest) = (Slot::new(), 0, 1);
+        (0..100).for_each(|name| slot.keep(Digest([name; 32]), if name == 5 { honest } else { liar }, ()));
+        assert_eq!(Vec::from_iter(slot.offers(0).iter().map(|input| input.name.0[0])), [0, 5, 98, 99]);
     }
 }

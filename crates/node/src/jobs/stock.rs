@@ -96,7 +96,7 @@ impl Shelves {
                             running.conduct();
                         }
                     }
-                    report = running.next() => if let Report::Done { name, output } = report {
+                    report = running.next() => if let Report::Done { name, output, .. } = report {
                         shelf.put(name, output);
                     },
                 }

@@ -258,7 +258,7 @@ impl Keeper {
         let mut desk = self.serving.desks[self.seat.place].lock().await;
         let receiving = desk.receiving.as_mut()?;
         receiving.running.conduct();
-        let Report::Done { name, output } = receiving.running.next().await else { return None };
+        let Report::Done { name, output, .. } = receiving.running.next().await else { return None };
         receiving.result = Some((name, output));
         Some(name)
     }

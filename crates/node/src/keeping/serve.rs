@@ -172,7 +172,7 @@ impl Keeper {
         let shares = loop {
             if let Some((_, shares)) = open.result.take().filter(|result| result.0 == name) {
                 break shares;
-            } else if let Report::Done { name, output } = open.running.next().await {
+            } else if let Report::Done { name, output, .. } = open.running.next().await {
                 open.result = Some((name, output));
             }
         };
