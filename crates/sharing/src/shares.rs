@@ -54,12 +54,6 @@ impl Shares {
     pub fn into_vec(mut self) -> Vec<Fp> {
         std::mem::take(&mut self.0)
     }
-
-    fn zip_with(mut self, other: &[Fp], operation: impl Fn(Fp, Fp) -> Fp) -> Self {
-        assert_eq!(self.len(), other.len());
-        self.iter_mut().zip(other).for_each(|(a, &b)| *a = operation(*a, b));
-        self
-    }
 }
 
 impl Drop for Shares {
@@ -109,15 +103,17 @@ impl FromIterator<Fp> for Shares {
 
 impl<V: AsRef<[Fp]> + ?Sized> Add<&V> for Shares {
     type Output = Self;
-    fn add(self, other: &V) -> Self {
-        self.zip_with(other.as_ref(), Add::add)
+    fn add(mut self, other: &V) -> Self {
+        vector::add(&mut self, other.as_ref());
+        self
     }
 }
 
 impl<V: AsRef<[Fp]> + ?Sized> Sub<&V> for Shares {
     type Output = Self;
-    fn sub(self, other: &V) -> Self {
-        self.zip_with(other.as_ref(), Sub::sub)
+    fn sub(mut self, other: &V) -> Self {
+        vector::subtract(&mut self, other.as_ref());
+        self
     }
 }
 

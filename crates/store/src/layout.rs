@@ -5,7 +5,7 @@
 //! directory   one piece: an entry for each batch, in order of sequence
 //! metadata    one piece for each batch
 //! sections    one for each table and width, column after column; a column runs through all the batches, in pieces of
-//!             8,192 rows
+//!             8,192 rows, or as few as 512 if the table is wide
 //! ```
 //!
 //! A piece is encrypted and authenticated on its own, under a key derived from the head, with its offset as the nonce.
@@ -18,11 +18,16 @@ use ledgerline_sharing::Digest;
 
 use crate::Shape;
 
-pub(crate) const FORMAT: [u8; 8] = *b"ledgseg1";
+pub(crate) const FORMAT: [u8; 8] = *b"ledgseg2";
 pub(crate) const TAG: usize = 16;
 pub(crate) const ELEMENT: usize = 8;
 /// 64 kB, which stays in the processor's cache between being read, decrypted and copied.
-pub(crate) const BLOCK_ROWS: usize = 8192;
+pub(crate) const STRETCH: usize = 8192;
+
+/// The rows of a piece. Reads are rounded out to whole pieces, and the wider a table, the fewer rows are read at a time.
+pub(crate) fn block_rows(columns: usize) -> usize {
+    ((1 << 18) / columns.next_power_of_two()).clamp(512, STRETCH)
+}
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Head {
@@ -74,13 +79,14 @@ pub(crate) struct Section {
 
 impl Section {
     pub fn block(&self, column: usize, block: usize) -> Piece {
-        let within = column * self.column_length() + block * (BLOCK_ROWS * ELEMENT + TAG);
-        let rows = BLOCK_ROWS.min(self.shape.rows - block * BLOCK_ROWS);
+        let full = block_rows(self.shape.columns);
+        let within = column * self.column_length() + block * (full * ELEMENT + TAG);
+        let rows = full.min(self.shape.rows - block * full);
         Piece { offset: self.offset + within as u64, length: rows * ELEMENT }
     }
 
     fn column_length(&self) -> usize {
-        self.shape.rows * ELEMENT + self.shape.rows.div_ceil(BLOCK_ROWS) * TAG
+        self.shape.rows * ELEMENT + self.shape.rows.div_ceil(block_rows(self.shape.columns)) * TAG
     }
 }
 

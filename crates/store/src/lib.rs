@@ -27,7 +27,7 @@ mod writer;
 
 pub use batch::{BatchId, Held, Shape, Table};
 pub use error::Error;
-pub use snapshot::{Selection, Snapshot};
+pub use snapshot::{Columns, Selection, Snapshot};
 pub use store::Store;
 
 /// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.

@@ -98,15 +98,27 @@ pub(crate) struct Reader {
 impl Reader {
     pub fn read(&self, piece: Piece) -> Result<Vec<u8>, Fault> {
         let mut bytes = Vec::new();
-        self.read_into(piece, &mut bytes)?;
+        self.read_each([piece].into_iter(), &mut bytes, |_| ())?;
+        bytes.truncate(piece.length);
         Ok(bytes)
     }
 
-    pub fn read_into(&self, piece: Piece, bytes: &mut Vec<u8>) -> Result<(), Fault> {
-        bytes.resize(piece.length + TAG, 0);
-        self.file.read(piece.offset, bytes)?;
-        self.cipher.decrypt(piece.offset, bytes)?;
-        bytes.truncate(piece.length);
+    /// Reads pieces that lie end to end with one call, and decrypts them in turn, in `buffer`.
+    pub fn read_each(
+        &self,
+        pieces: impl Iterator<Item = Piece> + Clone,
+        buffer: &mut Vec<u8>,
+        mut take: impl FnMut(&[u8]),
+    ) -> Result<(), Fault> {
+        let (Some(first), Some(last)) = (pieces.clone().next(), pieces.clone().last()) else { return Ok(()) };
+        let length = (last.end() - first.offset) as usize;
+        buffer.resize(buffer.len().max(length), 0);
+        self.file.read(first.offset, &mut buffer[..length])?;
+        for piece in pieces {
+            let bytes = &mut buffer[(piece.offset - first.offset) as usize..][..piece.length + TAG];
+            self.cipher.decrypt(piece.offset, bytes)?;
+            take(&bytes[..piece.length]);
+        }
         Ok(())
     }
 }

@@ -7,12 +7,14 @@ use std::sync::Arc;
 use ledgerline_sharing::Fp;
 
 use crate::error::Fault;
-use crate::layout::{self, BLOCK_ROWS, ELEMENT, Section};
+use crate::layout::{self, ELEMENT, STRETCH, Section};
 use crate::segment::{Reader, Segment, Stored};
 use crate::{BatchId, Error, Held, Shape};
 
 /// The rows of one column that a merge or a scrub has in memory at a time.
-const WINDOW: usize = 16 * BLOCK_ROWS;
+const WINDOW: usize = 16 * STRETCH;
+/// How many files a selection keeps open. It may span more than a process has descriptors.
+const KEPT_OPEN: usize = 24;
 
 /// Some batches, which stay readable whatever is merged or replaced meanwhile. Their rows run on from one to the next.
 pub struct Snapshot {
@@ -54,13 +56,17 @@ pub(crate) fn metadata(batch: &Stored) -> Result<Vec<u8>, Error> {
 }
 
 /// Reads all the columns of `batches`, a window at a time, in the order in which one segment would hold them.
-pub(crate) fn read_through(batches: &[Stored], mut take: impl FnMut(&[Fp]) -> Result<(), Error>) -> Result<(), Error> {
+/// `take` is also told the width of their table.
+pub(crate) fn read_through(
+    batches: &[Stored],
+    mut take: impl FnMut(usize, &[Fp]) -> Result<(), Error>,
+) -> Result<(), Error> {
     for section in layout::sections(batches.iter().map(|batch| &batch.entry)) {
         let belongs = |shape: &Shape| (shape.table, shape.columns) == (section.table, section.columns);
         let window = |start| Selection::of(batches, belongs, start..section.rows.min(start + WINDOW));
         let windows: Vec<_> = (0..section.rows).step_by(WINDOW).map(window).collect();
         for column in 0..section.columns {
-            windows.iter().try_for_each(|window| take(&window.column(column)?))?;
+            windows.iter().try_for_each(|window| take(section.columns, &window.column(column)?))?;
         }
     }
     Ok(())
@@ -85,7 +91,6 @@ struct Span {
 struct Source {
     segment: Arc<Segment>,
     section: Section,
-    last_span: usize,
 }
 
 impl Selection {
@@ -100,10 +105,9 @@ impl Selection {
             let (from, to) = (start.max(rows.start), next.min(rows.end));
             if from < to {
                 let source = *known.entry((batch.segment.name.generation, section.offset)).or_insert_with(|| {
-                    sources.push(Source { segment: batch.segment.clone(), section, last_span: 0 });
+                    sources.push(Source { segment: batch.segment.clone(), section });
                     sources.len() - 1
                 });
-                sources[source].last_span = spans.len();
                 spans.push(Span { batch: batch.id, source, rows: first + (from - start)..first + (to - start) });
             }
         }
@@ -112,47 +116,63 @@ impl Selection {
 
     /// Reads, checks and decrypts one column.
     pub fn column(&self, column: usize) -> Result<Vec<Fp>, Error> {
-        if let Some(narrow) = self.sources.iter().find(|source| column >= source.section.shape.columns) {
+        self.columns().read(column)
+    }
+
+    /// For reading many columns, without opening the files again for each.
+    pub fn columns(&self) -> Columns<'_> {
+        Columns { selection: self, readers: BTreeMap::new(), buffer: Vec::new() }
+    }
+}
+
+/// A selection, with its files open.
+pub struct Columns<'a> {
+    selection: &'a Selection,
+    /// By source.
+    readers: BTreeMap<usize, Reader>,
+    buffer: Vec<u8>,
+}
+
+impl Columns<'_> {
+    /// Reads, checks and decrypts one column.
+    pub fn read(&mut self, column: usize) -> Result<Vec<Fp>, Error> {
+        let Selection { spans, sources, rows } = self.selection;
+        if let Some(narrow) = sources.iter().find(|source| column >= source.section.shape.columns) {
             return Err(Error::OutOfRange(narrow.section.shape.table));
         }
-        let mut elements = Vec::with_capacity(self.rows);
-        let mut cursors: Vec<Option<Box<Cursor>>> = self.sources.iter().map(|_| None).collect();
-        for (index, span) in self.spans.iter().enumerate() {
-            let (source, blame) = (&self.sources[span.source], |fault: Fault| fault.in_batch(span.batch));
-            let mut cursor = match cursors[span.source].take() {
-                Some(cursor) => cursor,
-                None => Box::new(Cursor::open(source, column).map_err(blame)?),
-            };
-            cursor.append(span.rows.clone(), &mut elements).map_err(blame)?;
-            cursors[span.source] = (index < source.last_span).then_some(cursor);
+        let mut elements = Vec::with_capacity(*rows);
+        for adjacent in spans.chunk_by(|a, b| a.source == b.source && a.rows.end == b.rows.start) {
+            let (rows, before) = (adjacent[0].rows.start..adjacent[adjacent.len() - 1].rows.end, elements.len());
+            self.append(adjacent[0].source, column, rows.clone(), &mut elements).map_err(|fault| {
+                let failed = rows.start + elements.len() - before;
+                fault.in_batch(adjacent.iter().find(|span| failed < span.rows.end).unwrap_or(&adjacent[0]).batch)
+            })?;
         }
         Ok(elements)
     }
-}
 
-/// One column of an open source, with the block last read.
-struct Cursor {
-    reader: Reader,
-    section: Section,
-    column: usize,
-    loaded: Option<usize>,
-    block: Vec<u8>,
-}
-
-impl Cursor {
-    fn open(source: &Source, column: usize) -> Result<Self, Fault> {
-        Ok(Self { reader: source.segment.open()?, section: source.section, column, loaded: None, block: Vec::new() })
-    }
-
-    fn append(&mut self, mut rows: Range<usize>, elements: &mut Vec<Fp>) -> Result<(), Fault> {
+    fn append(
+        &mut self,
+        at: usize,
+        column: usize,
+        mut rows: Range<usize>,
+        elements: &mut Vec<Fp>,
+    ) -> Result<(), Fault> {
+        let Source { segment, section } = &self.selection.sources[at];
+        let reader = self.readers.remove(&at).map_or_else(|| segment.open(), Ok)?;
+        let full = layout::block_rows(section.shape.columns);
         while !rows.is_empty() {
-            let (index, skip) = (rows.start / BLOCK_ROWS, rows.start % BLOCK_ROWS);
-            if self.loaded.replace(index) != Some(index) {
-                self.reader.read_into(self.section.block(self.column, index), &mut self.block)?;
-            }
-            let words = &self.block.as_chunks::<ELEMENT>().0[skip..BLOCK_ROWS.min(skip + rows.len())];
-            extend(elements, words);
-            rows.start += words.len();
+            let first = rows.start / full;
+            let blocks = first..rows.end.div_ceil(full).min(first + STRETCH / full);
+            reader.read_each(blocks.map(|block| section.block(column, block)), &mut self.buffer, |block| {
+                let skip = rows.start % full;
+                let words = &block.as_chunks::<ELEMENT>().0[skip..full.min(skip + rows.len())];
+                extend(elements, words);
+                rows.start += words.len();
+            })?;
+        }
+        if self.readers.len() < KEPT_OPEN {
+            self.readers.insert(at, reader);
         }
         Ok(())
     }

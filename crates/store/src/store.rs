@@ -64,7 +64,9 @@ impl Store {
             Entry { name: *name, place: None, shapes: shapes.collect::<Result<_, _>>()?, metadata: metadata.len() };
         let mut writer = Writer::begin(&self.vault, &[entry])?;
         writer.piece(metadata)?;
-        tables.iter().flat_map(|table| &table.columns).try_for_each(|column| writer.rows(column))?;
+        for table in &tables {
+            table.columns.iter().try_for_each(|column| writer.rows(table.columns.len(), column))?;
+        }
         let (partial, _) = writer.finish()?;
 
         let (_naming, disk, staged) = (self.naming()?, &self.vault.disk, FileName::Staged(*name));
@@ -174,7 +176,7 @@ impl Store {
 /// Halves `batches` until the damage is found. Reading each alone would decrypt a block once for every batch in it.
 fn rotten(batches: &[Stored]) -> Result<Vec<BatchId>, Error> {
     let metadata = batches.iter().try_for_each(|batch| snapshot::metadata(batch).map(drop));
-    match metadata.and_then(|()| snapshot::read_through(batches, |_| Ok(()))) {
+    match metadata.and_then(|()| snapshot::read_through(batches, |_, _| Ok(()))) {
         Err(Error::Damaged(batch)) if batches.len() == 1 => Ok(vec![batch]),
         Err(Error::Damaged(_)) => {
             let (left, right) = batches.split_at(batches.len() / 2);

@@ -97,7 +97,7 @@ impl Store {
         let entry = |batch: &Stored| Entry { place: Some((batch.id.sequence, batch.position)), ..batch.entry.clone() };
         let mut writer = Writer::begin(&self.vault, &batches.iter().map(entry).collect::<Vec<_>>())?;
         batches.iter().try_for_each(|batch| writer.piece(&snapshot::metadata(batch)?))?;
-        snapshot::read_through(batches, |rows| writer.rows(rows))?;
+        snapshot::read_through(batches, |columns, rows| writer.rows(columns, rows))?;
         let (partial, length) = writer.finish()?;
 
         let contents = Contents::Merged { first: first.id.sequence, last: last.id.sequence };

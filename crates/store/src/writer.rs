@@ -3,7 +3,7 @@
 use ledgerline_sharing::{Fp, Seed};
 
 use crate::Error;
-use crate::layout::{BLOCK_ROWS, Entry, FORMAT, Head};
+use crate::layout::{Entry, FORMAT, Head, block_rows};
 use crate::vault::{Cipher, Partial, Vault};
 
 /// Pieces are gathered until there is this much to write.
@@ -36,9 +36,9 @@ impl Writer {
         if self.buffer.len() >= BUFFER { self.flush() } else { Ok(()) }
     }
 
-    /// Writes rows of a column: whole blocks, unless they are its last.
-    pub fn rows(&mut self, rows: &[Fp]) -> Result<(), Error> {
-        rows.chunks(BLOCK_ROWS).try_for_each(|block| self.piece(Fp::as_bytes(block)))
+    /// Writes rows of a column of a table that has so many: whole blocks, unless they are its last.
+    pub fn rows(&mut self, columns: usize, rows: &[Fp]) -> Result<(), Error> {
+        rows.chunks(block_rows(columns)).try_for_each(|block| self.piece(Fp::as_bytes(block)))
     }
 
     /// Makes the bytes durable. Returns the file, still to be named, and its length.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_committee::{Context, Halt, Input, Program, one_of_each_and_extra};
 use ledgerline_engine::{Chunk, ChunkLimit, Round, Run, Summed};
-use ledgerline_sharing::{Digest, Shares};
+use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error};
 
 use super::slot::Slot;
@@ -82,12 +82,8 @@ impl SumChunk {
         let (snapshot, rows) = (self.seat.store.snapshot(ids)?, runs.iter().map(|run| run.rows).sum::<usize>());
         let trips = snapshot.select(TRIPS, *skipped_rows..skipped_rows + rows)?;
         let logbooks = snapshot.select(LOGBOOKS, *skipped_runs..skipped_runs + runs.len())?;
-        self.round.chunk(
-            runs.clone(),
-            before,
-            |at| trips.column(at).map(Shares::from),
-            |at| logbooks.column(at).map(Shares::from),
-        )
+        let (mut trips, mut logbooks) = (trips.columns(), logbooks.columns());
+        self.round.chunk(runs.clone(), before, |at| Ok(trips.read(at)?.into()), |at| Ok(logbooks.read(at)?.into()))
     }
 }
 

@@ -9,6 +9,8 @@ use crate::{Ext, Field, Fp};
 const LOW: u64 = 0xffff_ffff;
 /// Below this length, setting up SIMD costs more than it saves.
 const SHORT: usize = 32;
+/// How many vectors are read side by side. With more, the processor stops fetching them ahead.
+const STREAMS: usize = 16;
 
 /// The inner product of two vectors of one length.
 #[inline]
@@ -48,6 +50,24 @@ fn long_dot(a: &[Fp], b: &[Fp]) -> Fp {
     let shift = Fp::new(1 << 32);
     let whole = |k: usize| Fp::new(wrapped[k].wrapping_sub(high[k] << 32)) + Fp::new(high[k]) * shift;
     whole(0) + (whole(1) + whole(2) * shift) * shift
+}
+
+/// Adds a vector to another of its length.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+pub fn add(sums: &mut [Fp], terms: &[Fp]) {
+    assert_eq!(sums.len(), terms.len());
+    for (sum, &term) in sums.iter_mut().zip(terms) {
+        *sum += term;
+    }
+}
+
+/// Subtracts a vector from another of its length.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+pub fn subtract(sums: &mut [Fp], terms: &[Fp]) {
+    assert_eq!(sums.len(), terms.len());
+    for (sum, &term) in sums.iter_mut().zip(terms) {
+        *sum -= term;
+    }
 }
 
 /// One product, in the form that vectorises if `simd`.
@@ -108,9 +128,6 @@ pub(crate) fn multiply_ext(re: &mut [Fp], im: &mut [Fp], by_re: &[Fp], by_im: &[
 struct Weight([[u32; 2]; 3]);
 
 impl Weight {
-    /// Each term adds less than 2^55 to a sum, which must stay below 2^63.
-    const MOST_TERMS: usize = 256;
-
     fn new(weight: Fp) -> Self {
         let both = [weight, weight * Fp::new(1 << 32)];
         Self([0, 22, 44].map(|shift| both.map(|factor| (factor.value() >> shift) as u32 & 0x3f_ffff)))
@@ -167,8 +184,24 @@ fn weigh_parts(x: Ext, of_re: (Fp, Weight), of_im: (Fp, Weight), simd: bool) -> 
 pub(crate) fn combine_into(weights: &[Vec<Fp>], vectors: &[&[Fp]], mut sink: impl FnMut(usize, &[Fp])) {
     let len = vectors[0].len();
     assert!(weights.iter().all(|row| row.len() == vectors.len()) && vectors.iter().all(|vector| vector.len() == len));
-    let done = if len < SHORT { 0 } else { simd_combine(weights, vectors, &mut sink) };
-    scalar_combine(weights, vectors, done, &mut sink);
+    if len < SHORT || vectors.len() <= STREAMS {
+        return combine_few(weights, vectors, &mut sink);
+    }
+    let mut sums = vec![vec![Fp::ZERO; len]; weights.len()];
+    for (group, vectors) in vectors.chunks(STREAMS).enumerate() {
+        let weights: Vec<_> = weights.iter().map(|row| row[group * STREAMS..][..vectors.len()].to_vec()).collect();
+        let mut rests: Vec<_> = sums.iter_mut().map(Vec::as_mut_slice).collect();
+        combine_few(&weights, vectors, &mut |row, part| {
+            let next = rests[row].split_off_mut(..part.len()).expect("the parts make up the length");
+            next.iter_mut().zip(part).for_each(|(sum, &term)| *sum += term);
+        });
+    }
+    sums.iter().enumerate().for_each(|(row, sum)| sink(row, sum));
+}
+
+fn combine_few(weights: &[Vec<Fp>], vectors: &[&[Fp]], sink: &mut impl FnMut(usize, &[Fp])) {
+    let done = if vectors[0].len() < SHORT { 0 } else { simd_combine(weights, vectors, sink) };
+    scalar_combine(weights, vectors, done, sink);
 }
 
 fn scalar_combine(weights: &[Vec<Fp>], vectors: &[&[Fp]], from: usize, sink: &mut impl FnMut(usize, &[Fp])) {
@@ -191,19 +224,18 @@ fn simd_combine<Sink: FnMut(usize, &[Fp])>(weights: &[Vec<Fp>], vectors: &[&[Fp]
     let vectors: Vec<&[[Fp; LANES]]> = vectors.iter().map(|vector| vector.as_chunks().0).collect();
     for block in 0..vectors[0].len() {
         for (row, weights) in weights.iter().enumerate() {
-            let mut totals = [Fp::ZERO; LANES];
-            for (weights, vectors) in weights.chunks(Weight::MOST_TERMS).zip(vectors.chunks(Weight::MOST_TERMS)) {
-                let mut sums = [[0u64; LANES]; 3];
-                for (weight, vector) in weights.iter().zip(vectors) {
-                    for (lane, &x) in vector[block].iter().enumerate() {
-                        for (limb, sums) in sums.iter_mut().enumerate() {
-                            sums[lane] = sums[lane].wrapping_add(weight.term(limb, x));
-                        }
+            // Each term adds less than 2^55 to a sum, which must stay below 2^63.
+            let mut sums = [[0u64; LANES]; 3];
+            for (weight, vector) in weights.iter().zip(&vectors) {
+                for (lane, &x) in vector[block].iter().enumerate() {
+                    for (limb, sums) in sums.iter_mut().enumerate() {
+                        sums[lane] = sums[lane].wrapping_add(weight.term(limb, x));
                     }
                 }
-                for (lane, total) in totals.iter_mut().enumerate() {
-                    *total += Weight::total([sums[0][lane], sums[1][lane], sums[2][lane]]);
-                }
+            }
+            let mut totals = [Fp::ZERO; LANES];
+            for (lane, total) in totals.iter_mut().enumerate() {
+                *total = Weight::total([sums[0][lane], sums[1][lane], sums[2][lane]]);
             }
             sink(row, &totals);
         }
@@ -263,7 +295,7 @@ mod tests {
     #[test]
     fn combining_many_terms_does_not_overflow() {
         let all = vectors(300);
-        for terms in [1, 5, 256, 257, 1000] {
+        for terms in [1, 5, 16, 17, 256, 257, 1000] {
             for weights in vectors(terms) {
                 for pick in [|k: usize| k % 4, |_| 3] {
                     let chosen: Vec<&[Fp]> = (0..terms).map(|k| &all[pick(k)][..]).collect();

@@ -2,8 +2,8 @@
 
 mod kernels;
 
-pub use kernels::dot;
 pub(crate) use kernels::{Scaled, add_products, combine_into, mix, multiply, multiply_ext, square};
+pub use kernels::{add, dot, subtract};
 
 use crate::{Ext, Field, Fp, Prg};
 
@@ -19,8 +19,27 @@ pub fn times(a: &[Fp], b: &[Fp]) -> Vec<Fp> {
 
 /// The sum of one or more vectors of one length, under `weights`.
 pub fn combine(weights: &[Fp], vectors: &[&[Fp]]) -> Vec<Fp> {
+    if weights.len() == vectors.len() && weights.iter().all(|&weight| weight == Fp::ONE || weight == -Fp::ONE) {
+        return signed_sum(weights, vectors);
+    }
     let mut sum = Vec::with_capacity(vectors[0].len());
     combine_into(&[weights.to_vec()], vectors, |_, part| sum.extend_from_slice(part));
+    sum
+}
+
+/// Most sums of stored digits need no product at all.
+fn signed_sum(signs: &[Fp], vectors: &[&[Fp]]) -> Vec<Fp> {
+    let len = vectors[0].len();
+    assert!(vectors.iter().all(|vector| vector.len() == len));
+    let mut sum = Vec::with_capacity(len);
+    for start in (0..len).step_by(CACHED) {
+        sum.resize(len.min(start + CACHED), Fp::ZERO);
+        let block = &mut sum[start..];
+        for (&sign, vector) in signs.iter().zip(vectors) {
+            let terms = &vector[start..][..block.len()];
+            if sign == Fp::ONE { add(block, terms) } else { subtract(block, terms) }
+        }
+    }
     sum
 }
 
