@@ -9,11 +9,13 @@
 //! nodes/0, ...   on a local network, the nodes' folders
 //! ```
 
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
-use ledgerline_client::{Client, files};
+use ledgerline_client::{Client, files, wire};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::Network;
 use ledgerline_sharing::Seed;
@@ -32,6 +34,16 @@ impl Home {
         let network = files::read_charter(&charter_path(path)).map_err(Failure::bad_input);
         let advice = || format!("{} holds no network; start one with `ledgerline local up`", path.display());
         Ok(Self { network: Arc::new(network.with_context(advice)?), path: std::path::absolute(path)? })
+    }
+
+    /// Makes a folder for `network`, with new keys for an analyst and a driver.
+    pub fn create(path: &Path, network: &Network) -> anyhow::Result<Self> {
+        create_keys_folder(path)?;
+        for name in ["analyst", "driver"] {
+            files::create_key(&key_path(path, name)).map_err(Failure::bad_input)?;
+        }
+        files::create(&charter_path(path), &wire::encode(network.charter()))?;
+        Self::open(path)
     }
 
     /// Where it is.
@@ -74,6 +86,11 @@ impl Home {
 
 pub(crate) fn charter_path(home: &Path) -> PathBuf {
     home.join("charter")
+}
+
+pub(crate) fn create_keys_folder(home: &Path) -> std::io::Result<()> {
+    std::fs::create_dir_all(home)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(home.join("keys"))
 }
 
 pub(crate) fn key_path(home: &Path, name: &str) -> PathBuf {

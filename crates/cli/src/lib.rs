@@ -1,9 +1,12 @@
 //! The `ledgerline` command: a module for each group of subcommands, and what they share.
 
 mod analysis;
+mod charter;
 mod demo;
 mod failure;
+mod group;
 mod home;
+mod key;
 mod lists;
 mod load;
 mod loader;
@@ -62,6 +65,17 @@ enum Command {
     /// Run a network on this machine
     #[command(subcommand)]
     Local(local::Command),
+    /// Run a test network on several machines
+    #[command(subcommand)]
+    Trial(local::trial::Command),
+    /// Make a key of your own
+    #[command(subcommand)]
+    Key(key::Command),
+    /// Found a real network, or take up one that exists
+    #[command(subcommand)]
+    Charter(charter::Command),
+    /// As a member group, say who takes part
+    Group(group::Command),
     /// Run a volunteer's node
     #[command(subcommand)]
     Node(node::Command),
@@ -112,7 +126,11 @@ impl Command {
         match self {
             Self::Demo(command) => command.run(options).await,
             Self::Local(command) => command.run(options).await,
-            Self::Node(command) => command.run().await,
+            Self::Trial(command) => command.run(options).await,
+            Self::Key(command) => command.run(options.output()),
+            Self::Charter(command) => command.run(options.output()),
+            Self::Group(command) => command.run(options).await,
+            Self::Node(command) => command.run(options).await,
             Self::Query(command) => command.run(options).await,
             Self::Regress(command) => command.run(options).await,
             Self::Result(command) => command.run(options).await,

@@ -1,26 +1,57 @@
 //! `ledgerline node`
 
-use std::path::PathBuf;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
 
 use clap::Subcommand;
-use ledgerline_node::Folder;
+use ledgerline_client::files;
+use ledgerline_ledger::{Role, Signed, Vouch};
+use ledgerline_node::{Config, Folder};
+use serde_json::json;
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
-use crate::recover::Draft;
+use crate::charter::{self, Card};
+use crate::{Failure, Options, Output, recover};
 
 /// A node computes and waits for its disk on other threads, which come and go.
 pub const LINK_THREADS: usize = 2;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Make a node's key and its config.toml in a new folder, and print what others need to know of it
+    Init {
+        folder: PathBuf,
+        /// Where other machines reach it, as IP:PORT. It uses the next two ports as well, for the council
+        #[arg(long)]
+        address: SocketAddr,
+        /// Where it listens [default: that port, on every interface]
+        #[arg(long)]
+        listen: Option<SocketAddr>,
+        /// It holds shares, but never stands for the council
+        #[arg(long)]
+        no_council: bool,
+    },
+    /// Give a node its network's charter, and a member group's word for it
+    Join {
+        folder: PathBuf,
+        /// From any of the founders. Compare the network's name, which this prints, with what your group tells you
+        #[arg(long, value_name = "FILE")]
+        charter: PathBuf,
+        /// From `ledgerline group vouch-node`
+        #[arg(long, value_name = "FILE")]
+        vouch: PathBuf,
+    },
     /// Run the node of a folder until it is killed. It logs JSON lines to stderr, as LEDGERLINE_LOG filters them
     Run { folder: PathBuf },
-    /// Make the council's key together with its other founding members, and print it
+    /// Make the council's key together with its other founding members, who must do so at about the same time
     Found {
         folder: PathBuf,
+        /// Found a network on this draft from `ledgerline charter draft`, and write its charter in the folder
+        #[arg(long, value_name = "FILE", conflicts_with = "draft")]
+        charter_draft: Option<PathBuf>,
         /// Found the council of this draft from `ledgerline recover draft`, not the network's first
         #[arg(long)]
         draft: Option<PathBuf>,
@@ -30,22 +61,75 @@ pub enum Command {
 }
 
 impl Command {
-    pub async fn run(self) -> anyhow::Result<()> {
+    pub async fn run(self, options: &Options) -> anyhow::Result<()> {
+        let output = options.output();
         log_to_stderr()?;
         match self {
+            Self::Init { folder, address, listen, no_council } => {
+                let usual = Config::at(address);
+                let council_ports = usual.council_ports.filter(|_| !no_council);
+                let config = Config { listen: listen.or(Some(everywhere(address))), council_ports, ..usual };
+                init(&Folder::new(folder), &config, output)?;
+            }
+            Self::Join { folder, charter, vouch } => join(&Folder::new(folder), &charter, &vouch, output)?,
             Self::Run { folder } => match ledgerline_node::run(Folder::new(folder)).await? {},
             Self::Leave { folder } => Folder::new(folder).leave()?,
-            Self::Found { folder, draft } => {
+            Self::Found { folder, charter_draft: Some(draft), .. } => {
+                found(&Folder::new(folder), charter::Draft::read(&draft)?, output).await?;
+            }
+            Self::Found { folder, draft, .. } => {
                 let folder = Folder::new(folder);
                 let (term, members) = match draft {
-                    Some(draft) => Draft::read(&draft).map(|draft| (draft.term, draft.members))?,
-                    None => (0, folder.config()?.founders()),
+                    Some(draft) => recover::Draft::read(&draft).map(|draft| (draft.term, draft.members))?,
+                    None => (0, folder.founders()?),
                 };
                 println!("{}", ledgerline_node::found(&folder, term, &members).await?);
             }
         }
         Ok(())
     }
+}
+
+/// The port of `address`, on every interface of its family.
+pub(crate) fn everywhere(address: SocketAddr) -> SocketAddr {
+    let any: IpAddr = if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    SocketAddr::new(any, address.port())
+}
+
+fn init(folder: &Folder, config: &Config, output: Output) -> anyhow::Result<()> {
+    if config.address.ip().is_unspecified() || config.address.port() == 0 {
+        return Err(Failure::BadInput("--address must be one that other machines can dial".into()).into());
+    }
+    let id = folder.create().map_err(Failure::bad_input)?.to_string();
+    folder.configure(config)?;
+    let card = Card::of(folder)?.map(|card| card.to_string());
+    output.record(&json!({"id": id, "card": card}));
+    output.say(format!("Ask your member group to vouch for this node: {id}"));
+    card.inspect(|card| output.say(format!("If it is to found a network, give the drafter its card: {card}")));
+    Ok(())
+}
+
+fn join(folder: &Folder, charter: &Path, vouch: &Path, output: Output) -> anyhow::Result<()> {
+    let network = files::read_charter(charter).map_err(Failure::bad_input)?;
+    let vouch: Signed<Vouch> = files::read(vouch).map_err(Failure::bad_input)?;
+    vouch.admits(&network, folder.id().map_err(Failure::bad_input)?, Role::Node).map_err(Failure::bad_input)?;
+    folder.enlist(&network, &vouch).map_err(Failure::bad_input)?;
+    output.record(&json!({"network": network.id().to_string(), "group": vouch.signer.to_string()}));
+    output.say(format!("Network: {}\nGroup: {}", network.id(), vouch.signer));
+    output.say(format!("Now: ledgerline node run {}", folder.path().display()));
+    Ok(())
+}
+
+async fn found(folder: &Folder, draft: charter::Draft, output: Output) -> anyhow::Result<()> {
+    output.say(format!("Waiting for all {} founders...", draft.founders.len()));
+    let key = ledgerline_node::found(folder, 0, &draft.founders).await?;
+    folder.seat_with(&draft.founders)?;
+    let network = draft.complete(key)?;
+    folder.adopt(&network)?;
+    output.record(&json!({"network": network.id().to_string()}));
+    output.say(format!("Network: {}\nEvery founder must see that same name.", network.id()));
+    output.say(format!("The charter is {}. It is public.", folder.charter().display()));
+    Ok(())
 }
 
 /// Has this process log JSON lines, as LEDGERLINE_LOG filters them.

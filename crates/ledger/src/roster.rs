@@ -36,7 +36,7 @@ impl Statement for Vouch {
 
 impl Signed<Vouch> {
     /// Checks that a group of the charter vouches for `key` in `role`.
-    pub(crate) fn admits(&self, network: &Network, key: PublicKey, role: Role) -> Result<(), Rejection> {
+    pub fn admits(&self, network: &Network, key: PublicKey, role: Role) -> Result<(), Rejection> {
         if !network.charter().groups.contains(&self.signer) {
             return Err(Rejection::UnknownGroup);
         }

@@ -1,7 +1,9 @@
 //! A node's folder. The node touches nothing outside it.
 //!
 //! ```text
-//! config.json  identity.key  charter  vouch                who it is; written once
+//! config.toml                                              what its volunteer chose
+//! identity.key  charter  vouch                             who it is; written once
+//! founders                                                 only for a member of the first council: where the others vote
 //! epoch-keys/                                              one for each committee that it is on, and one for the next
 //! leaving                                                  there if its owner wants it relieved of its seats
 //! hints                                                    where other nodes were last seen
@@ -11,8 +13,7 @@
 //! ```
 
 use std::fs::{self, File, TryLockError};
-use std::io::Write;
-use std::net::SocketAddr;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use ledgerline_client::files::{self, FileError};
@@ -20,56 +21,8 @@ use ledgerline_client::wire;
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_ledger::{Councillor, Network, Signed, Vouch};
 use ledgerline_sharing::Seed;
-use serde::{Deserialize, Serialize};
 
-use crate::Keyring;
-
-/// What a volunteer chooses.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Config {
-    /// Where the node listens for nodes and clients.
-    pub address: SocketAddr,
-    /// Two more ports, on which it takes part in consensus in turn. Without them it never stands for the council.
-    #[serde(default)]
-    pub council_ports: Option<[u16; 2]>,
-    /// Where it serves browsers, if it does. See `docs/web.md`.
-    #[serde(default)]
-    pub gateway: Option<SocketAddr>,
-    /// For a founding member of the council: where each member, itself included, listens for the others' votes.
-    #[serde(default)]
-    pub council: Vec<CouncilLinks>,
-}
-
-impl Config {
-    /// The founding council, if this node was on it.
-    pub fn founders(&self) -> Vec<Councillor> {
-        self.council.iter().map(|&CouncilLinks { id, address }| Councillor { id, address }).collect()
-    }
-}
-
-/// Where one council member takes part in consensus.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct CouncilLinks {
-    /// The member.
-    #[serde(with = "as_text")]
-    pub id: PublicKey,
-    /// A port apart from its node's.
-    pub address: SocketAddr,
-}
-
-mod as_text {
-    use serde::{Deserialize, Deserializer, Serializer};
-
-    use super::PublicKey;
-
-    pub fn serialize<S: Serializer>(key: &PublicKey, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(key)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PublicKey, D::Error> {
-        String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
-    }
-}
+use crate::{Config, Keyring};
 
 /// The right to run the node of a folder. The kernel takes it back when the process ends, however that happens.
 pub struct Lock {
@@ -102,6 +55,11 @@ impl Folder {
         Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 
+    /// Its copy of the charter.
+    pub fn charter(&self) -> PathBuf {
+        self.0.join("charter")
+    }
+
     /// Lists nodes through which to find the network, as lines of `ID@ADDRESS`.
     pub fn hints(&self) -> PathBuf {
         self.0.join("hints")
@@ -118,22 +76,47 @@ impl Folder {
         files::create_key(&self.0.join("identity.key")).map(|seed| SigningKey::new(&seed).public())
     }
 
-    /// Tells a new node where to listen.
+    /// Writes the node's settings.
     pub fn configure(&self, config: &Config) -> Result<(), FileError> {
-        let path = self.0.join("config.json");
-        files::create(&path, &serde_json::to_vec_pretty(config).map_err(FileError::at(&path))?)
-    }
-
-    /// Gives a new node its network, and a member group's word for it.
-    pub fn enlist(&self, network: &Network, vouch: &Signed<Vouch>) -> Result<(), FileError> {
-        files::create(&self.0.join("charter"), &wire::encode(network.charter()))?;
-        files::create(&self.0.join("vouch"), &wire::encode(vouch))
+        let text = toml::to_string(config).expect("settings can be written");
+        self.keep("config.toml", text.as_bytes())
     }
 
     /// The node's settings.
     pub fn config(&self) -> Result<Config, FileError> {
-        let path = self.0.join("config.json");
-        serde_json::from_slice(&fs::read(&path).map_err(FileError::at(&path))?).map_err(FileError::at(&path))
+        let path = self.0.join("config.toml");
+        let parse = |text: String| toml::from_str(&text).map_err(io::Error::other);
+        fs::read_to_string(&path).and_then(parse).map_err(FileError::at(&path))
+    }
+
+    /// Tells a member of the first council where each member, itself included, listens for the others' votes.
+    pub fn seat_with(&self, founders: &[Councillor]) -> Result<(), FileError> {
+        self.keep("founders", &wire::encode(&founders))
+    }
+
+    /// The first council, if this node was on it.
+    pub fn founders(&self) -> Result<Vec<Councillor>, FileError> {
+        let path = self.0.join("founders");
+        if path.exists() { files::read(&path) } else { Ok(Vec::new()) }
+    }
+
+    /// Gives a node its network. It can never be given another.
+    pub fn adopt(&self, network: &Network) -> Result<(), FileError> {
+        if self.network().is_ok_and(|own| own.id() == network.id()) {
+            return Ok(());
+        }
+        files::create(&self.charter(), &wire::encode(network.charter()))
+    }
+
+    /// Gives a node its network, and a member group's word for it.
+    pub fn enlist(&self, network: &Network, vouch: &Signed<Vouch>) -> Result<(), FileError> {
+        self.adopt(network)?;
+        self.keep("vouch", &wire::encode(vouch))
+    }
+
+    fn keep(&self, name: &str, bytes: &[u8]) -> Result<(), FileError> {
+        let path = self.0.join(name);
+        files::replace_durably(&path, bytes).map_err(FileError::at(&path))
     }
 
     /// The node's name.
@@ -159,11 +142,13 @@ impl Folder {
         self.0.join("leaving").exists()
     }
 
-    pub(crate) fn network(&self) -> Result<Network, FileError> {
-        files::read_charter(&self.0.join("charter"))
+    /// The network that it belongs to.
+    pub fn network(&self) -> Result<Network, FileError> {
+        files::read_charter(&self.charter())
     }
 
-    pub(crate) fn vouch(&self) -> Result<Signed<Vouch>, FileError> {
+    /// A member group's word for the node.
+    pub fn vouch(&self) -> Result<Signed<Vouch>, FileError> {
         files::read(&self.0.join("vouch"))
     }
 

@@ -3,6 +3,7 @@
 //! [`run`] starts a node from its [`Folder`]. Its parts share one [`Node`], which holds the keys, the links and the log,
 //! and `dispatch.rs` hands them what peers send. A node has no orderly way to stop: it is built to be killed.
 
+mod config;
 mod council;
 mod court;
 mod dispatch;
@@ -23,7 +24,8 @@ mod witness;
 
 use ledgerline_client::{blocking, lock};
 
-pub use folder::{Config, CouncilLinks, Folder, Lock};
+pub use config::Config;
+pub use folder::{Folder, Lock};
 pub use keyring::Keyring;
 pub use memory::share_one_heap;
 pub use node::Node;

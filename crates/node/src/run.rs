@@ -69,7 +69,7 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     let (vouch, dispatch) = (folder.vouch()?, Arc::<Dispatch>::default());
     let node = open(folder, dispatch.clone(), tap)?;
     node.tap.started(&node);
-    let address = node.config.address;
+    let address = node.config.listens_on();
     let listener = TcpListener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;
 
     let seating = Arc::new(Seating::new(node.clone()));

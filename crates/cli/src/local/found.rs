@@ -1,31 +1,32 @@
 //! Founding a local network. This process plays the member groups; the council makes its key in processes of its own.
 
-use std::fs;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Parser;
-use ledgerline_client::{files, wire};
-use ledgerline_committee::{PublicKey, SigningKey};
+use ledgerline_client::{Client, files};
+use ledgerline_committee::SigningKey;
 use ledgerline_council::GroupKey;
-use ledgerline_ledger::{Charter, CouncilSeat, Entry, Parameters, Position, Role, Signed, Vouch};
+use ledgerline_ledger::{Parameters, Position, Role, Signed, Snapshot, Vouch};
 use ledgerline_net::Endpoint;
-use ledgerline_node::{Config, CouncilLinks, Folder};
+use ledgerline_node::{Config, Folder};
 use serde_json::json;
 use tokio::task::JoinSet;
 
 use super::process::{self, POLL};
 use super::{Site, folder};
-use crate::home::{charter_path, key_path};
+use crate::charter::{Card, Draft};
+use crate::group::admit_analyst;
+use crate::home::{charter_path, create_keys_folder, key_path};
 use crate::{Failure, Home, Lists, Output};
 
-/// What a local network is to be.
+/// What a network is to be.
 #[derive(Parser, Clone, Debug)]
 pub struct Plan {
-    /// How many nodes
+    /// How many nodes. The first committees are drawn when so many have joined
     #[arg(long)]
     pub nodes: u32,
     /// The seats of a committee, which is 3t+1 to withstand t liars
@@ -82,7 +83,12 @@ impl Plan {
         self.council.unwrap_or(wanted - (wanted - 1) % 3)
     }
 
-    fn parameters(&self) -> Parameters {
+    /// The settings of a site's node. The first few are gateways.
+    pub(super) fn config(&self, site: Site, index: usize) -> Config {
+        if index < self.gateways { site.gateway(index) } else { site.config(index) }
+    }
+
+    pub(crate) fn parameters(&self) -> Parameters {
         let usual_grace = (self.epoch / 3).clamp(Duration::from_secs(2), Duration::from_secs(20));
         Parameters {
             committee_size: self.committee,
@@ -100,41 +106,59 @@ impl Plan {
 pub async fn up(program: &Path, dir: &Path, plan: &Plan, output: Output) -> anyhow::Result<Home> {
     plan.check(dir)?;
     let dir = &std::path::absolute(dir)?;
-    let (nodes, council_size) = (plan.nodes as usize, plan.council_size() as usize);
-    let folders: Vec<_> = (0..nodes).map(|index| folder(dir, index)).collect();
-    let council = prepare(&folders, council_size, plan.gateways)?;
+    let site = Site::find(plan.nodes as usize)?;
+    let nodes: Vec<_> = (0..plan.nodes as usize).map(|index| (folder(dir, index), plan.config(site, index))).collect();
+    output.say(format!("The council's {} members are making its key...", plan.council_size()));
+    let home = write(program, dir, plan, &nodes).await?;
 
-    output.say(format!("The council's {council_size} members are making its key..."));
-    let council_key = make_council_key(program, &folders[..council_size], None).await?;
-    let home = write_charter(dir, plan, council, council_key)?;
-    folders.iter().enumerate().try_for_each(|(index, folder)| enlist(&home, folder, index))?;
-
-    output.say(format!("Starting {nodes} nodes, and drawing committees of {}...", plan.committee));
+    output.say(format!("Starting {} nodes, and drawing committees of {}...", plan.nodes, plan.committee));
+    let folders: Vec<_> = nodes.into_iter().map(|(folder, _)| folder).collect();
     process::start(program, &folders).await?;
-    let analyst = home.key("analyst")?;
-    let client = home.client(&analyst);
-    client.ready().await;
-    client.submit(&Entry::Analyst(vouch(&home, 0, analyst.public(), Role::Analyst)?)).await?;
-    let drawn = client.replica().until(|current| (current.state.epoch() > 0).then(|| current.clone())).await;
+    let (client, drawn) = open(&home).await?;
     all_reach(client.follower().endpoint(), &folders, drawn.state.position()).await?;
-    home.remember(&client);
-
-    let (network, partitions) = (home.network().id().to_string(), drawn.state.partitions().len());
-    output.record(&json!({"event": "ready", "network": network, "nodes": nodes, "partitions": partitions}));
+    report(&home, &drawn, output);
     Ok(home)
 }
 
-/// Gives each node its keys and its addresses, and returns the council, which is the first of them.
-fn prepare(folders: &[Folder], council_size: usize, gateways: usize) -> anyhow::Result<Vec<CouncilSeat>> {
-    let site = Site::find(folders.len())?;
-    let ids = folders.iter().map(Folder::create).collect::<Result<Vec<_>, _>>()?;
-    let links: Vec<_> = (0..council_size).map(|i| CouncilLinks { id: ids[i], address: site.council(i) }).collect();
-    for (index, folder) in folders.iter().enumerate() {
-        let council = if index < council_size { links.clone() } else { Vec::new() };
-        let gateway = (index < gateways).then(|| site.gateway(index));
-        folder.configure(&Config { gateway, ..site.config(index, council) })?;
-    }
-    Ok((0..council_size).map(|index| CouncilSeat { id: ids[index], address: site.node(index) }).collect())
+/// Writes the charter and the keys in `dir`, and each node's folder. The first nodes are the council.
+pub(super) async fn write(program: &Path, dir: &Path, plan: &Plan, nodes: &[(Folder, Config)]) -> anyhow::Result<Home> {
+    nodes.iter().try_for_each(|(folder, _)| folder.create().map(drop))?;
+    let council: Vec<_> = nodes[..plan.council_size() as usize].iter().map(|(folder, _)| folder.clone()).collect();
+    // Wherever the founders are to run, they make their key on this machine.
+    let here = Site::find(council.len())?;
+    council.iter().enumerate().try_for_each(|(index, folder)| folder.configure(&here.config(index)))?;
+    seat(&council)?;
+    let council_key = make_council_key(program, &council, None).await?;
+
+    nodes.iter().try_for_each(|(folder, config)| folder.configure(config))?;
+    let home = write_charter(dir, plan, &seat(&council)?, council_key)?;
+    nodes.iter().enumerate().try_for_each(|(index, (folder, _))| enlist(&home, folder, index))?;
+    Ok(home)
+}
+
+/// Tells the founders where to find each other, by their present settings.
+fn seat(council: &[Folder]) -> anyhow::Result<Vec<Card>> {
+    let card = |folder| Card::of(folder)?.context("a founder has no council ports");
+    let cards: Vec<_> = council.iter().map(card).collect::<Result<_, _>>()?;
+    let founders: Vec<_> = cards.iter().map(Card::councillor).collect();
+    council.iter().try_for_each(|folder| folder.seat_with(&founders))?;
+    Ok(cards)
+}
+
+/// Lets the folder's analyst in, and waits for the first committees.
+pub(super) async fn open(home: &Home) -> Result<(Client, Arc<Snapshot>), Failure> {
+    let analyst = home.key("analyst")?;
+    let client = home.client(&analyst);
+    admit_analyst(&client, &home.key("group-0")?, analyst.public()).await?;
+    let drawn = client.replica().until(|current| (current.state.epoch() > 0).then(|| current.clone())).await;
+    home.remember(&client);
+    Ok((client, drawn))
+}
+
+pub(super) fn report(home: &Home, drawn: &Snapshot, output: Output) {
+    let (nodes, partitions) = (drawn.state.roster().nodes().len(), drawn.state.partitions().len());
+    let network = home.network().id().to_string();
+    output.record(&json!({"event": "ready", "network": network, "nodes": nodes, "partitions": partitions}));
 }
 
 /// Each member's process keeps its share to itself, and prints the public key.
@@ -163,30 +187,19 @@ pub(super) async fn make_council_key(
 }
 
 /// There are as many member groups as seats, so that each committee has one node of each.
-fn write_charter(dir: &Path, plan: &Plan, council: Vec<CouncilSeat>, council_key: GroupKey) -> anyhow::Result<Home> {
-    fs::DirBuilder::new().mode(0o700).create(dir.join("keys"))?;
+fn write_charter(dir: &Path, plan: &Plan, founders: &[Card], council_key: GroupKey) -> anyhow::Result<Home> {
+    create_keys_folder(dir)?;
     let new_key = |name: &str| files::create_key(&key_path(dir, name)).map(|seed| SigningKey::new(&seed).public());
-    ["analyst", "driver", "drivers"].into_iter().try_for_each(|name| new_key(name).map(drop))?;
-    let charter = Charter {
-        schema: plan.lists.schema()?,
-        parameters: plan.parameters(),
-        groups: (0..plan.committee).map(|group| new_key(&format!("group-{group}"))).collect::<Result<_, _>>()?,
-        enrolment: new_key("enrolment")?,
-        council,
-        council_key: council_key.0,
-    };
-    files::create(&charter_path(dir), &wire::encode(&charter))?;
-    Home::open(dir)
+    new_key("drivers")?;
+    let groups = (0..plan.committee).map(|group| new_key(&format!("group-{group}"))).collect::<Result<_, _>>()?;
+    Home::create(dir, &Draft::new(plan, groups, new_key("enrolment")?, founders)?.complete(council_key)?)
 }
 
-/// Has a member group vouch for node `index`. The groups take turns.
-pub(super) fn enlist(home: &Home, folder: &Folder, index: usize) -> anyhow::Result<()> {
-    let group = index % home.network().charter().groups.len();
-    Ok(folder.enlist(home.network(), &vouch(home, group, folder.id()?, Role::Node)?)?)
-}
-
-fn vouch(home: &Home, group: usize, key: PublicKey, role: Role) -> Result<Signed<Vouch>, Failure> {
-    Ok(Signed::new(home.network(), &home.key(&format!("group-{group}"))?, Vouch { key, role }))
+/// Has the member group whose `turn` it is vouch for a node.
+pub(super) fn enlist(home: &Home, folder: &Folder, turn: usize) -> anyhow::Result<()> {
+    let group = home.key(&format!("group-{}", turn % home.network().charter().groups.len()))?;
+    let vouch = Signed::new(home.network(), &group, Vouch { key: folder.id()?, role: Role::Node });
+    Ok(folder.enlist(home.network(), &vouch)?)
 }
 
 async fn all_reach(endpoint: &Endpoint, folders: &[Folder], position: Position) -> anyhow::Result<()> {

@@ -6,6 +6,7 @@ mod found;
 mod process;
 mod recover;
 mod site;
+pub(crate) mod trial;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -201,15 +202,17 @@ fn list(home: &Home, output: Output) -> anyhow::Result<()> {
 /// Makes and starts `count` more nodes, and waits until the roster has them.
 pub async fn add(program: &Path, home: &Home, count: usize, for_council: bool) -> anyhow::Result<()> {
     let first = folders(home.path())?.len();
-    let site = Site::of(folder(home.path(), 0).config()?.address);
+    let site = Site::of(&folder(home.path(), 0).config()?);
     Site::check(first.saturating_add(count))?;
+    let last_group = folder(home.path(), first - 1).vouch()?.signer;
+    let turn = home.network().charter().groups.iter().position(|group| *group == last_group).map_or(0, |at| at + 1);
     let (mut added, mut ids) = (Vec::new(), Vec::new());
     for index in first..first + count {
         let folder = folder(home.path(), index);
         ids.push(folder.create()?);
-        let config = site.config(index, Vec::new());
+        let config = site.config(index);
         folder.configure(&Config { council_ports: config.council_ports.filter(|_| for_council), ..config })?;
-        found::enlist(home, &folder, index)?;
+        found::enlist(home, &folder, turn + index - first)?;
         added.push(folder);
     }
     leave_hints(home, &added)?;

@@ -1,6 +1,5 @@
 //! All the steps of `ledgerline recover`, with this process as the member groups.
 
-use std::net::SocketAddr;
 use std::path::Path;
 
 use ledgerline_ledger::{Councillor, Decreed, Snapshot};
@@ -36,11 +35,11 @@ fn choose(home: &Home, from: &Snapshot) -> anyhow::Result<Vec<(Folder, Councillo
     let (size, mut chosen) = (home.network().council_size(), Vec::new());
     for folder in folders(home.path())?.into_iter().filter(is_running) {
         let (id, config) = (folder.id()?, folder.config()?);
-        if let Some([port, _]) = config.council_ports
+        if let Some(address) = config.council_address()
             && chosen.len() < size
             && from.state.roster().node(&id).is_some()
         {
-            chosen.push((folder, Councillor { id, address: SocketAddr::new(config.address.ip(), port) }));
+            chosen.push((folder, Councillor { id, address }));
         }
     }
     let too_few = || Failure::Refused(format!("a new council needs {size} running nodes that are on the roster"));

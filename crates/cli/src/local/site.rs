@@ -7,7 +7,7 @@
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::Context;
-use ledgerline_node::{Config, CouncilLinks};
+use ledgerline_node::Config;
 use ledgerline_sharing::{Prg, Seed};
 
 use crate::Failure;
@@ -20,11 +20,20 @@ const EPHEMERAL_PORTS: u16 = 32_768;
 
 /// The address of node 0, from which all others follow.
 #[derive(Clone, Copy)]
-pub struct Site(SocketAddr);
+pub struct Site {
+    first: SocketAddr,
+    /// Whether its nodes listen on every interface, since the address may be a router's.
+    public: bool,
+}
 
 impl Site {
-    pub fn of(first_node: SocketAddr) -> Self {
-        Self(first_node)
+    pub fn of(first_node: &Config) -> Self {
+        Self { first: first_node.address, public: first_node.listen.is_some() }
+    }
+
+    /// A site that other machines reach.
+    pub fn public(first: SocketAddr) -> Self {
+        Self { first, public: true }
     }
 
     /// A site where the ports of `nodes` nodes are free.
@@ -34,7 +43,8 @@ impl Site {
             let [a, b, c] = coins.bytes().map(|byte| byte.clamp(1, 254));
             let host = Some(Ipv4Addr::new(127, a, b, c)).filter(|&host| TcpListener::bind((host, 0)).is_ok());
             let choices = EPHEMERAL_PORTS - LOWEST_PORT - (PORTS * MAX_NODES) as u16;
-            Self((host.unwrap_or(Ipv4Addr::LOCALHOST), LOWEST_PORT + coins.below(choices.into()) as u16).into())
+            let port = LOWEST_PORT + coins.below(choices.into()) as u16;
+            Self { first: (host.unwrap_or(Ipv4Addr::LOCALHOST), port).into(), public: false }
         };
         let free = |site: &Self| (0..PORTS * nodes).all(|offset| TcpListener::bind(site.port(offset)).is_ok());
         (0..100).map(|_| draw()).find(free).context("cannot find free ports on the loopback interface")
@@ -45,28 +55,22 @@ impl Site {
         (nodes <= MAX_NODES).then_some(()).ok_or_else(too_many)
     }
 
-    /// Where a node serves nodes and clients.
-    pub fn node(self, index: usize) -> SocketAddr {
-        self.port(PORTS * index)
+    pub fn has_room(self, nodes: usize) -> bool {
+        usize::from(self.first.port()) + PORTS * nodes <= usize::from(u16::MAX)
     }
 
-    /// Where it takes part in consensus, in the first term that it sits.
-    pub fn council(self, index: usize) -> SocketAddr {
-        self.port(PORTS * index + 1)
+    /// The settings of a node that also serves browsers.
+    pub fn gateway(self, index: usize) -> Config {
+        Config { gateway: Some(self.port(PORTS * index + 3)), ..self.config(index) }
     }
 
-    /// Where it may serve browsers.
-    pub fn gateway(self, index: usize) -> SocketAddr {
-        self.port(PORTS * index + 3)
-    }
-
-    /// A node's settings. Only a founder of the council needs the `founders`.
-    pub fn config(self, index: usize, founders: Vec<CouncilLinks>) -> Config {
-        let council_ports = Some([1, 2].map(|offset| self.port(PORTS * index + offset).port()));
-        Config { address: self.node(index), council_ports, gateway: None, council: founders }
+    /// A node's settings.
+    pub fn config(self, index: usize) -> Config {
+        let address = self.port(PORTS * index);
+        Config { listen: self.public.then(|| crate::node::everywhere(address)), ..Config::at(address) }
     }
 
     fn port(self, offset: usize) -> SocketAddr {
-        SocketAddr::new(self.0.ip(), self.0.port() + offset as u16)
+        SocketAddr::new(self.first.ip(), self.first.port() + offset as u16)
     }
 }

@@ -2,6 +2,7 @@
 
 mod books;
 mod council;
+mod founding;
 mod handoffs;
 mod harness;
 mod hostile;

@@ -19,11 +19,13 @@ fn copy_of(original: &Folder) -> anyhow::Result<Folder> {
     copy(original.path(), twin.path())?;
     fs::create_dir(twin.data())?;
     let free = |beside: SocketAddr| TcpListener::bind((beside.ip(), 0))?.local_addr();
-    (config.address, config.council_ports) = (free(config.address)?, None);
-    for links in config.council.iter_mut().filter(|links| links.id == id) {
-        links.address = free(links.address)?;
-    }
+    (config.address, config.listen, config.council_ports) = (free(config.address)?, None, None);
     twin.configure(&config)?;
+    let mut founders = original.founders()?;
+    for founder in founders.iter_mut().filter(|founder| founder.id == id) {
+        founder.address = free(founder.address)?;
+    }
+    twin.seat_with(&founders)?;
     Ok(twin)
 }
 
@@ -32,7 +34,7 @@ fn copy(from: &Path, to: &Path) -> std::io::Result<()> {
     for entry in fs::read_dir(from)? {
         let entry = entry?;
         match entry.file_name().to_str() {
-            Some("data" | "lock" | "config.json") | None => {}
+            Some("data" | "lock") | None => {}
             Some(name) if entry.file_type()?.is_dir() => copy(&entry.path(), &to.join(name))?,
             Some(name) => _ = fs::copy(entry.path(), to.join(name))?,
         }

@@ -80,7 +80,7 @@ impl Duty {
             sleep(OUTSIDERS_WAIT).await;
         }
         node.replica().until(|current| current.state.roster().node(&node.id()).map(drop)).await;
-        let members = sitting_members(config, self.council());
+        let members = sitting_members(&node.folder, self.council())?;
         let in_use = members.iter().find(|member| member.id == node.id()).map(|member| member.address.port());
         let port = config.council_ports.into_iter().flatten().find(|&port| Some(port) != in_use);
         Ok(port.map(|port| Speech::Present(SocketAddr::new(config.address.ip(), port))))
@@ -88,7 +88,7 @@ impl Duty {
 
     async fn deal(self) -> Done {
         let (node, council) = (&self.node, self.council());
-        let sitting = settings(&node.folder, council.term(), &sitting_members(&node.config, council))?;
+        let sitting = settings(&node.folder, council.term(), &sitting_members(&node.folder, council)?)?;
         let (term, nominees) = (council.issued(), council.rotation().nominees().iter());
         let nominees: Vec<_> = nominees.map(|nominee| nominee.id).collect();
         let (mut predecessor, letters) = blocking(move || Predecessor::deal(&sitting, term, &nominees)).await?;

@@ -43,12 +43,14 @@ pub(crate) fn terms_path(folder: &Folder) -> PathBuf {
 /// This node's settings as one of the `members` of a term.
 pub(crate) fn settings(folder: &Folder, term: u32, members: &[Councillor]) -> Result<Config, NodeError> {
     let id = folder.id()?;
-    let listen = members.iter().find(|member| member.id == id).ok_or(ledgerline_council::Error::NotAMember)?.address;
+    let mut listen =
+        members.iter().find(|member| member.id == id).ok_or(ledgerline_council::Error::NotAMember)?.address;
+    listen.set_ip(folder.config()?.interface(listen.ip()));
     let members = members.iter().map(|member| Member { key: member.id, address: member.address }).collect();
     Ok(Config { term, ..Config::new(terms_path(folder).join(term.to_string()), folder.identity()?, listen, members) })
 }
 
-/// The sitting members. Where the founders listen is in their own settings alone.
-fn sitting_members(config: &crate::Config, council: &ledgerline_ledger::Council) -> Vec<Councillor> {
-    council.sitting().map_or_else(|| config.founders(), |term| term.members.clone())
+/// The sitting members. Where the founders listen is in their own folders alone.
+fn sitting_members(folder: &Folder, council: &ledgerline_ledger::Council) -> Result<Vec<Councillor>, NodeError> {
+    Ok(council.sitting().map_or_else(|| folder.founders(), |term| Ok(term.members.clone()))?)
 }

@@ -116,7 +116,7 @@ impl Usher {
         }
         // After a jump over several terms the two seats may have the same port.
         self.dismiss().await;
-        let config = settings(&node.folder, council.term(), &sitting_members(&node.config, council))?;
+        let config = settings(&node.folder, council.term(), &sitting_members(&node.folder, council)?)?;
         Ok(Convened::resume(config, GroupKey(council.key(node.network())))?)
     }
 

@@ -1,0 +1,154 @@
+//! `ledgerline charter`: founding a network from public parts.
+//!
+//! Anybody may draft. Each founder completes the draft for itself, with the key that the founders make together, so a
+//! drafter who hands out differing drafts gets differing charters, whose names the founders compare.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use clap::Subcommand;
+use ledgerline_client::{files, wire};
+use ledgerline_committee::PublicKey;
+use ledgerline_council::GroupKey;
+use ledgerline_ledger::{Charter, CouncilSeat, Councillor, Network};
+use ledgerline_node::Folder;
+use serde_json::json;
+
+use crate::local::Plan;
+use crate::{Failure, Home, Output};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Put the groups' and the founders' public keys together. Each founder then runs `ledgerline node found`
+    Draft {
+        /// The file to write
+        draft: PathBuf,
+        /// A member group's public key, from `ledgerline key new`
+        #[arg(long = "group", required = true, value_name = "KEY")]
+        groups: Vec<PublicKey>,
+        /// The public key under which drivers enrol
+        #[arg(long, value_name = "KEY")]
+        enrolment: PublicKey,
+        /// A member of the first council, as `ledgerline node init` printed it
+        #[arg(long = "founder", required = true, value_name = "CARD", conflicts_with = "council")]
+        founders: Vec<Card>,
+        #[command(flatten)]
+        plan: Plan,
+    },
+    /// Print what a charter or a draft says
+    Show { file: PathBuf },
+    /// Make a folder for `--network`, with a copy of a charter and new keys for an analyst and a driver
+    Adopt { charter: PathBuf, dir: PathBuf },
+}
+
+impl Command {
+    pub fn run(self, output: Output) -> anyhow::Result<()> {
+        match self {
+            Self::Draft { draft: path, groups, enrolment, founders, plan } => {
+                let draft = Draft::new(&plan, groups, enrolment, &founders)?;
+                files::create(&path, &wire::encode(&draft)).map_err(Failure::bad_input)?;
+                show(&draft.charter, None, output);
+            }
+            Self::Show { file } => match Draft::read(&file) {
+                Ok(draft) => show(&draft.charter, None, output),
+                Err(_) => {
+                    let network = files::read_charter(&file).map_err(Failure::bad_input)?;
+                    show(network.charter(), Some(network.id().to_string()), output);
+                }
+            },
+            Self::Adopt { charter, dir } => {
+                let home = Home::create(&dir, &files::read_charter(&charter).map_err(Failure::bad_input)?)?;
+                let (network, analyst) = (home.network().id().to_string(), home.key("analyst")?.public().to_string());
+                output.record(&json!({"network": network, "analyst": analyst}));
+                output.say(format!("Network: {network}\nTo ask questions, have a member group vouch for: {analyst}"));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn show(charter: &Charter, network: Option<String>, output: Output) {
+    let groups: Vec<_> = charter.groups.iter().map(ToString::to_string).collect();
+    let founders: Vec<_> = charter.council.iter().map(|seat| format!("{}@{}", seat.id, seat.address)).collect();
+    let (cities, platforms, parameters) = (charter.schema.cities(), charter.schema.platforms(), charter.parameters);
+    output.record(&json!({
+        "network": network, "groups": groups, "enrolment": charter.enrolment.to_string(), "founders": founders,
+        "cities": cities, "platforms": platforms, "committee": parameters.committee_size,
+    }));
+    output.say(format!("Network: {}\n{parameters:#?}", network.as_deref().unwrap_or("(a draft has no name yet)")));
+    output.say(format!("Cities: {}\nPlatforms: {}", cities.join(" "), platforms.join(" ")));
+    output.say(format!("Enrolment: {}", charter.enrolment));
+    groups.iter().for_each(|group| output.say(format!("Group: {group}")));
+    founders.iter().for_each(|founder| output.say(format!("Founder: {founder}")));
+}
+
+/// All that a drafter needs to know of a founder: `ID@ADDRESS/PORT`, the last being its first council port.
+#[derive(Clone, Copy)]
+pub struct Card {
+    seat: CouncilSeat,
+    council_port: u16,
+}
+
+impl Card {
+    /// The card of a node that stands for the council.
+    pub fn of(folder: &Folder) -> anyhow::Result<Option<Self>> {
+        let (id, config) = (folder.id()?, folder.config()?);
+        let seat = CouncilSeat { id, address: config.address };
+        Ok(config.council_address().map(|address| Self { seat, council_port: address.port() }))
+    }
+
+    pub fn councillor(&self) -> Councillor {
+        Councillor { id: self.seat.id, address: SocketAddr::new(self.seat.address.ip(), self.council_port) }
+    }
+}
+
+impl fmt::Display for Card {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{}/{}", self.seat.id, self.seat.address, self.council_port)
+    }
+}
+
+impl FromStr for Card {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parts = text.split_once('/').and_then(|(peer, port)| Some((files::parse_peer(peer)?, port.parse().ok()?)));
+        let (peer, council_port) = parts.ok_or("expected ID@ADDRESS/PORT, as `ledgerline node init` prints it")?;
+        Ok(Self { seat: CouncilSeat { id: peer.key, address: peer.address }, council_port })
+    }
+}
+
+/// A charter that lacks the council's key, with where the founders meet to make it.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Draft {
+    charter: Charter,
+    pub founders: Vec<Councillor>,
+}
+
+impl Draft {
+    pub fn new(plan: &Plan, groups: Vec<PublicKey>, enrolment: PublicKey, founders: &[Card]) -> Result<Self, Failure> {
+        let charter = Charter {
+            schema: plan.lists.schema()?,
+            parameters: plan.parameters(),
+            groups,
+            enrolment,
+            council: founders.iter().map(|card| card.seat).collect(),
+            council_key: [0; 96],
+        };
+        Network::new(charter.clone()).map_err(Failure::bad_input)?;
+        Ok(Self { charter, founders: founders.iter().map(Card::councillor).collect() })
+    }
+
+    pub fn read(path: &Path) -> Result<Self, Failure> {
+        let draft: Self = files::read(path).map_err(Failure::bad_input)?;
+        let alike = draft.founders.iter().map(|it| it.id).eq(draft.charter.council.iter().map(|it| it.id));
+        alike.then_some(draft).ok_or_else(|| Failure::BadInput("the draft's two lists of founders differ".into()))
+    }
+
+    pub fn complete(self, council_key: GroupKey) -> Result<Network, Failure> {
+        Network::new(Charter { council_key: council_key.0, ..self.charter }).map_err(Failure::bad_input)
+    }
+}

@@ -1,0 +1,93 @@
+//! Founding as it goes on separate machines: each party has a folder of its own, and only public files pass between them.
+
+use std::net::TcpListener;
+
+use ledgerline_sharing::{Prg, Seed};
+use serde_json::Value;
+
+use crate::harness::{Cooperative, eventually};
+
+/// The first of `count` free ports. These nodes listen on every interface, so they keep below other local networks' ports.
+fn free_ports(count: u16) -> u16 {
+    let mut coins = Prg::new(&Seed::fresh());
+    let is_free = |first: &u16| (*first..first + count).all(|port| TcpListener::bind(("0.0.0.0", port)).is_ok());
+    std::iter::repeat_with(|| 2000 + coins.below(7900) as u16).find(is_free).unwrap()
+}
+
+#[track_caller]
+fn run(party: &Cooperative, line: &str) -> Value {
+    party.run(&line.split_whitespace().collect::<Vec<_>>()).ok().pop().unwrap_or_default()
+}
+
+fn text(value: &Value) -> &str {
+    value.as_str().unwrap()
+}
+
+fn at(party: &Cooperative, name: &str) -> String {
+    party.dir().join(name).to_str().unwrap().into()
+}
+
+#[test]
+fn strangers_found_a_network_without_showing_each_other_a_secret() {
+    let parties = || [(); 4].map(|()| Cooperative::empty());
+    let (volunteers, groups, drafter, analyst) = (parties(), parties(), Cooperative::empty(), Cooperative::empty());
+    let (port, draft) = (free_ports(12), at(&drafter, "draft"));
+    let init = |(index, it): (u16, _)| {
+        run(it, &format!("node init {} --address 127.0.0.1:{}", at(it, "nodes/0"), port + 3 * index))
+    };
+    let nodes: Vec<_> = (0..).zip(&volunteers).map(init).collect();
+    let new_key = |party, name| text(&run(party, &format!("key new {}", at(party, name)))["key"]).to_owned();
+    let mut line = format!("charter draft {draft} --nodes 4 --committee 4 --version-gap 0");
+    line += &format!(" --enrolment {}", new_key(&groups[0], "enrolment.key"));
+    for (group, node) in groups.iter().zip(&nodes) {
+        line += &format!(" --group {} --founder {}", new_key(group, "group.key"), text(&node["card"]));
+    }
+    run(&drafter, &line);
+
+    let found = |it| run(it, &format!("node found {} --charter-draft {draft}", at(it, "nodes/0")))["network"].clone();
+    let names = std::thread::scope(|scope| {
+        volunteers.each_ref().map(|it| scope.spawn(move || found(it))).map(|founder| founder.join().unwrap())
+    });
+    assert!(names.iter().all(|name| name.is_string() && *name == names[0]), "{names:?}");
+
+    let charter = at(&volunteers[0], "nodes/0/charter");
+    let adopt = |party: &Cooperative| run(party, &format!("charter adopt {charter} {}", party.dir().display()));
+    let as_group = |group, act: String| run(group, &format!("group --key {} {act}", at(group, "group.key")));
+    for ((group, volunteer), node) in groups.iter().zip(&volunteers).zip(&nodes) {
+        adopt(group);
+        as_group(group, format!("vouch-node {} {}", text(&node["id"]), at(group, "vouch")));
+        adopt(volunteer);
+    }
+    let join = |it: &Cooperative, group| {
+        it.run(&["node", "join", &at(it, "nodes/0"), "--charter", &charter, "--vouch", &at(group, "vouch")])
+    };
+    join(&volunteers[0], &groups[1]).fails(2, "for another key");
+    std::thread::scope(|scope| {
+        for (volunteer, group) in volunteers.iter().zip(&groups) {
+            join(volunteer, group).ok();
+            scope.spawn(|| volunteer.restart());
+        }
+    });
+
+    let key = adopt(&analyst)["analyst"].clone();
+    as_group(&groups[2], format!("vouch-analyst {} --timeout 180s", text(&key)));
+    eventually("a committee is drawn", || analyst.status()["epoch"] != 0);
+    let done = analyst.run(&["query", "SELECT count(*) FROM trips", "--timeout", "180s"]).ok().pop().unwrap();
+    assert_eq!((&done["event"], &analyst.status()["network"]), (&"done".into(), &names[0]));
+}
+
+#[test]
+fn the_folders_of_a_trial_make_one_network_wherever_they_are_copied() {
+    let (desk, machines, port) = (Cooperative::empty(), [(); 2].map(|()| Cooperative::empty()), free_ports(24));
+    let hosts = format!("127.0.0.1:{port},127.0.0.1:{}", port + 12);
+    run(&desk, &format!("trial write {} --nodes 4 --committee 4 --hosts {hosts}", desk.dir().display()));
+    std::thread::scope(|scope| {
+        for (index, machine) in machines.iter().enumerate() {
+            std::fs::rename(at(&desk, &format!("hosts/{index}")), machine.dir()).unwrap();
+            scope.spawn(|| machine.restart());
+        }
+    });
+    assert_eq!(machines[1].run(&["trial", "open", machines[1].dir().to_str().unwrap()]).ok()[0]["partitions"], 1);
+    machines[0].local("add", "1").ok();
+    assert_eq!((machines[0].running().len(), &desk.status()["nodes"]), (3, &5.into()));
+}

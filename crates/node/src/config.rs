@@ -1,0 +1,43 @@
+//! `config.toml`: what a volunteer chooses.
+
+use std::net::{IpAddr, SocketAddr};
+
+use serde::{Deserialize, Serialize};
+
+/// A node's settings. It reads them when it starts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Where nodes and clients reach it. This goes on the roster.
+    pub address: SocketAddr,
+    /// Where it listens, if that is not `address`, as behind a router that forwards the port.
+    pub listen: Option<SocketAddr>,
+    /// Two more ports, on which it takes part in consensus in turn. Without them it never stands for the council. They
+    /// have the same numbers outside and inside a router.
+    pub council_ports: Option<[u16; 2]>,
+    /// Where it serves browsers, if it does. See `docs/web.md`.
+    pub gateway: Option<SocketAddr>,
+}
+
+impl Config {
+    /// A node that listens where it is reached, and stands for the council on the next two ports.
+    pub fn at(address: SocketAddr) -> Self {
+        let council_ports = address.port().checked_add(2).map(|last| [last - 1, last]);
+        Self { address, listen: None, council_ports, gateway: None }
+    }
+
+    /// Where it listens for nodes and clients.
+    pub fn listens_on(&self) -> SocketAddr {
+        self.listen.unwrap_or(self.address)
+    }
+
+    /// Where the other members reach it in the first term that it sits on the council.
+    pub fn council_address(&self) -> Option<SocketAddr> {
+        self.council_ports.map(|[port, _]| SocketAddr::new(self.address.ip(), port))
+    }
+
+    /// The interface on which it listens for what is sent to `reached`.
+    pub(crate) fn interface(&self, reached: IpAddr) -> IpAddr {
+        self.listen.map_or(reached, |listen| listen.ip())
+    }
+}
