@@ -6,56 +6,114 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import faults, record, runs
+from . import afar, faults, record, runs
 from .audit import audit
-from .network import Settings
+from .inspection import inspect
+from .network import Network, Remote, Settings
 
 
 def parse():
     run = argparse.ArgumentParser(add_help=False)
     run.add_argument("--binary", type=Path, required=True, help="the ledgerline program")
     run.add_argument("--committee", type=int, default=4, help="the seats of a committee (default: 4)")
-    run.add_argument("--nodes", type=int, help="default: enough for two partitions")
-    run.add_argument("--council", type=int, help="default: as large as a committee")
     run.add_argument("--epoch", help="such as 20s, to have committees hand over (default: they never do)")
     run.add_argument("--seed", type=int, default=1, help="fixes the faults and the workload, though not their timing")
-    run.add_argument("--keep", action="store_true", help="keep the record and the nodes' folders even if all is well")
+    local = argparse.ArgumentParser(add_help=False)
+    local.add_argument("--nodes", type=int, help="default: enough for two partitions")
+    local.add_argument("--council", type=int, help="default: as large as a committee")
+    local.add_argument("--keep", action="store_true", help="keep the record and the nodes' folders even if all is well")
+    busy = argparse.ArgumentParser(add_help=False)
+    busy.add_argument("--minutes", type=float, default=0, help="go on for at least this long, even after a violation")
+    busy.add_argument("--pause", type=float, default=runs.PAUSE, help="the most seconds between a client's commands")
 
     parser = argparse.ArgumentParser(prog="checker", description=__doc__)
-    commands = parser.add_subparsers(dest="command", required=True)
-    answers = commands.add_parser("answers", parents=[run], help="random questions on a calm network")
-    answers.add_argument("--questions", type=int, default=300)
-    soak = commands.add_parser("soak", parents=[run], help="contributions and questions while nodes fail")
-    soak.add_argument("--rounds", type=int, default=3, help="how many times each fault strikes (default: 3)")
-    soak.add_argument("--faults", nargs="+", choices=faults.MENU, metavar="FAULT", help=", ".join(faults.MENU))
-    soak.add_argument("--liars", action="store_true", help="add every corrupt-KIND; needs ledgerline-lab beside it")
-    commands.add_parser("audit", help="check a record that was kept").add_argument("record", type=Path)
+    commands = parser.add_subparsers(required=True)
+
+    def command(run, *parents, **more):
+        added = commands.add_parser(run.__name__.removesuffix("_"), parents=parents, help=run.__doc__, **more)
+        added.set_defaults(run=run)
+        return added.add_argument
+
+    command(answers, run, local)("--questions", type=int, default=300)
+    option, names = command(soak, run, local, busy), [*faults.GROUPS, *faults.MENU]
+    option("--rounds", type=int, default=3, help="how many times each fault strikes (default: 3)")
+    option("--faults", nargs="+", choices=names, metavar="FAULT", help="faults or groups: " + ", ".join(names))
+    option("--liars", action="store_true", help="add every corrupt-KIND; needs ledgerline-lab beside it")
+    command(lists)("folder", type=Path)
+    option = command(drive, run, busy, description=afar.__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    option("--network", type=Path, required=True, help="a client's folder, with an analyst's and the drivers' keys")
+    option("folder", type=Path, help="a new folder for the record")
+    option = command(inspect_)
+    option("folder", type=Path, help="of a node, or of several")
+    option("record", type=Path, help="where to write what was found")
+    option = command(audit_)
+    option("records", type=Path, nargs="+")
+    option("--faults", type=Path, help="those that struck from outside; see `drive --help`")
     return parser.parse_args()
 
 
-def judge(path):
-    report = audit(record.read(path))
+def judge(entries):
+    report = audit(entries)
     print(report)
     return not report.violations
 
 
-def main():
-    options = parse()
-    if options.command == "audit":
-        return judge(options.record)
-
-    folder = Path(tempfile.mkdtemp(prefix=f"ledgerline-{options.command}-"))
+def locally(options, run):
+    folder = Path(tempfile.mkdtemp(prefix=f"ledgerline-{options.run.__name__}-"))
     print(f"Recording in {folder}, which is kept if a promise is broken.", flush=True)
-    settings = Settings(options.committee, options.nodes, options.council, options.epoch)
-    if options.command == "answers":
-        runs.answers(options.binary, folder, settings, options.seed, options.questions)
-    else:
-        menu = (options.faults or faults.menu(settings)) + faults.LIARS * options.liars
-        runs.soak(options.binary, folder, settings, options.seed, options.rounds, menu)
-    held = judge(folder / runs.RECORD)
+    run(folder, Settings(options.committee, options.nodes, options.council, options.epoch))
+    held = judge(record.read(folder / runs.RECORD))
     if held and not options.keep:
         shutil.rmtree(folder)
     return held
 
 
-sys.exit(0 if main() else 1)
+def answers(options):
+    """random questions on a calm network"""
+
+    def run(folder, settings):
+        runs.answers(options.binary, folder, settings, options.seed, options.questions)
+
+    return locally(options, run)
+
+
+def soak(options):
+    """contributions and questions while nodes fail"""
+
+    def run(folder, settings):
+        menu = faults.expand((options.faults or faults.menu(settings)) + ["liars"] * options.liars)
+        if faults.CUTS.keys() & menu:
+            faults.cuts.isolate()
+        runs.soak(options.binary, folder, settings, options.seed, options.rounds, menu, options.minutes, options.pause)
+
+    return locally(options, run)
+
+
+def lists(options):
+    """write the cities and platforms that a network needs for `drive`"""
+    return Network.write_lists(options.folder)
+
+
+def drive(options):
+    """contributions and questions on a network that runs elsewhere"""
+    options.folder.mkdir()
+    settings = Settings(options.committee, epoch=options.epoch)
+    network = Remote(options.binary, options.folder, settings, options.network)
+    afar.drive(network, options.seed, options.minutes, options.pause)
+    return True
+
+
+def inspect_(options):
+    """search nodes' folders for leaks and panics"""
+    inspect(record.Record(options.record), options.folder)
+    return True
+
+
+def audit_(options):
+    """check a record that was kept"""
+    entries = [entry for path in options.records for entry in record.read(path)]
+    return judge(afar.with_faults(entries, record.read(options.faults)) if options.faults else entries)
+
+
+options = parse()
+sys.exit(0 if options.run(options) else 1)

@@ -6,12 +6,12 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from . import questions
-from .clients import FINISH, WAIT, first_rows
+from . import justice, questions
+from .clients import EXPLAIN, FINISH, WAIT, first_rows
 from .reference import Reference, Wrong
 from .trips import Trip
 
-CAUSE = re.compile("members of partition|council|disk is full")
+CAUSE = "members of partition|council|disk is full"
 
 
 class Violation(NamedTuple):
@@ -119,7 +119,8 @@ class Audit:
             elif not ended:
                 self.report.counts["commands that waited or were refused"] += 1
                 in_json = run["kind"] == "load" or any(line.get("reason") for line in lines)
-                if run["expected"] == WAIT and not (in_json and CAUSE.search(run["stderr"])):
+                wanted = {WAIT: CAUSE, EXPLAIN: r"\w"}.get(run["expected"])
+                if wanted and not (in_json and re.search(wanted, run["stderr"])):
                     self.violate("reasons", run["at"], story)
 
     def check_versions(self):
@@ -162,14 +163,6 @@ class Audit:
                 promise = "durability" if question == questions.CENSUS else "exactness"
                 self.violate(promise, job["at"], f"{question.arguments()} at version {version}: {wrong}")
 
-    def check_verdicts(self):
-        lies = {(node, it) for liars in self.entries["liars"] for node in liars["nodes"] for it in liars["offences"]}
-        for entry in self.entries["verdicts"]:
-            for verdict in entry["found"]:
-                self.report.counts[f"verdicts: {verdict['offence']}"] += 1
-                if (verdict["node"], verdict["offence"]) not in lies:
-                    self.violate("innocence", entry["at"], f"verdicts: {verdict}")
-
     def check_observations(self):
         self.report.counts.update(f"faults: {fault['name']}" for fault in self.entries["fault"])
         self.report.counts.update({"bytes searched": sum(entry["searched"] for entry in self.entries["leak"])})
@@ -178,8 +171,17 @@ class Audit:
             self.report.counts.update({"partitions": len(handoffs), "handoffs": sum(handoffs)})
             if self.entries["charter"][0]["epoch"] and min(handoffs) == 0:
                 self.violate("handoffs", status["at"], "epochs turned, and a partition was never handed over")
-        self.check_verdicts()
-        promises = {"holders": "holders", "impunity": "naming", "crash": "commands", "leak": "secrecy"}
+        for violation in justice.judge(self.entries, self.report):
+            self.violate(*violation)
+        if loads := [round(fault["load"]) for fault in self.entries["fault"] if "load" in fault]:
+            self.report.counts.update({"machine's load, least": min(loads), "machine's load, most": max(loads)})
+        for heal in self.entries["strike"]:
+            if "dropped" in heal:
+                self.report.counts["packets dropped"] += heal["dropped"]
+                if not heal["dropped"]:
+                    self.violate("coverage", heal["at"], "a cut dropped no packet")
+        promises = {"holders": "holders", "handoffs": "handoffs", "stall": "progress", "impunity": "naming"}
+        promises |= {"crash": "commands", "leak": "secrecy"}
         for kind, promise in promises.items():
             for entry in self.entries[kind]:
                 for finding in entry["found"]:

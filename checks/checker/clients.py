@@ -13,19 +13,21 @@ from .network import PATIENCE
 # What is expected of a command.
 FINISH = "finish"  # enough nodes are up for the whole of it
 WAIT = "wait"  # too few are, so it must say why it does not finish
+EXPLAIN = "explain"  # likewise, though it has had too little time to find the cause
 EITHER = "either"  # nodes come and go meanwhile
 
 
 class Clients:
     def __init__(self, network, record, seed):
         self.network, self.record = network, record
+        self.group = None  # the Unix group to run as
         self._files = itertools.count()
         self._lock = threading.Lock()
         self._unacknowledged = {}
         self._unanswered = {}
         self.answered = []  # each is (question, version)
         lists = {"cities": network.cities, "platforms": network.platforms}
-        record.add("charter", seed=seed, **lists, **asdict(network.settings))
+        record.add("charter", seed=seed, origin=record.origin, **lists, **asdict(network.settings))
 
     def load(self, contributions, expected=FINISH, **how):
         """Returns whether all were acknowledged. Neighbours must be of different drivers."""
@@ -74,7 +76,8 @@ class Clients:
         began = self.record.now()
         with tempfile.TemporaryFile("w+") as errors:
             command = self.network.command(arguments, home, timeout)
-            with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors, text=True) as process:
+            pipes = {"stdout": subprocess.PIPE, "stderr": errors, "text": True}
+            with subprocess.Popen(command, group=self.group, **pipes) as process:
                 axe = threading.Timer(timeout + PATIENCE if kill_after is None else kill_after, process.kill)
                 axe.daemon = True
                 axe.start()

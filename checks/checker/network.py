@@ -15,6 +15,8 @@ from . import leaks, trips
 
 # How long anything that is promised to finish may take. It tells a hang from a busy machine, and measures no speed.
 PATIENCE = 180
+# The longest that `local up` lets a node be away before it counts as absent.
+GRACE = 20
 
 # Stops the nodes and drops any small disks when its input closes, which also happens if the checker is killed.
 JANITOR = 'read _; "$0" local down "$1"; for data in "$1"/nodes/*/data; do mountpoint "$data" && umount -l "$data"; done'
@@ -30,15 +32,57 @@ class Settings:
     version_gap: int = 0
 
 
-class Network:
+def seconds(duration):
+    """Of an epoch, such as 20s or 2m."""
+    return float(duration[:-1]) * {"s": 1, "m": 60, "h": 3600}[duration[-1]] if duration else math.inf
+
+
+class Remote:
+    """A network as its clients see it, wherever it runs. `home` has its charter and their keys."""
+
     cities = [*trips.CITIES, leaks.CITY, leaks.DECOY_CITY]
     platforms = trips.PLATFORMS
 
-    def __init__(self, binary, folder, settings):
-        self.binary, self.folder, self.settings = Path(binary).resolve(), folder, settings
-        self.home = folder / "network"
+    def __init__(self, binary, folder, settings, home):
+        self.binary, self.folder, self.settings, self.home = Path(binary).resolve(), folder, settings, home
         self.t = (settings.committee - 1) // 3
+
+    @classmethod
+    def write_lists(cls, folder):
+        paths = {name: folder / f"{name}.txt" for name in ["cities", "platforms"]}
+        for name, path in paths.items():
+            path.write_text("\n".join(getattr(cls, name)) + "\n")
+        return paths
+
+    def run(self, *arguments, home=None, timeout=PATIENCE, group=None):
+        """Runs a command to its end, whatever its exit code."""
+        command = self.command(arguments, home, timeout)
+        return subprocess.run(command, capture_output=True, text=True, timeout=timeout + PATIENCE, group=group)
+
+    def command(self, arguments, home, timeout):
+        return [self.binary, "--network", home or self.home, "--json", f"--timeout={timeout}s", *map(str, arguments)]
+
+    def lines(self, *arguments, **how):
+        done = self.run(*arguments, **how)
+        if done.returncode != 0:
+            raise RuntimeError(f"{arguments} ended with {done.returncode}: {done.stderr}")
+        return [json.loads(line) for line in done.stdout.splitlines()]
+
+    def status(self):
+        return self.lines("status")[0]
+
+    def device(self, name):
+        """Another client's folder, with the same keys and nothing else in common."""
+        return shutil.copytree(self.home, self.folder / name, ignore=shutil.ignore_patterns("nodes"))
+
+
+class Network(Remote):
+    """A network on this machine, whose nodes can be struck."""
+
+    def __init__(self, binary, folder, settings):
+        super().__init__(binary, folder, settings, folder / "network")
         self.down = set()  # the nodes that were killed or paused on purpose
+        self.gone = set()  # those of them that never come back
 
     @classmethod
     @contextmanager
@@ -67,33 +111,14 @@ class Network:
             "min-drivers": self.settings.min_drivers,
             "version-gap": self.settings.version_gap,
         }
-        for name, slugs in [("cities", self.cities), ("platforms", self.platforms)]:
-            options[name] = self.folder / f"{name}.txt"
-            options[name].write_text("\n".join(slugs) + "\n")
+        options |= self.write_lists(self.folder)
         self.local("up", *(f"--{name}={value}" for name, value in options.items()))
 
-    def run(self, *arguments, home=None, timeout=PATIENCE):
-        """Runs a command to its end, whatever its exit code."""
-        command = self.command(arguments, home, timeout)
-        return subprocess.run(command, capture_output=True, text=True, timeout=timeout + PATIENCE)
-
-    def command(self, arguments, home, timeout):
-        return [self.binary, "--network", home or self.home, "--json", f"--timeout={timeout}s", *map(str, arguments)]
-
-    def lines(self, *arguments):
-        done = self.run(*arguments)
-        if done.returncode != 0:
-            raise RuntimeError(f"{arguments} ended with {done.returncode}: {done.stderr}")
-        return [json.loads(line) for line in done.stdout.splitlines()]
-
-    def local(self, verb, *arguments):
-        return self.lines("local", verb, self.home, *arguments)
+    def local(self, verb, *arguments, **how):
+        return self.lines("local", verb, self.home, *arguments, **how)
 
     def nodes(self):
         return {node["index"]: node for node in self.local("nodes")}
-
-    def status(self):
-        return self.lines("status")[0]
 
     def seats(self):
         """The committees and the council, as sets of indexes."""
@@ -103,10 +128,6 @@ class Network:
 
     def data(self, index):
         return Path(self.nodes()[index]["data"])
-
-    def device(self, name):
-        """Another client's folder, with the same keys and nothing else in common."""
-        return shutil.copytree(self.home, self.folder / name, ignore=shutil.ignore_patterns("nodes"))
 
     def signal(self, indexes, number):
         for index, node in self.nodes().items():
@@ -120,10 +141,20 @@ class Network:
         if not eventually(lambda: not any(node["running"] for i, node in self.nodes().items() if i in indexes)):
             raise RuntimeError(f"some of {indexes} outlived SIGKILL")
 
-    def start(self, indexes):
+    def remove(self, indexes):
+        self.gone |= indexes
+        self.kill(indexes)
+
+    def start(self, indexes, **how):
         if indexes:
-            self.local("start", *indexes)
+            self.local("start", *indexes, **how)
         self.down -= indexes
+
+    def start_all(self):
+        self.start({index for index, node in self.nodes().items() if not node["running"]} - self.gone)
+
+    def add(self, count):
+        self.local("add", count)
 
     def corrupt(self, indexes, kind):
         lab, fellows = self.binary.with_name("ledgerline-lab"), "--with=" + ",".join(map(str, indexes))
@@ -143,8 +174,8 @@ class Network:
         self.down -= indexes
 
 
-def eventually(condition):
-    deadline = time.monotonic() + PATIENCE
+def eventually(condition, patience=PATIENCE):
+    deadline = time.monotonic() + patience
     while not condition():
         if time.monotonic() > deadline:
             return False

@@ -7,7 +7,10 @@
 | fault, strike | a fault's name, and then each thing that it did to some nodes |
 | standstill | a time in which no contribution could reach 2t+1 members and the log |
 | holders | the partitions that did not return to n holders in time |
-| verdicts, crash, leak | what was found |
+| liars, repented | the nodes that began to lie, and that stopped |
+| caught | what a node's own log says that it caught, and when |
+| watch | until when each node was seen unnamed |
+| verdicts, recheck, impunity, crash, leak | what was found |
 | status | the network's state at the end |
 """
 
@@ -19,7 +22,7 @@ import time
 class Record:
     def __init__(self, path):
         self.path = path
-        self._start = time.monotonic()
+        self._start, self.origin = time.monotonic(), time.time()
         self._lock = threading.Lock()
         path.write_text("")
 

@@ -1,5 +1,7 @@
 """The two runs that make a record: questions on a calm network, and the soak."""
 
+import itertools
+import os
 import random
 import subprocess
 import threading
@@ -8,11 +10,14 @@ from contextlib import contextmanager, suppress
 
 from . import faults, leaks, questions, trips
 from .clients import EITHER, Clients, into_files
+from .inspection import hear_verdicts, inspect
 from .network import Network
 from .record import Record
 from .stage import Stage, Stuck
 
 RECORD = "record.jsonl"
+# The longest that one of the crowd rests between two commands, in seconds.
+PAUSE = 0.3
 
 
 @contextmanager
@@ -26,11 +31,11 @@ def staged(binary, folder, settings, seed):
                 stage.clients.load(leaks.planted())
                 yield stage
                 stage.look_for_crashes()
-            record.add("verdicts", found=network.lines("verdicts"))
+            hear_verdicts(record, network)
             record.add("status", **network.status())
         except (RuntimeError, subprocess.TimeoutExpired) as error:
             record.add("crash", found=[str(error)])
-    stage.inspect(network.home / "nodes")
+    inspect(record, network.home / "nodes")
 
 
 def answers(binary, folder, settings, seed, count):
@@ -47,37 +52,58 @@ def answers(binary, folder, settings, seed, count):
         clients.ask(*clients.answered[0])
 
 
-def soak(binary, folder, settings, seed, rounds, menu):
-    """Strikes with each fault on the menu `rounds` times, in random order, while clients contribute and ask."""
+def soak(binary, folder, settings, seed, rounds, menu, minutes=0, pause=PAUSE):
+    """Strikes with each fault on the menu `rounds` times, in random order, while clients contribute and ask.
+
+    It then goes on with further rounds until `minutes` have passed.
+    """
     with staged(binary, folder, settings, seed) as stage:
         stage.demand_progress()
         try:
-            with crowd(stage, seed):
-                for name in [name for _ in range(rounds) for name in stage.rng.sample(menu, len(menu))]:
-                    stage.linger(3)
-                    stage.look_for_crashes()
-                    stage.record.add("fault", name=name)
-                    faults.MENU[name](stage)
+            with crowd(stage, seed, pause):
+                names = [name for _ in range(rounds) for name in stage.rng.sample(menu, len(menu))]
+                more = (name for _ in itertools.count() for name in stage.rng.sample(menu, len(menu)))
+                until = stage.record.now() + 60 * minutes
+                for name in itertools.chain(names, itertools.takewhile(lambda _: stage.record.now() < until, more)):
+                    strike(stage, name, go_on=minutes > 0)
         except Stuck:
             # What was acknowledged until now can still be checked, if the network comes back.
-            stage.network.start(stage.network.down)
-        if not stage.clients.resolve():
-            raise Stuck
+            stage.network.start_all()
+        settle(stage)
+
+
+def strike(stage, name, go_on):
+    try:
+        stage.linger(3)
+        stage.look_for_crashes()
+        stage.record.add("fault", name=name, load=os.getloadavg()[0])
+        faults.MENU[name](stage)
+    except Stuck:
+        if not go_on:
+            raise
+        stage.network.start_all()
         stage.demand_progress()
-        for earlier in stage.rng.sample(stage.clients.answered, min(5, len(stage.clients.answered))):
-            stage.clients.ask(*earlier)
-        stage.demand_holders()
+
+
+def settle(stage):
+    """Learns the fate of all that was sent, and checks that everything is still there."""
+    if not stage.clients.resolve():
+        raise Stuck
+    stage.demand_progress()
+    for earlier in stage.rng.sample(stage.clients.answered, min(5, len(stage.clients.answered))):
+        stage.clients.ask(*earlier)
+    stage.demand_holders()
 
 
 @contextmanager
-def crowd(stage, seed):
+def crowd(stage, seed, pause):
     """Two devices that contribute for the same drivers, and two analysts, until the block ends."""
     stop, sent = threading.Event(), []
     turns = [Device(stage, home, sent).turn for home in [stage.network.home, stage.network.device("second-device")]]
     turns += [Analyst(stage).turn] * 2
 
     def repeat(turn, rng):
-        while not stop.wait(rng.uniform(0, 0.3)):
+        while not stop.wait(rng.uniform(0, pause)):
             turn(rng, expected=EITHER, timeout=rng.choice([1, 5, 15]), kill_after=sudden_death(rng))
 
     with ThreadPoolExecutor(len(turns)) as pool:

@@ -4,10 +4,12 @@ import itertools
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 from . import leaks, questions, trips
-from .clients import EITHER, WAIT
-from .network import eventually
+from .clients import EITHER, EXPLAIN, WAIT
+from .inspection import inspect
+from .network import PATIENCE, eventually, seconds
 
 
 class Stuck(Exception):
@@ -26,12 +28,12 @@ class Stage:
     def alive(self):
         return set(self.network.nodes()) - self.network.down
 
-    def tolerable(self, among=None, ailing=frozenset()):
+    def tolerable(self, among=None, ailing=frozenset(), across_draws=True):
         """Up to t of each committee, such that with them and the `ailing` gone the council keeps its quorum."""
         committees, council = self.network.seats()
         limits = [(committee, self.network.t, self.network.down) for committee in committees]
         limits.append((council, (len(council) - 1) // 3, self.network.down | ailing))
-        if self.network.settings.epoch:  # The next draw may seat all of the victims together.
+        if self.network.settings.epoch and across_draws:  # The next draw may seat all of the victims together.
             limits.append((set(self.network.nodes()), self.network.t, set()))
         candidates = sorted(self.alive() & (set.union(*committees) if among is None else among))
         victims = set()
@@ -57,15 +59,33 @@ class Stage:
 
     def demand_reasons(self):
         """For when too many are down. If epochs turn, others may be seated meanwhile, and then work may go on."""
-        began, fixed = self.record.now(), not self.network.settings.epoch
-        # A client takes a log that has been still for three seconds as stopped.
-        how = {"expected": WAIT if fixed else EITHER, "timeout": 4}
-        with ThreadPoolExecutor() as pool:
-            asking = pool.submit(self.clients.ask, questions.CENSUS, **how)
-            self.clients.load(self.contributions(12), **how)
-            asking.result()
-        if fixed:
+        with self.standstill():
+            # A client takes a log that has been still for three seconds as stopped, and cannot name that cause sooner.
+            self.try_progress({2: EITHER, 4: EITHER} if self.network.settings.epoch else {2: EXPLAIN, 4: WAIT})
+
+    def try_progress(self, expectations={4: EITHER}):
+        """Contributes and asks, all at once, with each of these timeouts."""
+        with ThreadPoolExecutor(2 * len(expectations)) as pool:
+            running = [
+                pool.submit(command, what, expected=expected, timeout=timeout)
+                for timeout, expected in expectations.items()
+                for command, what in [(self.clients.ask, questions.CENSUS), (self.clients.load, self.contributions(12))]
+            ]
+        for command in running:
+            command.result()
+
+    @contextmanager
+    def standstill(self):
+        began = self.record.now()
+        yield
+        if not self.network.settings.epoch:
             self.record.add("standstill", began=began)
+
+    def demand_command(self, *arguments):
+        done = self.network.run(*arguments)
+        if done.returncode != 0:
+            self.record.add("stall", found=[f"{arguments} ended with {done.returncode}: {done.stderr}"])
+            raise Stuck
 
     def demand_holders(self):
         """Each partition must be seen with n holders. Under load that need not be at the same moment."""
@@ -111,8 +131,9 @@ class Stage:
             return {partition["id"]: partition["handoffs"] for partition in self.network.status()["partitions"]}
 
         before = counts()
-        if not eventually(lambda: all(count > before.get(id, -1) for id, count in counts().items())):
-            self.record.add("holders", found=[f"handoffs stay at {counts()}"])
+        patience = max(PATIENCE, 3 * seconds(self.network.settings.epoch))
+        if not eventually(lambda: all(count > before.get(id, -1) for id, count in counts().items()), patience):
+            self.record.add("handoffs", found=[f"they were {before}, and stay at {counts()}"])
             raise Stuck
 
     def look_for_crashes(self):
@@ -121,17 +142,10 @@ class Stage:
             self.record.add("crash", found=[f"node {index} stopped by itself" for index in dead])
             raise Stuck
 
-    def inspect(self, folder):
-        """Searches a folder of nodes, or of one node, for leaks and panics."""
-        found, searched = leaks.search(folder)
-        self.record.add("leak", found=found, searched=searched)
-        lines = ((log, line) for log in folder.rglob("node.log") for line in log.read_bytes().splitlines())
-        self.record.add("crash", found=[f"{log}: {line}" for log, line in lines if b"panicked" in line])
-
     def take_disk(self, index):
         """Empties a stopped node's folder, and returns where it was. Its log is kept as evidence."""
         data = self.network.data(index)
-        self.inspect(data)
+        inspect(self.record, data)
         for log in data.glob("*.log"):
             shutil.copy(log, self.network.folder / f"node-{index}-until-{self.record.now():.0f}s.log")
         shutil.rmtree(data)

@@ -4,7 +4,7 @@ from fractions import Fraction
 
 import pytest
 
-from checker import record, runs
+from checker import afar, record, runs
 from checker.audit import audit
 from checker.network import Settings
 from checker.questions import CENSUS, Query, Regression
@@ -155,7 +155,59 @@ def test_an_honest_node_that_is_named(story):
 def test_a_liar_that_is_named_for_what_it_did_not_do(story):
     [verdicts] = (entry for entry in story.entries if entry["kind"] == "verdicts")
     verdicts["found"].append({"node": "00", "offence": "two-faced", "position": 9, "epoch": 1})
-    story.entries.append(liars := {"kind": "liars", "at": 0, "nodes": ["00"], "offences": ["two-faced"]})
+    story.entries.append(liars := {"kind": "liars", "at": 0, "nodes": ["00"], "offences": ["two-faced"], "position": 8})
     assert story.broken() == set()
     liars["offences"] = ["bad-parcel"]
     assert story.broken() == {"innocence"}
+
+
+@pytest.fixture
+def trial(story):
+    """A liar that is caught at 1 s, named by 3 s, and rechecked, with epochs of 5 s."""
+    verdict = {"node": "00", "offence": "two-faced", "position": 9, "epoch": 1}
+    entries = {entry["kind"]: entry for entry in story.entries}
+    entries["charter"]["epoch"] = "5s"
+    entries["verdicts"] |= {"at": 100, "found": [verdict]}
+    entries["status"]["partitions"][0]["handoffs"] = 1
+    added = {
+        "liars": {"lie": "two-faced", "nodes": ["00"], "offences": ["two-faced"], "position": 8},
+        "caught": {"finder": "01", "node": "00", "offence": "two-faced", "when": 1},
+        "watch": {"began": 0, "at": 20, "unnamed": {"00": 3}},
+        "recheck": {"verdict": verdict, "exit": 0, "said": verdict | {"evidence_checked": True}, "stderr": ""},
+    }
+    added = {kind: {"kind": kind, "at": 0, **fields} for kind, fields in added.items()}
+    story.entries += added.values()
+    assert story.broken() == set()
+    return entries | added
+
+
+def test_a_node_that_is_named_before_it_lies(story, trial):
+    trial["liars"]["position"] = 9
+    assert story.broken() == {"innocence"}
+
+
+def test_a_liar_that_is_caught_and_never_named(story, trial):
+    trial["verdicts"]["found"].clear()
+    assert story.broken() == {"naming"}
+
+
+def test_a_liar_that_is_named_more_than_an_epoch_after_it_was_caught(story, trial):
+    trial["watch"]["unnamed"]["00"] = 6.5
+    assert story.broken() == {"naming"}
+
+
+def test_evidence_that_does_not_recheck(story, trial):
+    trial["recheck"]["said"]["evidence_checked"] = False
+    assert story.broken() == {"evidence"}
+
+
+def test_a_strike_without_a_liar(story, trial):
+    story.entries.append(trial["liars"] | {"nodes": []})
+    assert story.broken() == {"coverage"}
+
+
+def test_a_receipt_given_in_a_standstill_that_was_noted_elsewhere(story):
+    origin = story.entries[0]["origin"]
+    began, ended = origin + story.before["at"] - afar.SKEW, origin + story.after["began"] + afar.SKEW
+    story.entries = afar.with_faults(story.entries, [{"name": "cut", "began": began, "ended": ended, "standstill": True}])
+    assert story.broken() == {"quorum"}

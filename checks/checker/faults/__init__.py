@@ -1,0 +1,38 @@
+"""The menu of faults. Each strikes, makes the demands that the promises allow, and puts the nodes back.
+
+To add one, write a function of a `Stage` and list it here. Stay within what docs/promises.md assumes.
+"""
+
+from functools import partial
+
+from . import crashes, cuts, liars, losses, membership
+
+
+def named(*strikes):
+    return {strike.__name__.replace("_", "-"): strike for strike in strikes}
+
+
+CRASHES = named(
+    *[crashes.kill_one, crashes.kill_t, crashes.pause_t, crashes.kill_too_many, crashes.pause_too_many],
+    *[crashes.kill_council_quorum, crashes.kill_all, crashes.kill_while_recovering],
+)
+LOSSES = named(losses.wipe, losses.roll_back, losses.rot, losses.rot_council)
+# These two groups need root, and the second also `nft`.
+FULL_DISKS = named(losses.fill_t_disks, losses.fill_too_many_disks)
+CUTS = named(cuts.cut_t, cuts.cut_t_outward, cuts.cut_t_inward, cuts.mute_t, cuts.cut_too_many, cuts.split_in_two)
+CHURN = named(membership.replace, membership.leave, membership.grow, crashes.storm)
+LIARS = {f"corrupt-{kind}": partial(liars.corrupt, kind) for kind in liars.OFFENCES}
+CRASHES_AMID_LIARS = {f"crash-amid-{kind}": partial(liars.crash_amid, kind) for kind in liars.OFFENCES}
+
+GROUPS = {"crashes": CRASHES, "losses": LOSSES, "full-disks": FULL_DISKS, "cuts": CUTS, "churn": CHURN}
+GROUPS |= {"liars": LIARS, "crashes-amid-liars": CRASHES_AMID_LIARS}
+MENU = {name: strike for group in GROUPS.values() for name, strike in group.items()}
+
+
+def menu(settings):
+    """The faults that strike unless others are asked for."""
+    return [*CRASHES, *LOSSES, *(["replace"] if settings.epoch else [])]
+
+
+def expand(names):
+    return [fault for name in names for fault in GROUPS.get(name, [name])]

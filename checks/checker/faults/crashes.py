@@ -1,0 +1,78 @@
+"""Nodes that stop, and come back with their disks."""
+
+from contextlib import contextmanager
+
+from ..network import GRACE
+
+
+@contextmanager
+def killed(stage, nodes, **how):
+    stage.record.add("strike", how="kill", nodes=sorted(nodes))
+    stage.network.kill(nodes)
+    yield
+    stage.record.add("strike", how="start", nodes=sorted(nodes))
+    stage.network.start(nodes, **how)
+
+
+@contextmanager
+def paused(stage, nodes):
+    stage.record.add("strike", how="pause", nodes=sorted(nodes))
+    stage.network.pause(nodes)
+    try:
+        yield
+    finally:
+        stage.record.add("strike", how="resume", nodes=sorted(nodes))
+        stage.network.resume(nodes)
+
+
+def kill_one(stage):
+    with killed(stage, {stage.rng.choice(sorted(stage.alive()))}):
+        stage.linger()
+
+
+def kill_t(stage):
+    with killed(stage, stage.tolerable()):
+        stage.demand_progress()
+
+
+def pause_t(stage):
+    with paused(stage, stage.tolerable()):
+        stage.demand_progress()
+
+
+def kill_too_many(stage):
+    with killed(stage, stage.too_many()):
+        stage.demand_reasons()
+
+
+def pause_too_many(stage):
+    with paused(stage, stage.too_many()):
+        stage.demand_reasons()
+
+
+def kill_council_quorum(stage):
+    _, council = stage.network.seats()
+    with killed(stage, set(stage.rng.sample(sorted(council), (len(council) - 1) // 3 + 1))):
+        stage.demand_reasons()
+
+
+def kill_all(stage):
+    with killed(stage, stage.alive()):
+        stage.linger(1)
+
+
+def kill_while_recovering(stage, spared=frozenset()):
+    for _ in range(4):
+        alive = sorted(stage.alive() - spared)
+        with killed(stage, set(stage.rng.sample(alive, stage.rng.randint(1, len(alive))))):
+            stage.linger(0.3)
+        stage.linger(1)
+
+
+def storm(stage):
+    """t of every committee at once, even while epochs turn, and for long enough to be replaced."""
+    with killed(stage, stage.tolerable(across_draws=False)):
+        until = stage.record.now() + 1.5 * GRACE
+        while stage.record.now() < until:
+            stage.demand_progress()
+    stage.demand_holders()

@@ -1,0 +1,86 @@
+"""Members that lie, by way of `ledgerline-lab corrupt`."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+from ..stage import Stuck
+from .crashes import kill_while_recovering, killed
+
+# For each kind of `ledgerline-lab corrupt`, what the log may name it for. It must be named for one of those, if any.
+OFFENCES = {
+    "wrong-product": ["wrong-product"],
+    "wrong-proof": ["wrong-product"],
+    "wrong-transfer": ["wrong-transfer"],
+    "wrong-opening": ["wrong-opening"],
+    "bad-parcel": ["bad-parcel"],
+    "two-faced": ["two-faced", "wrong-opening"],
+    "false-accuser": ["false-complaint"],
+    **dict.fromkeys(["forgetful", "braggart", "staller", "dawdler", "mute", "tyrant", "babbler", "loaded-dice"], []),
+    **dict.fromkeys(["grudging", "withholder", "garbler", "forger", "stale-gateway", "false-home", "twin"], []),
+}
+
+
+@contextmanager
+def lying(stage, kind):
+    """t of each committee lie, and then come back honest. Those named before are seldom given work."""
+    network = stage.network
+    named, nodes = stage.named(), network.nodes()
+    unnamed = [committee - named for committee in network.seats()[0]]
+    # While epochs turn only t may lie in all, and they do most harm together.
+    liars = stage.tolerable(among=max(unnamed, key=len) if network.settings.epoch else set.union(*unnamed))
+    ids = [nodes[liar]["id"] for liar in liars]
+    stage.record.add("liars", lie=kind, nodes=ids, offences=OFFENCES[kind], position=network.status()["position"])
+    try:
+        network.corrupt(liars, kind)
+        yield liars
+        stage.look_for_crashes()
+    finally:
+        with killed(stage, liars):
+            stage.record.add("repented", nodes=ids)
+
+
+@contextmanager
+def watching_verdicts(stage):
+    """Records until when each node was still seen unnamed. The log must be left running meanwhile."""
+    stop, began, unnamed = threading.Event(), stage.record.now(), {}
+    ids = [node["id"] for node in stage.network.nodes().values()]
+
+    def watch():
+        while not stop.wait(1):
+            asked = stage.record.now()
+            named = {verdict["node"] for verdict in stage.network.lines("verdicts")}
+            unnamed.update({id: asked for id in ids if id not in named})
+
+    with ThreadPoolExecutor(1) as pool:
+        watcher = pool.submit(watch)
+        try:
+            yield
+        finally:
+            stop.set()
+            watcher.result()
+            stage.record.add("watch", began=began, unnamed=unnamed)
+
+
+def demand_justice(stage, kind, liars):
+    for _ in range(3):
+        stage.demand_progress()
+    if OFFENCES[kind]:
+        stage.demand_named(liars)
+    if stage.network.settings.epoch:
+        stage.demand_handoffs()
+    stage.demand_progress()
+
+
+def corrupt(kind, stage):
+    with watching_verdicts(stage), lying(stage, kind) as liars:
+        demand_justice(stage, kind, liars)
+
+
+def crash_amid(kind, stage):
+    """Any number of honest nodes crash, again and again, while the liars stay up and may outnumber those left."""
+    with lying(stage, kind) as liars:
+        kill_while_recovering(stage, spared=liars)
+        with killed(stage, stage.tolerable(among=stage.alive() - liars)):
+            stage.try_progress()
+        demand_justice(stage, kind, liars)
