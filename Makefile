@@ -19,7 +19,8 @@ lint:
 check:
 	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS))
 
-CHECKS := answers-4 answers-13 soak-4 soak-13 epochs-4 epochs-13 rot-council liars-1 liars-2 full-disks
+CHECKS := answers-4 answers-13 soak-4 soak-13 epochs-4 epochs-13 rot-council churn liars-1 liars-2 liars-epochs \
+	liars-crashes full-disks cuts-4 cuts-13
 answers-4 := answers --questions 600
 answers-13 := answers --questions 150 --committee 13
 soak-4 := soak --rounds 3
@@ -32,8 +33,19 @@ liars-1 := soak --rounds 1 --faults $(addprefix corrupt-,wrong-product wrong-tra
 	forgetful staller mute babbler grudging garbler stale-gateway)
 liars-2 := soak --rounds 1 --faults $(addprefix corrupt-,wrong-proof wrong-opening bad-parcel \
 	braggart dawdler tyrant loaded-dice withholder forger false-home twin)
-# This one mounts small disks, so it needs root.
+PROVABLE := wrong-product wrong-proof wrong-transfer wrong-opening bad-parcel two-faced false-accuser
+liars-epochs := soak --rounds 1 --epoch 20s --nodes 16 --faults $(addprefix corrupt-,$(PROVABLE) staller braggart withholder)
+liars-crashes := soak --rounds 1 --committee 7 --nodes 30 --epoch 30s \
+	--faults $(addprefix crash-amid-,$(PROVABLE) braggart forger false-home)
+churn := soak --rounds 2 --epoch 20s --faults churn
+# These need root: to mount small disks, and to cut links with `nft` (from the package nftables).
+cuts-4 := soak --rounds 2 --faults cuts
+cuts-13 := soak --rounds 1 --epoch 60s --committee 13 --faults cuts
 full-disks := soak --rounds 2 --faults fill-t-disks fill-too-many-disks
+
+# Not a part of `make check`: it takes over an hour.
+hour := soak --minutes 60 --rounds 1 --nodes 200 --committee 13 --council 31 --epoch 2m --pause 4 --faults crashes losses cuts churn \
+	$(addprefix corrupt-,wrong-product bad-parcel staller) $(addprefix crash-amid-,wrong-transfer two-faced)
 
 check-%: release
 	checks/python -m checker $($*) --seed $(SEED) --binary $(TARGET)/release/ledgerline

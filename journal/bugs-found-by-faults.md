@@ -46,7 +46,7 @@ Somebody who wrote neither the tests nor the code reviewed these changes, by rea
 | The change | Was the test wrong? | Is it as strict? |
 | --- | --- | --- |
 | **Reasons** were wanted in the JSON lines, and then on stderr, where they must name the cause. | For contributions, yes: a late one may still be saved, so an `error` line would mislead. For jobs, no. | It was not: jobs no longer had to give a reason in JSON. **Restored**; they now need both. |
-| The wait for a reason went from 2 s to 4 s. | Yes. No document promises 2 s, and a client calls a log stopped only after 3 s. | It allows a reason 2 s more, and watches twice as long for a receipt that must not come. Kept. |
+| The wait for a reason went from 2 s to 4 s. | No. The 2 s form wanted *some* reason, and got it. Only the new demand that it name the *cause* needs longer, as a client calls a log stopped after 3 s. | It was not: a client that gave up after 2 s without a word would have passed. **Restored**: commands of 2 s and of 4 s now run side by side. The same change stopped wanting reasons while epochs turn, rightly, since others may be seated and the job merely be running. |
 | **Rot** became two faults, and `rot-council`, which failed, was kept out of `make test`. | No. The system was. | The split is stricter, since the council's files were hit only by chance. Leaving one out was not. **Restored** to every soak. |
 | **Quantiles** were capped at 8 a query, after the 94 s wait. | No. It had found a real slowness. | No, and the cap also reached the calm questions. **Restored**: the cap and its option are gone, and the soak's analysts draw as they first did. |
 | The vandals' **memory limit** (`hostile/live.rs`), first 4 MB a member, then 3 MB plus their largest burst, and now also read each millisecond. | Yes: it charged the members for what the simulated network held. | The last step only adds an assertion, and the slices change no event's order. Each copy in flight is its own allocation, so none is allowed for twice. Against the first form it is stricter but for one gap: a spike within a millisecond, in a run whose burst is over 1 MB a member. Kept. |
@@ -55,6 +55,8 @@ Somebody who wrote neither the tests nor the code reviewed these changes, by rea
 | With council rotation, tests of handoffs and rescue pass `--shares-only` and `--no-council`. | No: `leave` and `add` changed their meaning. | Yes. The flags give the old meaning, and no limit moved. The test that replaces everybody is stricter, as it now wipes the council too. |
 | Snapshots are now signed with the council's key, and the tests of **endorsements** changed with them. | No: the design changed. | Yes. A missing, foreign or altered endorsement is still refused. The ledger's test uses a stand-in signature; `log.rs` uses the real one. |
 | A test of **stragglers** expects 1 in place of 3 (`intake/choice.rs`). | Yes: its helper returns an upload's index, and 3 was that upload's driver. | Yes. It is the same upload. |
+| The **naming** of liars, which their own author added (d981367) and then changed (0141954). | Yes: it excused a liar that had lost its seat. | The change is stricter. The addition had loosened "nobody is ever named" further than it had to: a verdict from *before* a node lied would pass, and so would a strike that found nobody to corrupt. **Both now fail.** |
+| The set-up of the two tests in `network/verdicts.rs` (362fc92, 29bd876). | No: the code that makes evidence and keys changed. | Yes. No assertion went, and several came. The evidence must now be an honest member's find. Keeping a member away only puts the liar in the simulated crew, before the network under test is involved. |
 
 The test of 50 elements a handoff failed at 50.3. Its limit stayed, and the system changed: stock is no longer made during a
 handoff. No other loosening was found in the history of the tests since topping up was added. Changes made before a test's

@@ -19,10 +19,20 @@ and the forgiving that follows an inconclusive transfer cleared lateness but not
 that were left could never be nine. We first blamed named liars who had been forgiven, and then lateness, and were wrong both
 times. 7cd4dbb clears both kinds of mark, and the seed is now a test.
 
-**Seed 129906 at n = 7 reports a lie that was not named. We think the trial is wrong, and have not changed it.** That attempt had
-six senders. One dealt a wrong share, and another, whose attack is a bad parcel, deals random values under it. Four honest
-senders are not 2t+1, so the transfer was inconclusive, and then nobody may be named. The trial's audit counts only the first
-kind as a wrong sender. It should count both, and somebody who does not write that change should check it.
+**Seed 129906 at n = 7 reported a lie that was not named. The trial was wrong.** That attempt had six senders. One dealt a wrong
+share, and another, whose attack is a bad parcel, deals random values under it. Four right senders are not 2t+1, so the transfer
+was inconclusive, and then nobody may be named. The trial's audit counted only the first kind as a wrong sender, and since 0edf1ed
+counts both.
+
+A second reader, who wrote neither the audit nor the change, agrees, and finds the new rule as strict:
+
+- Replaying the seed shows six senders, a quorum of five, and both lies in the step that deals the shares. Section 6 of
+  [protocol.md](../docs/protocol.md) says that nobody is named then, so the old audit demanded what the protocol forbids.
+- Seeds 128,000 to 131,999 at n = 7 have 1,644 wrong transfers whose differences were opened. Both rules demand a name for 1,102 and
+  excuse 541. They differ on one, which is this seed's.
+- The new rule excuses a bad parcel at *any* step of the attempt, where only one among the shares or fingerprints makes a sender
+  wrong. A rule narrowed to those steps gave the same answer in all 1,644.
+- The old rule subtracted lies, and the new one subtracts liars, which can only demand more.
 
 The slowest trial of the last set finished 457 virtual seconds after its network healed (seed 110618 at n = 13), against at most
 230 in the first. That was not looked into.
