@@ -7,7 +7,7 @@ use borsh::BorshSerialize;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_sharing::Digest;
 
-use crate::{CertifiedSnapshot, Partition, Roster, Snapshot};
+use crate::{CertifiedSnapshot, Partition, Roster, Snapshot, Span};
 
 /// A summary of one [`Snapshot`].
 #[derive(Clone, Debug, BorshSerialize)]
@@ -27,7 +27,7 @@ pub struct Bulletin {
 #[derive(Clone, Debug, BorshSerialize)]
 struct Sitting {
     id: u32,
-    range: (u64, u64),
+    range: Span,
     committee: Committee,
     /// By seat: whether the member is present, and holds every batch.
     holds: Vec<bool>,

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
 
-use crate::{Holding, Position, Ranges, Rejection, Resharing, Seats};
+use crate::{Forebear, Holding, Position, Ranges, Rejection, Resharing, Seats};
 
 /// What the log knows of one seat's disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,6 +22,8 @@ pub struct Custody {
     pub committee: Committee,
     /// The position of its last re-sharing, or 0.
     pub reshared: Position,
+    /// Where its first sharings are from, if it has this partition by a split.
+    pub forebear: Option<Forebear>,
     /// The batches that it has never had a sharing of. This is exact, for it says what is lost by erasing the others.
     unshared: Ranges,
     shelves: Vec<Shelf>,
@@ -36,7 +38,7 @@ impl Custody {
     pub(crate) fn new(tenure: u64, committee: Committee, batches: u64) -> Self {
         let unshared = Ranges::from(0..batches);
         let shelves = vec![Shelf { missing: unshared.clone(), claimed: Position(0) }; committee.n()];
-        Self { tenure, committee, reshared: Position(0), unshared, shelves }
+        Self { tenure, committee, reshared: Position(0), forebear: None, unshared, shelves }
     }
 
     /// The batches that this committee has never had a sharing of.

@@ -53,6 +53,13 @@ pub(crate) struct Succession {
     pub stocked_ms: u64,
 }
 
+impl Succession {
+    pub fn next_tenure(&mut self) -> u64 {
+        self.drawn += 1;
+        self.drawn
+    }
+}
+
 impl Partition {
     /// The committee that is being filled, to sit next.
     pub fn incoming(&self) -> Option<&Custody> {
@@ -102,8 +109,9 @@ impl Partition {
     /// Draw.
     pub(crate) fn appoint(&mut self, committee: Committee) {
         let succession = &mut self.succession;
-        (succession.drawn, succession.bulk) = (succession.drawn + 1, self.extent.batches);
-        let passed = succession.incoming.replace(Custody::new(succession.drawn, committee, self.extent.batches));
+        let drawn = Custody::new(succession.next_tenure(), committee, self.extent.batches);
+        succession.bulk = self.extent.batches;
+        let passed = succession.incoming.replace(drawn);
         let has_shares = |custody: &Custody| *custody.unshared() != Ranges::from(0..self.extent.batches);
         succession.outgoing.extend(passed.filter(has_shares).map(|custody| (custody, false)));
     }

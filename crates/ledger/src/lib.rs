@@ -26,6 +26,8 @@ mod redraw;
 mod roster;
 mod signed;
 mod snapshot;
+mod span;
+mod split;
 mod state;
 mod verdict;
 
@@ -47,5 +49,7 @@ pub use redraw::vacancies_to_repair;
 pub use roster::{Contact, Enrolment, Node, Role, Roster, Vouch};
 pub use signed::{Attested, Signed, Statement};
 pub use snapshot::{CertifiedSnapshot, Checkpoint, Endorsed, Snapshot, SnapshotError, Tip};
+pub use span::Span;
+pub use split::Forebear;
 pub use state::{Accepted, State};
 pub use verdict::{Accusation, Finding, Named};

@@ -9,7 +9,8 @@ use ledgerline_sharing::Digest;
 
 use crate::handoff::Succession;
 use crate::{
-    Accumulator, Attested, Batch, Custody, Extent, Holding, Moment, Network, Position, Rejection, Resharing, Statement,
+    Accumulator, Attested, Batch, Custody, Extent, Holding, Moment, Network, Position, Rejection, Resharing, Span,
+    Statement,
 };
 
 /// Names a partition.
@@ -79,15 +80,15 @@ impl FromIterator<usize> for Seats {
 pub struct Partition {
     /// Its name.
     pub id: PartitionId,
-    /// The first and the last [`Partition::locate`] of its drivers.
-    pub range: (u64, u64),
+    /// Its drivers.
+    pub range: Span,
     /// How many handoffs it has finished.
     pub handoffs: u64,
-    /// How much it holds.
+    /// How much it holds. Of what was saved before a split, each half counts every batch and half of the rest.
     pub extent: Extent,
     /// The digest of its last batch, or zeros.
     pub head: Digest,
-    /// The position of its first batch. It is empty in every version before that.
+    /// The position of its first batch. It is empty in every version before that and, after a split, perhaps in later ones.
     pub first_saved: Option<Position>,
     /// Its batches and re-sharings.
     pub history: Accumulator,
@@ -106,10 +107,9 @@ impl Deref for Partition {
 impl Partition {
     /// Number `index` of `count` partitions with equal ranges.
     pub(crate) fn new(index: usize, count: usize, committee: Committee) -> Self {
-        let boundary = |index: usize| ((index as u128) << 64) / count as u128;
         Self {
             id: PartitionId(index as u32),
-            range: (boundary(index) as u64, (boundary(index + 1) - 1) as u64),
+            range: Span::part(index, count),
             sitting: Custody::new(0, committee, 0),
             succession: Succession::default(),
             handoffs: 0,
@@ -120,15 +120,9 @@ impl Partition {
         }
     }
 
-    /// Where a pseudonym falls among the partitions' ranges.
-    pub fn locate(driver: &PublicKey) -> u64 {
-        let [a, b, c, d, e, f, g, h, ..] = Digest::of("partition of a driver", driver).0;
-        u64::from_be_bytes([a, b, c, d, e, f, g, h])
-    }
-
     /// Whether a driver's rows lie here.
     pub fn covers(&self, driver: &PublicKey) -> bool {
-        (self.range.0..=self.range.1).contains(&Self::locate(driver))
+        self.range.covers(driver)
     }
 
     /// Every committee that may hold shares of it.

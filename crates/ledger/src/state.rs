@@ -8,11 +8,12 @@ use ledgerline_committee::PublicKey;
 use crate::job::Present;
 use crate::muster::Musters;
 use crate::redraw::{depleted, redraw};
+use crate::split::{Growth, split};
 use crate::{
     Accumulator, Accusation, Alarm, Attested, Batch, Beacon, Chime, Contact, Council, Custody, Draw, Entry, Event,
     Extent, Filed, Handover, History, Holding, JobRequest, Jobs, LastBlock, Moment, Motion, Named, Network, Node,
-    Outcome, Partition, PartitionId, Position, Record, Rejection, Resharing, Reveal, Role, Roster, Signed, Version,
-    Vouch, draw, partition_count,
+    Outcome, Partition, PartitionId, Position, Record, Rejection, Resharing, Reveal, Role, Roster, Signed, Span,
+    Version, Vouch, draw, partition_count,
 };
 
 /// What the log adds up to. A clone shares the large parts, and a change copies only the part that it touches.
@@ -24,6 +25,7 @@ pub struct State {
     roster: Arc<Roster>,
     council: Arc<Council>,
     partitions: Vec<Arc<Partition>>,
+    growth: Growth,
     jobs: Arc<Jobs>,
     verdicts: Arc<Vec<Named>>,
     public: Accumulator,
@@ -103,9 +105,8 @@ impl State {
 
     /// The partition that holds a driver's rows.
     pub fn partition_of(&self, driver: &PublicKey) -> Result<&Partition, Rejection> {
-        let place = Partition::locate(driver);
-        let covers = |partition: &&Partition| (partition.range.0..=partition.range.1).contains(&place);
-        self.partitions().find(covers).ok_or(Rejection::NoCommittees)
+        let place = Span::locate(driver);
+        self.partitions().find(|partition| partition.range.contains(place)).ok_or(Rejection::NoCommittees)
     }
 
     /// Every committee of a node that is not yet released, each with its partition and the node's seat.
@@ -261,11 +262,13 @@ impl State {
         let seed = beacon.value(reveal.round, &reveal.proof).ok_or(Rejection::BadBeacon)?;
         let (size, (candidates, renews)) =
             (network.parameters().committee_size as usize, self.musters.reveal(seed, now));
+        let room = self.growth.note(network.parameters(), candidates.len(), self.partitions.len(), now);
         if self.partitions.is_empty() {
             let count = partition_count(candidates.len(), size);
             let committees = draw(&candidates, size, count, seed).into_iter().enumerate();
             self.partitions = committees.map(|(index, it)| Partition::new(index, count, it).into()).collect();
         } else if candidates.len() >= size {
+            split(&mut self.partitions, &self.roster, if renews { room } else { 0 });
             let vacated = Arc::make_mut(&mut self.musters.vacated);
             for (index, committee) in redraw(&self.partitions, &self.roster, &candidates, vacated, renews, seed) {
                 Arc::make_mut(&mut self.partitions[index]).appoint(committee);

@@ -10,6 +10,7 @@ mod liars;
 mod local;
 mod log;
 mod saving;
+mod splitting;
 mod topping_up;
 mod trips;
 mod verdicts;

@@ -87,7 +87,12 @@ impl Courier {
             };
             let (partition, committee) = replica.until(seated).await;
             let reseated = |current: &Arc<Snapshot>| {
-                current.state.partition_of(&pseudonym).ok().filter(|it| it.committee != committee).map(drop)
+                current
+                    .state
+                    .partition_of(&pseudonym)
+                    .ok()
+                    .filter(|it| (it.id, &it.committee) != (partition, &committee))
+                    .map(drop)
             };
             let _window = self.window(partition, trips.len()).await;
             tokio::select! {

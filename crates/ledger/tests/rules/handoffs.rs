@@ -1,3 +1,5 @@
+use std::ops::Range;
+
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::*;
 use ledgerline_sharing::Digest;
@@ -8,11 +10,11 @@ const NODES: u32 = 8;
 const ALL: &[u8] = &[0, 1, 2, 3];
 
 impl Log {
-    fn wait(&mut self, ms: u64) {
+    pub fn wait(&mut self, ms: u64) {
         (self.now.time_ms, self.now.round) = (self.now.time_ms + ms, self.now.round + ms / 1000);
     }
 
-    fn chime(&mut self) -> Option<Position> {
+    pub fn chime(&mut self) -> Option<Position> {
         let chime = self.state.chime(&self.network, self.now)?;
         Some(self.apply(&Entry::Chime(chime)).unwrap())
     }
@@ -22,14 +24,22 @@ impl Log {
     }
 
     fn answer(&mut self, silent: &[PublicKey]) {
-        for index in (0..NODES).filter(|&index| !silent.contains(&key("node", index).public())) {
+        self.answer_of(0..NODES, silent);
+    }
+
+    fn answer_of(&mut self, nodes: Range<u32>, silent: &[PublicKey]) {
+        for index in nodes.filter(|&index| !silent.contains(&key("node", index).public())) {
             self.apply(&self.join(index, self.state.position().0)).unwrap();
         }
     }
 
-    /// Takes an open muster through to its draw.
     fn muster(&mut self, silent: &[PublicKey]) {
-        self.answer(silent);
+        self.muster_of(0..NODES, silent);
+    }
+
+    /// Takes an open muster through to its draw.
+    pub fn muster_of(&mut self, nodes: Range<u32>, silent: &[PublicKey]) {
+        self.answer_of(nodes, silent);
         if matches!(self.state.draw(), Draw::Mustering { .. }) {
             self.wait(GRACE_MS);
             self.chime().unwrap();
@@ -41,25 +51,32 @@ impl Log {
         self.first().custody(tenure).unwrap().committee.members.iter().map(|member| member.id).collect()
     }
 
-    fn signed<T: Statement>(&self, tenure: u64, seats: &[u8], statement: T) -> Attested<T> {
-        let (ids, digest) = (self.ids(tenure), statement.digest(&self.network));
+    fn signed<T: Statement>(&self, partition: PartitionId, tenure: u64, seats: &[u8], statement: T) -> Attested<T> {
+        let members = &self.state.partition(partition).unwrap().custody(tenure).unwrap().committee.members;
+        let (ids, digest) = (Vec::from_iter(members.iter().map(|member| member.id)), statement.digest(&self.network));
         let key = |seat: u8| (0..).map(|index| key("node", index)).find(|it| it.public() == ids[usize::from(seat)]);
         Attested { statement, signatures: seats.iter().map(|&seat| (seat, key(seat).unwrap().sign(&digest))).collect() }
     }
 
     fn carry(&mut self, tenure: u64, batch: u64, seats: &[u8]) {
-        let (previous, batches) = (self.first().custody(tenure).unwrap().reshared, (batch..batch + 1).into());
+        self.carry_in(FIRST, tenure, batch, seats);
+    }
+
+    pub fn carry_in(&mut self, partition: PartitionId, tenure: u64, batch: u64, seats: &[u8]) {
+        let custody = self.state.partition(partition).unwrap().custody(tenure).unwrap();
+        let (previous, batches) = (custody.reshared, (batch..batch + 1).into());
         let (transcripts, passed_over) = Default::default();
-        let resharing = Resharing { partition: FIRST, tenure, previous, batches, transcripts, passed_over };
-        self.apply(&Entry::Resharing(self.signed(tenure, seats, resharing))).unwrap();
+        let resharing = Resharing { partition, tenure, previous, batches, transcripts, passed_over };
+        self.apply(&Entry::Resharing(self.signed(partition, tenure, seats, resharing))).unwrap();
     }
 
     fn handover(&self, tenure: u64, stride: Stride, seats: &[u8]) -> Entry {
-        Entry::Handover(self.signed(
-            tenure,
-            seats,
-            Handover { partition: FIRST, tenure, stride, made_ms: self.now.time_ms },
-        ))
+        self.handover_in(FIRST, tenure, stride, seats)
+    }
+
+    pub fn handover_in(&self, partition: PartitionId, tenure: u64, stride: Stride, seats: &[u8]) -> Entry {
+        let handover = Handover { partition, tenure, stride, made_ms: self.now.time_ms };
+        Entry::Handover(self.signed(partition, tenure, seats, handover))
     }
 
     fn step(&mut self, tenure: u64, stride: Stride, seats: &[u8]) -> Result<Position, Rejection> {

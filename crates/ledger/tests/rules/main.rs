@@ -7,4 +7,5 @@ mod handoffs;
 mod jobs;
 mod membership;
 mod snapshots;
+mod splits;
 mod verdicts;

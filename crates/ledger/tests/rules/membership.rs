@@ -103,8 +103,8 @@ fn a_draw_fills_every_seat_with_as_few_of_one_group_as_it_can() {
 fn every_driver_lies_in_exactly_one_partition() {
     let log = Log::founded(14, 0);
     let ranges: Vec<_> = log.state.partitions().map(|partition| partition.range).collect();
-    assert_eq!((ranges.len(), ranges[0].0, ranges[2].1), (3, 0, u64::MAX));
-    assert!(ranges.windows(2).all(|pair| pair[0].1 + 1 == pair[1].0));
+    assert_eq!((ranges.len(), ranges[0].first, ranges[2].last), (3, 0, u64::MAX));
+    assert!(ranges.windows(2).all(|pair| pair[0].last + 1 == pair[1].first));
     let driver = key("driver", 0).public();
     assert!(log.state.partition_of(&driver).unwrap().covers(&driver));
 }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::ballot::Ballot;
 use super::slot::Slot;
 use super::stock::{Shelf, Shelves};
-use super::{Duty, REPEAT, Work, has_rows, supervise};
+use super::{Duty, REPEAT, Work, supervise};
 use crate::blocking;
 use crate::tasks::Pace;
 
@@ -93,10 +93,10 @@ impl Home {
             len: round.sums(),
         });
 
-        let (current, mut totals) = (work.node.replica().current(), Vec::new());
-        for partition in current.state.partitions().filter(|partition| has_rows(partition, work.version)) {
+        let mut totals = Vec::new();
+        for &(partition, _) in &work.ranges {
             let total = Slot::new();
-            self.tasks.spawn(collector.clone().collect(partition.id, total.clone()));
+            self.tasks.spawn(collector.clone().collect(partition, total.clone()));
             totals.push(total);
         }
         for total in &totals {

@@ -21,7 +21,7 @@ use std::time::Duration;
 use ledgerline_client::rounds::{Order, Vote};
 use ledgerline_committee::{Committee, PublicKey, Task};
 use ledgerline_engine::{Job, Progress, Terms};
-use ledgerline_ledger::{self as ledger, JobId, Partition, PartitionId, Snapshot, Stage, Version};
+use ledgerline_ledger::{self as ledger, JobId, Partition, PartitionId, Snapshot, Span, Stage, Version};
 use ledgerline_query::{Format, Plan, Question, Refusal};
 use ledgerline_sharing::Digest;
 use tokio::sync::mpsc;
@@ -49,7 +49,8 @@ pub(crate) struct Jobs {
     roles: Mutex<BTreeMap<RoleKey, Role>>,
 }
 
-/// A job, a part in it, and the hash of the committee that the node plays it in. A new committee starts afresh.
+/// A job, a part in it, and the hash of the committee that the node plays it in and of the ranges that the job sums. A new
+/// committee starts afresh, and at a split everybody does.
 type RoleKey = (JobId, Part, Digest);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,6 +79,9 @@ struct Work {
     question: Question,
     version: Version,
     home: PartitionId,
+    /// The partitions that may have rows in the version. Every task's name commits to these, so that a total from before a
+    /// split is never added to one from after it.
+    ranges: Vec<(PartitionId, Span)>,
     /// Behind, if the job was under way before this node started.
     pace: Pace,
 }
@@ -134,12 +138,14 @@ impl Jobs {
         let mut roles = lock(&self.roles);
         let mut old = std::mem::take(&mut *roles);
         for (job, version, home) in running(current) {
+            let with_rows = current.state.partitions().filter(|partition| has_rows(partition, version));
+            let ranges = Vec::from_iter(with_rows.map(|partition| (partition.id, partition.range)));
             for (partition, _) in current.state.seats_of(self.node.id()) {
                 let as_home = (partition.id == home).then_some(Part::Home);
                 for part in
                     as_home.into_iter().chain(has_rows(partition, version).then_some(Part::Partition(partition.id)))
                 {
-                    let key = (job.id, part, Digest::of("committee", &partition.committee));
+                    let key = (job.id, part, Digest::of("role", &(&partition.committee, &ranges)));
                     let role = old.remove(&key).unwrap_or_else(|| {
                         let (node, tasks, format) = (self.node.clone(), self.tasks.clone(), self.format.clone());
                         let work = Work {
@@ -150,6 +156,7 @@ impl Jobs {
                             question: job.request.question.clone(),
                             version,
                             home,
+                            ranges: ranges.clone(),
                             pace: if under_way.contains(&job.id) { Pace::Behind } else { Pace::InTurn },
                         };
                         self.take_up(Arc::new(work), part, &partition.committee, playing)
@@ -229,7 +236,7 @@ impl Work {
 
     /// One of the tasks of the round that follows `progress`.
     fn task(&self, progress: &Progress, duty: Duty, committee: &Committee, senders: Option<&Committee>) -> Arc<Task> {
-        let work = Digest::of("work of a job", &(self.id, self.version, progress, duty));
+        let work = Digest::of("work of a job", &(self.id, self.version, &self.ranges, progress, duty));
         Arc::new(Task {
             network: self.node.network().id(),
             work,

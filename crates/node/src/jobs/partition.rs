@@ -9,7 +9,7 @@ use ledgerline_client::rounds::Order;
 use ledgerline_committee::{Context, Halt, Input, Program, transfer};
 use ledgerline_engine::{Job, Progress, Summed};
 use ledgerline_ledger::PartitionId;
-use ledgerline_sharing::Shares;
+use ledgerline_sharing::{Digest, Shares};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 
@@ -29,7 +29,7 @@ type Results = Arc<[Arc<Slot<Summed>>]>;
 pub(super) async fn play(work: Arc<Work>, seating: Arc<Seating>, id: PartitionId, mut orders: mpsc::Receiver<Order>) {
     let Ok(job) = work.plan().await else { return };
     let seat = loop {
-        match seating.get(id).await {
+        match seating.get(id).await.filter(|seat| work.ranges.contains(&(id, seat.range))) {
             Some(seat) => break seat,
             None => tokio::time::sleep(REPEAT).await,
         }
@@ -145,6 +145,10 @@ impl Program for SendTotal {
     type Output = ();
 
     fn holdings(&self) -> Vec<Input> {
+        if self.chunks.is_empty() {
+            // Half of a split may have no rows in a version, which the state cannot tell. Its total is zeros.
+            return vec![Input { slot: 0, name: Digest::default() }];
+        }
         let complete = self.chunks.iter().all(|chunk| !chunk.is_empty());
         self.chunks.iter().enumerate().filter(|_| complete).flat_map(|(slot, chunk)| chunk.offers(slot)).collect()
     }

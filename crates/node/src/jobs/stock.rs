@@ -71,7 +71,12 @@ fn idle_spell(current: &Snapshot, seat: &Seat) -> Option<u64> {
     let is_wanted = state.extent().rows > 0 && (seat.tenure.number == 0 || state.jobs().last_version().is_some());
     let is_idle =
         running(current).next().is_none() && state.partition(seat.tenure.partition).ok()?.outgoing().next().is_none();
-    state.history(History::Public).ok().filter(|_| is_wanted && is_idle).map(|history| history.count())
+    // The two halves of a split have one committee, and would both make the same lots.
+    state
+        .history(History::Public)
+        .ok()
+        .filter(|_| is_wanted && is_idle && seat.forebear.is_none())
+        .map(|history| history.count())
 }
 
 impl Shelves {

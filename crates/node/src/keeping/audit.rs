@@ -22,6 +22,7 @@ const WINDOW: u64 = 256;
 /// Scrubs the whole store at the start, now and then, and when a read has failed. In between it looks only for batches
 /// that the log takes this member to lack, since they may have been staged too late for its signature to count.
 pub async fn run(seat: &Arc<Seat>) {
+    seat.inherited(u64::MAX).await;
     let mut next_scrub = Instant::now();
     loop {
         let lacks_some = |current: &Arc<_>| {

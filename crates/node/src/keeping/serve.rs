@@ -122,6 +122,7 @@ impl Keeper {
         carry: Carry,
     ) -> Option<()> {
         let (seat, key) = (self.seat.clone(), (errand.to, leader));
+        seat.inherited(cargo.batches.last()?.number + 1).await;
         let earlier = lock(&self.serving.sending).remove(&key).filter(|earlier| earlier.errand == errand);
         let earlier = earlier.and_then(|earlier| earlier.held);
         let (held, piece) = blocking(move || {

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Mutex;
 
 use ledgerline_client::wire::Records;
-use ledgerline_ledger::{Accumulator, History, Proved, Record, Tree};
+use ledgerline_ledger::{Accumulator, History, Partition, Proved, Record, Tree};
 use tokio::sync::watch;
 
 use super::frames::Frames;
@@ -64,6 +64,14 @@ impl Histories {
             Ok(index < book.tree.count())
         });
         held == Some(true)
+    }
+
+    /// Begins a partition's history with the records from before its split, as far as this node has them.
+    pub fn inherit(&self, partition: &Partition) {
+        let Some(forebear) = partition.forebear().filter(|it| it.partition != partition.id) else { return };
+        let (from, to) = (History::Partition(forebear.partition), History::Partition(partition.id));
+        let Some(held) = self.with_book(to, |book| Ok(book.tree.count())) else { return };
+        (held..forebear.records).all(|index| self.read(from, index).is_some_and(|it| self.append(to, index, &it)));
     }
 
     /// The first record that `wanted` has and this node lacks. A book that contradicts `wanted` is thrown away.

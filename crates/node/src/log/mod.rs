@@ -134,8 +134,16 @@ impl Log {
     fn file(&self, network: &Network, step: &Step) {
         for filed in step.applied.iter().filter_map(|applied| applied.outcome.as_ref().ok()?.filed.as_ref()) {
             if self.kept(network, &step.reached.state).contains(&filed.history) {
+                self.inherit(&step.reached.state, filed.history);
                 self.histories.append(filed.history, filed.index, &filed.record);
             }
+        }
+    }
+
+    /// A history takes only its next record. So if no node did this first, a new half's first records would be lost.
+    fn inherit(&self, state: &State, history: History) {
+        if let History::Partition(id) = history {
+            state.partition(id).into_iter().for_each(|partition| self.histories.inherit(partition));
         }
     }
 

@@ -44,6 +44,7 @@ pub async fn repair_histories(node: &Arc<Node>) -> Infallible {
 fn gaps(node: &Node) -> Vec<(History, u64)> {
     let current = node.replica().current();
     let (state, kept) = (&current.state, node.log.kept(node.network(), &current.state));
+    kept.iter().for_each(|&history| node.log.inherit(state, history));
     if is_fresh(current.tip) {
         node.log.histories.keep_only(&kept);
     }

@@ -121,6 +121,19 @@ impl Contents {
         })
     }
 
+    /// Keeps some of the runs, and the key. Each run is given as its length, and whether it stays.
+    pub(super) fn only(self, runs: &[(usize, bool)]) -> Self {
+        let rows = Vec::from_iter(runs.iter().flat_map(|&(rows, stays)| std::iter::repeat_n(stays, rows)));
+        let headers = Vec::from_iter(runs.iter().map(|run| run.1));
+        let sift = |table: Vec<Shares>, stays: &[bool]| -> Vec<Shares> {
+            let column = |column: Shares| column.iter().zip(stays).filter(|it| *it.1).map(|it| *it.0).collect();
+            table.into_iter().map(column).collect()
+        };
+        let (trips, logbooks) = (sift(self.trips, &rows), sift(self.logbooks, &headers));
+        let shape = Shape { rows: trips[0].len(), logbooks: logbooks[0].len(), ..self.shape };
+        Self { shape, key: self.key, trips, logbooks }
+    }
+
     /// What the store is given.
     pub(super) fn tables(&self) -> [Table<'_>; 3] {
         [

@@ -21,16 +21,16 @@ impl Seating {
         loop {
             let changing = self.changing.lock().await;
             let current = self.node.replica().current();
-            let mut ended = Vec::new();
+            let (mut ended, estates) = (Vec::new(), self.estates(&current.state));
             self.seats.send_if_modified(|seats| {
-                ended.extend(seats.extract_if(.., |tenure, _| is_released(&current.state, *tenure)));
+                ended.extend(seats.extract_if(.., |tenure, _| is_spent(&current.state, &estates, *tenure)));
                 !ended.is_empty()
             });
             let (node, seen) = (self.node.clone(), current.clone());
             let erased = blocking(move || {
                 // Whoever still has a handle on one of these can read nothing more through it.
                 let closed = ended.iter().filter_map(|(_, seat)| seat.as_ref()).map(|seat| seat.store.erase());
-                closed.fold(Ok(()), Result::and).and(erase(&node, &seen.state))
+                closed.fold(Ok(()), Result::and).and(erase(&node, &seen.state, &estates))
             });
             let erased = erased.await;
             drop(changing);
@@ -41,7 +41,11 @@ impl Seating {
             }
             let summary = |state: &State| (state.muster(), self.tenures(state, |_, _| true), releases(state));
             let before = summary(&current.state);
-            self.node.replica().until(|now: &Arc<Snapshot>| (summary(&now.state) != before).then_some(())).await;
+            let changed = |now: &Arc<Snapshot>| (summary(&now.state) != before).then_some(());
+            tokio::select! {
+                () = self.node.replica().until(changed) => {}
+                () = self.bequeathed.notified() => {}
+            }
         }
     }
 }
@@ -54,7 +58,12 @@ pub(super) fn is_released(state: &State, tenure: Tenure) -> bool {
     state.partition(tenure.partition).is_ok_and(|partition| partition.is_released(tenure.number))
 }
 
-fn erase(node: &Node, state: &State) -> Result<(), Error> {
+/// The store of a partition that has split outlasts its tenure, for as long as it is among the `estates`.
+fn is_spent(state: &State, estates: &[Tenure], tenure: Tenure) -> bool {
+    is_released(state, tenure) && !estates.contains(&tenure)
+}
+
+fn erase(node: &Node, state: &State, estates: &[Tenure]) -> Result<(), Error> {
     let needed: Vec<_> =
         state.custodies_of(node.id()).map(|(_, it, seat)| it.committee.members[seat].epoch_key).collect();
     node.keys().spent(state.muster(), &needed).into_iter().try_for_each(|muster| node.keys().erase(muster))?;
@@ -62,7 +71,9 @@ fn erase(node: &Node, state: &State) -> Result<(), Error> {
     let Ok(folders) = fs::read_dir(Tenure::folders(node)) else { return Ok(()) };
     for folder in folders {
         let folder = folder?;
-        if let Some(tenure) = folder.file_name().to_str().and_then(Tenure::parse).filter(|it| is_released(state, *it)) {
+        if let Some(tenure) =
+            folder.file_name().to_str().and_then(Tenure::parse).filter(|it| is_spent(state, estates, *it))
+        {
             if folder.path().join("shares/key").exists() {
                 Store::erase_folder(folder.path().join("shares"))?;
             }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Event, Network, Position, Record, Statement};
+use ledgerline_ledger::{Event, Network, Position, Record, Span, Statement};
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
 
@@ -48,20 +48,22 @@ impl Index {
         self.batches.get(id.sequence as usize).is_some_and(|saved| saved.sharing == id.name)
     }
 
-    pub(super) fn apply(&mut self, network: &Network, tenure: u64, record: &Record) {
+    /// Records from before a split list the other half's drivers too, who are outside `range`. `is_own` knows the tenures
+    /// under which this committee has held the batches.
+    pub(super) fn apply(&mut self, network: &Network, range: Span, is_own: impl Fn(u64) -> bool, record: &Record) {
         match &record.event {
             Event::Saved { batch, .. } => {
                 let mut runs = Vec::new();
-                for upload in &batch.uploads {
+                for upload in batch.uploads.iter().filter(|upload| range.covers(&upload.driver)) {
                     self.drivers.entry(upload.driver).or_default().push(batch.number);
                     runs.extend(upload.runs.iter().map(|&rows| (upload.driver, rows as usize)));
                 }
-                let sharing = if batch.tenure == tenure { batch.sharing } else { Digest::default() };
+                let sharing = if is_own(batch.tenure) { batch.sharing } else { Digest::default() };
                 let (number, position) = (batch.number, record.position);
                 self.batches.push(Saved { number, position, record: self.records, sharing, runs: runs.into() });
                 self.head = batch.digest(network);
             }
-            Event::Reshared { resharing, .. } if resharing.tenure == tenure => {
+            Event::Reshared { resharing, .. } if is_own(resharing.tenure) => {
                 resharing
                     .batches
                     .iter()

@@ -8,6 +8,7 @@ mod bids;
 mod contents;
 mod erasure;
 mod index;
+mod inheritance;
 mod papers;
 mod seating;
 
@@ -17,7 +18,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use ledgerline_client::saving::Papers;
 use ledgerline_client::wire;
 use ledgerline_committee::{Committee, Keys, Place};
-use ledgerline_ledger::{Custody, Event, History, Partition, PartitionId, Position, Ranges, Record, Seats, Snapshot};
+use ledgerline_ledger::{
+    Custody, Event, Forebear, History, Partition, PartitionId, Position, Ranges, Record, Seats, Snapshot, Span,
+};
 use ledgerline_query::Format;
 use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error, Store};
@@ -80,6 +83,10 @@ pub struct Seat {
     pub tenure: Tenure,
     /// That committee.
     pub committee: Committee,
+    /// The drivers whose rows it holds.
+    pub range: Span,
+    /// Where its first rows are from, if it came of a split.
+    pub forebear: Option<Forebear>,
     /// The node's place in it.
     pub place: Place,
     /// The secrets that it was drawn with.
@@ -94,12 +101,21 @@ pub struct Seat {
     settled: watch::Sender<u64>,
     /// Held while committing and discarding, so that an old sharing is never committed over a newer one.
     settling: Mutex<()>,
+    /// The batches below this number need no more copying from the forebear's store.
+    inherited: watch::Sender<u64>,
     recent: papers::Recent,
     doubts: Notify,
 }
 
 impl Seat {
-    fn open(node: Arc<Node>, format: Arc<Format>, tenure: Tenure, committee: Committee) -> Result<Self, Closed> {
+    fn open(
+        node: Arc<Node>,
+        format: Arc<Format>,
+        tenure: Tenure,
+        committee: Committee,
+        range: Span,
+        forebear: Option<Forebear>,
+    ) -> Result<Self, Closed> {
         let place = committee.seat_of(&node.id()).expect("the log gave the node this seat");
         let keys = node.keys().behind(&committee.members[place].epoch_key).ok_or(Closed::NoKey)?;
         let folder = Tenure::folders(&node).join(tenure.folder_name());
@@ -108,8 +124,25 @@ impl Seat {
             Err(Error::KeyLost) => Store::erase_folder(&shares).and_then(|()| Store::open(&shares)),
             opened => opened,
         }?;
-        let (index, settled, settling, recent, doubts) = Default::default();
-        Ok(Self { node, tenure, committee, place, keys, format, store, bids, index, settled, settling, recent, doubts })
+        let (index, settled, settling, inherited, recent, doubts) = Default::default();
+        Ok(Self {
+            node,
+            tenure,
+            committee,
+            range,
+            forebear,
+            place,
+            keys,
+            format,
+            store,
+            bids,
+            index,
+            settled,
+            settling,
+            inherited,
+            recent,
+            doubts,
+        })
     }
 
     /// The partition's history as far as the seat has read it. Borrow it briefly, and never across an `await`.
@@ -127,6 +160,7 @@ impl Seat {
     pub async fn version(&self, position: Position) -> Vec<Saved> {
         let reached = |current: &Arc<Snapshot>| (current.state.position() >= position).then(|| current.clone());
         self.reach(&*self.node.replica().until(reached).await).await;
+        self.inherited(u64::MAX).await;
         self.index.borrow().batches.iter().take_while(|saved| saved.position <= position).cloned().collect()
     }
 
@@ -182,8 +216,9 @@ impl Seat {
     }
 
     fn take(&self, records: &[Record]) {
+        let is_own = |tenure| tenure == self.tenure.number || self.forebear.is_some_and(|it| it.tenure == tenure);
         self.index.send_modify(|index| {
-            records.iter().for_each(|record| index.apply(self.node.network(), self.tenure.number, record))
+            records.iter().for_each(|record| index.apply(self.node.network(), self.range, is_own, record))
         });
         match self.settle(lock(&self.settling)) {
             Ok(()) | Err(Error::Erased) => {}

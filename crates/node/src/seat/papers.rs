@@ -8,7 +8,7 @@ use ledgerline_client::saving::{FetchPapers, Papers};
 use ledgerline_client::wire;
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Event, History};
-use ledgerline_store::Error;
+use ledgerline_store::{BatchId, Error, Snapshot};
 
 use super::{Saved, Seat, Seating};
 use crate::{blocking, lock};
@@ -22,11 +22,16 @@ const RECENT: usize = 8;
 /// The papers of the batches that were last asked about, by number.
 pub(super) type Recent = Mutex<VecDeque<(u64, Arc<[Papers]>)>>;
 
+/// The papers of the one batch of a snapshot.
+pub(super) fn read(snapshot: &Snapshot, id: BatchId) -> Result<Vec<Papers>, Error> {
+    borsh::from_slice(&snapshot.metadata(0)?).map_err(|_| Error::Damaged(id))
+}
+
 impl Seat {
     /// Reads the papers of a batch's uploads, from any sharing of it that this member has. This blocks.
     pub fn papers(&self, saved: &Saved) -> Result<Vec<Papers>, Error> {
         let id = self.store.batches(saved.number..=saved.number)?.pop().ok_or(Error::Missing(saved.id()))?.id;
-        borsh::from_slice(&self.store.snapshot(&[id])?.metadata(0)?).map_err(|_| Error::Damaged(id))
+        read(&self.store.snapshot(&[id])?, id)
     }
 
     /// The papers of a batch's uploads, from this member's disk or else from any fellow member that has them.
@@ -70,10 +75,11 @@ impl Seat {
                 wire::call(node.follower().endpoint(), node.follower().peer(&member)?, call, PATIENCE).await.ok()?
             });
         }
+        let listed = || batch.uploads.iter().filter(|upload| self.range.covers(&upload.driver));
         while let Some(reply) = calls.join_next().await {
-            if let Ok(Some(papers)) = reply
-                && papers.iter().map(Papers::digest).eq(batch.uploads.iter().map(|upload| upload.digest))
-            {
+            let Ok(Some(mut papers)) = reply else { continue };
+            papers.retain(|papers| self.range.covers(&papers.manifest.driver));
+            if papers.iter().map(Papers::digest).eq(listed().map(|upload| upload.digest)) {
                 return Some(papers);
             }
         }

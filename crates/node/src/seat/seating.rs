@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, State};
 use ledgerline_query::Format;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::erasure::is_released;
@@ -29,11 +29,13 @@ pub struct Seating {
     pub(super) seats: watch::Sender<BTreeMap<Tenure, Option<Arc<Seat>>>>,
     /// Held while opening or erasing, so that no seat is opened behind the eraser.
     pub(super) changing: tokio::sync::Mutex<()>,
+    /// Wakes the eraser when a seat has no more need of an estate.
+    pub(super) bequeathed: Notify,
 }
 
 impl Seating {
     pub(crate) fn new(node: Arc<Node>) -> Self {
-        Self { node, seats: watch::Sender::default(), changing: Default::default() }
+        Self { node, seats: watch::Sender::default(), changing: Default::default(), bequeathed: Notify::new() }
     }
 
     /// The node's seat on a partition's sitting committee, unless it has none or its disk fails.
@@ -88,6 +90,7 @@ impl Seating {
     pub(crate) async fn run(self: Arc<Self>) -> Result<(), NodeError> {
         tokio::select! {
             ended = self.each_held(Seat::follow) => ended,
+            ended = self.each_held(|seat| self.clone().bequeath(seat)) => ended,
             never = self.open_all() => match never {},
             never = self.erase_all() => match never {},
         }
@@ -99,19 +102,20 @@ impl Seating {
             let closed = |current: &Arc<Snapshot>| {
                 let is_closed = |tenure: &Tenure| self.seats.borrow().get(tenure).is_none_or(Option::is_none);
                 let seats = current.state.custodies_of(self.node.id());
-                let seats = seats.map(|(partition, custody, _)| (Tenure::of(partition, custody), &custody.committee));
-                let closed: Vec<_> = seats.filter(|it| is_closed(&it.0)).map(|it| (it.0, it.1.clone())).collect();
+                let seats =
+                    seats.map(|(partition, custody, _)| (Tenure::of(partition, custody), partition.range, custody));
+                let closed: Vec<_> = seats.filter(|it| is_closed(&it.0)).map(|it| (it.0, it.1, it.2.clone())).collect();
                 (!closed.is_empty()).then_some(closed)
             };
             let mut failed = false;
-            for (tenure, committee) in self.node.replica().until(closed).await {
+            for (tenure, range, Custody { committee, forebear, .. }) in self.node.replica().until(closed).await {
                 let _opening = self.changing.lock().await;
                 if is_released(&self.node.replica().current().state, tenure) {
                     self.seats.send_modify(|_| ());
                     continue;
                 }
                 let (node, format) = (self.node.clone(), format.clone());
-                let opened = blocking(move || Seat::open(node, format, tenure, committee)).await;
+                let opened = blocking(move || Seat::open(node, format, tenure, committee, range, forebear)).await;
                 let seat = opened.inspect_err(|error| tracing::warn!(?tenure, %error, "cannot open a seat")).ok();
                 failed |= seat.is_none();
                 self.seats.send_modify(|seats| _ = seats.insert(tenure, seat.map(Arc::new)));

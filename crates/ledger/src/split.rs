@@ -1,0 +1,96 @@
+//! Splitting partitions as the roster grows.
+//!
+//! A split forks a partition at an epoch's draw. Both halves begin as copies of it, with its history, its batch numbers and
+//! its committee, whose members each divide their own store. The same draw gives each half a committee of its own, and two
+//! ordinary handoffs do the rest. The lower half keeps the partition's name.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Extent, Moment, Parameters, Partition, PartitionId, Roster, partition_count};
+
+/// Partitions never merge. So growth must have lasted this many epochs, and this many grace periods, or nodes that only
+/// came to replace others would count beside them.
+const LASTING_EPOCHS: u64 = 2;
+const LASTING_GRACES: u64 = 4;
+
+/// The partition that a committee held until a split, as it was then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Forebear {
+    /// Its name, which the lower half has kept.
+    pub partition: PartitionId,
+    /// The tenure under which the committee held it. That ended with the split.
+    pub tenure: u64,
+    /// How many batches it had.
+    pub batches: u64,
+    /// How many records its history had. The histories of both halves begin with them.
+    pub records: u64,
+}
+
+/// A spell in which every draw has had the nodes for more partitions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Spell {
+    since_ms: u64,
+    /// The most partitions that all of those draws could have carried.
+    carried: usize,
+}
+
+/// Whether the roster has outgrown the partitions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Growth(Option<Spell>);
+
+impl Growth {
+    /// Takes note of a draw's candidates. Returns how many more partitions the roster has lastingly had room for.
+    pub fn note(&mut self, parameters: &Parameters, candidates: usize, partitions: usize, now: Moment) -> usize {
+        let size = parameters.committee_size as usize;
+        // A tenth of a small roster is no reserve. It must be able to replace the t members that a committee can spare.
+        let carried = partition_count(candidates, size).min(candidates.saturating_sub(size / 3) / size);
+        let lasting_ms =
+            parameters.epoch_ms.saturating_mul(LASTING_EPOCHS).max(parameters.grace_ms.saturating_mul(LASTING_GRACES));
+        let fresh = Spell { since_ms: now.time_ms, carried };
+        let spell = self.0.filter(|spell| spell.carried > partitions).unwrap_or(fresh);
+        self.0 = (carried > partitions).then_some(Spell { carried: carried.min(spell.carried), ..spell });
+        let has_lasted = |spell: &Spell| now.time_ms >= spell.since_ms.saturating_add(lasting_ms);
+        self.0.filter(has_lasted).map_or(0, |spell| spell.carried - partitions)
+    }
+}
+
+/// Splits those of the `count` widest partitions that are in no handoff and could run a job. The rest wait for another epoch.
+pub(crate) fn split(partitions: &mut Vec<Arc<Partition>>, roster: &Roster, count: usize) {
+    let mut widest = Vec::from_iter(0..partitions.len());
+    widest.sort_by_key(|&index| Reverse(partitions[index].range.width()));
+    for index in widest.into_iter().take(count) {
+        let (partition, id) = (&partitions[index], PartitionId(partitions.len() as u32));
+        let working = partition.holders().among(roster.serving(&partition.committee));
+        if partition.custodies().count() == 1 && working.count() >= partition.committee.quorum() {
+            let upper = Arc::make_mut(&mut partitions[index]).fork(id);
+            partitions.push(upper.into());
+        }
+    }
+}
+
+impl Partition {
+    /// What its first committee held before, until that committee is released.
+    pub fn forebear(&self) -> Option<Forebear> {
+        self.custodies().find_map(|custody| custody.forebear)
+    }
+
+    /// Becomes its own lower half, and returns the upper. The tenure is new, so nothing signed for the whole counts for either.
+    fn fork(&mut self, id: PartitionId) -> Self {
+        let (batches, records) = (self.extent.batches, self.history.count());
+        self.sitting.forebear = Some(Forebear { partition: self.id, tenure: self.tenure, batches, records });
+        self.sitting.tenure = self.succession.next_tenure();
+        let ((low, high), whole) = (self.range.halves(), self.extent);
+        // The state lists no drivers, so it cannot tell how they fall. The sum stays exact.
+        let share = |half: fn(u64) -> u64| Extent {
+            batches,
+            uploads: half(whole.uploads),
+            logbooks: half(whole.logbooks),
+            rows: half(whole.rows),
+        };
+        (self.range, self.extent) = (low, share(|count| count.div_ceil(2)));
+        Self { id, range: high, extent: share(|count| count / 2), ..self.clone() }
+    }
+}
