@@ -35,8 +35,13 @@ no client noticed. They break "nothing panics" all the same, and the check was l
 | a full disk at a council member | appending a vote (`voter/actor.rs:328`), and once opening a cache at the retry | **Open** |
 | the liar `twin`, on a council member | binding the council's port (`listener.rs:219`). The log is that of the liar's node, and the two copies presumably wanted one port. An honest node whose port is taken at that moment would panic likewise. | **Open**: `make check-liars-2`, when the twin is on the council |
 
-Not a violation, and not diagnosed: in the three repeats on abb72e2, nodes twice logged as an error that the log had refused a
-batch for its signatures. A batch that is overtaken by a handoff's Seat might do that.
+## Found by the test of twenty epochs, and two loose ends
+
+| Fault | What happened | Cause | State |
+| --- | --- | --- | --- |
+| epochs of 3 s on a busy machine | `local leave` waited for 180 s. Once the harness kept logs, it came again in 2 runs of 12: all shares had been handed over, the council went through some 50 terms, and the epoch stood still. | A term ended between a muster's close and its beacon round. The fallback was every 16th round after that one, but a term's rounds count from 1 again, and these terms had 10. For 6 or 7 named rounds in 16, the fallback never came, so no draw was ever made again. | Fixed: the log names a fresh round, two ahead, when the old one is long past. Terms of minutes only delayed a draw; a ledger test now holds the rule. |
+| a batch that Seat overtakes | "The log refused a batch", for its signatures, twice in three soaks. | The signatures were checked against the new committee before the batch's tenure was looked at. Nothing was lost: drivers deal again. Found by reading; the ledger test gives that very rejection under the old rule. | Fixed: it is late, like any batch that has lost its place. |
+| a clock 3 s fast | The node never counted as caught up, so it answered no muster and signed nothing. | A block was fresh if it was under 3 s old by the node's own clock. | Fixed, up to a minute: a lateness that stays the same for 10 s, while the node asks everybody for more, is put down to the clock (`client/src/clock.rs`). The price is that liars who hold all of a node's links can keep it up to a minute behind, where it was 3 s. |
 
 ## Tests that were changed after a failure
 

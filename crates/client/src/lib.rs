@@ -5,6 +5,7 @@
 
 mod analyst;
 mod client;
+mod clock;
 pub mod errands;
 pub mod files;
 mod follower;
@@ -17,8 +18,9 @@ pub mod wire;
 
 pub use analyst::{Holdup, Refused};
 pub use client::Client;
+pub use clock::{age, is_fresh, now_ms};
 pub use follower::Follower;
-pub use replica::{Applied, BadUpdate, Replica, Step, Verified, age, is_fresh, now_ms};
+pub use replica::{Applied, BadUpdate, Replica, Step, Verified};
 pub use survey::{Survey, survey};
 
 /// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.

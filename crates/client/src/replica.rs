@@ -1,7 +1,6 @@
 //! A verified copy of the log's state, and the ways to watch it.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
 use ledgerline_council::{Block, CertifiedBlock, Forged, GroupKey, Header, Stage};
 use ledgerline_ledger::{
@@ -11,28 +10,11 @@ use ledgerline_ledger::{
 use ledgerline_sharing::Digest;
 use tokio::sync::{broadcast, watch};
 
+use crate::clock;
 use crate::wire::Update;
-
-/// An idle council makes a block a second, so a tip that is older than this is behind, or the council is in trouble.
-const FRESH: Duration = Duration::from_secs(3);
 
 /// How many steps a subscriber may fall behind before it misses some.
 const BACKLOG: usize = 64;
-
-/// This machine's clock, in Unix time.
-pub fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
-}
-
-/// How old a block is, by this machine's clock.
-pub fn age(tip: Tip) -> Duration {
-    Duration::from_millis(now_ms().saturating_sub(tip.moment.time_ms))
-}
-
-/// Whether a block was made within the last few heartbeats.
-pub fn is_fresh(tip: Tip) -> bool {
-    age(tip) < FRESH
-}
 
 /// Why an [`Update`] is thrown away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -203,6 +185,7 @@ impl Replica {
     /// can also find out how it first fared; they should read the state from the step.
     pub fn publish(&self, step: Step) {
         let reached = step.reached.clone();
+        clock::note(reached.tip);
         _ = self.steps.send(Arc::new(step));
         self.current.send_replace(reached);
     }

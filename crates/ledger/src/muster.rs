@@ -18,6 +18,7 @@ use crate::{Moment, Node, Parameters, Roster, Statement};
 const LEAD: u64 = 2;
 
 /// After this many rounds without a [`crate::Reveal`], the value is taken for lost, as when the whole council has restarted.
+/// Each term's rounds begin far beyond the last's, so a new term does that too.
 const PATIENCE: u64 = 16;
 
 /// A working council has a round in this time, or many more. A grace period in which the log stood still does not count.
@@ -49,10 +50,10 @@ pub enum Draw {
 }
 
 impl Draw {
-    /// The round whose value a block of round `now` may reveal, if a draw is due.
-    pub fn awaited_round(&self, now: u64) -> Option<u64> {
+    /// The round whose value is to be revealed, if a draw is due.
+    pub fn awaited_round(&self) -> Option<u64> {
         let Self::Due { round } = *self else { return None };
-        Some(round + now.saturating_sub(round) / PATIENCE * PATIENCE)
+        Some(round)
     }
 }
 
@@ -147,6 +148,15 @@ impl Musters {
         self.candidates = Arc::new(candidates);
         self.renews = self.epoch == 0 || self.is_epoch_over(parameters, now);
         self.draw = Draw::Due { round: now.round + LEAD };
+    }
+
+    /// Names another round if the awaited one is long past. Returns whether it has.
+    pub fn lapse(&mut self, now: Moment) -> bool {
+        let is_lost = self.draw.awaited_round().is_some_and(|round| now.round >= round.saturating_add(PATIENCE));
+        if is_lost {
+            self.draw = Draw::Due { round: now.round + LEAD };
+        }
+        is_lost
     }
 
     /// Takes the beacon's value. Returns the candidates, and whether an epoch begins.

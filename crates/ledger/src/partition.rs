@@ -155,7 +155,7 @@ impl Partition {
             return Err(Rejection::Repeated);
         } else if batch.number > self.extent.batches {
             return Err(Rejection::Premature);
-        } else if (batch.tenure, batch.number, batch.previous) != (self.tenure, self.extent.batches, self.head) {
+        } else if (batch.number, batch.previous) != (self.extent.batches, self.head) {
             return Err(Rejection::NotTheSuccessor);
         } else if !batch.uploads.iter().all(|upload| self.covers(&upload.driver)) {
             return Err(Rejection::WrongPartition);

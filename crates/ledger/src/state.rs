@@ -182,6 +182,9 @@ impl State {
 
     /// Does what is due after a block's entries, even if it had none. `last` is the block, if it ended its term.
     pub fn end_block(&mut self, network: &Network, now: Moment, last: Option<LastBlock>) {
+        if self.musters.lapse(now) {
+            self.changed_ms = now.time_ms;
+        }
         let council = match last {
             Some(last) => self.council.succeeded(self, last),
             None => self.council.advanced(network, self, now.time_ms),
@@ -256,7 +259,7 @@ impl State {
         now: Moment,
         reveal: &Reveal,
     ) -> Result<Filing, Rejection> {
-        if self.musters.draw.awaited_round(now.round) != Some(reveal.round) {
+        if self.musters.draw.awaited_round() != Some(reveal.round) {
             return Err(Rejection::DrawNotDue);
         }
         let seed = beacon.value(reveal.round, &reveal.proof).ok_or(Rejection::BadBeacon)?;
@@ -282,6 +285,9 @@ impl State {
     fn save(&mut self, network: &Network, attested: &Attested<Batch>) -> Result<Filing, Rejection> {
         let (batch, at) = (&attested.statement, self.next());
         let partition = self.partition_mut(batch.partition)?;
+        if batch.tenure != partition.tenure {
+            return Err(Rejection::NotTheSuccessor);
+        }
         let signers = attested.verify(network, &partition.committee, partition.committee.quorum())?;
         partition.save(network, at, batch, signers)?;
         let present = self.present(network);

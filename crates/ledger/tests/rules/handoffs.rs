@@ -44,7 +44,7 @@ impl Log {
             self.wait(GRACE_MS);
             self.chime().unwrap();
         }
-        self.apply(&reveal(self.state.draw().awaited_round(self.now.round).unwrap())).unwrap();
+        self.apply(&reveal(self.state.draw().awaited_round().unwrap())).unwrap();
     }
 
     fn ids(&self, tenure: u64) -> Vec<PublicKey> {
@@ -114,6 +114,32 @@ fn an_epoch_draws_a_committee_with_fresh_keys_that_anybody_can_draw_again() {
     let incoming = &log.first().incoming().unwrap().committee;
     assert_eq!((log.state.epoch(), log.first().tenure, incoming), (2, 0, &draw(&nodes, 4, 1, seed)[0]));
     assert!(incoming.members.iter().all(|member| member.epoch_key.0 == [1; 32]));
+}
+
+#[test]
+fn a_draw_whose_round_never_came_is_made_in_the_next_term_however_short() {
+    for view in 1..40 {
+        let mut log = Log::founded(NODES, 0);
+        log.wait(EPOCH_MS);
+        log.chime().unwrap();
+        log.now.round = 1 << 32 | view;
+        log.answer(&[]);
+        let lost = log.state.draw().awaited_round().unwrap();
+        log.now.round = 2 << 32 | 1;
+        log.state.end_block(&log.network, log.now, None);
+        log.now.round += 3;
+        assert_eq!(log.apply(&reveal(lost)), Err(Rejection::DrawNotDue));
+        log.apply(&reveal(log.now.round - 1)).unwrap();
+    }
+}
+
+#[test]
+fn a_batch_that_seat_has_overtaken_is_late_and_not_forged() {
+    let mut log = drawn();
+    let overtaken = Entry::Batch(log.attest(FIRST, ALL, log.batch(1..2)));
+    log.carry(1, 0, ALL);
+    log.step(1, Stride::Seat, ALL).unwrap();
+    assert_eq!(log.apply(&overtaken), Err(Rejection::NotTheSuccessor));
 }
 
 #[test]
@@ -233,8 +259,7 @@ fn a_leaving_node_is_replaced_and_what_is_posted_after_the_close_does_not_move_t
     log.wait(GRACE_MS);
     log.chime().unwrap();
     log.answer(&[id]);
-    let (mut steered, reveal) =
-        (Log::founded(NODES, 0), reveal(log.state.draw().awaited_round(log.now.round).unwrap()));
+    let (mut steered, reveal) = (Log::founded(NODES, 0), reveal(log.state.draw().awaited_round().unwrap()));
     (steered.state, steered.now) = (log.state.clone(), log.now);
     steered.apply(&say(&log, false, 2)).unwrap();
     log.apply(&reveal).unwrap();

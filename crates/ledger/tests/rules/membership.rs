@@ -69,8 +69,9 @@ fn a_round_that_is_never_revealed_gives_way_to_a_later_one() {
     let mut log = Log::empty(4, 0);
     (0..4).for_each(|index| _ = log.apply(&log.join(index, 0)).unwrap());
     log.now.round = 20;
+    log.state.end_block(&log.network, log.now, None);
     assert_eq!(log.apply(&reveal(3)), Err(Rejection::DrawNotDue));
-    log.apply(&reveal(19)).unwrap();
+    log.apply(&reveal(22)).unwrap();
 }
 
 #[test]

@@ -84,7 +84,7 @@ pub async fn prompt_draws(node: &Node) -> Infallible {
         if let Some(chime) = current.state.chime(node.network(), current.tip.moment) {
             node.offer(Item::Entry(Entry::Chime(chime)));
         }
-        if let Some(round) = current.state.draw().awaited_round(current.tip.moment.round)
+        if let Some(round) = current.state.draw().awaited_round()
             && let Some(proof) = seat.beacon(round)
         {
             node.offer(Item::Entry(Entry::Draw(Reveal { round, proof })));

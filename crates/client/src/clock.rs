@@ -1,0 +1,99 @@
+//! How old a block is, on a machine whose clock may be a little fast.
+//!
+//! A follower that is behind gains on the log, and while it is, it asks every node for more. So if the youngest block that
+//! anybody has stays the same age for a while, that age is this clock's error. Liars who are a follower's only links could
+//! fake it, so no more than a minute is ever put down to the clock.
+
+use std::sync::Mutex;
+use std::time::{Duration, SystemTime};
+
+use ledgerline_ledger::Tip;
+
+use crate::lock;
+
+/// An idle council makes a block a second, so a tip that is older than this is behind, or the council is in trouble.
+const FRESH: Duration = Duration::from_secs(3);
+/// The youngest blocks of two such spells in a row are compared.
+const SPELL_MS: u64 = 5_000;
+/// Ages that differ by less are the same, and a smaller error is none.
+const JITTER_MS: u64 = 1_000;
+const MOST_LEAD_MS: u64 = 60_000;
+
+/// There is one clock, whatever the number of replicas.
+static LEAD: Mutex<Lead> = Mutex::new(Lead::NONE);
+
+/// This machine's clock, in Unix time.
+pub fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}
+
+/// How old a block is, by this machine's clock less its known error.
+pub fn age(tip: Tip) -> Duration {
+    Duration::from_millis(now_ms().saturating_sub(tip.moment.time_ms).saturating_sub(lock(&LEAD).ms))
+}
+
+/// Whether a block was made within the last few heartbeats.
+pub fn is_fresh(tip: Tip) -> bool {
+    age(tip) < FRESH
+}
+
+/// Learns from a block that has just arrived.
+pub(crate) fn note(tip: Tip) {
+    let mut lead = lock(&LEAD);
+    let before = lead.ms;
+    lead.note(now_ms(), tip.moment.time_ms);
+    if before == 0 && lead.ms > 0 {
+        tracing::warn!(ms = lead.ms, "blocks arrive late by a steady amount; this machine's clock seems to be fast");
+    }
+}
+
+/// How far this clock is ahead of the council's.
+struct Lead {
+    ms: u64,
+    /// When the present spell began.
+    since_ms: u64,
+    /// The least age at which a block arrived, in the last spell and in the present one.
+    youngest_ms: [u64; 2],
+}
+
+impl Lead {
+    const NONE: Self = Self { ms: 0, since_ms: 0, youngest_ms: [u64::MAX; 2] };
+
+    fn note(&mut self, now_ms: u64, made_ms: u64) {
+        let (age, [last, present]) = (now_ms.saturating_sub(made_ms), self.youngest_ms);
+        if now_ms.abs_diff(self.since_ms) >= SPELL_MS {
+            if last.abs_diff(present) < JITTER_MS && present <= MOST_LEAD_MS {
+                self.ms = present.min(last);
+            }
+            (self.since_ms, self.youngest_ms) = (now_ms, [present, age]);
+        }
+        self.youngest_ms[1] = self.youngest_ms[1].min(age);
+        self.ms = Some(self.ms.min(age)).filter(|&ms| ms >= JITTER_MS).unwrap_or(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The lead after a block has arrived each second, at these ages.
+    fn after(ages_ms: impl IntoIterator<Item = u64>) -> u64 {
+        let mut lead = Lead::NONE;
+        (1_000_000..).step_by(1000).zip(ages_ms).for_each(|(now_ms, age)| lead.note(now_ms, now_ms - age));
+        lead.ms
+    }
+
+    #[test]
+    fn a_steady_lateness_is_put_down_to_the_clock_until_a_younger_block_comes() {
+        let fast = || (0..12).map(|second| 8_000 + second % 3 * 700);
+        assert_eq!(after(fast()), 8_000);
+        assert_eq!(after(fast().chain([40])), 0);
+    }
+
+    #[test]
+    fn catching_up_falling_behind_and_a_log_of_long_ago_are_not() {
+        assert_eq!(after((0..30).map(|second| 50_000 - second * 500)), 0);
+        assert_eq!(after((0..30).map(|second| 5_000 + second * 500)), 0);
+        assert_eq!(after([MOST_LEAD_MS + 1; 30]), 0);
+    }
+}
