@@ -67,8 +67,8 @@ struct Shared {
 impl Loader {
     /// Plays every driver of a local network, each under a key that its `driver_id` and the folder's secret give.
     pub fn for_many(home: &Home) -> Result<Self, Failure> {
-        let secret = home.secret("drivers")?;
-        Self::new(home, &SigningKey::new(&secret), Keys::Derived(secret))
+        // Nodes give each key its quota of links, which loaders that run side by side should not have to share.
+        Self::new(home, &crate::home::anonymous(), Keys::Derived(home.secret("drivers")?))
     }
 
     /// Contributes everything as the driver whose key is `secret`.

@@ -76,6 +76,9 @@ enum NodeCommand {
 enum BenchPart {
     /// The protocol core's CPU and bytes in a committee of 13, beside plain arithmetic and MPyC
     Core(core::Options),
+    /// Whole jobs on a network that is spread over machines, in parts that each run by themselves
+    #[command(subcommand)]
+    Apart(jobs::apart::Part),
 }
 
 fn committee_size(text: &str) -> anyhow::Result<usize> {
@@ -131,6 +134,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Soak { options } => soak(&options)?,
         Command::Bench { part: Some(BenchPart::Core(options)), json, .. } => {
             print(&core::Report::measure(&options)?, json)?
+        }
+        Command::Bench { part: Some(BenchPart::Apart(part)), json, .. } => {
+            part.run()?.map_or(Ok(()), |findings| print(&findings, json))?
         }
         Command::Bench { part: None, options, json } => print(&jobs::Report::measure(&options)?, json)?,
     }

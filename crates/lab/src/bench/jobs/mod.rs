@@ -3,6 +3,7 @@
 //! It drives only the public commands, on new data each time, while drivers go on contributing. Every answer is checked
 //! against the trips whose receipts are at or before its version.
 
+pub mod apart;
 mod network;
 mod pool;
 mod questions;
@@ -106,12 +107,7 @@ impl Report {
             (measured, drivers.join().expect("contributing does not panic"))
         });
         let (calm, samples) = measured?;
-        for Sample { asked, done, .. } in &samples {
-            let version = done["version"].as_u64().context("a job has no version")?;
-            asked
-                .check(done, &pool.version(version))
-                .with_context(|| format!("wrong answer to {:?}", asked.arguments))?;
-        }
+        samples.iter().try_for_each(|sample| sample.asked.check_against(&pool, &sample.done))?;
         Ok(Self::new(options, idle, loading, calm, &acknowledged?, &samples, network.most_memory()?))
     }
 }

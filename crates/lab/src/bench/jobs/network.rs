@@ -51,8 +51,7 @@ pub(super) struct Network {
 
 impl Network {
     pub fn up(options: &Options, schema: &Schema) -> anyhow::Result<Self> {
-        let program = options.program.clone().unwrap_or(std::env::current_exe()?.with_file_name("ledgerline"));
-        ensure!(program.exists(), "there is no {}; run `cargo build --release`", program.display());
+        let program = options.program.clone().map_or_else(beside_this_program, Ok)?;
         let folder = std::env::temp_dir().join(format!("ledgerline-bench-{}", std::process::id()));
         fs::create_dir(&folder)?;
         let mut janitor = Command::new("sh");
@@ -119,14 +118,7 @@ impl Network {
 
     /// Runs a command, and returns its lines.
     pub fn run(&self, arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> anyhow::Result<Vec<Value>> {
-        let output = Command::new(&self.program)
-            .arg("--network")
-            .arg(self.file("network"))
-            .arg("--json")
-            .args(arguments)
-            .output()?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-        Ok(serde_json::Deserializer::from_slice(&output.stdout).into_iter().collect::<Result<_, _>>()?)
+        run(&self.program, &self.file("network"), arguments)
     }
 
     /// Does something, and says what the nodes that lived through it used.
@@ -141,11 +133,7 @@ impl Network {
 
     /// The most memory that any node has held at once, in bytes.
     pub fn most_memory(&self) -> anyhow::Result<u64> {
-        let peak = |pid| {
-            let status = fs::read_to_string(format!("/proc/{pid}/status")).context("a node has died")?;
-            field(status.split_once("VmHWM:").map(|parts| parts.1), 0).map(|kilobytes| kilobytes << 10)
-        };
-        self.pids().iter().try_fold(0, |most, pid| Ok(peak(pid)?.max(most)))
+        self.pids().iter().try_fold(0, |most, pid| Ok(peak_memory(pid)?.max(most)))
     }
 }
 
@@ -155,7 +143,31 @@ impl Drop for Network {
     }
 }
 
-fn cpu_ticks(pid: &u64) -> Option<u64> {
+/// The `ledgerline` that was built with this program.
+pub(super) fn beside_this_program() -> anyhow::Result<PathBuf> {
+    let program = std::env::current_exe()?.with_file_name("ledgerline");
+    ensure!(program.exists(), "there is no {}; run `cargo build --release`", program.display());
+    Ok(program)
+}
+
+/// Runs a command against the network of a folder, and returns its lines.
+pub(super) fn run(
+    program: &Path,
+    home: &Path,
+    arguments: impl IntoIterator<Item = impl AsRef<OsStr>>,
+) -> anyhow::Result<Vec<Value>> {
+    let output = Command::new(program).arg("--network").arg(home).arg("--json").args(arguments).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(serde_json::Deserializer::from_slice(&output.stdout).into_iter().collect::<Result<_, _>>()?)
+}
+
+/// The most that a process has held at once, in bytes.
+pub(super) fn peak_memory(pid: &u64) -> anyhow::Result<u64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).context("a node has died")?;
+    field(status.split_once("VmHWM:").map(|parts| parts.1), 0).map(|kilobytes| kilobytes << 10)
+}
+
+pub(super) fn cpu_ticks(pid: &u64) -> Option<u64> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let after_name = stat.rsplit_once(')').map(|parts| parts.1);
     Some(field(after_name, 11).ok()? + field(after_name, 12).ok()?)

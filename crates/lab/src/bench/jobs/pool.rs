@@ -30,9 +30,19 @@ impl Pool {
         for Driver { id, trips } in drivers {
             let position =
                 positions.get(&Some(&id)).copied().flatten().with_context(|| format!("{id} got no receipt"))?;
-            self.0.push((position, HashSet::<Trip>::from_iter(trips).into_iter().collect()));
+            self.add(position, trips);
         }
         Ok(usage)
+    }
+
+    /// Takes in one driver's trips.
+    pub fn add(&mut self, position: u64, trips: Vec<Trip>) {
+        self.0.push((position, HashSet::<Trip>::from_iter(trips).into_iter().collect()));
+    }
+
+    /// Takes in other drivers.
+    pub fn absorb(&mut self, others: Self) {
+        self.0.extend(others.0);
     }
 
     /// What a version must hold.

@@ -9,7 +9,7 @@ use ledgerline_query::{Schema, Service, Trip};
 use ledgerline_sharing::Prg;
 use serde_json::{Value, json};
 
-use super::pool::Version;
+use super::pool::{Pool, Version};
 
 /// The charter's default.
 const MIN_DRIVERS: usize = 10;
@@ -33,7 +33,7 @@ const TERMS: [Term; 10] = [
 ];
 
 /// A kind of job.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Kind {
     /// Median hourly pay by city.
@@ -73,10 +73,11 @@ impl Kind {
             Self::FilteredMedian | Self::FilteredRegression => {
                 (Some(format!("platform <> '{platform}'")), Box::new(move |trip| trip.platform != platform))
             }
-            Self::DatedMedian => (
-                Some(format!("started_at >= '{day}'")),
-                Box::new(move |trip| trip.started_at.local().date().to_string() >= day),
-            ),
+            Self::DatedMedian => {
+                let first = day.parse().expect("it is a date");
+                let is_since = move |trip: &Trip| trip.started_at.local().date().cmp(&first).is_ge();
+                (Some(format!("started_at >= '{day}'")), Box::new(is_since))
+            }
         };
         let arguments = if self.is_regression() {
             let filter = condition.into_iter().flat_map(|condition| ["--where".into(), condition]);
@@ -94,8 +95,13 @@ impl Kind {
 }
 
 impl Asked {
-    /// Checks the job's `done` event.
-    pub fn check(&self, done: &Value, version: &Version) -> anyhow::Result<()> {
+    /// Checks the job's `done` event against the trips whose receipts are at or before its version.
+    pub fn check_against(&self, pool: &Pool, done: &Value) -> anyhow::Result<()> {
+        let version = done["version"].as_u64().context("a job has no version")?;
+        self.check(done, &pool.version(version)).with_context(|| format!("wrong answer to {:?}", self.arguments))
+    }
+
+    fn check(&self, done: &Value, version: &Version) -> anyhow::Result<()> {
         let drivers = version.iter().enumerate();
         let selected = drivers
             .flat_map(|(driver, trips)| trips.iter().map(move |trip| (driver, trip)))

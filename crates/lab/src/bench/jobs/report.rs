@@ -42,21 +42,29 @@ struct Cost {
 }
 
 #[derive(Serialize)]
-struct Spread {
-    samples: usize,
-    least: f64,
-    median: f64,
+pub(super) struct Spread {
+    pub samples: usize,
+    pub least: f64,
+    pub median: f64,
     /// By nearest rank, so with fewer than 20 samples it is the worst.
-    p95: f64,
-    most: f64,
+    pub p95: f64,
+    pub p99: f64,
+    pub most: f64,
 }
 
 impl Spread {
-    fn of(values: impl IntoIterator<Item = f64>) -> Option<Self> {
+    pub fn of(values: impl IntoIterator<Item = f64>) -> Option<Self> {
         let mut values = Vec::from_iter(values);
         values.sort_by(f64::total_cmp);
         let rank = |percent: usize| values[(values.len() * percent).div_ceil(100) - 1];
-        Some(Self { samples: values.len(), least: *values.first()?, median: rank(50), p95: rank(95), most: rank(100) })
+        Some(Self {
+            samples: values.len(),
+            least: *values.first()?,
+            median: rank(50),
+            p95: rank(95),
+            p99: rank(99),
+            most: rank(100),
+        })
     }
 }
 
