@@ -80,9 +80,3 @@ Modelling the risks found two more faults, neither seen on processes. A committe
 leaving the last batches with the dwindling old holders; errands now take the batches with the fewest holders first. And
 since vacancies go to nodes without a seat, colluders could leave useless seats and be first in line; a vacated seat now
 counts until the epoch ends.
-
-## Not built: splitting
-
-A batch mixes drivers from all over its partition's range, and a child would need its own view of the parent's history, of
-drivers' sequence numbers and of every version. A job that saw both parent and child would count rows twice. Errands could
-carry the rows, since a slice of a batch is already a sealed table; the bookkeeping is what is missing.

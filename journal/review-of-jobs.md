@@ -44,9 +44,6 @@ digits. An honest one that was left out used to cause that anyway, in an attempt
   a good one out of a slot. So liars that keep at it may still hold a job up. It needs a quota, or a slot for each conductor.
 - A remake goes back one task at a time, behind pauses that double. From deep in a job it may take many minutes (an estimate).
 - A job starts afresh under a new home. One that needs longer than the home's tenure never ends.
-- Partitions do not split yet. When they do, a total from before the split and one from after are different numbers. The home
-  lists the partitions once a round and refills a slot from whichever committee sits, so it would lose rows or count them
-  twice. Transfers and conclusions must then commit to the ranges that they cover.
 - Chunks are sized for quantiles in the usual range. Other tiers' rounds may take more memory than the budget.
 
 ## The benchmark's check of a regression

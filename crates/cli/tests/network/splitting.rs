@@ -182,7 +182,7 @@ fn split_despite(step: fn(&Partition) -> bool, fault: impl FnOnce(&Cooperative, 
 }
 
 #[test]
-fn killing_every_node_while_stores_are_being_divided_loses_nothing() {
+fn killing_every_node_as_a_partition_splits_loses_nothing() {
     split_despite(
         |_| true,
         |network, _| {
