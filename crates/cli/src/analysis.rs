@@ -1,10 +1,11 @@
 //! `ledgerline query`, `regress` and `result`
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use clap::{Args, ValueEnum};
-use ledgerline_client::{Client, Refused};
+use ledgerline_client::{Client, Holdup, Refused};
+use ledgerline_committee::SigningKey;
 use ledgerline_engine::{Job, Terms};
 use ledgerline_ledger::{JobId, Position, Rejection};
 use ledgerline_query::{Answer, Fit, Format, Fraction, Plan, Question, Refusal, Rows, Schema, StandardErrors, Value};
@@ -12,9 +13,12 @@ use ledgerline_sharing::Digest;
 use serde_json::json;
 
 use crate::home::anonymous;
+use crate::progress::Waiting;
 use crate::{Failure, Home, Options, Output};
 
 const PATIENCE: Duration = Duration::from_secs(3600);
+/// How long the log gets to take a refused job's cancellation.
+const CANCELLING: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct Query {
@@ -101,22 +105,36 @@ impl Asking {
     pub(crate) async fn ask(&self, options: &Options, home: &Home, question: Question) -> anyhow::Result<()> {
         let (output, key) = (options.output(), home.key("analyst")?);
         let (client, plan) = (home.client(&key), plan(home, &question, output)?);
-        let mut asked = None;
+        let asked = OnceLock::new();
         let work = async {
-            let current = client.ready().await;
             if self.explain {
+                let current = client.ready().await;
                 let min_drivers = home.network().parameters().min_drivers as usize;
                 let terms = Terms { min_drivers, rows: current.state.extent().rows, seed: Digest::default() };
                 return explain(plan, &home.network().charter().schema, terms, output);
             }
             let job =
                 client.ask(&key, question, self.version.map(Position)).await.map_err(|why| refuse(why, output))?;
-            asked = Some(job);
+            _ = asked.set(job);
             follow(&client, job, (!self.detach).then_some(&plan), output).await
         };
-        let ended = options.within(PATIENCE, "", work).await;
-        finish(options, home, &client, asked, ended).await
+        let ended = tokio::select! {
+            ended = options.within(PATIENCE, "", work) => ended,
+            stranded = client.outage(), if !self.explain => Ok(Err(give_up(&client, &key, asked.get(), stranded, output).await)),
+        };
+        if let Some(stranded) = if ended.is_err() { client.stranded().await } else { None } {
+            return Err(give_up(&client, &key, asked.get(), stranded, output).await.into());
+        }
+        finish(options, home, &client, asked.get().copied(), ended).await
     }
+}
+
+/// Refuses a job whose trips are out of reach, and takes it out of the log, if that still moves.
+async fn give_up(client: &Client, key: &SigningKey, job: Option<&JobId>, why: Holdup, output: Output) -> Failure {
+    if let Some(&job) = job {
+        _ = tokio::time::timeout(CANCELLING, client.cancel(key, job)).await;
+    }
+    refuse(Refused::Stranded(why), output)
 }
 
 fn plan(home: &Home, question: &Question, output: Output) -> Result<Plan, Failure> {
@@ -125,11 +143,13 @@ fn plan(home: &Home, question: &Question, output: Output) -> Result<Plan, Failur
 
 /// Reports a job's admission and then, given its plan, its answer.
 async fn follow(client: &Client, job: JobId, plan: Option<&Plan>, output: Output) -> Result<(), Failure> {
-    let version = client.admission(job).await;
+    let version = client.admission(job).await.map_err(|why| refuse(why, output))?;
     output.record(&json!({"event": "admitted", "job": job.to_string(), "version": version.0}));
     output.say(format!("Job {job} is admitted at version {version}."));
     let Some(plan) = plan else { return Ok(()) };
-    let answer = client.answer(job, plan).await.map_err(|why| refuse(why, output))?;
+    let mut waiting = Waiting::new(output, job);
+    let answer = client.answer(job, plan, move |headway| waiting.show(headway)).await;
+    let answer = answer.map_err(|why| refuse(why, output))?;
     let mut record = json!({"event": "done", "job": job.to_string(), "version": version.0});
     if let (Some(record), serde_json::Value::Object(fields)) = (record.as_object_mut(), json!(answer)) {
         record.extend(fields);
@@ -169,7 +189,9 @@ fn refuse(why: Refused, output: Output) -> Failure {
             Failure::Refused(why.to_string())
         }
         Refused::Planned(_) | Refused::Rejected(Rejection::UnknownVersion(_)) => Failure::BadInput(why.to_string()),
-        Refused::Rejected(_) | Refused::AtHome(_) => Failure::Refused(why.to_string()),
+        Refused::Rejected(_) | Refused::AtHome(_) | Refused::Cancelled | Refused::Stranded(_) => {
+            Failure::Refused(why.to_string())
+        }
     }
 }
 
@@ -232,6 +254,6 @@ fn show_fit(fit: &Fit, output: Output) {
     }
 }
 
-fn parse_job(text: &str) -> Result<JobId, hex::FromHexError> {
+pub(crate) fn parse_job(text: &str) -> Result<JobId, hex::FromHexError> {
     hex::FromHex::from_hex(text).map(|bytes| JobId(Digest(bytes)))
 }

@@ -6,6 +6,7 @@ mod demo;
 mod failure;
 mod group;
 mod home;
+mod jobs;
 mod key;
 mod lists;
 mod load;
@@ -85,6 +86,10 @@ enum Command {
     Regress(analysis::Regress),
     /// Wait for the answer to a job that was asked earlier
     Result(analysis::Rejoin),
+    /// List what has been asked of the trips, by whom, and what became of it
+    Jobs(jobs::List),
+    /// Give up a job of yours that has not ended
+    Cancel(jobs::Cancel),
     /// Contribute your own trips
     Contribute(load::Contribute),
     /// Contribute the trips of many drivers, each under a key of their own
@@ -134,6 +139,8 @@ impl Command {
             Self::Query(command) => command.run(options).await,
             Self::Regress(command) => command.run(options).await,
             Self::Result(command) => command.run(options).await,
+            Self::Jobs(command) => command.run(options).await,
+            Self::Cancel(command) => command.run(options).await,
             Self::Contribute(command) => command.run(options).await,
             Self::Load(command) => command.run(options).await,
             Self::Status => status::status(options).await,

@@ -1,8 +1,12 @@
-//! A progress bar, for people at a terminal.
+//! Progress bars, for people at a terminal.
 
 use std::fmt::Display;
+use std::time::Duration;
 
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
+use ledgerline_client::Headway;
+use ledgerline_ledger::JobId;
+use serde_json::json;
 
 use crate::Output;
 
@@ -30,5 +34,43 @@ impl Progress {
     /// A line for people, above the bar.
     pub fn say(&self, text: impl Display) {
         self.bar.suspend(|| self.output.say(text));
+    }
+}
+
+/// Shows how far a job has come, until it is dropped. Scripts get a line whenever that changes.
+pub(crate) struct Waiting {
+    output: Output,
+    job: JobId,
+    bar: ProgressBar,
+    /// How many jobs were ahead, or else how much was done.
+    shown: Option<Result<f64, usize>>,
+}
+
+impl Waiting {
+    pub fn new(output: Output, job: JobId) -> Self {
+        let bar = if output.json { ProgressBar::hidden() } else { ProgressBar::new(1000) };
+        let style = ProgressStyle::with_template("{bar:40} {percent}% {msg}").expect("the template is well formed");
+        Self { output, job, bar: bar.with_style(style).with_finish(ProgressFinish::AndClear), shown: None }
+    }
+
+    pub fn show(&mut self, headway: Headway) {
+        let mut line = json!({"event": "progress", "job": self.job.to_string()});
+        let now = match headway {
+            Headway::Queued { ahead } => {
+                self.bar.set_message(format!("queued behind {ahead} other jobs"));
+                line["ahead"] = json!(ahead);
+                Err(ahead)
+            }
+            Headway::Running { done, left } => {
+                self.bar.set_position((done * 1000.0) as u64);
+                self.bar
+                    .set_message(left.map(|left| format!("about {} to go", HumanDuration(left))).unwrap_or_default());
+                (line["done"], line["seconds_left"]) = (json!(done), json!(left.as_ref().map(Duration::as_secs)));
+                Ok(done)
+            }
+        };
+        if self.shown.replace(now) != Some(now) {
+            self.output.record(&line);
+        }
     }
 }

@@ -1,21 +1,10 @@
-//! What the members of a job's home tell each other and the partitions, between rounds.
+//! What the members of a job's home tell each other and the partitions between rounds, and tell its analyst.
+
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::Signature;
-use ledgerline_ledger::{Attested, JobId, Statement};
-
-/// All that a job has opened so far.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Milestone {
-    /// The job.
-    pub job: JobId,
-    /// The engine's progress, encoded.
-    pub progress: Vec<u8>,
-}
-
-impl Statement for Milestone {
-    const DOMAIN: &'static str = "milestone";
-}
+use ledgerline_ledger::{Attested, JobId, Milestone, Outcome};
 
 /// A home member's signature on the milestone or the outcome that a round led to. Its hearers work that out themselves.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -35,8 +24,31 @@ pub struct Vote {
 pub struct Order {
     /// The job.
     pub job: JobId,
-    /// What the round follows, signed by t+1 of the home, unless it is the first.
+    /// The round, from 0.
+    pub round: u32,
+    /// What it follows, signed by t+1 of the home, unless it is the first or the log has that.
     pub after: Option<Attested<Milestone>>,
     /// Too few members hold the same sums, so they should be made again.
     pub again: bool,
+}
+
+/// Asks a member of a job's home for its outcome. If there is none yet, the member waits up to [`Watch::WAIT`] for it.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Watch(pub JobId);
+
+impl Watch {
+    /// Often enough for a progress bar.
+    pub const WAIT: Duration = Duration::from_millis(500);
+}
+
+/// What a member knows of a job.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum News {
+    /// It goes on.
+    Done {
+        /// How much of it is done, judging by this member's own partition.
+        thousandths: u16,
+    },
+    /// It is over, and this is on its way to the log.
+    Outcome(Attested<Outcome>),
 }

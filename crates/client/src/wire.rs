@@ -14,7 +14,7 @@ use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
 use crate::errands::{Adopt, Approve, Countersign, Join};
-use crate::rounds::{Order, Vote};
+use crate::rounds::{News, Order, Vote, Watch};
 use crate::saving::{Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
 use crate::testimony::{Testify, Testimony};
 
@@ -77,6 +77,7 @@ calls! {
     Follow => Update,
     Records => Vec<Proved>,
     Probe => Health,
+    Watch => News,
     Judge => Option<Signature>,
     Bequeath => Option<Vec<u8>>,
     Introduce => bool,

@@ -239,6 +239,17 @@ impl Round {
         }
     }
 
+    /// What [`conclude`](Self::conclude) would keep, given the progress that it is known to lead to. It takes no step, so a
+    /// new home soon gets back to where the last was. `None` if the round has to be concluded again.
+    pub fn recall(&self, total: &Shares, kept: &Shares, next: &Progress) -> Option<Shares> {
+        match &self.home {
+            Home::Table(round) if (total.len(), kept.len()) == (self.sums(), round.kept()) => {
+                round.recall(total, kept, next)
+            }
+            _ => None,
+        }
+    }
+
     /// An earlier round matches only the digits that were open by then, so today's progress serves to rebuild it.
     fn recap(&self) -> &[Tallies] {
         let earlier = |round| {

@@ -156,6 +156,21 @@ impl TableRound {
         })
     }
 
+    /// What is still wanted, given the digits that this round is known to open.
+    pub fn recall(&self, total: &[Fp], kept: &[Fp], next: &Progress) -> Option<Shares> {
+        let (cells, width) = self.shape;
+        let mut still = Shares::zeros(cells * width);
+        for search in &self.searches {
+            let (Some(measures), slot) = (next.cells.get(search.cell)?, search.cell * width + search.measure) else {
+                continue;
+            };
+            let digit = search.floors.iter().position(|floor| Some(floor) == measures.get(search.measure))?;
+            let wanted = if self.progress.round == 0 { search.first_wanted(total) } else { kept[slot] };
+            still[slot] = search.still_wanted(total, wanted, digit);
+        }
+        Some(still)
+    }
+
     /// Opens which cells have enough drivers, and only then, and only of those, the counts and sums.
     async fn open_cells(&self, cx: &mut Context, total: &[Fp], width: usize) -> Result<Cells, Halt> {
         let enough = have_enough(cx, total, &self.drivers).await?;

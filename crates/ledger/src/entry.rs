@@ -5,8 +5,8 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Accusation, Alarm, Attested, Batch, Chime, Contact, Endorsed, Handover, Holding, JobRequest, Motion, Outcome,
-    PartitionId, Resharing, Reveal, Signed, Vouch,
+    Accusation, Alarm, Attested, Batch, Cancellation, Chime, Contact, Endorsed, Handover, Holding, JobRequest,
+    Milestone, Motion, Outcome, PartitionId, Resharing, Reveal, Signed, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -73,6 +73,10 @@ pub enum Entry {
     Handover(Attested<Handover>),
     /// A node takes part in the council's rotation.
     Council(Signed<Motion>),
+    /// t+1 members of a job's home committee give what a round has opened.
+    Milestone(Attested<Milestone>),
+    /// An analyst gives up one of its jobs.
+    Cancel(Signed<Cancellation>),
 }
 
 /// Why an entry changed nothing.
@@ -135,6 +139,12 @@ pub enum Rejection {
     NotProved,
     #[error("the council's rotation is not at that step")]
     OutOfTurn,
+    #[error("the analyst's budget has too little left for this job; it will have enough in {minutes} minutes")]
+    OverBudget { minutes: u64 },
+    #[error("the job costs more than an analyst's whole budget for a day; ask for less")]
+    TooCostly,
+    #[error("only the analyst who asked for a job may cancel it")]
+    NotTheAnalyst,
 }
 
 impl Rejection {

@@ -5,7 +5,9 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::Digest;
 
-use crate::{Accumulator, Accusation, Batch, JobRequest, Outcome, PartitionId, Position, Resharing, Seats, Signed};
+use crate::{
+    Accumulator, Accusation, Batch, JobId, JobRequest, Outcome, PartitionId, Position, Resharing, Seats, Signed,
+};
 
 /// Names a list of [`Record`]s.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -34,6 +36,7 @@ pub enum Event {
     Asked(Signed<JobRequest>),
     Answered(Outcome),
     Named(Accusation),
+    Cancelled(JobId),
 }
 
 /// An event, and when it happened.

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_query::Question;
 use ledgerline_sharing::Digest;
 
-use crate::{Batch, Extent, Moment, Network, PartitionId, Position, Rejection, Signed, Statement};
+use crate::{Accounts, Batch, Extent, Lane, Moment, Network, PartitionId, Position, Rejection, Signed, Statement};
 
 /// How far a request's time may be from the log's. A job is remembered for as long, and so cannot be replayed.
 const REQUEST_LIFE_MS: u64 = 3_600_000;
@@ -18,6 +19,8 @@ const RECENT_JOBS: usize = 256;
 
 const MAX_OPEN_JOBS_OF_AN_ANALYST: usize = 256;
 const MAX_QUESTION_BYTES: usize = 16 << 10;
+/// Of one job's milestones together. A job that opens more on its way repeats those rounds under a new home.
+const MAX_MILESTONE_BYTES: usize = 1 << 20;
 
 /// What an analyst signs.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,6 +33,9 @@ pub struct JobRequest {
     pub made_ms: u64,
     /// Tells apart requests that are otherwise equal.
     pub nonce: u64,
+    /// What it costs for each row, in products. The log cannot plan a question, so it queues and charges the job by this,
+    /// and the home refuses a job that is heavier.
+    pub weight: u32,
 }
 
 impl Statement for JobRequest {
@@ -67,13 +73,25 @@ pub struct Version {
 pub enum Stage {
     /// Too few drivers have contributed since the last version.
     Waiting,
-    /// Admitted.
+    /// Admitted at this version, but its [`Lane`] is full.
+    Queued(Version),
+    /// Being worked on.
     Running {
         /// What it runs on.
         version: Version,
         /// Whose committee adds up the partitions' sums, and posts the outcome.
         home: PartitionId,
     },
+}
+
+impl Stage {
+    /// The job's version, once it is admitted.
+    pub fn version(self) -> Option<Version> {
+        match self {
+            Self::Waiting => None,
+            Self::Queued(version) | Self::Running { version, .. } => Some(version),
+        }
+    }
 }
 
 /// A job that has no outcome yet.
@@ -89,6 +107,39 @@ pub struct Job {
     pub asked: Position,
     /// How far it has come.
     pub stage: Stage,
+    /// The [`Milestone::progress`] after each of its first rounds.
+    pub milestones: Vec<Arc<Vec<u8>>>,
+    charge_ms: u64,
+}
+
+impl Job {
+    /// Where it queues.
+    pub fn lane(&self) -> Lane {
+        Lane::of(self.request.weight)
+    }
+}
+
+/// All that a job has opened so far, which is part of its answer. In the log, it outlives the home that opened it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Milestone {
+    /// The job.
+    pub job: JobId,
+    /// The round that led to it, from 0.
+    pub round: u32,
+    /// The engine's progress, encoded.
+    pub progress: Vec<u8>,
+}
+
+impl Statement for Milestone {
+    const DOMAIN: &'static str = "milestone";
+}
+
+/// An analyst's word that it no longer wants one of its jobs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cancellation(pub JobId);
+
+impl Statement for Cancellation {
+    const DOMAIN: &'static str = "cancellation";
 }
 
 /// What became of a job.
@@ -115,14 +166,14 @@ impl Statement for Outcome {
     const DOMAIN: &'static str = "outcome";
 }
 
-/// A job that has its outcome.
+/// A job that has its outcome, or was cancelled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Finished {
     /// Its name.
     pub id: JobId,
-    /// The version that it ran on.
-    pub version: Position,
-    /// The index of its outcome in the public history.
+    /// The version that it was admitted at, if it was.
+    pub version: Option<Position>,
+    /// The index of its end in the public history.
     pub record: u64,
     made_ms: u64,
 }
@@ -135,8 +186,7 @@ pub struct Jobs {
     versions: BTreeMap<Position, Extent>,
     /// Who has contributed since the last version. It stops growing at the gap.
     contributors: BTreeSet<PublicKey>,
-    /// How many jobs were admitted. Partitions take turns to be home.
-    admitted: u64,
+    accounts: Accounts,
 }
 
 /// What admission needs to know of the rest of the state.
@@ -179,6 +229,11 @@ impl Jobs {
         self.contributors.len()
     }
 
+    /// The analysts' budgets.
+    pub fn accounts(&self) -> &Accounts {
+        &self.accounts
+    }
+
     pub(crate) fn ask(
         &mut self,
         id: JobId,
@@ -200,11 +255,16 @@ impl Jobs {
             return Err(Rejection::TooManyJobs);
         }
         let stage = match request.version {
-            Some(named) => self.admit(self.version(named).ok_or(Rejection::UnknownVersion(named))?, present),
+            Some(named) => Stage::Queued(self.version(named).ok_or(Rejection::UnknownVersion(named))?),
             None => Stage::Waiting,
         };
-        self.open.push(Job { id, analyst, request: request.clone(), asked: present.version.position, stage });
+        let rows = stage.version().unwrap_or(present.version).extent.rows;
+        let charge_ms = Accounts::charge_ms(request.weight, rows, present.partitions);
+        self.accounts.charge(analyst, charge_ms, now.time_ms)?;
+        let (request, asked) = (request.clone(), present.version.position);
+        self.open.push(Job { id, analyst, request, asked, stage, milestones: Vec::new(), charge_ms });
         self.admit_waiting(present);
+        self.fill_places(present);
         Ok(())
     }
 
@@ -215,6 +275,7 @@ impl Jobs {
             }
         }
         self.admit_waiting(present);
+        self.fill_places(present);
     }
 
     /// Makes a version for the waiting jobs, unless its difference from the last would be the work of a few drivers.
@@ -224,35 +285,67 @@ impl Jobs {
         }
         for index in 0..self.open.len() {
             if self.open[index].stage == Stage::Waiting {
-                self.open[index].stage = self.admit(present.version, present);
+                self.open[index].stage = Stage::Queued(present.version);
                 self.versions.insert(present.version.position, present.version.extent);
                 self.contributors.clear();
             }
         }
     }
 
-    fn admit(&mut self, version: Version, present: Present) -> Stage {
-        let home = PartitionId((self.admitted % present.partitions as u64) as u32);
-        self.admitted += 1;
-        Stage::Running { version, home }
-    }
-
-    /// The home of the running job that `outcome` is for.
-    pub(crate) fn home_of(&self, outcome: &Outcome) -> Result<PartitionId, Rejection> {
-        match self.get(&outcome.job).map(|job| job.stage) {
-            Some(Stage::Running { version, home }) if version.position == outcome.version => Ok(home),
-            None if self.finished(&outcome.job).is_some() => Err(Rejection::Repeated),
-            _ => Err(Rejection::NotRunning),
+    /// Begins queued jobs while their lanes have room. Partitions take turns to be home.
+    fn fill_places(&mut self, present: Present) {
+        while let Some((index, turn)) = self.accounts.next_turn(&self.open) {
+            let (stage, home) = (&mut self.open[index].stage, PartitionId((turn % present.partitions as u64) as u32));
+            *stage = Stage::Running { version: stage.version().expect("a queued job is admitted"), home };
         }
     }
 
-    pub(crate) fn finish(&mut self, outcome: &Outcome, record: u64, now: Moment) {
-        for job in self.open.extract_if(.., |job| job.id == outcome.job) {
-            let made_ms = job.request.made_ms;
-            self.finished.push_back(Finished { id: job.id, version: outcome.version, record, made_ms });
+    /// A job that an entry speaks of.
+    fn named(&self, id: &JobId) -> Result<&Job, Rejection> {
+        self.get(id).ok_or_else(|| self.finished(id).map_or(Rejection::NotRunning, |_| Rejection::Repeated))
+    }
+
+    /// The version and the home of a running job.
+    pub(crate) fn running(&self, id: &JobId) -> Result<(Position, PartitionId), Rejection> {
+        match self.named(id)?.stage {
+            Stage::Running { version, home } => Ok((version.position, home)),
+            Stage::Waiting | Stage::Queued(_) => Err(Rejection::NotRunning),
+        }
+    }
+
+    /// Takes a running job's next milestone.
+    pub(crate) fn reach(&mut self, milestone: &Milestone) -> Result<(), Rejection> {
+        let job = self.open.iter_mut().find(|job| job.id == milestone.job).ok_or(Rejection::NotRunning)?;
+        let bytes = job.milestones.iter().map(|progress| progress.len()).sum::<usize>() + milestone.progress.len();
+        if (milestone.round as usize) < job.milestones.len() {
+            return Err(Rejection::Repeated);
+        } else if milestone.round as usize > job.milestones.len() {
+            return Err(Rejection::Premature);
+        } else if bytes > MAX_MILESTONE_BYTES {
+            return Err(Rejection::TooLarge);
+        }
+        job.milestones.push(Arc::new(milestone.progress.clone()));
+        Ok(())
+    }
+
+    /// Checks that `analyst` may cancel a job, and gives back its charge if it has not begun.
+    pub(crate) fn withdraw(&mut self, id: &JobId, analyst: PublicKey) -> Result<(), Rejection> {
+        let job = Some(self.named(id)?).filter(|job| job.analyst == analyst).ok_or(Rejection::NotTheAnalyst)?;
+        if !matches!(job.stage, Stage::Running { .. }) {
+            self.accounts.refund(analyst, job.charge_ms);
+        }
+        Ok(())
+    }
+
+    /// Closes a job, and gives its place to the next.
+    pub(crate) fn finish(&mut self, id: JobId, record: u64, now: Moment, present: Present) {
+        for job in self.open.extract_if(.., |job| job.id == id) {
+            let version = job.stage.version().map(|version| version.position);
+            self.finished.push_back(Finished { id, version, record, made_ms: job.request.made_ms });
         }
         while self.finished.len() > RECENT_JOBS && self.finished[0].made_ms + REQUEST_LIFE_MS < now.time_ms {
             self.finished.pop_front();
         }
+        self.fill_places(present);
     }
 }

@@ -10,10 +10,10 @@ use crate::muster::Musters;
 use crate::redraw::{depleted, redraw};
 use crate::split::{Growth, split};
 use crate::{
-    Accumulator, Accusation, Alarm, Attested, Batch, Beacon, Chime, Contact, Council, Custody, Draw, Entry, Event,
-    Extent, Filed, Handover, History, Holding, JobRequest, Jobs, LastBlock, Moment, Motion, Named, Network, Node,
-    Outcome, Partition, PartitionId, Position, Record, Rejection, Resharing, Reveal, Role, Roster, Signed, Span,
-    Version, Vouch, draw, partition_count,
+    Accumulator, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Custody, Draw,
+    Entry, Event, Extent, Filed, Handover, History, Holding, JobId, JobRequest, Jobs, LastBlock, Milestone, Moment,
+    Motion, Named, Network, Node, Outcome, Partition, PartitionId, Position, Record, Rejection, Resharing, Reveal,
+    Role, Roster, Signed, Span, Statement, Version, Vouch, draw, partition_count,
 };
 
 /// What the log adds up to. A clone shares the large parts, and a change copies only the part that it touches.
@@ -173,6 +173,8 @@ impl State {
             Entry::Alarm(alarm) => self.raise(network, now, alarm),
             Entry::Handover(handover) => self.hand_over(network, now, handover),
             Entry::Council(motion) => self.hear(network, motion),
+            Entry::Milestone(milestone) => self.reach(network, milestone),
+            Entry::Cancel(cancellation) => self.cancel(network, now, cancellation),
         }?;
         let position = self.next();
         (self.position, self.changed_ms) = (position, now.time_ms);
@@ -322,10 +324,40 @@ impl State {
 
     fn answer(&mut self, network: &Network, now: Moment, attested: &Attested<Outcome>) -> Result<Filing, Rejection> {
         let outcome = &attested.statement;
-        let home = &self.partition(self.jobs.home_of(outcome)?)?.committee;
-        attested.verify(network, home, home.t() + 1)?;
-        Arc::make_mut(&mut self.jobs).finish(outcome, self.public.count(), now);
-        Ok(Some((History::Public, Event::Answered(outcome.clone()))))
+        if self.check_at_home(network, &outcome.job, attested)? != outcome.version {
+            return Err(Rejection::NotRunning);
+        }
+        Ok(self.close(network, now, outcome.job, Event::Answered(outcome.clone())))
+    }
+
+    fn reach(&mut self, network: &Network, attested: &Attested<Milestone>) -> Result<Filing, Rejection> {
+        self.check_at_home(network, &attested.statement.job, attested)?;
+        Arc::make_mut(&mut self.jobs).reach(&attested.statement).map(|()| None)
+    }
+
+    /// Checks that t+1 members of a running job's home have signed something. Returns the job's version.
+    pub fn check_at_home(
+        &self,
+        network: &Network,
+        job: &JobId,
+        attested: &Attested<impl Statement>,
+    ) -> Result<Position, Rejection> {
+        let (version, home) = self.jobs.running(job)?;
+        let home = &self.partition(home)?.committee;
+        attested.verify(network, home, home.t() + 1).map(|_| version)
+    }
+
+    fn cancel(&mut self, network: &Network, now: Moment, signed: &Signed<Cancellation>) -> Result<Filing, Rejection> {
+        let Cancellation(job) = signed.statement;
+        signed.verify(network)?;
+        Arc::make_mut(&mut self.jobs).withdraw(&job, signed.signer)?;
+        Ok(self.close(network, now, job, Event::Cancelled(job)))
+    }
+
+    fn close(&mut self, network: &Network, now: Moment, job: JobId, end: Event) -> Filing {
+        let present = self.present(network);
+        Arc::make_mut(&mut self.jobs).finish(job, self.public.count(), now, present);
+        Some((History::Public, end))
     }
 
     fn name(&mut self, network: &Network, accusation: &Accusation) -> Result<Filing, Rejection> {

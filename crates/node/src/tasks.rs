@@ -187,9 +187,13 @@ impl Tasks {
 
     /// Tells the workers that the link to a node has broken, unless it has not been heard from since the last time.
     pub fn lose(&self, node: PublicKey) {
-        if !self.bench().is_expected(&node) {
-            return;
+        if self.bench().is_expected(&node) {
+            self.give_up_on(node);
         }
+    }
+
+    /// Tells the workers to wait no longer for a node.
+    pub fn give_up_on(&self, node: PublicKey) {
         self.bench().miss(node);
         for route in lock(&self.routes).values() {
             let place =

@@ -24,7 +24,7 @@ pub async fn connect(network: &Cooperative) -> Client {
 
 fn request(client: &Client, analyst: &SigningKey, nonce: u64) -> Signed<JobRequest> {
     let question = Question::Sql("SELECT count(*) FROM trips".into());
-    Signed::new(client.network(), analyst, JobRequest { question, version: None, made_ms: now_ms(), nonce })
+    Signed::new(client.network(), analyst, JobRequest { question, version: None, made_ms: now_ms(), nonce, weight: 1 })
 }
 
 /// Adds a record to the public history.

@@ -6,8 +6,12 @@ use crate::fixture::*;
 const QUORUM: &[u8] = &[0, 1, 2];
 
 fn request(log: &Log, analyst: u32, version: Option<Position>) -> Signed<JobRequest> {
+    weighing(log, analyst, version, 1)
+}
+
+pub fn weighing(log: &Log, analyst: u32, version: Option<Position>, weight: u32) -> Signed<JobRequest> {
     let question = Question::Sql("SELECT count(*) FROM trips".into());
-    let request = JobRequest { question, version, made_ms: log.now.time_ms, nonce: log.state.position().0 };
+    let request = JobRequest { question, version, made_ms: log.now.time_ms, nonce: log.state.position().0, weight };
     Signed::new(&log.network, &key("analyst", analyst), request)
 }
 
@@ -19,16 +23,16 @@ fn ask(log: &mut Log, version: Option<Position>) -> JobId {
 
 fn admission(log: &Log, job: JobId) -> Option<(Version, PartitionId)> {
     match log.state.jobs().get(&job).unwrap().stage {
-        Stage::Waiting => None,
+        Stage::Waiting | Stage::Queued(_) => None,
         Stage::Running { version, home } => Some((version, home)),
     }
 }
 
 fn version(log: &Log, job: JobId) -> Option<Position> {
-    admission(log, job).map(|(version, _)| version.position)
+    log.state.jobs().get(&job).unwrap().stage.version().map(|version| version.position)
 }
 
-fn outcome(log: &Log, job: JobId) -> Outcome {
+pub fn outcome(log: &Log, job: JobId) -> Outcome {
     Outcome { job, version: version(log, job).unwrap(), answer: Answer::Published(vec![1]) }
 }
 

@@ -54,6 +54,12 @@ pub(super) fn cut(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
     cuts
 }
 
+/// Commits to the runs of each chunk.
+pub(super) fn name(cuts: &[Cut]) -> Digest {
+    let runs = |cut: &Cut| Vec::from_iter(cut.runs.iter().map(|run| (run.driver, run.rows)));
+    Digest::of("cut", &Vec::from_iter(cuts.iter().map(runs)))
+}
+
 /// The task of summing one chunk. Its first input is the sharings of the chunk's batches, named together. Its second is
 /// what the round before made of the chunk, unless somebody lacks that.
 #[derive(Clone)]

@@ -1,198 +1,189 @@
 //! The home's part in a job: order each round, add up the partitions' totals, open what the round publishes, and in the
 //! end post the outcome.
+//!
+//! What a round opens goes in the log too. A new home, or a restarted member, takes up the log's last round at once. Beside
+//! that it gets the earlier rounds' totals again, and recalls from them what the home keeps in secret.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::rounds::{Milestone, Order};
-use ledgerline_client::wire::{self, Message};
-use ledgerline_committee::{Committee, Context, Halt, Input, Program, one_of_each, one_of_each_and_extra, transfer};
-use ledgerline_engine::{Conclusion, Job, Progress, Round};
-use ledgerline_ledger::{Answer, Attested, Entry, Outcome, PartitionId, Rejection};
+use ledgerline_client::rounds::Order;
+use ledgerline_client::{weigh, wire};
+use ledgerline_committee::{Context, Halt, Input, Program, one_of_each_and_extra};
+use ledgerline_engine::{Conclusion, Progress};
+use ledgerline_ledger::{Answer, Attested, Entry, Milestone, Outcome, Rejection};
 use ledgerline_query::Outputs;
-use ledgerline_sharing::Shares;
+use ledgerline_sharing::{Digest, Shares};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::ballot::Ballot;
+use super::collector::Collector;
 use super::slot::Slot;
 use super::stock::{Shelf, Shelves};
-use super::{Duty, REPEAT, Work, supervise};
+use super::tree::Tree;
+use super::work::{Duty, Leg, Work, supervise};
 use crate::blocking;
 use crate::tasks::Pace;
 
-/// How long each member leaves it to the one before it to post the outcome.
+/// How long each member leaves it to the one before it to post to the log.
 const POSTING_TURN: Duration = Duration::from_millis(500);
 /// Fewer masks than this are made on the spot, to leave the stock for a job that needs it.
 const WORTH_A_LOT: usize = 64;
 /// What a log entry has room for, beside its signatures.
 const MOST_OUTPUT_BYTES: usize = ledgerline_council::MAX_ENTRY_BYTES - (16 << 10);
 
-pub(super) async fn play(work: Arc<Work>, ballot: Arc<Ballot>, shelves: Arc<Shelves>) {
-    let mut home = Home { work, ballot, shelves, tasks: JoinSet::new(), rounds: 0 };
-    let answer = match home.work.plan().await {
-        Err(refusal) => Answer::Refused(refusal.to_string()),
-        Ok(job) => match wire::encode(&home.compute(job).await) {
+pub(super) async fn play(work: Arc<Work>, ballot: Arc<Ballot>, shelves: Arc<Shelves>, pace: Pace) {
+    let behind = (pace == Pace::Behind).then(|| work.last_logged());
+    let (refusal, home) = (vet(&work).await.err(), &Arc::new(Home { work, ballot, shelves, behind }));
+    if let Some(reason) = refusal {
+        return home.finish(0, Answer::Refused(reason)).await;
+    }
+    let answer = |tree| async move {
+        // The tasks of every round so far, which go on serving those who lag.
+        let mut tasks = JoinSet::new();
+        let (round, outputs) = home.compute(&tree, &mut tasks).await;
+        let answer = match wire::encode(&outputs) {
             outputs if outputs.len() <= MOST_OUTPUT_BYTES => Answer::Published(outputs.into()),
             _ => Answer::Refused("the answer is too long for the log; ask for fewer cells".into()),
-        },
+        };
+        tokio::join!(home.finish(round, answer), supervise(&mut tasks));
     };
-    let Home { work, ballot, mut tasks, rounds, .. } = home;
-    let outcome = ballot.attest(rounds, Outcome { job: work.id, version: work.version.position, answer }).await;
-    sleep(POSTING_TURN * work.tasks.turn(&ballot.committee, &work.id.0)).await;
-    match work.node.submit(&Entry::Outcome(outcome)).await {
-        Ok(_) | Err(Rejection::Repeated) => {}
-        Err(rejection) => tracing::warn!(job = %work.id, %rejection, "the log refused an outcome"),
+    home.work.whenever(|current| home.work.tree(current), answer).await;
+}
+
+/// Checks that the job has a plan, and is no heavier than the log was told.
+async fn vet(work: &Arc<Work>) -> Result<(), String> {
+    let own = work.clone();
+    let weighing = blocking(move || weigh(own.node.network(), own.format.clone(), &own.request.question));
+    let (planned, weighed) = tokio::join!(work.plan(), weighing);
+    let weighed = planned.map_err(ToString::to_string).and(weighed.map_err(|refusal| refusal.to_string()))?;
+    work.gauge.expect(weighed.rounds);
+    match (weighed.weight, work.request.weight) {
+        (weight, declared) if weight > declared => {
+            Err(format!("it has weight {weight}, and its request says {declared}"))
+        }
+        _ => Ok(()),
     }
-    supervise(&mut tasks).await;
 }
 
 struct Home {
     work: Arc<Work>,
     ballot: Arc<Ballot>,
     shelves: Arc<Shelves>,
-    /// The tasks of every round so far, which go on serving those who lag.
-    tasks: JoinSet<()>,
-    rounds: u32,
+    /// The last round that was under way before this node started.
+    behind: Option<u32>,
+}
+
+/// What a round leads to.
+enum Sequel {
+    /// Another, after this progress. It comes with the home's signatures, unless the log has it.
+    Round(Progress, Option<Attested<Milestone>>),
+    End(Outputs),
 }
 
 impl Home {
-    async fn compute(&mut self, job: Job) -> Outputs {
-        let (mut progress, mut after, mut previous) = (Progress::default(), None, None);
+    /// Returns the last round's number, and its outputs.
+    async fn compute(self: &Arc<Self>, tree: &Tree, tasks: &mut JoinSet<()>) -> (u32, Outputs) {
+        let (mut round, mut previous, mut sequel) = (0, None, Sequel::Round(Progress::default(), None));
         loop {
-            let conclusion = self.round(&job, progress, after, previous).await;
-            match &*conclusion.first().await {
-                Conclusion::Done(outputs) => return outputs.clone(),
-                Conclusion::Next { progress: next, .. } => progress = next.clone(),
+            let (progress, after) = match sequel {
+                Sequel::Round(progress, after) => (progress, after),
+                Sequel::End(outputs) => return (round - 1, outputs),
+            };
+            if let Some(milestone) = &after {
+                tasks.spawn(self.clone().record(milestone.clone()));
             }
-            let milestone = Milestone { job: self.work.id, progress: wire::encode(&progress).into() };
-            (after, previous) = (Some(self.ballot.attest(self.rounds, milestone).await), Some(conclusion));
-            self.rounds += 1;
+            self.work.gauge.note(round, 0, 0);
+            let (leg, conclusion) = (self.work.leg(round, progress).await, Slot::new());
+            let order = Order { job: self.work.id, round, after, again: false };
+            tasks.spawn(self.clone().round(tree.clone(), leg, order, previous, conclusion.clone()));
+            sequel = tokio::select! {
+                biased;
+                progress = self.work.until_logged(round + 1) => Sequel::Round(progress, None),
+                sequel = self.sequel(round, &conclusion) => sequel,
+                () = supervise(tasks) => unreachable!("it only panics"),
+            };
+            (round, previous) = (round + 1, Some(conclusion));
         }
     }
 
-    /// Runs one round until this member has its conclusion.
+    async fn sequel(&self, round: u32, conclusion: &Slot<Conclusion>) -> Sequel {
+        match &*conclusion.first().await {
+            Conclusion::Done(outputs) => Sequel::End(outputs.clone()),
+            Conclusion::Next { progress, .. } => {
+                let milestone = Milestone { job: self.work.id, round, progress: wire::encode(progress).into() };
+                Sequel::Round(progress.clone(), Some(self.ballot.attest(round, milestone).await))
+            }
+        }
+    }
+
+    /// Gets a round's totals and concludes it, and then serves those who lag.
     async fn round(
-        &mut self,
-        job: &Job,
-        progress: Progress,
-        after: Option<Attested<Milestone>>,
+        self: Arc<Self>,
+        tree: Tree,
+        leg: Arc<Leg>,
+        order: Order,
         previous: Option<Arc<Slot<Conclusion>>>,
-    ) -> Arc<Slot<Conclusion>> {
-        let (began, work, job, start) = (Instant::now(), self.work.clone(), job.clone(), progress.clone());
-        let round = Arc::new(blocking(move || job.round(&start)).await.expect("this job made the progress"));
-        let order = Order { job: work.id, after, again: false };
-        let is_behind = self.ballot.is_past(self.rounds) || (self.rounds == 0 && work.pace == Pace::Behind);
-        let pace = if is_behind { Pace::Behind } else { Pace::InTurn };
-        let collector = Arc::new(Collector {
-            work: work.clone(),
-            ballot: self.ballot.clone(),
-            progress,
-            order,
-            pace,
-            len: round.sums(),
-        });
+        conclusion: Arc<Slot<Conclusion>>,
+    ) {
+        let (work, committee, place, round) = (&self.work, &self.ballot.committee, self.ballot.seat, leg.number);
+        let pace = if self.ballot.is_past(round) || Some(round) <= self.behind { Pace::Behind } else { Pace::InTurn };
+        let (began, mut tasks, branches) = (Instant::now(), JoinSet::new(), tree.branches());
+        let task = work.task(&leg, Duty::Conclude(tree.digest()), committee, None);
+        let collector =
+            Collector { work: work.clone(), tree, committee: committee.clone(), place, leg: leg.clone(), order, pace };
+        let totals = collector.start(branches, &mut tasks);
+        let conclude = async {
+            futures::future::join_all(totals.iter().map(|total| total.first())).await;
+            futures::future::join_all(previous.iter().map(|previous| previous.first())).await;
+            let (summed, is_new) = (began.elapsed(), work.last_logged() <= round);
+            let shelf = self
+                .shelves
+                .for_round(round)
+                .filter(|_| leg.round.masks() >= WORTH_A_LOT && is_new && work.is_first_at_home());
+            let program = Conclude { work: work.clone(), leg, totals, previous, shelf };
+            let running = work.tasks.stand_by(task, place, program.clone());
+            running.conduct_at(pace);
+            let over = async {
+                conclusion.first().await;
+                // If it was passed over, not all members hold it, and it should be made again.
+                program.shelf.iter().for_each(|shelf| shelf.clear());
+                tracing::info!(job = ?work.id.0, round, is_new, ?summed, concluded = ?(began.elapsed() - summed), "a round is over");
+            };
+            tokio::join!(conclusion.fill(running, pace, || program.remake_inputs()), over)
+        };
+        tokio::join!(conclude, supervise(&mut tasks));
+    }
 
-        let mut totals = Vec::new();
-        for &(partition, _) in &work.ranges {
-            let total = Slot::new();
-            self.tasks.spawn(collector.clone().collect(partition, total.clone()));
-            totals.push(total);
-        }
-        for total in &totals {
-            total.first().await;
-        }
-        let summed = began.elapsed();
+    /// Puts a milestone in the log, after the one before it. The job does not wait for that.
+    async fn record(self: Arc<Self>, milestone: Attested<Milestone>) {
+        self.work.until_logged(milestone.statement.round).await;
+        self.post(Entry::Milestone(milestone)).await;
+    }
 
-        let task = work.task(&collector.progress, Duty::Conclude, &self.ballot.committee, None);
-        let shelf =
-            self.shelves.for_round(self.rounds).filter(|_| round.masks() >= WORTH_A_LOT && work.is_first_at_home());
-        let (program, conclusion) = (Conclude { round, totals, previous, shelf: shelf.clone() }, Slot::new());
-        let (running, slot) = (work.tasks.stand_by(task, self.ballot.seat, program.clone()), conclusion.clone());
-        running.conduct_at(pace);
-        self.tasks.spawn(async move { slot.fill(running, pace, || program.remake_inputs()).await });
-        conclusion.first().await;
-        // If it was passed over, not all members hold it, and it should be made again.
-        shelf.inspect(|shelf| shelf.clear());
-        tracing::info!(job = ?work.id.0, round = self.rounds, ?summed, concluded = ?(began.elapsed() - summed), "a round is over");
-        conclusion
+    async fn finish(&self, round: u32, answer: Answer) {
+        let outcome = Outcome { job: self.work.id, version: self.work.version.position, answer };
+        let outcome = self.ballot.attest(round, outcome).await;
+        self.work.outcome.send_replace(Some(outcome.clone()));
+        self.post(Entry::Outcome(outcome)).await;
+    }
+
+    async fn post(&self, entry: Entry) {
+        sleep(POSTING_TURN * self.work.tasks.turn(&self.ballot.committee, &self.work.id.0)).await;
+        match self.work.node.submit(&entry).await {
+            Ok(_) | Err(Rejection::Repeated) => {}
+            Err(rejection) => tracing::warn!(job = %self.work.id, %rejection, "the log refused the home's word"),
+        }
     }
 }
 
-/// Gets the partitions' totals for one round.
-struct Collector {
-    work: Arc<Work>,
-    ballot: Arc<Ballot>,
-    progress: Progress,
-    order: Order,
-    pace: Pace,
-    len: usize,
-}
-
-impl Collector {
-    /// Takes a partition's total from whichever committee it has.
-    async fn collect(self: Arc<Self>, partition: PartitionId, total: Arc<Slot<Shares>>) {
-        let (work, home) = (&self.work, &self.ballot.committee);
-        loop {
-            let senders = work.committee(partition);
-            let task = work.task(&self.progress, Duty::Transfer(partition), home, Some(&senders));
-            let running = work.tasks.stand_by(task, self.ballot.seat, ReceiveTotal { len: self.len });
-            if total.is_empty() {
-                running.conduct_at(self.pace);
-            }
-            let again = || self.send(&senders, 0..senders.n(), Order { again: true, ..self.order.clone() });
-            let collecting =
-                async { tokio::join!(total.fill(running, self.pace, again), self.keep_ordering(&senders, &total)) };
-            tokio::select! {
-                _ = collecting => {}
-                () = work.reseated(partition, &senders) => {}
-            }
-        }
-    }
-
-    /// Tells t+1 members at a time, so that each hears from an honest one at once, and from this one before long.
-    async fn keep_ordering(&self, senders: &Committee, total: &Slot<Shares>) {
-        if self.order.after.is_none() && self.pace == Pace::InTurn {
-            // Partitions see the admission for themselves.
-            sleep(REPEAT / 2).await;
-        }
-        for first in (self.ballot.seat..).step_by(senders.t() + 1).take_while(|_| total.is_empty()) {
-            self.send(senders, first..first + senders.t() + 1, self.order.clone());
-            sleep(REPEAT).await;
-        }
-    }
-
-    fn send(&self, senders: &Committee, seats: std::ops::Range<usize>, order: Order) {
-        let message = Message::Order(order);
-        seats.for_each(|seat| self.work.node.send(&senders.members[seat % senders.n()].id, &message));
-    }
-}
-
-/// The home's side of a partition's transfer. The honest senders, without whom it cannot succeed, see to it that the
-/// inputs are one result for each of their chunks.
-struct ReceiveTotal {
-    len: usize,
-}
-
-impl Program for ReceiveTotal {
-    type Output = Shares;
-
-    fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
-        let chunks = |offer: &&[Input]| offer.last().map(|input| input.slot);
-        let agreed = |&last: &usize| offers.iter().filter(|offer| chunks(offer) == Some(last)).count() >= quorum;
-        one_of_each(offers.iter().filter_map(chunks).find(agreed)? + 1, offers, quorum)
-    }
-
-    async fn run(&self, cx: &mut Context) -> Result<Shares, Halt> {
-        transfer(cx, self.len, None).await
-    }
-}
-
-/// The home's own task. Its inputs are exactly one total for each partition, then the last round's conclusion, and then
-/// perhaps a lot of masks.
+/// The home's own task. Its inputs are exactly one total for each branch of the tree, and then the last round's conclusion.
+/// One more may follow: the log's word on what this round opens, or else a lot of masks.
 #[derive(Clone)]
 struct Conclude {
-    round: Arc<Round>,
+    work: Arc<Work>,
+    leg: Arc<Leg>,
     totals: Vec<Arc<Slot<Shares>>>,
     previous: Option<Arc<Slot<Conclusion>>>,
     shelf: Option<Arc<Shelf>>,
@@ -201,6 +192,12 @@ struct Conclude {
 impl Conclude {
     fn inputs(&self) -> usize {
         self.totals.len() + usize::from(self.previous.is_some())
+    }
+
+    /// What this round is known to open, and the input that says so.
+    fn logged(&self) -> Option<(Input, Progress)> {
+        let next = self.work.logged(self.leg.number + 1)?;
+        Some((Input { slot: self.inputs(), name: Digest::of("logged progress", &next) }, next))
     }
 
     fn remake_inputs(&self) {
@@ -216,6 +213,7 @@ impl Program for Conclude {
         let totals = self.totals.iter().enumerate().flat_map(|(slot, total)| total.offers(slot));
         totals
             .chain(self.previous.iter().flat_map(|previous| previous.offers(self.totals.len())))
+            .chain(self.logged().map(|logged| logged.0))
             .chain(self.shelf.iter().flat_map(|shelf| shelf.offers(self.inputs())))
             .collect()
     }
@@ -225,23 +223,27 @@ impl Program for Conclude {
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Conclusion, Halt> {
-        let (inputs, stock) = match cx.inputs().split_at_checked(self.inputs()) {
-            Some((inputs, [])) => (inputs, None),
-            Some((inputs, [lot])) => {
-                (inputs, Some(self.shelf.as_ref().and_then(|shelf| shelf.take(&lot.name)).ok_or(Halt::Abstained)?))
-            }
+        let (inputs, next, stock) = match (cx.inputs().split_at_checked(self.inputs()), self.logged()) {
+            (Some((inputs, [])), _) => (inputs, None, None),
+            (Some((inputs, [extra])), Some((word, next))) if *extra == word => (inputs, Some(next), None),
+            (Some((inputs, [lot])), _) => (
+                inputs,
+                None,
+                Some(self.shelf.as_ref().and_then(|shelf| shelf.take(&lot.name)).ok_or(Halt::Abstained)?),
+            ),
             _ => return Err(Halt::Abstained),
         };
-        let mut sum = Shares::zeros(self.round.sums());
+        let (round, slot, nothing) = (&self.leg.round, self.totals.len(), Shares::default());
+        let mut sum = Shares::zeros(round.sums());
         for (slot, total) in self.totals.iter().enumerate() {
             sum = sum + &*total.chosen(slot, &inputs[slot]).ok_or(Halt::Abstained)?;
         }
-        let slot = self.totals.len();
         let previous =
-            self.previous.as_ref().map(|previous| previous.chosen(slot, &inputs[slot]).ok_or(Halt::Abstained));
-        match previous.transpose()?.as_deref() {
-            Some(Conclusion::Next { kept, .. }) => self.round.conclude(cx, &sum, kept, stock).await,
-            Some(Conclusion::Done(_)) | None => self.round.conclude(cx, &sum, &Shares::default(), stock).await,
+            self.previous.as_ref().map(|it| it.chosen(slot, &inputs[slot]).ok_or(Halt::Abstained)).transpose()?;
+        let kept = if let Some(Conclusion::Next { kept, .. }) = previous.as_deref() { kept } else { &nothing };
+        match next.and_then(|next| Some((round.recall(&sum, kept, &next)?, next))) {
+            Some((kept, progress)) => Ok(Conclusion::Next { progress, kept }),
+            None => round.conclude(cx, &sum, kept, stock).await,
         }
     }
 }

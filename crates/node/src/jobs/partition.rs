@@ -1,164 +1,161 @@
-//! A partition's part in a job: for each round that the home orders, sum the chunks and send it the total.
+//! A partition's part in a job: while its committee sits, sum each round that is called for.
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use futures::{StreamExt, stream};
 use ledgerline_client::rounds::Order;
-use ledgerline_committee::{Context, Halt, Input, Program, transfer};
+use ledgerline_committee::{Committee, Place, PublicKey};
 use ledgerline_engine::{Job, Progress, Summed};
-use ledgerline_ledger::PartitionId;
-use ledgerline_sharing::{Digest, Shares};
-use tokio::sync::{Notify, mpsc};
+use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot};
+use ledgerline_sharing::Digest;
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
-use super::chunks::{Cut, SumChunk, cut};
-use super::slot::{Backoff, Slot};
-use super::{Duty, REPEAT, Work, supervise};
-use crate::blocking;
+use super::chunks::{self, Cut};
+use super::cover::{Baton, Sums};
+use super::slot::Slot;
+use super::summing::Summing;
+use super::tree::Tree;
+use super::work::{Work, supervise};
+use super::{REPEAT, baton};
 use crate::seat::{Seat, Seating};
 use crate::tasks::Pace;
+use crate::{blocking, lock};
 
-/// How many chunks a member works towards at once. With two, one computes while the other waits for the network.
-const CHUNKS_AT_ONCE: usize = 2;
+/// How long each member leaves it to the one before it to conduct, where turns are not left to the workers.
+const TURN: Duration = Duration::from_millis(250);
 
-/// What one round has made of each chunk.
+/// A member's post in one job, on one of a partition's committees, from its draw to its release.
+pub(super) struct Post {
+    pub work: Arc<Work>,
+    pub partition: PartitionId,
+    pub tenure: u64,
+    pub committee: Committee,
+    pub place: Place,
+    /// Whether the job was running before the committee sat, so that another may have summed some of it.
+    pub is_heir: bool,
+    rows: watch::Sender<Option<Arc<Rows>>>,
+    /// By round.
+    batons: Mutex<BTreeMap<u32, Arc<Slot<Baton>>>>,
+    /// By the round that follows, which takes what they kept.
+    results: Mutex<BTreeMap<u32, Results>>,
+}
+
 type Results = Arc<[Arc<Slot<Summed>>]>;
 
-pub(super) async fn play(work: Arc<Work>, seating: Arc<Seating>, id: PartitionId, mut orders: mpsc::Receiver<Order>) {
-    let Ok(job) = work.plan().await else { return };
-    let seat = loop {
-        match seating.get(id).await.filter(|seat| work.ranges.contains(&(id, seat.range))) {
-            Some(seat) => break seat,
-            None => tokio::time::sleep(REPEAT).await,
-        }
-    };
-    let (version, planned) = (seat.version(work.version.position).await, job.clone());
-    let cuts: Arc<[_]> = blocking(move || cut(&version, planned.limit()).into_iter().map(Arc::new).collect()).await;
-    let (mut rounds, mut tasks) = (HashMap::<Vec<u8>, Arc<Notify>>::new(), JoinSet::new());
-    let (mut results, mut pace) = (HashMap::<Option<u32>, Results>::new(), work.pace);
-    loop {
-        let order = tokio::select! {
-            Some(order) = orders.recv() => order,
-            () = supervise(&mut tasks) => return,
-        };
-        match rounds.entry(order.after.as_ref().map(|after| after.statement.progress.clone()).unwrap_or_default()) {
-            Entry::Occupied(round) if order.again => round.get().notify_one(),
-            Entry::Occupied(_) => {}
-            Entry::Vacant(round) => {
-                let Some(progress) = ordered(&work, &order) else { continue };
-                let [before, slots] =
-                    [progress.rounds_done().checked_sub(1), Some(progress.rounds_done())].map(|round| {
-                        results.entry(round).or_insert_with(|| cuts.iter().map(|_| Slot::new()).collect()).clone()
-                    });
-                let summing = Summing { work: work.clone(), seat: seat.clone(), progress, pace, before, slots };
-                // The others begin any later round together with this member.
-                pace = Pace::InTurn;
-                tasks.spawn(summing.run(job.clone(), cuts.clone(), round.insert(Arc::default()).clone()));
-            }
-        }
-    }
+/// The partition's rows in the job's version, once the committee sits.
+pub(super) struct Rows {
+    pub seat: Arc<Seat>,
+    pub cuts: Vec<Arc<Cut>>,
+    name: Digest,
 }
 
-/// The progress that an order follows, if the home really opened it. Summing under any other would answer another question.
-fn ordered(work: &Work, order: &Order) -> Option<Progress> {
-    let Some(after) = &order.after else { return Some(Progress::default()) };
-    let home = work.committee(work.home);
-    after.verify(work.node.network(), &home, home.t() + 1).ok().filter(|_| after.statement.job == work.id)?;
-    borsh::from_slice(&after.statement.progress).ok()
-}
-
-/// One round at one partition.
-struct Summing {
-    work: Arc<Work>,
-    seat: Arc<Seat>,
-    progress: Progress,
-    pace: Pace,
-    before: Results,
-    slots: Results,
-}
-
-impl Summing {
-    async fn run(self, job: Job, cuts: Arc<[Arc<Cut>]>, again: Arc<Notify>) {
-        let (progress, slots) = (self.progress.clone(), &self.slots);
-        let Ok(round) = blocking(move || job.round(&progress).map(Arc::new)).await else { return };
-        let chunk = |(cut, before)| SumChunk { seat: self.seat.clone(), round: round.clone(), cut, before };
-        let chunks: Vec<_> = cuts.iter().cloned().zip(self.before.iter().cloned()).map(chunk).collect();
-
-        // Every chunk is open from the start, so that a member that misses one can still join the next.
-        let mut tasks = JoinSet::new();
-        for (index, (chunk, slot)) in chunks.iter().zip(slots.iter().cloned()).enumerate() {
-            let duty = Duty::Chunk(self.seat.tenure.partition, index);
-            let task = self.work.task(&self.progress, duty, &self.seat.committee, None);
-            let running = self.work.tasks.stand_by(task, self.seat.place, chunk.clone());
-            let pace = self.pace;
-            tasks.spawn(async move { slot.fill(running, pace, || ()).await });
-        }
-        sum_each(&chunks, slots, |slot| slot.is_empty()).await;
-
-        let repeat = async {
-            let mut backoff = Backoff::default();
-            loop {
-                again.notified().await;
-                if backoff.is_due() {
-                    sum_each(&chunks, slots, |_| true).await;
-                }
-            }
-        };
-        tokio::join!(self.send(SendTotal { len: round.sums(), chunks: slots.clone() }), repeat, supervise(&mut tasks));
+impl Post {
+    pub fn new(work: Arc<Work>, partition: &Partition, custody: &Custody) -> Arc<Self> {
+        let (committee, tenure) = (custody.committee.clone(), custody.tenure);
+        let place = committee.seat_of(&work.node.id()).expect("the log gave the node this seat");
+        let ((rows, batons, results), is_heir) = (Default::default(), tenure != partition.tenure);
+        Arc::new(Self { work, partition: partition.id, tenure, committee, place, is_heir, rows, batons, results })
     }
 
-    /// Offers the total to whichever committee is the home.
-    async fn send(&self, total: SendTotal) {
-        let Self { work, seat, progress, .. } = self;
+    pub async fn play(self: Arc<Self>, seating: Arc<Seating>, orders: mpsc::Receiver<Order>, pace: Pace) {
+        let Ok(job) = self.work.plan().await else { return };
+        let (post, seating, orders) = (&self, &seating, &tokio::sync::Mutex::new(orders));
+        let sit = |tree: Option<Tree>| async move {
+            if let Some(tree) = tree {
+                post.cut(job, seating).await;
+                post.sit(tree, &mut *orders.lock().await, pace).await;
+            }
+        };
+        let tree = |current: &Snapshot| self.sits(current).then(|| self.work.tree(current));
+        tokio::join!(self.work.whenever(tree, sit), baton::relay(&self));
+    }
+
+    pub fn sits(&self, current: &Snapshot) -> bool {
+        current.state.partition(self.partition).is_ok_and(|partition| partition.tenure == self.tenure)
+    }
+
+    /// How long this member leaves it to others to ask for what they may all lack, on some occasion.
+    pub fn turn(&self, occasion: &Digest) -> Duration {
+        TURN * self.work.tasks.turn(&self.committee, occasion)
+    }
+
+    /// Whether a node sits on the committee that this one sends to.
+    pub fn obeys(&self, node: &PublicKey) -> bool {
+        let current = self.work.node.replica().current();
+        Work::committee(&current, self.work.tree(&current).parent(self.partition)).seat_of(node).is_some()
+    }
+
+    /// Waits until the committee has sat, and has cut its rows.
+    pub async fn rows(&self) -> Arc<Rows> {
+        let rows = self.rows.subscribe().wait_for(Option::is_some).await.ok().and_then(|rows| rows.clone());
+        rows.expect("the post holds the sender")
+    }
+
+    pub fn batons(&self, round: u32) -> Arc<Slot<Baton>> {
+        lock(&self.batons).entry(round).or_insert_with(Slot::new).clone()
+    }
+
+    /// What the round before this one has made of each chunk.
+    pub fn results_before(&self, rows: &Rows, round: u32) -> Results {
+        lock(&self.results).entry(round).or_insert_with(|| rows.cuts.iter().map(|_| Slot::new()).collect()).clone()
+    }
+
+    pub fn sums(&self, rows: &Rows, round: u32) -> Sums {
+        Sums { cut: rows.name, chunks: self.results_before(rows, round + 1), batons: self.batons(round) }
+    }
+
+    async fn cut(&self, job: &Job, seating: &Seating) {
+        while self.rows.borrow().is_none() {
+            let Some(seat) = seating.get(self.partition).await.filter(|seat| seat.tenure.number == self.tenure) else {
+                tokio::time::sleep(REPEAT).await;
+                continue;
+            };
+            let (version, job) = (seat.version(self.work.version.position).await, job.clone());
+            let rows = blocking(move || {
+                let cuts = chunks::cut(&version, job.limit());
+                Rows { seat, name: chunks::name(&cuts), cuts: cuts.into_iter().map(Arc::new).collect() }
+            });
+            self.rows.send_replace(Some(rows.await.into()));
+        }
+    }
+
+    /// Sums the log's last round, and any other that it is ordered to.
+    async fn sit(self: &Arc<Self>, tree: Tree, orders: &mut mpsc::Receiver<Order>, pace: Pace) {
+        let (mut rounds, mut tasks) = (BTreeMap::<u32, Arc<Notify>>::new(), JoinSet::new());
+        let (first, rows) = (self.work.last_logged(), self.rows().await);
+        let mut unseen = first;
         loop {
-            let home = work.committee(work.home);
-            let task = work.task(progress, Duty::Transfer(seat.tenure.partition), &home, Some(&seat.committee));
-            let _sending = work.tasks.start(task, home.n() + seat.place, total.clone());
-            work.reseated(work.home, &home).await;
-        }
-    }
-}
-
-/// Works through the chunks that are `wanted`, in order. It does not wait for one whose batches this member lacks.
-async fn sum_each(chunks: &[SumChunk], slots: &[Arc<Slot<Summed>>], wanted: fn(&Slot<Summed>) -> bool) {
-    let sum = |index: usize| async move {
-        if wanted(&slots[index]) {
-            let (refilled, chunk) = (slots[index].refill(), chunks[index].clone());
-            if blocking(move || chunk.has_rows()).await {
-                refilled.await;
+            let order = tokio::select! {
+                biased;
+                () = supervise(&mut tasks) => return,
+                _ = self.work.until_logged(unseen) => {
+                    unseen += 1;
+                    Order { job: self.work.id, round: unseen - 1, after: None, again: false }
+                }
+                Some(order) = orders.recv() => order,
+            };
+            if let Some(again) = rounds.get(&order.round) {
+                order.again.then(|| again.notify_one());
+            } else if let Some(progress) = self.ordered(&order) {
+                // The others begin any later round together with this member.
+                let pace = if order.round > first { Pace::InTurn } else { pace };
+                let summing = Summing::new(self.clone(), &rows, self.work.leg(order.round, progress).await, pace);
+                let again = rounds.entry(order.round).or_default().clone();
+                tasks.spawn(summing.run(tree.clone(), Order { again: false, ..order }, again));
             }
         }
-    };
-    stream::iter(0..chunks.len()).for_each_concurrent(CHUNKS_AT_ONCE, sum).await;
-}
-
-/// A sender's side of the transfer to the home. Its inputs are exactly one result for each chunk.
-#[derive(Clone)]
-struct SendTotal {
-    len: usize,
-    chunks: Results,
-}
-
-impl Program for SendTotal {
-    type Output = ();
-
-    fn holdings(&self) -> Vec<Input> {
-        if self.chunks.is_empty() {
-            // Half of a split may have no rows in a version, which the state cannot tell. Its total is zeros.
-            return vec![Input { slot: 0, name: Digest::default() }];
-        }
-        let complete = self.chunks.iter().all(|chunk| !chunk.is_empty());
-        self.chunks.iter().enumerate().filter(|_| complete).flat_map(|(slot, chunk)| chunk.offers(slot)).collect()
     }
 
-    async fn run(&self, cx: &mut Context) -> Result<(), Halt> {
-        let mut total = Shares::zeros(self.len);
-        for (slot, chunk) in self.chunks.iter().enumerate() {
-            let input = cx.inputs().get(slot).filter(|_| cx.inputs().len() == self.chunks.len());
-            total = total + &input.and_then(|input| chunk.chosen(slot, input)).ok_or(Halt::Abstained)?.sums;
-        }
-        transfer(cx, self.len, Some(&total)).await.map(drop)
+    /// The progress that an order follows, if the home really opened it. Summing under any other would answer another question.
+    fn ordered(&self, order: &Order) -> Option<Progress> {
+        let Work { node, id, .. } = &*self.work;
+        self.work.logged(order.round).or_else(|| {
+            let after =
+                order.after.as_ref().filter(|it| (it.statement.job, it.statement.round) == (*id, order.round - 1))?;
+            node.replica().current().state.check_at_home(node.network(), id, after).ok()?;
+            borsh::from_slice(&after.statement.progress).ok()
+        })
     }
 }

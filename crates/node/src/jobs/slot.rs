@@ -18,11 +18,12 @@ const KEPT: usize = 2;
 pub(super) struct Slot<O> {
     results: watch::Sender<VecDeque<(Digest, Arc<O>, Place)>>,
     wanted: Notify,
+    hurried: Notify,
 }
 
 impl<O> Slot<O> {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { results: watch::Sender::default(), wanted: Notify::new() })
+        Arc::new(Self { results: watch::Sender::default(), wanted: Notify::new(), hurried: Notify::new() })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -34,6 +35,11 @@ impl<O> Slot<O> {
         self.results.borrow().iter().map(|result| Input { slot, name: result.0 }).collect()
     }
 
+    /// Each result, with its name.
+    pub fn results(&self) -> Vec<(Digest, Arc<O>)> {
+        self.results.borrow().iter().map(|result| (result.0, result.1.clone())).collect()
+    }
+
     /// The sharing that a conductor chose as input number `slot`, if this member has it.
     pub fn chosen(&self, slot: usize, input: &Input) -> Option<Arc<O>> {
         let results = self.results.borrow();
@@ -42,9 +48,23 @@ impl<O> Slot<O> {
 
     /// Waits for the first result.
     pub async fn first(&self) -> Arc<O> {
-        let mut results = self.results.subscribe();
-        let results = results.wait_for(|results| !results.is_empty()).await.expect("the slot holds the sender");
-        results[0].1.clone()
+        self.find(|_| true).await
+    }
+
+    /// Waits for a result that `fits`.
+    pub async fn find(&self, fits: impl Fn(&O) -> bool) -> Arc<O> {
+        let (mut results, mut found) = (self.results.subscribe(), None);
+        let search = results.wait_for(|results| {
+            found = results.iter().find(|result| fits(&result.1)).map(|result| result.1.clone());
+            found.is_some()
+        });
+        drop(search.await);
+        found.expect("the slot holds the sender")
+    }
+
+    /// Has the task's worker go for a result without waiting for its turn.
+    pub fn hurry(&self) {
+        self.hurried.notify_one();
     }
 
     /// Has the task's worker go for another result. The future, which need not be awaited, ends when there is one.
@@ -54,7 +74,7 @@ impl<O> Slot<O> {
         async move { _ = results.changed().await }
     }
 
-    fn keep(&self, name: Digest, conductor: Place, output: O) {
+    pub fn keep(&self, name: Digest, conductor: Place, output: O) {
         self.results.send_modify(|results| {
             results.push_back((name, Arc::new(output), conductor));
             if let Some(oldest) = (1..results.len()).rev().filter(|&at| results[at].2 == conductor).nth(KEPT) {
@@ -70,6 +90,7 @@ impl<O> Slot<O> {
         loop {
             tokio::select! {
                 () = self.wanted.notified() => running.conduct_at(if self.is_empty() { pace } else { Pace::Behind }),
+                () = self.hurried.notified() => running.conduct_at(Pace::Behind),
                 report = running.next() => match report {
                     Report::Done { name, conductor, output } => self.keep(name, conductor, output),
                     Report::Lacking | Report::Inconclusive if backoff.is_due() => lacking(),

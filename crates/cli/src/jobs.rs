@@ -1,0 +1,127 @@
+//! `ledgerline jobs` and `ledgerline cancel`
+
+use std::time::{Duration, SystemTime};
+
+use clap::Args;
+use ledgerline_client::{Listed, Standing};
+use ledgerline_ledger::{Answer, JobId, Position, Rejection, Stage};
+use ledgerline_query::Question;
+use serde_json::json;
+
+use crate::analysis::parse_job;
+use crate::home::anonymous;
+use crate::{Failure, Options, Output};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const AWAITED: &str = "the log could not be reached; is the network running?";
+
+#[derive(Args)]
+pub struct List {
+    /// Only the jobs that you asked for, and how much of your budget is left
+    #[arg(long)]
+    mine: bool,
+    /// Only the jobs that have not ended
+    #[arg(long)]
+    open: bool,
+    /// How many, from the newest back
+    #[arg(long, default_value_t = 20)]
+    limit: usize,
+}
+
+#[derive(Args)]
+pub struct Cancel {
+    /// The job, as it was printed at admission
+    #[arg(value_parser = parse_job)]
+    job: JobId,
+}
+
+impl List {
+    /// Needs no key but for `--mine`, so any driver can read what has been asked.
+    pub async fn run(self, options: &Options) -> anyhow::Result<()> {
+        let (home, output) = (options.home()?, options.output());
+        let me = self.mine.then(|| home.key("analyst")).transpose()?.map(|key| key.public());
+        let is_mine = |analyst| me.is_none_or(|me| me == analyst);
+        let client = home.client(&anonymous());
+        let listing = async {
+            let current = client.ready().await;
+            let open = current.state.jobs().open().iter().filter(|job| is_mine(job.analyst)).count();
+            let wanted =
+                |job: &Listed| is_mine(job.analyst) && (!self.open || matches!(job.standing, Standing::Open(_)));
+            (client.jobs(if self.open { self.limit.min(open) } else { self.limit }, wanted).await, current)
+        };
+        let (jobs, current) = options.within(PATIENCE, AWAITED, listing).await?;
+        home.remember(&client);
+        jobs.iter().for_each(|job| show(job, output));
+        if jobs.is_empty() {
+            output.say("There are no such jobs.");
+        }
+        if let Some(me) = me {
+            let left = current.state.jobs().accounts().left(&me, current.tip.moment.time_ms);
+            output.say(format!("You have {:.1}% of your budget left. It fills up again in a day.", left * 100.0));
+        }
+        Ok(())
+    }
+}
+
+impl Cancel {
+    pub async fn run(self, options: &Options) -> anyhow::Result<()> {
+        let (home, output, job) = (options.home()?, options.output(), self.job);
+        let key = home.key("analyst")?;
+        let client = home.client(&key);
+        let cancelling = async {
+            client.ready().await;
+            client.cancel(&key, job).await
+        };
+        options.within(PATIENCE, AWAITED, cancelling).await?.map_err(|rejection| match rejection {
+            Rejection::Repeated => Failure::Refused(format!("job {job} has already ended")),
+            Rejection::NotRunning => {
+                Failure::BadInput(format!("{job} is not an open job; see `ledgerline jobs --open`"))
+            }
+            other => Failure::Refused(other.to_string()),
+        })?;
+        output.record(&json!({"event": "cancelled", "job": job.to_string()}));
+        output.say(format!("Job {job} is cancelled."));
+        Ok(())
+    }
+}
+
+fn show(job: &Listed, output: Output) {
+    let (state, version, reason) = describe(&job.standing);
+    let asked = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(job.asked_ms));
+    output.record(&json!({
+        "job": job.id.to_string(),
+        "analyst": job.analyst.to_string(),
+        "question": job.question,
+        "asked": asked.to_string(),
+        "state": state,
+        "version": version.map(|version| version.0),
+        "reason": reason,
+    }));
+    let version = version.map(|version| format!(" at version {version}")).unwrap_or_default();
+    let reason = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
+    let words = match &job.question {
+        Question::Sql(sql) => sql.clone(),
+        Question::Regression { formula, filter: None, .. } => formula.clone(),
+        Question::Regression { formula, filter: Some(filter), .. } => format!("{formula}, where {filter}"),
+    };
+    // An analyst's words must not drive the reader's terminal.
+    let plain = |text: &str| text.replace(char::is_control, " ");
+    output.say(format!(
+        "{}\n  {asked}, by {:?}: {state}{version}{}\n  {}\n",
+        job.id,
+        job.analyst,
+        plain(&reason),
+        plain(&words)
+    ));
+}
+
+fn describe(standing: &Standing) -> (&'static str, Option<Position>, Option<&str>) {
+    match standing {
+        Standing::Open(Stage::Waiting) => ("waiting", None, None),
+        Standing::Open(Stage::Queued(version)) => ("queued", Some(version.position), None),
+        Standing::Open(Stage::Running { version, .. }) => ("running", Some(version.position), None),
+        Standing::Answered { version, answer: Answer::Published(_) } => ("done", Some(*version), None),
+        Standing::Answered { version, answer: Answer::Refused(reason) } => ("refused", Some(*version), Some(reason)),
+        Standing::Cancelled => ("cancelled", None, None),
+    }
+}

@@ -1,0 +1,81 @@
+//! How far a job has come. One member of its home says so, which proves nothing and only moves a progress bar.
+
+use std::time::Duration;
+
+use ledgerline_ledger::{Answer, Job, JobId, Snapshot, Stage};
+use ledgerline_sharing::{Prg, Seed};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::rounds::{News, Watch};
+use crate::{Client, wire};
+
+/// The pause after a member has failed to answer.
+const PAUSE: Duration = Duration::from_millis(20);
+
+/// What to tell somebody who waits for a job.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Headway {
+    /// It has not begun.
+    Queued {
+        /// How many older jobs of its lane are running or queued.
+        ahead: usize,
+    },
+    /// It is being worked on.
+    Running {
+        /// How much is done, from 0 to 1.
+        done: f64,
+        /// How long the rest will take at the pace so far, once there is a pace.
+        left: Option<Duration>,
+    },
+}
+
+impl Client {
+    /// Reports on a job until a member of its home shows an outcome that enough of them have signed.
+    pub(super) async fn watch(&self, id: JobId, mut report: impl FnMut(Headway)) -> Answer {
+        let (mut seat, mut first) = (usize::from(Prg::new(&Seed::fresh()).bytes::<1>()[0]), None);
+        loop {
+            let current = self.replica().current();
+            let job = current.state.jobs().get(&id);
+            let Some(Stage::Running { version, home }) = job.map(|job| job.stage) else {
+                let runs = |it: &Job| matches!(it.stage, Stage::Running { .. });
+                let begun =
+                    self.replica().until(|current| current.state.jobs().get(&id).is_some_and(runs).then_some(()));
+                if let (Err(_), Some(job)) = (timeout(Watch::WAIT, begun).await, job) {
+                    report(Headway::Queued { ahead: ahead_of(&current, job) });
+                }
+                continue;
+            };
+            let members = &current.state.partition(home).expect("a home is a partition").committee.members;
+            let (asked, peer) = (Instant::now(), self.follower().peer(&members[seat % members.len()].id));
+            let news = match peer {
+                Some(peer) => wire::call(self.follower().endpoint(), peer, Watch(id), Watch::WAIT * 3).await.ok(),
+                None => None,
+            };
+            match news {
+                Some(News::Outcome(outcome))
+                    if (outcome.statement.job, outcome.statement.version) == (id, version.position)
+                        && current.state.check_at_home(self.network(), &id, &outcome).is_ok() =>
+                {
+                    return outcome.statement.answer;
+                }
+                Some(News::Done { thousandths }) if asked.elapsed() >= Watch::WAIT / 2 => {
+                    let done = f64::from(thousandths.min(999)) / 1000.0;
+                    report(Headway::Running { done, left: left(*first.get_or_insert((Instant::now(), done)), done) });
+                }
+                _ => {
+                    seat += 1;
+                    sleep(PAUSE).await;
+                }
+            }
+        }
+    }
+}
+
+fn ahead_of(current: &Snapshot, job: &Job) -> usize {
+    let older = current.state.jobs().open().iter().take_while(|other| other.id != job.id);
+    older.filter(|other| other.lane() == job.lane() && other.stage != Stage::Waiting).count()
+}
+
+fn left((since, at_first): (Instant, f64), done: f64) -> Option<Duration> {
+    (done > at_first).then(|| since.elapsed().mul_f64((1.0 - done) / (done - at_first)))
+}

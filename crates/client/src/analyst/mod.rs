@@ -1,0 +1,125 @@
+//! Asking a question, following its job, and reading what others have asked.
+
+mod headway;
+mod holdup;
+mod listing;
+
+use std::sync::Arc;
+
+use ledgerline_committee::SigningKey;
+use ledgerline_engine::{Cost, Job, Terms};
+use ledgerline_ledger::{
+    self as ledger, Cancellation, Entry, Event, History, JobId, JobRequest, Network, Position, Rejection, Signed,
+    Snapshot,
+};
+use ledgerline_query::{Answer, Format, Plan, Question, Refusal};
+use ledgerline_sharing::{Digest, Prg, Seed};
+
+pub use self::headway::Headway;
+pub use self::holdup::Holdup;
+pub use self::listing::{Listed, Standing};
+use crate::{Client, blocking, now_ms};
+
+/// About how many rows a run has, for weighing what is paid once a run.
+const ROWS_A_RUN: usize = 16;
+
+/// Why a job has no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum Refused {
+    /// The log did not admit it.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// Its plan, or what the plan opened, does not allow one.
+    #[error(transparent)]
+    Planned(#[from] Refusal),
+    /// Its home committee gave this reason.
+    #[error("{0}")]
+    AtHome(String),
+    /// Its analyst gave it up.
+    #[error("its analyst cancelled it")]
+    Cancelled,
+    /// Some of its trips are out of reach until more of their holders come back.
+    #[error(transparent)]
+    Stranded(Holdup),
+}
+
+/// What a question costs, on any version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Weighed {
+    /// For [`JobRequest::weight`].
+    pub weight: u32,
+    /// How many rounds it usually takes.
+    pub rounds: usize,
+}
+
+/// Weighs a question as its home will. This computes for some milliseconds.
+pub fn weigh(network: &Network, format: Arc<Format>, question: &Question) -> Result<Weighed, Refusal> {
+    let terms = Terms { min_drivers: network.parameters().min_drivers as usize, rows: 1, seed: Digest::default() };
+    let plan = Plan::new(format.schema(), question)?;
+    let Cost { rounds, products_per_row, products_per_run, .. } = Job::new(format, plan, terms)?.cost();
+    let weight = rounds + products_per_row + products_per_run / ROWS_A_RUN;
+    Ok(Weighed { weight: weight.try_into().unwrap_or(u32::MAX), rounds })
+}
+
+impl Client {
+    /// Puts a question in the log, about an earlier job's `version` or else about all that has been acknowledged.
+    pub async fn ask(
+        &self,
+        analyst: &SigningKey,
+        question: Question,
+        version: Option<Position>,
+    ) -> Result<JobId, Refused> {
+        let (network, asked) = (self.network().clone(), question.clone());
+        let weight =
+            blocking(move || weigh(&network, Format::new(&network.charter().schema).into(), &asked)).await?.weight;
+        self.ready().await;
+        let nonce = u64::from_le_bytes(Prg::new(&Seed::fresh()).bytes());
+        let request = JobRequest { question, version, made_ms: now_ms(), nonce, weight };
+        let request = Signed::new(self.network(), analyst, request);
+        let id = request.id(self.network());
+        match self.submit(&Entry::Job(request)).await {
+            Ok(_) | Err(Rejection::Repeated) => Ok(id),
+            Err(rejection) => Err(rejection.into()),
+        }
+    }
+
+    /// Gives up one of the analyst's open jobs. [`Rejection::Repeated`] means that it had already ended.
+    pub async fn cancel(&self, analyst: &SigningKey, job: JobId) -> Result<(), Rejection> {
+        self.submit(&Entry::Cancel(Signed::new(self.network(), analyst, Cancellation(job)))).await.map(drop)
+    }
+
+    /// Waits for a job's admission, and returns its version.
+    pub async fn admission(&self, job: JobId) -> Result<Position, Refused> {
+        let version = |current: &Arc<Snapshot>| match current.state.jobs().get(&job) {
+            Some(open) => open.stage.version().map(|version| Some(version.position)),
+            None => current.state.jobs().finished(&job).map(|finished| finished.version),
+        };
+        self.replica().until(version).await.ok_or(Refused::Cancelled)
+    }
+
+    /// Waits for a job's outcome, and finishes it. `plan` is that of its question. `report` is told how far the job has
+    /// come, about twice a second.
+    ///
+    /// The outcome is taken from the log, or else from the home, with the signatures that the log will ask for.
+    pub async fn answer(&self, job: JobId, plan: &Plan, report: impl FnMut(Headway)) -> Result<Answer, Refused> {
+        let answer = tokio::select! {
+            logged = self.logged_answer(job) => logged?,
+            heard = self.watch(job, report) => heard,
+        };
+        match answer {
+            ledger::Answer::Published(outputs) => {
+                Ok(plan.finish(&borsh::from_slice(&outputs).map_err(|_| Refusal::ForeignOutputs)?)?)
+            }
+            ledger::Answer::Refused(reason) => Err(Refused::AtHome(reason)),
+        }
+    }
+
+    async fn logged_answer(&self, job: JobId) -> Result<ledger::Answer, Refused> {
+        let record =
+            self.replica().until(|current| current.state.jobs().finished(&job).map(|finished| finished.record)).await;
+        match self.record(History::Public, record).await.event {
+            Event::Answered(outcome) if outcome.job == job => Ok(outcome.answer),
+            _ => Err(Refused::Cancelled),
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Which jobs run now, and how much an analyst may ask for.
+//!
+//! The log decides both, so that every committee works on the same few jobs without a word between them.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::PublicKey;
+
+use crate::{Job, Rejection, Stage};
+
+const DAY_MS: u64 = 86_400_000;
+
+/// Jobs of about one weight. Each lane has places of its own, so that no job waits for a far heavier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Lane {
+    /// Counts, sums and plain regressions.
+    Light,
+    /// Quantiles of indexed columns, and most filters.
+    Middle,
+    /// All else.
+    Heavy,
+}
+
+impl Lane {
+    /// The lane of a job's [weight](crate::JobRequest::weight).
+    pub fn of(weight: u32) -> Self {
+        match weight {
+            0..=4 => Self::Light,
+            5..=64 => Self::Middle,
+            _ => Self::Heavy,
+        }
+    }
+
+    /// How many of its jobs run at once. With two, the partitions have work while one job's home concludes a round.
+    pub fn places(self) -> usize {
+        if self == Self::Heavy { 1 } else { 2 }
+    }
+}
+
+/// What each analyst has had.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Accounts {
+    /// When each one's budget will be whole again.
+    booked_ms: BTreeMap<PublicKey, u64>,
+    /// The number of each one's last job to begin in each lane.
+    turns: BTreeMap<(PublicKey, Lane), u64>,
+    /// How many jobs have begun.
+    begun: u64,
+}
+
+impl Accounts {
+    /// What a budget gains in a millisecond, in a job's weight times the rows of an average partition. That is about
+    /// 1,500 medians a day, over 730,000 trips a partition. A budget holds a day's gain at most.
+    const GAIN: u64 = 128;
+
+    /// For how many milliseconds a job takes up a budget's gain.
+    pub(crate) fn charge_ms(weight: u32, rows: u64, partitions: usize) -> u64 {
+        u64::from(weight).saturating_mul(rows / partitions as u64) / Self::GAIN
+    }
+
+    /// How much of its budget an analyst has left, from 0 to 1.
+    pub fn left(&self, analyst: &PublicKey, now_ms: u64) -> f64 {
+        1.0 - self.owed_ms(analyst, now_ms) as f64 / DAY_MS as f64
+    }
+
+    fn owed_ms(&self, analyst: &PublicKey, now_ms: u64) -> u64 {
+        self.booked_ms.get(analyst).map_or(0, |booked| booked.saturating_sub(now_ms))
+    }
+
+    pub(crate) fn charge(&mut self, analyst: PublicKey, charge_ms: u64, now_ms: u64) -> Result<(), Rejection> {
+        let owed_ms = self.owed_ms(&analyst, now_ms).saturating_add(charge_ms);
+        if charge_ms > DAY_MS {
+            return Err(Rejection::TooCostly);
+        } else if owed_ms > DAY_MS {
+            return Err(Rejection::OverBudget { minutes: (owed_ms - DAY_MS).div_ceil(60_000) });
+        }
+        self.booked_ms.insert(analyst, now_ms + owed_ms);
+        Ok(())
+    }
+
+    pub(crate) fn refund(&mut self, analyst: PublicKey, charge_ms: u64) {
+        self.booked_ms.entry(analyst).and_modify(|booked| *booked = booked.saturating_sub(charge_ms));
+    }
+
+    /// Picks a queued job whose lane has a free place: the oldest of the analyst who has gone longest without a turn there.
+    /// Returns its index, and how many jobs began before it.
+    pub(crate) fn next_turn(&mut self, open: &[Job]) -> Option<(usize, u64)> {
+        let running = Vec::from_iter(open.iter().filter(|job| matches!(job.stage, Stage::Running { .. })));
+        let has_room = |lane: Lane| running.iter().filter(|job| job.lane() == lane).count() < lane.places();
+        let ready =
+            open.iter().enumerate().filter(|(_, job)| matches!(job.stage, Stage::Queued(_)) && has_room(job.lane()));
+        let (index, job) = ready.min_by_key(|(_, job)| self.turns.get(&(job.analyst, job.lane())))?;
+        self.turns.insert((job.analyst, job.lane()), self.begun);
+        self.begun += 1;
+        Some((index, self.begun - 1))
+    }
+}

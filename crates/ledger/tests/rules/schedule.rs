@@ -1,0 +1,94 @@
+use ledgerline_ledger::*;
+
+use crate::fixture::*;
+use crate::jobs::{outcome, weighing};
+
+const HEAVY: u32 = 100;
+
+fn with_two_analysts() -> Log {
+    let mut log = Log::founded(4, 0);
+    log.apply(&Entry::Analyst(log.vouch(0, key("analyst", 1).public(), Role::Analyst))).unwrap();
+    log
+}
+
+fn ask(log: &mut Log, analyst: u32, weight: u32) -> Result<JobId, Rejection> {
+    let request = weighing(log, analyst, None, weight);
+    log.apply(&Entry::Job(request.clone())).map(|_| request.id(&log.network))
+}
+
+fn cancel(log: &mut Log, analyst: u32, job: JobId) -> Result<(), Rejection> {
+    log.apply(&Entry::Cancel(Signed::new(&log.network, &key("analyst", analyst), Cancellation(job)))).map(drop)
+}
+
+fn running(log: &Log) -> Vec<JobId> {
+    let open = log.state.jobs().open().iter();
+    open.filter(|job| matches!(job.stage, Stage::Running { .. })).map(|job| job.id).collect()
+}
+
+#[test]
+fn a_light_job_begins_at_once_however_many_heavier_ones_wait() {
+    let mut log = with_two_analysts();
+    let heavier = [HEAVY, HEAVY, 10, 10, 10].map(|weight| ask(&mut log, 0, weight).unwrap());
+    let light = ask(&mut log, 0, 1).unwrap();
+    assert_eq!(running(&log), [heavier[0], heavier[2], heavier[3], light]);
+    let early = Entry::Outcome(log.attest(FIRST, &[0, 1], outcome(&log, heavier[1])));
+    assert_eq!(log.apply(&early), Err(Rejection::NotRunning));
+}
+
+#[test]
+fn analysts_take_turns_in_a_lane() {
+    let mut log = with_two_analysts();
+    let jobs = [0, 0, 0, 0, 1, 1].map(|analyst| ask(&mut log, analyst, HEAVY).unwrap());
+    for next in [0, 4, 1, 5, 2, 3] {
+        assert_eq!(running(&log), [jobs[next]]);
+        log.apply(&Entry::Outcome(log.attest(FIRST, &[0, 1], outcome(&log, jobs[next])))).unwrap();
+    }
+}
+
+#[test]
+fn a_spent_budget_stops_only_its_analyst_and_comes_back_with_time() {
+    let mut log = with_two_analysts();
+    log.save(0..16, &[0, 1, 2]);
+    // On these 128 rows, a weight is a millisecond of budget.
+    let ten_hours = 36_000_000;
+    assert_eq!(ask(&mut log, 0, 3 * ten_hours), Err(Rejection::TooCostly));
+    let [begun, queued] = [(); 2].map(|()| ask(&mut log, 0, ten_hours).unwrap());
+    assert_eq!(ask(&mut log, 0, ten_hours), Err(Rejection::OverBudget { minutes: 360 }));
+    ask(&mut log, 1, ten_hours).unwrap();
+
+    cancel(&mut log, 0, queued).unwrap();
+    ask(&mut log, 0, ten_hours).unwrap();
+    cancel(&mut log, 0, begun).unwrap();
+    assert_eq!(ask(&mut log, 0, ten_hours), Err(Rejection::OverBudget { minutes: 360 }));
+    log.now.time_ms += 360 * 60_000;
+    ask(&mut log, 0, ten_hours).unwrap();
+}
+
+#[test]
+fn only_its_analyst_cancels_a_job_which_frees_its_place_and_stays_in_the_history() {
+    let mut log = with_two_analysts();
+    let [first, second] = [0, 1].map(|analyst| ask(&mut log, analyst, HEAVY).unwrap());
+    let late = Entry::Outcome(log.attest(FIRST, &[0, 1], outcome(&log, first)));
+    assert_eq!(cancel(&mut log, 1, first), Err(Rejection::NotTheAnalyst));
+    cancel(&mut log, 0, first).unwrap();
+    assert_eq!(running(&log), [second]);
+    assert_eq!((cancel(&mut log, 0, first), log.apply(&late)), (Err(Rejection::Repeated), Err(Rejection::Repeated)));
+    assert!(matches!(log.filed[0].record.event, Event::Asked(_)));
+    assert_eq!(log.filed[2].record.event, Event::Cancelled(first));
+}
+
+#[test]
+fn milestones_count_in_order_and_only_from_the_home() {
+    let mut log = with_two_analysts();
+    let job = ask(&mut log, 0, 1).unwrap();
+    let mut post = |seats: &[u8], round, bytes| {
+        let milestone = Milestone { job, round, progress: vec![7; bytes] };
+        log.apply(&Entry::Milestone(log.attest(FIRST, seats, milestone))).map(drop)
+    };
+    assert_eq!(post(&[0], 0, 1), Err(Rejection::TooFewSignatures { given: 1, needed: 2 }));
+    assert_eq!(post(&[0, 1], 1, 1), Err(Rejection::Premature));
+    post(&[0, 1], 0, 1).unwrap();
+    assert_eq!(post(&[0, 1], 0, 2), Err(Rejection::Repeated));
+    assert_eq!(post(&[0, 1], 1, 1 << 20), Err(Rejection::TooLarge));
+    assert_eq!(*log.state.jobs().get(&job).unwrap().milestones[0], [7]);
+}

@@ -1,0 +1,112 @@
+//! Passing on what has been summed, so that no chunk is summed twice.
+//!
+//! A *baton* is one round's sum over a partition's first chunks. From its draw, an incoming committee keeps taking one for
+//! each round from the sitting one, and takes a last one when it is seated. A member that has restarted gets one from its
+//! fellows. Nothing waits for a baton, and nothing depends on it: without one, the chunks are summed again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_committee::Committee;
+use ledgerline_ledger::{Custody, Snapshot};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::sleep;
+
+use super::cover::{Baton, ReceiveBaton, SendSums, Sums};
+use super::partition::Post;
+use super::work::{Duty, Leg, supervise};
+use crate::tasks::{Pace, Report, Running};
+
+/// The pause between batons grows by half each time, since a handoff that has lasted long will last longer.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(20);
+
+/// Takes batons from the partition's earlier committees and gives them to its later ones, for as long as the post lasts.
+pub(super) async fn relay(post: &Arc<Post>) {
+    let (mut states, mut tasks) = (post.work.node.replica().watch(), JoinSet::new());
+    let mut partners = BTreeMap::<u64, AbortHandle>::new();
+    loop {
+        let current = states.borrow_and_update().clone();
+        let partition = current.state.partition(post.partition).expect("partitions never go away");
+        partners.extract_if(.., |&tenure, _| partition.custody(tenure).is_none()).for_each(|(_, task)| task.abort());
+        let is_partner = |other: &&Custody| {
+            [other.tenure, post.tenure].contains(&partition.tenure)
+                && (other.tenure > post.tenure || (other.tenure < post.tenure && post.is_heir))
+        };
+        for other in partition.custodies().filter(is_partner) {
+            let each_round = || tasks.spawn(each_round(post.clone(), other.tenure, other.committee.clone()));
+            partners.entry(other.tenure).or_insert_with(each_round);
+        }
+        tokio::select! {
+            _ = states.changed() => {}
+            () = supervise(&mut tasks) => {}
+        }
+    }
+}
+
+/// A new home needs every round's totals again, so every round has its baton.
+async fn each_round(post: Arc<Post>, tenure: u64, committee: Committee) {
+    let mut tasks = JoinSet::new();
+    for round in 0.. {
+        let progress = tokio::select! {
+            progress = post.work.until_logged(round) => progress,
+            () = supervise(&mut tasks) => return,
+        };
+        let (post, leg, other) = (post.clone(), post.work.leg(round, progress).await, committee.clone());
+        tasks.spawn(async move {
+            if tenure < post.tenure {
+                return inherit(&post, &leg, receive(&post, &leg, tenure, &other)).await;
+            }
+            let _giving = give(&post, &leg, post.sums(&*post.rows().await, round), tenure, &other);
+            std::future::pending().await
+        });
+    }
+}
+
+/// Takes one baton after another. Each member leaves it to those before it, in an order that the last baton picks.
+async fn inherit(post: &Post, leg: &Leg, mut running: Running<Baton>) {
+    let (batons, mut pause, mut is_seated) = (post.batons(leg.number), FIRST_PAUSE, false);
+    let sits = |current: &Arc<Snapshot>| post.sits(current).then_some(());
+    loop {
+        let due = async {
+            tokio::select! {
+                () = sleep(pause) => {}
+                () = post.work.node.replica().until(sits), if !is_seated => is_seated = true,
+            }
+            sleep(post.turn(&batons.results().last().map_or(post.work.id.0, |last| last.0))).await;
+        };
+        let is_wanted = !batons.results().iter().any(|(_, baton)| baton.is_whole);
+        let mut report = tokio::select! {
+            () = due, if is_wanted => None,
+            report = running.next() => Some(report),
+        };
+        if report.is_none() {
+            running.conduct_at(Pace::Behind);
+            report = Some(running.next().await);
+        }
+        if let Some(Report::Done { name, conductor, output }) = report {
+            tracing::info!(job = ?post.work.id.0, round = leg.number, chunks = output.reach, "a baton has come");
+            batons.keep(name, conductor, output);
+            pause = LONGEST_PAUSE.min(pause * 3 / 2);
+        }
+    }
+}
+
+/// Serves fellow members who lag, and gets a baton from them when the slot is to be refilled. It never ends.
+pub(super) async fn share(post: &Post, leg: &Leg, sums: &Sums) {
+    let _giving = give(post, leg, sums.clone(), post.tenure, &post.committee);
+    sums.batons.fill(receive(post, leg, post.tenure, &post.committee), Pace::Behind, || ()).await;
+}
+
+fn give(post: &Post, leg: &Leg, sums: Sums, to: u64, receivers: &Committee) -> Running<()> {
+    let duty = Duty::Baton { partition: post.partition, from: post.tenure, to };
+    let task = post.work.task(leg, duty, receivers, Some(&post.committee));
+    post.work.tasks.start(task, receivers.n() + post.place, SendSums { len: leg.round.sums(), sums, children: None })
+}
+
+fn receive(post: &Post, leg: &Leg, from: u64, senders: &Committee) -> Running<Baton> {
+    let duty = Duty::Baton { partition: post.partition, from, to: post.tenure };
+    let task = post.work.task(leg, duty, &post.committee, Some(senders));
+    post.work.tasks.stand_by(task, post.place, ReceiveBaton(leg.round.sums()))
+}

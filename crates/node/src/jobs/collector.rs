@@ -1,0 +1,77 @@
+//! Getting one round's totals from the partitions that send to this member's committee.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use ledgerline_client::rounds::Order;
+use ledgerline_client::wire::Message;
+use ledgerline_committee::{Committee, Place};
+use ledgerline_ledger::PartitionId;
+use ledgerline_sharing::Shares;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::REPEAT;
+use super::cover::ReceiveTotal;
+use super::slot::Slot;
+use super::tree::Tree;
+use super::work::{Duty, Leg, Work};
+use crate::tasks::Pace;
+
+pub(super) struct Collector {
+    pub work: Arc<Work>,
+    pub tree: Tree,
+    pub committee: Committee,
+    pub place: Place,
+    pub leg: Arc<Leg>,
+    pub order: Order,
+    pub pace: Pace,
+}
+
+impl Collector {
+    /// Sets about it, and returns where each partition's total will be.
+    pub fn start(self, partitions: Vec<PartitionId>, tasks: &mut JoinSet<()>) -> Vec<Arc<Slot<Shares>>> {
+        let collector = Arc::new(self);
+        let start = |partition| {
+            let (collector, total) = (collector.clone(), Slot::new());
+            tasks.spawn(collector.collect(partition, total.clone()));
+            total
+        };
+        partitions.into_iter().map(start).collect()
+    }
+
+    /// Takes a partition's total from whichever committee it has.
+    async fn collect(self: Arc<Self>, partition: PartitionId, total: Arc<Slot<Shares>>) {
+        let from = |senders| self.collect_from(partition, senders, &total);
+        self.work.whenever(|current| Work::committee(current, partition), from).await;
+    }
+
+    async fn collect_from(&self, partition: PartitionId, senders: Committee, total: &Slot<Shares>) {
+        let task =
+            self.work.task(&self.leg, Duty::Transfer(partition, self.tree.digest()), &self.committee, Some(&senders));
+        let program = ReceiveTotal { len: self.leg.round.sums(), children: self.tree.children(partition).len() };
+        let running = self.work.tasks.stand_by(task, self.place, program);
+        if total.is_empty() {
+            running.conduct_at(self.pace);
+        }
+        let again = || self.send(&senders, 0..senders.n(), Order { again: true, ..self.order.clone() });
+        tokio::join!(total.fill(running, self.pace, again), self.keep_ordering(&senders, total));
+    }
+
+    /// Tells t+1 members at a time, so that each hears from an honest one at once, and from this one before long.
+    async fn keep_ordering(&self, senders: &Committee, total: &Slot<Shares>) {
+        if self.order.after.is_none() && self.order.round == self.work.last_logged() {
+            // Partitions see the log's last round for themselves.
+            sleep(REPEAT).await;
+        }
+        for first in (self.place..).step_by(senders.t() + 1).take_while(|_| total.is_empty()) {
+            self.send(senders, first..first + senders.t() + 1, self.order.clone());
+            sleep(REPEAT).await;
+        }
+    }
+
+    fn send(&self, senders: &Committee, seats: Range<usize>, order: Order) {
+        let message = Message::Order(order);
+        seats.for_each(|seat| self.work.node.send(&senders.members[seat % senders.n()].id, &message));
+    }
+}

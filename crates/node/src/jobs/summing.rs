@@ -1,0 +1,174 @@
+//! One round at one partition: sum the chunks, add the totals of the partitions below, and send that on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use ledgerline_client::rounds::Order;
+use ledgerline_ledger::Snapshot;
+use ledgerline_sharing::Shares;
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::chunks::SumChunk;
+use super::collector::Collector;
+use super::cover::{SendSums, Sums};
+use super::partition::{Post, Rows};
+use super::slot::{Backoff, Slot};
+use super::tree::Tree;
+use super::work::{Duty, Leg, Work, supervise};
+use super::{baton, running};
+use crate::blocking;
+use crate::tasks::Pace;
+
+/// How many chunks one job works towards at once. With two, one computes while the other waits for the network.
+const CHUNKS_OF_A_JOB: usize = 2;
+/// How many all jobs share, though each gets one. This is what bounds a node's memory.
+const CHUNKS_OF_A_NODE: usize = 4;
+/// A member that has a chunk this far beyond one that it lacks was left out of that one.
+const OVERTAKEN: usize = 2 * CHUNKS_OF_A_JOB;
+/// How long a member waits for a baton from its fellows before it sums the chunks again.
+const CATCH_UP: Duration = Duration::from_secs(3);
+
+pub(super) struct Summing {
+    post: Arc<Post>,
+    leg: Arc<Leg>,
+    /// Behind, if the round began before this node started.
+    pace: Pace,
+    sums: Sums,
+    chunks: Vec<SumChunk>,
+    /// The last chunk that it has summed.
+    front: Arc<watch::Sender<usize>>,
+}
+
+impl Summing {
+    pub fn new(post: Arc<Post>, rows: &Rows, leg: Arc<Leg>, pace: Pace) -> Self {
+        let chunk = |(cut, before)| SumChunk { seat: rows.seat.clone(), round: leg.round.clone(), cut, before };
+        let before = post.results_before(rows, leg.number);
+        let chunks = rows.cuts.iter().cloned().zip(before.iter().cloned()).map(chunk).collect();
+        Self { sums: post.sums(rows, leg.number), post, leg, pace, chunks, front: Arc::default() }
+    }
+
+    /// It never ends. `again` is told when too few members hold the same sums.
+    pub async fn run(self, tree: Tree, order: Order, again: Arc<Notify>) {
+        let (Post { work, committee, place, partition, .. }, mut tasks) = (&*self.post, JoinSet::new());
+        let (work, committee, leg) = (work.clone(), committee.clone(), self.leg.clone());
+        let collector = Collector { work, tree: tree.clone(), committee, place: *place, leg, order, pace: self.pace };
+        let children = collector.start(tree.children(*partition), &mut tasks);
+        self.open_chunks(&mut tasks);
+        let summing = async {
+            if self.pace == Pace::Behind {
+                self.catch_up().await;
+            }
+            self.each_chunk(|index| self.sum(index)).await;
+            tokio::join!(self.send(&tree, &children), self.mend(), self.repeat(&again, &children))
+        };
+        tokio::join!(summing, baton::share(&self.post, &self.leg, &self.sums), supervise(&mut tasks));
+    }
+
+    /// Every chunk is open from the start, so that a member that misses one can still join the next.
+    fn open_chunks(&self, tasks: &mut JoinSet<()>) {
+        let Post { work, committee, place, partition, tenure, .. } = &*self.post;
+        for (index, (chunk, slot)) in self.chunks.iter().zip(self.sums.chunks.iter().cloned()).enumerate() {
+            let task =
+                work.task(&self.leg, Duty::Chunk { partition: *partition, tenure: *tenure, index }, committee, None);
+            let (running, front) = (work.tasks.stand_by(task, *place, chunk.clone()), self.front.clone());
+            tasks.spawn(async move {
+                let advance = async {
+                    slot.first().await;
+                    front.send_modify(|front| *front = index.max(*front));
+                };
+                tokio::join!(slot.fill(running, Pace::InTurn, || ()), advance);
+            });
+        }
+    }
+
+    /// Goes through the chunks in order, as many at once as is this job's share.
+    async fn each_chunk<F: Future<Output = ()>>(&self, work: impl Fn(usize) -> F) {
+        let jobs = || running(&self.post.work.node.replica().current()).count().max(1);
+        let mut under_way = FuturesUnordered::new();
+        for index in 0..self.chunks.len() {
+            while under_way.len() >= (CHUNKS_OF_A_NODE / jobs()).clamp(1, CHUNKS_OF_A_JOB) {
+                under_way.next().await;
+            }
+            under_way.push(work(index));
+        }
+        under_way.count().await;
+    }
+
+    /// Works towards a chunk in step with the others, who would else wait for this member's turn in the next ones.
+    async fn sum(&self, index: usize) {
+        let mut front = self.front.subscribe();
+        let work = async {
+            if self.has_rows(index).await {
+                self.sums.chunks[index].refill().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.sums.covers(index) => {}
+            _ = front.wait_for(|&front| front >= index + OVERTAKEN) => {}
+            () = work => {}
+        }
+        self.post.work.gauge.note(self.leg.number, index + 1, self.chunks.len());
+    }
+
+    /// Gets the chunks that this member was left out of, in case too few others have them all.
+    async fn mend(&self) {
+        if self.sums.gaps().len() > CHUNKS_OF_A_JOB {
+            self.catch_up().await;
+        }
+        for index in self.sums.gaps() {
+            if timeout(self.post.turn(&self.post.work.id.0), self.sums.covers(index)).await.is_err()
+                && self.has_rows(index).await
+            {
+                self.sums.chunks[index].hurry();
+                self.sums.covers(index).await;
+            }
+        }
+    }
+
+    async fn catch_up(&self) {
+        _ = timeout(CATCH_UP, self.sums.batons.refill()).await;
+    }
+
+    /// Makes all that goes into the total again, when asked to.
+    async fn repeat(&self, again: &Notify, children: &[Arc<Slot<Shares>>]) {
+        let mut backoff = Backoff::default();
+        let redo = |index: usize| async move {
+            let refilled = self.sums.chunks[index].refill();
+            if self.has_rows(index).await {
+                refilled.await;
+            }
+        };
+        loop {
+            again.notified().await;
+            if backoff.is_due() {
+                children.iter().for_each(|child| drop(child.refill()));
+                self.each_chunk(redo).await;
+            }
+        }
+    }
+
+    async fn has_rows(&self, index: usize) -> bool {
+        let chunk = self.chunks[index].clone();
+        blocking(move || chunk.has_rows()).await
+    }
+
+    /// Offers the total to whichever committee is above.
+    async fn send(&self, tree: &Tree, children: &[Arc<Slot<Shares>>]) {
+        let Post { work, committee, place, partition, .. } = &*self.post;
+        join_all(children.iter().map(|child| child.first())).await;
+        let total =
+            &SendSums { len: self.leg.round.sums(), sums: self.sums.clone(), children: Some(children.to_vec()) };
+        let offer = |above| async move {
+            let task = work.task(&self.leg, Duty::Transfer(*partition, tree.digest()), &above, Some(committee));
+            let _sending = work.tasks.start(task, above.n() + place, total.clone());
+            std::future::pending().await
+        };
+        work.whenever(|current: &Snapshot| Work::committee(current, tree.parent(*partition)), offer).await;
+    }
+}

@@ -1,0 +1,171 @@
+//! A running job, as all of a node's roles in it see it.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+
+use ledgerline_committee::{Committee, Task};
+use ledgerline_engine::{Job, Progress, Round, Terms};
+use ledgerline_ledger::{self as ledger, Attested, JobId, JobRequest, Outcome, PartitionId, Snapshot, Version};
+use ledgerline_query::{Format, Plan, Refusal};
+use ledgerline_sharing::Digest;
+use tokio::sync::{OnceCell, watch};
+use tokio::task::JoinSet;
+
+use super::tree::Tree;
+use super::{Jobs, running};
+use crate::tasks::Tasks;
+use crate::{Node, blocking, lock};
+
+pub(super) struct Work {
+    pub node: Arc<Node>,
+    pub tasks: Arc<Tasks>,
+    pub format: Arc<Format>,
+    pub id: JobId,
+    pub request: JobRequest,
+    pub version: Version,
+    pub home: PartitionId,
+    pub gauge: Gauge,
+    /// Once the home has signed it, if the node sits there.
+    pub outcome: watch::Sender<Option<Attested<Outcome>>>,
+    plan: OnceCell<Result<Job, Refusal>>,
+    legs: Mutex<BTreeMap<u32, Arc<OnceCell<Arc<Leg>>>>>,
+}
+
+/// One of a job's rounds. There is one of each number, since what the home opens is a function of the version.
+pub(super) struct Leg {
+    pub number: u32,
+    pub round: Arc<Round>,
+    /// Commits to the job, its version and the progress that the round follows.
+    name: Digest,
+}
+
+/// The tasks of one round. A digest is that of the [`Tree`], so that sums over different ranges of drivers never meet.
+#[derive(Clone, Copy, borsh::BorshSerialize)]
+pub(super) enum Duty {
+    Chunk { partition: PartitionId, tenure: u64, index: usize },
+    Baton { partition: PartitionId, from: u64, to: u64 },
+    Transfer(PartitionId, Digest),
+    Conclude(Digest),
+}
+
+impl Work {
+    pub fn new(jobs: &Jobs, job: &ledger::Job, version: Version, home: PartitionId) -> Arc<Self> {
+        let (node, tasks, format) = (jobs.node.clone(), jobs.tasks.clone(), jobs.format.clone());
+        let ((gauge, outcome, plan, legs), id, request) = (Default::default(), job.id, job.request.clone());
+        Arc::new(Self { node, tasks, format, id, request, version, home, gauge, outcome, plan, legs })
+    }
+
+    /// Plans the question. Every member comes to the same plan, or the same refusal.
+    pub async fn plan(self: &Arc<Self>) -> Result<&Job, &Refusal> {
+        let work = self.clone();
+        let plan = move || {
+            let terms = Terms {
+                min_drivers: work.node.network().parameters().min_drivers as usize,
+                rows: work.version.extent.rows,
+                seed: Digest::of("drivers' points", &(work.id, work.version)),
+            };
+            Job::new(work.format.clone(), Plan::new(work.format.schema(), &work.request.question)?, terms)
+        };
+        self.plan.get_or_init(|| blocking(plan)).await.as_ref()
+    }
+
+    /// Works out a round, given the progress that it follows. The home must have opened that, and the job must have a plan.
+    pub async fn leg(self: &Arc<Self>, number: u32, progress: Progress) -> Arc<Leg> {
+        let job = self.plan().await.expect("a job without a plan has no rounds").clone();
+        let name = Digest::of("round of a job", &(self.id, self.version, &progress));
+        let leg = move || {
+            let round = job.round(&progress).expect("this job made the progress").into();
+            Arc::new(Leg { number, round, name })
+        };
+        let known = lock(&self.legs).entry(number).or_default().clone();
+        known.get_or_init(|| blocking(leg)).await.clone()
+    }
+
+    /// The progress that a round follows, if the log has it.
+    pub fn logged(&self, round: u32) -> Option<Progress> {
+        let Some(before) = round.checked_sub(1) else { return Some(Progress::default()) };
+        let current = self.node.replica().current();
+        borsh::from_slice(current.state.jobs().get(&self.id)?.milestones.get(before as usize)?).ok()
+    }
+
+    /// Waits for that.
+    pub async fn until_logged(&self, round: u32) -> Progress {
+        self.node.replica().until(|_| self.logged(round)).await
+    }
+
+    /// The last round that the log knows of.
+    pub fn last_logged(&self) -> u32 {
+        self.node.replica().current().state.jobs().get(&self.id).map_or(0, |job| job.milestones.len() as u32)
+    }
+
+    /// Whether no older job is running at this one's home. Only then may it use the stock, so that two never want one lot.
+    pub fn is_first_at_home(&self) -> bool {
+        running(&self.node.replica().current()).find(|job| job.2 == self.home).is_some_and(|job| job.0.id == self.id)
+    }
+
+    /// A partition's sitting committee.
+    pub fn committee(current: &Snapshot, partition: PartitionId) -> Committee {
+        current.state.partition(partition).expect("partitions never go away").committee.clone()
+    }
+
+    pub fn tree(&self, current: &Snapshot) -> Tree {
+        Tree::new(&current.state, self.version, self.home)
+    }
+
+    /// Does `work` for what `view` makes of the log, and starts it afresh whenever that changes. It never ends.
+    pub async fn whenever<V: Clone + PartialEq, F: Future<Output = ()>>(
+        &self,
+        view: impl Fn(&Snapshot) -> V,
+        mut work: impl FnMut(V) -> F,
+    ) {
+        loop {
+            let known = view(&self.node.replica().current());
+            let working = work(known.clone());
+            tokio::select! {
+                biased;
+                () = self.node.replica().until(|current| (view(current) != known).then_some(())) => {}
+                () = async { working.await; std::future::pending().await } => {}
+            }
+        }
+    }
+
+    /// One of a round's tasks.
+    pub fn task(&self, leg: &Leg, duty: Duty, committee: &Committee, senders: Option<&Committee>) -> Arc<Task> {
+        let (network, work) = (self.node.network().id(), Digest::of("work of a job", &(leg.name, duty)));
+        Arc::new(Task { network, work, committee: committee.clone(), senders: senders.cloned() })
+    }
+}
+
+/// How far a job has come, judging by the node's own partition, since all are of about one size.
+#[derive(Default)]
+pub(super) struct Gauge {
+    rounds: AtomicUsize,
+    /// In thousandths of a round.
+    done: AtomicUsize,
+}
+
+impl Gauge {
+    pub fn expect(&self, rounds: usize) {
+        self.rounds.store(rounds, Relaxed);
+    }
+
+    /// Notes that a round has summed so many of its chunks. Its conclusion counts as one more.
+    pub fn note(&self, round: u32, summed: usize, chunks: usize) {
+        self.done.fetch_max(1000 * round as usize + 1000 * summed / (chunks + 1), Relaxed);
+    }
+
+    pub fn thousandths(&self) -> u16 {
+        self.done.load(Relaxed).checked_div(self.rounds.load(Relaxed)).unwrap_or(0).min(1000) as u16
+    }
+}
+
+/// Waits for ever, unless one of a role's own tasks panics.
+pub(super) async fn supervise(tasks: &mut JoinSet<()>) {
+    while let Some(ended) = tasks.join_next().await {
+        if let Err(Ok(panic)) = ended.map_err(tokio::task::JoinError::try_into_panic) {
+            std::panic::resume_unwind(panic);
+        }
+    }
+    std::future::pending().await
+}
