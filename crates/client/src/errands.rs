@@ -19,8 +19,15 @@ pub struct Errand {
     pub batches: Ranges,
     /// Whether it is a rescue, and not a transfer.
     pub rescue: bool,
+    /// Which of the leader's lanes it takes. It ends the errand that had this lane before.
+    pub lane: u8,
     /// Tells it from the leader's earlier tries.
     pub nonce: u64,
+}
+
+impl Errand {
+    /// The most that one leader has under way. That bounds its fellows' memory, and is enough to busy all the senders.
+    pub const LANES: usize = 4;
 }
 
 /// Asks a member to take its place in one part of the caller's errand. It answers whether it is able to.

@@ -84,7 +84,7 @@ calls! {
     Offer => Fate,
     Inquire => Fate,
     Recall => Option<Recalled>,
-    FetchPapers => Option<Vec<Papers>>,
+    FetchPapers => Option<Vec<Vec<Papers>>>,
     Join => bool,
     Adopt => bool,
     Countersign => Option<Signature>,

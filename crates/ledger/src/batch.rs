@@ -111,26 +111,56 @@ pub struct Resharing {
     pub tenure: u64,
     /// That committee's last re-sharing, which is [`crate::Custody::reshared`]. The log takes one successor.
     pub previous: Position,
-    /// Which batches.
-    pub batches: Ranges,
-    /// The hash of the transcripts that made the sharings.
-    pub transcripts: Digest,
+    /// What each errand has brought. No two have a batch in common.
+    pub loads: Vec<Load>,
     /// Holders that each signer has itself found to be silent, or to take no part.
     pub passed_over: Seats,
 }
 
 impl Resharing {
-    /// The most batches in one.
-    pub const MAX_BATCHES: usize = 128;
+    /// The most loads in one.
+    pub const MAX_LOADS: usize = 64;
 
-    /// Whether a set from a peer is tidy, and has from one to [`Self::MAX_BATCHES`] batches.
-    pub fn may_cover(batches: &Ranges) -> bool {
-        batches.is_tidy_below(u64::MAX) && !batches.is_empty() && batches.iter().nth(Self::MAX_BATCHES).is_none()
+    /// All of its batches, unless it is malformed.
+    pub fn batches(&self) -> Option<Ranges> {
+        let mut all = Ranges::default();
+        for Load { batches, .. } in (self.loads.len() <= Self::MAX_LOADS).then_some(&self.loads)? {
+            (Load::may_cover(batches) && !batches.meets(&all)).then(|| all.add(batches))?;
+        }
+        Some(all).filter(|all| !all.is_empty())
     }
 
-    /// The name of one batch's new sharing. What is staged under it was staged for this place in the log and no other.
-    pub fn sharing(&self, batch: u64) -> Digest {
-        Digest::of("new sharing", &(self.partition, self.tenure, self.previous, self.transcripts, batch))
+    /// The batches of one of its loads, each with the name of its new sharing.
+    pub fn sharings(&self, load: &Load) -> impl Iterator<Item = (u64, Digest)> {
+        load.batches.iter().map(|batch| (batch, load.sharing(self.partition, self.tenure, self.previous, batch)))
+    }
+}
+
+/// The batches that one errand has shared anew.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Load {
+    /// Which batches.
+    pub batches: Ranges,
+    /// The hash of the transcripts that made the sharing.
+    pub transcripts: Digest,
+}
+
+impl Load {
+    /// The most batches in one.
+    pub const MAX_BATCHES: u64 = 512;
+    /// The most ranges that they may come in.
+    pub const MAX_RANGES: usize = 32;
+
+    /// Whether a set from a peer is tidy, not empty, and within those limits.
+    pub fn may_cover(batches: &Ranges) -> bool {
+        batches.as_slice().len() <= Self::MAX_RANGES
+            && batches.is_tidy_below(u64::MAX)
+            && (1..=Self::MAX_BATCHES).contains(&batches.count())
+    }
+
+    /// The name of one batch's new sharing. What is staged under it was staged for one place in the log and no other.
+    pub fn sharing(&self, partition: PartitionId, tenure: u64, previous: Position, batch: u64) -> Digest {
+        Digest::of("new sharing", &(partition, tenure, previous, self, batch))
     }
 }
 

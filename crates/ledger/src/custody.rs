@@ -97,25 +97,27 @@ impl Custody {
 
     /// Puts new sharings in place of the old, if each gains a holder and loses none but those that the signers pass over.
     pub(crate) fn reshare(&mut self, at: Position, resharing: &Resharing, by: Seats) -> Result<(), Rejection> {
+        let batches = resharing.batches().ok_or(Rejection::Malformed)?;
+        let held_by_all = by.iter().fold(batches.clone(), |held, seat| held.without(&self.shelves[seat].missing));
         if resharing.previous > self.reshared {
             return Err(Rejection::Premature);
         } else if resharing.previous < self.reshared {
             return Err(Rejection::Outdated);
-        } else if resharing.batches.iter().any(|batch| by.without(self.holders_of(batch)).is_empty()) {
+        } else if !held_by_all.is_empty() {
             return Err(Rejection::NoNewHolder);
-        } else if !self.holders_of_any(&resharing.batches).without(by).without(resharing.passed_over).is_empty() {
+        } else if !self.holders_of_any(&batches).without(by).without(resharing.passed_over).is_empty() {
             return Err(Rejection::HolderLeftOut);
         }
         self.reshared = at;
-        resharing.batches.iter().for_each(|batch| self.set_holders(batch, by));
+        self.set_holders(&batches, by);
         Ok(())
     }
 
-    /// Notes who holds a new sharing. Nobody does, of a batch that another committee has saved.
-    pub(crate) fn set_holders(&mut self, batch: u64, holders: Seats) {
+    /// Notes who holds new sharings. Nobody does, of a batch that another committee has saved.
+    pub(crate) fn set_holders(&mut self, batches: &Ranges, holders: Seats) {
         let mark = |missing: &mut Ranges, held| match held {
-            true => missing.remove(batch..batch + 1),
-            false => missing.insert(batch..batch + 1),
+            true => *missing = missing.without(batches),
+            false => missing.add(batches),
         };
         mark(&mut self.unshared, !holders.is_empty());
         for (seat, shelf) in self.shelves.iter_mut().enumerate() {

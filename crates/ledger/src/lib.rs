@@ -32,7 +32,7 @@ mod split;
 mod state;
 mod verdict;
 
-pub use batch::{Batch, Extent, Holding, Resharing, Upload};
+pub use batch::{Batch, Extent, Holding, Load, Resharing, Upload};
 pub use bulletin::{Bulletin, CertifiedBulletin};
 pub use charter::{Charter, CharterError, CouncilSeat, Network, Parameters};
 pub use council::{Council, Councillor, Decree, Decreed, LastBlock, Motion, Readiness, Rotation, Speech, Term};

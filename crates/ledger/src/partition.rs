@@ -164,7 +164,8 @@ impl Partition {
         self.extent = self.extent + batch.extent();
         self.first_saved.get_or_insert(at);
         for custody in self.custodies_mut() {
-            custody.set_holders(batch.number, if custody.tenure == batch.tenure { by } else { Seats::default() });
+            let holders = if custody.tenure == batch.tenure { by } else { Seats::default() };
+            custody.set_holders(&(batch.number..batch.number + 1).into(), holders);
         }
         Ok(())
     }
@@ -184,15 +185,13 @@ impl Partition {
         now: Moment,
         attested: &Attested<Resharing>,
     ) -> Result<Seats, Rejection> {
-        let Resharing { tenure, ref batches, .. } = attested.statement;
-        if !Resharing::may_cover(batches) {
-            return Err(Rejection::Malformed);
-        } else if !batches.is_tidy_below(self.extent.batches) {
+        let (tenure, batches) = (attested.statement.tenure, attested.statement.batches().ok_or(Rejection::Malformed)?);
+        if !batches.is_tidy_below(self.extent.batches) {
             return Err(Rejection::Premature);
         } else if !self.receives(tenure) {
             return Err(Rejection::Outdated);
         }
-        let stocks = tenure == self.tenure && batches.without(self.unshared()) != *batches;
+        let stocks = tenure == self.tenure && batches.meets(self.unshared());
         let custody = self.custody_mut(tenure)?;
         let signers = attested.verify(network, &custody.committee, custody.committee.quorum())?;
         custody.reshare(at, &attested.statement, signers)?;

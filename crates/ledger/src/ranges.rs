@@ -30,6 +30,21 @@ impl Ranges {
         self.0.iter().cloned().flatten()
     }
 
+    /// How many numbers.
+    pub fn count(&self) -> u64 {
+        self.0.iter().fold(0, |count, range| count.saturating_add(range.end.saturating_sub(range.start)))
+    }
+
+    /// Whether some number is in both sets.
+    pub fn meets(&self, other: &Self) -> bool {
+        self.without(other) != *self
+    }
+
+    /// Adds all the numbers of another set.
+    pub fn add(&mut self, other: &Self) {
+        other.0.iter().for_each(|range| self.insert(range.clone()));
+    }
+
     /// The numbers that are in this set and not in the other.
     pub fn without(&self, other: &Self) -> Self {
         let mut rest = self.clone();

@@ -72,6 +72,8 @@ pub(crate) enum Pace {
     InTurn,
     /// At once, because it is catching up with others who are done, or turns have led nowhere.
     Behind,
+    /// Never, and it serves nobody any longer either.
+    Over,
 }
 
 /// A worker at work. Keep it after its result, for other members may need it to get theirs.
@@ -98,6 +100,11 @@ impl<O> Running<O> {
     /// The same, at either pace.
     pub fn conduct_at(&self, pace: Pace) {
         self.again.send_replace(pace);
+    }
+
+    /// Ends the worker without its lingering, because no other member needs it any more.
+    pub fn end(self) {
+        self.conduct_at(Pace::Over);
     }
 
     /// Has the worker tell the conductors who are calling the roll that what it holds has changed.
@@ -254,6 +261,7 @@ impl<P: Program> Driver<P> {
                 biased;
                 order = orders.changed(), if end.is_none() => {
                     match order {
+                        _ if *orders.borrow() == Pace::Over => return,
                         Ok(()) if *orders.borrow() == Pace::Behind => self.worker.catch_up(),
                         Ok(()) => self.worker.again(),
                         Err(_unwanted) => {

@@ -52,26 +52,19 @@ impl Segment {
 
     pub fn open(&self) -> Result<Reader, Fault> {
         self.vault.check_alive()?;
-        let file = self.vault.disk.open(&FileName::Committed(self.name).to_string())?;
-        let mut head = [0; Head::SIZE];
-        file.read(0, &mut head)?;
-        let head: Head = borsh::from_slice(&head).map_err(|_| Fault::Rot)?;
-        if head.directory as u64 > self.length {
-            return Err(Fault::Rot);
-        }
-        let directory = Piece { offset: Head::SIZE as u64, length: head.directory };
-        Ok(Reader { file, cipher: self.vault.cipher(&head)?, directory })
+        Reader::new(&self.vault, self.vault.disk.open(&FileName::Committed(self.name).to_string())?, self.length)
     }
 
     /// Every batch in the file, whether or not a newer segment has taken it over.
     pub fn batches(self: &Arc<Self>) -> Result<Vec<Stored>, Fault> {
         let reader = self.open()?;
-        let entries: Vec<Entry> = borsh::from_slice(&reader.read(reader.directory)?).map_err(|_| Fault::Rot)?;
+        let entries = reader.entries()?;
         let locations = layout::locate(&entries, reader.directory.end());
         let stored = |(entry, location): (Entry, Location)| {
-            let (sequence, position) = match self.name.contents {
-                Contents::Batch { sequence, position } => (sequence, position),
-                Contents::Merged { .. } => entry.place.ok_or(Fault::Rot)?,
+            let (sequence, position) = match (self.name.contents, entry.place) {
+                (Contents::Batch { sequence, position }, None) => (sequence, position),
+                (Contents::Merged { .. }, Some(place)) => place,
+                _ => return Err(Fault::Rot),
             };
             Ok(Stored { id: BatchId { sequence, name: entry.name }, position, entry, location, segment: self.clone() })
         };
@@ -96,6 +89,28 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
+    pub fn new(vault: &Vault, file: Box<dyn DiskFile>, length: u64) -> Result<Self, Fault> {
+        let mut head = [0; Head::SIZE];
+        file.read(0, &mut head)?;
+        let head: Head = borsh::from_slice(&head).map_err(|_| Fault::Rot)?;
+        if head.directory as u64 > length {
+            return Err(Fault::Rot);
+        }
+        let directory = Piece { offset: Head::SIZE as u64, length: head.directory };
+        Ok(Self { file, cipher: vault.cipher(&head)?, directory })
+    }
+
+    /// The first and the last sequence number in the file, if it knows them.
+    pub fn sequences(&self) -> Result<Option<(u64, u64)>, Fault> {
+        let entries = self.entries()?;
+        let sequence = |entry: Option<&Entry>| Some(entry?.place?.0);
+        Ok(sequence(entries.first()).zip(sequence(entries.last())))
+    }
+
+    fn entries(&self) -> Result<Vec<Entry>, Fault> {
+        borsh::from_slice(&self.read(self.directory)?).map_err(|_| Fault::Rot)
+    }
+
     pub fn read(&self, piece: Piece) -> Result<Vec<u8>, Fault> {
         let mut bytes = Vec::new();
         self.read_each([piece].into_iter(), &mut bytes, |_| ())?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use ledgerline_sharing::Fp;
+use ledgerline_sharing::{Fp, Shares};
 
 use crate::error::Fault;
 use crate::layout::{self, ELEMENT, STRETCH, Section};
@@ -39,6 +39,18 @@ impl Snapshot {
     pub fn rows(&self, table: u32) -> usize {
         let shapes = self.batches.iter().flat_map(|batch| &batch.entry.shapes);
         shapes.filter(|shape| shape.table == table).map(|shape| shape.rows).sum()
+    }
+
+    /// All that the batches hold: table after table, and column after column, each running through all the batches.
+    pub fn elements(&self) -> Result<Shares, Error> {
+        let shapes = self.batches.iter().flat_map(|batch| &batch.entry.shapes);
+        let mut elements = Shares::zeros(shapes.map(|shape| shape.rows * shape.columns).sum());
+        let mut rest = &mut elements[..];
+        read_through(&self.batches, |_, rows| {
+            rest.split_off_mut(..rows.len()).expect("the shapes have counted them").copy_from_slice(rows);
+            Ok(())
+        })?;
+        Ok(elements)
     }
 
     /// Finds some rows of `table`, to be read a column at a time.

@@ -4,16 +4,17 @@ use std::ops::{Bound, RangeBounds, RangeInclusive};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-use ledgerline_sharing::Digest;
+use ledgerline_sharing::{Digest, Fp};
 
 use crate::catalogue::{Catalogue, Survey};
 use crate::disk::{Disk, Folder, if_found};
+use crate::error::Fault;
 use crate::file_name::{Contents, FileName, SegmentName};
-use crate::layout::Entry;
-use crate::segment::{Segment, Stored};
+use crate::layout::{self, Entry};
+use crate::segment::{Reader, Segment, Stored};
 use crate::vault::{self, Vault};
 use crate::writer::Writer;
-use crate::{BatchId, Error, Held, Snapshot, Table, lock, snapshot};
+use crate::{BatchId, Error, Held, Shape, Snapshot, Table, lock, snapshot};
 
 /// One member's shares of one partition. Clones are handles on the same store.
 #[derive(Clone)]
@@ -67,8 +68,33 @@ impl Store {
         for table in &tables {
             table.columns.iter().try_for_each(|column| writer.rows(table.columns.len(), column))?;
         }
-        let (partial, _) = writer.finish()?;
+        self.name_staged(name, writer)
+    }
 
+    /// Stages new sharings of batches whose places are known, as one file. They come in order, with their metadata, and are
+    /// committed or discarded together under the name of the first. `elements` are laid out as by [`Snapshot::elements`].
+    ///
+    /// # Panics
+    /// If there are no batches, or the elements do not fit their shapes.
+    pub fn stage_together(&self, batches: &[(Held, impl AsRef<[u8]>)], mut elements: &[Fp]) -> Result<(), Error> {
+        let entries = Vec::from_iter(batches.iter().map(|(held, metadata)| Entry {
+            name: held.id.name,
+            place: Some((held.id.sequence, held.position)),
+            shapes: held.shapes.clone(),
+            metadata: metadata.as_ref().len(),
+        }));
+        let mut writer = Writer::begin(&self.vault, &entries)?;
+        batches.iter().try_for_each(|(_, metadata)| writer.piece(metadata.as_ref()))?;
+        for Shape { columns, rows, .. } in layout::sections(&entries) {
+            (0..columns)
+                .try_for_each(|_| writer.rows(columns, elements.split_off(..rows).expect("too few elements")))?;
+        }
+        assert!(elements.is_empty(), "too many elements");
+        self.name_staged(&entries[0].name, writer)
+    }
+
+    fn name_staged(&self, name: &Digest, writer: Writer) -> Result<(), Error> {
+        let (partial, _) = writer.finish()?;
         let (_naming, disk, staged) = (self.naming()?, &self.vault.disk, FileName::Staged(*name));
         let repeated = if_found(disk.open(&staged.to_string()))?.is_some();
         partial.rename(staged)?;
@@ -97,12 +123,16 @@ impl Store {
     }
 
     /// Makes a staged batch the one at its sequence number, in place of any that was there. Doing so again is harmless.
-    /// `position` is the log position that saved its rows.
+    /// `position` is the log position that saved its rows. Batches that were staged behind it go in too.
     pub fn commit(&self, batch: BatchId, position: u64) -> Result<(), Error> {
         let (_naming, disk, staged) = (self.naming()?, &self.vault.disk, FileName::Staged(batch.name).to_string());
         if let Some(file) = if_found(disk.open(&staged))? {
             let length = file.length()?;
-            let contents = Contents::Batch { sequence: batch.sequence, position };
+            let contents = match Reader::new(&self.vault, file, length).and_then(|reader| reader.sequences()) {
+                Ok(Some((first, last))) => Contents::Merged { first, last },
+                Ok(None) | Err(Fault::Rot) => Contents::Batch { sequence: batch.sequence, position },
+                Err(Fault::Other(error)) => return Err(error),
+            };
             let name = SegmentName { generation: lock(&self.catalogue).next_generation(), contents };
             disk.rename(&staged, &FileName::Committed(name).to_string())?;
             lock(&self.catalogue).insert(Segment::new(self.vault.clone(), name, length));

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ledgerline_committee::{PublicKey, Upload};
-use ledgerline_ledger::{Enrolment, PartitionId};
+use ledgerline_ledger::{Enrolment, PartitionId, Ranges};
 use ledgerline_sharing::Digest;
 
 use super::{MAX_ROWS, Manifest, Papers};
@@ -100,13 +100,13 @@ pub struct Filing {
     pub papers: Papers,
 }
 
-/// Asks a fellow member for the papers of a whole batch.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+/// Asks a fellow member for the papers of whole batches, as many as one errand may carry.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct FetchPapers {
     /// The partition.
     pub partition: PartitionId,
-    /// The batch's number.
-    pub number: u64,
+    /// The batches' numbers.
+    pub batches: Ranges,
 }
 
 impl Manifest {

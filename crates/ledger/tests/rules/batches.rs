@@ -14,8 +14,7 @@ fn resharing(log: &Log, batch: u64, seats: &[u8], passed_over: &[usize]) -> Entr
         partition: FIRST,
         tenure: 0,
         previous: log.first().reshared,
-        batches: (batch..batch + 1).into(),
-        transcripts: Digest([7; 32]),
+        loads: vec![Load { batches: (batch..batch + 1).into(), transcripts: Digest([7; 32]) }],
         passed_over: passed_over.iter().copied().collect(),
     };
     Entry::Resharing(log.attest(FIRST, seats, resharing))
@@ -104,6 +103,23 @@ fn a_new_sharing_needs_a_new_holder_and_voids_claims_on_the_old() {
     assert_eq!(log.apply(&on_the_old), Err(Rejection::Outdated));
     assert_eq!(log.apply(&new), Err(Rejection::Outdated));
     assert_eq!(holders(&log), [1, 2, 3]);
+}
+
+#[test]
+fn one_entry_takes_many_loads_if_they_are_apart_and_each_batch_gains_a_holder() {
+    let mut log = Log::founded(4, 0);
+    (0..4).for_each(|driver| _ = log.save(driver..driver + 1, &[0, 1, 2, 3][..3 + driver as usize / 3]));
+    let convoy = |log: &Log, loads: &[&[u64]]| {
+        let load = |batches: &&[u64]| Load { batches: batches.iter().copied().collect(), transcripts: Digest([7; 32]) };
+        let (loads, previous, passed_over) = (loads.iter().map(load).collect(), Position(0), Seats::default());
+        let resharing = Resharing { partition: FIRST, tenure: 0, previous, loads, passed_over };
+        Entry::Resharing(log.attest(FIRST, &[0, 1, 2, 3], resharing))
+    };
+    assert_eq!(log.apply(&convoy(&log, &[])), Err(Rejection::Malformed));
+    assert_eq!(log.apply(&convoy(&log, &[&[0, 1], &[1, 2]])), Err(Rejection::Malformed));
+    assert_eq!(log.apply(&convoy(&log, &[&[0, 1], &[2, 3]])), Err(Rejection::NoNewHolder));
+    log.apply(&convoy(&log, &[&[0, 2], &[1]])).unwrap();
+    assert_eq!(holders(&log), [0, 1, 2, 3]);
 }
 
 #[test]

@@ -66,7 +66,8 @@ impl Log {
         let custody = self.state.partition(partition).unwrap().custody(tenure).unwrap();
         let (previous, batches) = (custody.reshared, (batch..batch + 1).into());
         let (transcripts, passed_over) = Default::default();
-        let resharing = Resharing { partition, tenure, previous, batches, transcripts, passed_over };
+        let resharing =
+            Resharing { partition, tenure, previous, loads: vec![Load { batches, transcripts }], passed_over };
         self.apply(&Entry::Resharing(self.signed(partition, tenure, seats, resharing))).unwrap();
     }
 

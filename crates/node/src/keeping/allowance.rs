@@ -36,12 +36,12 @@ impl Allowance {
         if self.repeats(batches) {
             (self.served, self.passes) = (Ranges::default(), MOST_PASSES.min(self.passes + 1));
         }
-        batches.as_slice().iter().for_each(|range| self.served.insert(range.clone()));
+        self.served.add(batches);
         self.last = Some(now);
     }
 
     fn repeats(&self, batches: &Ranges) -> bool {
-        batches.iter().any(|batch| self.served.contains(batch))
+        batches.meets(&self.served)
     }
 
     fn pause(&self) -> Duration {

@@ -53,7 +53,7 @@ async fn audit(seat: &Arc<Seat>, doubts: &Ranges) -> Option<Rejection> {
     let (partition, custody) = custody_of(seat, &current)?;
     let (listed, batches) = (custody.missing(seat.place)?, partition.extent.batches);
     let mut suspects = doubts.below(batches);
-    listed.as_slice().iter().for_each(|range| suspects.insert(range.clone()));
+    suspects.add(listed);
     let missing = lacking(seat, suspects, Depth::Scrub).await?;
 
     let lost = missing.without(listed);

@@ -4,74 +4,154 @@ use std::ops::Range;
 
 use ledgerline_committee::{Committee, one_of_each, rescue, transfer};
 use ledgerline_committee::{Context, Halt, Input, Place, Program, SealKey, SealedTable};
-use ledgerline_ledger::{Ranges, Resharing};
-use ledgerline_sharing::{Digest, Fp, Shares};
+use ledgerline_sharing::{Digest, Field, Fp, Shares};
 
-use crate::seat::{Saved, Seat, Shape};
+use crate::seat::Shape;
 
 /// About the most elements in one attempt. A dealer has 2t+1 times as many in memory.
-pub const PART: usize = 1 << 18;
+const PART: usize = 1 << 18;
+/// The most elements in an errand of more than one batch. It is read from the disk, and written, in one go.
+pub const LOAD: usize = 4 * PART;
 
-/// Small batches that fit one part together, or one batch of any size.
+/// How some batches travel. A member has them as the store does: all their trips, column after column, then all their
+/// headers likewise, and then their keys.
 pub struct Cargo {
-    pub batches: Vec<Saved>,
-    pub shapes: Vec<Shape>,
+    shapes: Vec<Shape>,
+    /// The rows and the runs that come before each batch, and last those of all.
+    starts: Vec<(usize, usize)>,
+    /// For a rescue, the sealed tables of each part. A transfer just slices the elements.
+    rescued: Option<Vec<Vec<Slice>>>,
+}
+
+/// Some sealed rows of the batch at some index. They travel with its key, so they can be rescued alone.
+type Slice = (usize, Range<usize>);
+
+/// A stretch of a part.
+enum Span {
+    Stored(Range<usize>),
+    /// The zeros that fill a header's last strip. Zero is its own share, so they are not kept.
+    Filling(usize),
 }
 
 impl Cargo {
-    /// `None` unless the seat knows all of these batches, and they may travel together.
-    pub fn new(seat: &Seat, numbers: &Ranges) -> Option<Self> {
-        let index = seat.index();
-        let saved = |number| index.borrow().batches.get(number as usize).cloned();
-        let batches: Vec<_> =
-            Resharing::may_cover(numbers).then(|| numbers.iter().map(saved).collect::<Option<_>>())??;
-        let cargo = Self { shapes: batches.iter().map(|saved| seat.shape(saved)).collect(), batches };
-        (cargo.batches.len() == 1 || cargo.parts() == 1).then_some(cargo)
+    /// `None` unless batches of these shapes may travel together.
+    pub fn new(shapes: Vec<Shape>, rescue: bool) -> Option<Self> {
+        let ends = shapes.iter().scan((0, 0), |end, shape| {
+            *end = (end.0 + shape.rows, end.1 + shape.logbooks);
+            Some(*end)
+        });
+        let (starts, rescued) = ([(0, 0)].into_iter().chain(ends).collect(), rescue.then(|| slices(&shapes)));
+        let cargo = Self { shapes, starts, rescued };
+        (cargo.shapes.len() == 1 || (1..=LOAD).contains(&cargo.elements())).then_some(cargo)
+    }
+
+    pub fn elements(&self) -> usize {
+        self.shapes.iter().map(Shape::stored_len).sum()
     }
 
     pub fn parts(&self) -> usize {
-        self.shapes.iter().map(Shape::flat_len).sum::<usize>().div_ceil(PART)
+        self.rescued.as_ref().map_or_else(|| self.elements().div_ceil(PART), Vec::len)
     }
 
-    /// The width and the rows of each table in a part.
-    pub fn tables(&self, part: usize) -> Vec<(usize, usize)> {
-        self.shapes.iter().map(|shape| (shape.width, rows(shape, part, self.parts()).len())).collect()
-    }
-
-    /// Takes one part out of the batches' flat forms.
-    pub fn cut(&self, part: usize, flats: &[Shares]) -> Shares {
-        Shares::concat(self.spans(part).map(|(batch, span)| &flats[batch][span]))
-    }
-
-    /// Puts one part in its place. Each has another sharing of the key, and every member keeps the last.
-    pub fn paste(&self, part: usize, mut elements: &[Fp], flats: &mut [Shares]) {
-        for (batch, span) in self.spans(part) {
-            let piece;
-            (piece, elements) = elements.split_at(span.len());
-            flats[batch][span].copy_from_slice(piece);
+    pub fn method(&self, part: usize) -> Method {
+        let table = |(batch, rows): &Slice| (self.shapes[*batch].width, rows.len());
+        match &self.rescued {
+            Some(parts) => Method::Rescue(parts[part].iter().map(table).collect()),
+            None => Method::Transfer(self.slice(part).len()),
         }
     }
 
-    /// A part has each batch's key and some of its rows, so it is made of sealed tables and can be rescued alone.
-    fn spans(&self, part: usize) -> impl Iterator<Item = (usize, Range<usize>)> {
-        let parts = self.parts();
-        self.shapes.iter().enumerate().flat_map(move |(batch, shape)| {
-            let (key, rows) = (SealKey::stored_len(shape.width), rows(shape, part, parts));
-            let columns = (0..=shape.width).map(move |column| key + column * shape.sealed_rows());
-            let columns = columns.map(move |start| start + rows.start..start + rows.end);
-            std::iter::once(0..key).chain(columns).map(move |span| (batch, span))
-        })
+    /// Takes one part out of the stored elements.
+    pub fn cut(&self, part: usize, stored: &[Fp]) -> Shares {
+        let mut elements = Vec::with_capacity(PART);
+        for span in self.spans(part) {
+            match span {
+                Span::Stored(range) => elements.extend_from_slice(&stored[range]),
+                Span::Filling(len) => elements.resize(elements.len() + len, Fp::ZERO),
+            }
+        }
+        elements.into()
+    }
+
+    /// Puts one part in its place. Each slice of a batch has another sharing of its key, and every member keeps the last.
+    pub fn paste(&self, part: usize, mut elements: &[Fp], stored: &mut [Fp]) {
+        let mut take = |len| elements.split_off(..len).expect("the attempt was for a part of this length");
+        for span in self.spans(part) {
+            match span {
+                Span::Stored(range) => stored[range.clone()].copy_from_slice(take(range.len())),
+                Span::Filling(len) => _ = take(len),
+            }
+        }
+    }
+
+    fn slice(&self, part: usize) -> Range<usize> {
+        let (elements, parts) = (self.elements(), self.parts());
+        elements * part / parts..elements * (part + 1) / parts
+    }
+
+    fn spans(&self, part: usize) -> Box<dyn Iterator<Item = Span> + '_> {
+        match &self.rescued {
+            Some(parts) => Box::new(parts[part].iter().flat_map(|slice| self.sealed_table(slice))),
+            None => Box::new([Span::Stored(self.slice(part))].into_iter()),
+        }
+    }
+
+    /// A batch's sealed rows are its trips, then the first strip of every header, and so on.
+    fn sealed_table(&self, (batch, wanted): &Slice) -> Vec<Span> {
+        let (shape @ Shape { width, cities, rows, logbooks }, (first_row, first_run)) =
+            (self.shapes[*batch], self.starts[*batch]);
+        let ((all_rows, all_runs), key_len) = (self.starts[self.shapes.len()], SealKey::stored_len(width));
+        let headers = (width + 1) * all_rows;
+        let key = headers + (cities + shape.strips()) * all_runs + batch * key_len;
+        let mut spans = vec![Span::Stored(key..key + key_len)];
+        let mut push = |stored: Option<usize>, first: usize, len: usize| {
+            let [from, to] = [wanted.start, wanted.end].map(|row| row.clamp(first, first + len) - first);
+            spans.push(stored.map_or(Span::Filling(to - from), |start| Span::Stored(start + from..start + to)));
+        };
+        for column in 0..=width {
+            push(Some(column * all_rows + first_row), 0, rows);
+            for strip in 0..shape.strips() {
+                let city = Some(strip * width + column).filter(|&city| city < cities);
+                let header = if column == width { Some(cities + strip) } else { city };
+                push(header.map(|at| headers + at * all_runs + first_run), rows + strip * logbooks, logbooks);
+            }
+        }
+        spans
     }
 }
 
-fn rows(shape: &Shape, part: usize, parts: usize) -> Range<usize> {
-    shape.sealed_rows() * part / parts..shape.sealed_rows() * (part + 1) / parts
+/// Fills part after part with the batches' sealed rows.
+fn slices(shapes: &[Shape]) -> Vec<Vec<Slice>> {
+    let (mut parts, mut room) = (Vec::<Vec<Slice>>::new(), 0);
+    for (batch, shape) in shapes.iter().enumerate() {
+        let (mut next, len) = (0, |rows| SealedTable::flat_len(shape.width, rows));
+        loop {
+            if room < len(1) {
+                parts.push(Vec::new());
+                room = PART.max(len(1));
+            }
+            let rows = (shape.sealed_rows() - next).min((room - len(0)) / (shape.width + 1));
+            parts.last_mut().expect("there is one by now").push((batch, next..next + rows));
+            (next, room) = (next + rows, room - len(rows));
+            if next == shape.sealed_rows() {
+                break;
+            }
+        }
+    }
+    parts
+}
+
+/// How one part is moved.
+pub enum Method {
+    /// Of so many elements.
+    Transfer(usize),
+    /// Of tables with these widths and rows.
+    Rescue(Vec<(usize, usize)>),
 }
 
 /// Moves one part.
 pub struct Carry {
-    pub tables: Vec<(usize, usize)>,
-    pub rescue: bool,
+    pub method: Method,
     /// The only conductor. What a leader learns of who takes part is worth nothing if another chose the plan.
     pub leader: Place,
     /// A sender's shares, with the hash of their sharings' names.
@@ -90,7 +170,7 @@ impl Program for Carry {
     }
 
     fn fewest_holders(&self, source: &Committee) -> usize {
-        fewest_senders(source, self.rescue)
+        fewest_senders(source, matches!(self.method, Method::Rescue(_)))
     }
 
     fn sole_conductor(&self) -> Option<Place> {
@@ -99,11 +179,11 @@ impl Program for Carry {
 
     async fn run(&self, cx: &mut Context) -> Result<Shares, Halt> {
         let held = self.held.as_ref().filter(|_| cx.inputs() == self.holdings()).map(|(_, shares)| &shares[..]);
-        if self.rescue {
-            Ok(Shares::concat(rescue(cx, &self.tables, held).await?.iter().map(SealedTable::flatten)))
-        } else {
-            let len = self.tables.iter().map(|&(width, rows)| SealedTable::flat_len(width, rows)).sum();
-            transfer(cx, len, held).await
+        match &self.method {
+            Method::Transfer(len) => transfer(cx, *len, held).await,
+            Method::Rescue(tables) => {
+                Ok(Shares::concat(rescue(cx, tables, held).await?.iter().map(SealedTable::flatten)))
+            }
         }
     }
 }
@@ -115,20 +195,69 @@ pub fn fewest_senders(source: &Committee, rescue: bool) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_query::{Format, Schema};
+    use ledgerline_sharing::vector::dot;
+    use ledgerline_sharing::{Prg, Seed};
+
     use super::*;
+    use crate::seat::{Contents, Unsealed};
+
+    /// Batches of so many runs and rows, each sealed under its own key, with headers of three strips.
+    fn sealed(sizes: &[(usize, usize)]) -> (Vec<Shape>, Vec<Fp>) {
+        let cities = (0..300).map(|city| format!("city-{city}")).collect();
+        let format = Format::new(&Schema::new(cities, vec!["app".into()]).unwrap());
+        let (mut coins, width) = (Prg::new(&Seed([1; 32])), format.trips().stored_width());
+        let batches = Vec::from_iter(sizes.iter().map(|&(runs, rows)| {
+            let key = coins.elements(SealKey::stored_len(width));
+            let headers = coins.elements(runs * format.headers().upload_width());
+            let unsealed = Unsealed::new(&format, (&headers, &coins.elements(rows * format.trips().upload_width())));
+            let seals = unsealed.rows().map(|row| dot(row, &key[..width])).collect();
+            Contents::new(&format, SealKey::from_stored(key.into()).unwrap(), vec![(unsealed, seals)])
+        }));
+        let (tables, mut stored) = (Vec::from_iter(batches.iter().map(Contents::tables)), Vec::new());
+        for table in 0..3 {
+            for column in 0..tables[0][table].columns.len() {
+                tables.iter().for_each(|batch| stored.extend_from_slice(batch[table].columns[column]));
+            }
+        }
+        (sizes.iter().map(|&(logbooks, rows)| Shape { logbooks, ..Shape::new(&format, [rows]) }).collect(), stored)
+    }
+
+    const SIZES: &[(usize, usize)] = &[(2, 12), (0, 0), (700, 3000), (1, 4), (3, 20)];
 
     #[test]
-    fn the_parts_of_a_large_batch_are_sealed_tables_that_add_up_to_it() {
-        let shape = Shape { width: 100, cities: 7, rows: 8192, logbooks: 3 };
-        let cargo = Cargo { batches: Vec::new(), shapes: vec![shape] };
-        let whole = [(0..shape.flat_len() as u64).map(Fp::new).collect::<Shares>()];
-        let mut again = [Shares::zeros(shape.flat_len())];
-        assert_eq!(cargo.parts(), 4);
-        for part in 0..cargo.parts() {
-            let (piece, (width, rows)) = (cargo.cut(part, &whole), cargo.tables(part)[0]);
-            assert_eq!(piece.len(), SealedTable::flat_len(width, rows));
-            cargo.paste(part, &piece, &mut again);
+    fn the_parts_add_up_to_the_batches_and_a_transfer_carries_nothing_else() {
+        let (shapes, stored) = sealed(SIZES);
+        for rescue in [false, true] {
+            let cargo = Cargo::new(shapes.clone(), rescue).unwrap();
+            let (mut again, mut carried) = (vec![Fp::ZERO; cargo.elements()], 0);
+            for part in 0..cargo.parts() {
+                let piece = cargo.cut(part, &stored);
+                assert!(piece.len() <= PART);
+                cargo.paste(part, &piece, &mut again);
+                carried += piece.len();
+            }
+            assert!(again == stored && cargo.parts() == 3 && (rescue || carried == stored.len()));
         }
-        assert!(again[0][..] == whole[0][..]);
+    }
+
+    #[test]
+    fn every_row_in_a_rescue_has_its_own_seal() {
+        let (shapes, stored) = sealed(SIZES);
+        let (cargo, mut seen) = (Cargo::new(shapes, true).unwrap(), 0);
+        for part in 0..cargo.parts() {
+            let (Method::Rescue(tables), piece) = (cargo.method(part), cargo.cut(part, &stored)) else { panic!() };
+            let mut rest = &piece[..];
+            for (width, rows) in tables {
+                let flat = rest.split_off(..SealedTable::flat_len(width, rows)).unwrap();
+                let (key, columns) = flat.split_at(SealKey::stored_len(width));
+                for row in 0..rows {
+                    let elements = Vec::from_iter((0..=width).map(|column| columns[column * rows + row]));
+                    assert_eq!(dot(&elements[..width], &key[..width]), elements[width]);
+                }
+                seen += rows;
+            }
+        }
+        assert_eq!(seen, SIZES.iter().map(|(runs, rows)| 3 * runs + rows).sum::<usize>());
     }
 }

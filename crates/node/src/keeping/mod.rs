@@ -1,15 +1,18 @@
 //! Keeping the data alive: getting every batch to every member that should hold it.
 //!
 //! Each member [audits](audit) its own disk, and tells the log what it lacks. Then it [leads](lead) *errands* until it
-//! lacks nothing, and its fellows [serve] them. So nothing is done for a member that is not there, and all that is done
-//! is charged to the [allowance] of the one who asked. A committee that has just been drawn lacks everything, so a
-//! handoff is the same errands, and then the two steps of the [succession]. `docs/keeping.md` has the whole story.
+//! lacks nothing, a [convoy] of them at a time and at a fitting [pace], and its fellows [serve] them. So nothing is done
+//! for a member that is not there, and all that is done is charged to the [allowance] of the one who asked. A committee
+//! that has just been drawn lacks everything, so a handoff is the same errands, and then the two steps of the
+//! [succession]. `docs/keeping.md` has the whole story.
 
 mod allowance;
 mod ask;
 mod audit;
 mod cargo;
+mod convoy;
 mod lead;
+mod pace;
 mod presence;
 mod route;
 mod serve;

@@ -1,26 +1,27 @@
-//! Choosing what the next errand carries, from whom, and how.
+//! Choosing what the next errands carry, from whom, and how.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use futures::future::join_all;
 use ledgerline_client::errands::Errand;
-use ledgerline_ledger::{Custody, Ranges, Resharing, Seats, Snapshot};
+use ledgerline_ledger::{Custody, Load, Ranges, Resharing, Seats, Snapshot};
 use ledgerline_sharing::{Prg, Seed};
 
-use super::cargo::{PART, fewest_senders};
+use super::cargo::{LOAD, fewest_senders};
 use super::{Keeper, custody_of};
 
-/// An errand, and who seems able to take part.
+/// The errands of one convoy, and who seems able to take part.
 pub struct Route {
-    pub errand: Errand,
+    /// At least one. They have one source and one method.
+    pub errands: Vec<Errand>,
     pub senders: Seats,
     pub receivers: Seats,
 }
 
 impl Keeper {
-    /// The next errand for some of `wanted` that enough members are there to send. It is a rescue if it must be. Batches
-    /// closest to loss go first, except that those which have `failed` must not keep the member from the others.
+    /// The next errands for some of `wanted` that enough members are there to send. They are rescues if they must be.
+    /// Batches closest to loss go first, except that those which have `failed` must not keep the member from others.
     pub(super) async fn route(
         &self,
         current: &Snapshot,
@@ -42,28 +43,52 @@ impl Keeper {
         stretches.sort_by_cached_key(|Range { start, .. }| {
             (failed.contains(*start), best_source(&sources, *start).map(|source| holders(source, *start)))
         });
-        let has_failed = failed.contains(stretches.first()?.start);
-        let mut wanted = stretches.into_iter().filter(|stretch| failed.contains(stretch.start) == has_failed).flatten();
-        let first = wanted.next()?;
+        let first = stretches.first()?.start;
         let (source, senders) = best_source(&sources, first)?;
-        let holders = source.holders_of(first).among(senders);
-        let rescue = rescue || holders.count() < source.committee.quorum();
+        let is_short = |batch| holders((source, senders), batch) < source.committee.quorum();
+        let rescue = rescue || is_short(first);
+        let is_alike = |batch: u64| {
+            failed.contains(batch) == failed.contains(first)
+                && is_short(batch) == is_short(first)
+                && best_source(&sources, batch).is_some_and(|best| best.0.tenure == source.tenure)
+        };
+        stretches.retain(|stretch| is_alike(stretch.start));
 
-        // A rescue can spare no holder, for it is not known which of them are honest.
-        let (needed, mut common) = (if rescue { holders.count() } else { source.committee.quorum() }, holders);
-        let (index, mut batches) = (self.seat.index(), Ranges::from(first..first + 1));
-        let size = |batch: u64| self.seat.shape(&index.borrow().batches[batch as usize]).flat_len();
-        let mut elements = size(first);
-        for batch in wanted.take(Resharing::MAX_BATCHES - 1) {
-            let also = common.among(source.holders_of(batch));
-            if also.count() >= needed && elements + size(batch) <= PART {
-                (common, elements) = (also, elements + size(batch));
-                batches.insert(batch..batch + 1);
+        let (from, to, mut coins) = (source.tenure, own.tenure, Prg::new(&Seed::fresh()));
+        let errand = |batches| {
+            let nonce = u64::from_le_bytes(coins.bytes());
+            Errand { partition: partition.id, from, to, previous: own.reshared, batches, rescue, lane: 0, nonce }
+        };
+        let errands = self.pack(stretches, (source, senders), rescue).into_iter().map(errand).collect();
+        Some(Route { errands, senders, receivers })
+    }
+
+    /// Fills load after load, each with batches that enough senders have in common.
+    fn pack(&self, stretches: Vec<Range<u64>>, (source, present): Source<'_>, rescue: bool) -> Vec<Ranges> {
+        let (index, mut loads) = (self.seat.index(), Vec::<Ranges>::new());
+        let (mut common, mut elements) = (Seats::default(), 0);
+        for stretch in stretches {
+            let holders = source.holders_of(stretch.start).among(present);
+            // A rescue can spare no holder, for it is not known which of them are honest.
+            let suffice = |common: Seats| {
+                if rescue { common == holders } else { common.among(holders).count() >= source.committee.quorum() }
+            };
+            for batch in stretch {
+                let size = self.seat.shape(&index.borrow().batches[batch as usize]).stored_len();
+                let has_room =
+                    |load: &Ranges| load.count() < Load::MAX_BATCHES && load.as_slice().len() < Load::MAX_RANGES;
+                if !(loads.last().is_some_and(has_room) && suffice(common) && elements + size <= LOAD) {
+                    if loads.len() == Resharing::MAX_LOADS {
+                        return loads;
+                    }
+                    loads.push(Ranges::default());
+                    (common, elements) = (holders, 0);
+                }
+                loads.last_mut().expect("there is one by now").insert(batch..batch + 1);
+                (common, elements) = (common.among(holders), elements + size);
             }
         }
-        let (from, to, nonce) = (source.tenure, own.tenure, u64::from_le_bytes(Prg::new(&Seed::fresh()).bytes()));
-        let errand = Errand { partition: partition.id, from, to, previous: own.reshared, batches, rescue, nonce };
-        Some(Route { errand, senders, receivers })
+        loads
     }
 }
 

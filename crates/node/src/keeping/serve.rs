@@ -1,75 +1,84 @@
 //! A member's part in the errands of others, and in its own: sending, receiving, staging and signing.
 
 use std::collections::HashMap;
+use std::mem::take;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
 use ledgerline_client::errands::{Adopt, Errand, Join};
 use ledgerline_client::saving::Papers;
 use ledgerline_committee::{Committee, Place, PublicKey, Signature, Task};
-use ledgerline_ledger::{Resharing, Seats, Snapshot, Statement};
+use ledgerline_ledger::{Load, Resharing, Snapshot, Statement};
 use ledgerline_sharing::{Digest, Shares};
-use ledgerline_store::Error;
 use tokio::time::Instant;
 
 use super::allowance::Allowance;
 use super::cargo::{Cargo, Carry};
 use super::{Keeper, custody_of};
-use crate::seat::{Bid, Contents};
+use crate::seat::{Bid, Saved};
 use crate::tasks::{Report, Running};
 use crate::{blocking, lock};
 
 /// An errand whose leader has said nothing for this long is forgotten.
 pub const ABANDONED: Duration = Duration::from_secs(180);
-/// How many batches' papers are fetched at once.
-const FETCHES: usize = 8;
 
-/// The errands that a member is in: at most one of each leader, as a sender and as a receiver.
+/// The errands that a member is in: at most one in each lane of each leader, as a sender and as a receiver.
 pub struct Serving {
-    sending: Mutex<HashMap<(u64, PublicKey), Sending>>,
+    /// By the receivers' tenure, the leader's seat and the lane.
+    sending: Mutex<HashMap<(u64, Place, u8), Sending>>,
     /// By the leader's seat.
-    pub desks: Vec<tokio::sync::Mutex<Desk>>,
+    desks: Vec<Desk>,
 }
 
 struct Sending {
     errand: Errand,
-    held: Option<Arc<(Digest, Vec<Shares>)>>,
-    _running: Running<Shares>,
+    /// Its shares of the batches, with the hash of their sharings' names, until the last part has been cut.
+    held: Option<Arc<(Digest, Shares)>>,
+    running: Running<Shares>,
     joined: Instant,
 }
 
 /// What a receiver keeps for one leader.
 #[derive(Default)]
-pub struct Desk {
-    allowance: Allowance,
-    pub receiving: Option<Receiving>,
+struct Desk {
+    allowance: Mutex<Allowance>,
+    berths: [Berth; Errand::LANES],
 }
+
+type Berth = tokio::sync::Mutex<Option<Receiving>>;
 
 pub struct Receiving {
     errand: Errand,
-    cargo: Cargo,
-    papers: Vec<Arc<[Papers]>>,
-    flats: Vec<Shares>,
-    /// Of the parts adopted so far.
-    names: Vec<Digest>,
+    arrival: Arrival,
     pub running: Running<Shares>,
     /// The last result of the present part.
     pub result: Option<(Digest, Shares)>,
     joined: Instant,
 }
 
+/// What has come of an errand so far.
+struct Arrival {
+    batches: Vec<Saved>,
+    cargo: Cargo,
+    papers: Vec<Vec<Papers>>,
+    elements: Shares,
+    /// Of the parts adopted.
+    names: Vec<Digest>,
+}
+
 impl Serving {
     pub fn new(committee: &Committee) -> Self {
-        Self { sending: Mutex::default(), desks: committee.members.iter().map(|_| Default::default()).collect() }
+        Self { sending: Mutex::default(), desks: committee.members.iter().map(|_| Desk::default()).collect() }
+    }
+
+    pub fn berth(&self, leader: Place, errand: &Errand) -> Option<&Berth> {
+        self.desks.get(leader)?.berths.get(usize::from(errand.lane))
     }
 }
 
-/// What the receivers of an errand sign, once its parts have these names.
-pub fn resharing(errand: &Errand, names: &[Digest]) -> Resharing {
-    let Errand { partition, to: tenure, previous, ref batches, .. } = *errand;
-    let transcripts = Digest::of("parts of an errand", &names);
-    Resharing { partition, tenure, previous, batches: batches.clone(), transcripts, passed_over: Seats::default() }
+/// What an errand has brought, once its parts have these names.
+pub fn load(errand: &Errand, names: &[Digest]) -> Load {
+    Load { batches: errand.batches.clone(), transcripts: Digest::of("parts of an errand", &names) }
 }
 
 /// An errand's committees, receivers first, while the log can still take its result.
@@ -96,9 +105,9 @@ impl Keeper {
         self.seat.reach(&current).await;
 
         let (receivers, senders) = committees(&errand, &current)?;
-        let (cargo, part) = (Cargo::new(&self.seat, &errand.batches)?, part as usize);
+        let ((batches, cargo), part) = (self.cargo(&errand)?, part as usize);
         let seat = receivers.seat_of(&leader).filter(|_| part < cargo.parts())?;
-        let carry = Carry { tables: cargo.tables(part), rescue: errand.rescue, leader: seat, held: None };
+        let carry = Carry { method: cargo.method(part), leader: seat, held: None };
         let task = Arc::new(Task {
             network: self.seat.node.network().id(),
             work: Digest::of("errand", &(leader, &errand, part as u64)),
@@ -106,70 +115,85 @@ impl Keeper {
             senders: Some(senders.clone()),
         });
         match sending {
-            true => self.send(leader, errand, cargo, part, task, carry).await,
-            false => self.receive(errand, cargo, part, task, carry).await,
+            true => self.send(errand, (batches, cargo), part, task, carry).await,
+            false => self.receive(errand, (batches, cargo), part, task, carry).await,
         }
+    }
+
+    /// `None` unless this seat knows all of an errand's batches, and they may travel together.
+    pub(super) fn cargo(&self, errand: &Errand) -> Option<(Vec<Saved>, Cargo)> {
+        let batches = self.seat.index().borrow().load(&errand.batches)?;
+        let cargo = Cargo::new(batches.iter().map(|saved| self.seat.shape(saved)).collect(), errand.rescue)?;
+        (usize::from(errand.lane) < Errand::LANES).then_some((batches, cargo))
     }
 
     /// A member that lacks the batches takes its place too, so that the roll call need not wait for it.
     async fn send(
         &self,
-        leader: PublicKey,
         errand: Errand,
-        cargo: Cargo,
+        (batches, cargo): (Vec<Saved>, Cargo),
         part: usize,
         task: Arc<Task>,
         carry: Carry,
     ) -> Option<()> {
-        let (seat, key) = (self.seat.clone(), (errand.to, leader));
-        seat.inherited(cargo.batches.last()?.number + 1).await;
-        let earlier = lock(&self.serving.sending).remove(&key).filter(|earlier| earlier.errand == errand);
-        let earlier = earlier.and_then(|earlier| earlier.held);
+        let (seat, key, is_last) =
+            (self.seat.clone(), (errand.to, carry.leader, errand.lane), part + 1 == cargo.parts());
+        seat.inherited(batches.last()?.number + 1).await;
+        let earlier = lock(&self.serving.sending).remove(&key).and_then(|earlier| {
+            earlier.running.end();
+            earlier.held.filter(|_| earlier.errand == errand)
+        });
         let (held, piece) = blocking(move || {
-            let read = || {
-                let flats = cargo.batches.iter().map(|saved| Ok(seat.contents(saved)?.flatten()));
-                let flats = flats.collect::<Result<_, Error>>();
-                let names: Vec<_> = cargo.batches.iter().map(|saved| saved.sharing).collect();
-                Some(Arc::new((Digest::of("sharings", &names), flats.ok()?)))
-            };
+            let names = Digest::of("sharings", &Vec::from_iter(batches.iter().map(|saved| saved.sharing)));
+            let read = || Some(Arc::new((names, seat.elements(&batches).ok()?)));
             earlier.or_else(read).map(|held| (held.clone(), (held.0, cargo.cut(part, &held.1)))).unzip()
         })
         .await;
         let current = self.seat.node.replica().current();
-        let listed = custody_of(&self.seat, &current)?.1.missing(self.seat.place)?;
-        if held.is_none() && !errand.batches.iter().any(|batch| listed.contains(batch)) {
+        if held.is_none() && !errand.batches.meets(custody_of(&self.seat, &current)?.1.missing(self.seat.place)?) {
             self.seat.doubt();
         }
         let (place, holds): (Place, _) = (task.committee.n() + self.seat.place, held.is_some());
-        let _running = self.tasks.stand_by(task, place, Carry { held: piece, ..carry });
-        lock(&self.serving.sending).insert(key, Sending { errand, held, _running, joined: Instant::now() });
+        let running = self.tasks.stand_by(task, place, Carry { held: piece, ..carry });
+        let held = held.filter(|_| !is_last);
+        lock(&self.serving.sending).insert(key, Sending { errand, held, running, joined: Instant::now() });
         holds.then_some(())
     }
 
-    async fn receive(&self, errand: Errand, cargo: Cargo, part: usize, task: Arc<Task>, carry: Carry) -> Option<()> {
-        let mut desk = self.serving.desks[carry.leader].lock().await;
-        let earlier = desk.receiving.take().filter(|it| it.errand == errand && it.names.len() == part);
-        let (papers, flats, names) = match earlier {
-            Some(Receiving { papers, flats, names, .. }) => (papers, flats, names),
-            None if part == 0 && desk.allowance.admits(&errand.batches, Instant::now()) => {
-                let fetch = async |saved| self.seat.fetch_papers(&saved).await;
-                let papers: Vec<_> = stream::iter(cargo.batches.clone()).map(fetch).buffered(FETCHES).collect().await;
-                let flats = cargo.shapes.iter().map(|shape| Shares::zeros(shape.flat_len())).collect();
-                (papers.into_iter().collect::<Option<_>>()?, flats, Vec::new())
+    async fn receive(
+        &self,
+        errand: Errand,
+        (batches, cargo): (Vec<Saved>, Cargo),
+        part: usize,
+        task: Arc<Task>,
+        carry: Carry,
+    ) -> Option<()> {
+        let mut berth = self.serving.berth(carry.leader, &errand)?.lock().await;
+        let earlier = berth.take().and_then(|earlier| {
+            earlier.running.end();
+            Some(earlier.arrival).filter(|arrival| earlier.errand == errand && arrival.names.len() == part)
+        });
+        let is_allowed = || lock(&self.serving.desks[carry.leader].allowance).admits(&errand.batches, Instant::now());
+        let arrival = match earlier {
+            Some(arrival) => arrival,
+            None if part == 0 && is_allowed() => {
+                let (papers, elements) = (self.seat.fetch_all_papers(&batches).await?, Shares::zeros(cargo.elements()));
+                Arrival { batches, cargo, papers, elements, names: Vec::new() }
             }
             None => return None,
         };
         let (running, joined) = (self.tasks.stand_by(task, self.seat.place, carry), Instant::now());
-        desk.receiving = Some(Receiving { errand, cargo, papers, flats, names, running, result: None, joined });
+        *berth = Some(Receiving { errand, arrival, running, result: None, joined });
         Some(())
     }
 
     /// Waits for the result that the leader names, and keeps it. With the last part it stages the batches.
     pub(super) async fn adopt(&self, leader: PublicKey, Adopt { errand, name }: Adopt) -> Option<()> {
         self.hear_of(leader, errand.previous);
-        let mut desk = self.serving.desks[self.seat.committee.seat_of(&leader)?].lock().await;
-        let Desk { allowance, receiving } = &mut *desk;
-        let open = receiving.as_mut().filter(|it| it.errand == errand && it.names.len() < it.cargo.parts())?;
+        let leader = self.seat.committee.seat_of(&leader)?;
+        let mut berth = self.serving.berth(leader, &errand)?.lock().await;
+        let open =
+            berth.as_mut().filter(|it| it.errand == errand && it.arrival.names.len() < it.arrival.cargo.parts())?;
         let shares = loop {
             if let Some((_, shares)) = open.result.take().filter(|result| result.0 == name) {
                 break shares;
@@ -177,33 +201,38 @@ impl Keeper {
                 open.result = Some((name, output));
             }
         };
-        if open.names.is_empty() {
-            allowance.charge(&errand.batches, Instant::now());
+        let Arrival { batches, cargo, papers, elements, names } = &mut open.arrival;
+        if names.is_empty() {
+            lock(&self.serving.desks[leader].allowance).charge(&errand.batches, Instant::now());
         }
-        open.cargo.paste(open.names.len(), &shares, &mut open.flats);
-        open.names.push(name);
-        if open.names.len() < open.cargo.parts() {
+        cargo.paste(names.len(), &shares, elements);
+        names.push(name);
+        if names.len() < cargo.parts() {
             return Some(());
         }
         // The worker stays, for the sake of members that lag.
-        let (papers, flats) = (std::mem::take(&mut open.papers), std::mem::take(&mut open.flats));
-        let (seat, shapes, resharing) = (self.seat.clone(), open.cargo.shapes.clone(), resharing(&errand, &open.names));
-        let stage = move || {
-            resharing.batches.iter().enumerate().try_for_each(|(at, batch)| {
-                let contents = Contents::unflatten(shapes[at], &flats[at]);
-                seat.stage(Bid::Resharing(resharing.previous), resharing.sharing(batch), &papers[at], &contents)
-            })
+        let (seat, batches, papers, elements) = (self.seat.clone(), take(batches), take(papers), take(elements));
+        let (bid, load) = (Bid::Resharing(errand.previous), load(&errand, names));
+        let anew = |saved: Saved| Saved {
+            sharing: load.sharing(errand.partition, errand.to, errand.previous, saved.number),
+            ..saved
         };
-        blocking(stage).await.inspect_err(|error| tracing::warn!(%error, "cannot stage a new sharing")).ok()
+        let batches = Vec::from_iter(batches.into_iter().map(anew));
+        let staged = blocking(move || seat.stage_together(bid, &batches, &papers, &elements)).await;
+        staged.inspect_err(|error| tracing::warn!(%error, "cannot stage a new sharing")).ok()
     }
 
     /// Signs for sharings that are on this member's disk, unless that would drop a holder that it has no reason to.
     pub(super) async fn countersign(&self, leader: PublicKey, resharing: Resharing) -> Option<Signature> {
-        self.seat.committee.seat_of(&leader).filter(|_| Resharing::may_cover(&resharing.batches))?;
+        self.seat.committee.seat_of(&leader).and(resharing.batches())?;
         self.hear_of(leader, resharing.previous);
         let store = self.seat.store.clone();
         let staged = blocking(move || store.staged()).await.ok()?;
-        if !resharing.batches.iter().all(|batch| staged.contains(&resharing.sharing(batch))) {
+        if !resharing
+            .loads
+            .iter()
+            .all(|load| resharing.sharings(load).next().is_some_and(|first| staged.contains(&first.1)))
+        {
             return None;
         }
         let mut doubtful = resharing.passed_over.without(lock(&self.leading).idlers());
@@ -228,8 +257,9 @@ impl Keeper {
                 joined.elapsed() < ABANDONED && committees(errand, &current).is_some()
             };
             lock(&self.serving.sending).retain(|_, it| is_live(&it.errand, it.joined));
-            for mut desk in self.serving.desks.iter().filter_map(|desk| desk.try_lock().ok()) {
-                desk.receiving.take_if(|it| !is_live(&it.errand, it.joined));
+            let berths = self.serving.desks.iter().flat_map(|desk| &desk.berths);
+            for mut berth in berths.filter_map(|berth| berth.try_lock().ok()) {
+                berth.take_if(|it| !is_live(&it.errand, it.joined));
             }
         }
     }

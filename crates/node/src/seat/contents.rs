@@ -1,11 +1,11 @@
-//! One member's shares of one batch: on disk, and as the one sealed table that a transfer or a rescue moves.
+//! One member's shares of one batch.
 //!
 //! A batch stands alone: it has its own logbooks and its own seal key. One key serves both of its tables, because a header
 //! is sealed as a few *strips*, each as wide as a trip.
 
-use ledgerline_committee::{SealKey, SealedTable};
+use ledgerline_committee::SealKey;
 use ledgerline_query::Format;
-use ledgerline_sharing::{Field, Fp, Shares};
+use ledgerline_sharing::{Fp, Shares};
 use ledgerline_store::{Error, Snapshot, Table};
 
 /// The stored columns of the trips' encoding, and then the seal.
@@ -40,12 +40,20 @@ impl Shape {
         self.rows + self.strips() * self.logbooks
     }
 
-    /// The length of its [flat](Contents::flatten) form.
-    pub fn flat_len(&self) -> usize {
-        SealedTable::flat_len(self.width, self.sealed_rows())
+    /// How many elements are stored for it.
+    pub fn stored_len(&self) -> usize {
+        self.tables().iter().map(|table| table.columns * table.rows).sum()
     }
 
-    fn strips(&self) -> usize {
+    /// The sizes of its tables in the store.
+    pub(super) fn tables(&self) -> [ledgerline_store::Shape; 3] {
+        let (headers, key) = (self.cities + self.strips(), SealKey::stored_len(self.width));
+        [(TRIPS, self.width + 1, self.rows), (LOGBOOKS, headers, self.logbooks), (KEY, 1, key)]
+            .map(|(table, columns, rows)| ledgerline_store::Shape { table, columns, rows })
+    }
+
+    /// How many sealed rows a header makes.
+    pub fn strips(&self) -> usize {
         self.cities.div_ceil(self.width)
     }
 }
@@ -135,50 +143,12 @@ impl Contents {
     }
 
     /// What the store is given.
-    pub(super) fn tables(&self) -> [Table<'_>; 3] {
+    pub(crate) fn tables(&self) -> [Table<'_>; 3] {
         [
             Table { id: TRIPS, columns: self.trips.iter().map(AsRef::as_ref).collect() },
             Table { id: LOGBOOKS, columns: self.logbooks.iter().map(AsRef::as_ref).collect() },
             Table { id: KEY, columns: vec![self.key.stored()] },
         ]
-    }
-
-    /// The batch as a [flat](SealedTable::flatten) sealed table: the trips, then every header's first strip, and so on.
-    pub fn flatten(&self) -> Shares {
-        let Shape { width, cities, logbooks, .. } = self.shape;
-        let mut flat = Vec::with_capacity(self.shape.flat_len());
-        flat.extend_from_slice(self.key.stored());
-        for (column, trips) in self.trips.iter().enumerate() {
-            flat.extend_from_slice(trips);
-            for strip in 0..self.shape.strips() {
-                match strip * width + column {
-                    _ if column == width => flat.extend_from_slice(&self.logbooks[cities + strip]),
-                    city if city < cities => flat.extend_from_slice(&self.logbooks[city]),
-                    _ => flat.resize(flat.len() + logbooks, Fp::ZERO),
-                }
-            }
-        }
-        flat.into()
-    }
-
-    /// Reads the [flat](Self::flatten) form. The shares of the zeros that fill the last strip are dropped: zero is its
-    /// own share.
-    ///
-    /// # Panics
-    /// If `flat` is not of the shape's length.
-    pub fn unflatten(shape: Shape, flat: &[Fp]) -> Self {
-        assert_eq!(flat.len(), shape.flat_len());
-        let Shape { width, cities, rows, logbooks } = shape;
-        let (key, columns) = flat.split_at(SealKey::stored_len(width));
-        let column = |column: usize| &columns[column * shape.sealed_rows()..][..shape.sealed_rows()];
-        let strip = |at: usize, strip: usize| column(at)[rows + strip * logbooks..][..logbooks].into();
-        let seals = (0..shape.strips()).map(|index| strip(width, index));
-        Self {
-            shape,
-            key: SealKey::from_stored(key.into()).expect("it has the length of a key"),
-            trips: (0..=width).map(|at| column(at)[..rows].into()).collect(),
-            logbooks: (0..cities).map(|city| strip(city % width, city / width)).chain(seals).collect(),
-        }
     }
 }
 
@@ -191,7 +161,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_row_of_the_flat_form_has_its_own_seal_and_the_tables_are_in_the_stored_form() {
+    fn uploads_lie_end_to_end_in_the_stored_form() {
         let cities = (0..300).map(|city| format!("city-{city}")).collect();
         let format = Format::new(&Schema::new(cities, vec!["app".into()]).unwrap());
         let (mut coins, width) = (Prg::new(&Seed([1; 32])), format.trips().stored_width());
@@ -211,22 +181,5 @@ mod tests {
             |table: &[Shares], stored: Vec<Vec<Fp>>| stored.iter().zip(table).all(|(a, b)| a[..] == b[..]);
         assert!(begins_with(&contents.trips, format.trips().store(&trips)));
         assert!(begins_with(&contents.logbooks, format.headers().store(&headers)));
-
-        let SealedTable { columns, .. } = SealedTable::from_flat(width, &contents.flatten());
-        assert_eq!(columns[0].len(), 36 + 6 * 3);
-        for row in 0..columns[0].len() {
-            let elements: Vec<_> = columns.iter().map(|column| column[row]).collect();
-            assert_eq!(dot(&elements[..width], &key[..width]), elements[width]);
-        }
-    }
-
-    #[test]
-    fn the_flat_form_loses_nothing_but_the_filling_of_the_last_strip() {
-        let shape = Shape { width: 3, cities: 7, rows: 4, logbooks: 2 };
-        let flat: Vec<_> = (1..=shape.flat_len() as u64).map(Fp::new).collect();
-        let again = Contents::unflatten(shape, &flat).flatten();
-        let changed: Vec<_> = flat.iter().zip(again.iter()).filter(|(old, new)| old != new).collect();
-        assert_eq!((again.len(), changed.len()), (flat.len(), (3 * 3 - 7) * 2));
-        assert!(changed.iter().all(|(_, new)| **new == Fp::ZERO));
     }
 }

@@ -1,10 +1,10 @@
 //! What a partition's history adds up to. All of it is public, and none of it is kept on disk.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Event, Network, Position, Record, Span, Statement};
+use ledgerline_ledger::{Event, Load, Network, Position, Ranges, Record, Span, Statement};
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
 
@@ -35,6 +35,8 @@ pub struct Index {
     /// The position of this committee's last re-sharing, or 0.
     pub reshared: Position,
     drivers: HashMap<PublicKey, Vec<u64>>,
+    /// The position of the re-sharing that took each load, by the name of its first batch's sharing.
+    loads: HashMap<Digest, Position>,
 }
 
 impl Index {
@@ -46,6 +48,22 @@ impl Index {
     /// Whether a sharing is its batch's current one.
     pub fn has(&self, id: &BatchId) -> bool {
         self.batches.get(id.sequence as usize).is_some_and(|saved| saved.sharing == id.name)
+    }
+
+    /// Some batches that a peer has named, if they are known and one errand may carry that many.
+    pub fn load(&self, batches: &Ranges) -> Option<Vec<Saved>> {
+        let saved = |number| self.batches.get(usize::try_from(number).ok()?).cloned();
+        Load::may_cover(batches).then(|| batches.iter().map(saved).collect())?
+    }
+
+    /// The batches whose current sharings are `staged`, in the order of the log. Each may bring a whole load with it, of
+    /// which a later one has taken over a part.
+    pub(super) fn taken(&self, staged: &[Digest]) -> Vec<Saved> {
+        let names = HashSet::<_>::from_iter(staged);
+        let current = self.batches.iter().rev().filter(|saved| names.contains(&saved.sharing));
+        let mut taken = Vec::from_iter(current.take(staged.len()).cloned());
+        taken.sort_by_key(|saved| self.loads.get(&saved.sharing));
+        taken
     }
 
     /// Records from before a split list the other half's drivers too, who are outside `range`. `is_own` knows the tenures
@@ -64,10 +82,10 @@ impl Index {
                 self.head = batch.digest(network);
             }
             Event::Reshared { resharing, .. } if is_own(resharing.tenure) => {
-                resharing
-                    .batches
-                    .iter()
-                    .for_each(|batch| self.batches[batch as usize].sharing = resharing.sharing(batch));
+                for load in &resharing.loads {
+                    resharing.sharings(load).for_each(|(batch, name)| self.batches[batch as usize].sharing = name);
+                    self.loads.extend(resharing.sharings(load).next().map(|(_, name)| (name, record.position)));
+                }
                 self.reshared = record.position;
             }
             _ => {}

@@ -103,7 +103,7 @@ impl Seat {
         let read = || estate.snapshot(&[saved.id()]);
         // The old seat stopped following the log at the split, and may have left its last batches staged.
         let whole = read().or_else(|_| estate.commit(saved.id(), saved.position.0).and_then(|()| read()))?;
-        let mut papers = papers::read(&whole, saved.id())?;
+        let mut papers = papers::read(&whole, 0, saved.id())?;
         let is_ours = |papers: &Papers| self.range.covers(&papers.manifest.driver);
         let runs = papers.iter().flat_map(|it| it.manifest.runs.iter().map(|&rows| (rows as usize, is_ours(it))));
         let runs = Vec::from_iter(runs);

@@ -12,6 +12,7 @@ mod inheritance;
 mod papers;
 mod seating;
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -22,8 +23,8 @@ use ledgerline_ledger::{
     Custody, Event, Forebear, History, Partition, PartitionId, Position, Ranges, Record, Seats, Snapshot, Span,
 };
 use ledgerline_query::Format;
-use ledgerline_sharing::Digest;
-use ledgerline_store::{BatchId, Error, Store};
+use ledgerline_sharing::{Digest, Fp, Shares};
+use ledgerline_store::{BatchId, Error, Held, Store};
 use tokio::sync::{Notify, watch};
 
 pub use self::bids::Bid;
@@ -172,8 +173,28 @@ impl Seat {
     /// Writes a sharing to disk, after which the member may sign for it. If the log has taken it already, it is committed.
     /// This blocks.
     pub fn stage(&self, bid: Bid, name: Digest, papers: &[Papers], contents: &Contents) -> Result<(), Error> {
+        self.bid(bid, name, || self.store.stage(&name, &wire::encode(&papers), &contents.tables()))
+    }
+
+    /// The same for new sharings of saved batches, with their papers and their [elements](Self::elements).
+    pub fn stage_together(
+        &self,
+        bid: Bid,
+        batches: &[Saved],
+        papers: &[Vec<Papers>],
+        elements: &[Fp],
+    ) -> Result<(), Error> {
+        let held = |saved: &Saved| {
+            let shapes = self.shape(saved).tables().into();
+            Held { id: saved.id(), position: saved.position.0, shapes }
+        };
+        let batches = Vec::from_iter(batches.iter().map(held).zip(papers.iter().map(wire::encode)));
+        self.bid(bid, batches[0].0.id.name, || self.store.stage_together(&batches, elements))
+    }
+
+    fn bid(&self, bid: Bid, name: Digest, stage: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
         self.bids.add(bid, name)?;
-        self.store.stage(&name, &wire::encode(&papers), &contents.tables())?;
+        stage()?;
         let settling = lock(&self.settling);
         if !bid.is_closed(&self.index.borrow()) {
             return Ok(());
@@ -183,9 +204,13 @@ impl Seat {
         self.settle(settling)
     }
 
-    /// Reads this member's shares of a batch. This blocks.
-    pub fn contents(&self, saved: &Saved) -> Result<Contents, Error> {
-        Contents::read(self.shape(saved), &self.store.snapshot(&[saved.id()])?)
+    /// Reads this member's shares of some batches: each table in turn, and each column through all of them. This blocks.
+    pub fn elements(&self, batches: &[Saved]) -> Result<Shares, Error> {
+        let snapshot = self.store.snapshot(&Vec::from_iter(batches.iter().map(Saved::id)))?;
+        match snapshot.batches().zip(batches).find(|(held, saved)| held.shapes != self.shape(saved).tables()) {
+            Some((held, _)) => Err(Error::Damaged(held.id)),
+            None => snapshot.elements(),
+        }
     }
 
     /// Has the store scrubbed soon, because a read has failed.
@@ -236,23 +261,25 @@ impl Seat {
         let signed = |tenure, signers: &Seats| tenure == self.tenure.number && signers.contains(self.place);
         let batches = match event {
             Event::Saved { batch, signers } if signed(batch.tenure, signers) => (batch.number..batch.number + 1).into(),
-            Event::Reshared { resharing, signers } if signed(resharing.tenure, signers) => resharing.batches.clone(),
+            Event::Reshared { resharing, signers } if signed(resharing.tenure, signers) => {
+                resharing.batches().unwrap_or_default()
+            }
             _ => Ranges::default(),
         };
-        let is_held = |batch| {
-            self.store.batches(batch..=batch).is_ok_and(|held| held.iter().any(|it| self.index.borrow().has(&it.id)))
+        let is_held = |range: &Range<u64>| {
+            let held = self.store.batches(range.clone()).unwrap_or_default();
+            held.iter().filter(|it| self.index.borrow().has(&it.id)).map(|it| it.id.sequence).eq(range.clone())
         };
-        !batches.iter().all(is_held)
+        !batches.as_slice().iter().all(is_held)
     }
 
     /// Commits the staged sharings that the log has taken, and discards those whose bids it has closed.
     fn settle(&self, _settling: MutexGuard<'_, ()>) -> Result<(), Error> {
         let (staged, mut closed) = (self.store.staged()?, self.bids.list()?);
-        let taken: Vec<_> = {
+        let taken = {
             let index = self.index.borrow();
             closed.retain(|(bid, _)| bid.is_closed(&index));
-            let current = index.batches.iter().rev().filter(|saved| staged.contains(&saved.sharing));
-            current.take(staged.len()).cloned().collect()
+            index.taken(&staged)
         };
         taken.iter().try_for_each(|saved| self.store.commit(saved.id(), saved.position.0))?;
         for (bid, name) in closed {

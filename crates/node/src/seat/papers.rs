@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use ledgerline_client::saving::{FetchPapers, Papers};
+use ledgerline_client::saving::{FetchPapers, MAX_ROWS, Papers};
 use ledgerline_client::wire;
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Event, History};
+use ledgerline_ledger::{Event, History, Ranges};
+use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error, Snapshot};
 
 use super::{Saved, Seat, Seating};
@@ -22,16 +23,23 @@ const RECENT: usize = 8;
 /// The papers of the batches that were last asked about, by number.
 pub(super) type Recent = Mutex<VecDeque<(u64, Arc<[Papers]>)>>;
 
-/// The papers of the one batch of a snapshot.
-pub(super) fn read(snapshot: &Snapshot, id: BatchId) -> Result<Vec<Papers>, Error> {
-    borsh::from_slice(&snapshot.metadata(0)?).map_err(|_| Error::Damaged(id))
+/// The papers of the batch at some index in a snapshot.
+pub(super) fn read(snapshot: &Snapshot, at: usize, id: BatchId) -> Result<Vec<Papers>, Error> {
+    borsh::from_slice(&snapshot.metadata(at)?).map_err(|_| Error::Damaged(id))
 }
 
 impl Seat {
-    /// Reads the papers of a batch's uploads, from any sharing of it that this member has. This blocks.
-    pub fn papers(&self, saved: &Saved) -> Result<Vec<Papers>, Error> {
-        let id = self.store.batches(saved.number..=saved.number)?.pop().ok_or(Error::Missing(saved.id()))?.id;
-        read(&self.store.snapshot(&[id])?, id)
+    /// Reads the papers of some batches' uploads, from any sharings of them that this member has. This blocks.
+    fn papers(&self, batches: &[Saved]) -> Result<Vec<Vec<Papers>>, Error> {
+        let mut ids = Vec::new();
+        for range in numbers(batches).as_slice() {
+            ids.extend(self.store.batches(range.clone())?.into_iter().map(|held| held.id));
+        }
+        if ids.len() < batches.len() {
+            return Err(Error::Missing(batches[0].id()));
+        }
+        let snapshot = self.store.snapshot(&ids)?;
+        ids.iter().enumerate().map(|(at, &id)| read(&snapshot, at, id)).collect()
     }
 
     /// The papers of a batch's uploads, from this member's disk or else from any fellow member that has them.
@@ -39,11 +47,7 @@ impl Seat {
         if let Some((_, papers)) = lock(&self.recent).iter().find(|recent| recent.0 == saved.number) {
             return Some(papers.clone());
         }
-        let (seat, batch) = (self.clone(), saved.clone());
-        let papers: Arc<[Papers]> = match blocking(move || seat.papers(&batch)).await {
-            Ok(papers) => papers.into(),
-            Err(_) => self.ask_fellows(saved).await?.into(),
-        };
+        let papers: Arc<[Papers]> = self.fetch_all_papers(std::slice::from_ref(saved)).await?.pop()?.into();
         let mut recent = lock(&self.recent);
         recent.retain(|recent| recent.0 != saved.number);
         recent.truncate(RECENT - 1);
@@ -51,16 +55,41 @@ impl Seat {
         Some(papers)
     }
 
-    /// Asks the members of all the partition's committees, likely holders first.
-    async fn ask_fellows(&self, saved: &Saved) -> Option<Vec<Papers>> {
-        let (partition, node) = (self.tenure.partition, &self.node);
-        let Event::Saved { batch, .. } = node.record(History::Partition(partition), saved.record).await.event else {
-            return None;
+    /// The same for all the batches of an errand.
+    pub async fn fetch_all_papers(self: &Arc<Self>, batches: &[Saved]) -> Option<Vec<Vec<Papers>>> {
+        let (seat, wanted) = (self.clone(), batches.to_vec());
+        match blocking(move || seat.papers(&wanted)).await {
+            Ok(papers) => Some(papers),
+            Err(_) => self.ask_fellows(batches).await,
+        }
+    }
+
+    /// The hashes that the log has of each batch's uploads.
+    async fn listed(self: &Arc<Self>, batches: &[Saved]) -> Option<Vec<Vec<Digest>>> {
+        let (seat, records) = (self.clone(), Vec::from_iter(batches.iter().map(|saved| saved.record)));
+        let read = move |record| match seat
+            .node
+            .log
+            .histories
+            .read(History::Partition(seat.tenure.partition), record)?
+            .event
+        {
+            Event::Saved { batch, .. } => {
+                Some(batch.uploads.iter().filter(|it| seat.range.covers(&it.driver)).map(|it| it.digest).collect())
+            }
+            _ => None,
         };
+        blocking(move || records.into_iter().map(read).collect()).await
+    }
+
+    /// Asks the members of all the partition's committees, likely holders first.
+    async fn ask_fellows(self: &Arc<Self>, batches: &[Saved]) -> Option<Vec<Vec<Papers>>> {
+        let (partition, node) = (self.tenure.partition, &self.node);
+        let (listed, batches) = (self.listed(batches).await?, numbers(batches));
         let state = &node.replica().current().state;
         let mut fellows = Vec::new();
         for custody in state.partition(partition).ok()?.custodies() {
-            let (holders, n) = (custody.holders_of(saved.number), custody.committee.n());
+            let (holders, n) = (custody.holders_of_all(&batches), custody.committee.n());
             let likely = holders.among(state.roster().serving(&custody.committee));
             let seats = (0..n).map(|step| (self.place + step) % n);
             fellows.extend(seats.map(|seat| (!likely.contains(seat), custody.committee.members[seat].id)));
@@ -69,17 +98,16 @@ impl Seat {
         let mut calls = tokio::task::JoinSet::new();
         for (turn, (_, member)) in (0..).zip(fellows) {
             let node = node.clone();
-            let call = FetchPapers { partition, number: saved.number };
+            let call = FetchPapers { partition, batches: batches.clone() };
             calls.spawn(async move {
                 tokio::time::sleep(STAGGER * turn).await;
                 wire::call(node.follower().endpoint(), node.follower().peer(&member)?, call, PATIENCE).await.ok()?
             });
         }
-        let listed = || batch.uploads.iter().filter(|upload| self.range.covers(&upload.driver));
         while let Some(reply) = calls.join_next().await {
             let Ok(Some(mut papers)) = reply else { continue };
-            papers.retain(|papers| self.range.covers(&papers.manifest.driver));
-            if papers.iter().map(Papers::digest).eq(listed().map(|upload| upload.digest)) {
+            papers.iter_mut().for_each(|batch| batch.retain(|papers| self.range.covers(&papers.manifest.driver)));
+            if papers.iter().map(|batch| Vec::from_iter(batch.iter().map(Papers::digest))).eq(listed.iter().cloned()) {
                 return Some(papers);
             }
         }
@@ -87,15 +115,21 @@ impl Seat {
     }
 }
 
+fn numbers(batches: &[Saved]) -> Ranges {
+    batches.iter().map(|saved| saved.number).collect()
+}
+
 impl Seating {
     /// Answers another node from the disk alone.
-    pub(crate) async fn serve_papers(&self, caller: PublicKey, call: FetchPapers) -> Option<Vec<Papers>> {
+    pub(crate) async fn serve_papers(&self, caller: PublicKey, call: FetchPapers) -> Option<Vec<Vec<Papers>>> {
         self.node.follower().peer(&caller)?;
         let seats = self.seats.borrow().values().flatten().cloned().collect::<Vec<_>>();
         let read = move |seat: Arc<Seat>| {
-            let saved = seat.index.borrow().batches.get(usize::try_from(call.number).ok()?)?.clone();
-            seat.papers(&saved).ok()
+            let batches =
+                seat.index.borrow().load(&call.batches).filter(|_| seat.tenure.partition == call.partition)?;
+            let rows: usize = batches.iter().map(|saved| seat.shape(saved).rows).sum();
+            (batches.len() == 1 || rows <= MAX_ROWS).then(|| seat.papers(&batches).ok())?
         };
-        blocking(move || seats.into_iter().filter(|seat| seat.tenure.partition == call.partition).find_map(read)).await
+        blocking(move || seats.into_iter().find_map(read)).await
     }
 }

@@ -1,6 +1,7 @@
 //! Everyday behaviour, on real folders.
 
 use super::*;
+use crate::Held;
 
 fn fresh() -> (tempfile::TempDir, Store) {
     let folder = tempfile::tempdir().unwrap();
@@ -121,4 +122,26 @@ fn a_folder_has_one_store_at_a_time_and_can_be_erased_without_its_key() {
     assert!(matches!(Store::open(&folder), Err(Error::KeyLost)));
     Store::erase_folder(&folder).unwrap();
     assert_eq!(held(&Store::open(&folder).unwrap()), []);
+}
+
+#[test]
+fn batches_that_are_staged_together_take_one_file_and_are_committed_together() {
+    let ((_source_folder, source), (folder, store)) = (fresh(), fresh());
+    let samples = fill(&source, [5, 0, 9000, 3, 7]);
+    let old = fill(&store, [1; 5]);
+    let moved = [samples[0], samples[1], samples[2], samples[4]];
+    let read = source.snapshot(&ids(&moved)).unwrap();
+    let renamed = |held: Held| Held { id: Sample::new(held.id.sequence, 1, 0).id, ..held };
+    let batches = Vec::from_iter(read.batches().map(renamed).zip(moved.iter().map(Sample::metadata)));
+    let before = files(&folder);
+    store.stage_together(&batches, &read.elements().unwrap()).unwrap();
+    assert_eq!((files(&folder), held(&store)), (before + 1, ids(&old)));
+
+    let new = Vec::from_iter(batches.iter().map(|(held, _)| held.id));
+    store.commit(new[0], moved[0].position()).unwrap();
+    assert_eq!(held(&store), [new[0], new[1], new[2], old[3].id, new[3]]);
+    let again = store.snapshot(&new).unwrap();
+    let trips = again.select(TRIPS, 0..again.rows(TRIPS)).unwrap();
+    assert!(trips.column(2).unwrap() == column_of(&moved, TRIPS, 2));
+    assert_eq!(again.metadata(3).unwrap(), moved[3].metadata());
 }

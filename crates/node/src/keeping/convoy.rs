@@ -1,0 +1,169 @@
+//! Running errands side by side, and bringing all their loads to the log in one entry.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledgerline_client::errands::{Adopt, Countersign, Errand, Join};
+use ledgerline_ledger::{Attested, Load, Rejection, Resharing, Seats};
+use ledgerline_sharing::Digest;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::ask::Audience;
+use super::cargo::fewest_senders;
+use super::pace::{Pace, Urgency};
+use super::route::Route;
+use super::serve::load;
+use super::{Keeper, READYING, custody_of};
+use crate::lock;
+use crate::tasks::Report;
+
+/// No errand joins a convoy after this long. It is the most work that a leader's death can waste.
+const BOARDING: Duration = Duration::from_secs(10);
+
+/// Why a convoy came to nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum Setback {
+    #[error("too few senders hold the batches, or agree, or finish")]
+    Senders,
+    #[error("too few members receive the batches, or sign for them")]
+    Receivers,
+    #[error("another convoy came first")]
+    Overtaken,
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+}
+
+/// A leader's errands that are to follow one re-sharing.
+pub struct Convoy<'a> {
+    keeper: &'a Keeper,
+    route: &'a Route,
+    /// How long one part may take.
+    patience: Duration,
+    pace: Mutex<Pace>,
+}
+
+impl<'a> Convoy<'a> {
+    pub fn new(keeper: &'a Keeper, route: &'a Route, patience: Duration) -> Self {
+        Self { keeper, route, patience, pace: Mutex::default() }
+    }
+
+    /// Carries as much of the route as goes well, and collects the signatures of those who got all that.
+    pub async fn gather(&self) -> Result<Attested<Resharing>, Setback> {
+        let expected = self.route.receivers.without(lock(&self.keeper.leading).idlers());
+        let (mut arrived, setback) = self.travel(expected).await;
+        // A member that missed one load could sign for none, and all would have to be dealt again for it.
+        let reached_all = |(_, receivers): &(Load, Seats)| expected.without(*receivers).is_empty();
+        if arrived.iter().any(reached_all) {
+            arrived.retain(reached_all);
+        } else {
+            arrived.truncate(1);
+        }
+        let (loads, receivers): (Vec<_>, Vec<_>) = arrived.into_iter().unzip();
+        let signers = receivers.into_iter().reduce(Seats::among).ok_or(setback.unwrap_or(Setback::Receivers))?;
+        let Errand { partition, to: tenure, previous, .. } = self.route.errands[0];
+        self.collect(signers, Resharing { partition, tenure, previous, loads, passed_over: Seats::default() }).await
+    }
+
+    /// Starts errand after errand, until one goes wrong, a fellow is heard leading too, or boarding ends.
+    async fn travel(&self, expected: Seats) -> (Vec<(Load, Seats)>, Option<Setback>) {
+        let (began, mut waiting, mut running) = (Instant::now(), self.route.errands.iter(), FuturesUnordered::new());
+        let (mut free, mut boarding) = (Vec::from_iter((0..Errand::LANES as u8).rev()), true);
+        let (mut arrived, mut setback) = (Vec::new(), None);
+        loop {
+            while boarding
+                && running.len() < lock(&self.pace).lanes()
+                && let Some((errand, lane)) = waiting.next().zip(free.pop())
+            {
+                running.push(async move { (lane, self.carry(Errand { lane, ..errand.clone() }).await) });
+            }
+            let Some((lane, outcome)) = running.next().await else { return (arrived, setback) };
+            free.push(lane);
+            boarding &= outcome.as_ref().is_ok_and(|(_, receivers)| expected.without(*receivers).is_empty())
+                && began.elapsed() < BOARDING
+                && !lock(&self.keeper.leading).has_rival_since(began);
+            match outcome {
+                Ok(load) => arrived.push(load),
+                Err(why) => setback = Some(why),
+            }
+        }
+    }
+
+    /// Carries each part of one errand in turn. Returns its load, and who has staged that.
+    async fn carry(&self, errand: Errand) -> Result<(Load, Seats), Setback> {
+        let keeper = self.keeper;
+        let parts = keeper.cargo(&errand).ok_or(Rejection::Malformed)?.1.parts();
+        let (mut receivers, mut names) = (self.route.receivers, Vec::new());
+        for part in 0..parts as u32 {
+            receivers = self.convene(&errand, part, receivers).await?;
+            let began = Instant::now();
+            let name = timeout(self.patience, self.conduct(&errand)).await.ok().flatten().ok_or(Setback::Senders)?;
+            let (took, adopt) = (began.elapsed(), Adopt { errand: errand.clone(), name });
+            receivers = keeper.poll(keeper.fellows(receivers), adopt, self.patience).await;
+            names.push(name);
+            // A few batches are soon done with, and a job may be waiting for them.
+            if parts > 1 {
+                sleep(self.rest(took)).await;
+            }
+        }
+        let suffice = receivers.count() >= keeper.seat.committee.quorum();
+        suffice.then(|| (load(&errand, &names), receivers)).ok_or(Setback::Receivers)
+    }
+
+    fn rest(&self, took: Duration) -> Duration {
+        let current = self.keeper.seat.node.replica().current();
+        let urgency = custody_of(&self.keeper.seat, &current).map(|(it, own)| Urgency::of(it, own.tenure, &current));
+        lock(&self.pace).note(took, urgency.map_or(0, |urgency| urgency.deference(&current)))
+    }
+
+    /// Has senders and receivers take their places. Returns the receivers that did.
+    async fn convene(&self, errand: &Errand, part: u32, receivers: Seats) -> Result<Seats, Setback> {
+        let (keeper, current) = (self.keeper, self.keeper.seat.node.replica().current());
+        let source = current.state.partition(errand.partition)?.custody(errand.from).ok_or(Setback::Overtaken)?;
+        let senders = Audience { committee: &source.committee, seats: self.route.senders, spare: self.route.senders };
+        let join = |sending| Join { errand: errand.clone(), part, sending };
+        let (senders, receivers) = tokio::join!(
+            keeper.poll(senders, join(true), READYING),
+            keeper.poll(keeper.fellows(receivers), join(false), READYING),
+        );
+        if receivers.count() < keeper.seat.committee.quorum() || !receivers.contains(keeper.seat.place) {
+            Err(Setback::Receivers)
+        } else if senders.count() < fewest_senders(&source.committee, errand.rescue) {
+            Err(Setback::Senders)
+        } else {
+            Ok(receivers)
+        }
+    }
+
+    /// Conducts the part that this member has joined, and returns the name of its result.
+    async fn conduct(&self, errand: &Errand) -> Option<Digest> {
+        let mut berth = self.keeper.serving.berth(self.keeper.seat.place, errand)?.lock().await;
+        let receiving = berth.as_mut()?;
+        receiving.running.conduct();
+        let Report::Done { name, output, .. } = receiving.running.next().await else { return None };
+        receiving.result = Some((name, output));
+        Some(name)
+    }
+
+    /// Each time that a holder does not sign, the others are asked to sign again, passing it over.
+    async fn collect(&self, mut signers: Seats, mut statement: Resharing) -> Result<Attested<Resharing>, Setback> {
+        let (keeper, batches) = (self.keeper, statement.batches().ok_or(Rejection::Malformed)?);
+        loop {
+            let attested = keeper.attest(signers, statement, Countersign).await;
+            signers = attested.signatures.iter().map(|(seat, _)| usize::from(*seat)).collect();
+            if signers.count() < keeper.seat.committee.quorum() {
+                return Err(Setback::Receivers);
+            }
+            let (current, passed_over) = (keeper.seat.node.replica().current(), attested.statement.passed_over);
+            let (_, own) = custody_of(&keeper.seat, &current).ok_or(Setback::Overtaken)?;
+            let left_out = own.holders_of_any(&batches).without(signers);
+            lock(&keeper.leading).note_idlers(self.route.receivers.without(signers));
+            if left_out.without(passed_over).is_empty() {
+                return Ok(attested);
+            }
+            let passed_over = left_out.iter().chain(passed_over.iter()).collect();
+            statement = Resharing { passed_over, ..attested.statement };
+        }
+    }
+}

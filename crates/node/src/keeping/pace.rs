@@ -1,0 +1,106 @@
+//! How hard a leader drives its errands. Partitions closest to loss go first, then jobs, and then routine handoffs.
+//!
+//! Nobody grants anything here. Every leader reads the same state, so the less urgent give way of their own accord.
+
+use std::time::Duration;
+
+use ledgerline_client::errands::Errand;
+use ledgerline_ledger::{Partition, Roster, Snapshot};
+
+use super::succession::{is_routine, running};
+
+/// A part that takes less than this has met no queue, on a link or at a processor.
+const BRISK: Duration = Duration::from_millis(400);
+/// Beyond this members begin to complain of what is merely late, which costs copies.
+const SLUGGISH: Duration = Duration::from_millis(800);
+/// Fellows take a leader that is silent for much longer to have given up.
+const LONGEST_REST: Duration = Duration::from_secs(3);
+
+/// How soon a partition needs its errands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// An epoch's handoff, from a committee that is whole or nearly so.
+    Routine,
+    /// It has holders to spare.
+    Repair,
+    /// It could run no job after one more loss, or cannot now.
+    Peril,
+}
+
+impl Urgency {
+    /// Of the errands that go to one of a partition's committees.
+    pub fn of(partition: &Partition, tenure: u64, current: &Snapshot) -> Self {
+        if is_in_peril(partition, current.state.roster()) {
+            Self::Peril
+        } else if tenure != partition.tenure && is_routine(partition, current) {
+            Self::Routine
+        } else {
+            Self::Repair
+        }
+    }
+
+    /// How many times as long as it works a leader should now rest. It never stops, so nothing starves.
+    pub fn deference(self, current: &Snapshot) -> u32 {
+        let state = &current.state;
+        let is_saving_itself = |it: &Partition| it.custodies().nth(1).is_some() && is_in_peril(it, state.roster());
+        let is_outranked = running(current).next().is_some() || state.partitions().any(is_saving_itself);
+        match self {
+            Self::Routine if is_outranked => 3,
+            Self::Repair if is_outranked => 1,
+            _ => 0,
+        }
+    }
+}
+
+fn is_in_peril(partition: &Partition, roster: &Roster) -> bool {
+    partition.holders().among(roster.serving(&partition.committee)).count() <= partition.committee.quorum()
+}
+
+/// How many errands a leader has under way. It grows while parts are brisk, and halves when one is sluggish, so errands
+/// take what the links and the processors have to spare, and build no queue in front of contributions.
+pub struct Pace {
+    lanes: usize,
+    deference: u32,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self { lanes: 1, deference: 0 }
+    }
+}
+
+impl Pace {
+    pub fn lanes(&self) -> usize {
+        if self.deference > 0 { 1 } else { self.lanes }
+    }
+
+    /// Notes how long a part took. Returns how long its lane is to rest.
+    pub fn note(&mut self, took: Duration, deference: u32) -> Duration {
+        self.deference = deference;
+        if took > SLUGGISH || deference > 0 {
+            self.lanes = self.lanes.div_ceil(2);
+        } else if took < BRISK {
+            self.lanes = Errand::LANES.min(self.lanes + 1);
+        }
+        LONGEST_REST.min(took * deference)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn errands_multiply_while_they_are_brisk_and_give_way_when_sluggish_or_outranked() {
+        let (mut pace, brisk) = (Pace::default(), BRISK / 2);
+        let mut after = |parts, took, deference| {
+            let rests = Vec::from_iter((0..parts).map(|_| pace.note(took, deference)));
+            (pace.lanes(), rests[parts - 1])
+        };
+        assert_eq!(after(10, brisk, 0), (Errand::LANES, Duration::ZERO));
+        assert_eq!(after(1, 2 * SLUGGISH, 0), (Errand::LANES / 2, Duration::ZERO));
+        assert_eq!(after(10, 2 * SLUGGISH, 0), (1, Duration::ZERO));
+        assert_eq!(after(10, brisk, 0).0, Errand::LANES);
+        assert_eq!(after(1, brisk, 3), (1, 3 * brisk));
+    }
+}
