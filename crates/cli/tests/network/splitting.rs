@@ -1,5 +1,6 @@
 //! A network that grows splits its partitions, and its clients notice nothing.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::iter::from_fn;
 use std::sync::Arc;
@@ -20,6 +21,8 @@ use crate::trips::{Row, UNGUARDED, rows_of};
 
 /// A median takes several rounds, so a split may fall between two.
 const QUESTION: &str = "SELECT count(*), sum(distance_m), median(duration_s) FROM trips";
+/// Cities are in the headers, which are divided apart from the trips.
+const BY_CITY: &str = "SELECT city, sum(distance_m) FROM trips GROUP BY city";
 
 /// What a test's clients sent and were told.
 #[derive(Default)]
@@ -78,6 +81,13 @@ impl Record {
         for answer in &self.answers {
             assert_eq!(answer["rows"], self.answer_at(answer["version"].as_u64().unwrap()), "{answer}");
         }
+        let mut cities = BTreeMap::<_, u64>::new();
+        for (_, trip) in self.files.iter().flatten() {
+            *cities.entry(&trip.city).or_default() += u64::from(trip.distance_m);
+        }
+        let by_city = network.run(&["query", BY_CITY, "--timeout", "180s"]).ok().pop().unwrap();
+        let rows: Vec<(String, u64)> = serde_json::from_value(by_city["rows"].clone()).unwrap();
+        assert_eq!(BTreeMap::from_iter(rows.iter().map(|(city, sum)| (city, *sum))), cities);
         assert!(network.run(&["verdicts"]).ok().is_empty());
         println!("{} files and {} answers checked", self.files.len(), self.answers.len());
     }

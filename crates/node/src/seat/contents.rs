@@ -6,7 +6,7 @@
 use ledgerline_committee::SealKey;
 use ledgerline_query::Format;
 use ledgerline_sharing::{Fp, Shares};
-use ledgerline_store::{Error, Snapshot, Table};
+use ledgerline_store::Table;
 
 /// The stored columns of the trips' encoding, and then the seal.
 pub const TRIPS: u32 = 0;
@@ -85,7 +85,6 @@ impl Unsealed {
 
 /// One member's shares of a batch.
 pub struct Contents {
-    shape: Shape,
     key: SealKey,
     trips: Vec<Shares>,
     logbooks: Vec<Shares>,
@@ -111,35 +110,7 @@ impl Contents {
                 logbooks.iter_mut().zip(row).for_each(|(column, &share)| column[at] = share);
             }
         }
-        Self { shape, key, trips, logbooks }
-    }
-
-    /// Reads the one batch of a snapshot.
-    pub(super) fn read(shape: Shape, snapshot: &Snapshot) -> Result<Self, Error> {
-        let table = |id, columns, rows| -> Result<Vec<Shares>, Error> {
-            let selection = snapshot.select(id, 0..rows)?;
-            (0..columns).map(|column| selection.column(column).map(Shares::from)).collect()
-        };
-        let key = table(KEY, 1, SealKey::stored_len(shape.width))?.remove(0);
-        Ok(Self {
-            shape,
-            key: SealKey::from_stored(key).expect("it has the length of a key"),
-            trips: table(TRIPS, shape.width + 1, shape.rows)?,
-            logbooks: table(LOGBOOKS, shape.cities + shape.strips(), shape.logbooks)?,
-        })
-    }
-
-    /// Keeps some of the runs, and the key. Each run is given as its length, and whether it stays.
-    pub(super) fn only(self, runs: &[(usize, bool)]) -> Self {
-        let rows = Vec::from_iter(runs.iter().flat_map(|&(rows, stays)| std::iter::repeat_n(stays, rows)));
-        let headers = Vec::from_iter(runs.iter().map(|run| run.1));
-        let sift = |table: Vec<Shares>, stays: &[bool]| -> Vec<Shares> {
-            let column = |column: Shares| column.iter().zip(stays).filter(|it| *it.1).map(|it| *it.0).collect();
-            table.into_iter().map(column).collect()
-        };
-        let (trips, logbooks) = (sift(self.trips, &rows), sift(self.logbooks, &headers));
-        let shape = Shape { rows: trips[0].len(), logbooks: logbooks[0].len(), ..self.shape };
-        Self { shape, key: self.key, trips, logbooks }
+        Self { key, trips, logbooks }
     }
 
     /// What the store is given.

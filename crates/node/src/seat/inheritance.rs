@@ -4,19 +4,24 @@
 //! store of the whole. The same rows of the same sharing are a sharing too, and every row has its own seal, so this needs
 //! no other member. The estate is erased when both have finished. After a restart they go on with what they lack.
 
+use std::iter::{repeat, repeat_n};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::saving::Papers;
-use ledgerline_client::wire;
 use ledgerline_ledger::{Forebear, State};
-use ledgerline_store::{Error, Store};
+use ledgerline_sharing::{Fp, Shares};
+use ledgerline_store::{BatchId, Error, Store};
 use tokio::time::{Instant, sleep};
 
-use super::{Closed, Contents, Saved, Seat, Seating, Shape, Tenure, papers};
+use super::{Closed, Seat, Seating, Shape, Tenure, papers};
 use crate::{blocking, lock};
 
 const RETRY: Duration = Duration::from_secs(1);
+/// The most batches, and about the most elements, that are read and written in one go.
+const WINDOW: u64 = 256;
+const ELEMENTS: usize = 1 << 20;
 
 impl From<Forebear> for Tenure {
     fn from(forebear: Forebear) -> Self {
@@ -50,15 +55,12 @@ impl Seating {
     async fn divide(&self, heir: &Arc<Seat>, forebear: Forebear) -> Result<(), Closed> {
         let Some(estate) = self.estate(heir, forebear.into()).await? else { return Ok(()) };
         _ = heir.settled.subscribe().wait_for(|&settled| settled >= forebear.records).await;
-        let first = *heir.inherited.borrow();
-        for number in first..forebear.batches {
-            let (seat, estate) = (heir.clone(), estate.clone());
-            match blocking(move || seat.inherit(&estate, number)).await {
-                // The audit finds what is lacking, and it is topped up like anything else.
-                Ok(()) | Err(Error::Missing(_) | Error::Damaged(_) | Error::NotStaged(_)) => {}
-                Err(error) => return Err(error.into()),
-            }
-            heir.inherited.send_replace(number + 1);
+        let (seat, store) = (heir.clone(), estate.clone());
+        blocking(move || seat.wind_up(&store)).await?;
+        while *heir.inherited.borrow() < forebear.batches {
+            let (seat, estate, first) = (heir.clone(), estate.clone(), *heir.inherited.borrow());
+            let next = blocking(move || seat.inherit(&estate, first..forebear.batches.min(first + WINDOW))).await?;
+            heir.inherited.send_replace(next);
         }
         Ok(())
     }
@@ -85,30 +87,66 @@ impl Seat {
         _ = self.inherited.subscribe().wait_for(|&inherited| inherited >= below).await;
     }
 
-    /// Copies this half of one batch. This blocks.
-    fn inherit(&self, estate: &Store, number: u64) -> Result<(), Error> {
-        let saved = self.index.borrow().batches[number as usize].clone();
-        if self.store.snapshot(&[saved.id()]).is_ok() {
-            return Ok(());
-        }
-        let (papers, contents) = self.half_of(estate, &saved)?;
-        self.store.stage(&saved.sharing, &wire::encode(&papers), &contents.tables())?;
-        // The batch may have been shared anew meanwhile.
-        let _settling = lock(&self.settling);
-        let is_current = self.index.borrow().has(&saved.id());
-        if is_current { self.store.commit(saved.id(), saved.position.0) } else { self.store.discard(&saved.sharing) }
+    /// The old seat stopped following the log at the split, and may have left its last sharings staged. This blocks.
+    fn wind_up(&self, estate: &Store) -> Result<(), Error> {
+        let staged = estate.staged()?;
+        let taken = self.index.borrow().taken(&staged);
+        taken.iter().try_for_each(|saved| estate.commit(saved.id(), saved.position.0))
     }
 
-    fn half_of(&self, estate: &Store, saved: &Saved) -> Result<(Vec<Papers>, Contents), Error> {
-        let read = || estate.snapshot(&[saved.id()]);
-        // The old seat stopped following the log at the split, and may have left its last batches staged.
-        let whole = read().or_else(|_| estate.commit(saved.id(), saved.position.0).and_then(|()| read()))?;
-        let mut papers = papers::read(&whole, 0, saved.id())?;
-        let is_ours = |papers: &Papers| self.range.covers(&papers.manifest.driver);
-        let runs = papers.iter().flat_map(|it| it.manifest.runs.iter().map(|&rows| (rows as usize, is_ours(it))));
-        let runs = Vec::from_iter(runs);
-        let contents = Contents::read(Shape::new(&self.format, runs.iter().map(|run| run.0)), &whole)?.only(&runs);
-        papers.retain(is_ours);
-        Ok((papers, contents))
+    /// Copies this half of the first few of some batches, and returns the number of the next. This blocks.
+    fn inherit(&self, estate: &Store, numbers: Range<u64>) -> Result<u64, Error> {
+        let (mut wholes, mut elements) = (estate.batches(numbers.clone())?, 0);
+        let fitting = wholes.iter().take_while(|whole| {
+            let before = elements;
+            elements += whole.shapes.iter().map(|table| table.rows * table.columns).sum::<usize>();
+            before < ELEMENTS
+        });
+        let next = wholes.split_off(fitting.count()).first().map_or(numbers.end, |held| held.id.sequence);
+        let copied = self.store.batches(numbers)?;
+        let mut ids = Vec::from_iter(wholes.iter().map(|it| it.id).filter(|id| copied.iter().all(|it| it.id != *id)));
+        loop {
+            ids.retain(|id| self.index.borrow().has(id));
+            if ids.is_empty() {
+                return Ok(next);
+            }
+            match self.copy(estate, &ids) {
+                // The audit finds what is lacking, and it is topped up like anything else.
+                Err(Error::Missing(lost) | Error::Damaged(lost)) if ids.contains(&lost) => ids.retain(|&id| id != lost),
+                done => return done.map(|()| next),
+            }
+        }
     }
+
+    fn copy(&self, estate: &Store, ids: &[BatchId]) -> Result<(), Error> {
+        let whole = estate.snapshot(ids)?;
+        let papers = ids.iter().enumerate().map(|(at, &id)| papers::read(&whole, at, id));
+        let mut papers = papers.collect::<Result<Vec<_>, _>>()?;
+        let is_ours = |papers: &Papers| self.range.covers(&papers.manifest.driver);
+        let runs = |it: &Papers| Vec::from_iter(it.manifest.runs.iter().map(|&rows| (rows as usize, is_ours(it))));
+        let runs = Vec::from_iter(papers.iter().flatten().flat_map(runs));
+        let elements = sift(Shape::new(&self.format, []), &runs, &whole.elements()?);
+        papers.iter_mut().for_each(|batch| batch.retain(is_ours));
+
+        // A batch may have been shared anew meanwhile, and the old sharing must not be committed over that.
+        let _settling = lock(&self.settling);
+        let current = |id: &BatchId| {
+            let saved = self.index.borrow().batches[id.sequence as usize].clone();
+            (saved.id() == *id).then_some(saved).ok_or(Error::Missing(*id))
+        };
+        let batches = ids.iter().map(current).collect::<Result<Vec<_>, _>>()?;
+        self.store.stage_together(&self.listing(&batches, &papers), &elements)?;
+        self.store.commit(ids[0], batches[0].position.0)
+    }
+}
+
+/// Keeps some runs of some batches' [elements](Seat::elements), and every key. Each run is given as its length, and whether
+/// it stays. The shape gives only the widths.
+fn sift(shape: Shape, runs: &[(usize, bool)], elements: &[Fp]) -> Shares {
+    let rows = Vec::from_iter(runs.iter().flat_map(|&(rows, stays)| repeat_n(stays, rows)));
+    let headers = Vec::from_iter(runs.iter().map(|run| run.1));
+    let [trips, logbooks, _] = shape.tables();
+    let stays =
+        repeat_n(&rows, trips.columns).chain(repeat_n(&headers, logbooks.columns)).flatten().chain(repeat(&true));
+    elements.iter().zip(stays).filter_map(|(&element, &stays)| stays.then_some(element)).collect()
 }

@@ -16,6 +16,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use bytes::Bytes;
 use ledgerline_client::saving::Papers;
 use ledgerline_client::wire;
 use ledgerline_committee::{Committee, Keys, Place};
@@ -184,12 +185,16 @@ impl Seat {
         papers: &[Vec<Papers>],
         elements: &[Fp],
     ) -> Result<(), Error> {
+        self.bid(bid, batches[0].sharing, || self.store.stage_together(&self.listing(batches, papers), elements))
+    }
+
+    /// What the store is told of some batches, besides their elements.
+    fn listing(&self, batches: &[Saved], papers: &[Vec<Papers>]) -> Vec<(Held, Bytes)> {
         let held = |saved: &Saved| {
             let shapes = self.shape(saved).tables().into();
             Held { id: saved.id(), position: saved.position.0, shapes }
         };
-        let batches = Vec::from_iter(batches.iter().map(held).zip(papers.iter().map(wire::encode)));
-        self.bid(bid, batches[0].0.id.name, || self.store.stage_together(&batches, elements))
+        batches.iter().map(held).zip(papers.iter().map(wire::encode)).collect()
     }
 
     fn bid(&self, bid: Bid, name: Digest, stage: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
