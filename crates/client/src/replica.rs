@@ -16,6 +16,11 @@ use crate::wire::Update;
 /// How many steps a subscriber may fall behind before it misses some.
 const BACKLOG: usize = 64;
 
+/// A block's entries after this many that did not count are ignored, and their authors post them again. A forgery costs
+/// every follower a check, and a lying leader can fit thousands in a block. Honest leaders serve the members' queues by
+/// turns, so a liar's queue does not use this up before the others have had theirs.
+const MOST_REJECTED: usize = 128;
+
 /// Why an [`Update`] is thrown away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadUpdate {
@@ -165,10 +170,13 @@ impl Replica {
         let moment = Moment { round: block.header.round, time_ms: block.header.time_ms };
         let (mut state, beacon) = (self.current().state.clone(), CouncilBeacon(self.council_key()));
         let (mut applied, mut endorsements) = (Vec::new(), Vec::new());
+        let mut rejected = 0;
         for item in block.entries.iter().filter_map(|bytes| borsh::from_slice(bytes).ok()) {
             match item {
+                Item::Entry(_) if rejected == MOST_REJECTED => {}
                 Item::Entry(entry) => {
                     let outcome = state.apply(&self.network, &beacon, moment, &entry);
+                    rejected += usize::from(outcome.is_err());
                     applied.push(Applied { entry: Applied::name(&entry), outcome });
                 }
                 Item::Endorsement(endorsement) => endorsements.push(endorsement),

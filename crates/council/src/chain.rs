@@ -22,7 +22,7 @@ use crate::config::Peer;
 use crate::keys::Scheme;
 use crate::pool::{self, Pool};
 use crate::runtime::Context;
-use crate::{Block, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Opening, Stage, term};
+use crate::{Block, Conduct, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Opening, Stage, term};
 
 /// How far ahead of a voter's clock a block's time may be when it votes, and how far behind.
 const MAX_EARLY_MS: u64 = 1_000;
@@ -163,6 +163,7 @@ pub struct Rules {
     pub settled: watch::Receiver<u64>,
     /// Whether the next term is ready to sit.
     pub closing: watch::Receiver<bool>,
+    pub conduct: Arc<dyn Conduct>,
     pub heartbeat: Duration,
     pub spacing: Duration,
 }
@@ -197,7 +198,11 @@ impl Application<Context> for Rules {
         };
         let (round, time_ms) = (term::number_of(turn.round), now_ms().max(parent.time_ms + 1));
         let header = Header { height: parent.height + 1, round, parent: parent.digest(), time_ms, stage, ..parent };
-        Some(Link::new(base, header, entries).digested())
+        let mut block = Block { header, entries };
+        if !self.conduct.proposing(&mut block) {
+            return std::future::pending().await;
+        }
+        Some(Link::new(base, block.header, block.entries).digested())
     }
 
     /// The engine drops the waits in here when the view times out.

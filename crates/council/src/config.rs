@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_codec::{Copying, DecodeExt};
@@ -13,6 +14,8 @@ use commonware_utils::ordered::{Map, Quorum, Set};
 use commonware_utils::{N3f1, Participant};
 use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Seed;
+
+use crate::conduct::{Conduct, Faithful};
 
 /// A seat on the council.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +44,10 @@ pub struct Config {
     /// The least time that this member leaves between a block and its own proposal. A block costs every member the
     /// same signatures however little it holds, so this caps what a steady trickle of entries costs.
     pub spacing: Duration,
+    /// A starting member that sees no certificate made for this long takes the council to have stalled.
+    pub patience: Duration,
+    /// How it leads.
+    pub conduct: Arc<dyn Conduct>,
 }
 
 impl Config {
@@ -54,6 +61,8 @@ impl Config {
             members,
             heartbeat: Duration::from_secs(1),
             spacing: Duration::from_millis(50),
+            patience: Duration::from_secs(4),
+            conduct: Arc::new(Faithful),
         }
     }
 }

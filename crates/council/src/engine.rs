@@ -37,8 +37,6 @@ const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(1000);
 const VOTE_TIMEOUT: Duration = Duration::from_millis(2000);
 /// A member that is silent for this long is passed over at once, each time, until it is heard again.
 const ABSENCE: Duration = Duration::from_millis(2100);
-/// A starting member that sees no certificate made for this long takes the council to have stalled.
-const STALL: Duration = Duration::from_millis(3000);
 
 pub struct Engine {
     pub config: Config,
@@ -122,7 +120,7 @@ impl Engine {
         };
         tasks.push(spawn(&context, "feed", feed.run(from_height, out).map(drop)));
 
-        let patience = config.heartbeat + STALL;
+        let patience = config.patience;
         let floor =
             Rejoin { seats, scheme: &scheme, inquirer, marshal: marshal.clone(), epoch: epoch.0, journal, patience }
                 .floor()
@@ -150,6 +148,7 @@ impl Engine {
             pool: self.pool.clone(),
             settled: ballot.settled,
             closing: self.closing.clone(),
+            conduct: self.config.conduct.clone(),
             heartbeat,
             spacing,
         };

@@ -16,6 +16,7 @@ mod beacon;
 mod block;
 mod certificate;
 mod chain;
+mod conduct;
 mod config;
 mod council;
 mod door;
@@ -39,6 +40,7 @@ mod term;
 
 pub use block::{Block, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Stage};
 pub use certificate::{Certificate, CertifiedBlock, Forged, GroupKey};
+pub use conduct::Conduct;
 pub use config::{Config, Error, Member};
 pub use council::{Blocks, Convened, Council};
 pub use endorse::Endorsement;

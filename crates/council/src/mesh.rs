@@ -76,6 +76,8 @@ impl Mesh {
             bypass_ip_check: true,
             allowed_handshake_rate_per_ip: Quota::per_second(seats.count().saturating_mul(NZU32!(4))),
             allowed_handshake_rate_per_subnet: Quota::per_second(seats.count().saturating_mul(NZU32!(8))),
+            // More than the strangers of one subnet can keep stalled, at that rate.
+            max_concurrent_handshakes: NZU32!(512).saturating_add(seats.count().get() * 48),
             // The defaults would keep a restarted member out for a minute.
             peer_connection_cooldown: Duration::from_millis(500),
             dial_frequency: Duration::from_millis(20),

@@ -14,6 +14,9 @@ use crate::{MAX_BLOCK_BYTES, MAX_ENTRY_BYTES};
 const QUOTA: usize = 4 * MAX_BLOCK_BYTES;
 /// What an entry counts against a quota beyond its length.
 const OVERHEAD: usize = 256;
+/// How much of its quota another member may use in a second, in the long run. Nobody here can tell rubbish, so without this
+/// a liar would fill every honest leader's blocks. What an honest member has beyond it waits for that member's own turn.
+const RATE: f64 = (256 << 10) as f64;
 /// An entry that comes this soon after its block is a straggling copy. One that comes later is meant.
 const STRAGGLE: Duration = Duration::from_secs(2);
 /// An entry that has waited this long may be stuck in a liar's queue, so whoever offers it again queues it too.
@@ -59,6 +62,8 @@ struct State {
 struct Queue {
     entries: VecDeque<Waiting>,
     used: usize,
+    /// When all that it has taken is paid for, at the rate.
+    paid: Option<Instant>,
 }
 
 struct Waiting {
@@ -95,9 +100,12 @@ impl Pool {
             return Ok(());
         }
         let queue = &mut state.queues[seat];
-        if queue.used + entry.len() + OVERHEAD > QUOTA {
+        let (now, time_for) = (Instant::now(), |bytes: usize| Duration::from_secs_f64(bytes as f64 / RATE));
+        let paid = queue.paid.unwrap_or(now).max(now) + time_for(entry.len() + OVERHEAD);
+        if queue.used + entry.len() + OVERHEAD > QUOTA || (seat != self.mine && paid > now + time_for(QUOTA)) {
             return Err(Rejected::Full);
         }
+        queue.paid = Some(paid);
         queue.used += entry.len() + OVERHEAD;
         queue.entries.push_back(Waiting { name, entry: Bytes::copy_from_slice(entry), spread: None });
         state.waiting.entry(name).or_insert_with(|| (Instant::now(), Vec::new())).1.push(seat);
@@ -153,7 +161,7 @@ impl Pool {
     pub fn settle(&self, names: &[Digest]) {
         let settled: HashSet<_> = names.iter().copied().collect();
         let state = &mut *self.state();
-        for Queue { entries, used } in &mut state.queues {
+        for Queue { entries, used, .. } in &mut state.queues {
             entries.retain(|waiting| {
                 let keep = !settled.contains(&waiting.name);
                 if !keep {
@@ -220,6 +228,18 @@ mod tests {
         assert_eq!(pool.submit(&[7; 9000]), Err(Rejected::Full));
         pool.settle(&pool.fill(&HashSet::new()).iter().map(|entry| name(entry)).collect::<Vec<_>>());
         assert_eq!(pool.submit(&[7; 9000]), Ok(()));
+    }
+
+    #[test]
+    fn another_members_rubbish_fills_a_few_blocks_and_then_only_trickles() {
+        let (pool, began, mut carried) = (Pool::new(4, 0), Instant::now(), 0);
+        for block in 0..100u8 {
+            _ = pool.add(1, &vec![block; MAX_ENTRY_BYTES]);
+            let entries = pool.fill(&HashSet::new());
+            carried += entries.iter().map(Bytes::len).sum::<usize>();
+            pool.settle(&Vec::from_iter(entries.iter().map(|entry| name(entry))));
+        }
+        assert!((QUOTA / 2..=QUOTA + (began.elapsed().as_secs_f64() * RATE) as usize).contains(&carried));
     }
 
     #[test]

@@ -12,6 +12,7 @@ use clap::Parser;
 use ledgerline_cli::LINK_THREADS;
 use ledgerline_lab::bench::{core, jobs};
 use ledgerline_lab::corrupt::Orders;
+use ledgerline_lab::flood;
 use ledgerline_lab::sweep::Sweep;
 use ledgerline_lab::trial::Trial;
 use serde::Serialize;
@@ -25,6 +26,14 @@ enum Command {
     /// What `corrupt` starts
     #[command(hide = true, subcommand)]
     Node(NodeCommand),
+    /// Assault a local network as an outsider, a driver, an analyst and a node, and count the refusals
+    Flood {
+        #[command(flatten)]
+        options: flood::Options,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
     /// Simulate tasks with t liars in bad weather, one for each seed, and check the protocol core's promises
     Simulate {
         /// The committee size: 4, 7, 10, ...
@@ -120,6 +129,12 @@ fn run(command: Command) -> anyhow::Result<()> {
             ledgerline_cli::log_to_stderr()?;
             block_on(Orders::obey(ledgerline_node::Folder::new(folder)))?
         }
+        Command::Flood { options, json } => block_on(async {
+            let report = options.run().await?;
+            print(&report, json)?;
+            ensure!(!report.is_breach(), "an assault got in");
+            Ok(())
+        })?,
         Command::Simulate { committee, seeds, from, threads } => {
             let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
             let sweep = Sweep::run(committee, from..from + seeds, threads.get());

@@ -21,7 +21,8 @@ pub enum Standing {
 pub struct Cap {
     /// For one key.
     pub each: usize,
-    /// For all keys of one standing together.
+    /// For all keys of one standing together. Nobody is given more while it has more than is left, and strangers at one
+    /// address count as one, so a flood leaves room for others.
     pub all: usize,
 }
 
@@ -35,8 +36,10 @@ pub struct Limits {
     pub memory: Cap,
     /// Requests being answered.
     pub requests: Cap,
-    /// Open links. One too many closes the oldest.
+    /// Open links. One too many closes the oldest of whoever has most.
     pub links: Cap,
+    /// Frames a second, in and out, for all together. Each 16 kB counts as one more.
+    pub rate: Option<u32>,
 }
 
 /// An endpoint's bounds and timeouts.
@@ -48,7 +51,7 @@ pub struct Config {
     pub client: Limits,
     /// For [`Standing::Stranger`].
     pub stranger: Limits,
-    /// Incoming handshakes in progress. One too many ends the oldest.
+    /// Incoming handshakes in progress. One too many ends the oldest from the address that has most.
     pub handshakes: usize,
     /// Bytes waiting for one peer, in each of the three lanes, beyond which messages are dropped.
     pub queue: usize,
@@ -80,18 +83,21 @@ impl Default for Config {
                 memory: Cap { each: 128 * MB, all: 1536 * MB },
                 requests: Cap { each: 1024, all: 16_384 },
                 links: Cap { each: 4, all: 2048 },
+                rate: None,
             },
             client: Limits {
                 frame: 8 * MB,
                 memory: Cap { each: 64 * MB, all: 256 * MB },
                 requests: Cap { each: 1024, all: 8192 },
                 links: Cap { each: 64, all: 1024 },
+                rate: Some(20_000),
             },
             stranger: Limits {
                 frame: 64 * KB,
                 memory: Cap { each: MB, all: 64 * MB },
                 requests: Cap { each: 64, all: 2048 },
                 links: Cap { each: 16, all: 512 },
+                rate: Some(4000),
             },
             handshakes: 256,
             queue: 128 * MB,

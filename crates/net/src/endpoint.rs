@@ -18,6 +18,7 @@ use crate::outbound::Link;
 use crate::outbox::Outgoing;
 use crate::quota::Quota;
 use crate::tls::{Tls, VERSION};
+use crate::turnstile::Turnstile;
 use crate::{CallError, Config, Host, inbound, lock};
 
 /// Somebody to talk to. The address is a hint; the key is checked.
@@ -66,6 +67,8 @@ pub(crate) struct Shared {
     /// Memory of replies not yet sent.
     pub replies: Arc<Quota>,
     pub requests: Arc<Quota>,
+    /// By standing.
+    pub turnstiles: [Turnstile; 3],
     pub sent: AtomicU64,
     pub received: AtomicU64,
     pub dropped: AtomicU64,
@@ -97,6 +100,7 @@ impl Endpoint {
     /// An endpoint whose tasks run on the current tokio runtime.
     pub fn new(key: &SigningKey, config: Config, host: Arc<dyn Host>) -> Self {
         let shared = Arc::new(Shared {
+            turnstiles: [config.node, config.client, config.stranger].map(|limits| Turnstile::new(limits.rate)),
             config,
             host,
             tls: Tls::new(key, VERSION),

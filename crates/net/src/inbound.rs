@@ -8,15 +8,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_committee::PublicKey;
 use tokio::io::AsyncRead;
 use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use crate::endpoint::Shared;
-use crate::frame::Kind;
+use crate::frame::{CHUNK, Kind};
 use crate::outbox::{Outbox, Outgoing};
+use crate::party::{Owner, Party};
 use crate::reader::{Incoming, Reader, Shed};
 use crate::seats::Seats;
 use crate::tls::Stream;
@@ -27,6 +27,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// The bytes of refusals that may wait for a peer, on top of its replies. One that lets more pile up is not reading.
 const REFUSALS: usize = 1 << 20;
+const MOST_CHARGED: usize = 4 << 20;
 
 pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener) {
     let config = &shared.config;
@@ -38,12 +39,13 @@ pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener) {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let (seat, links, task) = (handshakes.take(()), links.clone(), shared.clone());
+        let (seat, links, task) = (handshakes.take(Owner::at(address.ip()), None), links.clone(), shared.clone());
         shared.spawn(async move {
             match seat.hold(timeout(task.config.connect, Box::pin(task.tls.accept(socket)))).await {
                 Some(Ok(Ok((peer, stream)))) => {
-                    let seat = links[task.host.standing(&peer) as usize].take(peer);
-                    let ended = seat.hold(serve(task, peer, stream)).await;
+                    let (party, standing) = (Party { key: peer, address: address.ip() }, task.host.standing(&peer));
+                    let seat = links[standing as usize].take(party.owner(standing), Some(peer));
+                    let ended = seat.hold(serve(task, party, stream)).await;
                     tracing::trace!(?peer, ?ended, "link closed");
                 }
                 Some(Ok(Err(error))) => tracing::debug!(%address, %error, "handshake failed"),
@@ -53,7 +55,7 @@ pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener) {
     }
 }
 
-async fn serve(shared: Arc<Shared>, peer: PublicKey, stream: Stream) -> io::Result<()> {
+async fn serve(shared: Arc<Shared>, peer: Party, stream: Stream) -> io::Result<()> {
     let (read, mut write) = tokio::io::split(stream);
     let outbox = Arc::<Outbox>::default();
     let server =
@@ -67,7 +69,7 @@ async fn serve(shared: Arc<Shared>, peer: PublicKey, stream: Stream) -> io::Resu
 /// One peer's requests. They are all cancelled when this is dropped.
 struct Server {
     shared: Arc<Shared>,
-    peer: PublicKey,
+    peer: Party,
     outbox: Arc<Outbox>,
     /// Each task returns its call and the frame that ends it.
     tasks: JoinSet<(u64, Outgoing)>,
@@ -76,9 +78,13 @@ struct Server {
 
 impl Server {
     async fn run(mut self, mut reader: Reader<'_, impl AsyncRead + Unpin>) -> io::Result<()> {
-        let (host, peer) = (self.shared.host.clone(), self.peer);
+        let (shared, party) = (self.shared.clone(), self.peer);
+        let (host, peer) = (&shared.host, party.key);
         loop {
             let Some(frame) = self.replying_during(reader.chunk(|| host.standing(&peer))).await?? else { continue };
+            let (turnstile, length) = (&shared.turnstiles[frame.standing as usize], frame.header.length as usize);
+            // A frame that was shed may be of any length, and nobody should have to wait for all of that.
+            self.replying_during(turnstile.pass(party.owner(frame.standing), length.min(MOST_CHARGED))).await?;
             match frame.header.kind {
                 Kind::Message => match frame.body {
                     Ok(body) => self.replying_during(host.message(peer, body.charged())).await?,
@@ -136,11 +142,14 @@ impl Server {
         let shared = self.shared.clone();
         let task = self.tasks.spawn(async move {
             let _in_flight = in_flight;
-            let reply = shared.host.clone().request(peer, body).await;
+            let reply = shared.host.clone().request(peer.key, body).await;
             let mut memory = shared.replies.claim(peer, standing, limits.memory);
+            // A reply that waits for memory already takes it.
+            let patience = if reply.len() <= CHUNK { shared.config.patience } else { Duration::ZERO };
             if reply.len() > shared.config.node.frame {
                 (call, too_large(call, shared.config.node.frame))
-            } else if memory.grow(reply.len() + size_of::<Outgoing>(), shared.config.patience).await {
+            } else if memory.grow(reply.len() + size_of::<Outgoing>(), patience).await {
+                shared.turnstiles[standing as usize].pass(peer.owner(standing), reply.len().min(MOST_CHARGED)).await;
                 (call, Outgoing::new(Kind::Reply, call, reply).holding(memory))
             } else {
                 (call, busy(call))

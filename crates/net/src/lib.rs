@@ -5,7 +5,7 @@
 //! an error. Nothing here retries: the protocols above know what is still worth sending.
 //!
 //! Anyone may connect. The [`Host`] gives each key a [`Standing`], and each standing has [`Limits`] of its own, so a
-//! flood of strangers takes nothing that nodes need.
+//! flood of strangers takes nothing that nodes need. Within a standing, whoever has most is the first to go short.
 
 mod config;
 mod endpoint;
@@ -15,10 +15,12 @@ mod host;
 mod inbound;
 mod outbound;
 mod outbox;
+mod party;
 mod quota;
 mod reader;
 mod seats;
 mod tls;
+mod turnstile;
 
 pub use config::{Cap, Config, Limits, Standing};
 pub use endpoint::{Endpoint, Peer, Traffic};

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::endpoint::Shared;
 use crate::frame::Kind;
 use crate::outbox::{Outbox, Outgoing};
+use crate::party::Party;
 use crate::reader::{Reader, Shed};
 use crate::{CallError, Peer, Standing, lock};
 
@@ -102,7 +103,7 @@ impl Link {
         let (read, mut write) = tokio::io::split(stream.map_err(|_| CallError::Unreachable(io::ErrorKind::TimedOut))??);
         tokio::select! {
             ended = self.outbox.drain(&mut write, shared, || lock(&self.calls).waiting.is_empty()) => ended,
-            ended = self.take_replies(Reader::new(read, peer.key, shared)) => ended,
+            ended = self.take_replies(Reader::new(read, Party { key: peer.key, address: peer.address.ip() }, shared)) => ended,
         }
         .map_err(|_| CallError::Closed)
     }

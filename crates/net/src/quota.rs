@@ -1,6 +1,7 @@
-//! Counts what peers are using of a resource, by key and by standing.
+//! Counts what peers are using of a resource, by key, by owner and by standing.
 
 use std::collections::HashMap;
+use std::hash::Hash;
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use ledgerline_committee::PublicKey;
 use tokio::sync::Notify;
 
+use crate::party::{Owner, Party};
 use crate::{Cap, Standing, lock};
 
 #[derive(Default)]
@@ -19,13 +21,14 @@ pub(crate) struct Quota {
 #[derive(Default)]
 struct Usage {
     by_key: HashMap<PublicKey, usize>,
+    by_owner: HashMap<Owner, usize>,
     by_standing: [usize; 3],
 }
 
 /// A part of a quota, which is given back when dropped.
 pub(crate) struct Claim {
     quota: Arc<Quota>,
-    key: PublicKey,
+    party: Party,
     standing: Standing,
     cap: Cap,
     amount: usize,
@@ -33,8 +36,8 @@ pub(crate) struct Claim {
 
 impl Quota {
     /// An empty claim, to be grown.
-    pub fn claim(self: &Arc<Self>, key: PublicKey, standing: Standing, cap: Cap) -> Claim {
-        Claim { quota: self.clone(), key, standing, cap, amount: 0 }
+    pub fn claim(self: &Arc<Self>, party: Party, standing: Standing, cap: Cap) -> Claim {
+        Claim { quota: self.clone(), party, standing, cap, amount: 0 }
     }
 }
 
@@ -45,11 +48,14 @@ impl Claim {
             return true;
         }
         let mut usage = lock(&self.quota.usage);
-        let own = usage.by_key.get(&self.key).copied().unwrap_or(0);
-        if own >= self.cap.each || usage.by_standing[self.standing as usize] >= self.cap.all {
+        let (key, owner) = (self.party.key, self.party.owner(self.standing));
+        let (own, owners) = (*usage.by_key.get(&key).unwrap_or(&0), *usage.by_owner.get(&owner).unwrap_or(&0));
+        let left = self.cap.all.saturating_sub(usage.by_standing[self.standing as usize]);
+        if own >= self.cap.each || left == 0 || owners > left {
             return false;
         }
-        usage.by_key.insert(self.key, own + more);
+        usage.by_key.insert(key, own + more);
+        usage.by_owner.insert(owner, owners + more);
         usage.by_standing[self.standing as usize] += more;
         self.amount += more;
         true
@@ -81,10 +87,32 @@ impl Drop for Claim {
         }
         let mut usage = lock(&self.quota.usage);
         usage.by_standing[self.standing as usize] -= self.amount;
-        if let Some(own) = usage.by_key.remove(&self.key).filter(|&own| own > self.amount) {
-            usage.by_key.insert(self.key, own - self.amount);
-        }
+        subtract(&mut usage.by_key, self.party.key, self.amount);
+        subtract(&mut usage.by_owner, self.party.owner(self.standing), self.amount);
         drop(usage);
         self.quota.released.notify_waiters();
+    }
+}
+
+fn subtract<K: Hash + Eq>(counts: &mut HashMap<K, usize>, whose: K, amount: usize) {
+    if let Some(own) = counts.remove(&whose).filter(|&own| own > amount) {
+        counts.insert(whose, own - amount);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn strangers_with_any_number_of_keys_at_a_few_addresses_leave_room_for_another() {
+        let quota = Arc::<Quota>::default();
+        let take = |host: u8, key: u8| {
+            let party = Party { key: PublicKey([key; 32]), address: [10, 0, 0, host].into() };
+            let mut claim = quota.claim(party, Standing::Stranger, Cap { each: 64, all: 2048 });
+            claim.try_grow(1).then_some(claim)
+        };
+        let flood = Vec::from_iter((0..10_000).filter_map(|count| take(count as u8 % 8, (count % 250) as u8)));
+        assert!(flood.len() > 1024 && take(0, 254).is_none() && take(9, 255).is_some());
     }
 }

@@ -4,13 +4,13 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use ledgerline_committee::PublicKey;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, timeout};
 
 use crate::Standing;
 use crate::endpoint::Shared;
 use crate::frame::{CHUNK, Header, Kind, LANES};
+use crate::party::Party;
 use crate::quota::Claim;
 
 /// The room that a header alone earns. After that, a frame's buffer doubles each time that it is full.
@@ -61,13 +61,13 @@ pub(crate) struct Incoming {
 
 pub(crate) struct Reader<'a, R> {
     stream: R,
-    peer: PublicKey,
+    peer: Party,
     shared: &'a Shared,
     unfinished: [Option<Incoming>; LANES],
 }
 
 impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
-    pub fn new(stream: R, peer: PublicKey, shared: &'a Shared) -> Self {
+    pub fn new(stream: R, peer: Party, shared: &'a Shared) -> Self {
         Self { stream, peer, shared, unfinished: Default::default() }
     }
 
@@ -153,6 +153,10 @@ mod tests {
         Endpoint::client(&SigningKey::new(&Seed([0; 32])))
     }
 
+    fn party(endpoint: &Endpoint) -> Party {
+        Party { key: endpoint.key(), address: [127, 0, 0, 1].into() }
+    }
+
     fn first_chunk(kind: Kind, call: u64, length: usize) -> Vec<u8> {
         let mut wire = Vec::new();
         Header { kind, call, length: length as u32 }.encode(&mut wire);
@@ -163,7 +167,7 @@ mod tests {
     #[tokio::test]
     async fn memory_follows_the_bytes_that_came_and_not_the_length_claimed() {
         let (endpoint, wire) = (endpoint(), first_chunk(Kind::Message, 0, 64 << 20));
-        let mut reader = Reader::new(wire.as_slice(), endpoint.key(), &endpoint.shared);
+        let mut reader = Reader::new(wire.as_slice(), party(&endpoint), &endpoint.shared);
         assert!(reader.chunk(|| Standing::Node).await.unwrap().is_none());
         assert_eq!(reader.unfinished[2].take().unwrap().body.unwrap().bytes.capacity(), CHUNK);
     }
@@ -171,7 +175,7 @@ mod tests {
     #[tokio::test]
     async fn a_second_frame_in_a_busy_lane_ends_the_link() {
         let (endpoint, wire) = (endpoint(), [1, 2].map(|call| first_chunk(Kind::Request, call, 2 * CHUNK)).concat());
-        let mut reader = Reader::new(wire.as_slice(), endpoint.key(), &endpoint.shared);
+        let mut reader = Reader::new(wire.as_slice(), party(&endpoint), &endpoint.shared);
         assert!(reader.chunk(|| Standing::Node).await.is_ok());
         assert!(reader.chunk(|| Standing::Node).await.is_err_and(|error| error.kind() == io::ErrorKind::InvalidData));
     }
@@ -179,7 +183,7 @@ mod tests {
     #[tokio::test]
     async fn a_request_overtaken_by_its_cancellation_is_shed() {
         let (endpoint, wire) = (endpoint(), first_chunk(Kind::Request, 1, 2 * CHUNK).repeat(2));
-        let mut reader = Reader::new(wire.as_slice(), endpoint.key(), &endpoint.shared);
+        let mut reader = Reader::new(wire.as_slice(), party(&endpoint), &endpoint.shared);
         reader.chunk(|| Standing::Node).await.unwrap();
         reader.cancel(1);
         assert_eq!(reader.chunk(|| Standing::Node).await.unwrap().unwrap().body.err(), Some(Shed::Cancelled));
@@ -192,7 +196,7 @@ mod tests {
         for _ in 0..20_000 {
             let mut wire = whole.clone();
             wire[coins.below(whole.len() as u64) as usize] = coins.bytes::<1>()[0];
-            let mut reader = Reader::new(wire.as_slice(), endpoint.key(), &endpoint.shared);
+            let mut reader = Reader::new(wire.as_slice(), party(&endpoint), &endpoint.shared);
             while let Ok(frame) = reader.chunk(|| Standing::Stranger).await {
                 if let Some(Incoming { header, body: Ok(body), .. }) = frame {
                     assert_eq!(body.bytes.len(), header.length as usize);

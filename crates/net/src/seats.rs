@@ -1,40 +1,54 @@
-//! Bounds the number of connections by closing the oldest. Refusing the newest would let whoever came first and then
-//! sat still lock everybody out.
+//! Bounds the number of connections by closing the oldest of whoever has most. Refusing the newest would let whoever came
+//! first and then sat still lock everybody out, and closing the oldest of all would let a flood wash everybody out.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Mutex;
 
+use ledgerline_committee::PublicKey;
 use tokio::sync::oneshot;
 
+use crate::party::Owner;
 use crate::{Cap, lock};
 
-/// Connections, each with an owner.
-pub(crate) struct Seats<Owner> {
+/// Connections, each with an owner, and a key once it has proved one.
+pub(crate) struct Seats {
     cap: Cap,
-    /// By order of arrival. Dropping a sender evicts its seat.
-    taken: Mutex<BTreeMap<u64, (Owner, oneshot::Sender<()>)>>,
+    /// By order of arrival.
+    taken: Mutex<BTreeMap<u64, Taken>>,
+}
+
+struct Taken {
+    owner: Owner,
+    key: Option<PublicKey>,
+    /// Dropping it evicts the seat.
+    lease: oneshot::Sender<()>,
 }
 
 /// One connection's place. It is free again once dropped.
 pub(crate) struct Seat(oneshot::Receiver<()>);
 
-impl<Owner: PartialEq> Seats<Owner> {
+impl Seats {
     pub fn new(cap: Cap) -> Self {
         Self { cap, taken: Mutex::default() }
     }
 
-    pub fn take(&self, owner: Owner) -> Seat {
+    pub fn take(&self, owner: Owner, key: Option<PublicKey>) -> Seat {
         let mut taken = lock(&self.taken);
-        taken.retain(|_, (_, seat)| !seat.is_closed());
-        let mut own = taken.iter().filter(|(_, (other, _))| *other == owner).map(|(&arrival, _)| arrival);
+        taken.retain(|_, seat| !seat.lease.is_closed());
+        let mut own = taken.iter().filter(|(_, seat)| seat.key == key && key.is_some()).map(|(&arrival, _)| arrival);
         if let Some(oldest) = own.next().filter(|_| own.count() + 1 >= self.cap.each) {
             taken.remove(&oldest);
         } else if taken.len() >= self.cap.all {
-            taken.pop_first();
+            let mut counts = HashMap::<Owner, usize>::new();
+            taken.values().for_each(|seat| *counts.entry(seat.owner).or_default() += 1);
+            if let Some((&oldest, _)) = taken.iter().min_by_key(|(_, seat)| Reverse(counts[&seat.owner])) {
+                taken.remove(&oldest);
+            }
         }
-        let (sender, receiver) = oneshot::channel();
+        let (lease, receiver) = oneshot::channel();
         let arrival = taken.last_key_value().map_or(0, |(last, _)| last + 1);
-        taken.insert(arrival, (owner, sender));
+        taken.insert(arrival, Taken { owner, key, lease });
         Seat(receiver)
     }
 }
@@ -46,5 +60,23 @@ impl Seat {
             _ = self.0 => None,
             output = work => Some(output),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot::error::TryRecvError;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_from_one_address_closes_only_its_own_connections() {
+        let seats = Seats::new(Cap { each: 8, all: 8 });
+        let take = |address: &str| seats.take(Owner::at(address.parse().unwrap()), None);
+        let is_open = |seat: &mut Seat| seat.0.try_recv() == Err(TryRecvError::Empty);
+        let mut honest = take("2001:db8:0:1::1");
+        let mut flood = Vec::from_iter((0..100).map(|host| take(&format!("2001:db8::{host}"))));
+        assert!(is_open(&mut honest));
+        assert_eq!(flood.iter_mut().map(is_open).filter(|&open| open).count(), 7);
     }
 }

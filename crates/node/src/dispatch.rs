@@ -10,6 +10,7 @@ use ledgerline_net::{BoxFuture, Host, Standing};
 use crate::intake::Intake;
 use crate::jobs::Jobs;
 use crate::keeping::Keeping;
+use crate::relay::Relay;
 use crate::seat::Seating;
 use crate::tasks::Tasks;
 use crate::{Node, council, log, witness};
@@ -17,6 +18,7 @@ use crate::{Node, council, log, witness};
 /// The parts of a node that peers talk to.
 pub(crate) struct Parts {
     pub node: Arc<Node>,
+    pub relay: Arc<Relay>,
     pub tasks: Arc<Tasks>,
     pub jobs: Arc<Jobs>,
     pub seating: Arc<Seating>,
@@ -40,7 +42,7 @@ impl Parts {
     async fn message(&self, from: PublicKey, message: Message, frame: Bytes) {
         self.tasks.bench().hear(&from);
         match message {
-            Message::Post(entry) => self.node.relay(&entry),
+            Message::Post(entry) => self.relay.pass(self.standing(&from), entry).await,
             Message::Hello => {}
             Message::Task(envelope) => self.tasks.deliver(from, envelope, frame),
             Message::Vote(vote) => self.jobs.take_vote(&from, &vote),

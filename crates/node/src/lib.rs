@@ -16,6 +16,7 @@ mod log;
 mod membership;
 mod memory;
 mod node;
+mod relay;
 mod run;
 pub mod seat;
 mod tap;

@@ -54,6 +54,11 @@ impl Node {
         &self.follower
     }
 
+    /// Its seat in the sitting term of the council.
+    pub fn council_seat(&self) -> Option<ledgerline_council::Council> {
+        self.chamber.seat()
+    }
+
     /// Waits for a state from the last few seconds. What a node finds on its disk may be old, so it signs nothing before.
     pub async fn caught_up(&self) -> Arc<Snapshot> {
         self.replica().until(|current| is_fresh(current.tip).then(|| current.clone())).await
@@ -87,15 +92,8 @@ impl Node {
         self.follower.settle(entry, |again| self.post(entry, again)).await
     }
 
-    /// Passes on somebody else's entry if it would count, so that neither forgeries nor replays fill the log.
-    pub(crate) fn relay(&self, entry: &Entry) {
-        match self.replica().rehearse(entry) {
-            Ok(()) => self.post(entry, false),
-            Err(rejection) => tracing::debug!(%rejection, "an entry is not passed on"),
-        }
-    }
-
-    fn post(&self, entry: &Entry, again: bool) {
+    /// Sends an entry towards the log, once. If it is sent `again`, it goes by more ways.
+    pub(crate) fn post(&self, entry: &Entry, again: bool) {
         if !self.tap.lets_post(entry) {
             return;
         }

@@ -11,6 +11,7 @@ use ledgerline_client::{Follower, Replica};
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::{Councillor, Rejection};
 use ledgerline_net::Endpoint;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
@@ -20,6 +21,7 @@ use crate::intake::Intake;
 use crate::jobs::Jobs;
 use crate::keeping::Keeping;
 use crate::log::{self, Log};
+use crate::relay::Relay;
 use crate::seat::Seating;
 use crate::tap::{Tap, Untapped};
 use crate::tasks::Tasks;
@@ -66,6 +68,9 @@ pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
 /// Does as [`run`], with a tap on the node.
 pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible, NodeError> {
     let _lock = lock(&folder).await?;
+    // Every link is a file, and the usual soft limit is lower than the links that strangers alone may hold.
+    let most = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
     let (vouch, dispatch) = (folder.vouch()?, Arc::<Dispatch>::default());
     let node = open(folder, dispatch.clone(), tap)?;
     node.tap.started(&node);
@@ -77,7 +82,15 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     let jobs = Jobs::new(node.clone(), workers.clone(), seating.clone());
     let intake = Intake::new(node.clone(), seating.clone());
     let keeping = Keeping::new(node.clone(), workers.clone());
-    let parts = Parts { node: node.clone(), tasks: workers, jobs, seating: seating.clone(), intake, keeping };
+    let parts = Parts {
+        node: node.clone(),
+        relay: Relay::new(node.clone()),
+        tasks: workers,
+        jobs,
+        seating: seating.clone(),
+        intake,
+        keeping,
+    };
     let parts = dispatch.0.get_or_init(|| parts);
     node.follower.endpoint().listen(listener);
     let height = node.replica().current().tip.height;

@@ -20,6 +20,12 @@ pub trait Tap: Send + Sync {
     /// The node is about to listen.
     fn started(&self, _node: &Arc<Node>) {}
 
+    /// The node is about to start its engine for a term of the council.
+    fn convening(&self, _config: &mut ledgerline_council::Config) {}
+
+    /// The node is taking its seat in the sitting term.
+    fn sitting(&self, _opening: ledgerline_council::Opening) {}
+
     /// The node is taking up a place in a task.
     fn joined(&self, _task: &Arc<Task>, _place: Place, _keys: &Arc<Keys>) {}
 

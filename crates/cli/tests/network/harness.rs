@@ -143,11 +143,18 @@ impl Cooperative {
         move || fs::remove_dir_all(&data).and_then(|()| fs::rename(copy, data)).unwrap()
     }
 
-    /// `ledgerline-lab corrupt DIR INDEX ORDERS...`. Cargo builds that program for `cargo test --workspace`.
+    /// `ledgerline-lab VERB DIR`. Cargo builds that program for `cargo test --workspace`.
     /// With `--test network` it does not, so run `cargo build` first: an old program makes a poor liar.
-    pub fn corrupt(&self, index: usize, orders: &str) {
+    pub fn lab(&self, verb: &str) -> Command {
         let mut lab = Command::new(Path::new(PROGRAM).with_file_name("ledgerline-lab"));
-        lab.arg("corrupt").arg(&self.dir).arg(index.to_string()).args(orders.split_whitespace());
+        lab.arg(verb).arg(&self.dir);
+        lab
+    }
+
+    /// `ledgerline-lab corrupt DIR INDEX ORDERS...`
+    pub fn corrupt(&self, index: usize, orders: &str) {
+        let mut lab = self.lab("corrupt");
+        lab.arg(index.to_string()).args(orders.split_whitespace());
         let output = lab.output().expect("ledgerline-lab has been built");
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     }

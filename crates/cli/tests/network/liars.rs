@@ -6,6 +6,8 @@ use crate::books::{Books, await_full_strength};
 use crate::harness::{Cooperative, eventually};
 
 const FOUR: &str = "--nodes 4 --committee 4 --min-drivers 1 --version-gap 0";
+/// For a liar whose offence depends on where its lie falls.
+const ANY: &str = "";
 
 /// The log's verdicts, as a node's index and an offence.
 fn named(network: &Cooperative) -> BTreeSet<(usize, String)> {
@@ -31,7 +33,10 @@ fn withstands(orders: &str, offence: Option<&str>) {
     work();
     let verdicts = named(&network);
     assert!(verdicts.iter().all(|verdict| verdict.0 == 1), "an honest node is named: {verdicts:?}");
-    assert!(offence.is_none_or(|offence| verdicts.contains(&(1, offence.to_owned()))), "{verdicts:?}");
+    assert!(
+        offence.is_none_or(|offence| offence == ANY || verdicts.contains(&(1, offence.to_owned()))),
+        "{verdicts:?}"
+    );
     assert_eq!(network.running(), [0, 1, 2, 3]);
 }
 
@@ -61,6 +66,11 @@ liars! {
     a_stale_gateway_holds_nobody_back: "stale-gateway" => None,
     a_false_vote_or_order_changes_no_answer: "false-home" => None,
     two_nodes_under_one_identity_change_no_answer: "twin" => None,
+    one_wrong_value_in_many_is_named: "needle --every 5000" => Some(ANY),
+    a_lie_in_the_last_step_is_named: "last-word" => Some("wrong-opening"),
+    a_share_that_fits_an_honest_members_is_named: "colluder" => Some(ANY),
+    a_conductor_that_never_stops_holds_nothing_up: "usurper" => None,
+    a_member_that_shirks_its_turns_stops_nothing: "shirker" => None,
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod books;
 mod council;
+mod floods;
 mod founding;
 mod handoffs;
 mod harness;
@@ -12,5 +13,6 @@ mod log;
 mod saving;
 mod splitting;
 mod topping_up;
+mod traitors;
 mod trips;
 mod verdicts;

@@ -6,7 +6,7 @@ use ledgerline_committee::{PublicKey, Upload};
 use ledgerline_ledger::{Enrolment, PartitionId, Ranges};
 use ledgerline_sharing::Digest;
 
-use super::{MAX_ROWS, Manifest, Papers};
+use super::{DRIVERS_ROWS, DRIVERS_UPLOADS, MAX_ROWS, Manifest, Papers};
 
 /// Shows that the caller's own key is enrolled, which earns it room for parcels. The answer is whether it is.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -71,6 +71,8 @@ pub enum Refusal {
     DiskFull,
     #[error("the disk cannot be written")]
     DiskFailed,
+    #[error("the driver has saved as much as one driver may: {DRIVERS_ROWS} rows, or {DRIVERS_UPLOADS} uploads")]
+    OverQuota,
 }
 
 /// Asks for the papers of a driver's saved uploads.

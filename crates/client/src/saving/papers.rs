@@ -14,6 +14,12 @@ use ledgerline_sharing::Digest;
 /// The most rows in one upload, padding included. Each member has all of them in memory until they are saved.
 pub const MAX_ROWS: usize = 1 << 17;
 
+/// The most rows that one driver may ever save, padding included. It is some decades of trips, uploaded daily.
+pub const DRIVERS_ROWS: usize = 1 << 20;
+
+/// Likewise for uploads, each of which stays in the log's history.
+pub const DRIVERS_UPLOADS: usize = 1 << 15;
+
 /// The most elements in one piece.
 pub const PIECE: usize = 1 << 19;
 

@@ -1,10 +1,13 @@
 //! Liars on a real network. Each is the real node, run by this program with a [`Tap`](ledgerline_node::Tap) on it.
 
+mod council;
 mod gateway;
 mod holdings;
 mod home;
 mod rogue;
 mod twin;
+mod usurper;
+mod values;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -17,6 +20,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_node::Folder;
 use serde::{Deserialize, Serialize};
 
+pub use self::council::Treason;
 use self::rogue::Rogue;
 use crate::liar::Attack;
 
@@ -30,6 +34,8 @@ pub enum Kind {
     Member(Attack),
     /// In the rest of what a node does.
     Node(Vice),
+    /// On the council.
+    Council(Treason),
 }
 
 /// A way to misbehave that the simulator knows nothing of.
@@ -49,13 +55,24 @@ pub enum Vice {
     FalseHome,
     /// Runs twice, with two disks and addresses and one identity.
     Twin,
+    /// Changes one value in a million, or in --every.
+    Needle,
+    /// Lies only in the last step, when values are opened.
+    LastWord,
+    /// Agrees on a wrong polynomial with the liars of --with, in openings and transfers.
+    Colluder,
+    /// Starts attempts without end, in every task.
+    Usurper,
+    /// Does all that it is asked, but lets each of its turns to conduct go by.
+    Shirker,
 }
 
 impl ValueEnum for Kind {
     fn value_variants<'a>() -> &'a [Self] {
         static ALL: std::sync::LazyLock<Vec<Kind>> = std::sync::LazyLock::new(|| {
             let attacks = Attack::value_variants().iter().copied().map(Kind::Member);
-            attacks.chain(Vice::value_variants().iter().copied().map(Kind::Node)).collect()
+            let vices = Vice::value_variants().iter().copied().map(Kind::Node);
+            attacks.chain(vices).chain(Treason::value_variants().iter().copied().map(Kind::Council)).collect()
         });
         &ALL
     }
@@ -64,6 +81,7 @@ impl ValueEnum for Kind {
         match self {
             Self::Member(attack) => attack.to_possible_value(),
             Self::Node(vice) => vice.to_possible_value(),
+            Self::Council(treason) => treason.to_possible_value(),
         }
     }
 }
@@ -80,6 +98,9 @@ pub struct Orders {
     /// Take one chance to lie in this many. A lie changes one value, however long the vector
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     one_in: u64,
+    /// How many values a needle utters for each that it changes
+    #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(u64).range(1..))]
+    every: u64,
     /// The indices of fellow liars, whom it spares and favours
     #[arg(long, value_delimiter = ',', value_name = "INDEX,...")]
     with: Vec<usize>,

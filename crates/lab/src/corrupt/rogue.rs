@@ -1,7 +1,7 @@
 //! The tap that makes a node lie.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,20 +9,26 @@ use ledgerline_client::lock;
 use ledgerline_client::wire::{self, Message, Request};
 use ledgerline_committee::message::{self, Envelope};
 use ledgerline_committee::{Conduct, Honest, Keys, Place, PublicKey, Signature, Task};
+use ledgerline_council::{Config, Opening};
 use ledgerline_ledger::Entry;
 use ledgerline_net::BoxFuture;
 use ledgerline_node::{Node, Tap};
 use ledgerline_sharing::{Digest, Seed};
 use tokio::time::sleep;
 
+use super::council::Traitor;
 use super::gateway::Gateway;
 use super::holdings::{self, Bragging};
+use super::usurper::Usurping;
+use super::values::{Colluder, LastWord, Needle};
 use super::{Kind, Orders, Vice, home};
 use crate::liar::{Liar, LyingTap};
 use crate::sim;
 
 /// How many of its latest places in tasks a liar remembers. In older ones it is honest.
 const PLACES: usize = 4096;
+/// How often a usurper starts an attempt, and in how many of its latest places.
+const USURPATION: (Duration, usize) = (Duration::from_millis(100), 32);
 
 type Address = (Digest, Place);
 type Meddling = (Arc<Task>, Mutex<Box<dyn sim::Tap + Send>>);
@@ -40,16 +46,18 @@ pub struct Rogue {
     node: OnceLock<Arc<Node>>,
     places: Mutex<Places>,
     gateway: Gateway,
+    traitor: OnceLock<Arc<Traitor>>,
+    this: Weak<Self>,
 }
 
 impl Rogue {
     pub fn new(accomplices: Vec<PublicKey>, orders: Orders) -> Arc<Self> {
         let liar = match orders.kind {
             Kind::Member(attack) => Some(Liar::new(attack, orders.one_in, Seed::fresh())),
-            Kind::Node(_) => None,
+            Kind::Node(_) | Kind::Council(_) => None,
         };
-        let (node, places, gateway) = Default::default();
-        Arc::new(Self { orders, accomplices, liar, node, places, gateway })
+        let (node, places, gateway, traitor) = Default::default();
+        Arc::new_cyclic(|this| Self { orders, accomplices, liar, node, places, gateway, traitor, this: this.clone() })
     }
 
     fn is(&self, vice: Vice) -> bool {
@@ -89,11 +97,29 @@ impl Rogue {
         }
         true
     }
+
+    async fn usurp(self: Arc<Self>) {
+        loop {
+            sleep(USURPATION.0).await;
+            let latest = Vec::from_iter(lock(&self.places).newest_first.iter().take(USURPATION.1).copied());
+            for (task, place) in latest {
+                let prompt = Envelope { task, from: place, to: place, message: Usurping::PROMPT };
+                self.meddle((task, place), |usurper| usurper.incoming(&prompt));
+            }
+        }
+    }
 }
 
 impl Tap for Rogue {
     fn conduct(&self) -> Arc<dyn Conduct> {
-        self.liar.clone().map_or(Arc::new(Honest), |liar| liar)
+        match self.orders.kind {
+            Kind::Node(Vice::Needle) => Arc::new(Needle { every: self.orders.every, uttered: 0.into() }),
+            Kind::Node(Vice::LastWord) => Arc::new(LastWord),
+            Kind::Node(Vice::Colluder) => {
+                Arc::new(Colluder { node: self.node().clone(), accomplices: self.accomplices.clone() })
+            }
+            _ => self.liar.clone().map_or(Arc::new(Honest), |liar| liar),
+        }
     }
 
     fn started(&self, node: &Arc<Node>) {
@@ -101,7 +127,19 @@ impl Tap for Rogue {
         if self.forgets() {
             let data = node.folder().data();
             std::thread::spawn(move || holdings::keep_losing(&data));
+        } else if let Kind::Council(treason) = self.orders.kind {
+            tokio::spawn(self.traitor.get_or_init(|| Traitor::new(treason, node.clone())).clone().stuff_pools());
+        } else if let Some(usurper) = self.this.upgrade().filter(|_| self.is(Vice::Usurper)) {
+            tokio::spawn(usurper.usurp());
         }
+    }
+
+    fn convening(&self, config: &mut Config) {
+        self.traitor.get().inspect(|traitor| traitor.convening(config));
+    }
+
+    fn sitting(&self, opening: Opening) {
+        self.traitor.get().inspect(|traitor| traitor.sitting(opening));
     }
 
     fn joined(&self, task: &Arc<Task>, place: Place, keys: &Arc<Keys>) {
@@ -110,6 +148,7 @@ impl Tap for Rogue {
         let meddler: Box<dyn sim::Tap + Send> = match &self.liar {
             Some(liar) => Box::new(LyingTap::new(liar.clone(), task.clone(), place, keys.clone(), accomplices)),
             None if self.is(Vice::Braggart) => Box::new(Bragging::new(task.clone())),
+            None if self.is(Vice::Usurper) => Box::new(Usurping::new(task.clone(), place)),
             None => return,
         };
         let (address, Places { meddling, newest_first }) = ((task.id(), place), &mut *lock(&self.places));
@@ -122,6 +161,8 @@ impl Tap for Rogue {
     fn lets_out(&self, to: &PublicKey, message: &Message) -> bool {
         match message {
             Message::Task(Envelope { message: message::Message::Verdict(_), .. }) => {}
+            Message::Task(Envelope { message: message::Message::Call { .. } | message::Message::Plan(_), .. })
+                if self.is(Vice::Shirker) => {}
             _ if self.is(Vice::Dawdler) => self.send(to, message, self.orders.delay),
             Message::Task(envelope) => {
                 return !self.meddle((envelope.task, envelope.from), |meddler| meddler.outgoing(envelope.clone()));

@@ -10,7 +10,7 @@ use ledgerline_committee::{Conduct, Moment, Place};
 use ledgerline_sharing::{Fp, Prg, Seed};
 
 pub use self::forge::{babble, redeal, spoil_parcel};
-pub use self::tap::LyingTap;
+pub use self::tap::{LyingTap, to_all};
 
 /// A way to misbehave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize, serde::Deserialize)]

@@ -146,9 +146,14 @@ impl LyingTap {
     }
 
     fn to_all(&self, message: &Message) -> Vec<Envelope> {
-        let (task, others) = (self.task.id(), (0..self.task.places()).filter(|&to| to != self.me));
-        others.map(|to| Envelope { task, from: self.me, to, message: message.clone() }).collect()
+        to_all(&self.task, self.me, message)
     }
+}
+
+/// A copy of a message for each of a task's other places.
+pub fn to_all(task: &Task, from: Place, message: &Message) -> Vec<Envelope> {
+    let (others, task) = ((0..task.places()).filter(|&to| to != from), task.id());
+    others.map(|to| Envelope { task, from, to, message: message.clone() }).collect()
 }
 
 impl Tap for LyingTap {

@@ -107,12 +107,13 @@ impl Duty {
     async fn succeed(self) -> Done {
         let (node, council, key) = (&self.node, self.council(), self.node.replica().council_key());
         let (term, chamber) = (council.issued(), &node.chamber);
-        let next = settings(&node.folder, term, council.rotation().nominees())?;
+        let mut next = settings(&node.folder, term, council.rotation().nominees())?;
         *chamber.successor.lock().await = Some((term, Successor::new(&next, key, &council.members(node.network()))?));
 
         let inheritance = self.inheritance().await;
         let readiness = Readiness { sharing: inheritance.sharing(), exposed: inheritance.exposed() };
         if readiness.exposed.is_empty() {
+            node.tap.convening(&mut next);
             let mut convened = blocking(move || Convened::inherit(next, key, inheritance)).await?;
             convened.linked().await;
             *lock(&chamber.incoming) = Some((term, convened));

@@ -100,6 +100,7 @@ impl Usher {
             Ok(convened) => convened.open(opening(node, current), current.tip.height + 1),
             Err(error) => return self.fail(node, error).await,
         };
+        node.tap.sitting(opening(node, current));
         self.feed.spawn(feed(node.clone(), current.state.council().term(), blocks));
         *lock(&node.chamber.sitting) = Some(seat.clone());
         self.outgoing.iter().flat_map(Council::waiting).for_each(|entry| _ = seat.submit(entry));
@@ -116,7 +117,8 @@ impl Usher {
         }
         // After a jump over several terms the two seats may have the same port.
         self.dismiss().await;
-        let config = settings(&node.folder, council.term(), &sitting_members(&node.folder, council)?)?;
+        let mut config = settings(&node.folder, council.term(), &sitting_members(&node.folder, council)?)?;
+        node.tap.convening(&mut config);
         Ok(Convened::resume(config, GroupKey(council.key(node.network())))?)
     }
 

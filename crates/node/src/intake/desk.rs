@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::saving::{
-    Fate, Filing, MAX_ROWS, Manifest, Offer, PIECE, Papers, Recall, Recalled, Refusal, TAG_BYTES,
+    DRIVERS_ROWS, DRIVERS_UPLOADS, Fate, Filing, MAX_ROWS, Manifest, Offer, PIECE, Papers, Recall, Recalled, Refusal,
+    TAG_BYTES,
 };
 use ledgerline_committee::{PublicKey, UploadError};
 use ledgerline_ledger::Position;
@@ -25,6 +26,8 @@ const LARGE_ROOM: usize = 1 << 26;
 const WAIT: Duration = Duration::from_secs(10);
 /// How many parcels are opened at once.
 const OPENERS: usize = 2;
+/// How many recalls read the disk at once. Anybody may ask, and must not get a thread for it.
+const READERS: usize = 8;
 /// The disk space that uploads leave for the log.
 const RESERVE: u64 = 8 << 20;
 /// An answer to a recall ends after this many uploads, or with the one that passes this many bytes of tags.
@@ -40,6 +43,7 @@ pub(super) struct Desk {
     small_room: Arc<Semaphore>,
     large_room: Arc<Semaphore>,
     openers: Arc<Semaphore>,
+    readers: Semaphore,
 }
 
 impl Desk {
@@ -51,6 +55,7 @@ impl Desk {
             small_room: Arc::new(Semaphore::new(SMALL_ROOM)),
             large_room: Arc::new(Semaphore::new(LARGE_ROOM)),
             openers: Arc::new(Semaphore::new(OPENERS)),
+            readers: Semaphore::new(READERS),
             seat,
         }
     }
@@ -74,6 +79,7 @@ impl Desk {
         };
         let (mut filings, mut bytes) = (Vec::new(), 0);
         for saved in batches {
+            let _turn = self.readers.acquire().await;
             let Some(batch) = self.seat.fetch_papers(&saved).await else { break };
             let Some(papers) = batch.iter().find(|papers| papers.manifest.driver == driver) else { break };
             filings.push(Filing { record: saved.record, papers: papers.clone() });
@@ -109,6 +115,9 @@ impl Desk {
             return Err(fate);
         }
         let is_new = piece.index == 0 && self.pool.borrow().pieces(manifest) == 0;
+        if is_new && is_over_quota(&self.index.borrow(), manifest) {
+            return Err(Fate::Refused(Refusal::OverQuota));
+        }
         let room = if is_new { Some(self.find_room(manifest).await?) } else { None };
         let mut held = false;
         self.pool.send_modify(|pool| held = pool.add(piece, room));
@@ -166,5 +175,29 @@ impl Desk {
         let index = self.index.borrow();
         let number = *index.uploads_of(&manifest.driver).get(usize::try_from(manifest.sequence).ok()?)?;
         Some(Fate::Spent { record: index.batches[number as usize].record })
+    }
+}
+
+/// All members agree on this, since they ask it only once they have seen the driver's earlier uploads.
+fn is_over_quota(index: &Index, manifest: &Manifest) -> bool {
+    manifest.sequence >= DRIVERS_UPLOADS as u64 || index.rows_of(&manifest.driver) + manifest.rows() > DRIVERS_ROWS
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_sharing::Digest;
+
+    use super::*;
+
+    #[test]
+    fn a_driver_may_save_only_so_many_uploads_and_rows() {
+        let over = |sequence: usize, rows: usize| {
+            let (driver, tags, runs) = (PublicKey([1; 32]), Digest::default(), vec![rows as u32]);
+            is_over_quota(
+                &Index::default(),
+                &Manifest { driver, sequence: sequence as u64, nonce: [0; 16], runs, tags },
+            )
+        };
+        assert!(!over(DRIVERS_UPLOADS - 1, DRIVERS_ROWS) && over(DRIVERS_UPLOADS, 1) && over(0, DRIVERS_ROWS + 1));
     }
 }

@@ -45,6 +45,12 @@ impl Index {
         self.drivers.get(driver).map_or(&[], Vec::as_slice)
     }
 
+    /// How many rows a driver has saved, padding included.
+    pub fn rows_of(&self, driver: &PublicKey) -> usize {
+        let runs = self.uploads_of(driver).iter().flat_map(|&number| self.batches[number as usize].runs.iter());
+        runs.filter(|run| run.0 == *driver).map(|run| run.1).sum()
+    }
+
     /// Whether a sharing is its batch's current one.
     pub fn has(&self, id: &BatchId) -> bool {
         self.batches.get(id.sequence as usize).is_some_and(|saved| saved.sharing == id.name)

@@ -162,7 +162,7 @@ pub(super) fn run(
 }
 
 /// The most that a process has held at once, in bytes.
-pub(super) fn peak_memory(pid: &u64) -> anyhow::Result<u64> {
+pub(crate) fn peak_memory(pid: &u64) -> anyhow::Result<u64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).context("a node has died")?;
     field(status.split_once("VmHWM:").map(|parts| parts.1), 0).map(|kilobytes| kilobytes << 10)
 }

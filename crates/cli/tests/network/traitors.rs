@@ -1,0 +1,51 @@
+//! A member of a council of four lies, as a real process, while trips are saved and jobs run.
+
+use std::fs;
+
+use crate::books::Books;
+use crate::harness::{Cooperative, eventually};
+use crate::trips::UNGUARDED;
+
+const LIAR: usize = 1;
+
+/// Works until the liar has `confessed` a few times. Then it goes, and the log needs all three others to agree.
+fn withstands(kind: &str, confessed: &str) {
+    let (network, mut books) = (Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}")), Books::default());
+    network.corrupt(LIAR, kind);
+    let log = network.data(LIAR).join("node.log");
+    eventually("the liar has had its turns", || {
+        books.load(&network, 100);
+        books.check(&network);
+        fs::read_to_string(&log).unwrap().matches(confessed).count() >= 3
+    });
+    network.kill(&[LIAR]);
+    books.load(&network, 100);
+    books.check(&network);
+    assert_eq!(network.running(), [0, 2, 3]);
+    assert_eq!(network.run(&["verdicts"]).ok().len(), 0, "a forgery counted");
+}
+
+#[test]
+fn rival_proposals_and_votes_do_not_fork_the_log() {
+    withstands("equivocator", "proposed two blocks");
+}
+
+#[test]
+fn a_leader_that_leaves_entries_out_keeps_none_from_the_log() {
+    withstands("censor", "abused its turn");
+}
+
+#[test]
+fn invalid_proposals_stop_nothing() {
+    withstands("bad-proposer", "abused its turn");
+}
+
+#[test]
+fn a_leader_that_never_proposes_stops_nothing() {
+    withstands("idler", "abused its turn");
+}
+
+#[test]
+fn blocks_and_pools_full_of_forgeries_stop_nothing() {
+    withstands("stuffer", "abused its turn");
+}

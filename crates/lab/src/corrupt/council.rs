@@ -1,0 +1,138 @@
+//! Lying on the council.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::ValueEnum;
+use ledgerline_client::{lock, wire};
+use ledgerline_council::{Block, Conduct, Config, Convened, Council, MAX_BLOCK_ENTRIES, Opening, Stage};
+use ledgerline_ledger::Item;
+use ledgerline_node::Node;
+use ledgerline_sharing::{Digest, Prg, Seed};
+use serde::{Deserialize, Serialize};
+
+use crate::flood::forgeries;
+
+/// A port on which nobody listens.
+const NOWHERE: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
+
+/// A way for a member of the council to misbehave. A node without a seat is honest until it gets one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+pub enum Treason {
+    /// On the council, shows a bare quorum one face and the rest another, with rival proposals and votes.
+    Equivocator,
+    /// On the council, proposes blocks without their entries.
+    Censor,
+    /// On the council, proposes blocks with a wrong height, round, parent, time or stage.
+    BadProposer,
+    /// On the council, votes but never proposes.
+    Idler,
+    /// On the council, fills its blocks and everybody's pools with forged entries.
+    Stuffer,
+}
+
+pub struct Traitor {
+    treason: Treason,
+    node: Arc<Node>,
+    /// For each term, the settings of an equivocator's second face.
+    doubles: Mutex<BTreeMap<u32, Config>>,
+    /// That face: a second engine with the same share. It votes for what it sees, which is not what the first sees.
+    double: Mutex<Option<Council>>,
+    /// When it made its proposal, by round.
+    proposed: Mutex<HashMap<u64, u64>>,
+}
+
+impl Traitor {
+    pub fn new(treason: Treason, node: Arc<Node>) -> Arc<Self> {
+        let (doubles, double, proposed) = Default::default();
+        Arc::new(Self { treason, node, doubles, double, proposed })
+    }
+
+    pub fn convening(self: &Arc<Self>, config: &mut Config) {
+        config.conduct = self.clone();
+        if self.treason != Treason::Equivocator {
+            return;
+        }
+        // Nobody can dial either face, so each has just the links that it makes. Neither waits to hear that it may vote.
+        (config.listen, config.patience) = (SocketAddr::new(config.listen.ip(), 0), Duration::ZERO);
+        let mut double = Config { folder: config.folder.join("double"), ..config.clone() };
+        let (me, few) = (self.node.id(), (config.members.len() - 1) / 3);
+        let mut others = Vec::from_iter((0..config.members.len()).filter(|&seat| config.members[seat].key != me));
+        others.sort_by_key(|&seat| Digest::of("sides", &(config.term, config.members[seat].key)));
+        others[..few].iter().for_each(|&seat| config.members[seat].address = NOWHERE);
+        others[few..].iter().for_each(|&seat| double.members[seat].address = NOWHERE);
+        lock(&self.doubles).insert(config.term, double);
+    }
+
+    pub fn sitting(self: &Arc<Self>, opening: Opening) {
+        if self.treason == Treason::Equivocator
+            && let Err(error) = self.show_second_face(opening)
+        {
+            eprintln!("the liar has only one face in this term: {error:#}");
+        }
+    }
+
+    fn show_second_face(&self, opening: Opening) -> anyhow::Result<()> {
+        let current = self.node.replica().current();
+        let config = lock(&self.doubles).remove(&current.state.council().term()).context("it has not convened")?;
+        std::fs::create_dir_all(&config.folder)?;
+        std::fs::copy(config.folder.with_file_name("share"), config.folder.join("share"))?;
+        let convened = Convened::resume(config, self.node.replica().council_key())?;
+        let (double, mut blocks) = convened.open(opening, current.tip.height + 1);
+        *lock(&self.double) = Some(double);
+        tokio::spawn(async move { while blocks.next().await.is_some() {} });
+        Ok(())
+    }
+
+    /// Keeps a stuffer's queue full at every member.
+    pub async fn stuff_pools(self: Arc<Self>) {
+        if self.treason != Treason::Stuffer {
+            return;
+        }
+        loop {
+            if let Some(seat) = self.node.council_seat() {
+                _ = self.forgeries(256).try_for_each(|entry| seat.submit(entry));
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    fn forgeries(&self, count: usize) -> impl Iterator<Item = bytes::Bytes> {
+        forgeries(self.node.network(), &self.node.replica().current())
+            .take(count)
+            .map(|entry| wire::encode(&Item::Entry(entry)))
+    }
+}
+
+impl Conduct for Traitor {
+    fn proposing(&self, Block { header, entries }: &mut Block) -> bool {
+        match self.treason {
+            Treason::Equivocator => {
+                // So that the two never agree by chance.
+                if let Some(other) = lock(&self.proposed).insert(header.round, header.time_ms) {
+                    header.time_ms = header.time_ms.max(other + 1);
+                    eprintln!("the liar proposed two blocks in round {}", header.round);
+                }
+                return true;
+            }
+            Treason::Censor => entries.clear(),
+            Treason::BadProposer => match Prg::new(&Seed::fresh()).below(7) {
+                0 => header.height += 1,
+                1 => header.round += 1,
+                2 => header.parent = Digest::default(),
+                3 => header.time_ms += 3_600_000,
+                4 => header.time_ms -= 3_600_000,
+                5 => header.stage = Stage::Void,
+                _ => header.stage = Stage::Last,
+            },
+            Treason::Idler => {}
+            Treason::Stuffer if header.stage == Stage::Void => {}
+            Treason::Stuffer => *entries = self.forgeries(MAX_BLOCK_ENTRIES / 2).collect(),
+        }
+        eprintln!("the liar abused its turn in round {}", header.round);
+        self.treason != Treason::Idler
+    }
+}
