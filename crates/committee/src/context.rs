@@ -3,6 +3,7 @@
 //! A protocol is a coroutine. It leaves a request for its next step in a slot and yields; the attempt, which owns all
 //! the messages and timers, puts the reply there and polls it again.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
@@ -12,8 +13,8 @@ use ledgerline_sharing::dealing::Commitment;
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
 use crate::attempt::Setting;
-use crate::note::Purpose;
-use crate::protocol::Unproved;
+use crate::note::{Purpose, dealing_context};
+use crate::protocol::{Supplies, Unproved};
 use crate::{Input, Moment, Place, Task};
 
 /// Why an attempt's program stopped without a result.
@@ -65,6 +66,22 @@ pub(crate) struct Reply {
     pub view: Digest,
     /// What each speaker dealt to this member or said, in order; or the one vector that was opened.
     pub vectors: Vec<Shares>,
+    /// What each speaker committed to, if the step has parcels.
+    pub commitments: Vec<Commitment>,
+}
+
+/// What is left of a step in which the crew scattered pieces.
+pub(crate) struct Scattered {
+    attempt: Digest,
+    step: usize,
+    commitments: BTreeMap<Place, Commitment>,
+}
+
+impl Scattered {
+    /// Whether one of the crew sent this piece to another.
+    pub fn has(&self, from: Place, to: Place, piece: &[Fp]) -> bool {
+        self.commitments[&from].promises(&dealing_context(&self.attempt, self.step, from), to, piece)
+    }
 }
 
 #[derive(Default)]
@@ -84,11 +101,13 @@ pub struct Context {
     challenges: u64,
     pub(crate) coins: Prg,
     pub(crate) unproved: Option<Unproved>,
+    pub(crate) supplies: Supplies,
 }
 
 impl Context {
     pub(crate) fn new(setting: Arc<Setting>, slot: Arc<Mutex<Slot>>, coins: Prg) -> Self {
-        Self { view: setting.id, setting, slot, step: 0, endorsed: false, challenges: 0, coins, unproved: None }
+        let (unproved, supplies) = Default::default();
+        Self { view: setting.id, setting, slot, step: 0, endorsed: false, challenges: 0, coins, unproved, supplies }
     }
 
     /// The task.
@@ -142,6 +161,11 @@ impl Context {
         self.setting.plan.crew(self.task())
     }
 
+    /// Where this member stands in the crew, if it does.
+    pub(crate) fn rank(&self) -> Option<usize> {
+        self.crew().iter().position(|&member| member == self.place())
+    }
+
     pub(crate) fn senders(&self) -> Vec<Place> {
         self.setting.plan.senders(self.task())
     }
@@ -161,7 +185,20 @@ impl Context {
     /// A step in which each speaker deals a vector. Returns this member's shares of each dealing.
     pub(crate) async fn deal(&mut self, round: Round, values: Option<Vec<Fp>>) -> Result<Vec<Shares>, Halt> {
         self.endorsed = false;
-        self.take_step(round, values.map_or(Speech::Silence, Speech::Dealing)).await
+        Ok(self.take_step(round, values.map_or(Speech::Silence, Speech::Dealing)).await.vectors)
+    }
+
+    /// A step in which each of the crew sends each a piece of `len` elements. Returns the pieces that this member got.
+    pub(crate) async fn scatter(
+        &mut self,
+        purpose: Purpose,
+        len: usize,
+        mine: Option<Vec<Fp>>,
+    ) -> (Vec<Shares>, Scattered) {
+        self.endorsed = false;
+        let (crew, step, speech) = (self.crew(), self.step, mine.map_or(Speech::Silence, Speech::Dealing));
+        let Reply { vectors, commitments, .. } = self.take_step(Round::new(purpose, &crew, len), speech).await;
+        (vectors, Scattered { attempt: self.attempt(), step, commitments: crew.into_iter().zip(commitments).collect() })
     }
 
     /// A step in which each of the crew says `len` elements in public.
@@ -173,15 +210,15 @@ impl Context {
     ) -> Result<Vec<Shares>, Halt> {
         self.endorsed = false;
         let speech = mine.map_or(Speech::Silence, Speech::Elements);
-        self.take_step(Round::new(purpose, &self.crew(), len), speech).await
+        Ok(self.take_step(Round::new(purpose, &self.crew(), len), speech).await.vectors)
     }
 
     /// The only way to open anything: never before the whole crew, and so 2t+1 members, have signed this view.
     pub(crate) async fn reveal(&mut self, purpose: Purpose, shares: Vec<Fp>) -> Result<Vec<Fp>, Halt> {
         self.endorse().await?;
         let (members, shares) = (self.setting.plan.members(self.task()), self.uttered(purpose, shares));
-        let mut opened = self.take_step(Round::new(purpose, &members, shares.len()), Speech::Elements(shares)).await?;
-        Ok(opened.remove(0).into_vec())
+        let mut opened = self.take_step(Round::new(purpose, &members, shares.len()), Speech::Elements(shares)).await;
+        Ok(opened.vectors.remove(0).into_vec())
     }
 
     async fn endorse(&mut self) -> Result<(), Halt> {
@@ -192,11 +229,11 @@ impl Context {
         Ok(())
     }
 
-    async fn take_step(&mut self, round: Round, speech: Speech) -> Result<Vec<Shares>, Halt> {
+    async fn take_step(&mut self, round: Round, speech: Speech) -> Reply {
         let slot = || self.slot.lock().expect("nothing panics while it holds the slot");
         slot().request = Some((round, speech));
         let reply = poll_fn(|_| slot().reply.take().map_or(Poll::Pending, Poll::Ready)).await;
         (self.view, self.step) = (reply.view, self.step + 1);
-        Ok(reply.vectors)
+        reply
     }
 }

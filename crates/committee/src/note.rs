@@ -30,17 +30,34 @@ pub enum Purpose {
     Differences,
     /// Members open what the program asked for.
     Values,
+    /// The crew give each other the seeds of their pairwise veils.
+    Seeds,
+    /// The crew send each king its part of their veiled products.
+    Tributes,
+    /// Each king states the sum of what it got.
+    Sums,
+    /// Somebody has lied to a king or as one, so the crew state what they sent.
+    Disclosure,
+    /// Members open how far each of the crew is from what it must have sent.
+    Discrepancies,
+    /// Members say whom they have found guilty.
+    Finding,
 }
 
 impl Purpose {
     /// Whether notes hold a commitment, and travel with a parcel.
     pub fn deals(self) -> bool {
-        matches!(self, Self::Products | Self::Randoms | Self::Shares | Self::Fingerprints)
+        matches!(self, Self::Products | Self::Randoms | Self::Shares | Self::Fingerprints) || self.scatters()
+    }
+
+    /// Whether the parcels hold a piece for each of the crew, and no shares.
+    pub fn scatters(self) -> bool {
+        matches!(self, Self::Seeds | Self::Tributes)
     }
 
     /// Whether notes hold shares, of which any 2t+1 that agree will do.
     pub fn opens(self) -> bool {
-        matches!(self, Self::ProofCheck | Self::Differences | Self::Values)
+        matches!(self, Self::ProofCheck | Self::Differences | Self::Values | Self::Discrepancies | Self::Finding)
     }
 }
 
@@ -131,7 +148,7 @@ impl Note {
 
     /// The commitment in a dealing's note.
     pub fn commitment(&self) -> Option<Commitment> {
-        borsh::from_slice(&self.body).ok().filter(|_| self.header().purpose.deals())
+        self.header().purpose.deals().then(|| borsh::from_slice(&self.body).ok())?
     }
 
     /// Quotes one block of the body.

@@ -18,7 +18,7 @@ use crate::{Place, Plan, PublicKey, Task};
 pub enum Offence {
     /// It committed to a parcel that is off its own check polynomial.
     BadParcel,
-    /// Its proof of a product failed.
+    /// Its proof of a product failed, or it lied to a king or as one.
     WrongProduct,
     /// What it dealt in a transfer is off the polynomial of 2t+1 other senders.
     WrongTransfer,
@@ -90,7 +90,7 @@ pub enum Evidence {
         /// The culprit's.
         off: Excerpt,
     },
-    /// The opening of a proof's end or of a transfer's differences, which the culprit fails.
+    /// The opening of a proof's end or of a transfer's differences, which the culprit fails; or an inquest's finding.
     FailedCheck {
         /// The shares of 2t+1 members.
         notes: Vec<Note>,
@@ -125,7 +125,8 @@ impl Verdict {
         if !self.task.is_sound() || !self.plan.suits(&self.task) {
             return None;
         }
-        let trial = Trial { task: &self.task, attempt: self.plan.attempt(&self.task), culprit: self.culprit };
+        let trial =
+            Trial { task: &self.task, plan: &self.plan, attempt: self.plan.attempt(&self.task), culprit: self.culprit };
         let offence = match &self.evidence {
             Evidence::TwoVersions([a, b]) => {
                 let rivals = a.header.step == b.header.step && a.header != b.header;
@@ -140,7 +141,7 @@ impl Verdict {
                 trial.false_complaint(note, rejection, parcel, randomness)
             }
             Evidence::WrongOpening { block, agreeing, off } => trial.wrong_opening(*block, agreeing, off),
-            Evidence::FailedCheck { notes, took_part } => trial.failed_check(&self.plan, notes, took_part),
+            Evidence::FailedCheck { notes, took_part } => trial.failed_check(notes, took_part),
         };
         Some((self.task.member(self.culprit)?.id, offence?))
     }
@@ -151,6 +152,7 @@ const LONGEST_DEALING: usize = 1 << 24;
 
 struct Trial<'a> {
     task: &'a Task,
+    plan: &'a Plan,
     attempt: Digest,
     culprit: Place,
 }
@@ -164,7 +166,11 @@ impl Trial<'_> {
         let commitment =
             note.commitment().filter(|_| note.header().attempt == self.attempt && note.is_genuine(self.task))?;
         let fits = commitment.fits(self.task.committee.n(), LONGEST_DEALING.min(commitment.len as usize));
-        fits.then(|| commitment.verify(&note.header().context(), member, parcel))
+        let (context, in_crew) = (note.header().context(), self.plan.crew(self.task).contains(&member));
+        fits.then(|| match note.header().purpose.scatters() {
+            true => commitment.piece(&context, member, in_crew, parcel).map(drop),
+            false => commitment.verify(&context, member, parcel),
+        })
     }
 
     fn false_complaint(&self, note: &Note, rejection: &Rejection, parcel: &[u8], randomness: &Seed) -> Option<Offence> {
@@ -188,13 +194,13 @@ impl Trial<'_> {
             .then_some(Offence::WrongOpening)
     }
 
-    fn failed_check(&self, plan: &Plan, notes: &[Note], took_part: &Signed) -> Option<Offence> {
+    fn failed_check(&self, notes: &[Note], took_part: &Signed) -> Option<Offence> {
         let header = notes.first().filter(|_| self.culprit_signed(took_part))?.header();
         let elements = |note: &Note| Fp::from_bytes(&note.body).filter(|_| note.is_genuine(self.task));
         let base = self.agreement(header, notes.iter().map(|note| (*note.header(), elements(note))))?;
         let offence =
-            if header.purpose == Purpose::ProofCheck { Offence::WrongProduct } else { Offence::WrongTransfer };
-        judge(header.purpose, self.task, plan, &base)?.culprits.contains(&self.culprit).then_some(offence)
+            if header.purpose == Purpose::Differences { Offence::WrongTransfer } else { Offence::WrongProduct };
+        judge(header.purpose, self.task, self.plan, &base)?.culprits.contains(&self.culprit).then_some(offence)
     }
 
     /// The shares of t+1 members, if 2t+1 distinct ones gave shares that agree in the same opening as `like`.

@@ -32,6 +32,7 @@ pub(crate) async fn sum_chunk(
         gates: vec![Shares::default(); tallies.circuit.gates.len()],
         powers: powers(seed, chunk, if counts_drivers { tallies.powers } else { 0 }),
     };
+    cx.foresee(tallies.products(chunk.rows(), chunk.runs.len())).await?;
     values.run_gates(cx).await?;
 
     let over_rows = perform(cx, tallies.list.iter().map(|tally| values.over_rows(tally)).collect()).await?;
@@ -141,8 +142,7 @@ impl Values<'_> {
 
     /// For each run, whether its city is in one of the circuit's sets.
     fn in_set(&self, set: usize) -> Shares {
-        let cities = self.cities(&self.circuit.city_sets[set]);
-        Shares::combine(&vec![Fp::ONE; cities.len()], &cities)
+        Shares::sum(&self.cities(&self.circuit.city_sets[set]))
     }
 
     fn wires<'w>(&self, wires: impl IntoIterator<Item = &'w Wire>) -> Vec<Column<'_>> {

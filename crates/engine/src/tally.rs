@@ -181,6 +181,11 @@ impl Tallies {
         self.list.iter().map(Tally::products_per_run).sum()
     }
 
+    /// About how many outputs a chunk's products have.
+    pub fn products(&self, rows: usize, runs: usize) -> usize {
+        self.circuit.gates.len() * rows + self.products_per_run() * runs + self.len
+    }
+
     pub fn limit(&self) -> ChunkLimit {
         let gates = &self.circuit.gates;
         let terms = gates.iter().flat_map(|gate| &gate.terms).filter(|(_, factor)| !factor.is_by_run()).count();

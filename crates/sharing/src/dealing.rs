@@ -130,12 +130,19 @@ impl Commitment {
         self.compare(seat, print)
     }
 
+    /// What follows a parcel's label, if it is the parcel that `seat` was promised.
+    pub(crate) fn promised<'a>(
+        &self,
+        context: &Digest,
+        seat: usize,
+        parcel: &'a [u8],
+    ) -> Result<&'a [u8], ParcelError> {
+        let rest = parcel.strip_prefix(&label(context, seat).0);
+        rest.filter(|_| self.hashes.get(seat) == Some(&hash(parcel))).ok_or(ParcelError::Foreign)
+    }
+
     fn contents(&self, context: &Digest, seat: usize, parcel: &[u8]) -> Result<Contents, ParcelError> {
-        let rest = parcel.strip_prefix(&label(context, seat).0).ok_or(ParcelError::Foreign)?;
-        if self.hashes.get(seat) != Some(&hash(parcel)) {
-            return Err(ParcelError::Foreign);
-        }
-        let contents = match rest.get(32..) {
+        let contents = match self.promised(context, seat, parcel)?.get(32..) {
             Some([SEEDED, seed @ ..]) => seed.try_into().ok().map(|seed| Contents::Seed(Seed(seed))),
             Some([SPELLED_OUT, shares @ ..]) => {
                 Fp::from_bytes(shares).filter(|shares| shares.len() == self.len as usize + PAD).map(Contents::Shares)

@@ -12,6 +12,7 @@ pub mod polynomial;
 mod prg;
 mod product;
 mod roots;
+mod scattering;
 mod shares;
 pub mod sumcheck;
 pub mod vector;

@@ -47,8 +47,13 @@ impl Prg {
     /// The next `N` bytes.
     pub fn bytes<const N: usize>(&mut self) -> [u8; N] {
         let mut bytes = [0; N];
-        self.0.apply_keystream(&mut bytes);
+        self.xor(&mut bytes);
         bytes
+    }
+
+    /// Encrypts or decrypts with the next bytes.
+    pub fn xor(&mut self, bytes: &mut [u8]) {
+        self.0.apply_keystream(bytes);
     }
 
     /// A seed for an independent stream.

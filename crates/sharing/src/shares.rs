@@ -26,9 +26,35 @@ impl Shares {
         Self(vector::combine(weights, &vectors.iter().map(AsRef::as_ref).collect::<Vec<_>>()))
     }
 
+    /// The same under each row of weights, end to end, reading the vectors only once.
+    pub fn combine_each(weights: &[Vec<Fp>], vectors: &[Self]) -> Self {
+        let (mut all, len) = (Self::zeros(weights.len() * vectors[0].len()), vectors[0].len());
+        let mut ends = Vec::from_iter((0..weights.len()).map(|row| row * len));
+        vector::combine_into(weights, &Vec::from_iter(vectors.iter().map(Self::as_ref)), |row, part| {
+            all[ends[row]..][..part.len()].copy_from_slice(part);
+            ends[row] += part.len();
+        });
+        all
+    }
+
+    /// The sum of one or more vectors of one length.
+    pub fn sum(vectors: &[impl AsRef<[Fp]>]) -> Self {
+        Self::combine(&vec![Fp::ONE; vectors.len()], vectors)
+    }
+
+    /// Moves the last `most` elements, or all that there are, onto the end of `other`.
+    pub fn drain_into(&mut self, most: usize, other: &mut Vec<Fp>) {
+        let rest = self.len().saturating_sub(most);
+        other.extend_from_slice(&self[rest..]);
+        self[rest..].fill(Fp::ZERO);
+        std::hint::black_box(&self.0);
+        self.0.truncate(rest);
+    }
+
     /// Vectors laid end to end.
     pub fn concat(vectors: impl IntoIterator<Item = impl AsRef<[Fp]>>) -> Self {
-        let mut all = Vec::new();
+        let vectors = Vec::from_iter(vectors);
+        let mut all = Vec::with_capacity(vectors.iter().map(|vector| vector.as_ref().len()).sum());
         vectors.into_iter().for_each(|vector| all.extend_from_slice(vector.as_ref()));
         Self(all)
     }

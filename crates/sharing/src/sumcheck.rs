@@ -34,6 +34,12 @@ pub struct Claimed {
 }
 
 impl Claimed {
+    /// Adds one more term to the inner product.
+    pub fn push(&mut self, left: Ext, right: Ext) {
+        self.left.append(ExtVec::from_iter([left]));
+        self.right.append(ExtVec::from_iter([right]));
+    }
+
     /// How many halvings leave one element.
     pub fn halvings(&self) -> usize {
         self.left.len().next_power_of_two().ilog2() as usize

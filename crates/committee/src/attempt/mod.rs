@@ -162,7 +162,12 @@ impl<O: Send> Attempt<O> {
 
     /// This member's dealing in a step. Its coins are the step's own, so parcels need not be kept.
     fn dealing(&self, step: usize, values: &[Fp]) -> Dealing {
-        let Setting { id, task, me, .. } = &*self.setting;
+        let (Setting { id, task, me, .. }, round) = (&*self.setting, &self.steps[step].round);
+        if round.purpose.scatters() {
+            let mut pieces = vec![&values[..0]; task.committee.n()];
+            round.speakers.iter().zip(values.chunks(round.len)).for_each(|(&member, piece)| pieces[member] = piece);
+            return Dealing::scatter(&dealing_context(id, step, *me), round.len, &pieces);
+        }
         let mut coins = Prg::new(&self.secret.derive(&("dealing", step)));
         Dealing::new(&dealing_context(id, step, *me), task.committee.n(), *me, values, &mut coins)
     }
@@ -179,7 +184,13 @@ impl<O: Send> Attempt<O> {
             if task.computes(*me) {
                 // Evidence too long to send would stop this member and convince nobody, so it counts as never sent.
                 let Some(parcel) = parcel.filter(|parcel| parcel.len() <= longest_parcel(len)) else { return };
-                match commitment.unpack(&note.header().context(), *me, &parcel) {
+                let (context, in_crew) = (note.header().context(), self.steps[step].round.speakers.contains(me));
+                let unpacked = if purpose.scatters() {
+                    commitment.piece(&context, *me, in_crew, &parcel)
+                } else {
+                    commitment.unpack(&context, *me, &parcel)
+                };
+                match unpacked {
                     Ok(shares) => shares,
                     Err(ParcelError::Foreign) => return,
                     Err(ParcelError::Faulty) => {
@@ -262,8 +273,10 @@ impl<O: Send> Attempt<O> {
             vectors = vec![self.conclude_opening(index, vectors)];
         }
         self.view = self.steps[index].next_view();
+        let Step { round, notes, .. } = &self.steps[index];
+        let commitments = round.speakers.iter().filter_map(|speaker| notes.get(speaker)?.commitment()).collect();
         self.slot.lock().expect("nothing panics while it holds the slot").reply =
-            Some(Reply { view: self.view, vectors });
+            Some(Reply { view: self.view, vectors, commitments });
         true
     }
 

@@ -73,8 +73,9 @@ impl<O: Send> Attempt<O> {
         let agreeing = self.steps[index].tally.as_ref().and_then(Tally::agreeing).unwrap_or_default().to_vec();
         let base: Vec<_> = agreeing.iter().copied().zip(vectors).take(setting.task.committee.t() + 1).collect();
         let purpose = self.steps[index].round.purpose;
-        if purpose == Purpose::Values {
-            return interpolate(&base, Point::SECRET).into();
+        let opened = interpolate(&base, Point::SECRET).into();
+        if matches!(purpose, Purpose::Values | Purpose::Discrepancies) {
+            return opened;
         }
         let Some(judgement) = judge(purpose, &setting.task, &setting.plan, &base) else {
             self.halt(Halt::Inconclusive);
@@ -91,6 +92,6 @@ impl<O: Send> Attempt<O> {
         if judgement.spoilt {
             self.halt(Halt::Spoilt);
         }
-        Shares::default()
+        opened
     }
 }

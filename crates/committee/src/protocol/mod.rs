@@ -1,5 +1,7 @@
 //! The protocols that everything else is made of.
 
+mod inquest;
+mod kings;
 mod multiply;
 mod proof;
 mod random;
@@ -8,7 +10,9 @@ mod transfer;
 
 use ledgerline_sharing::Fp;
 
+pub(crate) use self::kings::Supplies;
 pub(crate) use self::proof::Unproved;
+pub use self::random::{Randoms, Voucher};
 pub use self::seal::{SealKey, SealedTable, rescue};
 pub use self::transfer::transfer;
 use crate::note::Purpose;
@@ -31,6 +35,7 @@ pub(crate) fn judge(
     match purpose {
         Purpose::ProofCheck => proof::judge(&plan.crew(task), shares),
         Purpose::Differences => transfer::judge(task, &plan.senders(task), shares),
+        Purpose::Finding => inquest::judge(&plan.crew(task), shares),
         _ => None,
     }
 }

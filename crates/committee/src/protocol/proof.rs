@@ -10,9 +10,10 @@
 
 use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::sumcheck::{Claimed, Statement, blinded_claim, halved_claim};
-use ledgerline_sharing::{Ext, Field, Fp, Prg, Product};
+use ledgerline_sharing::{Ext, Field, Fp};
 
 use super::Judgement;
+use super::kings::Reign;
 use crate::note::Purpose;
 use crate::{Context, Halt, Place};
 
@@ -24,8 +25,11 @@ const MOST_ROUNDS: usize = 32;
 const PAIR: usize = 4;
 
 /// Every product since the last proof, folded into one inner product for each dealer.
+#[derive(Default)]
 pub(crate) struct Unproved {
-    claimed: Claimed,
+    pub(super) claimed: Claimed,
+    pub(super) reign: Option<Reign>,
+    /// Empty until they have dealt their kits.
     dealers: Vec<Dealer>,
     /// The pads themselves, if this member is in the crew.
     own_pads: Option<Vec<Statement>>,
@@ -39,29 +43,24 @@ struct Dealer {
 }
 
 impl Unproved {
-    /// How many random elements each dealer deals for one proof: its own pads, then its part of everybody's blinds.
-    pub fn kit_len(crew: usize) -> usize {
-        PAIR * (MOST_ROUNDS + crew)
+    /// How many random elements each dealer has yet to deal for the proof: its own pads, then its part of everybody's blinds.
+    pub(super) fn kit_wanted(&self, crew: usize) -> usize {
+        if self.dealers.is_empty() { PAIR * (MOST_ROUNDS + crew) } else { 0 }
     }
 
-    pub fn new(kits: &[&[Fp]], own_kit: Option<&[Fp]>) -> Self {
+    pub(super) fn equip(&mut self, kits: &[&[Fp]], own_kit: Option<&[Fp]>) {
         let kits: Vec<_> = kits.iter().map(|kit| pairs(kit)).collect();
         let dealer = |index: usize| Dealer {
             claim: Ext::ZERO,
             pads: kits[index][..MOST_ROUNDS].to_vec(),
             blinds: [0, 1].map(|side| kits.iter().map(|kit| kit[MOST_ROUNDS + index][side]).sum()),
         };
-        Self {
-            claimed: Claimed::default(),
-            dealers: (0..kits.len()).map(dealer).collect(),
-            own_pads: own_kit.map(pairs),
-        }
+        (self.dealers, self.own_pads) = ((0..kits.len()).map(dealer).collect(), own_kit.map(pairs));
     }
 
-    /// Folds in a product, given this member's shares of what each dealer dealt for it.
-    pub fn add(&mut self, product: &Product, dealt: &[&[Fp]], challenge: &mut Prg) {
-        let weights = product.fold(challenge, &mut self.claimed);
-        self.dealers.iter_mut().zip(dealt).for_each(|(dealer, outputs)| dealer.claim += weights.dot(outputs));
+    /// Adds to each dealer's claim, given this member's shares of the folds of what they dealt.
+    pub(super) fn claim(&mut self, folds: impl Iterator<Item = Ext>) {
+        self.dealers.iter_mut().zip(folds).for_each(|(dealer, fold)| dealer.claim += fold);
     }
 }
 
@@ -70,7 +69,25 @@ impl Context {
     ///
     /// This happens anyway before anything is opened. Doing it sooner frees the memory that the products take until then.
     pub async fn prove(&mut self) -> Result<(), Halt> {
-        let Some(Unproved { mut claimed, mut dealers, own_pads }) = self.unproved.take() else { return Ok(()) };
+        let Some(reign) = self.unproved.as_mut().and_then(|unproved| unproved.reign.take()) else {
+            return self.prove_and_open(None).await.map(drop);
+        };
+        let dealt = self.deal_products(2, self.rank().map(|_| Ext::to_pairs([reign.own]))).await?;
+        let folds = Vec::from_iter(dealt.iter().map(|dealt| Ext::from_pairs(&dealt[..2])[0]));
+        // A share of r is that share times one, so it is proved with the products.
+        let unproved = self.unproved.get_or_insert_default();
+        unproved.claimed.push(reign.randoms, Ext::ONE);
+        unproved.claim(folds.iter().copied());
+        let proved: Ext = folds.iter().zip(self.crew_weights()).map(|(&fold, weight)| fold * weight).sum();
+        match self.prove_and_open(Some(proved - reign.stated)).await? {
+            Some(Ext::ZERO) => Ok(()),
+            _ => Err(self.inquire(&reign.batches, &folds).await),
+        }
+    }
+
+    /// Proves the claims, and opens with their ends the `gap` between what was proved and what kings have stated.
+    async fn prove_and_open(&mut self, gap: Option<Ext>) -> Result<Option<Ext>, Halt> {
+        let Some(Unproved { mut claimed, mut dealers, own_pads, .. }) = self.unproved.take() else { return Ok(None) };
         let mut round = 0;
         while claimed.halvings() > SOLO_HALVINGS {
             let mine = own_pads.as_ref().map(|pads| self.padded(Purpose::Halving, claimed.statement(), pads[round]));
@@ -84,13 +101,14 @@ impl Context {
 
         // Solo challenges are hashed from the view before the step, which is the last that their dealer has seen.
         let (crew, start) = (self.crew(), self.challenge().bytes());
-        let own = crew.iter().position(|&member| member == self.place()).zip(own_pads);
+        let own = self.rank().zip(own_pads);
         let mine = own.map(|(index, pads)| self.solo_proof(start, &claimed, &pads[round..], dealers[index].blinds));
         let proofs = self.state(Purpose::Proof, PAIR * (claimed.halvings() + 1), mine).await?;
 
         let ends = crew.into_iter().zip(&dealers).zip(proofs);
         let ends = ends.flat_map(|((place, dealer), proof)| self.follow(start, place, &claimed, dealer, round, &proof));
-        self.reveal(Purpose::ProofCheck, Ext::to_pairs(ends)).await.map(drop)
+        let opened = self.reveal(Purpose::ProofCheck, Ext::to_pairs(ends.chain(gap))).await?;
+        Ok(gap.and(Ext::from_pairs(&opened).pop()))
     }
 
     fn solo_proof(&self, start: [u8; 32], claimed: &Claimed, pads: &[Statement], blinds: [Ext; 2]) -> Vec<Fp> {
@@ -139,7 +157,8 @@ impl Context {
 /// A dealer is honest if its claim is the product of *its own* shares of the two blinded values.
 pub(super) fn judge(crew: &[Place], shares: &[(Place, impl AsRef<[Fp]>)]) -> Option<Judgement> {
     let secrets = Ext::from_pairs(&interpolate(shares, Point::SECRET));
-    if secrets.len() != 3 * crew.len() {
+    // A gap may follow.
+    if !(3 * crew.len()..=3 * crew.len() + 1).contains(&secrets.len()) {
         return None;
     }
     let fails = |&(index, dealer): &(usize, Place)| {

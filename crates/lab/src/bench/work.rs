@@ -20,8 +20,12 @@ const LOGBOOK: usize = 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Work {
-    /// Multiplies two numbers.
+    /// Multiplies two numbers, by dealing.
     Product,
+    /// The same through kings, whose random sharings are made on the spot.
+    KingProduct,
+    /// Makes one of those sharings, which is what a stock takes off the wait.
+    RandomSharing,
     /// Adds a row of 8 columns to their 36 cross-products.
     CrossProducts,
     /// Hands an element over to another committee.
@@ -101,7 +105,8 @@ impl Chunk {
                 let count = |bit| answer.iter().filter(|&&element| element == bit).count();
                 return count(Fp::ZERO) + count(Fp::ONE) == rows && count(Fp::ZERO).min(count(Fp::ONE)) > rows / 4;
             }
-            Work::Product => (0..rows).map(|row| term(0, 1, row)).collect(),
+            Work::RandomSharing => return answer.len() == rows && answer.windows(2).all(|pair| pair[0] != pair[1]),
+            Work::Product | Work::KingProduct => (0..rows).map(|row| term(0, 1, row)).collect(),
             Work::Gate => (0..rows).map(|row| (0..COLUMNS).map(|k| term(k, COLUMNS + k, row)).sum()).collect(),
             Work::CrossProducts => {
                 let pairs = (0..COLUMNS).flat_map(|i| (i..COLUMNS).map(move |j| (i, j)));
@@ -120,9 +125,9 @@ impl Work {
     /// How many columns the input has.
     fn width(self) -> usize {
         match self {
-            Self::RandomBit => 0,
+            Self::RandomBit | Self::RandomSharing => 0,
             Self::Handover | Self::Opening => 1,
-            Self::Product => 2,
+            Self::Product | Self::KingProduct => 2,
             Self::CrossProducts => COLUMNS,
             Self::LogbookSums => 1 + COLUMNS,
             Self::Gate => 2 * COLUMNS,
@@ -132,20 +137,22 @@ impl Work {
     fn product<'a>(self, rows: usize, input: &'a [Fp], logbooks: &'a [usize]) -> Option<Product<'a>> {
         let columns: Vec<_> = input.chunks(rows).collect();
         Some(match self {
-            Self::Product => Product::each(columns[0], columns[1]),
+            Self::Product | Self::KingProduct => Product::each(columns[0], columns[1]),
             Self::CrossProducts => Product::cross(columns, Runs::Whole),
             Self::Gate => (1..COLUMNS).fold(Product::each(columns[0], columns[COLUMNS]), |product, k| {
                 product.plus(vec![columns[k]], vec![columns[COLUMNS + k]])
             }),
             Self::LogbookSums => Product::new(vec![columns[0]], columns[1..].to_vec(), Runs::Ragged(logbooks)),
-            Self::Handover | Self::RandomBit | Self::Opening => return None,
+            Self::Handover | Self::RandomBit | Self::RandomSharing | Self::Opening => return None,
         })
     }
 
     /// One member's part. What is opened is returned as its own share.
     async fn on_shares(self, cx: &mut Context, units: usize, input: &Shares) -> Result<Shares, Halt> {
         match (self, self.product(units, input, &logbooks(units))) {
-            (_, Some(product)) => cx.product(product).await,
+            (Self::KingProduct, Some(product)) => Ok(cx.multiply_through_kings(&[product]).await?.remove(0)),
+            (_, Some(product)) => Ok(cx.multiply_by_dealing(&[product]).await?.remove(0)),
+            (Self::RandomSharing, _) => cx.random(units).await,
             (Self::Handover, _) => transfer(cx, units, Some(input)).await,
             (Self::RandomBit, _) => gadget::random_bits(cx, units).await,
             _ => Ok(cx.open(input).await?.into()),
@@ -171,7 +178,9 @@ mod tests {
     #[test]
     fn every_work_passes_its_check_and_a_wrong_answer_does_not() {
         use Work::*;
-        for work in [Product, CrossProducts, Handover, Gate, LogbookSums, RandomBit, Opening] {
+        for work in
+            [Product, KingProduct, RandomSharing, CrossProducts, Handover, Gate, LogbookSums, RandomBit, Opening]
+        {
             let mut chunk = Chunk::new(work, 333, 4);
             assert!(chunk.on_shares().unwrap().bytes > 0);
             if let Some(last) = chunk.input.last_mut() {

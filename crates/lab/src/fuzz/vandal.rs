@@ -59,7 +59,17 @@ impl Siege {
             12..15 => Workload::Rescue { rows: dice.below(3) },
             _ => Workload::Products { rows: 4500 },
         };
-        let committees = if matches!(workload, Workload::Products { .. }) { 1 } else { 2 };
+        Self::of(n, workload, dice)
+    }
+
+    /// The same, against products through kings.
+    pub fn of_kings(n: usize, choices: &[u8]) -> Self {
+        let mut dice = Dice::new(choices);
+        Self::of(n, Workload::Kings { rows: dice.below(12) }, dice)
+    }
+
+    fn of(n: usize, workload: Workload, mut dice: Dice) -> Self {
+        let committees = if matches!(workload, Workload::Products { .. } | Workload::Kings { .. }) { 1 } else { 2 };
         let firsts: Vec<_> = (0..committees).map(|_| dice.below(n)).collect();
         let vandals: Vec<_> = (0..committees)
             .flat_map(|c| (0..n / 3).map(move |k| (c, k)))

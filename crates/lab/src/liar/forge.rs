@@ -42,6 +42,14 @@ pub fn spoil_parcel(note: &Note, parcels: &mut [Bytes], victim: Place, key: &Sig
     Some(Note::new(*note.header(), borsh::to_vec(&commitment).ok()?.into(), key))
 }
 
+/// Commits to another parcel for one seat of a scattering, with these bytes after its label.
+pub fn repledge(note: &Note, seat: Place, bytes: &[u8], key: &SigningKey) -> Option<(Note, Bytes)> {
+    let (mut commitment, parcel) =
+        (note.commitment()?, [&dealing::label(&note.header().context(), seat).0, bytes].concat());
+    commitment.hashes[seat] = dealing::hash(&parcel);
+    Some((Note::new(*note.header(), borsh::to_vec(&commitment).ok()?.into(), key), parcel.into()))
+}
+
 /// A copy of a message with a few bytes changed, if it still decodes.
 pub fn babble(envelope: &Envelope, coins: &mut Prg) -> Option<Envelope> {
     let mut bytes = envelope.encode().to_vec();

@@ -9,13 +9,13 @@ use ledgerline_committee::note::Purpose;
 use ledgerline_committee::{Conduct, Moment, Place};
 use ledgerline_sharing::{Fp, Prg, Seed};
 
-pub use self::forge::{babble, redeal, spoil_parcel};
+pub use self::forge::{babble, redeal, repledge, spoil_parcel};
 pub use self::tap::{LyingTap, to_all};
 
 /// A way to misbehave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
 pub enum Attack {
-    /// Deals a product with one wrong element.
+    /// Deals a product with one wrong element, sends a king one, or states one as a king.
     WrongProduct,
     /// Deals the right products, and states something false in their proof.
     WrongProof,
@@ -99,11 +99,11 @@ impl Liar {
 impl Conduct for Liar {
     fn uttering(&self, at: Moment, values: &mut [Fp]) {
         let applies = match self.attack {
-            Attack::WrongProduct => at.purpose == Purpose::Products,
+            Attack::WrongProduct => matches!(at.purpose, Purpose::Products | Purpose::Tributes | Purpose::Sums),
             Attack::WrongProof => matches!(at.purpose, Purpose::Halving | Purpose::Proof),
             Attack::WrongTransfer => matches!(at.purpose, Purpose::Shares | Purpose::Fingerprints),
             Attack::WrongOpening => at.purpose.opens(),
-            Attack::LoadedDice => at.purpose == Purpose::Randoms,
+            Attack::LoadedDice => matches!(at.purpose, Purpose::Randoms | Purpose::Seeds),
             _ => false,
         };
         let Some(mut coins) = self.chance(at).filter(|_| applies && !values.is_empty()) else { return };

@@ -9,7 +9,7 @@ use ledgerline_committee::note::{Header, Note, Waybill};
 use ledgerline_committee::{Input, Keys, Moment, Place, Plan, Task, Ticket};
 use ledgerline_sharing::{Digest, Fp, Prg};
 
-use super::{Attack, Liar, babble, redeal, spoil_parcel};
+use super::{Attack, Liar, babble, redeal, repledge, spoil_parcel};
 use crate::sim::Tap;
 
 /// How many attempts a tyrant starts. It would never stop, but a simulation has to.
@@ -46,6 +46,15 @@ impl LyingTap {
         let victim = self.liar.victim(at, self.me, self.task.committee.n());
         let slighted = to == victim || Digest::of("slight", &(at.attempt, to)).0[0] < 100;
         let (note, parcel) = match self.liar.attack {
+            Attack::BadParcel if at.purpose.scatters() => {
+                self.liar.confess(at);
+                let (note, ragged) = repledge(&note, victim, &[0], key)?;
+                (note, if to == victim { Some(ragged) } else { parcel })
+            }
+            Attack::TwoFaced if at.purpose.scatters() && slighted => {
+                self.liar.confess(at);
+                (repledge(&note, self.me, &[], key)?.0, parcel)
+            }
             Attack::BadParcel if at.purpose.deals() => {
                 let (note, mut parcels) = redeal(&note, key, &mut coins)?;
                 self.liar.confess(at);

@@ -85,6 +85,11 @@ impl Audit {
             timely && !replaced && !running.liars.contains_key(&plan.conductor)
         };
         match lie.attack {
+            // An inquest names one liar, and a failed proof stops the attempt before any inquest.
+            Attack::WrongProduct if lie.at.purpose != Purpose::Products => {
+                finished_later(Purpose::Finding)
+                    && all.iter().all(|(by, other)| *by == liar || other.at.attempt != attempt)
+            }
             Attack::WrongProduct | Attack::WrongProof => finished_later(Purpose::ProofCheck),
             Attack::WrongTransfer => {
                 // Whoever spoils a parcel first deals random values in place of its shares, so it is a wrong sender too.

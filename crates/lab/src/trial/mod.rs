@@ -86,6 +86,9 @@ pub struct Running {
 }
 
 impl Trial {
+    /// The trials of this seed and all above it multiply through kings.
+    pub const KINGS: u64 = 1_000_000_000;
+
     /// Honest members on a calm network.
     pub fn calm(seed: u64, n: usize, workload: Workload) -> Self {
         let (liars, gone, outages) = Default::default();
@@ -97,6 +100,7 @@ impl Trial {
         let (mut coins, t) = (Prg::new(&Digest::of("trial", &(seed, n)).into()), n / 3);
         let size = coins.below(40) as usize;
         let workload = match coins.below(16) {
+            _ if seed >= Self::KINGS => Workload::Kings { rows: size },
             0 => Workload::Products { rows: 6000 + size },
             1..=6 => Workload::Products { rows: size },
             7..=8 => Workload::Comparison,

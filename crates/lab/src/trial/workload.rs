@@ -12,6 +12,11 @@ pub enum Workload {
         /// The length of each of the three input columns.
         rows: usize,
     },
+    /// The same through kings, but for the second layer if the rows are odd, so that one proof covers both ways.
+    Kings {
+        /// The length of each of the three input columns.
+        rows: usize,
+    },
     /// A comparison, which takes random bits, zero tests and a tree of products.
     Comparison,
     /// A transfer.
@@ -43,7 +48,7 @@ impl Workload {
     /// A random input.
     pub fn input(self, coins: &mut Prg) -> Vec<Fp> {
         match self {
-            Self::Products { rows } => coins.elements(3 * rows),
+            Self::Products { rows } | Self::Kings { rows } => coins.elements(3 * rows),
             Self::Comparison => (0..2).map(|_| Fp::new(coins.below(1 << COMPARED_BITS))).collect(),
             Self::Transfer { len } => coins.elements(len),
             Self::Rescue { rows } => {
@@ -60,7 +65,7 @@ impl Workload {
     /// What must be opened, and what must stay shared.
     pub fn answer(self, input: &[Fp]) -> (Vec<Fp>, Vec<Fp>) {
         match self {
-            Self::Products { rows } => {
+            Self::Products { rows } | Self::Kings { rows } => {
                 let [x, y, z] = [0, 1, 2].map(|k| &input[k * rows..][..rows]);
                 let xy: Vec<_> = products(x, y).collect();
                 let xyz: Vec<_> = products(&xy, z).collect();
@@ -76,15 +81,17 @@ impl Workload {
     /// One member's part.
     pub async fn run(self, cx: &mut Context, input: &Shares) -> Result<Outcome, Halt> {
         let (opened, shared) = match self {
-            Self::Products { rows } => {
+            Self::Products { rows } | Self::Kings { rows } => {
                 let [x, y, z] = [0, 1, 2].map(|k| &input[k * rows..][..rows]);
-                let xy = cx.times(x, y).await?;
+                let kings = matches!(self, Self::Kings { .. });
+                let xy = multiply(cx, &[Product::each(x, y)], kings).await?.remove(0);
                 let lengths = [rows / 3, 0, rows - rows / 3];
                 let ragged = Product::new(vec![&xy], vec![z], Runs::Ragged(&lengths));
-                let made = cx.multiply(&[ragged, Product::cross(vec![x, &xy], Runs::Whole)]).await?;
+                let made =
+                    multiply(cx, &[ragged, Product::cross(vec![x, &xy], Runs::Whole)], kings && rows % 2 == 0).await?;
                 let opened = cx.open(&made[1]).await?;
-                let shared = cx.times(&made[0], &(Shares::constant(opened[0], 3) + &made[0])).await?;
-                (opened, shared)
+                let shifted = Shares::constant(opened[0], 3) + &made[0];
+                (opened, multiply(cx, &[Product::each(&made[0], &shifted)], kings).await?.remove(0))
             }
             Self::Comparison => {
                 let mut masks = Masks::new(cx, 1).await?;
@@ -96,6 +103,10 @@ impl Workload {
         };
         Ok(Outcome { opened, shared })
     }
+}
+
+async fn multiply(cx: &mut Context, products: &[Product<'_>], kings: bool) -> Result<Vec<Shares>, Halt> {
+    if kings { cx.multiply_through_kings(products).await } else { cx.multiply_by_dealing(products).await }
 }
 
 fn products<'a>(a: &'a [Fp], b: &'a [Fp]) -> impl Iterator<Item = Fp> + 'a {

@@ -1,5 +1,8 @@
 //! Working members, fed forgeries that t of them have signed.
 
+use std::collections::BTreeSet;
+
+use ledgerline_committee::note::Purpose;
 use ledgerline_lab::fuzz::{Siege, Wreckage};
 
 use crate::{Memory, coins, measured};
@@ -50,6 +53,20 @@ fn four_members_get_the_right_answer_whatever_one_sends_at_any_stage() {
 #[test]
 fn seven_members_get_the_right_answer_whatever_two_send() {
     assert!(vandalised(7, 60).forged > 1000);
+}
+
+#[test]
+fn kings_give_the_right_answer_whatever_is_sent_at_any_stage() {
+    let mut stages = BTreeSet::new();
+    for (n, seed) in (0..120).map(|seed| (if seed < 100 { 4 } else { 7 }, seed)) {
+        let mut siege = Siege::of_kings(n, &coins("vandals of kings", seed).bytes::<3000>());
+        while siege.advance() {}
+        stages.extend(siege.judge().stages);
+    }
+    assert!(
+        [Purpose::Seeds, Purpose::Tributes, Purpose::Sums].iter().all(|stage| stages.contains(stage)),
+        "{stages:?}"
+    );
 }
 
 #[test]

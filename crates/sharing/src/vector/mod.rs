@@ -8,7 +8,7 @@ pub use kernels::{add, dot, subtract};
 use crate::{Ext, Field, Fp, Prg};
 
 /// Elements at a time, where several passes go over the same ones, so that only the first waits for memory.
-pub(crate) const CACHED: usize = 2048;
+pub const CACHED: usize = 2048;
 
 /// The product of two vectors of one length, element by element.
 pub fn times(a: &[Fp], b: &[Fp]) -> Vec<Fp> {

@@ -210,7 +210,10 @@ impl Forger {
     }
 
     fn purpose(&mut self) -> Purpose {
-        borsh::from_slice(&[self.dice.below(12) as u8]).unwrap_or(Purpose::Values)
+        let has_kings = self.notes.iter().any(|(note, _)| note.header().purpose.scatters());
+        let kinds = 1 + if has_kings { Purpose::Finding } else { Purpose::Values } as usize;
+        let kind = self.dice.below(kinds + 2);
+        borsh::from_slice(&[kind as u8]).ok().filter(|_| kind < kinds).unwrap_or(Purpose::Values)
     }
 
     /// The place's key if it is ours, and else a wrong one.

@@ -1,0 +1,165 @@
+//! Multiplication through kings, after Damgård and Nielsen: 20 elements an output in a committee of 13, and one random
+//! sharing r.
+//!
+//! Each of the crew is king of a ninth of the outputs, say. Each sends it a *tribute*: its own product plus its share of
+//! r, weighted, under *veils* that it has in common with each of the others and that cancel in the sum. The king states
+//! that sum, which is xy + r, and members subtract their shares of r.
+//!
+//! Nothing is checked until the next proof. There each of the crew deals the fold of its products and its shares of r, and
+//! proves that. If the proved folds do not add up to the fold of the sums, there is an [inquest](super::inquest).
+
+use ledgerline_sharing::vector::{self, ExtVec};
+use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg, Product, Shares};
+
+use super::Randoms;
+use super::multiply::{evaluate, outputs};
+use crate::context::Scattered;
+use crate::note::Purpose;
+use crate::{Context, Halt};
+
+/// The elements of a veil's seed.
+pub(super) const SEED: usize = 4;
+
+/// What an attempt has in hand for its kings.
+#[derive(Default)]
+pub(crate) struct Supplies {
+    /// Each is removed when it is used.
+    randoms: Vec<Shares>,
+    pub(super) veils: Option<Veils>,
+}
+
+/// Of each pair of the crew, the one that comes first picks the seed, and adds the veil. The other subtracts it.
+pub(super) struct Veils {
+    /// By the other's rank, if this member is in the crew.
+    pub seeds: Vec<Shares>,
+    pub scattered: Scattered,
+}
+
+/// The batches that have gone through kings since the last proof.
+#[derive(Default)]
+pub(super) struct Reign {
+    pub batches: Vec<Batch>,
+    /// The fold of the sums that the kings stated.
+    pub stated: Ext,
+    /// This member's share of the fold of the r.
+    pub randoms: Ext,
+    /// The fold of this member's own products and shares of r, if it is in the crew.
+    pub own: Ext,
+}
+
+/// What an inquest would need of one batch.
+pub(super) struct Batch {
+    /// Labels its veils.
+    pub name: Digest,
+    pub tributes: Scattered,
+    pub own_tribute: Option<Vec<Fp>>,
+    pub sums: Vec<Shares>,
+    /// The weights of the fold, for each product.
+    pub by_output: Vec<ExtVec>,
+}
+
+impl Supplies {
+    /// How many outputs they suffice for.
+    pub fn len(&self) -> usize {
+        self.randoms.iter().map(|lot| lot.len()).sum()
+    }
+
+    fn take(&mut self, count: usize) -> Shares {
+        let mut taken = Vec::with_capacity(count);
+        while taken.len() < count {
+            let mut lot = self.randoms.pop().expect("supplies were topped up");
+            lot.drain_into(count - taken.len(), &mut taken);
+            self.randoms.extend((!lot.is_empty()).then_some(lot));
+        }
+        taken.into()
+    }
+}
+
+impl Batch {
+    /// Folds a vector with an element for each output.
+    pub fn fold(&self, mut vector: &[Fp]) -> Ext {
+        let fold = |weights: &ExtVec| weights.dot(vector.split_off(..weights.len()).expect("it is long enough"));
+        self.by_output.iter().map(fold).sum()
+    }
+}
+
+/// The stream that hides one pair's tributes in one batch.
+pub(super) fn veil(seed: &[Fp], batch: &Digest) -> Prg {
+    Prg::new(&Digest::of("veil", &(seed, batch)).into())
+}
+
+impl Context {
+    /// Adds random sharings from the stock to the supplies. The attempt's inputs must name the lot.
+    pub fn supply(&mut self, lot: Randoms) {
+        self.supplies.randoms.push(lot.into_shares());
+    }
+
+    /// Makes what the supplies lack for so many outputs.
+    pub(super) async fn top_up(&mut self, outputs: usize) -> Result<(), Halt> {
+        if self.supplies.len() < outputs {
+            let more = self.random(outputs - self.supplies.len()).await?;
+            self.supplies.randoms.push(more);
+        }
+        Ok(())
+    }
+
+    /// Makes a batch in two steps, after any that it takes to make its supplies.
+    pub async fn multiply_through_kings(&mut self, products: &[Product<'_>]) -> Result<Vec<Shares>, Halt> {
+        let count = outputs(products);
+        self.top_up(count).await?;
+        self.agree_on_veils().await;
+        let (randoms, name, realm) = (self.supplies.take(count), self.view(), count.div_ceil(self.crew().len()).max(1));
+        let own = self.rank().map(|rank| (rank, Shares::from(evaluate(products)) + &randoms));
+        let own_tribute = own.as_ref().map(|(rank, own)| self.tribute(*rank, own, &name, realm));
+
+        let (pieces, tributes) = self.scatter(Purpose::Tributes, realm, own_tribute.clone()).await;
+        let sum = own.is_some().then(|| self.uttered(Purpose::Sums, Shares::sum(&pieces).into_vec()));
+        let sums = self.state(Purpose::Sums, realm, sum).await?;
+
+        let (mut challenge, stated) = (self.challenge(), Shares::concat(&sums));
+        let unproved = self.unproved.get_or_insert_default();
+        let by_output = products.iter().map(|product| product.fold(&mut challenge, &mut unproved.claimed)).collect();
+        let (batch, reign) =
+            (Batch { name, tributes, own_tribute, sums, by_output }, unproved.reign.get_or_insert_default());
+        reign.stated += batch.fold(&stated);
+        reign.randoms += batch.fold(&randoms);
+        reign.own += own.map_or(Ext::ZERO, |(_, own)| batch.fold(&own));
+        reign.batches.push(batch);
+
+        let mut start = 0;
+        let unmasked = |product: &Product| {
+            let range = start..start + product.outputs();
+            start = range.end;
+            Shares::from(&stated[range.clone()]) - &randoms[range]
+        };
+        Ok(products.iter().map(unmasked).collect())
+    }
+
+    async fn agree_on_veils(&mut self) {
+        if self.supplies.veils.is_some() {
+            return;
+        }
+        let (rank, crew) = (self.rank(), self.crew().len());
+        let picked = rank.map(|_| self.coins.elements(SEED * crew)).map(|seeds| self.uttered(Purpose::Seeds, seeds));
+        let (mut seeds, scattered) = self.scatter(Purpose::Seeds, SEED, picked.clone()).await;
+        if let Some((rank, picked)) = rank.zip(picked.map(Shares::from)) {
+            seeds.splice(rank.., picked.pieces(crew).split_off(rank));
+        }
+        self.supplies.veils = Some(Veils { seeds, scattered });
+    }
+
+    /// All that this member sends the kings, each of whom has a `realm` of so many outputs.
+    fn tribute(&self, rank: usize, own: &[Fp], batch: &Digest, realm: usize) -> Vec<Fp> {
+        let seeds = self.supplies.veils.iter().flat_map(|veils| &veils.seeds);
+        let mut veils = Vec::from_iter(seeds.map(|seed| veil(seed, batch)).enumerate().filter(|veil| veil.0 != rank));
+        let mut tribute = vector::combine(&[self.crew_weights()[rank]], &[own]);
+        for block in tribute.chunks_mut(vector::CACHED) {
+            for (other, veil) in &mut veils {
+                let apply = if rank < *other { vector::add } else { vector::subtract };
+                apply(block, &veil.elements(block.len()));
+            }
+        }
+        tribute.resize(realm * self.crew().len(), Fp::ZERO);
+        self.uttered(Purpose::Tributes, tribute)
+    }
+}
