@@ -3,7 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::{age, is_fresh};
+use futures::StreamExt;
+use futures::future::{join_all, ready};
+use futures::stream::FuturesUnordered;
+use ledgerline_client::wire::{self, Inventory, Stocked};
+use ledgerline_client::{Client, age, is_fresh};
 use ledgerline_ledger::{Custody, Partition, Roster, Seats, Snapshot};
 use serde_json::{Value, json};
 
@@ -11,10 +15,15 @@ use crate::home::anonymous;
 use crate::{Home, Options};
 
 const PATIENCE: Duration = Duration::from_secs(30);
+/// How long a member has to say what it has in stock.
+const GLANCE: Duration = Duration::from_millis(500);
 
 pub async fn status(options: &Options) -> anyhow::Result<()> {
     let (home, output) = (options.home()?, options.output());
-    let current = look(options, &home).await?;
+    let client = home.client(&anonymous());
+    let current = look(options, &home, &client).await?;
+    let stocks = join_all(current.state.partitions().map(|it| stock(&client, it, current.state.roster()))).await;
+    let stocked = || current.state.partitions().zip(stocks.iter().copied());
     let (state, council) = (&current.state, current.state.council().members(home.network()));
     let absent = state.roster().nodes().filter(|node| state.roster().is_absent(&node.id));
     output.record(&json!({
@@ -28,21 +37,34 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         "council": council.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "term": state.council().term(),
         "open_jobs": state.jobs().open().len(),
-        "partitions": state.partitions().map(|it| partition_record(it, state.roster())).collect::<Vec<_>>(),
+        "partitions": stocked().map(|(it, stock)| partition_record(it, state.roster(), stock)).collect::<Vec<_>>(),
     }));
 
     let (nodes, jobs) = (state.roster().nodes().len(), state.jobs().open().len());
     output.say(format!("Network {:?}: epoch {}, position {}", home.network().id(), state.epoch(), state.position()));
     output.say(format!("{nodes} nodes, {} of them on the council; {jobs} jobs open\n", council.len()));
-    let rows: Vec<_> = state.partitions().map(|it| partition_row(it, state.roster())).collect();
-    output.table(&["partition", "members", "holders", "batches", "uploads", "padded rows", "handoffs"], &rows);
+    let rows: Vec<_> = stocked().map(|(it, stock)| partition_row(it, state.roster(), stock)).collect();
+    output.table(
+        &[
+            "partition",
+            "members",
+            "holders",
+            "batches",
+            "uploads",
+            "padded rows",
+            "handoffs",
+            "masks",
+            "products in stock",
+        ],
+        &rows,
+    );
     Ok(())
 }
 
 pub async fn verdicts(options: &Options) -> anyhow::Result<()> {
-    let output = options.output();
+    let (home, output) = (options.home()?, options.output());
     let mut rows = Vec::new();
-    for named in look(options, &options.home()?).await?.state.verdicts() {
+    for named in look(options, &home, &home.client(&anonymous())).await?.state.verdicts() {
         let (node, offence) = (named.node.to_string(), named.offence.to_string());
         output.record(&json!({"node": node, "offence": offence, "position": named.position.0, "epoch": named.epoch}));
         rows.push(vec![named.position.to_string(), named.epoch.to_string(), offence, node]);
@@ -55,11 +77,10 @@ pub async fn verdicts(options: &Options) -> anyhow::Result<()> {
 }
 
 /// The network's verified state.
-async fn look(options: &Options, home: &Home) -> anyhow::Result<Arc<Snapshot>> {
-    let client = home.client(&anonymous());
+async fn look(options: &Options, home: &Home, client: &Client) -> anyhow::Result<Arc<Snapshot>> {
     let awaited = "no node could show the log as it was within the last epoch; is the network running?";
     let current = options.within(PATIENCE, awaited, client.ready()).await?;
-    home.remember(&client);
+    home.remember(client);
     if !is_fresh(current.tip) {
         let seconds = age(current.tip).as_secs();
         eprintln!("warning: the last block is {seconds} s old: the council has no quorum, or this clock is wrong");
@@ -67,12 +88,20 @@ async fn look(options: &Options, home: &Home) -> anyhow::Result<Arc<Snapshot>> {
     Ok(current)
 }
 
+/// A partition's stock is in no log, so this is the word of whichever of a few holders answers first.
+async fn stock(client: &Client, partition: &Partition, roster: &Roster) -> Option<Stocked> {
+    let (follower, holders) = (client.follower(), holders(partition, roster));
+    let peers = holders.iter().filter_map(|seat| follower.peer(&partition.committee.members[seat].id)).take(3);
+    let ask = |peer| wire::call(follower.endpoint(), peer, Inventory(partition.id), GLANCE);
+    FuturesUnordered::from_iter(peers.map(ask)).filter_map(|reply| ready(reply.ok())).next().await
+}
+
 /// An absent member's disk may be gone, whatever it last said.
 fn holders(partition: &Partition, roster: &Roster) -> Seats {
     partition.holders().iter().filter(|&seat| !roster.is_absent(&partition.committee.members[seat].id)).collect()
 }
 
-fn partition_record(partition: &Partition, roster: &Roster) -> Value {
+fn partition_record(partition: &Partition, roster: &Roster, stock: Option<Stocked>) -> Value {
     let members: Vec<_> = partition.committee.members.iter().map(|member| member.id.to_string()).collect();
     json!({
         "id": partition.id.0,
@@ -85,6 +114,7 @@ fn partition_record(partition: &Partition, roster: &Roster) -> Value {
         "batches": partition.extent.batches,
         "uploads": partition.extent.uploads,
         "padded_rows": partition.extent.rows,
+        "stock": stock.map(|stock| json!({"masks": stock.masks, "products": stock.products, "products_used": stock.used})),
     })
 }
 
@@ -93,9 +123,10 @@ fn custody_record(custody: &Custody) -> Value {
     json!({"tenure": custody.tenure, "members": members, "batches_to_come": custody.unshared().iter().count()})
 }
 
-fn partition_row(partition: &Partition, roster: &Roster) -> Vec<String> {
+fn partition_row(partition: &Partition, roster: &Roster, stock: Option<Stocked>) -> Vec<String> {
     let (members, holders, extent) = (partition.committee.n(), holders(partition, roster).count(), partition.extent);
     let seats = [u64::from(partition.id.0), members as u64, holders as u64];
     let data = [extent.batches, extent.uploads, extent.rows, partition.handoffs];
-    seats.iter().chain(&data).map(u64::to_string).collect()
+    let stock = stock.map_or(["?"; 2].map(String::from), |it| [it.masks, it.products].map(|count| count.to_string()));
+    seats.iter().chain(&data).map(u64::to_string).chain(stock).collect()
 }

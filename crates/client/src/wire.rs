@@ -90,6 +90,7 @@ calls! {
     Countersign => Option<Signature>,
     Approve => Option<Signature>,
     Testify => Option<Testimony>,
+    Inventory => Stocked,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.
@@ -167,6 +168,21 @@ pub struct Health {
     pub sent: u64,
     /// Bytes that it has received, likewise.
     pub received: u64,
+}
+
+/// Asks a member what it has in stock for a partition.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Inventory(pub PartitionId);
+
+/// The randomness that a member says it has made ahead of time.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Stocked {
+    /// For comparisons.
+    pub masks: u64,
+    /// Random sharings, each of which serves one product through a king.
+    pub products: u64,
+    /// How many more of those it has used since it took its seat.
+    pub used: u64,
 }
 
 /// Why a call brought no answer.

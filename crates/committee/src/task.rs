@@ -124,16 +124,18 @@ pub fn one_of_each(slots: usize, offers: &[&[Input]], quorum: usize) -> Option<V
     })
 }
 
-/// The same, and then one more input that the program can do without, if all who hold the others hold it too.
+/// The same, and then an input for each further slot, which the program can do without, if all who hold the others hold it too.
 ///
 /// It is no reason to leave anybody out. Liars could else claim one that only t+1 honest members hold, and so keep the
 /// result from the rest however often it is made again.
 pub fn one_of_each_and_extra(slots: usize, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
     let needed = one_of_each(slots, offers, quorum)?;
     let holders = Vec::from_iter(offers.iter().filter(|offer| needed.iter().all(|input| offer.contains(input))));
-    let all_hold = |extra: &&Input| extra.slot == slots && holders.iter().all(|offer| offer.contains(extra));
-    let extra = holders.first()?.iter().find(all_hold).copied();
-    Some(needed.into_iter().chain(extra).collect())
+    let all_hold = |extra: &&Input| extra.slot >= slots && holders.iter().all(|offer| offer.contains(extra));
+    let mut extras = Vec::from_iter(holders.first()?.iter().filter(all_hold).copied());
+    extras.sort_by_key(|extra| extra.slot);
+    extras.dedup_by_key(|extra| extra.slot);
+    Some([needed, extras].concat())
 }
 
 /// A member's consent to one attempt: random, known only to the running process, and spent by use.

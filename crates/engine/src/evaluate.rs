@@ -32,7 +32,7 @@ pub(crate) async fn sum_chunk(
         gates: vec![Shares::default(); tallies.circuit.gates.len()],
         powers: powers(seed, chunk, if counts_drivers { tallies.powers } else { 0 }),
     };
-    cx.foresee(tallies.products(chunk.rows(), chunk.runs.len())).await?;
+    cx.foresee(tallies.products(&chunk.runs)).await?;
     values.run_gates(cx).await?;
 
     let over_rows = perform(cx, tallies.list.iter().map(|tally| values.over_rows(tally)).collect()).await?;

@@ -178,6 +178,11 @@ impl Round {
         }
     }
 
+    /// About how many outputs the products on a chunk of these runs have, each of which takes a random sharing.
+    pub fn products(&self, runs: &[Run]) -> usize {
+        self.tallies.products(runs)
+    }
+
     /// How many sums each chunk gives.
     pub fn sums(&self) -> usize {
         self.tallies.len

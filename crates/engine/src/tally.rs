@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use crate::ChunkLimit;
 use crate::circuit::{Circuit, Source, Wire};
 use crate::exact::CrossProducts;
+use crate::{ChunkLimit, Run};
 
 /// What one attempt may hold for its rows, and for its runs, in elements: 48 MB and 24 MB.
 const ROW_BUDGET: usize = 6 << 20;
@@ -182,8 +182,9 @@ impl Tallies {
     }
 
     /// About how many outputs a chunk's products have.
-    pub fn products(&self, rows: usize, runs: usize) -> usize {
-        self.circuit.gates.len() * rows + self.products_per_run() * runs + self.len
+    pub fn products(&self, runs: &[Run]) -> usize {
+        let rows: usize = runs.iter().map(|run| run.rows).sum();
+        self.circuit.gates.len() * rows + self.products_per_run() * runs.len() + self.len
     }
 
     pub fn limit(&self) -> ChunkLimit {

@@ -57,6 +57,7 @@ impl Parts {
             Request::Follow(call) => answer(call, |call| log::serve_update(&self.node, call)).await,
             Request::Records(call) => answer(call, |call| log::serve_records(self.node.clone(), call)).await,
             Request::Probe(call) => answer(call, |Probe| async { self.node.health() }).await,
+            Request::Inventory(call) => answer(call, |call| self.jobs.inventory(call)).await,
             Request::Watch(call) => answer(call, |call| self.jobs.news(call)).await,
             Request::Judge(call) => answer(call, |call| self.tasks.court.judge(from, call)).await,
             Request::Bequeath(call) => answer(call, |call| council::read_letter(&self.node, from, call)).await,

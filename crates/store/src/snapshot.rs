@@ -141,7 +141,7 @@ impl Selection {
 pub struct Columns<'a> {
     selection: &'a Selection,
     /// By source.
-    readers: BTreeMap<usize, Reader>,
+    readers: BTreeMap<usize, Box<Reader>>,
     buffer: Vec<u8>,
 }
 
@@ -171,7 +171,7 @@ impl Columns<'_> {
         elements: &mut Vec<Fp>,
     ) -> Result<(), Fault> {
         let Source { segment, section } = &self.selection.sources[at];
-        let reader = self.readers.remove(&at).map_or_else(|| segment.open(), Ok)?;
+        let reader = self.readers.remove(&at).map_or_else(|| segment.open().map(Box::new), Ok)?;
         let full = layout::block_rows(section.shape.columns);
         while !rows.is_empty() {
             let first = rows.start / full;

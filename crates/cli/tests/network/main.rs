@@ -12,6 +12,7 @@ mod local;
 mod log;
 mod saving;
 mod splitting;
+mod stock;
 mod topping_up;
 mod traitors;
 mod trips;

@@ -20,9 +20,9 @@ pub struct Voucher {
 }
 
 impl Randoms {
-    /// Makes `count` of them.
-    pub async fn new(cx: &mut Context, count: usize) -> Result<Self, Halt> {
-        cx.random(count).await.map(Self)
+    /// Makes so many lots, of `len` each.
+    pub async fn lots(cx: &mut Context, count: usize, len: usize) -> Result<Vec<Self>, Halt> {
+        Ok(cx.random(count * len).await?.pieces(count).into_iter().map(Self).collect())
     }
 
     /// Encrypts them under a fresh key, for a disk that anybody may read, roll back or damage.

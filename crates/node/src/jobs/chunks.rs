@@ -9,6 +9,7 @@ use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error};
 
 use super::slot::Slot;
+use super::stock::Reserved;
 use crate::seat::{LOGBOOKS, Saved, Seat, TRIPS};
 
 /// Where a chunk lies. It may begin and end anywhere, even inside a run.
@@ -18,7 +19,7 @@ pub(super) struct Cut {
     /// The rows and the runs of its first batch that come before it.
     skipped_rows: usize,
     skipped_runs: usize,
-    runs: Vec<Run>,
+    pub runs: Vec<Run>,
 }
 
 /// Cuts batches into chunks within `limit`, and of about one size, so that none is left to the end alone.
@@ -61,13 +62,14 @@ pub(super) fn name(cuts: &[Cut]) -> Digest {
 }
 
 /// The task of summing one chunk. Its first input is the sharings of the chunk's batches, named together. Its second is
-/// what the round before made of the chunk, unless somebody lacks that.
+/// what the round before made of the chunk, and its third is some stock; each unless somebody lacks it.
 #[derive(Clone)]
 pub(super) struct SumChunk {
     pub seat: Arc<Seat>,
     pub round: Arc<Round>,
     pub cut: Arc<Cut>,
     pub before: Arc<Slot<Summed>>,
+    pub lots: Arc<Reserved>,
 }
 
 impl SumChunk {
@@ -97,7 +99,7 @@ impl Program for SumChunk {
     type Output = Summed;
 
     fn holdings(&self) -> Vec<Input> {
-        self.held().map(|held| held.0).into_iter().chain(self.before.offers(1)).collect()
+        self.held().map(|held| held.0).into_iter().chain(self.before.offers(1)).chain(self.lots.offer(2)).collect()
     }
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
@@ -106,11 +108,16 @@ impl Program for SumChunk {
 
     async fn run(&self, cx: &mut Context) -> Result<Summed, Halt> {
         let (batches, ids) = self.held().ok_or(Halt::Abstained)?;
-        let before = match cx.inputs() {
-            [only] if *only == batches => None,
-            [first, second] if *first == batches => Some(self.before.chosen(1, second).ok_or(Halt::Abstained)?),
-            _ => return Err(Halt::Abstained),
-        };
+        let (mut before, inputs) = (None, cx.inputs().to_vec());
+        if inputs.first() != Some(&batches) || !inputs.is_sorted_by(|a, b| a.slot < b.slot) {
+            return Err(Halt::Abstained);
+        }
+        for extra in &inputs[1..] {
+            match extra.slot {
+                2 => self.lots.take(&extra.name).ok_or(Halt::Abstained)?.into_iter().for_each(|lot| cx.supply(lot)),
+                _ => before = Some(self.before.chosen(1, extra).ok_or(Halt::Abstained)?),
+            }
+        }
         let chunk = self.load(&ids, before.as_deref()).inspect_err(|error| {
             tracing::warn!(%error, "cannot read a chunk");
             self.seat.doubt();

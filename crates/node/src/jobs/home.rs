@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 use super::ballot::Ballot;
 use super::collector::Collector;
 use super::slot::Slot;
-use super::stock::{Shelf, Shelves};
+use super::stock::{Shelf, Stock};
 use super::tree::Tree;
 use super::work::{Duty, Leg, Work, supervise};
 use crate::blocking;
@@ -33,9 +33,9 @@ const WORTH_A_LOT: usize = 64;
 /// What a log entry has room for, beside its signatures.
 const MOST_OUTPUT_BYTES: usize = ledgerline_council::MAX_ENTRY_BYTES - (16 << 10);
 
-pub(super) async fn play(work: Arc<Work>, ballot: Arc<Ballot>, shelves: Arc<Shelves>, pace: Pace) {
+pub(super) async fn play(work: Arc<Work>, ballot: Arc<Ballot>, stock: Arc<Stock>, pace: Pace) {
     let behind = (pace == Pace::Behind).then(|| work.last_logged());
-    let (refusal, home) = (vet(&work).await.err(), &Arc::new(Home { work, ballot, shelves, behind }));
+    let (refusal, home) = (vet(&work).await.err(), &Arc::new(Home { work, ballot, stock, behind }));
     if let Some(reason) = refusal {
         return home.finish(0, Answer::Refused(reason)).await;
     }
@@ -70,7 +70,7 @@ async fn vet(work: &Arc<Work>) -> Result<(), String> {
 struct Home {
     work: Arc<Work>,
     ballot: Arc<Ballot>,
-    shelves: Arc<Shelves>,
+    stock: Arc<Stock>,
     /// The last round that was under way before this node started.
     behind: Option<u32>,
 }
@@ -139,8 +139,8 @@ impl Home {
             futures::future::join_all(previous.iter().map(|previous| previous.first())).await;
             let (summed, is_new) = (began.elapsed(), work.last_logged() <= round);
             let shelf = self
-                .shelves
-                .for_round(round)
+                .stock
+                .shelf(round)
                 .filter(|_| leg.round.masks() >= WORTH_A_LOT && is_new && work.is_first_at_home());
             let program = Conclude { work: work.clone(), leg, totals, previous, shelf };
             let running = work.tasks.stand_by(task, place, program.clone());

@@ -26,6 +26,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ledgerline_client::rounds::{News, Order, Vote, Watch};
+use ledgerline_client::wire::{Inventory, Stocked};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{self as ledger, Custody, JobId, Partition, PartitionId, Snapshot, Stage, Version};
 use ledgerline_query::Format;
@@ -108,6 +109,12 @@ impl Jobs {
         self.seating.each(|seat| self.stocks.keep(self.tasks.clone(), seat)).await
     }
 
+    /// What the node has in stock for a partition's sitting committee.
+    pub async fn inventory(&self, Inventory(partition): Inventory) -> Stocked {
+        let seat = self.seating.get(partition).await;
+        seat.map(|seat| self.stocks.of(&seat.committee).level(&seat)).unwrap_or_default()
+    }
+
     /// Takes a fellow home member's signature.
     pub fn take_vote(&self, from: &PublicKey, vote: &Vote) {
         for (_, role) in lock(&self.roles).iter().filter(|(key, _)| key.0 == vote.job) {
@@ -172,15 +179,16 @@ impl Jobs {
         pace: Pace,
         playing: &mut JoinSet<()>,
     ) -> Role {
+        let stock = self.stocks.of(&custody.committee);
         match part {
             Part::Home => {
                 let ballot = Arc::new(Ballot::new(work.node.clone(), work.id, custody.committee.clone()));
-                let shelves = self.stocks.of(&custody.committee);
-                let playing = playing.spawn(home::play(work.clone(), ballot.clone(), shelves, pace));
+                let playing = playing.spawn(home::play(work.clone(), ballot.clone(), stock, pace));
                 Role { mailbox: Mailbox::Home(ballot), playing }
             }
             Part::Partition => {
-                let (post, (orders, inbox)) = (Post::new(work.clone(), partition, custody), mpsc::channel(ORDERS));
+                let (post, (orders, inbox)) =
+                    (Post::new(work.clone(), partition, custody, stock), mpsc::channel(ORDERS));
                 let playing = playing.spawn(post.clone().play(self.seating.clone(), inbox, pace));
                 Role { mailbox: Mailbox::Partition(post, orders), playing }
             }

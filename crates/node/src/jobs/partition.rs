@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use super::chunks::{self, Cut};
 use super::cover::{Baton, Sums};
 use super::slot::Slot;
+use super::stock::Stock;
 use super::summing::Summing;
 use super::tree::Tree;
 use super::work::{Work, supervise};
@@ -33,6 +34,7 @@ pub(super) struct Post {
     pub tenure: u64,
     pub committee: Committee,
     pub place: Place,
+    pub stock: Arc<Stock>,
     /// Whether the job was running before the committee sat, so that another may have summed some of it.
     pub is_heir: bool,
     rows: watch::Sender<Option<Arc<Rows>>>,
@@ -52,11 +54,22 @@ pub(super) struct Rows {
 }
 
 impl Post {
-    pub fn new(work: Arc<Work>, partition: &Partition, custody: &Custody) -> Arc<Self> {
+    pub fn new(work: Arc<Work>, partition: &Partition, custody: &Custody, stock: Arc<Stock>) -> Arc<Self> {
         let (committee, tenure) = (custody.committee.clone(), custody.tenure);
         let place = committee.seat_of(&work.node.id()).expect("the log gave the node this seat");
         let ((rows, batons, results), is_heir) = (Default::default(), tenure != partition.tenure);
-        Arc::new(Self { work, partition: partition.id, tenure, committee, place, is_heir, rows, batons, results })
+        Arc::new(Self {
+            work,
+            partition: partition.id,
+            tenure,
+            committee,
+            place,
+            stock,
+            is_heir,
+            rows,
+            batons,
+            results,
+        })
     }
 
     pub async fn play(self: Arc<Self>, seating: Arc<Seating>, orders: mpsc::Receiver<Order>, pace: Pace) {

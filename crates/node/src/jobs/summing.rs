@@ -13,7 +13,7 @@ use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::chunks::SumChunk;
+use super::chunks::{Cut, SumChunk};
 use super::collector::Collector;
 use super::cover::{SendSums, Sums};
 use super::partition::{Post, Rows};
@@ -46,7 +46,10 @@ pub(super) struct Summing {
 
 impl Summing {
     pub fn new(post: Arc<Post>, rows: &Rows, leg: Arc<Leg>, pace: Pace) -> Self {
-        let chunk = |(cut, before)| SumChunk { seat: rows.seat.clone(), round: leg.round.clone(), cut, before };
+        let chunk = |(cut, before): (Arc<Cut>, _)| {
+            let lots = post.stock.rack.reserve(leg.round.products(&cut.runs));
+            SumChunk { seat: rows.seat.clone(), round: leg.round.clone(), cut, before, lots }
+        };
         let before = post.results_before(rows, leg.number);
         let chunks = rows.cuts.iter().cloned().zip(before.iter().cloned()).map(chunk).collect();
         Self { sums: post.sums(rows, leg.number), post, leg, pace, chunks, front: Arc::default() }

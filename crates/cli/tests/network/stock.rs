@@ -1,0 +1,44 @@
+//! Products through kings on real nodes, with stock and without.
+
+use serde_json::json;
+
+use crate::harness::{Cooperative, eventually};
+
+#[test]
+fn a_median_is_the_same_with_stock_after_a_restart_and_with_a_liar_who_is_named() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --version-gap 0");
+    let file = network.dir().join("trips.csv");
+    network.run(&["synth", "--rows", "36000", "--out", file.to_str().unwrap()]).ok();
+    network.run(&["load", file.to_str().unwrap(), "--timeout", "180s"]).ok();
+    let text = std::fs::read_to_string(file).unwrap();
+    let lines: Vec<Vec<_>> = text.lines().map(|line| line.split(',').collect()).collect();
+    let number = |row: &[&str], name| row[lines[0].iter().position(|it| *it == name).unwrap()].parse::<u64>().unwrap();
+    let earned =
+        |row: &[&str]| ["base_pay_cents", "tip_cents", "bonus_cents"].map(|it| number(row, it)).iter().sum::<u64>();
+    let mut pay = Vec::from_iter(lines[1..].iter().map(|row| earned(row) * 3600 / number(row, "duration_s")));
+    pay.sort();
+    let ask = || {
+        let done = network.run(&["query", "SELECT median(hourly_pay) FROM trips", "--timeout", "180s"]).ok().pop();
+        assert_eq!(done.unwrap()["rows"], json!([[pay[(pay.len() - 1) / 2]]]));
+    };
+    let stock = |kind: &str| network.status()["partitions"][0]["stock"][kind].as_u64().unwrap_or(0);
+
+    // A busy machine may leave a member out of a crate, and the job then goes without.
+    eventually("a job has drawn on the stock", || {
+        eventually("there is stock", || stock("products") > 0 && stock("masks") > 0);
+        ask();
+        stock("products_used") > 0
+    });
+
+    network.kill(&[1]);
+    network.restart();
+    ask();
+
+    network.corrupt(2, "wrong-product");
+    eventually("the liar has been in a crew, and is named", || {
+        ask();
+        !network.run(&["verdicts"]).ok().is_empty()
+    });
+    let named = Vec::from_iter(network.run(&["verdicts"]).ok().iter().map(|verdict| verdict["node"].clone()));
+    assert_eq!(named, [network.nodes()[2]["id"].clone()]);
+}

@@ -1,0 +1,56 @@
+//! Masks for one round at a job's home. They are few, and stay in memory.
+
+use ledgerline_committee::gadget::Stock;
+use ledgerline_committee::{Context, Halt, Input, Program};
+use ledgerline_sharing::Digest;
+use tokio::sync::watch;
+
+/// Two conductors may each make a lot for one shelf, and members need not get them in the same order.
+const LOTS_A_SHELF: usize = 2;
+
+/// Lots, each under the name of the attempt that made it.
+#[derive(Default)]
+pub(in crate::jobs) struct Shelf(watch::Sender<Vec<(Digest, Stock)>>);
+
+impl Shelf {
+    pub fn offers(&self, slot: usize) -> Vec<Input> {
+        self.0.borrow().iter().map(|lot| Input { slot, name: lot.0 }).collect()
+    }
+
+    /// Gives up a lot, which is then spent whatever becomes of the attempt.
+    pub fn take(&self, name: &Digest) -> Option<Stock> {
+        let mut taken = None;
+        self.0.send_modify(|lots| taken = lots.extract_if(.., |lot| lot.0 == *name).next());
+        taken.map(|lot| lot.1)
+    }
+
+    pub fn clear(&self) {
+        self.0.send_modify(Vec::clear);
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.borrow().is_empty()
+    }
+
+    pub(super) fn put(&self, name: Digest, lot: Stock) {
+        self.0.send_modify(|lots| {
+            lots.insert(0, (name, lot));
+            lots.truncate(LOTS_A_SHELF);
+        });
+    }
+
+    pub(super) async fn stocked(&self) {
+        _ = self.0.subscribe().wait_for(|lots| !lots.is_empty()).await;
+    }
+}
+
+/// Makes so many masks.
+pub(super) struct MakeLot(pub usize);
+
+impl Program for MakeLot {
+    type Output = Stock;
+
+    async fn run(&self, cx: &mut Context) -> Result<Stock, Halt> {
+        Stock::new(cx, self.0).await
+    }
+}
