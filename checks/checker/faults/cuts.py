@@ -9,6 +9,7 @@ import itertools
 import json
 import os
 import subprocess
+import tomllib
 from contextlib import contextmanager
 
 from .crashes import killed
@@ -39,7 +40,7 @@ def isolate():
 
 
 def ports(network, indexes):
-    configs = [json.loads((network.data(index).parent / "config.json").read_text()) for index in indexes]
+    configs = [tomllib.loads((network.data(index).parent / "config.toml").read_text()) for index in indexes]
     found = [port for c in configs for port in [c["address"].rpartition(":")[2], *c.get("council_ports", [])]]
     return "{ " + ", ".join(map(str, found)) + " }"
 
