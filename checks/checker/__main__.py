@@ -82,6 +82,8 @@ def soak(options):
 
     def run(folder, settings):
         menu = faults.expand((options.faults or faults.menu(settings)) + ["liars"] * options.liars)
+        if "grow" in menu and not settings.epoch:
+            sys.exit("partitions split only when epochs turn: give --epoch")
         if faults.CUTS.keys() & menu:
             faults.cuts.isolate()
         runs.soak(options.binary, folder, settings, options.seed, options.rounds, menu, options.minutes, options.pause)

@@ -179,5 +179,5 @@ def eventually(condition, patience=PATIENCE):
     while not condition():
         if time.monotonic() > deadline:
             return False
-        time.sleep(0.1)
+        time.sleep(0.1 if deadline - time.monotonic() > patience - 10 else 1)
     return True

@@ -2,6 +2,10 @@
 
 import math
 
+from ..network import GRACE, PATIENCE, eventually, seconds
+from ..stage import Stuck
+from .crashes import kill_while_recovering
+
 
 def replace(stage):
     """Nodes leave for good, without notice, and as many new ones join."""
@@ -29,10 +33,20 @@ def leave(stage):
 
 
 def grow(stage):
-    """Enough nodes join for one more partition."""
-    count = math.ceil(stage.network.settings.committee / 0.9)
-    stage.record.add("strike", how="add", count=count)
-    stage.network.add(count)
-    stage.demand_progress()
+    """Enough nodes join for one more partition, so one must split. This needs epochs."""
+    network = stage.network
+    before, n = len(network.status()["partitions"]), network.settings.committee
+    wanted = max(math.ceil((before + 1) * n / 0.9), (before + 1) * n + network.t)
+    if (count := wanted - len(stage.alive())) > 0:
+        stage.record.add("strike", how="add", count=count)
+        network.add(count)
+    epoch = seconds(network.settings.epoch)
+    patience = max(2 * epoch, 4 * GRACE) + epoch + PATIENCE
+    if not eventually(lambda: len(network.status()["partitions"]) > before, patience):
+        stage.record.add("handoffs", found=[f"{wanted} nodes are up, and the partitions stay at {before}"])
+        raise Stuck
+    # Each half is now copying its rows, and about to hand them over.
+    kill_while_recovering(stage)
     stage.demand_handoffs()
+    stage.demand_progress()
     stage.demand_holders()
