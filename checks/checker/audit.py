@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from . import justice, questions
+from . import diagnosis, justice, questions
 from .clients import EXPLAIN, FINISH, WAIT, first_rows
 from .reference import Reference, Wrong
 from .trips import Trip
@@ -160,8 +160,20 @@ class Audit:
                 if job["version"] is not None:
                     counts["jobs collected later" if job.get("collects") else "jobs on an old version"] += 1
             except Wrong as wrong:
-                promise = "durability" if question == questions.CENSUS else "exactness"
+                promise = self.diagnose(reference, job) if question == questions.CENSUS else "exactness"
                 self.violate(promise, job["at"], f"{question.arguments()} at version {version}: {wrong}")
+
+    def diagnose(self, reference, job):
+        def counted(job):
+            """The version and the row, if this was a census that gave one."""
+            answer = job["lines"][-1][1] if job["lines"] else {}
+            if questions.decode(job["question"]) == questions.CENSUS and answer.get("rows"):
+                return answer["version"], [value or 0 for value in answer["rows"][0]]
+
+        if not counted(job):
+            return "durability"
+        later = filter(None, (counted(other) for other in self.entries["job"] if other["at"] > job["at"]))
+        return diagnosis.promise(reference.batches(), *counted(job), later)
 
     def check_observations(self):
         self.report.counts.update(f"faults: {fault['name']}" for fault in self.entries["fault"])

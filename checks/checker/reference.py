@@ -10,7 +10,7 @@ from itertools import combinations, product
 import duckdb
 
 from . import least_squares
-from .questions import CALENDAR, NUMERIC, Query
+from .questions import CALENDAR, CENSUS, NUMERIC, Query
 from .trips import RANGES, SERVICES, Trip
 
 
@@ -65,6 +65,11 @@ class Reference:
         selection = f"FROM saved WHERE position <= {version} AND ({question.where or 'true'})"
         check = self._query if isinstance(question, Query) else self._regression
         return [case for case, applies in check(question, selection, outcome).items() if applies]
+
+    def batches(self):
+        """For each position, the census of what it saved."""
+        sums = ", ".join(f"coalesce({in_duckdb(*aggregate)}, 0)" for aggregate in CENSUS.aggregates)
+        return {position: row for position, *row in self._rows(f"SELECT position, {sums} FROM saved GROUP BY ALL")}
 
     def _query(self, query, selection, outcome):
         same("the outcome", outcome.get("reason", outcome["event"]), "done")

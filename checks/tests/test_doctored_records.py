@@ -60,7 +60,12 @@ def test_a_lost_contribution(story):
 
 def test_a_version_that_holds_one_batch_too_many(story):
     last_line(story.before)["rows"] = last_line(story.after)["rows"]
-    assert story.broken() == {"durability"}
+    assert story.broken() == {"versions"}
+
+
+def test_a_census_with_a_sum_that_is_too_large(story):
+    last_line(story.after)["rows"][0][1] += 1
+    assert story.broken() == {"exactness"}
 
 
 def test_a_version_one_batch_short_with_the_right_answer_for_it(story):
@@ -79,7 +84,7 @@ def test_a_version_one_batch_ahead_with_the_right_answer_for_it(story):
 
 def test_an_old_version_that_gives_the_new_answer(story):
     last_line(story.old)["rows"] = last_line(story.after)["rows"]
-    assert story.broken() == {"durability"}
+    assert story.broken() == {"versions"}
 
 
 def test_a_new_version_in_place_of_the_old_one_that_was_asked_for(story):
