@@ -1,7 +1,7 @@
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 SEED ?= 1
 
-.PHONY: demo test lint release check
+.PHONY: demo test lint release check check-planted
 
 demo:
 	cargo build --release --locked -p ledgerline-cli
@@ -19,8 +19,8 @@ lint:
 check:
 	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS))
 
-CHECKS := answers-4 answers-13 soak-4 soak-13 epochs-4 epochs-13 rot-council churn liars-1 liars-2 liars-epochs \
-	liars-crashes full-disks cuts-4 cuts-13
+CHECKS := answers-4 answers-13 soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn \
+	liars-1 liars-2 liars-epochs liars-crashes full-disks cuts-4 cuts-13
 answers-4 := answers --questions 600
 answers-13 := answers --questions 150 --committee 13
 soak-4 := soak --rounds 3
@@ -37,6 +37,8 @@ PROVABLE := wrong-product wrong-proof wrong-transfer wrong-opening bad-parcel tw
 liars-epochs := soak --rounds 1 --epoch 20s --nodes 16 --faults $(addprefix corrupt-,$(PROVABLE) staller braggart withholder)
 liars-crashes := soak --rounds 1 --committee 7 --nodes 30 --epoch 30s \
 	--faults $(addprefix crash-amid-,$(PROVABLE) braggart forger false-home)
+plug := soak --rounds 5 --faults pull-the-plug
+strand := soak --rounds 2 --nodes 19 --faults strand
 churn := soak --rounds 2 --epoch 20s --faults churn
 # These need root: to mount small disks, and to cut links with `nft` (from the package nftables).
 cuts-4 := soak --rounds 2 --faults cuts
@@ -45,7 +47,12 @@ full-disks := soak --rounds 2 --faults fill-t-disks fill-too-many-disks
 
 # Not a part of `make check`: it takes over an hour.
 hour := soak --minutes 60 --rounds 1 --nodes 200 --committee 13 --council 31 --epoch 2m --pause 4 --faults crashes losses cuts churn \
-	$(addprefix corrupt-,wrong-product bad-parcel staller) $(addprefix crash-amid-,wrong-transfer two-faced)
+	pull-the-plug $(addprefix corrupt-,wrong-product bad-parcel staller) $(addprefix crash-amid-,wrong-transfer two-faced)
+
+# Five bugs, planted in real nodes, must each be caught under the right name.
+check-planted:
+	checks/planted/build
+	checks/python -m checker planted $(TARGET)/planted
 
 check-%: release
 	checks/python -m checker $($*) --seed $(SEED) --binary $(TARGET)/release/ledgerline

@@ -6,7 +6,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import afar, faults, record, runs
+from . import afar, faults, planted, record, runs
 from .audit import audit
 from .inspection import inspect
 from .network import Network, Remote, Settings
@@ -39,6 +39,9 @@ def parse():
     option("--rounds", type=int, default=3, help="how many times each fault strikes (default: 3)")
     option("--faults", nargs="+", choices=names, metavar="FAULT", help="faults or groups: " + ", ".join(names))
     option("--liars", action="store_true", help="add every corrupt-KIND; needs ledgerline-lab beside it")
+    option = command(planted_)
+    option("folder", type=Path, help="what checks/planted/build made")
+    option("bugs", nargs="*", help="default: " + ", ".join(planted.TRAPS))
     command(lists)("folder", type=Path)
     option = command(drive, run, busy, description=afar.__doc__, formatter_class=argparse.RawTextHelpFormatter)
     option("--network", type=Path, required=True, help="a client's folder, with an analyst's and the drivers' keys")
@@ -84,11 +87,18 @@ def soak(options):
         menu = faults.expand((options.faults or faults.menu(settings)) + ["liars"] * options.liars)
         if "grow" in menu and not settings.epoch:
             sys.exit("partitions split only when epochs turn: give --epoch")
+        if "strand" in menu and settings.epoch:
+            sys.exit("a handoff may save a committee that was to be stranded: leave out --epoch")
         if faults.CUTS.keys() & menu:
             faults.cuts.isolate()
         runs.soak(options.binary, folder, settings, options.seed, options.rounds, menu, options.minutes, options.pause)
 
     return locally(options, run)
+
+
+def planted_(options):
+    """show that bugs in the nodes are caught, each under the right name"""
+    return all([planted.is_caught(options.folder, bug) for bug in options.bugs or planted.TRAPS])
 
 
 def lists(options):

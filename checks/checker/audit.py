@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from . import diagnosis, justice, questions
-from .clients import EXPLAIN, FINISH, WAIT, first_rows
+from .clients import EXPLAIN, FINISH, REFUSE, WAIT, first_rows
 from .reference import Reference, Wrong
 from .trips import Trip
 
@@ -114,6 +114,10 @@ class Audit:
                 self.violate("commands", run["at"], story)
             elif run["kind"] == "job" and run["exit"] == 0 and not any(line.get("event") == "done" for line in lines):
                 self.violate("commands", run["at"], f"no answer, yet {story}")
+            elif run["expected"] == REFUSE:
+                self.report.counts["jobs refused for want of holders"] += 1
+                if run["exit"] != 3 or not any(re.search(CAUSE, line.get("reason", "")) for line in lines[-1:]):
+                    self.violate("refusal", run["at"], story)
             elif not ended and run["expected"] == FINISH:
                 self.violate("progress", run["at"], story)
             elif not ended:
@@ -193,7 +197,7 @@ class Audit:
                 if not heal["dropped"]:
                     self.violate("coverage", heal["at"], "a cut dropped no packet")
         promises = {"holders": "holders", "handoffs": "handoffs", "stall": "progress", "impunity": "naming"}
-        promises |= {"crash": "commands", "leak": "secrecy"}
+        promises |= {"loss": "durability", "unheld": "quorum", "coverage": "coverage", "crash": "commands", "leak": "secrecy"}
         for kind, promise in promises.items():
             for entry in self.entries[kind]:
                 for finding in entry["found"]:

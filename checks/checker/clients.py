@@ -14,6 +14,7 @@ from .network import PATIENCE
 FINISH = "finish"  # enough nodes are up for the whole of it
 WAIT = "wait"  # too few are, so it must say why it does not finish
 EXPLAIN = "explain"  # likewise, though it has had too little time to find the cause
+REFUSE = "refuse"  # too few hold the data, so it must be refused, and say so
 EITHER = "either"  # nodes come and go meanwhile
 
 
@@ -47,18 +48,19 @@ class Clients:
         return run["exit"] == 0
 
     def ask(self, question, version=None, expected=FINISH, job=None, **how):
-        """Returns whether the job came to an end. Given `job`, it waits for that one's result and asks nothing."""
+        """Returns whether the job ran to its end. Given `job`, it waits for that one's result and asks nothing."""
         pinned = [] if version is None else [f"--version={version}"]
         run = self._run(["result", job] if job else question.arguments() + pinned, **how)
         asked = {"question": questions.encode(question), "version": version, "collects": job}
         self.record.add("job", expected=expected, **asked, **run)
         events = {line.get("event"): line for _, line in run["lines"]}
-        ended = "done" in events or "refused" in events
+        refusal = events.get("refused", {}).get("reason")
+        ended = "done" in events or "too few drivers" in (refusal or "")
         with self._lock:
             if admitted := events.get("admitted"):
                 if ended:
                     self.answered.append((question, admitted["version"]))
-                else:
+                elif refusal is None:
                     self._unanswered[admitted["job"]] = question, admitted["version"]
         return ended
 

@@ -129,16 +129,13 @@ class Network(Remote):
     def data(self, index):
         return Path(self.nodes()[index]["data"])
 
-    def signal(self, indexes, number):
-        for index, node in self.nodes().items():
-            if index in indexes and node["running"]:
-                with suppress(ProcessLookupError):
-                    os.kill(node["pid"], number)
+    def pids(self, indexes):
+        return [node["pid"] for index, node in self.nodes().items() if index in indexes and node["running"]]
 
     def kill(self, indexes):
         self.down |= indexes
-        self.signal(indexes, signal.SIGKILL)
-        if not eventually(lambda: not any(node["running"] for i, node in self.nodes().items() if i in indexes)):
+        send(self.pids(indexes), signal.SIGKILL)
+        if not eventually(lambda: not self.pids(indexes)):
             raise RuntimeError(f"some of {indexes} outlived SIGKILL")
 
     def remove(self, indexes):
@@ -167,11 +164,17 @@ class Network(Remote):
 
     def pause(self, indexes):
         self.down |= indexes
-        self.signal(indexes, signal.SIGSTOP)
+        send(self.pids(indexes), signal.SIGSTOP)
 
     def resume(self, indexes):
-        self.signal(indexes, signal.SIGCONT)
+        send(self.pids(indexes), signal.SIGCONT)
         self.down -= indexes
+
+
+def send(pids, number):
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
 
 
 def eventually(condition, patience=PATIENCE):

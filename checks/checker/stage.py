@@ -54,7 +54,16 @@ class Stage:
         return [trips.Contribution(driver, trips.some_trips(self.rng, self.rng.randint(1, 4))) for driver in drivers]
 
     def demand_progress(self):
-        if not (self.clients.load(self.contributions(12)) and self.clients.ask(questions.CENSUS)):
+        if not self.clients.load(self.contributions(12)):
+            raise Stuck
+        self.demand_census()
+
+    def demand_census(self, loss="loss"):
+        """If there is none, the record gets an entry of the kind `loss` for what the network admits to have lost."""
+        if not self.clients.ask(questions.CENSUS):
+            held = {partition["id"]: len(partition["holders"]) for partition in self.network.status()["partitions"]}
+            lost = [f"partition {id} has {count} holders" for id, count in held.items() if count <= self.network.t]
+            self.record.add(loss, found=lost)
             raise Stuck
 
     def demand_reasons(self):

@@ -2,6 +2,8 @@
 
 from contextlib import contextmanager
 
+from .. import questions
+from ..clients import REFUSE
 from ..network import GRACE
 
 
@@ -76,3 +78,19 @@ def storm(stage):
         while stage.record.now() < until:
             stage.demand_progress()
     stage.demand_holders()
+
+
+def strand(stage):
+    """All but t of one committee stop, and the log goes on. Jobs must be refused until they are back. This needs no epochs."""
+    stage.demand_progress()
+    stage.demand_holders()
+    committees, council = stage.network.seats()
+    choices = [set(sorted(members, key=council.__contains__)[: -stage.network.t]) for members in committees]
+    victims = min(choices, key=lambda victims: len(victims & council))
+    if len(victims & council) > (len(council) - 1) // 3:
+        stage.record.add("coverage", found=["every committee has too many of the council, so the run needs more nodes"])
+        return
+    with killed(stage, victims):
+        stage.clients.ask(questions.CENSUS, expected=REFUSE)
+    stage.demand_holders()
+    stage.demand_progress()

@@ -1,10 +1,12 @@
 """Nodes whose disks are emptied, put back in time, damaged or full."""
 
 import shutil
+import signal
 from contextlib import contextmanager
 
 from .. import questions
 from ..clients import WAIT
+from ..network import send
 from . import disks
 from .crashes import killed
 
@@ -33,6 +35,19 @@ def wipe(stage):
     with killed(stage, victims := losers(stage)):
         for node in victims:
             stage.take_disk(node).mkdir()
+    demand_recovery(stage, victims)
+
+
+def pull_the_plug(stage):
+    """Every node dies the moment that receipts arrive, and t of each committee lose their disks. t+1 must have the rest."""
+    stage.demand_holders()
+    victims, pids = losers(stage), stage.network.pids(everybody := stage.alive())
+    stage.clients.load(stage.contributions(12))
+    send(pids, signal.SIGKILL)
+    with killed(stage, everybody):
+        for node in victims:
+            stage.take_disk(node).mkdir()
+    stage.demand_census(loss="unheld")
     demand_recovery(stage, victims)
 
 
