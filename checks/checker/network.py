@@ -153,12 +153,11 @@ class Network(Remote):
     def add(self, count):
         self.local("add", count)
 
-    def corrupt(self, indexes, kind):
+    def corrupt(self, indexes, kind, *options):
         lab, fellows = self.binary.with_name("ledgerline-lab"), "--with=" + ",".join(map(str, indexes))
         for index in indexes:
-            done = subprocess.run(
-                [lab, "corrupt", self.home, str(index), kind, fellows], capture_output=True, text=True, timeout=PATIENCE
-            )
+            command = [lab, "corrupt", self.home, str(index), kind, fellows, *options]
+            done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
             if done.returncode != 0:
                 raise RuntimeError(f"node {index} was not corrupted: {done.stderr}")
 

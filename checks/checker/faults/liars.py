@@ -7,6 +7,10 @@ from contextlib import contextmanager
 from ..stage import Stuck
 from .crashes import kill_while_recovering, killed
 
+# These lie only on the council.
+COUNCILLORS = ["equivocator", "censor", "bad-proposer", "idler", "stuffer"]
+# A needle lies in one value of a million unless told otherwise, and a soak's jobs are small.
+OPTIONS = {"needle": ["--every=20000"]}
 # For each kind of `ledgerline-lab corrupt`, what the log may name it for. It must be named for one of those, if any.
 OFFENCES = {
     "wrong-product": ["wrong-product"],
@@ -16,6 +20,10 @@ OFFENCES = {
     "bad-parcel": ["bad-parcel"],
     "two-faced": ["two-faced", "wrong-opening"],
     "false-accuser": ["false-complaint"],
+    "needle": ["wrong-product", "wrong-transfer", "wrong-opening"],
+    "last-word": ["wrong-opening"],
+    "colluder": ["wrong-opening", "wrong-transfer"],
+    **dict.fromkeys(["usurper", "shirker", *COUNCILLORS], []),
     **dict.fromkeys(["forgetful", "braggart", "staller", "dawdler", "mute", "tyrant", "babbler", "loaded-dice"], []),
     **dict.fromkeys(["grudging", "withholder", "garbler", "forger", "stale-gateway", "false-home", "twin"], []),
 }
@@ -25,14 +33,15 @@ OFFENCES = {
 def lying(stage, kind):
     """t of each committee lie, and then come back honest. Those named before are seldom given work."""
     network = stage.network
-    named, nodes = stage.named(), network.nodes()
-    unnamed = [committee - named for committee in network.seats()[0]]
+    named, nodes, (committees, council) = stage.named(), network.nodes(), network.seats()
+    unnamed = [committee - named for committee in committees]
     # While epochs turn only t may lie in all, and they do most harm together.
-    liars = stage.tolerable(among=max(unnamed, key=len) if network.settings.epoch else set.union(*unnamed))
+    among = max(unnamed, key=len) if network.settings.epoch else set.union(*unnamed)
+    liars = stage.tolerable(among=council if kind in COUNCILLORS else among)
     ids = [nodes[liar]["id"] for liar in liars]
     stage.record.add("liars", lie=kind, nodes=ids, offences=OFFENCES[kind], position=network.status()["position"])
     try:
-        network.corrupt(liars, kind)
+        network.corrupt(liars, kind, *OPTIONS.get(kind, []))
         yield liars
         stage.look_for_crashes()
     finally:
