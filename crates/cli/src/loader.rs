@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_client::Client;
 use ledgerline_client::saving::{ContributeError, Courier, Driver, Receipt};
-use ledgerline_committee::SigningKey;
+use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_ledger::{Enrolment, Network};
 use ledgerline_sharing::Seed;
 use ledgerline_trips::{ReadError, Run};
@@ -85,6 +85,12 @@ impl Loader {
     /// Its view of the log.
     pub fn client(&self) -> &Client {
         &self.client
+    }
+
+    /// Gives the pseudonym under which a `driver_id` would contribute.
+    pub fn pseudonyms(&self) -> impl Fn(&str) -> PublicKey + Send + use<> {
+        let shared = self.shared.clone();
+        move |driver_id| SigningKey::new(&shared.keys.of(driver_id)).public()
     }
 
     /// Contributes each run, and reports each as it is acknowledged or refused. `runs` is read on a thread of its own. This

@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use ledgerline_cli::{Home, Loaded, Loader};
 use ledgerline_client::lock;
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::{PartitionId, Snapshot};
 use ledgerline_sharing::{Prg, Seed};
 use ledgerline_trips::{Driver, Run, synthesize};
 use tokio::signal::unix::{SignalKind, signal};
@@ -31,6 +33,9 @@ pub struct Options {
     /// Flat out, how many drivers wait at once
     #[arg(long, default_value_t = 1000)]
     at_once: usize,
+    /// Only drivers whose pseudonyms fall in this partition. A loader with few links sends far fewer packets
+    #[arg(long)]
+    partition: Option<u32>,
 }
 
 /// The drivers that wait for a receipt, and since when.
@@ -46,11 +51,12 @@ impl Options {
         let (home, seed) = (Home::open(&self.network)?, Prg::new(&Seed::fresh()).below(1 << 53));
         let (loader, queue) = (Loader::for_many(&home)?, Arc::<Queue>::default());
         let (mut terminated, closing) = (signal(SignalKind::terminate())?, queue.clone());
-        loader.client().ready().await;
+        let first = loader.client().ready().await;
         tokio::spawn(async move { closing.closed.store(terminated.recv().await.is_some(), Relaxed) });
 
         Line::Drivers { phase: self.phase.clone(), seed, rows: self.rows, at: now() }.print();
         let drivers = synthesize(&home.network().charter().schema, self.rows, seed);
+        let drivers = confine(drivers, self.partition, first, loader.pseudonyms())?;
         let (mut ended, mut failures) = (0, Vec::new());
         let report = |Loaded { first_row: number, outcome, .. }| {
             let due = lock(&queue.waiting).remove(&number).expect("it was waiting");
@@ -85,4 +91,21 @@ impl Options {
             })
         })
     }
+}
+
+/// Renames each driver until its pseudonym falls in the `wanted` partition. Its trips stay as they are.
+fn confine(
+    drivers: impl Iterator<Item = Driver> + Send,
+    wanted: Option<u32>,
+    current: Arc<Snapshot>,
+    pseudonym: impl Fn(&str) -> PublicKey + Send,
+) -> anyhow::Result<impl Iterator<Item = Driver> + Send> {
+    wanted.map(|id| current.state.partition(PartitionId(id))).transpose()?;
+    Ok(drivers.map(move |Driver { id, trips }| {
+        let falls_in =
+            |name: &str, wanted| current.state.partition_of(&pseudonym(name)).is_ok_and(|it| it.id.0 == wanted);
+        let mut names = (0u64..).map(|attempt| format!("{id}-{attempt}"));
+        let id = names.find(|name| wanted.is_none_or(|wanted| falls_in(name, wanted))).expect("there is no last name");
+        Driver { id, trips }
+    }))
 }
