@@ -51,8 +51,10 @@ pub struct Config {
 }
 
 impl Config {
-    /// Settings for the founders' term, with a heartbeat of one second, and at most twenty blocks a second.
+    /// Settings for the founders' term, with a heartbeat of one second. A block's votes grow as the square of the
+    /// council's size, and so does the spacing: 13 members make at most twenty blocks a second, and 31 four.
     pub fn new(folder: PathBuf, identity: Seed, listen: SocketAddr, members: Vec<Member>) -> Self {
+        let spacing = Duration::from_millis((members.len().pow(2) as u64 / 4).clamp(50, 500));
         Self {
             term: 0,
             folder,
@@ -60,7 +62,7 @@ impl Config {
             listen,
             members,
             heartbeat: Duration::from_secs(1),
-            spacing: Duration::from_millis(50),
+            spacing,
             patience: Duration::from_secs(4),
             conduct: Arc::new(Faithful),
         }
