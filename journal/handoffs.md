@@ -47,6 +47,7 @@ None of these happened in a run. Each was found by reading, and has a test in `c
 - One vacancy is filled too when a twentieth of all seats are vacant. Otherwise a storm leaves many partitions at n − 1.
 - A job does not go on from its last chunk under a new committee; it starts afresh. To let a job outlast an epoch, a routine
   Seat waits up to ten minutes for the jobs that are running. No test has a job that long.
+  Since then jobs [go on through handoffs](batons.md), and the wait is a minute at most.
 - "Closest to loss first" orders the batches within a partition. Among partitions it only gives first pick of the reserve,
   and errands that never pause for jobs. They mostly use different machines, so there is no queue among them.
 

@@ -43,7 +43,8 @@ digits. An honest one that was left out used to cause that anyway, in an attempt
 - A lying conductor may start attempts without end. Each can leave a fresh thin sharing that nobody doubts yet, and seven push
   a good one out of a slot. So liars that keep at it may still hold a job up. It needs a quota, or a slot for each conductor.
 - A remake goes back one task at a time, behind pauses that double. From deep in a job it may take many minutes (an estimate).
-- A job starts afresh under a new home. One that needs longer than the home's tenure never ends.
+- A job starts afresh under a new home. One that needs longer than the home's tenure never ends. Since
+  [mended](batons.md).
 - Chunks are sized for quantiles in the usual range. Other tiers' rounds may take more memory than the budget.
 
 ## The benchmark's check of a regression

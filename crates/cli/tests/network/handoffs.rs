@@ -30,7 +30,7 @@ fn hand_over_shares(network: &Cooperative, indices: Range<usize>) {
 }
 
 /// One partition, whose members are drawn from `volunteers` and never from the council, so any of them can be killed.
-fn apart_from_the_council(volunteers: Range<usize>, rows: usize) -> (Cooperative, Books) {
+pub fn apart_from_the_council(volunteers: Range<usize>, rows: usize) -> (Cooperative, Books) {
     let network = Cooperative::up(&format!("{OPEN} --nodes {0} --council {0} --grace 4s", volunteers.start));
     network.local("add", &format!("{} --no-council", volunteers.len())).ok();
     hand_over_shares(&network, 0..volunteers.start);
@@ -40,7 +40,7 @@ fn apart_from_the_council(volunteers: Range<usize>, rows: usize) -> (Cooperative
     (network, books)
 }
 
-fn await_no_handoff(network: &Cooperative) {
+pub fn await_no_handoff(network: &Cooperative) {
     await_full_strength(network);
     eventually("no handoff is under way", || {
         let partition = &network.status()["partitions"][0];

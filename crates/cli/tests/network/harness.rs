@@ -183,7 +183,7 @@ impl Cooperative {
         eprintln!("--- the whole logs are in {}", kept.display());
     }
 
-    fn log(&self, index: usize) -> PathBuf {
+    pub fn log(&self, index: usize) -> PathBuf {
         ledgerline_cli::local::folders(&self.dir).unwrap()[index].data().join("node.log")
     }
 

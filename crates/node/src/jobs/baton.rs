@@ -86,7 +86,6 @@ async fn inherit(post: &Post, leg: &Leg, mut running: Running<Baton>) {
             report = Some(running.next().await);
         }
         if let Some(Report::Done { name, conductor, output }) = report {
-            tracing::info!(job = ?post.work.id.0, round = leg.number, chunks = output.reach, "a baton has come");
             batons.keep(name, conductor, output);
             pause = LONGEST_PAUSE.min(pause * 3 / 2);
         }

@@ -1,5 +1,6 @@
 //! A partition's part in a job: while its committee sits, sum each round that is called for.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -153,7 +154,11 @@ impl Post {
                 order.again.then(|| again.notify_one());
             } else if let Some(progress) = self.ordered(&order) {
                 // The others begin any later round together with this member.
-                let pace = if order.round > first { Pace::InTurn } else { pace };
+                let pace = match order.round.cmp(&first) {
+                    Ordering::Less => Pace::Behind,
+                    Ordering::Equal => pace,
+                    Ordering::Greater => Pace::InTurn,
+                };
                 let summing = Summing::new(self.clone(), &rows, self.work.leg(order.round, progress).await, pace);
                 let again = rounds.entry(order.round).or_default().clone();
                 tasks.spawn(summing.run(tree.clone(), Order { again: false, ..order }, again));

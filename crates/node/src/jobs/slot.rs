@@ -35,6 +35,11 @@ impl<O> Slot<O> {
         self.results.borrow().iter().map(|result| Input { slot, name: result.0 }).collect()
     }
 
+    /// Who conducted the first result.
+    pub fn conductor(&self) -> Option<Place> {
+        self.results.borrow().front().map(|result| result.2)
+    }
+
     /// Each result, with its name.
     pub fn results(&self) -> Vec<(Digest, Arc<O>)> {
         self.results.borrow().iter().map(|result| (result.0, result.1.clone())).collect()

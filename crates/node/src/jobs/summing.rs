@@ -11,7 +11,7 @@ use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::Shares;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::chunks::{Cut, SumChunk};
 use super::collector::Collector;
@@ -36,7 +36,7 @@ const CATCH_UP: Duration = Duration::from_secs(3);
 pub(super) struct Summing {
     post: Arc<Post>,
     leg: Arc<Leg>,
-    /// Behind, if the round began before this node started.
+    /// Behind, if the round began before this node started, or before this committee sat.
     pace: Pace,
     sums: Sums,
     chunks: Vec<SumChunk>,
@@ -63,9 +63,11 @@ impl Summing {
         let children = collector.start(tree.children(*partition), &mut tasks);
         self.open_chunks(&mut tasks);
         let summing = async {
-            if self.pace == Pace::Behind {
+            if self.pace == Pace::Behind && !self.sums.gaps().is_empty() {
                 self.catch_up().await;
             }
+            let (job, round, chunks) = (self.post.work.id.0, self.leg.number, self.chunks.len());
+            tracing::info!(?job, round, chunks, carried = self.sums.carried(), "summing a round");
             self.each_chunk(|index| self.sum(index)).await;
             tokio::join!(self.send(&tree, &children), self.mend(), self.repeat(&again, &children))
         };
@@ -107,7 +109,7 @@ impl Summing {
         let mut front = self.front.subscribe();
         let work = async {
             if self.has_rows(index).await {
-                self.sums.chunks[index].refill().await;
+                tokio::join!(self.sums.chunks[index].refill(), self.hurry_if_alone(index));
             }
         };
         tokio::select! {
@@ -117,6 +119,17 @@ impl Summing {
             () = work => {}
         }
         self.post.work.gauge.note(self.leg.number, index + 1, self.chunks.len());
+    }
+
+    /// A member that is behind may be the only one that still wants the round's chunks, and then nobody else will conduct.
+    async fn hurry_if_alone(&self, index: usize) {
+        let conductors = || self.sums.chunks.iter().filter_map(|chunk| chunk.conductor());
+        if self.pace == Pace::Behind && conductors().next().is_none() {
+            sleep(self.post.turn(&self.post.work.id.0)).await;
+        }
+        if self.pace == Pace::Behind && conductors().all(|conductor| conductor == self.post.place) {
+            self.sums.chunks[index].hurry();
+        }
     }
 
     /// Gets the chunks that this member was left out of, in case too few others have them all.

@@ -18,8 +18,9 @@ use super::{Keeper, custody_of};
 /// Jobs wait for what is left to move after Seat. So Seat waits, for a while, until that is no more batches than this.
 const TAIL: usize = 4;
 
-/// A job starts afresh under a new committee. So a routine Seat waits for the jobs that are running, but only this long.
-const FOR_JOBS: Duration = Duration::from_secs(600);
+/// A job goes on under a new committee, but without its rows in play. So a routine Seat waits for the jobs that are running,
+/// for an eighth of an epoch and at most this long.
+const FOR_JOBS: Duration = Duration::from_secs(60);
 
 /// Whether a partition's handoff can wait, because its sitting committee is whole or nearly so.
 pub fn is_routine(partition: &Partition, current: &Snapshot) -> bool {
@@ -28,9 +29,9 @@ pub fn is_routine(partition: &Partition, current: &Snapshot) -> bool {
         && partition.demands(Stride::Seat, roster).is_some_and(|(_, bulk)| !bulk.is_empty())
 }
 
-/// The jobs that have been admitted and have no outcome.
+/// The jobs that are being worked on.
 pub fn running(current: &Snapshot) -> impl Iterator<Item = JobId> {
-    current.state.jobs().open().iter().filter(|job| job.stage != Stage::Waiting).map(|job| job.id)
+    current.state.jobs().open().iter().filter(|job| matches!(job.stage, Stage::Running { .. })).map(|job| job.id)
 }
 
 impl Keeper {
@@ -110,7 +111,8 @@ impl Keeper {
             let (partition, _) = custody_of(&self.seat, current)?;
             (!is_routine(partition, current) || running(current).all(|job| !jobs.contains(&job))).then_some(())
         };
-        _ = timeout(FOR_JOBS, node.replica().until(are_over)).await;
+        let patience = FOR_JOBS.min(Duration::from_millis(node.network().parameters().epoch_ms / 8));
+        _ = timeout(patience, node.replica().until(are_over)).await;
         let is_short = |current: &Arc<Snapshot>| {
             let (partition, own) = custody_of(&self.seat, current)?;
             (!is_routine(partition, current) || own.unshared().iter().nth(TAIL).is_none()).then_some(())

@@ -1,0 +1,195 @@
+//! Jobs that go on through handoffs and losses.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::sync::Arc;
+
+use ledgerline_client::Client;
+use ledgerline_ledger::{Job, Snapshot, Stage};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use crate::books::await_full_strength;
+use crate::handoffs::{apart_from_the_council, await_no_handoff};
+use crate::harness::{Cooperative, eventually, in_time};
+use crate::log::connect;
+use crate::trips::{Row, UNGUARDED};
+
+/// So many quantiles of the duration, by hour and day. Its chunks have a few hundred rows, so it is long on little data.
+pub struct Quantiles(pub usize);
+
+impl Quantiles {
+    /// Which a double holds exactly.
+    const PARTS: usize = 32;
+
+    fn parts(&self) -> impl Iterator<Item = usize> {
+        (1..=self.0).map(|index| index + 7)
+    }
+
+    pub fn sql(&self) -> String {
+        let quantile = |part| format!(", quantile_disc(duration_s, {})", part as f64 / Self::PARTS as f64);
+        let quantiles = String::from_iter(self.parts().map(quantile));
+        format!("SELECT hour(started_at), isodow(started_at){quantiles} FROM trips GROUP BY 1, 2 ORDER BY 1, 2")
+    }
+
+    /// Asks, and returns the job.
+    pub fn begin(&self, network: &Cooperative) -> String {
+        network.run(&["query", &self.sql(), "--detach"]).ok()[0]["job"].as_str().unwrap().into()
+    }
+
+    /// Waits for the job's answer, checks it against the trips in the clear, and returns all that was printed.
+    #[track_caller]
+    pub fn check(&self, network: &Cooperative, job: &str, rows: &[Row]) -> Vec<Value> {
+        let mut cells = BTreeMap::<Vec<u32>, Vec<u32>>::new();
+        for (_, trip) in rows {
+            let key = trip.started_at.local().format("%H %u").to_string();
+            cells.entry(key.split(' ').map(|it| it.parse().unwrap()).collect()).or_default().push(trip.duration_s);
+        }
+        let row = |(mut row, mut durations): (Vec<u32>, Vec<u32>)| {
+            durations.sort();
+            row.extend(self.parts().map(|part| durations[(part * durations.len()).div_ceil(Self::PARTS) - 1]));
+            row
+        };
+        let lines = network.run(&["result", job, "--timeout", "600s"]).ok();
+        assert_eq!(lines.last().unwrap()["rows"], json!(Vec::from_iter(cells.into_iter().map(row))));
+        lines
+    }
+}
+
+pub fn loaded(options: &str, rows: u64) -> (Cooperative, Vec<Row>) {
+    let network = Cooperative::up(&format!("{UNGUARDED} --committee 4 {options}"));
+    let rows = network.synthesize(rows, 1);
+    network.load(&rows).ok();
+    (network, rows)
+}
+
+/// Follows the log beside a test.
+struct Onlooker(Client, Runtime);
+
+impl Onlooker {
+    fn new(network: &Cooperative) -> Self {
+        let runtime = Runtime::new().unwrap();
+        Self(runtime.block_on(connect(network)), runtime)
+    }
+
+    /// Waits until the log has so many milestones of the one open job, and returns its home.
+    fn await_milestones(&self, count: usize) -> usize {
+        let home = |job: &Job| match job.stage {
+            Stage::Running { home, .. } if job.milestones.len() >= count => Some(home.0 as usize),
+            _ => None,
+        };
+        let reached = |current: &Arc<Snapshot>| current.state.jobs().open().iter().find_map(home);
+        self.1.block_on(in_time("the job reaches a milestone", self.0.replica().until(reached)))
+    }
+}
+
+/// What some nodes have logged with this message.
+fn logged(network: &Cooperative, nodes: impl IntoIterator<Item = usize>, message: &str) -> Vec<Value> {
+    let logs = String::from_iter(nodes.into_iter().map(|index| fs::read_to_string(network.log(index)).unwrap()));
+    logs.lines()
+        .filter_map(|line| serde_json::from_str::<Value>(line).ok())
+        .filter(|it| it["message"] == message)
+        .collect()
+}
+
+#[test]
+fn a_job_goes_on_through_handoff_after_handoff_from_where_it_was() {
+    let (network, rows) = loaded("--nodes 6 --council 4 --epoch 2s --grace 10s", 2_500);
+    let tenure = || network.status()["partitions"][0]["tenure"].as_u64().unwrap();
+    // However fast the machine, one of these is long enough.
+    let mut lengths = [8, 16].into_iter().chain([24].repeat(100));
+    eventually("a job has outlasted three committees", || {
+        let question = Quantiles(lengths.next().unwrap());
+        let (job, first) = (question.begin(&network), tenure());
+        question.check(&network, &job, &rows);
+        tenure() >= first + 3
+    });
+    let resumed = logged(&network, 0..6, "summing a round");
+    assert!(resumed.iter().any(|it| it["carried"].as_u64() > Some(0)), "no committee went on from a baton");
+    assert!(logged(&network, 0..6, "a round is over").iter().any(|it| it["is_new"] == false));
+    assert!(network.run(&["verdicts"]).ok().is_empty());
+}
+
+#[test]
+fn a_job_outlives_its_whole_home_and_the_other_partition_sums_nothing_again() {
+    let ((network, rows), question) = (loaded("--nodes 10 --council 4", 4_000), Quantiles(8));
+    let (onlooker, members) = (Onlooker::new(&network), [0, 1].map(|partition| network.members(partition)));
+    let job = question.begin(&network);
+    let home = onlooker.await_milestones(2);
+    network.kill(&members[home]);
+    network.restart();
+    question.check(&network, &job, &rows);
+
+    let others = members[1 - home].iter().copied();
+    assert_eq!(logged(&network, others, "summing a round").iter().filter(|it| it["round"] == 0).count(), 4);
+    assert!(logged(&network, members[home].clone(), "a round is over").iter().any(|it| it["is_new"] == false));
+}
+
+#[test]
+fn a_restarted_member_is_handed_what_it_missed_and_then_makes_up_the_quorum() {
+    let ((network, rows), question) = (loaded("--nodes 10 --council 4 --grace 10m", 3_000), Quantiles(2));
+    await_full_strength(&network);
+    let mut committees = [0, 1].map(|partition| Vec::from_iter(BTreeSet::from_iter(network.members(partition))));
+    // The job is held in its first round by two members of one partition, who are not on the council.
+    committees.sort_by_key(|members| members[2]);
+    let [members, held] = committees;
+    network.signal(Signal::STOP, &held[2..]);
+    let job = question.begin(&network);
+    eventually("a restarted member has every chunk before it sums any", || {
+        network.kill(&members[3..]);
+        let before = logged(&network, [members[3]], "summing a round").len();
+        network.local("start", &members[3].to_string()).ok();
+        eventually("it takes up the round", || logged(&network, [members[3]], "summing a round").len() > before);
+        logged(&network, [members[3]], "summing a round").pop().is_some_and(|it| it["carried"] == it["chunks"])
+    });
+    network.kill(&members[..1]);
+    network.signal(Signal::CONT, &held[2..]);
+    question.check(&network, &job, &rows);
+}
+
+#[test]
+fn a_restarted_member_sums_again_what_too_few_others_are_left_to_hand_it() {
+    let ((network, rows), question) = (loaded("--nodes 4", 3_000), Quantiles(8));
+    let (onlooker, job) = (Onlooker::new(&network), question.begin(&network));
+    onlooker.await_milestones(1);
+    network.kill(&[0]);
+    onlooker.await_milestones(2);
+    network.signal(Signal::STOP, &[1]);
+    network.local("start", "0 --timeout 1s");
+    question.check(&network, &job, &rows);
+}
+
+#[test]
+fn totals_go_up_a_tree_of_nine_partitions_though_a_member_of_each_falls_silent() {
+    let ((network, rows), question) = (loaded("--nodes 40 --council 4 --grace 10m", 3_000), Quantiles(1));
+    await_full_strength(&network);
+    assert_eq!(network.status()["partitions"].as_array().unwrap().len(), 9);
+    let outside_the_council = |partition| network.members(partition).into_iter().max().filter(|&index| index >= 4);
+    let silent = Vec::from_iter(BTreeSet::from_iter((0..9).filter_map(outside_the_council)));
+    let job = question.begin(&network);
+    network.signal(Signal::STOP, &silent);
+    question.check(&network, &job, &rows);
+}
+
+#[test]
+fn a_job_waits_out_a_short_outage_is_refused_in_a_long_one_and_runs_again_when_a_holder_is_back() {
+    let (network, books) = apart_from_the_council(4..11, 300);
+    let old = network.members(0);
+    network.signal(Signal::STOP, &old[..3]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| books.check(&network));
+        eventually("the job is open", || network.status()["open_jobs"] == 1);
+        network.signal(Signal::CONT, &old[..3]);
+    });
+
+    await_no_handoff(&network);
+    let old = network.members(0);
+    network.kill(&old[..3]);
+    let refused = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "600s"]);
+    refused.fails(3, "only 1 members of partition 0 that hold its trips are left");
+    assert_eq!(refused.lines.last().unwrap()["event"], "refused");
+    eventually("the job is closed", || network.status()["open_jobs"] == 0);
+    network.local("start", &old[0].to_string()).ok();
+    books.check(&network);
+}

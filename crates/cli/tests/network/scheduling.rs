@@ -1,0 +1,58 @@
+//! Many jobs at once, and the commands that list and cancel them.
+
+use ledgerline_client::{Refused, now_ms};
+use ledgerline_ledger::{Entry, JobRequest, Signed};
+use ledgerline_query::{Plan, Question};
+use serde_json::{Value, json};
+
+use crate::harness::{Cooperative, eventually, in_time};
+use crate::jobs::{Quantiles, loaded};
+use crate::log::connect;
+use crate::trips::totals;
+
+fn states(network: &Cooperative, options: &[&str]) -> Vec<Value> {
+    network.run(&[&["jobs"], options].concat()).ok().iter().map(|job| job["state"].clone()).collect()
+}
+
+#[test]
+fn a_short_job_passes_long_ones_which_can_be_listed_cancelled_and_rejoined() {
+    let ((network, rows), long, last) = (loaded("--nodes 4", 4_000), Quantiles(24), Quantiles(4));
+    let [first, second, third] = [&long, &long, &last].map(|question| question.begin(&network));
+    assert_eq!(network.totals(), totals(&rows));
+    eventually("the short job's outcome is in the log", || states(&network, &[])[0] == "done");
+    assert_eq!(states(&network, &["--open", "--mine"])[0], "queued");
+
+    let waiting = network.run(&["result", &third, "--timeout", "2s"]);
+    waiting.fails(4, "");
+    assert!(waiting.lines.iter().all(|line| line["event"] != "progress" || line["ahead"].as_u64() > Some(0)));
+    for job in [&second, &first] {
+        network.run(&["cancel", job]).ok();
+    }
+    network.run(&["cancel", &second]).fails(3, "already ended");
+    network.run(&["result", &second]).fails(3, "cancelled");
+    let lines = last.check(&network, &third, &rows);
+    let done = Vec::from_iter(lines.iter().filter_map(|line| line["done"].as_f64()));
+    assert!(done.iter().all(|done| (0.0..1.0).contains(done)) && lines[0]["event"] == "admitted", "{lines:?}");
+
+    // A driver has no analyst's key.
+    std::fs::remove_file(network.dir().join("keys/analyst.key")).unwrap();
+    eventually("all have ended", || states(&network, &[]) == ["done", "done", "cancelled", "cancelled"]);
+    let listed = network.run(&["jobs", "--limit", "2"]).ok();
+    assert_eq!(
+        (listed.len(), &listed[1]["job"], &listed[1]["question"]),
+        (2, &json!(third), &json!({"sql": last.sql()}))
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_understates_its_weight_is_refused() {
+    let (network, _) = loaded("--nodes 4", 100);
+    let (client, question) = (connect(&network).await, Question::Sql(Quantiles(1).sql()));
+    let plan = Plan::new(&client.network().charter().schema, &question).unwrap();
+    let request = JobRequest { question, version: None, made_ms: now_ms(), nonce: 0, weight: 1 };
+    let request = Signed::new(client.network(), &network.home().key("analyst").unwrap(), request);
+    let job = request.id(client.network());
+    in_time("the log has the request", client.submit(&Entry::Job(request))).await.unwrap();
+    let answer = in_time("the job ends", client.answer(job, &plan, drop)).await;
+    assert!(matches!(answer, Err(Refused::AtHome(reason)) if reason.contains("weight")));
+}
