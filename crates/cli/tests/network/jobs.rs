@@ -112,8 +112,8 @@ fn a_job_goes_on_through_handoff_after_handoff_from_where_it_was() {
 }
 
 #[test]
-fn a_job_outlives_its_whole_home_and_the_other_partition_sums_nothing_again() {
-    let ((network, rows), question) = (loaded("--nodes 10 --council 4", 4_000), Quantiles(8));
+fn a_job_outlives_its_whole_home_and_the_other_partition_goes_on() {
+    let ((network, rows), question) = (loaded("--nodes 10 --council 4 --grace 10m", 4_000), Quantiles(8));
     let (onlooker, members) = (Onlooker::new(&network), [0, 1].map(|partition| network.members(partition)));
     let job = question.begin(&network);
     let home = onlooker.await_milestones(2);
@@ -150,13 +150,11 @@ fn a_restarted_member_is_handed_what_it_missed_and_then_makes_up_the_quorum() {
 
 #[test]
 fn a_restarted_member_sums_again_what_too_few_others_are_left_to_hand_it() {
-    let ((network, rows), question) = (loaded("--nodes 4", 3_000), Quantiles(8));
-    let (onlooker, job) = (Onlooker::new(&network), question.begin(&network));
+    let ((network, rows), question) = (loaded("--nodes 7 --council 7 --grace 10m", 3_000), Quantiles(8));
+    let (onlooker, members, job) = (Onlooker::new(&network), network.members(0), question.begin(&network));
     onlooker.await_milestones(1);
-    network.kill(&[0]);
-    onlooker.await_milestones(2);
-    network.signal(Signal::STOP, &[1]);
-    network.local("start", "0 --timeout 1s");
+    network.kill(&members[..2]);
+    network.local("start", &members[0].to_string()).ok();
     question.check(&network, &job, &rows);
 }
 
