@@ -46,11 +46,13 @@ half. A half may therefore be asked for a version in which it has no rows, and s
 ## Measured
 
 13 nodes with 50,000 trips grew to 30, with a file of 60 trips and a median each running in a loop. A debug build, on 32 cores
-that others kept at a load of up to 790, so the times are poor and only their ratios mean much.
+that others kept at a load of 150 to 250, so the times are poor and the samples few.
 
-| | Before the fork | From the fork to both Releases (90 s) |
+| | Before the fork | From the fork to both Releases (20 s) |
 | --- | --- | --- |
-| load: median, worst | 1.4, 6.3 s (92 samples) | 2.8, 20 s (24) |
-| job: median, worst | 9.5, 12 s (20) | 11, 27 s (7) |
+| load: median, worst | 0.62, 4.4 s (107 samples) | 0.40, 1.1 s (26) |
+| job: median, worst | 4.9, 9.7 s (21) | 4.3, 6.1 s (6) |
 
-All 29 answers were right. Dividing 150 batches took each member 13 to 14 s. The new members held 30 and 33 MB.
+All 29 answers were right. Dividing 162 batches, about 63 MB, took each member 0.7 to 1.0 s. The first version wrote each batch
+as a file of its own, with three waits for the disk, and took 13 to 14 s for 150; but the load was 790 then, so the two do not
+compare fairly. The pause grows with the partition, and has not been measured on a large one.
