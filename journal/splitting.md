@@ -56,3 +56,7 @@ that others kept at a load of 150 to 250, so the times are poor and the samples 
 All 29 answers were right. Dividing 162 batches, about 63 MB, took each member 0.7 to 1.0 s. The first version wrote each batch
 as a file of its own, with three waits for the disk, and took 13 to 14 s for 150; but the load was 790 then, so the two do not
 compare fairly. The pause grows with the partition, and has not been measured on a large one.
+
+To see that the tests can fail, a job was made to keep the ranges that it began with. It published a median of 1087 as 1089, with
+the right count and sum, and the test under load caught that. A rescue from two members of four also works on halves, one of which
+had a batch with no rows.

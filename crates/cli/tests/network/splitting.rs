@@ -212,9 +212,27 @@ fn losing_a_dealer_and_a_receiver_with_their_disks_in_the_middle_of_a_split_lose
         let is_apart =
             |id: &PublicKey| committees().all(|it| it.seat_of(id).is_none() || it.seat_of(&dealer).is_none());
         let receiver = committees().flat_map(|it| &it.members).map(|member| member.id).find(is_apart).unwrap();
-        let nodes = folders(network.dir()).unwrap();
-        let lost = [dealer, receiver].map(|id| nodes.iter().position(|node| node.id().unwrap() == id).unwrap());
-        network.kill(&lost);
-        lost.into_iter().for_each(|index| network.wipe(index));
+        lose(network, [dealer, receiver]);
     });
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn both_halves_are_rescued_when_only_two_members_survive_the_split() {
+    let (network, mut record) = small_network();
+    await_full_strength(&network);
+    let split = grow(&network, 7, |state| state.partitions().len() > 1);
+    let old = &split.partition(PartitionId(0)).unwrap().committee.members;
+    lose(&network, [old[0].id, old[1].id]);
+    await_division(&network, &split);
+    record.load(&network, 60, 12);
+    record.check(&network);
+}
+
+/// Kills two nodes, disks and all.
+fn lose(network: &Cooperative, ids: [PublicKey; 2]) {
+    let nodes = folders(network.dir()).unwrap();
+    let lost = ids.map(|id| nodes.iter().position(|node| node.id().unwrap() == id).unwrap());
+    network.kill(&lost);
+    lost.into_iter().for_each(|index| network.wipe(index));
 }
