@@ -196,7 +196,7 @@ impl Follower {
             };
             let accumulator = self.replica.until(reached).await;
             let request = Records { history, from, limit, of: accumulator.count() };
-            for peer in self.keepers(history) {
+            for peer in self.keepers(history, from) {
                 let proofs = wire::call(&self.endpoint, peer, request, patience).await.unwrap_or_default();
                 let proofs = proofs.into_iter().take(limit as usize).zip(from..);
                 let records: Vec<_> = proofs.map_while(|(proved, index)| proved.verify(&accumulator, index)).collect();
@@ -209,21 +209,21 @@ impl Follower {
         }
     }
 
-    /// The nodes that should have a history, those known to be alive first.
-    fn keepers(&self, history: History) -> Vec<Peer> {
-        let mut others = self.council();
-        if let History::Partition(id) = history
-            && let Ok(partition) = self.replica.current().state.partition(id)
+    /// The nodes that should have a record, those known to be alive first.
+    fn keepers(&self, history: History, index: u64) -> Vec<Peer> {
+        let (current, mut others) = (self.replica.current(), self.council());
+        if let History::Partition(id) | History::Custody(id, _) = history
+            && let Ok(partition) = current.state.partition(id)
         {
-            others.extend(
-                partition
-                    .custodies()
-                    .flat_map(|custody| &custody.committee.members)
-                    .filter_map(|member| self.peer(&member.id)),
-            );
+            if history == History::Partition(id) && index < partition.archived().count() {
+                others.clear();
+            }
+            let members = partition.custodies().flat_map(|custody| &custody.committee.members);
+            others.extend(members.filter_map(|member| self.peer(&member.id)));
         }
-        let upstreams = *self.upstreams.borrow();
-        upstreams.into_iter().flatten().chain(shuffled(others)).collect()
+        let (upstreams, mut others) = (*self.upstreams.borrow(), shuffled(others));
+        others.sort_by_key(|peer| current.state.roster().is_absent(&peer.key));
+        upstreams.into_iter().flatten().chain(others).collect()
     }
 }
 

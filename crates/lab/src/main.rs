@@ -88,6 +88,10 @@ enum BenchPart {
     /// Whole jobs on a network that is spread over machines, in parts that each run by themselves
     #[command(subcommand)]
     Apart(jobs::apart::Part),
+    /// Receipts, jobs and recovery when one node in eight vanishes, beside the calm before
+    Storm(jobs::storm::Options),
+    /// The time, traffic, CPU and memory of handing one partition over
+    Handoff(jobs::handoff::Options),
 }
 
 fn committee_size(text: &str) -> anyhow::Result<usize> {
@@ -153,6 +157,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Bench { part: Some(BenchPart::Apart(part)), json, .. } => {
             part.run()?.map_or(Ok(()), |findings| print(&findings, json))?
         }
+        Command::Bench { part: Some(BenchPart::Storm(options)), json, .. } => print(&options.measure()?, json)?,
+        Command::Bench { part: Some(BenchPart::Handoff(options)), json, .. } => print(&options.measure()?, json)?,
         Command::Bench { part: None, options, json } => print(&jobs::Report::measure(&options)?, json)?,
     }
     Ok(())

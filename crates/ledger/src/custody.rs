@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
 
-use crate::{Forebear, Holding, Position, Ranges, Rejection, Resharing, Seats};
+use crate::{Accumulator, Forebear, Holding, Position, Ranges, Rejection, Resharing, Seats};
 
 /// What the log knows of one seat's disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,6 +22,10 @@ pub struct Custody {
     pub committee: Committee,
     /// The position of its last re-sharing, or 0.
     pub reshared: Position,
+    /// Its re-sharings.
+    pub resharings: Accumulator,
+    /// The partition's history when it was drawn.
+    pub(crate) drawn_after: Accumulator,
     /// Where its first sharings are from, if it has this partition by a split.
     pub forebear: Option<Forebear>,
     /// The batches that it has never had a sharing of. This is exact, for it says what is lost by erasing the others.
@@ -34,11 +38,11 @@ impl Custody {
     /// in the narrowest gaps too, until it says otherwise: a member that signs every other batch must not bloat the state.
     pub const MAX_MISSING_RANGES: usize = 64;
 
-    /// A committee that has none of the `batches` saved so far.
-    pub(crate) fn new(tenure: u64, committee: Committee, batches: u64) -> Self {
-        let unshared = Ranges::from(0..batches);
+    /// A committee that has none of the batches in the history so far.
+    pub(crate) fn new(tenure: u64, committee: Committee, drawn_after: Accumulator) -> Self {
+        let (unshared, resharings) = (Ranges::from(0..drawn_after.count()), Accumulator::default());
         let shelves = vec![Shelf { missing: unshared.clone(), claimed: Position(0) }; committee.n()];
-        Self { tenure, committee, reshared: Position(0), forebear: None, unshared, shelves }
+        Self { tenure, committee, reshared: Position(0), resharings, drawn_after, forebear: None, unshared, shelves }
     }
 
     /// The batches that this committee has never had a sharing of.

@@ -109,7 +109,7 @@ impl Partition {
     /// Draw.
     pub(crate) fn appoint(&mut self, committee: Committee) {
         let succession = &mut self.succession;
-        let drawn = Custody::new(succession.next_tenure(), committee, self.extent.batches);
+        let drawn = Custody::new(succession.next_tenure(), committee, self.history.clone());
         succession.bulk = self.extent.batches;
         let passed = succession.incoming.replace(drawn);
         let has_shares = |custody: &Custody| *custody.unshared() != Ranges::from(0..self.extent.batches);

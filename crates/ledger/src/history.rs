@@ -14,8 +14,10 @@ use crate::{
 pub enum History {
     /// Every question, answer and verdict. All nodes keep it.
     Public,
-    /// A partition's batches and re-sharings. Its committee and the council keep it.
+    /// A partition's batches, each at the index that is its number. Its committees keep it, and the council its latest part.
     Partition(PartitionId),
+    /// The re-sharings of a partition's committee of some tenure. That committee and the council keep it, until Release.
+    Custody(PartitionId, u64),
 }
 
 impl fmt::Display for History {
@@ -23,6 +25,7 @@ impl fmt::Display for History {
         match self {
             Self::Public => f.write_str("public"),
             Self::Partition(id) => write!(f, "partition-{id}"),
+            Self::Custody(id, tenure) => write!(f, "partition-{id}-tenure-{tenure}"),
         }
     }
 }

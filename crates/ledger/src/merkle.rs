@@ -43,16 +43,31 @@ fn height_above(index: u64, count: u64) -> Option<usize> {
     (index < count).then(|| (index ^ count).ilog2() as usize)
 }
 
-/// The whole forest, at two hashes a leaf. It answers for every size that it has had.
+/// The forest from some leaf on, at two hashes a leaf. It answers for every size that it has had.
 #[derive(Debug, Default)]
 pub struct Tree {
+    /// How many leaves came before those that it has.
+    start: u64,
+    /// Each begins with a left child, so that every node has its sibling.
     levels: Vec<Vec<Digest>>,
 }
 
 impl Tree {
-    /// How many leaves.
+    /// Goes on from some leaves of which it knows only the roots.
+    pub fn after(base: &Accumulator) -> Self {
+        let mut roots = base.roots.iter().rev().copied();
+        let level = |height| Vec::from_iter((base.count >> height & 1 == 1).then(|| roots.next()).flatten());
+        Self { start: base.count, levels: (0..u64::BITS - base.count.leading_zeros()).map(level).collect() }
+    }
+
+    /// The index of the first leaf that it can prove.
+    pub fn start(&self) -> u64 {
+        self.start
+    }
+
+    /// How many leaves, those before its start included.
     pub fn count(&self) -> u64 {
-        self.levels.first().map_or(0, |leaves| leaves.len() as u64)
+        self.levels.first().map_or(0, |leaves| (self.start & !1) + leaves.len() as u64)
     }
 
     /// Appends a leaf.
@@ -68,17 +83,21 @@ impl Tree {
         self.levels.push(vec![node]);
     }
 
-    /// The accumulator of the first `count` leaves, if there are so many.
+    /// The accumulator of the first `count` leaves, if it has had that size.
     pub fn accumulator(&self, count: u64) -> Option<Accumulator> {
         let heights = (0..self.levels.len()).rev().filter(|height| count >> height & 1 == 1);
-        let roots = heights.map(|height| self.levels[height][(count >> height) as usize - 1]);
-        (count <= self.count()).then(|| Accumulator { count, roots: roots.collect() })
+        let roots = heights.map(|height| self.node(height, (count >> height) - 1));
+        (self.start..=self.count()).contains(&count).then(|| Accumulator { count, roots: roots.collect() })
     }
 
     /// The siblings from leaf `index` up to its root among the first `count` leaves.
     pub fn path(&self, index: u64, count: u64) -> Option<Vec<Digest>> {
-        let height = height_above(index, count).filter(|_| count <= self.count())?;
-        Some((0..height).map(|level| self.levels[level][(index >> level) as usize ^ 1]).collect())
+        let height = height_above(index, count).filter(|_| self.start <= index && count <= self.count())?;
+        Some((0..height).map(|level| self.node(level, index >> level ^ 1)).collect())
+    }
+
+    fn node(&self, height: usize, index: u64) -> Digest {
+        self.levels[height][(index - (self.start >> height & !1)) as usize]
     }
 }
 
@@ -102,5 +121,21 @@ mod tests {
             }
         }
         assert_eq!((tree.accumulator(41), tree.path(3, 41), tree.path(7, 7)), (None, None, None));
+    }
+
+    #[test]
+    fn a_tree_that_starts_late_proves_the_same_of_all_that_follows() {
+        let (leaf, mut whole) = (|index: u64| Digest::of("leaf", &index), Tree::default());
+        (0..40).for_each(|index| whole.push(leaf(index)));
+        for start in 0..=40 {
+            let mut late = Tree::after(&whole.accumulator(start).unwrap());
+            (start..40).for_each(|index| late.push(leaf(index)));
+            for count in 0..=41 {
+                assert_eq!(late.accumulator(count), whole.accumulator(count).filter(|_| count >= start));
+                assert!(
+                    (0..41).all(|index| late.path(index, count) == whole.path(index, count).filter(|_| index >= start))
+                );
+            }
+        }
     }
 }

@@ -90,7 +90,7 @@ pub struct Partition {
     pub head: Digest,
     /// The position of its first batch. It is empty in every version before that and, after a split, perhaps in later ones.
     pub first_saved: Option<Position>,
-    /// Its batches and re-sharings.
+    /// Its batches.
     pub history: Accumulator,
     pub(crate) sitting: Custody,
     pub(crate) succession: Succession,
@@ -110,7 +110,7 @@ impl Partition {
         Self {
             id: PartitionId(index as u32),
             range: Span::part(index, count),
-            sitting: Custody::new(0, committee, 0),
+            sitting: Custody::new(0, committee, Accumulator::default()),
             succession: Succession::default(),
             handoffs: 0,
             extent: Extent::default(),
@@ -135,6 +135,13 @@ impl Partition {
         self.custodies().find(|custody| custody.tenure == tenure)
     }
 
+    /// The history as it was when the oldest of those was drawn. A committee is seated only once it has read that much, so
+    /// nobody else need keep it.
+    pub fn archived(&self) -> &Accumulator {
+        let drawn = self.custodies().map(|custody| &custody.drawn_after);
+        drawn.min_by_key(|history| history.count()).expect("one committee sits")
+    }
+
     /// Whether a committee may be given new sharings.
     pub fn receives(&self, tenure: u64) -> bool {
         self.sitting.tenure == tenure || self.incoming().is_some_and(|incoming| incoming.tenure == tenure)
@@ -145,7 +152,7 @@ impl Partition {
         outgoing.iter_mut().map(|(custody, _)| custody).chain([&mut self.sitting]).chain(incoming)
     }
 
-    fn custody_mut(&mut self, tenure: u64) -> Result<&mut Custody, Rejection> {
+    pub(crate) fn custody_mut(&mut self, tenure: u64) -> Result<&mut Custody, Rejection> {
         self.custodies_mut().find(|custody| custody.tenure == tenure).ok_or(Rejection::Outdated)
     }
 

@@ -16,6 +16,12 @@ impl Partition {
     fn latest(&self) -> &Committee {
         &self.incoming().unwrap_or(self).committee
     }
+
+    /// Whether a handoff goes on although its incoming committee has lost so many. Other members would need all dealt
+    /// afresh, so one that is past halfway and has a member to spare takes its seat first, and is repaired from there.
+    fn carries_on(&self, gone: usize) -> bool {
+        self.incoming().is_some_and(|it| gone < it.committee.t() && 2 * it.unshared().count() < self.extent.batches)
+    }
 }
 
 /// The partitions whose latest committee must be repaired, closest to loss first. `stays` says who could keep a seat.
@@ -31,7 +37,8 @@ pub(crate) fn depleted(
     let is_depleted = |&index: &usize| {
         let committee = partitions[index].latest();
         let leaves = committee.members.iter().any(|member| roster.is_leaving(&member.id) && !stays(&member.id));
-        gone[index] >= if storm || leaves { 1 } else { vacancies_to_repair(committee) }
+        let vacancies = if storm || leaves { 1 } else { vacancies_to_repair(committee) };
+        gone[index] >= vacancies && !partitions[index].carries_on(gone[index])
     };
     let mut depleted: Vec<_> = (0..partitions.len()).filter(is_depleted).collect();
     depleted.sort_by_key(|&index| std::cmp::Reverse(gone[index]));

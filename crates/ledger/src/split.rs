@@ -23,10 +23,10 @@ pub struct Forebear {
     pub partition: PartitionId,
     /// The tenure under which the committee held it. That ended with the split.
     pub tenure: u64,
-    /// How many batches it had.
+    /// How many batches it had. The histories of both halves begin with them.
     pub batches: u64,
-    /// How many records its history had. The histories of both halves begin with them.
-    pub records: u64,
+    /// How many re-sharings the committee had made, likewise.
+    pub resharings: u64,
 }
 
 /// A spell in which every draw has had the nodes for more partitions.
@@ -79,8 +79,8 @@ impl Partition {
 
     /// Becomes its own lower half, and returns the upper. The tenure is new, so nothing signed for the whole counts for either.
     fn fork(&mut self, id: PartitionId) -> Self {
-        let (batches, records) = (self.extent.batches, self.history.count());
-        self.sitting.forebear = Some(Forebear { partition: self.id, tenure: self.tenure, batches, records });
+        let (batches, resharings) = (self.extent.batches, self.resharings.count());
+        self.sitting.forebear = Some(Forebear { partition: self.id, tenure: self.tenure, batches, resharings });
         self.sitting.tenure = self.succession.next_tenure();
         let ((low, high), whole) = (self.range.halves(), self.extent);
         // The state lists no drivers, so it cannot tell how they fall. The sum stays exact.

@@ -147,6 +147,9 @@ impl State {
         match history {
             History::Public => Ok(&self.public),
             History::Partition(id) => Ok(&self.partition(id)?.history),
+            History::Custody(id, tenure) => {
+                Ok(&self.partition(id)?.custody(tenure).ok_or(Rejection::Outdated)?.resharings)
+            }
         }
     }
 
@@ -307,7 +310,7 @@ impl State {
     fn reshare(&mut self, network: &Network, now: Moment, attested: &Attested<Resharing>) -> Result<Filing, Rejection> {
         let (resharing, at) = (attested.statement.clone(), self.next());
         let signers = self.partition_mut(resharing.partition)?.reshare(network, at, now, attested)?;
-        Ok(Some((History::Partition(resharing.partition), Event::Reshared { resharing, signers })))
+        Ok(Some((History::Custody(resharing.partition, resharing.tenure), Event::Reshared { resharing, signers })))
     }
 
     fn ask(&mut self, network: &Network, now: Moment, request: &Signed<JobRequest>) -> Result<Filing, Rejection> {
@@ -383,9 +386,13 @@ impl State {
 
     fn file(&mut self, history: History, record: Record) -> Filed {
         let accumulator = match history {
-            History::Public => &mut self.public,
-            History::Partition(id) => &mut self.partition_mut(id).expect("the entry has just changed it").history,
+            History::Public => Ok(&mut self.public),
+            History::Partition(id) => self.partition_mut(id).map(|partition| &mut partition.history),
+            History::Custody(id, tenure) => {
+                self.partition_mut(id).and_then(|it| it.custody_mut(tenure)).map(|custody| &mut custody.resharings)
+            }
         };
+        let accumulator = accumulator.expect("the entry has just changed it");
         let index = accumulator.count();
         accumulator.push(record.leaf());
         Filed { history, index, record }

@@ -1,5 +1,6 @@
 //! What all the parts of a node share.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_client::wire::{self, Health, Message};
@@ -67,14 +68,20 @@ impl Node {
     /// Record `index` of the public history, or of a partition on whose committee this node sits. It waits until the
     /// state has that record, and so has the disk, so counting up from 0 reads all that was and all that will be.
     pub async fn record(self: &Arc<Self>, history: History, index: u64) -> Record {
+        self.records(history, index..index + 1).await.swap_remove(0)
+    }
+
+    /// The same for consecutive records: at least the first, and as many more as the disk has.
+    pub async fn records(self: &Arc<Self>, history: History, indices: Range<u64>) -> Vec<Record> {
         let reached =
-            |current: &Arc<Snapshot>| current.state.history(history).ok().filter(|it| it.count() > index).map(drop);
+            |now: &Arc<Snapshot>| now.state.history(history).ok().filter(|it| it.count() >= indices.end).map(drop);
         self.replica().until(reached).await;
         let mut changes = self.log.histories.changes();
         loop {
-            let node = self.clone();
-            if let Some(record) = crate::blocking(move || node.log.histories.read(history, index)).await {
-                return record;
+            let (node, indices) = (self.clone(), indices.clone());
+            let records = crate::blocking(move || node.log.histories.read(history, indices)).await;
+            if !records.is_empty() {
+                return records;
             }
             changes.changed().await.expect("the node holds the sender");
         }

@@ -18,7 +18,7 @@ use crate::harness::{Cooperative, DEADLINE, eventually, in_time};
 
 const OPEN: &str = "--committee 4 --min-drivers 1 --version-gap 0";
 
-fn leave(network: &Cooperative, indices: impl IntoIterator<Item = usize>) {
+pub fn leave(network: &Cooperative, indices: impl IntoIterator<Item = usize>) {
     let indices: Vec<_> = indices.into_iter().map(|index| index.to_string()).collect();
     network.local("leave", &format!("{} --timeout 180s", indices.join(" "))).ok();
 }
@@ -48,7 +48,7 @@ pub fn await_no_handoff(network: &Cooperative) {
     });
 }
 
-fn names_in(folder: &Path) -> Vec<String> {
+pub fn names_in(folder: &Path) -> Vec<String> {
     let files = fs::read_dir(folder).into_iter().flatten();
     files.map(|file| file.unwrap().file_name().into_string().unwrap()).collect()
 }
@@ -216,6 +216,14 @@ fn losing_a_dealer_a_receiver_and_a_council_member_at_each_step_of_a_handoff_los
         network.signal(Signal::STOP, &[old[0]]);
         network.kill(&[new[3], 0]);
         network.wipe(new[3]);
+    });
+}
+
+#[test]
+fn killing_a_dealer_and_pausing_a_receiver_and_a_council_member_at_each_step_of_a_handoff_loses_nothing() {
+    at_each_step(|network, old, new| {
+        network.signal(Signal::STOP, &[new[3], 0]);
+        network.kill(&[old[0]]);
     });
 }
 

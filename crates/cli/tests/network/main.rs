@@ -11,6 +11,7 @@ mod jobs;
 mod liars;
 mod local;
 mod log;
+mod remains;
 mod saving;
 mod scheduling;
 mod splitting;

@@ -248,6 +248,46 @@ fn an_incoming_committee_that_loses_members_is_drawn_again_and_keeps_what_it_has
     assert_eq!(log.step(1, Stride::Seat, ALL), Err(Rejection::Outdated));
 }
 
+/// Whether an incoming committee of 13 is drawn again when it has got `carried` of four batches and loses `lost` members.
+fn is_drawn_again(carried: u64, lost: usize) -> bool {
+    let (mut charter, all) = (charter(20, 0), Vec::from_iter(0..13));
+    charter.parameters.committee_size = 13;
+    charter.council =
+        (0..13).map(|index| CouncilSeat { id: key("node", index).public(), ..charter.council[0] }).collect();
+    let mut log = Log { network: Network::new(charter).unwrap(), ..Log::empty(20, 0) };
+    log.muster_of(0..20, &[]);
+    (0..4).for_each(|driver| _ = log.save(driver..driver + 1, &all));
+    log.wait(EPOCH_MS);
+    log.chime().unwrap();
+    log.muster_of(0..20, &[]);
+    (0..carried).for_each(|batch| log.carry(1, batch, &all));
+    log.wait(GRACE_MS);
+    log.apply(&log.alarm(0)).unwrap();
+    log.muster_of(0..20, &log.ids(1)[..lost]);
+    log.first().incoming().unwrap().tenure > 1
+}
+
+#[test]
+fn a_handoff_that_is_past_halfway_carries_on_while_its_committee_has_a_member_to_spare() {
+    assert!(!is_drawn_again(3, 2) && !is_drawn_again(3, 3));
+    assert!(is_drawn_again(1, 2) && is_drawn_again(3, 4));
+}
+
+#[test]
+fn a_committees_resharings_are_forgotten_at_its_release_and_what_came_before_its_draw_is_archived() {
+    let mut log = drawn();
+    log.save(1..2, ALL);
+    (0..2).for_each(|batch| log.carry(1, batch, ALL));
+    log.step(1, Stride::Seat, ALL).unwrap();
+    let counts = |log: &Log| {
+        let count = |history| log.state.history(history).ok().map(Accumulator::count);
+        (count(History::Partition(FIRST)), count(History::Custody(FIRST, 0)), count(History::Custody(FIRST, 1)))
+    };
+    assert_eq!((counts(&log), log.first().archived().count()), ((Some(2), Some(0), Some(2)), 0));
+    log.step(1, Stride::Release(0), ALL).unwrap();
+    assert_eq!((counts(&log), log.first().archived().count()), ((Some(2), None, Some(2)), 1));
+}
+
 #[test]
 fn a_leaving_node_is_replaced_and_what_is_posted_after_the_close_does_not_move_the_draw() {
     let mut log = Log::founded(NODES, 0);

@@ -51,7 +51,8 @@ fn the_halves_have_the_history_and_the_holders_of_the_whole_and_a_committee_each
     let [lower, upper] = [FIRST, SECOND].map(|id| log.state.partition(id).unwrap());
     assert_eq!((lower.range.first, lower.range.last + 1), (0, 1 << 63));
     assert_eq!((upper.range.first, upper.range.last), (1 << 63, u64::MAX));
-    let forebear = Forebear { partition: FIRST, tenure: whole.tenure, batches: 2, records: whole.history.count() };
+    let forebear =
+        Forebear { partition: FIRST, tenure: whole.tenure, batches: 2, resharings: whole.resharings.count() };
     for half in [lower, upper] {
         assert_eq!((&half.history, half.head, half.first_saved), (&whole.history, whole.head, whole.first_saved));
         assert_eq!((&half.committee, half.holders().count(), half.forebear()), (&whole.committee, 4, Some(forebear)));

@@ -82,7 +82,7 @@ impl Desk {
             let _turn = self.readers.acquire().await;
             let Some(batch) = self.seat.fetch_papers(&saved).await else { break };
             let Some(papers) = batch.iter().find(|papers| papers.manifest.driver == driver) else { break };
-            filings.push(Filing { record: saved.record, papers: papers.clone() });
+            filings.push(Filing { record: saved.number, papers: papers.clone() });
             bytes += papers.tags.len();
             if bytes > RECALL_BYTES {
                 break;
@@ -174,7 +174,7 @@ impl Desk {
     fn spent(&self, manifest: &Manifest) -> Option<Fate> {
         let index = self.index.borrow();
         let number = *index.uploads_of(&manifest.driver).get(usize::try_from(manifest.sequence).ok()?)?;
-        Some(Fate::Spent { record: index.batches[number as usize].record })
+        Some(Fate::Spent { record: number })
     }
 }
 

@@ -139,7 +139,6 @@ mod tests {
         let batch = |(number, runs): (usize, &&[usize])| Saved {
             number: number as u64,
             position: Position(0),
-            record: 0,
             sharing: Digest::default(),
             runs: runs.iter().map(|&rows| (PublicKey([0; 32]), rows)).collect(),
         };

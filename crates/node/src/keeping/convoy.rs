@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_client::errands::{Adopt, Countersign, Errand, Join};
-use ledgerline_ledger::{Attested, Load, Rejection, Resharing, Seats};
+use ledgerline_ledger::{Attested, Load, Rejection, Resharing, Seats, Snapshot};
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -25,8 +25,10 @@ const BOARDING: Duration = Duration::from_secs(10);
 /// Why a convoy came to nothing.
 #[derive(Debug, thiserror::Error)]
 pub enum Setback {
-    #[error("too few senders hold the batches, or agree, or finish")]
+    #[error("too few senders hold the batches, or agree")]
     Senders,
+    #[error("a part took too long")]
+    Slow,
     #[error("too few members receive the batches, or sign for them")]
     Receivers,
     #[error("another convoy came first")]
@@ -97,24 +99,31 @@ impl<'a> Convoy<'a> {
         let (mut receivers, mut names) = (self.route.receivers, Vec::new());
         for part in 0..parts as u32 {
             receivers = self.convene(&errand, part, receivers).await?;
-            let began = Instant::now();
-            let name = timeout(self.patience, self.conduct(&errand)).await.ok().flatten().ok_or(Setback::Senders)?;
+            let (began, before) = (Instant::now(), keeper.seat.node.replica().current());
+            let name =
+                timeout(self.patience, self.conduct(&errand)).await.or(Err(Setback::Slow))?.ok_or(Setback::Senders)?;
             let (took, adopt) = (began.elapsed(), Adopt { errand: errand.clone(), name });
             receivers = keeper.poll(keeper.fellows(receivers), adopt, self.patience).await;
             names.push(name);
             // A few batches are soon done with, and a job may be waiting for them.
             if parts > 1 {
-                sleep(self.rest(took)).await;
+                sleep(self.rest(&errand, took, &before)).await;
             }
         }
         let suffice = receivers.count() >= keeper.seat.committee.quorum();
         suffice.then(|| (load(&errand, &names), receivers)).ok_or(Setback::Receivers)
     }
 
-    fn rest(&self, took: Duration) -> Duration {
-        let current = self.keeper.seat.node.replica().current();
-        let urgency = custody_of(&self.keeper.seat, &current).map(|(it, own)| Urgency::of(it, own.tenure, &current));
-        lock(&self.pace).note(took, urgency.map_or(0, |urgency| urgency.deference(&current)))
+    /// How long to rest after a part that began in the state `before`.
+    fn rest(&self, errand: &Errand, took: Duration, before: &Snapshot) -> Duration {
+        let (seat, current) = (&self.keeper.seat, self.keeper.seat.node.replica().current());
+        let (Some((then, _)), Some((now, _))) = (custody_of(seat, before), custody_of(seat, &current)) else {
+            return Duration::ZERO;
+        };
+        // Members miss batches because they are busy saving, and topping them up at full speed would make them miss more.
+        let yields_to_intake = errand.from == errand.to && now.head != then.head;
+        let deference = Urgency::of(now, errand.to, &current).deference(&current);
+        lock(&self.pace).note(took, deference.max(yields_to_intake.into()))
     }
 
     /// Has senders and receivers take their places. Returns the receivers that did.

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::convoy::{Convoy, Setback};
 use super::route::Route;
 use super::serve::ABANDONED;
-use super::{Keeper, custody_of};
+use super::{Keeper, READYING, custody_of};
 use crate::lock;
 
 /// A member that did not sign a batch may be about to have it. It waits this long, which also gathers small batches.
@@ -20,7 +20,7 @@ const SETTLING: Duration = Duration::from_millis(2500);
 /// How long each member waits for each one ahead of it in turn.
 pub const TURN: Duration = Duration::from_secs(1);
 /// A member holds back for this long after another's errand has moved on, but no longer than [`ABANDONED`] in all.
-const COURTESY: Duration = Duration::from_secs(8);
+const COURTESY: Duration = ATTEMPTS.saturating_add(READYING);
 /// How long one part may take at first. Each failure adds as much again.
 const ATTEMPTS: Duration = Duration::from_secs(20);
 /// How long a member remembers who took no part in its errands.
@@ -85,7 +85,10 @@ impl Keeper {
                 match self.lead(&route, failures).await {
                     Ok(()) if !first.rescue => (failures, failed_transfers) = (0, 0),
                     Ok(()) | Err(Setback::Overtaken) => failures = 0,
-                    Err(Setback::Senders) if !first.rescue => {
+                    // Slowness is more often a crowd than liars, and a rescue would add to it. So it gets a second try.
+                    Err(why @ (Setback::Senders | Setback::Slow))
+                        if !first.rescue && (failures > 0 || matches!(why, Setback::Senders)) =>
+                    {
                         rescues_until = Instant::now() + MISTRUST * (1 << failed_transfers.min(4));
                         failed_transfers += 1;
                     }

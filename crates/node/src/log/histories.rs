@@ -1,50 +1,90 @@
-//! The histories that this node keeps: their records on disk, and their Merkle trees in memory.
+//! The histories that this node keeps, and for how long.
+//!
+//! Only a partition's own members keep all of its batches' records. The council keeps those since its oldest committee was
+//! drawn, in case its members were all away. Re-sharings go with their committee at Release.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Mutex;
 
 use ledgerline_client::wire::Records;
-use ledgerline_ledger::{Accumulator, History, Partition, Proved, Record, Tree};
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::{Custody, History, Network, PartitionId, Proved, Record, State};
 use tokio::sync::watch;
 
-use super::frames::Frames;
+use super::book::Book;
 use crate::lock;
 
-/// A reply ends with the record that takes it past this.
-const REPLY_BYTES: usize = 512 << 10;
-
-struct Book {
-    records: Frames,
-    tree: Tree,
-    unsynced: bool,
+/// Names a book. A councillor that joins a committee has both, so that it need not give up one to fetch the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Title {
+    Whole(History),
+    /// What follows a partition's archived records.
+    Latest(PartitionId),
 }
 
-impl Book {
-    fn clear(&mut self) -> io::Result<()> {
-        self.tree = Tree::default();
-        self.records.clear()
+impl Title {
+    /// The books that a node keeps.
+    pub fn kept_by(node: &PublicKey, network: &Network, state: &State) -> Vec<Self> {
+        let (in_council, mut kept) = (state.council().has(network, node), vec![Self::Whole(History::Public)]);
+        for partition in state.partitions() {
+            let is_mine = |custody: &Custody| custody.committee.seat_of(node).is_some();
+            let custodies = partition.custodies().filter(|custody| in_council || is_mine(custody));
+            kept.extend(custodies.map(|custody| Self::Whole(History::Custody(partition.id, custody.tenure))));
+            kept.extend(partition.custodies().any(is_mine).then_some(Self::Whole(History::Partition(partition.id))));
+            kept.extend(in_council.then_some(Self::Latest(partition.id)));
+        }
+        kept
     }
 
-    /// A record that has rotted takes the whole book with it, to be fetched again.
-    fn read(&mut self, index: u64) -> io::Result<Option<Record>> {
-        let record = (index < self.tree.count()).then(|| self.records.read(index as usize));
-        record.transpose().inspect_err(|_| _ = self.clear())
+    pub fn history(self) -> History {
+        match self {
+            Self::Whole(history) => history,
+            Self::Latest(id) => History::Partition(id),
+        }
+    }
+
+    /// The book that this one was forked from in a split, and how many records they have in common.
+    fn forebear(self, state: &State) -> Option<(Self, u64)> {
+        let forebear = |id| state.partition(id).ok()?.forebear().filter(|it| it.partition != id);
+        match self {
+            Self::Whole(History::Public) => None,
+            Self::Latest(id) => forebear(id).map(|it| (Self::Latest(it.partition), it.batches)),
+            Self::Whole(History::Partition(id)) => {
+                forebear(id).map(|it| (Self::Whole(History::Partition(it.partition)), it.batches))
+            }
+            Self::Whole(History::Custody(id, tenure)) => {
+                let forebear = state.partition(id).ok()?.custody(tenure)?.forebear?;
+                Some((Self::Whole(History::Custody(forebear.partition, forebear.tenure)), forebear.resharings))
+            }
+        }
+    }
+
+    fn file_name(self) -> String {
+        match self {
+            Self::Whole(history) => format!("{PREFIX}{history}"),
+            Self::Latest(_) => format!("{PREFIX}{}-latest", self.history()),
+        }
     }
 }
+
+const PREFIX: &str = "history-";
 
 pub struct Histories {
     folder: PathBuf,
-    books: Mutex<BTreeMap<History, Book>>,
+    books: Mutex<BTreeMap<Title, Book>>,
+    /// What was kept when the folder was last swept.
+    swept: Mutex<Vec<Title>>,
     grown: watch::Sender<()>,
 }
 
 impl Histories {
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder, books: Mutex::default(), grown: watch::Sender::default() }
+        Self { folder, books: Mutex::default(), swept: Mutex::default(), grown: watch::Sender::default() }
     }
 
     /// Wakes when any history grows.
@@ -52,88 +92,81 @@ impl Histories {
         self.grown.subscribe()
     }
 
-    /// Adds a verified record if it is the next, and says whether the history now has it.
-    pub fn append(&self, history: History, index: u64, record: &Record) -> bool {
-        let held = self.with_book(history, |book| {
-            if index == book.tree.count() {
-                book.records.append(record)?;
-                book.tree.push(record.leaf());
-                book.unsynced = true;
+    /// Adds a verified record if it is the next, and says whether the book has now got that far.
+    pub fn append(&self, title: Title, index: u64, record: &Record) -> bool {
+        let held = self.with_book(title, |book| {
+            if index == book.end() {
+                book.push(record)?;
                 self.grown.send_replace(());
             }
-            Ok(index < book.tree.count())
+            Ok(index < book.end())
         });
         held == Some(true)
     }
 
-    /// Begins a partition's history with the records from before its split, as far as this node has them.
-    pub fn inherit(&self, partition: &Partition) {
-        let Some(forebear) = partition.forebear().filter(|it| it.partition != partition.id) else { return };
-        let (from, to) = (History::Partition(forebear.partition), History::Partition(partition.id));
-        let Some(held) = self.with_book(to, |book| Ok(book.tree.count())) else { return };
-        (held..forebear.records).all(|index| self.read(from, index).is_some_and(|it| self.append(to, index, &it)));
+    /// Has a book begin where it should: after what is archived, and with what this node has from before a split.
+    pub fn prepare(&self, title: Title, state: &State) {
+        if let Title::Latest(id) = title
+            && let Ok(partition) = state.partition(id)
+        {
+            self.with_book(title, |book| book.trim(partition.archived()));
+        }
+        if let Some((source, common)) = title.forebear(state)
+            && let Some(end) = self.with_book(title, |book| Ok(book.end()))
+        {
+            let read = |index| self.with_book(source, |book| book.read(index))?;
+            (end..common).all(|index| read(index).is_some_and(|record| self.append(title, index, &record)));
+        }
     }
 
-    /// The first record that `wanted` has and this node lacks. A book that contradicts `wanted` is thrown away.
-    pub fn first_missing(&self, history: History, wanted: &Accumulator) -> Option<u64> {
-        self.with_book(history, |book| match book.tree.accumulator(wanted.count()) {
-            Some(held) if held == *wanted => Ok(None),
-            Some(_) => book.clear().map(|()| Some(0)),
-            None => Ok(Some(book.tree.count())),
-        })?
+    /// The first record that the state has and a book lacks.
+    pub fn first_missing(&self, title: Title, state: &State) -> Option<u64> {
+        let wanted = state.history(title.history()).ok()?;
+        self.with_book(title, |book| book.first_missing(wanted))?
     }
 
-    pub fn read(&self, history: History, index: u64) -> Option<Record> {
-        self.with_book(history, |book| book.read(index))?
+    /// As many of some consecutive records as this node has.
+    pub fn read(&self, history: History, indices: Range<u64>) -> Vec<Record> {
+        indices.map_while(|index| self.with_book(Title::Whole(history), |book| book.read(index))?).collect()
     }
 
-    /// As many of the records asked for as this node can prove, and as fit a reply.
-    pub fn prove(&self, request: Records) -> Vec<Proved> {
-        let proofs = self.with_book(request.history, |book| {
-            let (mut proofs, mut bytes) = (Vec::new(), 0);
-            for index in (request.from..request.of).take(request.limit as usize) {
-                let Some(path) = book.tree.path(index, request.of).filter(|_| bytes < REPLY_BYTES) else { break };
-                let Some(record) = book.read(index)? else { break };
-                let proved = Proved { record, path };
-                bytes += borsh::object_length(&proved)?;
-                proofs.push(proved);
-            }
-            Ok(proofs)
-        });
-        proofs.unwrap_or_default()
+    pub fn prove(&self, title: Title, request: Records) -> Vec<Proved> {
+        self.with_book(title, |book| book.prove(request)).unwrap_or_default()
     }
 
-    /// Deletes the open histories that are not among `kept`, or a node would end up with every partition's.
-    pub fn keep_only(&self, kept: &[History]) {
+    /// Deletes every other book, also those from before a restart.
+    pub fn keep_only(&self, kept: &[Title]) {
         let mut books = lock(&self.books);
-        for (history, _) in books.extract_if(.., |history, _| !kept.contains(history)) {
-            _ = std::fs::remove_file(self.path(history));
+        let closed = books.extract_if(.., |title, _| !kept.contains(title)).count();
+        if std::mem::replace(&mut *lock(&self.swept), kept.into()) == kept && closed == 0 {
+            return;
+        }
+        let names = Vec::from_iter(kept.iter().map(|title| title.file_name()));
+        for file in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
+            if file.file_name().into_string().is_ok_and(|name| name.starts_with(PREFIX) && !names.contains(&name)) {
+                _ = fs::remove_file(file.path());
+            }
         }
     }
 
     /// Waits until all that was appended is on disk, without holding up further appends.
     pub fn sync(&self) -> io::Result<()> {
-        let unsynced = |(&history, book): (&History, &mut Book)| std::mem::take(&mut book.unsynced).then_some(history);
-        let histories: Vec<_> = lock(&self.books).iter_mut().filter_map(unsynced).collect();
-        let synced = histories.iter().try_for_each(|&history| File::open(self.path(history))?.sync_data());
+        let unsynced = |(&title, book): (&Title, &mut Book)| std::mem::take(&mut book.unsynced).then_some(title);
+        let titles: Vec<_> = lock(&self.books).iter_mut().filter_map(unsynced).collect();
+        let synced = titles.iter().try_for_each(|title| match File::open(self.folder.join(title.file_name())) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            file => file?.sync_data(),
+        });
         synced.inspect_err(|_| lock(&self.books).values_mut().for_each(|book| book.unsynced = true))
     }
 
-    fn path(&self, history: History) -> PathBuf {
-        self.folder.join(format!("history-{history}"))
-    }
-
-    fn with_book<T>(&self, history: History, work: impl FnOnce(&mut Book) -> io::Result<T>) -> Option<T> {
-        let done = match lock(&self.books).entry(history) {
+    fn with_book<T>(&self, title: Title, work: impl FnOnce(&mut Book) -> io::Result<T>) -> Option<T> {
+        let done = match lock(&self.books).entry(title) {
             Entry::Occupied(book) => work(book.into_mut()),
-            Entry::Vacant(place) => self.open(history).and_then(|book| work(place.insert(book))),
+            Entry::Vacant(place) => {
+                Book::open(&self.folder.join(title.file_name())).and_then(|book| work(place.insert(book)))
+            }
         };
-        done.inspect_err(|error| tracing::warn!(%history, %error, "cannot use a history on disk")).ok()
-    }
-
-    fn open(&self, history: History) -> io::Result<Book> {
-        let mut tree = Tree::default();
-        let records = Frames::open(&self.path(history), |record: Record| tree.push(record.leaf()))?;
-        Ok(Book { records, tree, unsynced: true })
+        done.inspect_err(|error| tracing::warn!(?title, %error, "cannot use a history on disk")).ok()
     }
 }

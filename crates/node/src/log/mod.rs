@@ -3,6 +3,7 @@
 //! The disk holds the last certified snapshot, the blocks since, and the histories. All of it is checked when it is read
 //! and can be had again from other nodes, so a disk that is full, damaged or old costs time and nothing else.
 
+mod book;
 mod follow;
 mod frames;
 mod histories;
@@ -11,6 +12,8 @@ mod snapshots;
 mod tail;
 mod upkeep;
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -20,11 +23,11 @@ use ledgerline_client::wire::{self, Update};
 use ledgerline_client::{BadUpdate, Replica, Step};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::CertifiedBlock;
-use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, History, Network, State};
+use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, State};
 use tokio::sync::{Notify, Semaphore, watch};
 
 use self::frames::Frames;
-use self::histories::Histories;
+use self::histories::{Histories, Title};
 pub(crate) use self::serve::{serve_records, serve_update};
 use self::snapshots::Candidates;
 use self::tail::Tail;
@@ -119,7 +122,7 @@ impl Log {
 
     fn apply(&self, writer: &mut Writer, replica: &Replica, block: CertifiedBlock) {
         let (previous, step) = (replica.current().tip, replica.step(&block.block));
-        self.file(replica.network(), &step);
+        self.file(replica, &step);
         if let Err(error) = writer.blocks.append(&block) {
             tracing::warn!(%error, "cannot write a block");
         }
@@ -131,29 +134,18 @@ impl Log {
         due.into_iter().for_each(|due| _ = self.due.send_replace(Some(due)));
     }
 
-    fn file(&self, network: &Network, step: &Step) {
+    fn file(&self, replica: &Replica, step: &Step) {
+        let (state, kept_in) =
+            (&step.reached.state, |state: &State| Title::kept_by(&self.me, replica.network(), state));
+        // A committee's last re-sharing may share its block with a split, whose halves inherit it.
+        let kept = LazyCell::new(|| BTreeSet::from_iter([kept_in(&replica.current().state), kept_in(state)].concat()));
         for filed in step.applied.iter().filter_map(|applied| applied.outcome.as_ref().ok()?.filed.as_ref()) {
-            if self.kept(network, &step.reached.state).contains(&filed.history) {
-                self.inherit(&step.reached.state, filed.history);
-                self.histories.append(filed.history, filed.index, &filed.record);
+            for &title in kept.iter().filter(|title| title.history() == filed.history) {
+                // A book takes only its next record. So if no node did this first, a new half's first would be lost.
+                self.histories.prepare(title, state);
+                self.histories.append(title, filed.index, &filed.record);
             }
         }
-    }
-
-    /// A history takes only its next record. So if no node did this first, a new half's first records would be lost.
-    fn inherit(&self, state: &State, history: History) {
-        if let History::Partition(id) = history {
-            state.partition(id).into_iter().for_each(|partition| self.histories.inherit(partition));
-        }
-    }
-
-    /// The histories that this node keeps. The council keeps all, for a committee whose members were all away.
-    fn kept(&self, network: &Network, state: &State) -> Vec<History> {
-        let in_council = state.council().has(network, &self.me);
-        let partitions = state
-            .partitions()
-            .filter(|it| in_council || it.custodies().any(|it| it.committee.seat_of(&self.me).is_some()));
-        partitions.map(|partition| History::Partition(partition.id)).chain([History::Public]).collect()
     }
 
     /// Makes a certified snapshot the one to start from. It is saved in the background, so no block waits for the disk.

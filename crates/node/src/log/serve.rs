@@ -5,6 +5,7 @@ use std::sync::Arc;
 use ledgerline_client::wire::{Follow, Records, Update};
 use ledgerline_ledger::Proved;
 
+use super::histories::Title;
 use crate::{Node, blocking, lock};
 
 pub async fn serve_update(node: &Node, follow: Follow) -> Update {
@@ -16,9 +17,12 @@ pub async fn serve_update(node: &Node, follow: Follow) -> Update {
 }
 
 pub async fn serve_records(node: Arc<Node>, request: Records) -> Vec<Proved> {
-    if !node.log.kept(node.network(), &node.replica().current().state).contains(&request.history) {
+    let kept = Title::kept_by(&node.id(), node.network(), &node.replica().current().state);
+    let titles = Vec::from_iter(kept.into_iter().filter(|title| title.history() == request.history));
+    if titles.is_empty() {
         return Vec::new();
     }
     let turn = node.log.readers.clone().acquire_owned().await;
-    blocking(move || turn.map(|_turn| node.log.histories.prove(request)).unwrap_or_default()).await
+    let prove = move |title| Some(node.log.histories.prove(title, request)).filter(|proofs| !proofs.is_empty());
+    blocking(move || turn.ok().and_then(|_turn| titles.into_iter().find_map(prove)).unwrap_or_default()).await
 }

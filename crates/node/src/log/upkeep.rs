@@ -5,8 +5,9 @@ use std::fs::read_dir;
 use std::sync::Arc;
 
 use ledgerline_client::is_fresh;
-use ledgerline_ledger::History;
+use ledgerline_ledger::Snapshot;
 
+use super::histories::Title;
 use crate::council::terms_path;
 use crate::{Node, blocking};
 
@@ -30,8 +31,8 @@ pub async fn repair_histories(node: &Arc<Node>) -> Infallible {
     let mut states = node.replica().watch();
     loop {
         let (inspector, mut helped) = (node.clone(), false);
-        for (history, from) in blocking(move || gaps(&inspector)).await {
-            helped |= fetch(node.clone(), history, from).await;
+        for (title, from) in blocking(move || gaps(&inspector)).await {
+            helped |= fetch(node.clone(), title, from).await;
         }
         if !helped {
             states.changed().await.expect("the node holds the sender");
@@ -39,23 +40,26 @@ pub async fn repair_histories(node: &Arc<Node>) -> Infallible {
     }
 }
 
-/// The histories that are shorter on disk than in the state, each with its length on disk. Those of partitions
-/// that the node has left are dropped.
-fn gaps(node: &Node) -> Vec<(History, u64)> {
-    let current = node.replica().current();
-    let (state, kept) = (&current.state, node.log.kept(node.network(), &current.state));
-    kept.iter().for_each(|&history| node.log.inherit(state, history));
+/// The books that are shorter on disk than in the state, each with its length. Those that the node has done with are dropped.
+fn gaps(node: &Node) -> Vec<(Title, u64)> {
+    let (current, histories) = (node.replica().current(), &node.log.histories);
+    let kept = Title::kept_by(&node.id(), node.network(), &current.state);
+    kept.iter().for_each(|&title| histories.prepare(title, &current.state));
     if is_fresh(current.tip) {
-        node.log.histories.keep_only(&kept);
+        histories.keep_only(&kept);
     }
-    let gap = |history| Some((history, node.log.histories.first_missing(history, state.history(history).ok()?)?));
-    kept.into_iter().filter_map(gap).collect()
+    kept.into_iter().filter_map(|title| Some((title, histories.first_missing(title, &current.state)?))).collect()
 }
 
-/// Fetches one page, and says whether the disk took it.
-async fn fetch(node: Arc<Node>, history: History, from: u64) -> bool {
-    let records = node.follower.records(history, from, PAGE).await;
+/// Fetches one page, and says whether the disk took it. Nobody has the records of a committee that has been released.
+async fn fetch(node: Arc<Node>, title: Title, from: u64) -> bool {
+    let history = title.history();
+    let is_dropped = |current: &Arc<Snapshot>| current.state.history(history).err();
+    let records = tokio::select! {
+        records = node.follower.records(history, from, PAGE) => records,
+        _ = node.replica().until(is_dropped) => return false,
+    };
     tracing::info!(%history, from, count = records.len(), "fetched missing records");
-    let append = move |(record, index)| node.log.histories.append(history, index, &record);
+    let append = move |(record, index)| node.log.histories.append(title, index, &record);
     blocking(move || records.into_iter().zip(from..).all(append)).await
 }

@@ -11,23 +11,19 @@ use ledgerline_store::BatchId;
 /// A batch that the log has, whether or not this member holds it.
 #[derive(Clone, Debug)]
 pub struct Saved {
-    /// Its number, which is its sequence in the store.
+    /// Its number, which is its sequence in the store and its index in the partition's history.
     pub number: u64,
     /// The position that saved it.
     pub position: Position,
-    /// The index of its record in the partition's history.
-    pub record: u64,
     /// The name of this committee's current sharing of it, or zeros if it has none yet.
     pub sharing: Digest,
     /// Each run's driver and padded length, in the order of the rows.
     pub runs: Arc<[(PublicKey, usize)]>,
 }
 
-/// The first records of a partition's history, added up.
+/// The first records of a partition's batches, and of one committee's re-sharings, added up.
 #[derive(Debug, Default)]
 pub struct Index {
-    /// How many records.
-    pub records: u64,
     /// The batches, by number.
     pub batches: Vec<Saved>,
     /// The digest of the last batch, or zeros.
@@ -84,10 +80,10 @@ impl Index {
                 }
                 let sharing = if is_own(batch.tenure) { batch.sharing } else { Digest::default() };
                 let (number, position) = (batch.number, record.position);
-                self.batches.push(Saved { number, position, record: self.records, sharing, runs: runs.into() });
+                self.batches.push(Saved { number, position, sharing, runs: runs.into() });
                 self.head = batch.digest(network);
             }
-            Event::Reshared { resharing, .. } if is_own(resharing.tenure) => {
+            Event::Reshared { resharing, .. } => {
                 for load in &resharing.loads {
                     resharing.sharings(load).for_each(|(batch, name)| self.batches[batch as usize].sharing = name);
                     self.loads.extend(resharing.sharings(load).next().map(|(_, name)| (name, record.position)));
@@ -96,6 +92,5 @@ impl Index {
             }
             _ => {}
         }
-        self.records += 1;
     }
 }

@@ -15,7 +15,7 @@ use ledgerline_sharing::{Fp, Shares};
 use ledgerline_store::{BatchId, Error, Store};
 use tokio::time::{Instant, sleep};
 
-use super::{Closed, Seat, Seating, Shape, Tenure, papers};
+use super::{Closed, Read, Seat, Seating, Shape, Tenure, papers};
 use crate::{blocking, lock};
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -54,7 +54,7 @@ impl Seating {
 
     async fn divide(&self, heir: &Arc<Seat>, forebear: Forebear) -> Result<(), Closed> {
         let Some(estate) = self.estate(heir, forebear.into()).await? else { return Ok(()) };
-        _ = heir.settled.subscribe().wait_for(|&settled| settled >= forebear.records).await;
+        heir.reach_records(Read { batches: forebear.batches, resharings: forebear.resharings }).await;
         let (seat, store) = (heir.clone(), estate.clone());
         blocking(move || seat.wind_up(&store)).await?;
         while *heir.inherited.borrow() < forebear.batches {

@@ -36,7 +36,20 @@ pub use self::seating::Seating;
 use crate::{Node, blocking, lock};
 
 /// How many records are read before the store is brought up to date with them.
-const STRIDE: u64 = 256;
+const STRIDE: u64 = 2048;
+
+/// How many records a seat has read, or has to read.
+#[derive(Clone, Copy, Default)]
+struct Read {
+    batches: u64,
+    resharings: u64,
+}
+
+impl Read {
+    fn covers(self, other: Self) -> bool {
+        self.batches >= other.batches && self.resharings >= other.resharings
+    }
+}
 
 /// One committee's time in charge of one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -100,7 +113,7 @@ pub struct Seat {
     bids: Bids,
     index: watch::Sender<Index>,
     /// How many of the index's records the store has been brought up to date with.
-    settled: watch::Sender<u64>,
+    settled: watch::Sender<Read>,
     /// Held while committing and discarding, so that an old sharing is never committed over a newer one.
     settling: Mutex<()>,
     /// The batches below this number need no more copying from the forebear's store.
@@ -154,8 +167,11 @@ impl Seat {
 
     /// Waits until the seat has read all the records that `state` has, and committed what it had staged for them.
     pub async fn reach(&self, state: &Snapshot) {
-        let records = self.records_in(state);
-        _ = self.settled.subscribe().wait_for(|&settled| settled >= records).await;
+        self.reach_records(self.records_in(state)).await;
+    }
+
+    async fn reach_records(&self, records: Read) {
+        _ = self.settled.subscribe().wait_for(|settled| settled.covers(records)).await;
     }
 
     /// Every batch at or before a position, held or not, once those that this member staged are in the store.
@@ -229,15 +245,22 @@ impl Seat {
     }
 
     async fn follow(self: Arc<Self>) {
-        let history = History::Partition(self.tenure.partition);
+        let Tenure { partition, number } = self.tenure;
         loop {
-            let first = *self.settled.borrow();
-            let mut records = vec![self.node.record(history, first).await];
-            for index in first + 1..self.records_in(&self.node.replica().current()).min(first + STRIDE) {
-                records.push(self.node.record(history, index).await);
-            }
+            let read = *self.settled.borrow();
+            let due = self
+                .node
+                .replica()
+                .until(|current| Some(self.records_in(current)).filter(|&due| !read.covers(due)))
+                .await;
+            // A re-sharing speaks of batches, so it waits until all those of the same state have been read.
+            let records = self.read(History::Partition(partition), read.batches..due.batches).await;
+            let resharings = match read.batches + records.len() as u64 >= due.batches {
+                true => self.read(History::Custody(partition, number), read.resharings..due.resharings).await,
+                false => Vec::new(),
+            };
             let seat = self.clone();
-            blocking(move || seat.take(&records)).await;
+            blocking(move || seat.take(records, resharings)).await;
             let store = self.store.clone();
             tokio::task::spawn_blocking(move || {
                 store.tidy().inspect_err(|error| tracing::warn!(%error, "cannot merge"))
@@ -245,7 +268,13 @@ impl Seat {
         }
     }
 
-    fn take(&self, records: &[Record]) {
+    async fn read(&self, history: History, Range { start, end }: Range<u64>) -> Vec<Record> {
+        if start < end { self.node.records(history, start..end.min(start + STRIDE)).await } else { Vec::new() }
+    }
+
+    fn take(&self, mut records: Vec<Record>, resharings: Vec<Record>) {
+        let (batches, more) = (records.len() as u64, resharings.len() as u64);
+        records.extend(resharings);
         let is_own = |tenure| tenure == self.tenure.number || self.forebear.is_some_and(|it| it.tenure == tenure);
         self.index.send_modify(|index| {
             records.iter().for_each(|record| index.apply(self.node.network(), self.range, is_own, record))
@@ -254,7 +283,9 @@ impl Seat {
             Ok(()) | Err(Error::Erased) => {}
             Err(error) => tracing::error!(%error, "cannot commit a batch; it stays staged until the next"),
         }
-        self.settled.send_modify(|settled| *settled += records.len() as u64);
+        self.settled.send_modify(|settled| {
+            *settled = Read { batches: settled.batches + batches, resharings: settled.resharings + more }
+        });
         if records.iter().any(|record| self.belies(&record.event)) {
             self.doubt();
         }
@@ -297,8 +328,10 @@ impl Seat {
         Ok(())
     }
 
-    fn records_in(&self, current: &Snapshot) -> u64 {
-        current.state.partition(self.tenure.partition).map_or(0, |partition| partition.history.count())
+    fn records_in(&self, current: &Snapshot) -> Read {
+        let Tenure { partition, number } = self.tenure;
+        let count = |history| current.state.history(history).map_or(0, |history| history.count());
+        Read { batches: count(History::Partition(partition)), resharings: count(History::Custody(partition, number)) }
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_client::saving::{FetchPapers, MAX_ROWS, Papers};
 use ledgerline_client::wire;
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Event, History, Ranges};
+use ledgerline_ledger::{Event, History, Ranges, Record};
 use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error, Snapshot};
 
@@ -65,27 +65,27 @@ impl Seat {
     }
 
     /// The hashes that the log has of each batch's uploads.
-    async fn listed(self: &Arc<Self>, batches: &[Saved]) -> Option<Vec<Vec<Digest>>> {
-        let (seat, records) = (self.clone(), Vec::from_iter(batches.iter().map(|saved| saved.record)));
-        let read = move |record| match seat
-            .node
-            .log
-            .histories
-            .read(History::Partition(seat.tenure.partition), record)?
-            .event
-        {
-            Event::Saved { batch, .. } => {
-                Some(batch.uploads.iter().filter(|it| seat.range.covers(&it.driver)).map(|it| it.digest).collect())
-            }
-            _ => None,
-        };
-        blocking(move || records.into_iter().map(read).collect()).await
+    async fn listed(self: &Arc<Self>, batches: Ranges) -> Vec<Vec<Digest>> {
+        let (seat, history) = (self.clone(), History::Partition(self.tenure.partition));
+        blocking(move || {
+            let records =
+                batches.as_slice().iter().flat_map(|range| seat.node.log.histories.read(history, range.clone()));
+            let digests = |record: Record| match record.event {
+                Event::Saved { batch, .. } => {
+                    batch.uploads.iter().filter(|it| seat.range.covers(&it.driver)).map(|it| it.digest).collect()
+                }
+                _ => Vec::new(),
+            };
+            records.map(digests).collect()
+        })
+        .await
     }
 
     /// Asks the members of all the partition's committees, likely holders first.
     async fn ask_fellows(self: &Arc<Self>, batches: &[Saved]) -> Option<Vec<Vec<Papers>>> {
         let (partition, node) = (self.tenure.partition, &self.node);
-        let (listed, batches) = (self.listed(batches).await?, numbers(batches));
+        let listed = Some(self.listed(numbers(batches)).await).filter(|listed| listed.len() == batches.len())?;
+        let batches = numbers(batches);
         let state = &node.replica().current().state;
         let mut fellows = Vec::new();
         for custody in state.partition(partition).ok()?.custodies() {

@@ -4,10 +4,13 @@
 //! against the trips whose receipts are at or before its version.
 
 pub mod apart;
+mod crowd;
+pub mod handoff;
 mod network;
 mod pool;
 mod questions;
 mod report;
+pub mod storm;
 
 use std::num::NonZero;
 use std::path::PathBuf;
@@ -90,7 +93,7 @@ impl Report {
         let options = Options { seed: Some(seed), ..options.clone() };
         let schema = Schema::new(cities(options.cities), default_platforms())?;
         eprintln!("Starting {} nodes...", options.nodes);
-        let network = Network::up(&options, &schema)?;
+        let network = Network::up(options.program.clone(), options.nodes, options.committee, &schema)?;
         let idle = network.watch(|| std::thread::sleep(CALM))?.1;
 
         eprintln!("Loading {} trips...", options.rows);

@@ -1,5 +1,6 @@
 //! A local network, driven through the `ledgerline` command and watched through the kernel's counters.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -9,12 +10,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
+use ledgerline_cli::{Home, Loader};
+use ledgerline_committee::PublicKey;
 use ledgerline_query::Schema;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use serde_json::Value;
+use tokio::runtime::Runtime;
 
-use super::Options;
 use crate::corrupt::Kind;
 
 /// What the nodes used during some stretch of time.
@@ -38,6 +41,12 @@ pub enum Loss {
     Paused,
 }
 
+impl Loss {
+    fn signal(self) -> Signal {
+        if let Self::Killed = self { Signal::KILL } else { Signal::STOP }
+    }
+}
+
 /// How far into a job a node is lost.
 const LOST_AFTER: Duration = Duration::from_millis(300);
 
@@ -50,8 +59,8 @@ pub(super) struct Network {
 }
 
 impl Network {
-    pub fn up(options: &Options, schema: &Schema) -> anyhow::Result<Self> {
-        let program = options.program.clone().map_or_else(beside_this_program, Ok)?;
+    pub fn up(program: Option<PathBuf>, nodes: usize, committee: usize, schema: &Schema) -> anyhow::Result<Self> {
+        let program = program.map_or_else(beside_this_program, Ok)?;
         let folder = std::env::temp_dir().join(format!("ledgerline-bench-{}", std::process::id()));
         fs::create_dir(&folder)?;
         let mut janitor = Command::new("sh");
@@ -61,7 +70,7 @@ impl Network {
 
         let (home, cities) = (network.file("network"), network.file("cities"));
         fs::write(&cities, schema.cities().join("\n"))?;
-        let sizes = format!("--nodes {} --committee {} --version-gap 0", options.nodes, options.committee);
+        let sizes = format!("--nodes {nodes} --committee {committee} --version-gap 0");
         let up = [OsStr::new("local"), "up".as_ref(), home.as_ref(), "--cities".as_ref(), cities.as_ref()];
         network.run(up.into_iter().chain(sizes.split(' ').map(OsStr::new)))?;
         network.find_nodes()?;
@@ -93,12 +102,39 @@ impl Network {
         let done = std::thread::scope(|scope| {
             let working = scope.spawn(work);
             std::thread::sleep(LOST_AFTER);
-            kill_process(pid, if let Loss::Killed = loss { Signal::KILL } else { Signal::STOP })?;
+            kill_process(pid, loss.signal())?;
             anyhow::Ok(working.join().expect("a job's command does not panic"))
         });
         _ = kill_process(pid, Signal::CONT);
         self.run([OsStr::new("local"), "start".as_ref(), self.file("network").as_ref()])?;
         self.find_nodes().and(done)
+    }
+
+    /// Loses some nodes at once and for good, with their shares. Returns who they were.
+    pub fn destroy(&self, indices: &[usize], loss: Loss) -> anyhow::Result<BTreeSet<PublicKey>> {
+        let all = ledgerline_cli::local::folders(&self.file("network"))?;
+        let doomed = Vec::from_iter(indices.iter().map(|&index| &all[index]));
+        for folder in &doomed {
+            let pid = folder.last_pid().context("a node has never run")?;
+            kill_process(Pid::from_raw(pid as i32).context("a node has no process")?, loss.signal())?;
+            self.pids().retain(|&other| other != u64::from(pid));
+        }
+        // A node in the reserve has none.
+        doomed.iter().for_each(|folder| _ = fs::remove_dir_all(folder.data().join("seats")));
+        Ok(doomed.iter().map(|folder| folder.id()).collect::<Result<_, _>>()?)
+    }
+
+    /// Runs `ledgerline local VERB DIR REST...`, which may start nodes.
+    pub fn local(&self, verb: &str, rest: impl IntoIterator<Item = impl ToString>) -> anyhow::Result<()> {
+        let start = ["local".into(), verb.into(), self.file("network").into_os_string()];
+        self.run(start.into_iter().chain(rest.into_iter().map(|it| it.to_string().into())))?;
+        self.find_nodes().map(drop)
+    }
+
+    /// Plays its drivers in this process.
+    pub fn loader(&self, runtime: &Runtime) -> anyhow::Result<Loader> {
+        let _inside = runtime.enter();
+        Ok(Loader::for_many(&Home::open(&self.file("network"))?)?)
     }
 
     fn find_nodes(&self) -> anyhow::Result<Vec<Value>> {
@@ -129,6 +165,12 @@ impl Network {
         let ticks: u64 = pids.iter().zip(before).filter_map(|(pid, before)| cpu_ticks(pid)?.checked_sub(before?)).sum();
         let cpu_seconds = ticks as f64 / rustix::param::clock_ticks_per_second() as f64;
         Ok((done, Usage { seconds, cpu_seconds, bytes: loopback_bytes()? - bytes }))
+    }
+
+    /// Has [`Self::most_memory`] count from now, and returns that.
+    pub fn forget_peaks(&self) -> anyhow::Result<u64> {
+        self.pids().iter().try_for_each(|pid| fs::write(format!("/proc/{pid}/clear_refs"), "5"))?;
+        self.most_memory()
     }
 
     /// The most memory that any node has held at once, in bytes.

@@ -1,21 +1,19 @@
-//! New drivers, each contributing once through the real client.
+//! The drivers' part.
 
-use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Condvar, Mutex};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::ensure;
 use ledgerline_cli::{Home, Loaded, Loader};
-use ledgerline_client::lock;
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{PartitionId, Snapshot};
 use ledgerline_sharing::{Prg, Seed};
-use ledgerline_trips::{Driver, Run, synthesize};
+use ledgerline_trips::{Driver, synthesize};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::record::{Line, now};
+use crate::bench::jobs::crowd::Crowd;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -38,58 +36,29 @@ pub struct Options {
     partition: Option<u32>,
 }
 
-/// The drivers that wait for a receipt, and since when.
-#[derive(Default)]
-struct Queue {
-    waiting: Mutex<HashMap<u64, Instant>>,
-    served: Condvar,
-    closed: AtomicBool,
-}
-
 impl Options {
     pub(super) async fn run(self) -> anyhow::Result<()> {
         let (home, seed) = (Home::open(&self.network)?, Prg::new(&Seed::fresh()).below(1 << 53));
-        let (loader, queue) = (Loader::for_many(&home)?, Arc::<Queue>::default());
-        let (mut terminated, closing) = (signal(SignalKind::terminate())?, queue.clone());
+        let (loader, crowd) = (Loader::for_many(&home)?, Arc::<Crowd>::default());
+        let (mut terminated, closing) = (signal(SignalKind::terminate())?, crowd.clone());
         let first = loader.client().ready().await;
-        tokio::spawn(async move { closing.closed.store(terminated.recv().await.is_some(), Relaxed) });
+        tokio::spawn(async move { terminated.recv().await.map(|()| closing.close()) });
 
         Line::Drivers { phase: self.phase.clone(), seed, rows: self.rows, at: now() }.print();
         let drivers = synthesize(&home.network().charter().schema, self.rows, seed);
         let drivers = confine(drivers, self.partition, first, loader.pseudonyms())?;
         let (mut ended, mut failures) = (0, Vec::new());
-        let report = |Loaded { first_row: number, outcome, .. }| {
-            let due = lock(&queue.waiting).remove(&number).expect("it was waiting");
-            queue.served.notify_one();
+        let report = |Loaded { first_row: number, outcome, .. }, due: Instant| {
             ended += 1;
             match outcome {
                 Ok(receipt) => Line::Saved(number, receipt.position.0, due.elapsed().as_millis() as u64).print(),
                 Err(error) => failures.push(error),
             }
         };
-        loader.load(self.arrivals(drivers, queue.clone()), report).await;
+        crowd.contribute(&loader, drivers, self.hourly, self.hourly.map_or(self.at_once, |_| usize::MAX), report).await;
         Line::Ended { drivers: ended, at: now() }.print();
         ensure!(failures.is_empty(), "{} contributions failed, the first because {}", failures.len(), failures[0]);
         Ok(())
-    }
-
-    /// Yields each driver when it is due, with its number in place of a row's.
-    fn arrivals<D>(&self, drivers: D, queue: Arc<Queue>) -> impl Iterator<Item = Run> + Send + use<D>
-    where
-        D: Iterator<Item = Driver> + Send,
-    {
-        let (hourly, at_once) = (self.hourly, self.hourly.map_or(self.at_once, |_| usize::MAX));
-        let (mut due, mut coins) = (Instant::now(), Prg::new(&Seed::fresh()));
-        (0..).zip(drivers).map_while(move |(number, Driver { id, trips })| {
-            drop(queue.served.wait_while(lock(&queue.waiting), |waiting| waiting.len() >= at_once));
-            let uniform = (1 + coins.below(1 << 32)) as f64 / (1u64 << 32) as f64;
-            due = hourly.map_or_else(Instant::now, |rate| due + Duration::from_secs_f64(-uniform.ln() * 3600.0 / rate));
-            std::thread::sleep(due.saturating_duration_since(Instant::now()));
-            (!queue.closed.load(Relaxed)).then(|| {
-                lock(&queue.waiting).insert(number, due);
-                Run { driver_id: id, first_row: number, rows: trips.len() as u64, trips: Ok(trips) }
-            })
-        })
     }
 }
 

@@ -1,0 +1,210 @@
+//! `ledgerline-lab bench storm`: one node in eight vanishes, disk and all, while drivers contribute and a researcher asks.
+//!
+//! It fails if an answer is wrong, a contribution is refused, or some partition does not get back to n holders. The waits are
+//! reported against those of the calm before, and fail nothing.
+
+mod findings;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use ledgerline_cli::{Loaded, Loader};
+use ledgerline_client::Client;
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::{Partition, Snapshot};
+use ledgerline_query::Schema;
+use ledgerline_sharing::{Prg, Seed};
+use ledgerline_trips::{cities, default_platforms, synthesize};
+use serde_json::Value;
+use tokio::runtime::Runtime;
+
+pub use self::findings::Findings;
+use super::crowd::Crowd;
+use super::network::{Loss, Network, Usage};
+use super::pool::Pool;
+use super::questions::{Asked, Kind};
+
+/// The kinds of job, which take turns.
+const KINDS: [Kind; 2] = [Kind::Median, Kind::Regression];
+
+/// How to run the benchmark.
+#[derive(clap::Args, Clone, serde::Serialize)]
+pub struct Options {
+    /// How many nodes
+    #[arg(long, default_value_t = 200)]
+    nodes: usize,
+    /// The committee size
+    #[arg(long, default_value_t = 13)]
+    committee: usize,
+    /// How many trips to load first
+    #[arg(long, default_value_t = 400_000)]
+    rows: u64,
+    /// How many cities
+    #[arg(long, default_value_t = 512)]
+    cities: usize,
+    /// How many drivers contribute in an hour, at random moments
+    #[arg(long, default_value_t = 50_000)]
+    contributions: u64,
+    /// The seconds of calm before the storm
+    #[arg(long, default_value_t = 90)]
+    calm: u64,
+    /// The seconds between one job's answer and the next job
+    #[arg(long, default_value_t = 2)]
+    pause: u64,
+    /// One node in this many vanishes
+    #[arg(long, default_value_t = 8)]
+    one_in: usize,
+    /// How they vanish
+    #[arg(long, value_enum, default_value = "killed")]
+    lose: Loss,
+    /// The seconds within which every partition must be whole again
+    #[arg(long, default_value_t = 900)]
+    patience: u64,
+    /// Decides the trips, and which indices vanish [default: a new one]
+    #[arg(long)]
+    seed: Option<u32>,
+}
+
+/// A contribution that was acknowledged.
+struct Acknowledged {
+    driver: PublicKey,
+    position: u64,
+    /// Which of the synthetic drivers it was.
+    number: u64,
+    due: Instant,
+    took: Duration,
+}
+
+struct Answered {
+    asked: Asked,
+    done: Value,
+    began: Instant,
+    took: Duration,
+}
+
+/// What became of the partitions.
+struct Storm {
+    /// The state that it struck.
+    before: Arc<Snapshot>,
+    gone: BTreeSet<PublicKey>,
+    struck: Instant,
+    /// When the last partition had 2t+1 live holders, and n.
+    quorate: Instant,
+    whole: Instant,
+}
+
+impl Options {
+    /// Starts a network, loads it, lets the storm strike, checks every answer, and deletes the network.
+    pub fn measure(&self) -> anyhow::Result<Findings> {
+        let seed = self.seed.unwrap_or_else(|| u32::from_le_bytes(Prg::new(&Seed::fresh()).bytes()));
+        let (schema, runtime) = (Schema::new(cities(self.cities), default_platforms())?, Runtime::new()?);
+        eprintln!("Starting {} nodes, and loading {} trips...", self.nodes, self.rows);
+        let (network, mut pool) = (Network::up(None, self.nodes, self.committee, &schema)?, Pool::default());
+        pool.contribute(&network, synthesize(&schema, self.rows, u64::from(seed) << 32).collect())?;
+        let loader = network.loader(&runtime)?;
+
+        let drivers = || synthesize(&schema, u64::MAX, (u64::from(seed) << 32) + 1);
+        let (crowd, over) = (Arc::<Crowd>::default(), AtomicBool::new(false));
+        let (weather, receipts, jobs) = std::thread::scope(|scope| {
+            let receipts = scope.spawn(|| runtime.block_on(self.contribute(&loader, &crowd, drivers())));
+            let jobs = scope.spawn(|| self.ask(&network, &schema, &over));
+            let weather = self.weather(&network, loader.client(), &runtime, seed);
+            // Neither drivers nor a researcher ever give up on a network that has not recovered.
+            if let Err(error) = &weather {
+                eprintln!("error: {error:#}");
+                std::process::exit(1);
+            }
+            crowd.close();
+            let receipts = receipts.join().expect("contributing does not panic");
+            over.store(true, Relaxed);
+            (weather, receipts, jobs.join().expect("asking does not panic"))
+        });
+        let ((storm, used), mut receipts, jobs) = (weather?, receipts?, jobs?);
+        receipts.sort_by_key(|receipt| receipt.number);
+        receipts.iter().zip(drivers()).for_each(|(receipt, driver)| pool.add(receipt.position, driver.trips));
+        jobs.iter().try_for_each(|job| job.asked.check_against(&pool, &job.done))?;
+        let (last, options) = (jobs.last().context("no job ran")?, Self { seed: Some(seed), ..self.clone() });
+        ensure!(
+            receipts.iter().all(|it| Some(it.position) <= last.done["version"].as_u64()),
+            "a receipt is in no version"
+        );
+        ensure!(loader.client().replica().current().state.verdicts().is_empty(), "an honest node was named");
+        Findings::of(options, &storm, used, &receipts, &jobs)
+    }
+
+    async fn contribute(
+        &self,
+        loader: &Loader,
+        crowd: &Arc<Crowd>,
+        drivers: impl Iterator<Item = ledgerline_trips::Driver> + Send + 'static,
+    ) -> anyhow::Result<Vec<Acknowledged>> {
+        let (mut receipts, pseudonym) = (Vec::new(), loader.pseudonyms());
+        let report = |Loaded { driver_id, first_row: number, outcome, .. }, due: Instant| {
+            let (took, driver) = (due.elapsed(), pseudonym(&driver_id));
+            receipts.push(outcome.map(|it| Acknowledged { driver, position: it.position.0, number, due, took }));
+        };
+        crowd.contribute(loader, drivers, Some(self.contributions as f64), usize::MAX, report).await;
+        Ok(receipts.into_iter().collect::<Result<_, _>>()?)
+    }
+
+    /// Asks until it is `over`, and then once more, so that the last answer rests on every receipt.
+    fn ask(&self, network: &Network, schema: &Schema, over: &AtomicBool) -> anyhow::Result<Vec<Answered>> {
+        let (mut coins, mut jobs) = (Prg::new(&Seed::fresh()), Vec::new());
+        for kind in KINDS.into_iter().cycle() {
+            let (is_last, asked, began) = (over.load(Relaxed), kind.ask(schema, &mut coins), Instant::now());
+            let done = network.run(&asked.arguments)?.pop().filter(|line| line["event"] == "done");
+            jobs.push(Answered { asked, done: done.context("a job was not answered")?, began, took: began.elapsed() });
+            if is_last {
+                break;
+            }
+            std::thread::sleep(Duration::from_secs(self.pause));
+        }
+        Ok(jobs)
+    }
+
+    /// Lets the calm pass, strikes, and waits until every partition is whole. Also returns what the nodes used meanwhile.
+    fn weather(
+        &self,
+        network: &Network,
+        client: &Client,
+        runtime: &Runtime,
+        seed: u32,
+    ) -> anyhow::Result<(Storm, Used)> {
+        eprintln!("Calm for {} s...", self.calm);
+        let calm = network.watch(|| std::thread::sleep(Duration::from_secs(self.calm)))?.1;
+        let (mut indices, mut coins) = (Vec::from_iter(0..self.nodes), Prg::new(&Seed([0; 32]).derive(&seed)));
+        indices.sort_by_cached_key(|_| coins.bytes::<8>());
+        let (before, memory, struck) = (client.replica().current(), network.most_memory()?, Instant::now());
+        let gone = network.destroy(&indices[..self.nodes / self.one_in], self.lose)?;
+        eprintln!("{} nodes have vanished.", gone.len());
+
+        let live =
+            |it: &Partition| it.holders().iter().filter(|&at| !gone.contains(&it.committee.members[at].id)).count();
+        let all_have = async |holders: usize| {
+            // A member that has just missed a new batch does not undo what a partition has reached.
+            let mut short = BTreeSet::from_iter(before.state.partitions().map(|partition| partition.id));
+            let reached = |current: &Arc<Snapshot>| {
+                current.state.partitions().filter(|it| live(it) >= holders).for_each(|it| _ = short.remove(&it.id));
+                short.is_empty().then(Instant::now)
+            };
+            tokio::time::timeout(Duration::from_secs(self.patience), client.replica().until(reached)).await
+        };
+        let recovery = async { tokio::try_join!(all_have(2 * (self.committee / 3) + 1), all_have(self.committee)) };
+        let (recovered, storm) = network.watch(|| runtime.block_on(recovery))?;
+        let (quorate, whole) = recovered.context("some partition is still short of holders")?;
+        let used = Used { calm, storm, memory: [memory, network.most_memory()?] };
+        Ok((Storm { before: before.clone(), gone: gone.clone(), struck, quorate, whole }, used))
+    }
+}
+
+/// What the nodes used.
+#[derive(serde::Serialize)]
+struct Used {
+    calm: Usage,
+    storm: Usage,
+    /// The most bytes that any node had held at once, before the storm and after.
+    memory: [u64; 2],
+}
