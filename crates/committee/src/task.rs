@@ -100,6 +100,11 @@ pub trait Program: Send + Sync + 'static {
         None
     }
 
+    /// How many times as long as usual its messages are waited for, if they are bulky and nobody waits for the result.
+    fn leisure(&self) -> u32 {
+        1
+    }
+
     /// Runs one attempt. The conductor chose [`Context::inputs`], so a member [abstains](Halt::Abstained) unless they are
     /// what the task calls for and it holds exactly those. Nothing random may outlive the call except in its output.
     fn run(&self, cx: &mut Context) -> impl Future<Output = Result<Self::Output, Halt>> + Send;

@@ -163,7 +163,7 @@ impl Tasks {
             bench: self.bench.clone(),
             room: self.room.clone(),
             conduct: self.conduct.clone(),
-            timeout: TIMEOUT,
+            timeout: TIMEOUT * program.leisure(),
         };
         lock(&self.routes).insert(address, route.clone());
 

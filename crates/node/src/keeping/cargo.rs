@@ -149,6 +149,15 @@ pub enum Method {
     Rescue(Vec<(usize, usize)>),
 }
 
+impl Method {
+    fn elements(&self) -> usize {
+        match self {
+            Self::Transfer(len) => *len,
+            Self::Rescue(tables) => tables.iter().map(|&(width, rows)| SealedTable::flat_len(width, rows)).sum(),
+        }
+    }
+}
+
 /// Moves one part.
 pub struct Carry {
     pub method: Method,
@@ -175,6 +184,11 @@ impl Program for Carry {
 
     fn sole_conductor(&self) -> Option<Place> {
         Some(self.leader)
+    }
+
+    /// A dealer of a whole part sends 18 MB at n = 13, which takes 3 s at 50 Mbit/s. A complaint would have it send more.
+    fn leisure(&self) -> u32 {
+        1 + (3 * self.method.elements() / PART) as u32
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Shares, Halt> {

@@ -22,7 +22,7 @@ pub const TURN: Duration = Duration::from_secs(1);
 /// A member holds back for this long after another's errand has moved on, but no longer than [`ABANDONED`] in all.
 const COURTESY: Duration = ATTEMPTS.saturating_add(READYING);
 /// How long one part may take at first. Each failure adds as much again.
-const ATTEMPTS: Duration = Duration::from_secs(20);
+const ATTEMPTS: Duration = Duration::from_secs(30);
 /// How long a member remembers who took no part in its errands.
 const MEMORY: Duration = Duration::from_secs(120);
 /// For how long after a failed transfer it leads rescues, which cost twice as much. Each further failure doubles this.

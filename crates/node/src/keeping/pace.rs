@@ -11,7 +11,7 @@ use super::succession::{is_routine, running};
 
 /// A part that takes less than this has met no queue, on a link or at a processor.
 const BRISK: Duration = Duration::from_millis(400);
-/// Beyond this members begin to complain of what is merely late, which costs copies.
+/// One that takes longer than this has, and contributions wait in the same queue.
 const SLUGGISH: Duration = Duration::from_millis(800);
 /// Fellows take a leader that is silent for much longer to have given up.
 const LONGEST_REST: Duration = Duration::from_secs(3);
