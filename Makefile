@@ -1,19 +1,32 @@
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 SEED ?= 1
 
-.PHONY: demo test lint release check check-planted
+.PHONY: demo pages test test-web lint release check check-planted
 
 demo:
 	cargo build --release --locked -p ledgerline-cli
+	@$(MAKE) --no-print-directory pages || echo "Going on without the web pages."
 	target/release/ledgerline demo
+
+pages:
+	web/setup
+	cd web && npm run --silent build
 
 test:
 	cargo test --workspace --locked
 	checks/python -m pytest checks --quiet --binary=$(TARGET)/debug/ledgerline
+	@$(MAKE) --no-print-directory test-web
+
+test-web: pages
+	web/setup --browser
+	cargo build --workspace --locked
+	cd web && LEDGERLINE=$(abspath $(TARGET))/debug/ledgerline npm test --silent
 
 lint:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+	web/setup
+	cd web && npm run --silent lint
 
 # The long form of checks/: see docs/promises.md. `make -j8 check` runs its parts side by side.
 check:

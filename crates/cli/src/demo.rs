@@ -1,6 +1,6 @@
 //! `ledgerline demo`
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use clap::Args;
 use ledgerline_query::{Question, StandardErrors};
@@ -9,7 +9,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::analysis::Asking;
 use crate::local::{self, Plan};
-use crate::{Loaded, Loader, Options, Progress};
+use crate::{Loaded, Loader, Options, Progress, web};
 
 const MEDIANS: &str =
     "SELECT city, median(hourly_pay) AS cents_an_hour FROM trips GROUP BY city ORDER BY cents_an_hour DESC";
@@ -26,6 +26,9 @@ pub struct Command {
     /// How many nodes; every 15 make a committee
     #[arg(long, default_value_t = 15)]
     nodes: u32,
+    /// The built web pages, which are served if they are there
+    #[arg(long, value_name = "DIR", default_value = "web/dist")]
+    pages: PathBuf,
 }
 
 impl Command {
@@ -46,7 +49,9 @@ impl Command {
 
     async fn show(&self, options: &Options, folder: &Path) -> anyhow::Result<()> {
         let output = options.output();
-        let home = local::up(&std::env::current_exe()?, folder, &Plan::of(self.nodes), output).await?;
+        // With no gap between versions, a visitor's own trips count in the very next answer.
+        let plan = Plan { gateways: 2, version_gap: 0, ..Plan::of(self.nodes) };
+        let home = local::up(&std::env::current_exe()?, folder, &plan, output).await?;
 
         output.say("\nMade-up drivers now split their trips into shares, so that no node can read any of them.");
         let (progress, mut drivers, mut failure) = (Progress::new(output, self.rows, "trips"), 0, None);
@@ -83,7 +88,7 @@ impl Command {
                 "  {command} query \"SELECT platform, count(*), avg(tip_cents) FROM trips GROUP BY platform\""
             ));
             output.say(format!("  {command} status"));
-            std::future::pending::<()>().await;
+            web::show(&home, &self.pages, options).await?;
         }
         Ok(())
     }

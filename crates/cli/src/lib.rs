@@ -3,6 +3,7 @@
 mod analysis;
 mod charter;
 mod demo;
+mod export;
 mod failure;
 mod group;
 mod home;
@@ -20,6 +21,7 @@ mod recheck;
 mod recover;
 mod status;
 mod synth;
+mod web;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -105,6 +107,9 @@ enum Command {
     /// As a member group, replace a council that has lost its quorum for good
     #[command(subcommand)]
     Recover(recover::Command),
+    /// As the cooperative, invite drivers and serve the web pages
+    #[command(subcommand)]
+    Web(web::Command),
     /// Make up believable trips
     Synth(synth::Command),
 }
@@ -148,6 +153,7 @@ impl Command {
             Self::Recheck(command) => command.run(options).await,
             Self::Plan(command) => command.run(options.output()),
             Self::Recover(command) => command.run(options).await,
+            Self::Web(command) => command.run(options).await,
             Self::Synth(command) => command.run(options),
         }
     }

@@ -10,12 +10,16 @@ use std::time::Duration;
 use clap::Args;
 use ledgerline_client::saving::ContributeError;
 use ledgerline_client::{Holdup, files};
+use ledgerline_committee::Signature;
 use ledgerline_query::{Schema, TripError};
-use ledgerline_trips::{Problem, ReadError, Reader};
+use ledgerline_sharing::Seed;
+use ledgerline_trips::{Problem, ReadError, Reader, Run};
 use serde_json::json;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+use crate::export::Mapping;
+use crate::home::key_path;
 use crate::{Failure, Home, LoadError, Loaded, Loader, Options, Output, Progress};
 
 /// Without `--timeout`, the command gives up when nothing has been acknowledged for this long.
@@ -30,11 +34,13 @@ pub struct Load {
 
 #[derive(Args)]
 pub struct Contribute {
-    /// CSV or Parquet. It needs no driver_id column
+    /// Uber's driver export, Argyle's activities, a CSV or Parquet file in Ledgerline's columns, or any CSV with --map
     file: PathBuf,
-    /// Your key, if it is not the one in the network's folder
+    /// Your key file, as the driver's page gives it, if it is not the one in the network's folder
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
+    #[command(flatten)]
+    mapping: Mapping,
 }
 
 impl Load {
@@ -47,10 +53,27 @@ impl Load {
 impl Contribute {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
         let home = options.home()?;
-        let own = |path: PathBuf| files::read_key(&path).map_err(Failure::bad_input);
-        let loader = Loader::for_one(&home, self.key.map_or_else(|| home.secret("driver"), own)?)?;
-        send(options, &home, loader, &self.file, |path, schema| Reader::own(path, schema)).await
+        let (secret, enrolment) = read_own_key(&self.key.unwrap_or_else(|| key_path(home.path(), "driver")))?;
+        let loader = Loader::for_one(&home, secret, enrolment)?;
+        let Some(trips) = self.mapping.read(&self.file, &home.network().charter().schema, options.output())? else {
+            return send(options, &home, loader, &self.file, |path, schema| Reader::own(path, schema)).await;
+        };
+        if self.mapping.dry_run {
+            return Ok(());
+        }
+        let rows = trips.len() as u64;
+        let run = Run { driver_id: String::new(), first_row: 0, rows, trips: Ok(trips) };
+        let (tally, holdup) = deliver(options, &home, &loader, rows, std::iter::once(run)).await;
+        Ok(tally.conclude(holdup)?)
     }
+}
+
+/// A key file from the driver's page has the enrolment on a second line.
+fn read_own_key(path: &Path) -> Result<(Seed, Option<Signature>), Failure> {
+    let (secret, text) =
+        (files::read_key(path).map_err(Failure::bad_input)?, std::fs::read_to_string(path).unwrap_or_default());
+    let enrolment = text.split_whitespace().nth(1).map(hex::FromHex::from_hex).transpose();
+    Ok((secret, enrolment.map_err(|_| Failure::BadInput(format!("{} is damaged", path.display())))?.map(Signature)))
 }
 
 type Open = fn(&Path, &Schema) -> Result<Reader, ReadError>;
@@ -64,7 +87,22 @@ async fn send(options: &Options, home: &Home, loader: Loader, file: &Path, open:
     let note = changed.clone();
     let runs = open(file, schema).map_err(|error| unusable(&error))?;
     let runs = runs.map_while(move |run| run.map_err(|error| note.set(error)).ok());
-    let (mut tally, heard) = (Tally::new(output, rows), Notify::new());
+    let (tally, holdup) = deliver(options, home, &loader, rows, runs).await;
+    if let Some(error) = changed.get() {
+        return Err(Failure::BadInput(format!("{} changed while it was sent: {error}", file.display())).into());
+    }
+    Ok(tally.conclude(holdup)?)
+}
+
+/// Contributes runs of so many `rows` in all. If time runs out first, it also says why.
+async fn deliver(
+    options: &Options,
+    home: &Home,
+    loader: &Loader,
+    rows: u64,
+    runs: impl Iterator<Item = Run> + Send + 'static,
+) -> (Tally, Option<Holdup>) {
+    let (mut tally, heard) = (Tally::new(options.output(), rows), Notify::new());
     let loading = loader.load(runs, |loaded| {
         tally.add(loaded);
         heard.notify_one();
@@ -80,11 +118,7 @@ async fn send(options: &Options, home: &Home, loader: Loader, file: &Path, open:
         () = watchdog => false,
     };
     home.remember(loader.client());
-    if let Some(error) = changed.get() {
-        return Err(Failure::BadInput(format!("{} changed while it was sent: {error}", file.display())).into());
-    }
-    let holdup = if finished { None } else { Some(loader.client().holdup(None).await) };
-    Ok(tally.conclude(holdup)?)
+    (tally, if finished { None } else { Some(loader.client().holdup(None).await) })
 }
 
 /// Counts a file's rows, unless it is malformed.

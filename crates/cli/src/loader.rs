@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use ledgerline_client::Client;
 use ledgerline_client::saving::{ContributeError, Courier, Driver, Receipt};
-use ledgerline_committee::{PublicKey, SigningKey};
-use ledgerline_ledger::{Enrolment, Network};
+use ledgerline_committee::{PublicKey, Signature, SigningKey};
+use ledgerline_ledger::Enrolment;
 use ledgerline_sharing::Seed;
 use ledgerline_trips::{ReadError, Run};
 use tokio::sync::mpsc;
@@ -57,10 +57,12 @@ pub struct Loader {
     shared: Arc<Shared>,
 }
 
+/// Gives the cooperative's word for a pseudonym.
+type Enrol = Box<dyn Fn(PublicKey) -> Enrolment + Send + Sync>;
+
 struct Shared {
     courier: Courier,
-    network: Arc<Network>,
-    enrolment_key: SigningKey,
+    enrol: Enrol,
     keys: Keys,
 }
 
@@ -68,18 +70,23 @@ impl Loader {
     /// Plays every driver of a local network, each under a key that its `driver_id` and the folder's secret give.
     pub fn for_many(home: &Home) -> Result<Self, Failure> {
         // Nodes give each key its quota of links, which loaders that run side by side should not have to share.
-        Self::new(home, &crate::home::anonymous(), Keys::Derived(home.secret("drivers")?))
+        Ok(Self::new(home, &crate::home::anonymous(), Keys::Derived(home.secret("drivers")?), enrol_here(home)?))
     }
 
-    /// Contributes everything as the driver whose key is `secret`.
-    pub fn for_one(home: &Home, secret: Seed) -> Result<Self, Failure> {
-        Self::new(home, &SigningKey::new(&secret), Keys::Own(secret))
+    /// Contributes everything as the driver whose key is `secret`. Without its `enrolment`, the folder must have the
+    /// cooperative's key.
+    pub fn for_one(home: &Home, secret: Seed, enrolment: Option<Signature>) -> Result<Self, Failure> {
+        let enrol: Enrol = match enrolment {
+            Some(signature) => Box::new(move |driver| Enrolment { driver, signature }),
+            None => enrol_here(home)?,
+        };
+        Ok(Self::new(home, &SigningKey::new(&secret), Keys::Own(secret), enrol))
     }
 
-    fn new(home: &Home, link_key: &SigningKey, keys: Keys) -> Result<Self, Failure> {
-        let (network, enrolment_key, client) = (home.network().clone(), home.key("enrolment")?, home.client(link_key));
-        let courier = Courier::new(client.clone(), Enrolment::new(&network, &enrolment_key, link_key.public()));
-        Ok(Self { client, shared: Arc::new(Shared { courier, network, enrolment_key, keys }) })
+    fn new(home: &Home, link_key: &SigningKey, keys: Keys, enrol: Enrol) -> Self {
+        let client = home.client(link_key);
+        let courier = Courier::new(client.clone(), enrol(link_key.public()));
+        Self { client, shared: Arc::new(Shared { courier, enrol, keys }) }
     }
 
     /// Its view of the log.
@@ -132,6 +139,11 @@ impl Loader {
     }
 }
 
+fn enrol_here(home: &Home) -> Result<Enrol, Failure> {
+    let (network, key) = (home.network().clone(), home.key("enrolment")?);
+    Ok(Box::new(move |driver| Enrolment::new(&network, &key, driver)))
+}
+
 impl Keys {
     /// Tells apart the ids that have different keys.
     fn name<'a>(&self, driver_id: &'a str) -> &'a str {
@@ -152,8 +164,7 @@ impl Keys {
 impl Shared {
     async fn contribute(self: Arc<Self>, driver: Option<Driver>, run: Run) -> (Driver, Loaded) {
         let Run { driver_id, first_row, rows, trips } = run;
-        let enrol = |pseudonym| Enrolment::new(&self.network, &self.enrolment_key, pseudonym);
-        let mut driver = driver.unwrap_or_else(|| Driver::new(&self.keys.of(&driver_id), enrol));
+        let mut driver = driver.unwrap_or_else(|| Driver::new(&self.keys.of(&driver_id), &self.enrol));
         let outcome = async { Ok(self.courier.contribute(&mut driver, trips?).await?) }.await;
         (driver, Loaded { driver_id, first_row, rows, outcome })
     }

@@ -77,7 +77,7 @@ pub async fn verdicts(options: &Options) -> anyhow::Result<()> {
 }
 
 /// The network's verified state.
-async fn look(options: &Options, home: &Home, client: &Client) -> anyhow::Result<Arc<Snapshot>> {
+pub async fn look(options: &Options, home: &Home, client: &Client) -> anyhow::Result<Arc<Snapshot>> {
     let awaited = "no node could show the log as it was within the last epoch; is the network running?";
     let current = options.within(PATIENCE, awaited, client.ready()).await?;
     home.remember(client);

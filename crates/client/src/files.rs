@@ -54,9 +54,11 @@ pub fn write_hints(path: &Path, peers: &[Peer]) -> Result<(), FileError> {
     replace(path, peers.iter().map(|peer| format!("{}@{}\n", peer.key, peer.address)).collect::<String>().as_bytes())
 }
 
-/// Reads a key.
+/// Reads a key, which is the first line of its file.
 pub fn read_key(path: &Path) -> Result<Seed, FileError> {
-    let parse = |text: String| hex::FromHex::from_hex(text.trim()).map(Seed).map_err(io::Error::other);
+    let parse = |text: String| {
+        hex::FromHex::from_hex(text.split_whitespace().next().unwrap_or_default()).map(Seed).map_err(io::Error::other)
+    };
     fs::read_to_string(path).and_then(parse).map_err(FileError::at(path))
 }
 

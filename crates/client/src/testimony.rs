@@ -5,10 +5,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::Signature;
 use ledgerline_ledger::Statement;
+use ledgerline_query::Question;
 use serde::{Deserialize, Serialize};
 
 /// Asks for a node's account of some matter.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Testify {
     /// What about.
     pub matter: Matter,
@@ -18,7 +19,7 @@ pub struct Testify {
 }
 
 /// What a node can testify to.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(tag = "about", rename_all = "snake_case")]
 pub enum Matter {
     /// A driver's saved uploads. Only the members of its committee know.
@@ -28,6 +29,11 @@ pub enum Matter {
         driver: [u8; 32],
         /// The sequence number of the first that is wanted.
         from: u64,
+    },
+    /// What a question would publish, and what it weighs.
+    Cost {
+        /// The question.
+        question: Question,
     },
     /// The latest questions.
     Questions,

@@ -44,7 +44,6 @@ pub async fn serve(listener: TcpListener, host: Arc<dyn Host>) -> Infallible {
         .route("/v1/members/{member}/inquire", post(relay::inquire))
         .route("/v1/testimony", post(relay::testimony))
         .route("/v1/jobs", post(jobs::ask))
-        .route("/v1/explain", post(jobs::explain))
         .layer(CorsLayer::permissive());
     http::serve(listener, routes.with_state(Arc::new(Gateway { host, remembered: Default::default() }))).await
 }

@@ -75,7 +75,7 @@ pub async fn testimony(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Json
         return Err(Problem::malformed(format!("a committee has {size} members")));
     }
     let members = members.iter().map(|id| id.parse()).collect::<Result<Vec<_>, _>>().map_err(Problem::malformed)?;
-    let summon = |member| async move { (member, gateway.call(&member, testify, PATIENCE).await) };
+    let summon = async |member| (member, gateway.call(&member, testify.clone(), PATIENCE).await);
     let mut calls: FuturesUnordered<_> = members.into_iter().map(summon).collect();
     let mut accounts = HashMap::<Account, BTreeMap<String, String>>::new();
     while let Some((member, reply)) = calls.next().await {

@@ -7,10 +7,10 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::State;
 use futures::future::join_all;
-use ledgerline_client::wire::{self, Probe};
+use ledgerline_client::wire::{self, Inventory, Probe};
 use ledgerline_client::{age, lock};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::CertifiedBulletin;
+use ledgerline_ledger::{CertifiedBulletin, Partition};
 use serde_json::{Value, json};
 
 use crate::Gateway;
@@ -35,7 +35,7 @@ pub async fn bulletin(gateway: State<Arc<Gateway>>) -> Result<Bytes, Problem> {
     known.clone().map(|(_, bytes)| bytes).ok_or_else(|| Problem::unavailable("no checkpoint has been endorsed yet"))
 }
 
-/// Each node's own word on how it is doing, or null if it gave none.
+/// Each node's own word on how it is doing, or null if it gave none, and one member's word on each partition's stock.
 pub async fn health(gateway: State<Arc<Gateway>>) -> Json<Value> {
     let mut known = gateway.remembered.health.lock().await;
     if let Some((_, health)) = known.as_ref().filter(|(at, _)| at.elapsed() < SERVED) {
@@ -46,6 +46,13 @@ pub async fn health(gateway: State<Arc<Gateway>>) -> Json<Value> {
         let health = gateway.call(&node, Probe, PATIENCE).await.ok();
         (node.to_string(), json!(health.map(|health| json!({"behind_ms": age(health.tip).as_millis() as u64}))))
     };
-    let health = Value::from_iter(join_all(current.state.roster().nodes().map(|node| probe(node.id))).await);
+    let nodes = Value::from_iter(join_all(current.state.roster().nodes().map(|node| probe(node.id))).await);
+    let count = async |partition: &Partition| {
+        let member = partition.committee.members.iter().find(|member| !nodes[member.id.to_string()].is_null())?;
+        let stocked = gateway.call(&member.id, Inventory(partition.id), PATIENCE).await.ok()?;
+        Some((partition.id.to_string(), stocked.products))
+    };
+    let stock = Value::from_iter(join_all(current.state.partitions().map(count)).await.into_iter().flatten());
+    let health = json!({"nodes": nodes, "stock": stock});
     Json(known.insert((Instant::now(), health)).1.clone())
 }

@@ -11,30 +11,32 @@ use crate::{CertifiedSnapshot, Partition, Roster, Snapshot, Span};
 
 /// A summary of one [`Snapshot`].
 #[derive(Clone, Debug, BorshSerialize)]
+#[allow(missing_docs)]
 pub struct Bulletin {
-    time_ms: u64,
-    position: u64,
-    epoch: u64,
-    nodes: u32,
-    absent: u32,
-    open_jobs: u32,
-    partitions: Vec<Sitting>,
+    pub time_ms: u64,
+    pub position: u64,
+    pub epoch: u64,
+    pub nodes: u32,
+    pub absent: u32,
+    pub open_jobs: u32,
+    pub partitions: Vec<Sitting>,
     /// Each node that has been named, with its offence and the verdict's position.
-    verdicts: Vec<(PublicKey, String, u64)>,
+    pub verdicts: Vec<(PublicKey, String, u64)>,
 }
 
 /// A partition, and the committee that saves its uploads.
 #[derive(Clone, Debug, BorshSerialize)]
-struct Sitting {
-    id: u32,
-    range: Span,
-    committee: Committee,
+#[allow(missing_docs)]
+pub struct Sitting {
+    pub id: u32,
+    pub range: Span,
+    pub committee: Committee,
     /// By seat: whether the member is present, and holds every batch.
-    holds: Vec<bool>,
-    handoffs: u64,
-    handing_over: bool,
-    uploads: u64,
-    rows: u64,
+    pub holds: Vec<bool>,
+    pub handoffs: u64,
+    pub handing_over: bool,
+    pub uploads: u64,
+    pub rows: u64,
 }
 
 impl Bulletin {
@@ -77,11 +79,12 @@ impl Sitting {
 
 /// A bulletin, with all that it takes to check the council's endorsement of its [`crate::Checkpoint`].
 #[derive(Clone, Debug, BorshSerialize)]
+#[allow(missing_docs)]
 pub struct CertifiedBulletin {
-    height: u64,
-    state: Digest,
-    endorsement: [u8; 48],
-    bulletin: Bulletin,
+    pub height: u64,
+    pub state: Digest,
+    pub endorsement: [u8; 48],
+    pub bulletin: Bulletin,
 }
 
 impl CertifiedBulletin {

@@ -33,7 +33,7 @@ mod state;
 mod verdict;
 
 pub use batch::{Batch, Extent, Holding, Load, Resharing, Upload};
-pub use bulletin::{Bulletin, CertifiedBulletin};
+pub use bulletin::{Bulletin, CertifiedBulletin, Sitting};
 pub use charter::{Charter, CharterError, CouncilSeat, Network, Parameters};
 pub use council::{Council, Councillor, Decree, Decreed, LastBlock, Motion, Readiness, Rotation, Speech, Term};
 pub use custody::Custody;

@@ -24,7 +24,8 @@ impl Span {
         self.contains(Self::locate(driver))
     }
 
-    pub(crate) fn locate(driver: &PublicKey) -> u64 {
+    /// Where a pseudonym falls among the ranges.
+    pub fn locate(driver: &PublicKey) -> u64 {
         let [a, b, c, d, e, f, g, h, ..] = Digest::of("partition of a driver", driver).0;
         u64::from_be_bytes([a, b, c, d, e, f, g, h])
     }

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use ledgerline_client::saving::Recall;
 use ledgerline_client::testimony::{Account, Matter, Testify, Testimony};
+use ledgerline_client::{Weighed, weigh};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Answer, Event, History, JobId, JobRequest, Signed, Stage, Statement};
-use ledgerline_query::{Plan, Question, Refusal, Schema};
+use ledgerline_ledger::{Answer, Event, History, JobId, JobRequest, Network, Signed, Stage, Statement};
+use ledgerline_query::{Format, Plan, Question, Refusal, Schema};
 use ledgerline_sharing::Digest;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -19,12 +20,13 @@ const LISTED: usize = 20;
 /// How far back in the public history one call looks.
 const SEARCHED: usize = 1024;
 
-/// Reading the history and finishing an answer are done for one caller at a time, so strangers get one core at most.
+/// Planning, reading the history and finishing an answer are done for one caller at a time, so strangers get one core at most.
 static TURN: Semaphore = Semaphore::const_new(1);
 
 pub async fn testify(node: &Arc<Node>, intake: &Intake, asked: Testify) -> Option<Testimony> {
-    let found = match asked.matter {
+    let found = match asked.matter.clone() {
         Matter::Uploads { driver, from } => uploads(intake, PublicKey(driver), from).await?,
+        Matter::Cost { question } => cost(node.network().clone(), question).await,
         Matter::Questions => questions(node).await?,
         Matter::Job { job } => self::job(node, JobId(Digest(job))).await?,
     };
@@ -43,6 +45,16 @@ async fn uploads(intake: &Intake, driver: PublicKey, from: u64) -> Option<Value>
     Some(json!({"count": recalled.uploads, "uploads": uploads.collect::<Option<Vec<_>>>()?}))
 }
 
+async fn cost(network: Arc<Network>, question: Question) -> Value {
+    let describe = move || {
+        let schema = &network.charter().schema;
+        let Weighed { weight, rounds } = weigh(&network, Arc::new(Format::new(schema)), &question)?;
+        Ok::<_, Refusal>(json!({"plan": Plan::new(schema, &question)?.explain(), "weight": weight, "rounds": rounds}))
+    };
+    let turn = TURN.acquire().await;
+    blocking(move || (describe(), turn).0).await.unwrap_or_else(|refusal| json!({"refused": refusal.to_string()}))
+}
+
 async fn questions(node: &Arc<Node>) -> Option<Value> {
     let _turn = TURN.acquire().await;
     let end = node.replica().current().state.history(History::Public).ok()?.count();
@@ -58,13 +70,20 @@ async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
     let jobs = current.state.jobs();
     if let Some(open) = jobs.get(&id) {
         return Some(match open.stage {
-            Stage::Running { version, .. } => json!({"stage": "running", "version": version.position.0}),
-            _ => json!({"stage": "waiting", "last_version": jobs.last_version().map(|last| last.position.0)}),
+            Stage::Running { version, .. } => {
+                json!({"stage": "running", "version": version.position.0, "rounds_done": open.milestones.len()})
+            }
+            Stage::Queued(_) => json!({"stage": "queued"}),
+            Stage::Waiting => {
+                json!({"stage": "waiting", "last_version": jobs.last_version().map(|last| last.position.0)})
+            }
         });
     }
     let Some(finished) = jobs.finished(&id) else { return Some(json!({"stage": "unknown"})) };
     let turn = TURN.acquire().await;
-    let Event::Answered(outcome) = node.record(History::Public, finished.record).await.event else { return None };
+    let Event::Answered(outcome) = node.record(History::Public, finished.record).await.event else {
+        return Some(json!({"stage": "refused", "reason": "its analyst cancelled it"}));
+    };
     let (request, _) = asked_before(node, finished.record, 1, |it| it.id(node.network()) == id).await.pop()?;
     let (network, version) = (node.network().clone(), outcome.version.0);
     let finishing = move || (finish(&network.charter().schema, &request.statement.question, outcome.answer), turn).0;

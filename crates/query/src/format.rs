@@ -11,6 +11,7 @@ mod spelling;
 
 use chrono::{Datelike, Timelike};
 use ledgerline_sharing::{Field, Fp};
+use serde::Serialize;
 
 use self::builder::Builder;
 use self::spelling::Spelling;
@@ -92,6 +93,27 @@ impl Format {
     /// How to read an attribute.
     pub fn column(&self, attribute: Attribute) -> &Column {
         &self.columns[attribute as usize].0
+    }
+
+    /// Where each attribute's bits lie in an upload row, for a client that is written in another language.
+    pub fn row(&self) -> impl Serialize {
+        #[derive(Serialize)]
+        struct Row<'a> {
+            width: usize,
+            attributes: Vec<Spelt<'a>>,
+        }
+        #[derive(Serialize)]
+        struct Spelt<'a> {
+            name: Attribute,
+            min: u64,
+            max: u64,
+            spelling: &'a Spelling,
+        }
+        let attributes = self.columns.iter().map(|(Column { attribute, .. }, spelling)| {
+            let (min, max) = attribute.range().into_inner();
+            Spelt { name: *attribute, min, max, spelling }
+        });
+        Row { width: self.trips.width, attributes: attributes.collect() }
     }
 
     /// The upload row that opens a logbook.

@@ -1,10 +1,11 @@
 //! Trips in the clear: reading and writing them as CSV and Parquet, and making up believable ones.
 //!
-//! Everything is a stream. Memory holds one driver's trips, and never the file.
+//! Memory holds one driver's trips, and never a file of many drivers'.
 
 mod columns;
 mod csv_file;
 mod error;
+pub mod import;
 mod parquet_file;
 mod reader;
 mod synth;

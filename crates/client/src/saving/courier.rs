@@ -7,6 +7,7 @@ use std::time::Duration;
 use ledgerline_committee::Committee;
 use ledgerline_ledger::{Enrolment, PartitionId, Position, Snapshot};
 use ledgerline_query::{Format, Trip, TripError};
+use ledgerline_sharing::Seed;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -119,7 +120,8 @@ impl Courier {
                 let position = trips.iter().filter_map(|(tag, _)| driver.saved_at(tag)).max();
                 return Ok(Receipt { position: position.ok_or(ContributeError::Empty)?, new_trips });
             }
-            let draft = Draft::new(self.client.network().id(), self.format.clone(), committee.clone(), driver, &new);
+            let (network, format) = (self.client.network().id(), self.format.clone());
+            let draft = Draft::new(network, format, committee.clone(), driver, &new, &Seed::fresh());
             if draft.manifest.rows() > MAX_ROWS {
                 return Err(ContributeError::TooLarge(new.len()));
             }

@@ -31,15 +31,16 @@ pub(super) struct Draft {
 }
 
 impl Draft {
-    /// The driver's next upload, of trips that have passed the schema's check.
+    /// The driver's next upload, of trips that have passed the schema's check. `seed` must be fresh.
     pub fn new(
         network: Digest,
         format: Arc<Format>,
         committee: Committee,
         driver: &Driver,
         trips: &[&(Tag, Trip)],
+        seed: &Seed,
     ) -> Self {
-        let mut coins = Prg::new(&Seed::fresh());
+        let mut coins = Prg::new(seed);
         let mut cities = BTreeMap::<&str, Vec<Trip>>::new();
         trips.iter().for_each(|(_, trip)| cities.entry(&trip.city).or_default().push(trip.clone()));
         let mut runs: Vec<_> = cities.into_values().collect();

@@ -8,6 +8,8 @@ mod driver;
 mod links;
 mod papers;
 mod receipts;
+#[cfg(test)]
+mod vectors;
 
 pub use self::calls::{Fate, FetchPapers, Filing, Inquire, Introduce, Offer, Recall, Recalled, Refusal};
 pub use self::courier::{ContributeError, Courier, Receipt};

@@ -1,11 +1,12 @@
 //! Where an attribute's bits lie in an upload row, and how a value sets them.
 
 use ledgerline_sharing::{Field, Fp};
+use serde::Serialize;
 
 use crate::{Form, Tier};
 
 /// Bits that spell exactly the numbers from 0 to `max`: powers of two, but for a last weight that tops them up.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub(super) struct Bits {
     pub start: usize,
     pub max: u64,
@@ -34,7 +35,7 @@ impl Bits {
 }
 
 /// One digit: a single bit if its radix is two, and otherwise one-hot.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub(super) struct Place {
     pub start: usize,
     pub radix: u32,
@@ -67,7 +68,8 @@ impl Place {
 }
 
 /// All the bits of one attribute.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
 pub(super) enum Spelling {
     Plain {
         known: Option<usize>,

@@ -1,0 +1,92 @@
+// Joining by an invitation, or coming back with one's words.
+
+import { randomBytes } from "@noble/hashes/utils.js";
+import { useState } from "preact/hooks";
+import { enrol } from "../saving/enrol.ts";
+import { hex, unhex } from "../sharing/borsh.ts";
+import { submitted } from "../ui/parts.tsx";
+import { fromLink } from "../ui/shell.tsx";
+import { Doing, useWork } from "../ui/work.tsx";
+import { fromWords } from "./key.tsx";
+import type { Own } from "./wallet.ts";
+
+const UNASSISTED = { autocomplete: "off", autocapitalize: "none", spellcheck: false, required: true } as const;
+
+export function Join({ pool, wallet, amend }: Own) {
+  const [invitation] = useState(() => fromLink("invitation"));
+  const [joining, restoring] = [useWork(), useWork()];
+  const join = submitted(({ invitation }) =>
+    joining.start(async (watch) => {
+      let secret = wallet.secret ?? hex(randomBytes(32));
+      amend((kept) => ({ ...kept, secret: (secret = kept.secret ?? secret) }));
+      const enrolment = await pool.persist(watch, () => enrol(pool.charter, unhex(secret), invitation));
+      amend((kept) => ({ ...kept, secret, enrolment }));
+    }),
+  );
+  const restore = submitted(({ words }) =>
+    restoring.start(async (watch) => {
+      const secret = fromWords(words);
+      const enrolment = await pool.persist(watch, () => enrol(pool.charter, secret));
+      amend(() => ({ secret: hex(secret), enrolment, backedUp: true }));
+    }),
+  );
+  return (
+    <>
+      <h1>
+        Pool your pay.
+        <br />
+        Keep it private.
+      </h1>
+      <p class="lead">The apps know what every driver earns. Together, drivers can know it too.</p>
+      <form class="card" onSubmit={join}>
+        <label>
+          Your invitation code
+          <input class="code" name="invitation" defaultValue={invitation} {...UNASSISTED} />
+        </label>
+        <button class="main">Join the pool</button>
+        <Doing work={joining}>Checking your invitation…</Doing>
+        <p class="faint">Your drivers' group gives these out. No name, email or password is needed.</p>
+      </form>
+      <Promises minDrivers={pool.charter.min_drivers} />
+      <details>
+        <summary>I have joined before, and have my 24 words</summary>
+        <form class="card" onSubmit={restore}>
+          <label>
+            Your 24 words, in order
+            <textarea name="words" rows={4} {...UNASSISTED} />
+          </label>
+          <button class="main">Restore my key</button>
+          <Doing work={restoring}>Checking your key…</Doing>
+        </form>
+      </details>
+    </>
+  );
+}
+
+function Promises({ minDrivers }: { minDrivers: number }) {
+  return (
+    <>
+      <ul class="points">
+        <li>
+          <strong>Your file stays on this device.</strong> Each trip is split into scrambled shares, and each volunteer
+          gets only one.
+        </li>
+        <li>
+          <strong>Researchers see only figures for groups,</strong> each of at least {minDrivers} drivers. You can read
+          every question.
+        </li>
+      </ul>
+      <details>
+        <summary>What this does not protect</summary>
+        <ul>
+          <li>If over a third of the volunteers who hold your shares conspired, they could read your trips.</li>
+          <li>Anybody can see when your random ID sent trips, roughly how many, and from how many cities.</li>
+          <li>The volunteer who carries your shares sees your internet address.</li>
+          <li>
+            Answers are exact, so comparing several can hint at a small group. Researchers are vetted for that reason.
+          </li>
+        </ul>
+      </details>
+    </>
+  );
+}

@@ -1,0 +1,64 @@
+// The driver's own trips and pay, worked out on the device.
+
+import { useMemo } from "preact/hooks";
+import { type Trip, encodeTrip, hourlyPay, pay, wallClock } from "../trips/trip.ts";
+import { Figures, Table } from "../ui/parts.tsx";
+import { counted, money, titled, whole } from "../ui/words.ts";
+
+const MOST_LISTED = 500;
+const DAY = new Intl.DateTimeFormat("en-US", { dateStyle: "medium", timeZone: "UTC" });
+const START = new Intl.DateTimeFormat("en-US", {
+  month: "short",
+  day: "numeric",
+  hour: "numeric",
+  minute: "2-digit",
+  timeZone: "UTC",
+});
+
+/** Latest first. A trip that the file repeats counts once, as it will in the pool. */
+const distinct = (trips: Trip[]) =>
+  [...new Map(trips.map((trip) => [encodeTrip(trip).join(), trip])).values()].sort((a, b) =>
+    a.started_at < b.started_at ? 1 : -1,
+  );
+
+export function Pay(props: { trips: Trip[] }) {
+  const trips = useMemo(() => distinct(props.trips), [props.trips]);
+  const total = (of: (trip: Trip) => number) => trips.reduce((sum, trip) => sum + of(trip), 0);
+  const [earned, driving, waiting] = [total(pay), total((trip) => trip.duration_s), total((trip) => trip.wait_s)];
+  const figures: [string, string][] = [
+    [money((earned * 3600) / driving), "an hour on trips"],
+    [money((earned * 3600) / (driving + waiting)), waiting > 0 ? "an hour with the waits" : "with waits (none listed)"],
+    [money(earned), "earned"],
+    [whole(trips.length), trips.length === 1 ? "trip" : "trips"],
+  ];
+  const row = (trip: Trip) => [
+    START.format(wallClock(trip)),
+    `${titled(trip.platform)}, ${titled(trip.city)}`,
+    Math.round(trip.duration_s / 60),
+    money(pay(trip)),
+    money(hourlyPay(trip)),
+  ];
+  return (
+    <section class="card">
+      <h2>Your pay</h2>
+      <Figures figures={figures} />
+      <p class="faint">
+        {DAY.formatRange(wallClock(trips.at(-1)!), wallClock(trips[0]))}, before fuel and other costs. Only you see
+        this.
+      </p>
+      <details>
+        <summary>
+          {trips.length > MOST_LISTED
+            ? `See the latest ${MOST_LISTED} trips`
+            : `See the ${counted(trips.length, "trip")}`}
+        </summary>
+        <Table
+          label="Your trips"
+          columns={["Started", "Where", "Minutes", "Pay", "An hour"]}
+          words={2}
+          rows={trips.slice(0, MOST_LISTED).map(row)}
+        />
+      </details>
+    </section>
+  );
+}

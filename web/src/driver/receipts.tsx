@@ -1,0 +1,77 @@
+// Checking, at any later time, that what was acknowledged is still in the pool.
+
+import { useState } from "preact/hooks";
+import { Courier, type Receipt, bearsOut } from "../saving/courier.ts";
+import { tolerated } from "../sharing/dealing.ts";
+import { Download, Figures } from "../ui/parts.tsx";
+import { counted, moment, whole } from "../ui/words.ts";
+import { Doing, useLoaded } from "../ui/work.tsx";
+import { type Own, driverOf } from "./wallet.ts";
+
+export function Receipts({ pool, wallet }: Own) {
+  const [checks, setChecks] = useState(0);
+  const [held, work] = useLoaded(async (watch) => {
+    const driver = driverOf(wallet);
+    await pool.persist(watch, () => pool.bulletin(0));
+    return { driver, partition: await new Courier(pool, driver, watch).recall() };
+  }, checks);
+  const seats = pool.charter.committee_size;
+  const holders = held?.partition.holds.filter(Boolean).length ?? 0;
+  return (
+    <>
+      <section class="card">
+        <h2>What the pool has of yours</h2>
+        <Doing work={work}>Asking the volunteers who hold your shares…</Doing>
+        {held && (
+          <Figures
+            figures={[
+              [whole(held.driver.saved.size), "trips saved"],
+              [`${holders} of ${seats}`, "volunteers hold all their shares"],
+            ]}
+          />
+        )}
+        {held && holders <= 2 * tolerated(seats) && (
+          <p class="notice warn">That is fewer than usual. The network repairs this by itself, so check again later.</p>
+        )}
+        <p>
+          <button onClick={() => setChecks(checks + 1)}>Check again</button>
+        </p>
+      </section>
+      {!wallet.receipts && <p class="faint">This device has no receipts yet.</p>}
+      {wallet.receipts?.map((receipt) => (
+        <Kept receipt={receipt} borneOut={held && bearsOut(held.driver, receipt)} />
+      ))}
+    </>
+  );
+}
+
+function Kept({ receipt, borneOut }: { receipt: Receipt; borneOut?: boolean }) {
+  return (
+    <article class="card">
+      <div>
+        <h2>{counted(receipt.trips, "trip")}</h2>
+        <p class="faint">
+          {moment(receipt.time_ms)}, at position {receipt.position} of the shared log
+        </p>
+      </div>
+      <div role="status">
+        {borneOut && <p class="notice good">Still saved. The volunteers signed for it again just now.</p>}
+        {borneOut === false && (
+          <p class="notice bad">
+            The volunteers who answered did not confirm this receipt. They may be catching up. If it stays so, show it
+            to your cooperative.
+          </p>
+        )}
+      </div>
+      <p>
+        <KeepReceipt receipt={receipt} />
+      </p>
+    </article>
+  );
+}
+
+export const KeepReceipt = ({ receipt }: { receipt: Receipt }) => (
+  <Download name={`receipt-${receipt.position}.json`} text={() => JSON.stringify(receipt, null, 2)}>
+    Download the receipt
+  </Download>
+);

@@ -1,0 +1,115 @@
+// Questions and their answers: crates/ledger/src/job.rs, and crates/node/src/witness.rs.
+
+import { randomBytes } from "@noble/hashes/utils.js";
+import { type Bytes, hex, join, option, text, u8, u32, u64, unhex } from "../sharing/borsh.ts";
+import { digest } from "../sharing/digest.ts";
+import { publicKey, sign } from "../sharing/keys.ts";
+import { json } from "./gateways.ts";
+import type { Pool } from "./pool.ts";
+import { Refusal, Trouble, type Watch, backoff, sleep } from "./trouble.ts";
+
+const ERRORS = ["classical", "hc1", "cluster"] as const;
+
+export type Question =
+  { sql: string } | { regression: { formula: string; filter: string | null; errors: (typeof ERRORS)[number] } };
+
+/** An exact fraction is text, "p/q", and so is a whole number that a float would round. */
+export type Value = string | number | null;
+
+export interface Rows {
+  columns: string[];
+  rows: Value[][];
+  withheld: Value[][];
+}
+
+export interface Fit {
+  n: number;
+  r2: number | null;
+  coef: Record<string, string>;
+  se: Record<string, number | null>;
+  aliased: string[];
+}
+
+export type Job =
+  | { stage: "unknown" }
+  | { stage: "waiting"; last_version: number | null }
+  | { stage: "queued" }
+  | { stage: "running"; version: number; rounds_done: number }
+  | { stage: "refused"; reason: string }
+  | { stage: "done"; version: number; answer: Rows | Fit };
+
+export interface Listed {
+  job: string;
+  analyst: string;
+  time_ms: number;
+  question: Question;
+}
+
+export interface Cost {
+  plan: string[];
+  rounds: number;
+  /** The work for each row, by which the job is queued and charged. */
+  weight: number;
+  /** Padding included. */
+  rows: number;
+}
+
+export interface JobRequest {
+  question: Question;
+  version: number | null;
+  madeMs: number;
+  nonce: Bytes;
+  weight: number;
+}
+
+/** The page encodes a request itself, so that it never signs what it has not read. */
+export function signRequest(network: string, key: Bytes, { question, version, madeMs, nonce, weight }: JobRequest) {
+  const request = join(encode(question), option(version, u64), u64(madeMs), nonce, u32(weight));
+  const statement = digest("job request", unhex(network), request);
+  return {
+    job: hex(digest("job", publicKey(key), statement)),
+    signed: join(request, publicKey(key), sign(key, statement)),
+  };
+}
+
+function encode(question: Question): Bytes {
+  if ("sql" in question) return join(u8(0), text(question.sql));
+  const { formula, filter, errors } = question.regression;
+  return join(u8(1), text(formula), option(filter, text), u8(ERRORS.indexOf(errors)));
+}
+
+export const explain = (pool: Pool, watch: Watch, question: Question) =>
+  pool.persist(watch, async (): Promise<Cost> => {
+    const found = await pool.askAny<Omit<Cost, "rows"> | { refused: string }>({ about: "cost", question });
+    if ("refused" in found) throw new Refusal(`This cannot be asked: ${found.refused}`);
+    return { ...found, rows: (await pool.bulletin()).partitions.reduce((sum, { rows }) => sum + rows, 0) };
+  });
+
+/** Puts a question in the log, and returns its job once a committee has seen it there. */
+export function ask(pool: Pool, watch: Watch, key: Bytes, asked: Pick<JobRequest, "question" | "version" | "weight">) {
+  const { job, signed } = signRequest(pool.charter.network, key, {
+    ...asked,
+    madeMs: Date.now(),
+    nonce: randomBytes(8),
+  });
+  return pool.persist(watch, async () => {
+    await pool.gateways.call("jobs", signed, json);
+    if ((await pool.askAny<Job>({ about: "job", job })).stage === "unknown") throw new Trouble("waiting");
+    return job;
+  });
+}
+
+/** Reports each stage of a job, to its last. */
+export async function follow(pool: Pool, watch: Watch, job: string, report: (job: Job) => void) {
+  for (let tries = 0, misses = 0; ; tries++) {
+    const found = await pool.persist(watch, () => pool.askAny<Job>({ about: "job", job }));
+    // Members who are a moment behind do not know a new job.
+    const isDoubtful = found.stage === "unknown" && misses++ < 3;
+    if (!isDoubtful) report(found);
+    if (!isDoubtful && ["unknown", "refused", "done"].includes(found.stage)) return;
+    await sleep(backoff(tries / 4, 150, 2000), watch.signal);
+  }
+}
+
+export const latestQuestions = (pool: Pool, watch: Watch) =>
+  pool.persist(watch, () => pool.askAny<Listed[]>({ about: "questions" }));

@@ -1,0 +1,53 @@
+// What t+1 members of a committee say that the log says: crates/client/src/testimony.rs.
+
+import { text, unhex } from "../sharing/borsh.ts";
+import { tolerated } from "../sharing/dealing.ts";
+import { digest } from "../sharing/digest.ts";
+import { signed } from "../sharing/keys.ts";
+import type { Member } from "./bulletin.ts";
+import { Trouble } from "./trouble.ts";
+
+export type Matter =
+  | { about: "uploads"; driver: string; from: number }
+  | { about: "cost"; question: object }
+  | { about: "questions" }
+  | { about: "job"; job: string };
+
+export interface Asked {
+  matter: Matter;
+  nonce: string;
+}
+
+export interface Testimony {
+  account: string;
+  signatures: Record<string, string>;
+}
+
+/** What a witness signs. */
+export const sworn = (network: string, account: string) => digest("testimony", unhex(network), text(account));
+
+/** What was found, if t+1 of `members` signed for it in answer to this very question. */
+export function weigh<T>(network: string, members: Member[], asked: Asked, testimony: Testimony): T {
+  const statement = sworn(network, String(testimony.account));
+  const swore = ({ id }: Member) => testimony.signatures?.[id] && signed(id, statement, testimony.signatures[id]);
+  if (members.filter(swore).length <= tolerated(members.length)) throw new Trouble("forged");
+  const account: { asked: Asked; found: T } = JSON.parse(testimony.account, exactly);
+  if (name(account.asked) !== name(asked)) throw new Trouble("forged");
+  return account.found;
+}
+
+/** The same whatever the order of the fields. */
+const name = (value: unknown): string =>
+  JSON.stringify(
+    value && typeof value === "object"
+      ? Object.entries(value)
+          .map(([key, it]) => key + name(it))
+          .sort()
+      : value,
+  );
+
+/** A whole number that a float would round is kept as its digits. */
+function exactly(_key: string, value: unknown, parsed?: { source?: string }) {
+  const isLarge = typeof value === "number" && !Number.isSafeInteger(value) && /^-?\d+$/.test(parsed?.source ?? "");
+  return isLarge ? parsed?.source : value;
+}

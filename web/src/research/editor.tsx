@@ -1,0 +1,76 @@
+// Writing a question.
+
+import { useState } from "preact/hooks";
+import type { Charter } from "../pool/charter.ts";
+import type { Question } from "../pool/jobs.ts";
+import { FIELDS } from "../trips/recipe.ts";
+import { SERVICES } from "../trips/trip.ts";
+
+const EXAMPLES = {
+  "Pay by city": "SELECT city, median(hourly_pay)\nFROM trips\nGROUP BY city\nORDER BY 2 DESC",
+  "Tips by app": "SELECT platform, count(*), avg(tip_cents)\nFROM trips\nGROUP BY platform",
+  "What sets the pay": "base_pay_cents ~ distance_m + duration_s + factor(platform)",
+};
+
+/** A regression is a formula, and perhaps WHERE and a condition. All else is SQL. */
+function questionOf(text: string): Question {
+  const [, formula, filter = null] = /^(?!\s*select\b)([^~]+~.*?)(?:\s+where\s+(.*))?$/is.exec(text.trim()) ?? [];
+  return formula ? { regression: { formula, filter, errors: "classical" } } : { sql: text.trim() };
+}
+
+interface Props {
+  charter: Charter;
+  mayRun: boolean;
+  busy: boolean;
+  onSubmit(question: Question, run: boolean): void;
+}
+
+export function Editor({ charter, mayRun, busy, onSubmit }: Props) {
+  const [text, setText] = useState(EXAMPLES["Pay by city"]);
+  // A second press while the first is on its way would put the question in the log twice.
+  const submit = (run: boolean) => busy || onSubmit(questionOf(text), run);
+  const onKeyDown = ({ key, ctrlKey, metaKey }: KeyboardEvent) =>
+    key === "Enter" && (ctrlKey || metaKey) && submit(mayRun);
+  return (
+    <section class="card">
+      <label>
+        Your question, as SQL or as a regression formula
+        <textarea
+          rows={5}
+          spellcheck={false}
+          autocapitalize="none"
+          value={text}
+          onInput={(event) => setText(event.currentTarget.value)}
+          onKeyDown={onKeyDown}
+        />
+      </label>
+      <div class="row" role="group" aria-label="Examples">
+        {Object.entries(EXAMPLES).map(([name, example]) => (
+          <button class="quiet" onClick={() => setText(example)}>
+            {name}
+          </button>
+        ))}
+      </div>
+      <div class="row">
+        <button class="main" disabled={!mayRun} onClick={() => submit(true)}>
+          Run it
+        </button>
+        <button onClick={() => submit(false)}>See its cost first</button>
+      </div>
+      <details>
+        <summary>What can be asked about</summary>
+        <ul class="faint">
+          <li>
+            The table <code>trips</code> has <code>{FIELDS.join(", ")}, hourly_pay</code>. Hourly pay is in cents.
+          </li>
+          <li>Cities: {charter.cities.join(", ")}.</li>
+          <li>Platforms: {charter.platforms.join(", ")}.</li>
+          <li>Services: {SERVICES.join(", ")}.</li>
+          <li>
+            A formula may end with <code>WHERE</code> and a condition.
+          </li>
+        </ul>
+      </details>
+    </section>
+  );
+}

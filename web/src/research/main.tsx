@@ -1,0 +1,78 @@
+// The researcher's page.
+
+import { useState } from "preact/hooks";
+import { type Cost, type Question, ask, explain } from "../pool/jobs.ts";
+import type { Pool } from "../pool/pool.ts";
+import { Arrival, Figures, Tabs } from "../ui/parts.tsx";
+import { Outcome, Questions } from "../ui/questions.tsx";
+import { start } from "../ui/shell.tsx";
+import { whole } from "../ui/words.ts";
+import { Doing, useWork } from "../ui/work.tsx";
+import { Editor } from "./editor.tsx";
+import { KeyPicker, useKey } from "./key.tsx";
+
+const TABS = ["Ask", "Earlier questions"] as const;
+
+start("Researchers", ({ pool }: { pool: Pool }) => {
+  const [tab, setTab] = useState<(typeof TABS)[number]>(TABS[0]);
+  return (
+    <>
+      <h1>Ask the pool</h1>
+      <p class="lead">Exact answers, from trips that nobody can read. Every question is public.</p>
+      <Tabs label="Sections" tabs={TABS} open={tab} onOpen={setTab} />
+      <div class="stack" hidden={tab !== "Ask"}>
+        <Asking pool={pool} />
+      </div>
+      {tab === "Earlier questions" && <Questions pool={pool} />}
+    </>
+  );
+});
+
+function Asking({ pool }: { pool: Pool }) {
+  const [[key, setKey], work] = [useKey(), useWork()];
+  const [plan, setPlan] = useState<{ question: Question; cost: Cost; job?: string }>();
+  const submit = (question: Question, run: boolean, version: number | null = null) =>
+    work.start(async (watch) => {
+      setPlan(undefined);
+      const cost = await explain(pool, watch, question);
+      setPlan({ question, cost });
+      if (run && key)
+        setPlan({ question, cost, job: await ask(pool, watch, key, { question, version, weight: cost.weight }) });
+    });
+  return (
+    <>
+      {!key && <KeyPicker onKey={setKey} />}
+      <Editor charter={pool.charter} mayRun={!!key} busy={work.busy} onSubmit={submit} />
+      <Doing work={work}>{plan ? "Putting your question in the log…" : "Planning it…"}</Doing>
+      {plan?.job && (
+        <section class="card" key={plan.job}>
+          <Arrival>The answer</Arrival>
+          <Outcome pool={pool} job={plan.job} onRevert={(version) => submit(plan.question, true, version)} />
+          <p class="faint">
+            Job <code>{plan.job}</code>
+          </p>
+        </section>
+      )}
+      {plan && <Costs cost={plan.cost} />}
+    </>
+  );
+}
+
+function Costs({ cost }: { cost: Cost }) {
+  const figures: [string, string][] = [
+    [whole(cost.rows), "rows, padding included"],
+    [whole(cost.rounds), cost.rounds === 1 ? "pass over them" : "passes over them"],
+    [whole(cost.weight), "weight, the work on each row"],
+  ];
+  return (
+    <section class="card" aria-live="polite">
+      <h2>What it costs and publishes</h2>
+      <Figures figures={figures} />
+      <ul>
+        {cost.plan.map((line) => (
+          <li>{line}</li>
+        ))}
+      </ul>
+    </section>
+  );
+}

@@ -1,0 +1,143 @@
+// Contributing: leaving out what is already saved, and having the rest acknowledged. See docs/saving.md.
+
+import { randomBytes } from "@noble/hashes/utils.js";
+import { type Member, type Partition, partitionOf } from "../pool/bulletin.ts";
+import type { Pool } from "../pool/pool.ts";
+import type { Testimony } from "../pool/testimony.ts";
+import { Trouble, type Watch, sleep } from "../pool/trouble.ts";
+import { hex } from "../sharing/borsh.ts";
+import type { Trip } from "../trips/trip.ts";
+import { Delivery } from "./delivery.ts";
+import { draft, portion } from "./draft.ts";
+import type { Driver, Saved } from "./driver.ts";
+
+/** How long the log is watched for an upload before it is pressed again, through another gateway. */
+const WATCH_MS = 8000;
+const POLL_MS = 150;
+
+export interface Receipt {
+  network: string;
+  pseudonym: string;
+  /** When this device learnt of it. */
+  time_ms: number;
+  trips: number;
+  /** How many of them had not been sent before. */
+  new_trips: number;
+  /** The first position at which the log has them all. */
+  position: number;
+  /** The uploads that hold them. */
+  uploads: { sequence: number; nonce: string; position: number }[];
+  /** Members' signed word for those uploads. */
+  testimony: Testimony[];
+}
+
+export interface Progress {
+  step: "recalling" | "splitting" | "sending" | "confirming";
+  /** Trips that the log has, and trips that are on their way. */
+  saved: number;
+  moving: number;
+  /** Members that hold those on their way, of how many. */
+  held: number;
+  members: number;
+}
+
+export class Courier {
+  /** By sequence number. */
+  private readonly testimony: Testimony[] = [];
+
+  constructor(
+    private readonly pool: Pool,
+    private readonly driver: Driver,
+    private readonly watch: Watch,
+  ) {}
+
+  /** Saves those of `trips` that the driver has not sent before. It may be stopped and begun again at any moment. */
+  async contribute(trips: Trip[], report: (progress: Progress) => void): Promise<Receipt> {
+    const { pool, driver } = this;
+    const tagged = new Map(trips.map((trip) => [driver.tag(trip), trip]));
+    const unsaved = () => [...tagged].filter(([tag]) => !driver.saved.has(tag)).map(([, trip]) => trip);
+    let progress: Progress = { step: "recalling", saved: 0, moving: 0, held: 0, members: 0 };
+    const advance = (change: Partial<Progress>) => report((progress = { ...progress, ...change }));
+    advance({});
+    await this.recall();
+    const fresh = unsaved().length;
+    for (let left = unsaved(); left.length > 0; left = unsaved()) {
+      this.watch.signal.throwIfAborted();
+      const next = portion(pool.charter, left);
+      advance({ saved: tagged.size - left.length, moving: next.length });
+      await this.upload(next, advance);
+    }
+    const sequences = [...new Set([...tagged.keys()].map((tag) => driver.saved.get(tag)!))].sort((a, b) => a - b);
+    const uploads = sequences.map((sequence) => {
+      const { nonce, position } = driver.uploads[sequence];
+      return { sequence, nonce, position };
+    });
+    return {
+      network: pool.charter.network,
+      pseudonym: hex(driver.pseudonym),
+      time_ms: Date.now(),
+      trips: tagged.size,
+      new_trips: fresh,
+      position: uploads[uploads.length - 1].position,
+      uploads,
+      testimony: [...new Set(sequences.map((sequence) => this.testimony[sequence]))],
+    };
+  }
+
+  /** Learns all of the driver's uploads from the committee that holds them now, and returns that. */
+  recall(): Promise<Partition> {
+    return this.pool.persist(this.watch, async () => {
+      const partition = await this.partition();
+      await this.learn(partition.members);
+      return partition;
+    });
+  }
+
+  /** Goes on until the log gives the next sequence number to an upload: this one, or one from another device. */
+  private async upload(trips: Trip[], advance: (change: Partial<Progress>) => void) {
+    const { pool, driver, watch } = this;
+    const sequence = driver.uploads.length;
+    const isTaken = async (members: Member[]) => (await this.learn(members)) > sequence;
+    let delivery: Delivery | undefined;
+    await pool.persist(watch, async () => {
+      const { members } = await this.partition();
+      if (delivery && (await isTaken(members))) return;
+      if (!delivery || JSON.stringify(delivery.members) !== JSON.stringify(members)) {
+        advance({ step: "splitting", held: 0, members: members.length });
+        delivery = new Delivery(members, await draft(pool.charter, members, driver, trips, randomBytes(32)));
+        advance({ step: "sending" });
+      }
+      await delivery.press(pool.gateways, (held) => driver.uploads.length === sequence && advance({ held }));
+      watch.heldUp();
+      advance({ step: "confirming" });
+      for (const start = Date.now(); !(await isTaken(members)); await sleep(POLL_MS, watch.signal)) {
+        if (Date.now() - start > WATCH_MS) throw new Trouble("waiting");
+      }
+    });
+  }
+
+  private async partition(): Promise<Partition> {
+    return partitionOf(await this.pool.bulletin(), this.driver.pseudonym);
+  }
+
+  /** Returns how many uploads the driver has. Members who are behind may leave out the latest. */
+  private async learn(members: Member[]): Promise<number> {
+    const { pseudonym, uploads } = this.driver;
+    for (;;) {
+      const matter = { about: "uploads", driver: hex(pseudonym), from: uploads.length } as const;
+      const { found, testimony } = await this.pool.ask<{ count: number; uploads: Saved[] }>(members, matter);
+      for (const upload of found.uploads) {
+        this.testimony[uploads.length] = testimony;
+        this.driver.learn(upload);
+      }
+      if (uploads.length >= found.count) return uploads.length;
+      if (found.uploads.length === 0) throw new Trouble("waiting");
+    }
+  }
+}
+
+/** Whether the uploads that a driver has learnt of are those of a receipt. */
+export const bearsOut = ({ uploads }: Driver, receipt: Receipt) =>
+  receipt.uploads.every(({ sequence, nonce, position }) => {
+    return uploads[sequence]?.nonce === nonce && uploads[sequence].position === position;
+  });

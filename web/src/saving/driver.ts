@@ -1,0 +1,60 @@
+// A driver's secrets, and how it knows the trips that it has sent before: crates/client/src/saving/driver.rs.
+
+import { type Bytes, hex, join, text, unhex } from "../sharing/borsh.ts";
+import { derive, digest } from "../sharing/digest.ts";
+import { publicKey } from "../sharing/keys.ts";
+import { Prg } from "../sharing/prg.ts";
+import { type Trip, encodeTrip } from "../trips/trip.ts";
+
+const TAG_BYTES = 16;
+const PADDING = hex(new Uint8Array(TAG_BYTES));
+
+/** One of the driver's uploads that the log has. */
+export interface Saved {
+  position: number;
+  nonce: string;
+  /** A tag for each row, encrypted. */
+  tags: string;
+}
+
+export class Driver {
+  readonly pseudonym: Bytes;
+  /** The uploads that it has learnt of, by sequence number. */
+  readonly uploads: Saved[] = [];
+  /** The sequence number of the upload that saved each tag. */
+  readonly saved = new Map<string, number>();
+  private readonly tagging: Bytes;
+
+  constructor(
+    readonly secret: Bytes,
+    /** The cooperative's signature on the pseudonym. */
+    readonly enrolment: Bytes,
+  ) {
+    this.pseudonym = publicKey(secret);
+    this.tagging = derive(secret, text("tags"));
+  }
+
+  tag(trip: Trip): string {
+    return hex(digest("trip's tag", this.tagging, encodeTrip(trip)).subarray(0, TAG_BYTES));
+  }
+
+  /** The tags of an upload of `rows` rows, as its papers have them. */
+  hide(nonce: Bytes, trips: Trip[], rows: number): Bytes {
+    const tags = trips.map((trip) => unhex(this.tag(trip)));
+    return this.cipher(nonce, join(...tags, new Uint8Array((rows - trips.length) * TAG_BYTES)));
+  }
+
+  /** Takes note of its next upload. */
+  learn(upload: Saved) {
+    const tags = this.cipher(unhex(upload.nonce), unhex(upload.tags));
+    for (let at = 0; at < tags.length; at += TAG_BYTES) {
+      this.saved.set(hex(tags.subarray(at, at + TAG_BYTES)), this.uploads.length);
+    }
+    this.saved.delete(PADDING);
+    this.uploads.push(upload);
+  }
+
+  private cipher(nonce: Bytes, tags: Bytes): Bytes {
+    return new Prg(derive(this.tagging, nonce)).bytes(tags.length).map((byte, at) => byte ^ tags[at]);
+  }
+}

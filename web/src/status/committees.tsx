@@ -1,0 +1,91 @@
+// Each committee, seat by seat.
+
+import type { Bulletin, Partition } from "../pool/bulletin.ts";
+import { tolerated } from "../sharing/dealing.ts";
+import { Table } from "../ui/parts.tsx";
+import { counted, short, whole } from "../ui/words.ts";
+
+/** Unsigned. */
+export interface Health {
+  /** Each node's own word, if it gave one. */
+  nodes?: Record<string, { behind_ms: number } | null>;
+  /** By partition, the products that it has in stock. */
+  stock?: Record<number, number>;
+}
+
+interface Seen {
+  bulletin: Bulletin;
+  health: Health;
+}
+
+/** A working council makes a block each second. */
+const STALLED_MS = 15_000;
+const STATES = { ready: "holds every share", behind: "is catching up", silent: "does not answer" };
+
+const seats = ({ members, holds }: Partition, health: Health) =>
+  members.map(({ id }, seat): keyof typeof STATES =>
+    !health.nodes?.[id] ? "silent" : holds[seat] ? "ready" : "behind",
+  );
+
+const ready = (partition: Partition, health: Health) => seats(partition, health).filter((it) => it === "ready").length;
+
+/** The whole network, in a sentence. */
+export function Verdict({ bulletin: { partitions }, health }: Seen) {
+  const weak = partitions.filter((it) => ready(it, health) <= 2 * tolerated(it.members.length)).length;
+  const isMoving = Object.values(health.nodes ?? {}).some((node) => node && node.behind_ms < STALLED_MS);
+  const worry = [
+    !isMoving && "The shared log has stopped, so nothing can be saved or asked just now.",
+    partitions.length === 0 && "No committee has been drawn yet.",
+    weak > 0 && `Too few members are ready in ${counted(weak, "committee")}. Answers wait until that is repaired.`,
+  ].find(Boolean);
+  return (
+    <p role="status" class={worry ? "notice warn" : "notice good"}>
+      {worry ?? "Every committee can save trips and answer questions."}
+    </p>
+  );
+}
+
+export function Committees({ bulletin, health }: Seen) {
+  const row = (partition: Partition) => {
+    const { id, members, handoffs, handingOver, rows } = partition;
+    const dots = seats(partition, health).map((state, seat) => (
+      <i class={state} title={`${short(members[seat].id)} ${STATES[state]}`} />
+    ));
+    return [
+      id,
+      <>
+        <span class="seats" aria-hidden="true">
+          {dots}
+        </span>{" "}
+        {ready(partition, health)} of {members.length}
+      </>,
+      handingOver ? `${handoffs}, one under way` : handoffs,
+      whole(rows),
+      health.stock?.[id]?.toLocaleString("en-US") ?? "unknown",
+    ];
+  };
+  return (
+    <section class="card">
+      <h2>Committees</h2>
+      <Table
+        label="Committees"
+        columns={["No.", "Members ready", "Handoffs", "Rows", "Stock"]}
+        words={3}
+        rows={bulletin.partitions.map(row)}
+      />
+      <p class="row faint" aria-hidden="true">
+        {Object.entries(STATES).map(([state, meaning]) => (
+          <span>
+            <span class="seats">
+              <i class={state} />
+            </span>{" "}
+            {meaning}
+          </span>
+        ))}
+      </p>
+      <p class="faint">
+        A handoff moves the shares to new volunteers. Stock is randomness made ahead of time, which speeds up answers.
+      </p>
+    </section>
+  );
+}

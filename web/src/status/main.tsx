@@ -1,0 +1,74 @@
+// The network's page: what the council last endorsed, and which nodes answer now.
+
+import { useState } from "preact/hooks";
+import type { Bulletin } from "../pool/bulletin.ts";
+import { json } from "../pool/gateways.ts";
+import type { Pool } from "../pool/pool.ts";
+import { sleep } from "../pool/trouble.ts";
+import { Figures, Table } from "../ui/parts.tsx";
+import { start } from "../ui/shell.tsx";
+import { moment, short, whole } from "../ui/words.ts";
+import { Doing, useLoaded } from "../ui/work.tsx";
+import { Committees, type Health, Verdict } from "./committees.tsx";
+
+const REFRESH_MS = 5000;
+
+start("Network", ({ pool }: { pool: Pool }) => {
+  const [seen, setSeen] = useState<{ bulletin: Bulletin; health: Health }>();
+  const look = async () => ({
+    bulletin: await pool.bulletin(0),
+    health: await pool.gateways.call("health", undefined, json<Health>),
+  });
+  const [, work] = useLoaded(async (watch) => {
+    for (; ; await sleep(REFRESH_MS, watch.signal)) setSeen(await pool.persist(watch, look));
+  });
+  return (
+    <>
+      <h1>The network</h1>
+      <Doing work={work}>{!seen && "Asking the volunteers…"}</Doing>
+      {seen && !work.trouble && <Verdict {...seen} />}
+      {seen && (
+        <>
+          <Totals {...seen} />
+          <Committees {...seen} />
+          <Named {...seen} />
+        </>
+      )}
+    </>
+  );
+});
+
+function Totals({ bulletin, health }: { bulletin: Bulletin; health: Health }) {
+  const total = (of: "uploads" | "handoffs") =>
+    whole(bulletin.partitions.reduce((sum, partition) => sum + partition[of], 0));
+  const nodes = Object.values(health.nodes ?? {});
+  const figures: [string, string][] = [
+    [`${nodes.filter(Boolean).length} of ${nodes.length}`, "nodes answer"],
+    [total("uploads"), "uploads saved"],
+    [total("handoffs"), "handoffs finished"],
+    [whole(bulletin.openJobs), "jobs open"],
+  ];
+  return (
+    <section class="card">
+      <Figures figures={figures} />
+      <p class="faint">
+        Epoch {bulletin.epoch}, position {bulletin.position}, as of {moment(bulletin.timeMs)}. This page has checked the
+        council's signature on that. Who answers, and their stock, is one gateway's word.
+      </p>
+    </section>
+  );
+}
+
+function Named({ bulletin: { verdicts } }: { bulletin: Bulletin }) {
+  const rows = verdicts.map(({ node, offence, position }) => [<code>{short(node)}</code>, offence, position]);
+  return (
+    <section class="card">
+      <h2>Caught lying</h2>
+      {rows.length > 0 ? (
+        <Table label="Verdicts" columns={["Node", "Offence", "Position"]} words={2} rows={rows} />
+      ) : (
+        <p>No node has been named.</p>
+      )}
+    </section>
+  );
+}

@@ -1,0 +1,82 @@
+// Working out the driver's own clock from the ways in which exports write times: crates/trips/src/import/clock.rs.
+
+import { Unusable } from "./table.ts";
+
+const TIME = /^(\d{4}-\d\d-\d\d)[T ](\d\d:\d\d)(?:(:[0-5]\d)(?:\.(\d{1,9}))?)? ?(Z|UTC|[+-]\d\d:?[0-5]\d)?$/i;
+const AMERICAN = /^(\d\d?)\/(\d\d?)\/(\d{4}),? (\d\d?)((?::\d\d){1,2}) ?([AP]M)?$/i;
+const MINUTE = 60_000;
+const DAY = 24 * 60 * MINUTE;
+const MAX_OFFSET_MINUTES = 14 * 60;
+
+interface Reading {
+  /** The clock's whole seconds, in milliseconds as if it were UTC. */
+  wall: number;
+  fraction: string;
+  /** The minutes by which it says that it is ahead of UTC. */
+  offset?: number;
+}
+
+/** The time as the Rust client spells it, given the same moment in UTC or else the zone's name, if either is known. */
+export function timestamp(text: string, utc?: string, zone?: string): string {
+  let time = read(text);
+  if (utc !== undefined) time.offset = Math.round((time.wall - read(utc).wall) / MINUTE);
+  else if (zone !== undefined) time = inZone(time, offsetsIn(zone));
+  else if (time.offset === undefined) throw new Unusable(`"${text}" does not say which time zone it is in`);
+
+  const { wall, offset = Infinity } = time;
+  if (Math.abs(offset) > MAX_OFFSET_MINUTES) throw new Unusable(`no local clock showed "${text}"`);
+  const fraction = time.fraction.padEnd(9, "0").replace(/(000)+$/, "");
+  const ahead = new Date(Math.abs(offset) * MINUTE).toISOString().slice(11, 16);
+  return `${seconds(wall)}${fraction && "."}${fraction}${offset < 0 ? "-" : "+"}${ahead}`;
+}
+
+const seconds = (wall: number) => new Date(wall).toISOString().slice(0, 19);
+
+function read(text: string): Reading {
+  const [, date, minute, second = ":00", fraction = "", offset] = TIME.exec(yearFirst(text) ?? text) ?? [];
+  const clock = `${date}T${minute}${second}`;
+  const wall = Date.parse(`${clock}Z`);
+  if (Number.isNaN(wall) || seconds(wall) !== clock) {
+    throw new Unusable(`"${text}" is not a date and time, such as 2024-03-01 17:30`);
+  }
+  return { wall, fraction, offset: offset === undefined ? undefined : minutes(offset) };
+}
+
+/** Rewrites such as 6/1/2024 7:00 PM, which is in June. */
+function yearFirst(text: string): string | undefined {
+  const [, month, day, year, shown, rest, half] = AMERICAN.exec(text) ?? [];
+  if (!year || (half && (+shown < 1 || +shown > 12))) return undefined;
+  const hour = half ? (+shown % 12) + (half.toUpperCase() === "PM" ? 12 : 0) : shown;
+  const two = (number: string | number) => String(number).padStart(2, "0");
+  return `${year}-${two(month)}-${two(day)} ${two(hour)}${rest}`;
+}
+
+/** Reads such as -05:00, or anything without digits as zero. */
+function minutes(offset: string): number {
+  const number = Number(offset.replace(/[^\d-]/g, ""));
+  return Math.trunc(number / 100) * 60 + (number % 100);
+}
+
+/** A reading that the clock showed twice is taken as the first. One that it skipped gets no offset. */
+function inZone(time: Reading, offsetAt: (moment: number) => number): Reading {
+  if (time.offset === undefined) {
+    const nearby = [offsetAt(time.wall - DAY), offsetAt(time.wall + DAY)];
+    return { ...time, offset: nearby.find((offset) => offsetAt(time.wall - offset * MINUTE) === offset) };
+  }
+  const moment = time.wall - time.offset * MINUTE;
+  return { ...time, wall: moment + offsetAt(moment) * MINUTE, offset: offsetAt(moment) };
+}
+
+/** A format takes a thousand times as long to make as to use. */
+const formats = new Map<string, Intl.DateTimeFormat>();
+
+function offsetsIn(zone: string): (moment: number) => number {
+  try {
+    const format =
+      formats.get(zone) ?? new Intl.DateTimeFormat("en-US", { timeZone: zone, timeZoneName: "longOffset" });
+    formats.set(zone, format);
+    return (moment) => minutes(format.format(moment).split("GMT")[1].replace("\u2212", "-"));
+  } catch {
+    throw new Unusable(`"${zone}" is not a time zone, such as America/Chicago`);
+  }
+}

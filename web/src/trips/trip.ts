@@ -1,0 +1,40 @@
+// A trip in the clear, as only its driver ever sees it: crates/query/src/trip.rs.
+
+import { type Bytes, join, option, text, u8, u32 } from "../sharing/borsh.ts";
+
+export const SERVICES = ["ride", "delivery", "grocery", "parcel"];
+
+export interface Trip {
+  /** RFC 3339 with the local offset, spelt as the Rust client spells it. */
+  started_at: string;
+  city: string;
+  platform: string;
+  service: string;
+  duration_s: number;
+  wait_s: number;
+  distance_m: number;
+  base_pay_cents: number;
+  tip_cents: number;
+  bonus_cents: number;
+  rider_fare_cents: number | null;
+  surge_pct: number;
+}
+
+export const pay = (trip: Trip) => trip.base_pay_cents + trip.tip_cents + trip.bonus_cents;
+
+/** Cents an hour of paid time, rounded down. */
+export const hourlyPay = (trip: Trip) => Math.floor((pay(trip) * 3600) / trip.duration_s);
+
+/** What the driver's clock showed, as the date's UTC fields. */
+export const wallClock = (trip: Trip) => new Date(`${trip.started_at.slice(0, 19)}Z`);
+
+export function encodeTrip(trip: Trip): Bytes {
+  const { duration_s, wait_s, distance_m, base_pay_cents, tip_cents, bonus_cents } = trip;
+  return join(
+    ...[trip.started_at, trip.city, trip.platform].map(text),
+    u8(SERVICES.indexOf(trip.service)),
+    ...[duration_s, wait_s, distance_m, base_pay_cents, tip_cents, bonus_cents].map(u32),
+    option(trip.rider_fare_cents, u32),
+    u32(trip.surge_pct),
+  );
+}

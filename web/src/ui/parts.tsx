@@ -1,0 +1,103 @@
+// Small parts that all the pages use.
+
+import type { ComponentChildren } from "preact";
+import { useEffect, useRef } from "preact/hooks";
+
+/** A heading that takes the focus, for what has just taken the place of the button that was pressed. */
+export function Arrival({ children }: { children: ComponentChildren }) {
+  const heading = useRef<HTMLHeadingElement>(null);
+  useEffect(() => heading.current?.focus(), []);
+  return (
+    <h2 ref={heading} tabIndex={-1}>
+      {children}
+    </h2>
+  );
+}
+
+/** Each is a number and what it counts. */
+export function Figures({ figures }: { figures: [string, string][] }) {
+  return (
+    <dl class="figures">
+      {figures.map(([figure, meaning]) => (
+        <div>
+          <dt>{meaning}</dt>
+          <dd>{figure}</dd>
+        </div>
+      ))}
+    </dl>
+  );
+}
+
+/** The first `words` columns are text, and the rest are numbers. */
+export function Table(props: { label: string; columns: string[]; words: number; rows: ComponentChildren[][] }) {
+  const kind = (column: number) => (column < props.words ? undefined : "number");
+  return (
+    <div class="scroll" role="group" aria-label={props.label} tabIndex={0}>
+      <table>
+        <thead>
+          <tr>
+            {props.columns.map((name, column) => (
+              <th scope="col" class={kind(column)}>
+                {name}
+              </th>
+            ))}
+          </tr>
+        </thead>
+        <tbody>
+          {props.rows.map((row) => (
+            <tr>
+              {row.map((cell, column) => (
+                <td class={kind(column)}>{cell}</td>
+              ))}
+            </tr>
+          ))}
+        </tbody>
+      </table>
+    </div>
+  );
+}
+
+export function Tabs<T extends string>(props: { label: string; tabs: readonly T[]; open: T; onOpen(tab: T): void }) {
+  return (
+    <div class="tabs" role="group" aria-label={props.label}>
+      {props.tabs.map((tab) => (
+        <button type="button" aria-pressed={tab === props.open} onClick={() => props.onOpen(tab)}>
+          {tab}
+        </button>
+      ))}
+    </div>
+  );
+}
+
+/** Each option is a value and its name. */
+export function Choice(props: { label: string; value?: string; options: string[][]; onChoose(value: string): void }) {
+  return (
+    <label>
+      {props.label}
+      <select value={props.value ?? ""} onChange={(event) => props.onChoose(event.currentTarget.value)}>
+        {props.options.map(([value, name]) => (
+          <option value={value}>{name ?? value}</option>
+        ))}
+      </select>
+    </label>
+  );
+}
+
+export function Download(props: { name: string; text(): string; children: ComponentChildren }) {
+  const save = () => {
+    const href = URL.createObjectURL(new Blob([props.text()]));
+    Object.assign(document.createElement("a"), { href, download: props.name }).click();
+    setTimeout(() => URL.revokeObjectURL(href), 60_000);
+  };
+  return (
+    <button type="button" onClick={save}>
+      {props.children}
+    </button>
+  );
+}
+
+/** For `onSubmit`: gives `act` the form's fields, and stays on the page. */
+export const submitted = (act: (fields: Record<string, string>) => void) => (event: SubmitEvent) => {
+  event.preventDefault();
+  act(Object.fromEntries(new FormData(event.currentTarget as HTMLFormElement)) as Record<string, string>);
+};

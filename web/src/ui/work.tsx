@@ -1,0 +1,76 @@
+// Work that may wait or fail, and how the user is told of that.
+
+import type { ComponentChildren } from "preact";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { Refusal, type Trouble, type Watch } from "../pool/trouble.ts";
+
+/** Most trouble is over sooner than this, and is not worth a word. */
+const QUIET_MS = 1500;
+
+const TROUBLE: Record<Trouble["kind"], string> = {
+  unreachable:
+    "The network cannot be reached. Check your connection. This page keeps trying, and picks up where it left off.",
+  waiting: "Too few volunteers are answering just now. This page keeps trying.",
+  stale: "The network's news is out of date, or this device's clock is wrong. This page keeps trying.",
+  forged: "The answers that came back were forged, so they were ignored. This page keeps trying.",
+};
+
+export interface Work {
+  busy: boolean;
+  trouble?: string;
+  failure?: string;
+  /** Stops any earlier work. */
+  start(task: (watch: Watch) => Promise<unknown>): void;
+  stop(): void;
+}
+
+export function useWork(): Work {
+  const [state, setState] = useState<Omit<Work, "start" | "stop">>({ busy: false });
+  const running = useRef<AbortController | undefined>(undefined);
+  useEffect(() => () => running.current?.abort(), []);
+
+  const stop = () => {
+    running.current?.abort();
+    setState({ busy: false });
+  };
+  const start: Work["start"] = (task) => {
+    running.current?.abort();
+    const { signal } = (running.current = new AbortController());
+    const show = (next: typeof state) => signal.aborted || setState(next);
+    let since: number | undefined;
+    const heldUp = (trouble?: Trouble) => {
+      since = trouble && (since ?? Date.now());
+      show({ busy: true, trouble: trouble && Date.now() - since! >= QUIET_MS ? TROUBLE[trouble.kind] : undefined });
+    };
+    heldUp();
+    task({ signal, heldUp }).then(
+      () => show({ busy: false }),
+      (error) =>
+        show({ busy: false, failure: error instanceof Refusal ? error.message : `This page has failed: ${error}` }),
+    );
+  };
+  return { ...state, start, stop };
+}
+
+/** Loads something when its component appears, and again whenever `key` changes. */
+export function useLoaded<T>(load: (watch: Watch) => Promise<T>, key?: unknown): [T | undefined, Work] {
+  const [[loaded, setLoaded], work] = [useState<T>(), useWork()];
+  useEffect(() => {
+    setLoaded(undefined);
+    work.start((watch) => load(watch).then((found) => watch.signal.aborted || setLoaded(found)));
+  }, [key]);
+  return [loaded, work];
+}
+
+/** What some work is doing, which are the children, or what holds it up, or why it failed. */
+export function Doing({ work, children }: { work: Work; children?: ComponentChildren }) {
+  return (
+    <>
+      <div role="status">
+        {work.busy &&
+          (work.trouble ? <p class="notice warn">{work.trouble}</p> : children && <p class="busy">{children}</p>)}
+      </div>
+      <div role="alert">{work.failure && <p class="notice bad">{work.failure}</p>}</div>
+    </>
+  );
+}

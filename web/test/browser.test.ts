@@ -1,0 +1,22 @@
+// The pages in a real browser, on a real network. The parts share both, since each takes a while to start.
+
+import { after, before, describe } from "node:test";
+import { journeys } from "./browser/journeys.ts";
+import { lies } from "./browser/lies.ts";
+import { others } from "./browser/others.ts";
+import type { Stage } from "./browser/stage.ts";
+import { launch } from "./support/browser.ts";
+import { startNetwork } from "./support/network.ts";
+
+const stage = {} as Stage;
+
+before(async () => {
+  stage.browser = await launch();
+  stage.network = await startNetwork("--nodes 5 --committee 4 --min-drivers 3 --version-gap 0");
+});
+
+after(() => Promise.all([stage.browser?.close(), stage.network?.stop()]));
+
+describe("a driver", () => journeys(stage));
+describe("a gateway that lies", () => lies(stage));
+describe("everybody else", () => others(stage));

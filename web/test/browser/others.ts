@@ -1,0 +1,53 @@
+import assert from "node:assert/strict";
+import { it } from "node:test";
+import { DESKTOP, PHONE, device, inspect, press, see } from "../support/browser.ts";
+import { type Stage, answer, researcher } from "./stage.ts";
+
+export function others(stage: Stage) {
+  it("a researcher sees a mistake, a cost, and then the answers that the command line gets", async () => {
+    const { network } = stage;
+    const file = network.write("made-up.csv", "");
+    await network.run("synth", "--rows", "1500", "--seed", "1", "--out", file);
+    await network.run("load", file);
+    const page = await researcher(stage);
+    await page.getByLabel("Your question").fill("SELECT avg(salary) FROM trips");
+    await press(page, "Run it");
+    await page.getByRole("alert").getByText("salary").waitFor();
+    await press(page, "Pay by city");
+    await press(page, "See its cost first");
+    await see(page, "passes over them");
+
+    const sql = "SELECT platform, avg(hourly_pay) FROM trips GROUP BY platform ORDER BY 2 DESC";
+    const [csv, { columns, rows }] = [await answer(page, sql), (await network.run("query", sql)).at(-1)];
+    assert.equal(csv, `${[columns, ...rows].join("\n")}\n`);
+    assert.equal(await page.locator(".bars i").count(), rows.length);
+    await inspect(page, "desktop-research");
+
+    const [formula, fitting] = ["base_pay_cents ~ distance_m", await researcher(stage, PHONE)];
+    const fit = await answer(fitting, `${formula} WHERE service = 'ride'`);
+    const { coef } = (await network.run("regress", formula, "--where", "service = 'ride'")).at(-1);
+    assert.match(fit, new RegExp(`^distance_m,.*,${coef.distance_m}$`, "m"));
+    await inspect(fitting, "phone-regression");
+  });
+
+  it("the gateway serves every call that it describes", async () => {
+    const [gateway] = stage.network.charter.gateways;
+    const { paths } = await (await fetch(`${gateway}/v1/openapi.json`)).json();
+    assert.ok("/v1/testimony" in paths);
+    for (const [path, calls] of Object.entries<object>(paths)) {
+      const [method] = Object.keys(calls);
+      const { status } = await fetch(gateway + path.replace("{member}", "00".repeat(32)), { method });
+      assert.equal(status, method === "get" ? 200 : 400, path);
+    }
+  });
+
+  it("the network's page shows a node that has stopped", async () => {
+    const [page, { network }] = [await device(stage.browser, DESKTOP), stage];
+    await page.goto(`${network.url}status.html`);
+    await see(page, "5 of 5");
+    await see(page, "Every committee can save trips");
+    process.kill((await network.run("local", "nodes", network.dir))[4].pid, "SIGKILL");
+    await see(page, "4 of 5");
+    await inspect(page, "desktop-status");
+  });
+}

@@ -1,0 +1,70 @@
+// The page against the Rust client, byte for byte. crates/client/src/saving/vectors.rs writes the vectors.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { checkpoint, decode, partitionOf } from "../src/pool/bulletin.ts";
+import { type Question, signRequest } from "../src/pool/jobs.ts";
+import { sworn } from "../src/pool/testimony.ts";
+import { type Terms, draft, portion } from "../src/saving/draft.ts";
+import { Driver } from "../src/saving/driver.ts";
+import { paddedRows, setBits } from "../src/saving/row.ts";
+import { hex, u64, unhex } from "../src/sharing/borsh.ts";
+import { digest } from "../src/sharing/digest.ts";
+import vectors from "../vectors.json";
+
+const filled = (byte: number, length = 32) => new Uint8Array(length).fill(byte);
+const terms = vectors.terms as unknown as Terms;
+const driver = new Driver(filled(0x22), filled(0x55, 64));
+const trips = vectors.rows.map(({ trip }) => trip);
+const membersOf = (keys: string) =>
+  keys.match(/.{128}/g)!.map((it) => ({ id: it.slice(0, 64), epochKey: it.slice(64) }));
+
+test("a trip has the Rust client's bits and tag", () => {
+  for (const { trip, bits, tag } of vectors.rows) {
+    assert.deepEqual(new Set(setBits(terms.row, terms.platforms, trip)), new Set(bits));
+    assert.equal(driver.tag(trip), tag);
+  }
+});
+
+test("a run is padded to the same length", () => {
+  vectors.padded_rows.forEach((rows, less) => assert.equal(paddedRows(less + 1), rows));
+});
+
+test("the same coins give every member the same offer, ciphertext and all", async () => {
+  for (const { members, manifest, offers } of vectors.uploads) {
+    const made = await draft(terms, membersOf(members), driver, trips, filled(0x33));
+    assert.equal(hex(made.manifest), manifest);
+    made.offers.forEach((offer, seat) => assert.equal(hex(digest("offer", offer)), offers[seat]));
+  }
+});
+
+test("the largest upload fits a gateway's limit, in one city or in hundreds", async () => {
+  const cities = Array.from({ length: 512 }, (_, index) => `town-${index}`);
+  for (const spread of [1, 512]) {
+    const many = cities.map((_, index) => ({ ...trips[0], city: cities[index % spread] }));
+    const [wide, members] = [{ ...terms, cities }, membersOf(vectors.uploads[0].members)];
+    const { offers } = await draft(wide, members, driver, portion(wide, many), filled(0x33));
+    assert.ok(offers.every(({ length }) => length < 2 ** 20));
+  }
+});
+
+test("a bulletin reads as it was written, under the checkpoint that the council signs", () => {
+  const certified = unhex(vectors.bulletin.certified);
+  assert.equal(hex(checkpoint(terms.network, certified)), vectors.bulletin.checkpoint);
+  const [bulletin, members] = [decode(certified), membersOf(vectors.uploads[0].members)];
+  const { partitions: _, verdicts, ...numbers } = bulletin;
+  assert.deepEqual(numbers, { timeMs: 1, position: 2, epoch: 3, nodes: 4, absent: 5, openJobs: 6 });
+  assert.deepEqual(verdicts, [{ node: members[1].id, offence: "wrong-product", position: 10 }]);
+  const { first, last, ...own } = partitionOf(bulletin, driver.pseudonym);
+  const holds = [true, false, true, true];
+  assert.deepEqual(own, { id: 1, members, holds, handoffs: 7, handingOver: true, uploads: 8, rows: 9 });
+  assert.equal(first, last);
+});
+
+test("testimony and job requests are signed alike", () => {
+  assert.equal(hex(sworn(terms.network, "{}")), vectors.testimony);
+  for (const { question, version, signed } of vectors.jobs) {
+    const request = { question: question as Question, version, madeMs: 13, nonce: u64(14), weight: 16 };
+    assert.equal(hex(signRequest(terms.network, filled(0x22), request).signed), signed);
+  }
+});
