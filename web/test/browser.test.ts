@@ -1,6 +1,6 @@
 // The pages in a real browser, on a real network. The parts share both, since each takes a while to start.
 
-import { after, before, describe } from "node:test";
+import { after, afterEach, before, describe } from "node:test";
 import { journeys } from "./browser/journeys.ts";
 import { lies } from "./browser/lies.ts";
 import { others } from "./browser/others.ts";
@@ -14,6 +14,8 @@ before(async () => {
   stage.browser = await launch();
   stage.network = await startNetwork("--nodes 5 --committee 4 --min-drivers 3 --version-gap 0");
 });
+
+afterEach(() => Promise.all(stage.browser.contexts().map((context) => context.close())));
 
 after(() => Promise.all([stage.browser?.close(), stage.network?.stop()]));
 

@@ -49,7 +49,7 @@ export function Join({ pool, wallet, amend }: Own) {
       </form>
       <Promises minDrivers={pool.charter.min_drivers} />
       <details>
-        <summary>I have joined before, and have my 24 words</summary>
+        <summary>I have joined before</summary>
         <form class="card" onSubmit={restore}>
           <label>
             Your 24 words, in order

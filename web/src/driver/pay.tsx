@@ -27,7 +27,7 @@ export function Pay(props: { trips: Trip[] }) {
   const [earned, driving, waiting] = [total(pay), total((trip) => trip.duration_s), total((trip) => trip.wait_s)];
   const figures: [string, string][] = [
     [money((earned * 3600) / driving), "an hour on trips"],
-    [money((earned * 3600) / (driving + waiting)), waiting > 0 ? "an hour with the waits" : "with waits (none listed)"],
+    [money((earned * 3600) / (driving + waiting)), waiting > 0 ? "an hour with waits" : "with waits (none listed)"],
     [money(earned), "earned"],
     [whole(trips.length), trips.length === 1 ? "trip" : "trips"],
   ];

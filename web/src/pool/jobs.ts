@@ -99,17 +99,14 @@ export function ask(pool: Pool, watch: Watch, key: Bytes, asked: Pick<JobRequest
   });
 }
 
-/** Reports each stage of a job, to its last. */
+/** Reports each stage of a recent job, to its last. Members who are a moment behind do not know it yet. */
 export async function follow(pool: Pool, watch: Watch, job: string, report: (job: Job) => void) {
-  for (let tries = 0, misses = 0; ; tries++) {
+  for (let tries = 0; ; tries++) {
     const found = await pool.persist(watch, () => pool.askAny<Job>({ about: "job", job }));
-    // Members who are a moment behind do not know a new job.
-    const isDoubtful = found.stage === "unknown" && misses++ < 3;
-    if (!isDoubtful) report(found);
-    if (!isDoubtful && ["unknown", "refused", "done"].includes(found.stage)) return;
+    report(found);
+    if (found.stage === "done" || found.stage === "refused") return;
     await sleep(backoff(tries / 4, 150, 2000), watch.signal);
   }
 }
 
-export const latestQuestions = (pool: Pool, watch: Watch) =>
-  pool.persist(watch, () => pool.askAny<Listed[]>({ about: "questions" }));
+export const latestQuestions = (pool: Pool) => pool.askAny<Listed[]>({ about: "questions" });

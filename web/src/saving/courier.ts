@@ -44,6 +44,8 @@ export interface Progress {
 export class Courier {
   /** By sequence number. */
   private readonly testimony: Testimony[] = [];
+  /** The nonces of the uploads that were made here. */
+  private readonly drafted = new Set<string>();
 
   constructor(
     private readonly pool: Pool,
@@ -60,28 +62,13 @@ export class Courier {
     const advance = (change: Partial<Progress>) => report((progress = { ...progress, ...change }));
     advance({});
     await this.recall();
-    const fresh = unsaved().length;
     for (let left = unsaved(); left.length > 0; left = unsaved()) {
       this.watch.signal.throwIfAborted();
       const next = portion(pool.charter, left);
       advance({ saved: tagged.size - left.length, moving: next.length });
       await this.upload(next, advance);
     }
-    const sequences = [...new Set([...tagged.keys()].map((tag) => driver.saved.get(tag)!))].sort((a, b) => a - b);
-    const uploads = sequences.map((sequence) => {
-      const { nonce, position } = driver.uploads[sequence];
-      return { sequence, nonce, position };
-    });
-    return {
-      network: pool.charter.network,
-      pseudonym: hex(driver.pseudonym),
-      time_ms: Date.now(),
-      trips: tagged.size,
-      new_trips: fresh,
-      position: uploads[uploads.length - 1].position,
-      uploads,
-      testimony: [...new Set(sequences.map((sequence) => this.testimony[sequence]))],
-    };
+    return this.receipt([...tagged.keys()]);
   }
 
   /** Learns all of the driver's uploads from the committee that holds them now, and returns that. */
@@ -105,6 +92,7 @@ export class Courier {
       if (!delivery || JSON.stringify(delivery.members) !== JSON.stringify(members)) {
         advance({ step: "splitting", held: 0, members: members.length });
         delivery = new Delivery(members, await draft(pool.charter, members, driver, trips, randomBytes(32)));
+        this.drafted.add(delivery.draft.nonce);
         advance({ step: "sending" });
       }
       await delivery.press(pool.gateways, (held) => driver.uploads.length === sequence && advance({ held }));
@@ -114,6 +102,27 @@ export class Courier {
         if (Date.now() - start > WATCH_MS) throw new Trouble("waiting");
       }
     });
+  }
+
+  /** For tags that are all saved. */
+  private receipt(tags: string[]): Receipt {
+    const { pool, driver } = this;
+    const places = tags.map((tag) => driver.saved.get(tag)!);
+    const sequences = [...new Set(places)].sort((a, b) => a - b);
+    const uploads = sequences.map((sequence) => {
+      const { nonce, position } = driver.uploads[sequence];
+      return { sequence, nonce, position };
+    });
+    return {
+      network: pool.charter.network,
+      pseudonym: hex(driver.pseudonym),
+      time_ms: Date.now(),
+      trips: tags.length,
+      new_trips: places.filter((sequence) => this.drafted.has(driver.uploads[sequence].nonce)).length,
+      position: uploads[uploads.length - 1].position,
+      uploads,
+      testimony: [...new Set(sequences.map((sequence) => this.testimony[sequence]))],
+    };
   }
 
   private async partition(): Promise<Partition> {

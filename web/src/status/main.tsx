@@ -1,27 +1,21 @@
 // The network's page: what the council last endorsed, and which nodes answer now.
 
-import { useState } from "preact/hooks";
 import type { Bulletin } from "../pool/bulletin.ts";
 import { json } from "../pool/gateways.ts";
 import type { Pool } from "../pool/pool.ts";
-import { sleep } from "../pool/trouble.ts";
 import { Figures, Table } from "../ui/parts.tsx";
 import { start } from "../ui/shell.tsx";
 import { moment, short, whole } from "../ui/words.ts";
-import { Doing, useLoaded } from "../ui/work.tsx";
+import { Doing, usePolled } from "../ui/work.tsx";
 import { Committees, type Health, Verdict } from "./committees.tsx";
 
 const REFRESH_MS = 5000;
 
 start("Network", ({ pool }: { pool: Pool }) => {
-  const [seen, setSeen] = useState<{ bulletin: Bulletin; health: Health }>();
-  const look = async () => ({
+  const [seen, work] = usePolled(pool, REFRESH_MS, async () => ({
     bulletin: await pool.bulletin(0),
     health: await pool.gateways.call("health", undefined, json<Health>),
-  });
-  const [, work] = useLoaded(async (watch) => {
-    for (; ; await sleep(REFRESH_MS, watch.signal)) setSeen(await pool.persist(watch, look));
-  });
+  }));
   return (
     <>
       <h1>The network</h1>

@@ -57,7 +57,12 @@ export function Table(props: { label: string; columns: string[]; words: number; 
   );
 }
 
-export function Tabs<T extends string>(props: { label: string; tabs: readonly T[]; open: T; onOpen(tab: T): void }) {
+export function Tabs<T extends string>(props: {
+  label: string;
+  tabs: readonly T[];
+  open: T;
+  onOpen(tab: NoInfer<T>): void;
+}) {
   return (
     <div class="tabs" role="group" aria-label={props.label}>
       {props.tabs.map((tab) => (

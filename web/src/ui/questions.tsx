@@ -5,13 +5,15 @@ import { type Job, type Listed, type Question, follow, latestQuestions } from ".
 import type { Pool } from "../pool/pool.ts";
 import { Answer } from "./answer.tsx";
 import { counted, moment, short } from "./words.ts";
-import { Doing, useLoaded } from "./work.tsx";
+import { Doing, useLoaded, usePolled } from "./work.tsx";
+
+const REFRESH_MS = 15_000;
 
 export function Questions({ pool }: { pool: Pool }) {
-  const [questions, work] = useLoaded((watch) => latestQuestions(pool, watch));
+  const [questions, work] = usePolled(pool, REFRESH_MS, () => latestQuestions(pool));
   return (
     <>
-      <Doing work={work}>Fetching the latest questions…</Doing>
+      <Doing work={work}>{!questions && "Fetching the latest questions…"}</Doing>
       {questions?.length === 0 && <p class="card">Nobody has asked anything yet.</p>}
       {questions?.map((listed, index) => (
         <Asked key={listed.job} pool={pool} listed={listed} first={index === 0} />
@@ -55,7 +57,6 @@ export function Outcome({ pool, job, onRevert }: { pool: Pool; job: string; onRe
           <button onClick={() => onRevert(last)}>Ask about version {last} instead</button>
         </p>
       )}
-      {state?.stage === "unknown" && <p class="notice warn">This is not among the recent jobs.</p>}
       {state?.stage === "refused" && <p class="notice warn">There is no answer: {state.reason}.</p>}
       {state?.stage === "done" && (
         <>

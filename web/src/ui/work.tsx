@@ -2,7 +2,8 @@
 
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
-import { Refusal, type Trouble, type Watch } from "../pool/trouble.ts";
+import type { Pool } from "../pool/pool.ts";
+import { Refusal, type Trouble, type Watch, sleep } from "../pool/trouble.ts";
 
 /** Most trouble is over sooner than this, and is not worth a word. */
 const QUIET_MS = 1500;
@@ -60,6 +61,15 @@ export function useLoaded<T>(load: (watch: Watch) => Promise<T>, key?: unknown):
     work.start((watch) => load(watch).then((found) => watch.signal.aborted || setLoaded(found)));
   }, [key]);
   return [loaded, work];
+}
+
+/** Keeps something up to date for as long as its component is there. */
+export function usePolled<T>(pool: Pool, everyMs: number, look: () => Promise<T>): [T | undefined, Work] {
+  const [seen, setSeen] = useState<T>();
+  const [, work] = useLoaded(async (watch) => {
+    for (; ; await sleep(everyMs, watch.signal)) setSeen(await pool.persist(watch, look));
+  });
+  return [seen, work];
 }
 
 /** What some work is doing, which are the children, or what holds it up, or why it failed. */

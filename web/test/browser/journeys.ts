@@ -7,6 +7,8 @@ import { uberExport } from "../support/week.ts";
 import { type Stage, answer, researcher, twoOthers } from "./stage.ts";
 
 const EXPORTS = "../crates/trips/tests/exports";
+/** In an offer, after the enrolment and the pseudonym. */
+const SEQUENCE_AT = 96 + 32;
 
 export function journeys(stage: Stage) {
   for (const [size, kind, city] of [
@@ -111,24 +113,22 @@ export function journeys(stage: Stage) {
   it("resumes a long export when the connection drops, and saves each trip once", async () => {
     const page = await device(stage.browser, PHONE);
     await join(page, stage.network);
-    await pick(page, stage.network.write("long.csv", uberExport("Austin", 300).csv));
+    await pick(page, stage.network.write("long.csv", uberExport("Austin", 100).csv));
     // The second upload's first parcel gets through, and then nothing does.
     let [offers, online] = [0, true];
     await page.route("**/v1/**", (route) => {
-      if (route.request().url().endsWith("/offer") && route.request().postDataBuffer()!.length < 500_000) {
-        const isSecond = route.request().postDataBuffer()!.readBigUInt64LE(128) === 1n;
-        if (isSecond && ++offers === 2) online = false;
-      }
+      const [url, body] = [route.request().url(), route.request().postDataBuffer()];
+      if (url.endsWith("/offer") && body!.readBigUInt64LE(SEQUENCE_AT) === 1n && ++offers === 2) online = false;
       return online ? route.continue() : route.abort("internetdisconnected");
     });
-    await press(page, "Contribute 300 trips");
+    await press(page, "Contribute 100 trips");
     await see(page, "The network cannot be reached");
-    await see(page, "256 trips saved so far");
+    await see(page, "64 trips saved so far");
     await inspect(page, "phone-offline");
     online = true;
-    await see(page, /^300 trips saved$/);
+    await see(page, /^100 trips saved$/);
     await press(page, "Receipts");
-    await tally(page, 300);
+    await tally(page, 100);
   });
 
   it("cannot join by an invitation that somebody has used", async () => {

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
-import type { Page } from "playwright-core";
+import type { Page, Route } from "playwright-core";
 import { decode } from "../../src/pool/bulletin.ts";
 import { PHONE, device, inspect, join, pick, press, see } from "../support/browser.ts";
 import { uberExport } from "../support/week.ts";
@@ -8,18 +8,19 @@ import type { Stage } from "./stage.ts";
 
 /** Has the gateways whose addresses begin so change their true answers to some call. */
 function tamper(page: Page, gateway: string, path: string, change: (answer: Buffer) => Buffer | string) {
+  async function lie(route: Route) {
+    const response = await route.fetch();
+    await route.fulfill({ response, body: response.ok() ? change(await response.body()) : "" });
+  }
   return page.route(
     (url) => url.href.startsWith(gateway) && url.pathname.endsWith(path),
-    async (route) => {
-      const response = await route.fetch().catch(() => undefined);
-      await (response?.ok() ? route.fulfill({ response, body: change(await response.body()) }) : route.abort());
-    },
+    (route) => lie(route).catch(() => route.abort().catch(() => {})),
   );
 }
 
 /** Puts a key of the gateway's own in a member's place, to read that member's shares. */
 function usurp(certified: Buffer): Buffer {
-  const victim = decode(certified).partitions[0]?.members[0].epochKey;
+  const victim = decode(Uint8Array.from(certified)).partitions[0]?.members[0].epochKey;
   const at = victim ? certified.indexOf(victim, 0, "hex") : certified.length - 32;
   return certified.fill(9, at, at + 32);
 }
@@ -36,11 +37,14 @@ export function lies(stage: Stage) {
   };
 
   it("about the committee is named, and the trips go by another", async () => {
-    const [page, [liar]] = [await device(stage.browser, PHONE), stage.network.charter.gateways];
+    const [page, [liar, honest]] = [await device(stage.browser, PHONE), stage.network.charter.gateways];
     await tamper(page, liar, "/bulletin", usurp);
+    // Or on a slow machine the page might give up on the liar before it had lied.
+    await page.route(`${honest}/**`, (route) => route.abort());
     const offers = await contribute(page);
-    await see(page, "4 trips saved");
     await see(page, `The gateway at ${liar} sent something that the network never signed`);
+    await page.unroute(`${honest}/**`);
+    await see(page, "4 trips saved");
     assert.ok(offers.length > 0 && offers.every((url) => !url.startsWith(liar)));
     await inspect(page, "phone-liar");
   });

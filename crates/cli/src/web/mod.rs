@@ -112,7 +112,7 @@ fn sample(home: &Home) -> anyhow::Result<PathBuf> {
     let driver =
         drivers.find(|driver| (40..=56).contains(&driver.trips.len())).context("no driver has a week's trips")?;
     let mut writer = Writer::create(&path)?;
-    writer.write(&driver.id, &driver.trips)?;
+    driver.trips.iter().try_for_each(|trip| writer.write(&driver.id, trip))?;
     writer.finish()?;
     Ok(path)
 }
