@@ -115,8 +115,12 @@ impl<'a> Product<'a> {
             }
             for (run, rows) in self.ranges().enumerate() {
                 for block in rows.clone().step_by(CACHED).map(|start| start..rows.end.min(start + CACHED)) {
-                    for (pair, (i, j)) in self.pairs().enumerate() {
-                        outputs[pair * runs + run] += vector::dot(&left[i][block.clone()], &right[j][block.clone()]);
+                    let mut sums = outputs[run..].iter_mut().step_by(runs);
+                    let mut add = |dots: &[Fp]| dots.iter().zip(&mut sums).for_each(|(&dot, sum)| *sum += dot);
+                    for (i, left) in left.iter().map(|column| &column[block.clone()]).enumerate() {
+                        let (threes, rest) = right[if self.symmetric { i } else { 0 }..].as_chunks::<3>();
+                        threes.iter().for_each(|three| add(&vector::dots(left, three.map(|it| &it[block.clone()]))));
+                        rest.iter().for_each(|right| add(&[vector::dot(left, &right[block.clone()])]));
                     }
                 }
             }

@@ -18,7 +18,7 @@
 //! follow on shares. A false claim survives a round with probability at most 2/p². Padding the statements and deriving
 //! the challenges are the caller's business.
 
-use crate::vector::{CACHED, ExtVec, Scaled, dot, mix};
+use crate::vector::{CACHED, ExtVec, Scaled, dots, mix};
 use crate::{Ext, Field, Fp};
 
 /// What the dealer states in one round.
@@ -117,8 +117,8 @@ fn inner(a: Part, b: Part) -> Ext {
     let len = a[0].len().min(b[0].len());
     let of_block = |start: usize| {
         let [a, b] = [a, b].map(|vector| vector.map(|part| &part[start..len.min(start + CACHED)]));
-        let with = |a: &[Fp]| Ext { re: dot(a, b[0]), im: dot(a, b[1]) };
-        with(a[0]) + with(a[1]) * Ext::X
+        let [first, second] = a.map(|a| dots(a, b)).map(|[re, im]| Ext { re, im });
+        first + second * Ext::X
     };
     (0..len).step_by(CACHED).map(of_block).sum()
 }

@@ -15,8 +15,21 @@ const STREAMS: usize = 16;
 /// The inner product of two vectors of one length.
 #[inline]
 pub fn dot(a: &[Fp], b: &[Fp]) -> Fp {
-    assert_eq!(a.len(), b.len());
-    if a.len() < SHORT { scalar_dot(a.iter().copied().zip(b.iter().copied())) } else { long_dot(a, b) }
+    dots(a, [b])[0]
+}
+
+/// The inner products of one vector with a few others of its length, in one pass.
+#[inline]
+pub fn dots<const N: usize>(one: &[Fp], others: [&[Fp]; N]) -> [Fp; N] {
+    assert!(others.iter().all(|other| other.len() == one.len()));
+    if one.len() < SHORT {
+        return others.map(|other| scalar_dot(one.iter().copied().zip(other.iter().copied())));
+    }
+    #[cfg(target_arch = "x86_64")]
+    if let Some(ifma) = super::ifma::Ifma::detect() {
+        return ifma.dots(one, others);
+    }
+    others.map(|other| long_dot(one, other))
 }
 
 #[inline(always)]
@@ -200,6 +213,11 @@ pub(crate) fn combine_into(weights: &[Vec<Fp>], vectors: &[&[Fp]], mut sink: imp
 }
 
 fn combine_few(weights: &[Vec<Fp>], vectors: &[&[Fp]], sink: &mut impl FnMut(usize, &[Fp])) {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(ifma) = super::ifma::Ifma::detect().filter(|_| vectors[0].len() >= SHORT) {
+        let done = ifma.combine(weights, vectors, sink);
+        return scalar_combine(weights, vectors, done, sink);
+    }
     let done = if vectors[0].len() < SHORT { 0 } else { simd_combine(weights, vectors, sink) };
     scalar_combine(weights, vectors, done, sink);
 }
@@ -270,6 +288,7 @@ mod tests {
                 square(&mut squares);
                 assert!((0..len).all(|k| sums[k] == b[k] + products[k] && squares[k] == a[k] * a[k]));
                 assert_eq!(dot(a, b), products.iter().copied().sum());
+                assert_eq!([dot(a, b), long_dot(a, a)], dots(a, [b, a]));
                 assert_eq!(dot(a, b), scalar_dot(a.iter().copied().zip(b.iter().copied())));
             }
         }
@@ -307,6 +326,12 @@ mod tests {
                         scalar.extend_from_slice(sums)
                     });
                     assert_eq!(scalar, expected);
+                    if terms <= STREAMS {
+                        let mut portable = Vec::new();
+                        let mut sink = |_, sums: &[Fp]| portable.extend_from_slice(sums);
+                        let done = simd_combine(std::slice::from_ref(&weights), &chosen, &mut sink);
+                        assert_eq!(portable, expected[..done]);
+                    }
                 }
             }
         }

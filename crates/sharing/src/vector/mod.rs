@@ -1,9 +1,11 @@
 //! Arithmetic on long vectors, which is where the time goes.
 
+#[cfg(target_arch = "x86_64")]
+mod ifma;
 mod kernels;
 
 pub(crate) use kernels::{Scaled, add_products, combine_into, mix, multiply, multiply_ext, square};
-pub use kernels::{add, dot, subtract};
+pub use kernels::{add, dot, dots, subtract};
 
 use crate::{Ext, Field, Fp, Prg};
 
@@ -137,9 +139,8 @@ impl ExtVec {
 
     /// The inner product with a base vector, which may be shorter.
     pub fn dot(&self, other: &[Fp]) -> Ext {
-        let (re, im) = (self.re[..other.len()].chunks(CACHED), self.im.chunks(CACHED));
-        let blocks = re.zip(im).zip(other.chunks(CACHED));
-        blocks.map(|((re, im), other)| Ext { re: dot(re, other), im: dot(&im[..other.len()], other) }).sum()
+        let [re, im] = dots(other, [&self.re[..other.len()], &self.im[..other.len()]]);
+        Ext { re, im }
     }
 
     /// The product with a base vector, element by element.
