@@ -1,14 +1,16 @@
 //! `ledgerline group`: what a member group does with its key.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use clap::{Args, Subcommand};
 use ledgerline_client::{Client, files, wire};
 use ledgerline_committee::{PublicKey, SigningKey};
-use ledgerline_ledger::{Entry, Rejection, Role, Signed, Vouch};
+use ledgerline_ledger::{Entry, Rejection, Resolution, Resolved, Role, Signed, Vouch};
 
-use crate::{Failure, Options, key};
+use serde_json::json;
+
+use crate::{Failure, Options, Output, key};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -35,26 +37,86 @@ enum Act {
         /// The key that `ledgerline charter adopt` printed
         analyst: PublicKey,
     },
+    /// Withdraw this group's vouch for good. A node then hands over its shares; an analyst can ask no more
+    Revoke {
+        /// The node's id, or the analyst's key
+        subject: PublicKey,
+    },
+    /// Sign for admitting a new member group. The signature that makes a majority carries it out
+    Admit {
+        /// The new group's public key
+        group: PublicKey,
+        /// The file of signatures to begin or add to, and then pass on
+        petition: PathBuf,
+    },
+    /// Sign for expelling a member group for good, with its nodes and analysts, likewise
+    Expel { group: PublicKey, petition: PathBuf },
 }
 
 impl Command {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
-        let (home, group, output) = (options.home()?, key::read(&self.key)?, options.output());
-        match self.act {
-            Act::VouchNode { node, out } => {
-                let vouch = Signed::new(home.network(), &group, Vouch { key: node, role: Role::Node });
-                files::create(&out, &wire::encode(&vouch)).map_err(Failure::bad_input)?;
-                output.say(format!("Send {} and the charter to the node's volunteer.", out.display()));
+        let (home, own, output) = (options.home()?, key::read(&self.key)?, options.output());
+        let client = home.client(&own);
+        let act = async {
+            match self.act {
+                Act::VouchNode { node, out } => {
+                    let vouch = Signed::new(home.network(), &own, Vouch { key: node, role: Role::Node });
+                    files::create(&out, &wire::encode(&vouch)).map_err(Failure::bad_input)?;
+                    Ok(format!("Send {} and the charter to the node's volunteer.", out.display()))
+                }
+                Act::VouchAnalyst { analyst } => {
+                    admit_analyst(&client, &own, analyst).await.map(|()| "The analyst may now ask questions.".into())
+                }
+                Act::Revoke { subject } => revoke(&client, &own, subject).await,
+                Act::Admit { group, petition } => {
+                    sign(&client, &own, Resolution::Admit(group), &petition, output).await
+                }
+                Act::Expel { group, petition } => {
+                    sign(&client, &own, Resolution::Expel(group), &petition, output).await
+                }
             }
-            Act::VouchAnalyst { analyst } => {
-                let client = home.client(&group);
-                let admitted = admit_analyst(&client, &group, analyst);
-                options.within(PATIENCE, "the log did not take it; is the network running?", admitted).await??;
-                output.say("The analyst may now ask questions.");
-            }
-        }
+        };
+        output.say(options.within(PATIENCE, "the log did not take it; is the network running?", act).await??);
         Ok(())
     }
+}
+
+async fn revoke(client: &Client, own: &SigningKey, subject: PublicKey) -> Result<String, Failure> {
+    let resolved = Resolved::new(Resolution::Withdraw(subject)).signed_by(client.network(), own);
+    post(client, &Entry::Resolution(resolved)).await?;
+    let current = client.replica().current();
+    let roster = current.state.roster();
+    let stays = roster.is_analyst(&subject) || (roster.node(&subject).is_some() && !roster.is_revoked(&subject));
+    Ok(format!("This group's vouch is withdrawn.{}", if stays { " Another group's still stands." } else { "" }))
+}
+
+/// Adds a signature to a petition, and posts it if that makes a majority.
+async fn sign(
+    client: &Client,
+    own: &SigningKey,
+    resolution: Resolution,
+    path: &Path,
+    output: Output,
+) -> Result<String, Failure> {
+    let earlier = path.exists().then(|| files::read::<Resolved>(path)).transpose().map_err(Failure::bad_input)?;
+    let mut resolved = earlier.unwrap_or_else(|| Resolved::new(resolution)).signed_by(client.network(), own);
+    let current = client.ready().await;
+    let (groups, network) = (current.state.roster().groups(), client.network());
+    let members = groups.members(network);
+    if resolved.resolution != resolution {
+        return Err(Failure::BadInput(format!("{} is a petition for something else", path.display())));
+    } else if !members.contains(&own.public()) {
+        return Err(Failure::Refused("that key is not a member group's".into()));
+    }
+    resolved.signatures.retain(|signer, _| members.contains(signer));
+    files::replace(path, &wire::encode(&resolved)).map_err(Failure::bad_input)?;
+    let (signatures, needed) = (resolved.signatures.len(), groups.majority(network));
+    if signatures >= needed {
+        post(client, &Entry::Resolution(resolved)).await?;
+    }
+    output.record(&json!({"signatures": signatures, "needed": needed}));
+    let next = if signatures >= needed { "It is carried out." } else { "Pass the file on." };
+    Ok(format!("{signatures} member groups have signed, and {needed} must. {next}"))
 }
 
 pub async fn admit_analyst(client: &Client, group: &SigningKey, key: PublicKey) -> Result<(), Failure> {

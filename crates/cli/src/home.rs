@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
-use ledgerline_client::{Client, files, wire};
+use ledgerline_client::{Client, files};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::Network;
 use ledgerline_sharing::Seed;
@@ -42,7 +42,7 @@ impl Home {
         for name in ["analyst", "driver"] {
             files::create_key(&key_path(path, name)).map_err(Failure::bad_input)?;
         }
-        files::create(&charter_path(path), &wire::encode(network.charter()))?;
+        files::create_charter(&charter_path(path), network)?;
         Self::open(path)
     }
 

@@ -12,7 +12,7 @@ use ledgerline_ledger::{Custody, Partition, Roster, Seats, Snapshot};
 use serde_json::{Value, json};
 
 use crate::home::anonymous;
-use crate::{Home, Options};
+use crate::{Failure, Home, Options};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 /// How long a member has to say what it has in stock.
@@ -78,8 +78,10 @@ pub async fn verdicts(options: &Options) -> anyhow::Result<()> {
 
 /// The network's verified state.
 pub async fn look(options: &Options, home: &Home, client: &Client) -> anyhow::Result<Arc<Snapshot>> {
-    let awaited = "no node could show the log as it was within the last epoch; is the network running?";
-    let current = options.within(PATIENCE, awaited, client.ready()).await?;
+    let Ok(current) = options.within(PATIENCE, "", client.ready()).await else {
+        let waited = humantime::format_duration(options.timeout.unwrap_or(PATIENCE));
+        return Err(Failure::Late(format!("gave up after {waited}: {}", unreachable(client).await)).into());
+    };
     home.remember(client);
     if !is_fresh(current.tip) {
         let seconds = age(current.tip).as_secs();
@@ -94,6 +96,17 @@ async fn stock(client: &Client, partition: &Partition, roster: &Roster) -> Optio
     let peers = holders.iter().filter_map(|seat| follower.peer(&partition.committee.members[seat].id)).take(3);
     let ask = |peer| wire::call(follower.endpoint(), peer, Inventory(partition.id), GLANCE);
     FuturesUnordered::from_iter(peers.map(ask)).filter_map(|reply| ready(reply.ok())).next().await
+}
+
+/// Says that a client cannot see the log, and why if it is the nodes' version.
+pub async fn unreachable(client: &Client) -> String {
+    for peer in client.follower().everybody().into_iter().take(3) {
+        let reply = wire::call(client.follower().endpoint(), peer, wire::Probe, Duration::from_millis(500)).await;
+        if let Err(wire::NoReply::Link(error @ ledgerline_net::CallError::Version { .. })) = reply {
+            return error.to_string();
+        }
+    }
+    "no node could show the log as it was within the last epoch; is the network running?".into()
 }
 
 /// An absent member's disk may be gone, whatever it last said.

@@ -32,9 +32,35 @@ pub fn read<T: BorshDeserialize>(path: &Path) -> Result<T, FileError> {
     fs::read(path).and_then(|bytes| borsh::from_slice(&bytes)).map_err(FileError::at(path))
 }
 
+/// A charter's file begins with these words, its format's version, and a line break.
+const CHARTER: &str = "ledgerline charter ";
+const CHARTER_VERSION: &str = "1";
+
 /// Reads and checks a charter.
 pub fn read_charter(path: &Path) -> Result<Network, FileError> {
-    Network::new(read(path)?).map_err(io::Error::other).map_err(FileError::at(path))
+    let parse = |bytes: Vec<u8>| {
+        let mut parts = bytes.strip_prefix(CHARTER.as_bytes()).unwrap_or_default().splitn(2, |&byte| byte == b'\n');
+        let (version, body) = parts.next().zip(parts.next()).ok_or_else(|| io::Error::other("it is not a charter"))?;
+        check_version(&String::from_utf8_lossy(version), CHARTER_VERSION)?;
+        Network::new(borsh::from_slice(body)?).map_err(io::Error::other)
+    };
+    fs::read(path).and_then(parse).map_err(FileError::at(path))
+}
+
+/// Writes a charter, in a new file.
+pub fn create_charter(path: &Path, network: &Network) -> Result<(), FileError> {
+    create(
+        path,
+        &[format!("{CHARTER}{CHARTER_VERSION}\n").as_bytes(), &crate::wire::encode(network.charter())].concat(),
+    )
+}
+
+/// Refuses a format that this program does not read.
+pub fn check_version(found: &str, ours: &str) -> io::Result<()> {
+    let advice = "use the release of ledgerline that wrote it";
+    let mismatch =
+        || io::Error::other(format!("it is in format {found}, and this program reads format {ours}; {advice}"));
+    (found == ours).then_some(()).ok_or_else(mismatch)
 }
 
 /// Reads where some nodes were last seen, as lines of `ID@ADDRESS`. Nothing rests on these but finding the network, so

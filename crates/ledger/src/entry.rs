@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Accusation, Alarm, Attested, Batch, Cancellation, Chime, Contact, Endorsed, Handover, Holding, JobRequest,
-    Milestone, Motion, Outcome, PartitionId, Resharing, Reveal, Signed, Vouch,
+    Milestone, Motion, Outcome, PartitionId, Resharing, Resolved, Reveal, Signed, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -77,6 +77,8 @@ pub enum Entry {
     Milestone(Attested<Milestone>),
     /// An analyst gives up one of its jobs.
     Cancel(Signed<Cancellation>),
+    /// Member groups admit or expel a group, or withdraw a vouch.
+    Resolution(Resolved),
 }
 
 /// Why an entry changed nothing.
@@ -145,6 +147,8 @@ pub enum Rejection {
     TooCostly,
     #[error("only the analyst who asked for a job may cancel it")]
     NotTheAnalyst,
+    #[error("the member group has withdrawn that vouch, or has been expelled")]
+    Revoked,
 }
 
 impl Rejection {

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, EpochKey, Member, PublicKey, Signature, SigningKey};
 use ledgerline_sharing::Digest;
 
-use crate::{Network, Position, Rejection, Seats, Signed, Statement};
+use crate::{Groups, Network, Position, Rejection, Resolved, Seats, Signed, Statement};
 
 /// A node that has missed this many musters in a row is forgotten. It may join again.
 const MUSTERS_REMEMBERED: u64 = 256;
@@ -35,11 +35,8 @@ impl Statement for Vouch {
 }
 
 impl Signed<Vouch> {
-    /// Checks that a group of the charter vouches for `key` in `role`.
-    pub fn admits(&self, network: &Network, key: PublicKey, role: Role) -> Result<(), Rejection> {
-        if !network.charter().groups.contains(&self.signer) {
-            return Err(Rejection::UnknownGroup);
-        }
+    /// Checks that its signer vouches for `key` in `role`. Only the log knows whether that is a member group.
+    pub fn is_for(&self, network: &Network, key: PublicKey, role: Role) -> Result<(), Rejection> {
         if self.statement != (Vouch { key, role }) {
             return Err(Rejection::WrongVouch);
         }
@@ -116,7 +113,9 @@ impl Node {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Roster {
     nodes: BTreeMap<PublicKey, Node>,
-    analysts: BTreeSet<PublicKey>,
+    /// Each with the groups that vouch for it.
+    analysts: BTreeMap<PublicKey, BTreeSet<PublicKey>>,
+    groups: Groups,
     named: BTreeSet<PublicKey>,
     /// The last muster that closed.
     counted: u64,
@@ -135,7 +134,17 @@ impl Roster {
 
     /// Whether a key may ask for jobs.
     pub fn is_analyst(&self, key: &PublicKey) -> bool {
-        self.analysts.contains(key)
+        self.analysts.contains_key(key)
+    }
+
+    /// The member groups.
+    pub fn groups(&self) -> &Groups {
+        &self.groups
+    }
+
+    /// Whether a node's vouch no longer counts. It is then leaving, whatever it says, and hands over like any that leaves.
+    pub fn is_revoked(&self, id: &PublicKey) -> bool {
+        self.node(id).is_some_and(|node| self.groups.has_revoked(node.group, node.id))
     }
 
     /// Whether a node missed the last muster, and has not been heard from since.
@@ -189,7 +198,11 @@ impl Roster {
     pub(crate) fn add_node(&mut self, node: Node) -> Result<(), Rejection> {
         match self.nodes.get_mut(&node.id) {
             Some(known) if node.contact.serial <= known.contact.serial => return Err(Rejection::Repeated),
-            Some(known) => known.contact = node.contact,
+            Some(known) => {
+                let leaving = node.contact.leaving || self.groups.has_revoked(known.group, known.id);
+                known.contact = Contact { leaving, ..node.contact };
+            }
+            None if self.groups.has_revoked(node.group, node.id) => return Err(Rejection::Revoked),
             // Or anybody could bring back a node that has been forgotten.
             None if node.contact.muster < self.counted => return Err(Rejection::Repeated),
             None => _ = self.nodes.insert(node.id, node),
@@ -197,7 +210,34 @@ impl Roster {
         Ok(())
     }
 
-    pub(crate) fn add_analyst(&mut self, key: PublicKey) -> Result<(), Rejection> {
-        self.analysts.insert(key).then_some(()).ok_or(Rejection::Repeated)
+    /// Checks a vouch, and that it is by a member group, past or present.
+    pub(crate) fn check(
+        &self,
+        network: &Network,
+        vouch: &Signed<Vouch>,
+        key: PublicKey,
+        role: Role,
+    ) -> Result<(), Rejection> {
+        self.groups.knows(network, &vouch.signer).then_some(()).ok_or(Rejection::UnknownGroup)?;
+        vouch.is_for(network, key, role)
+    }
+
+    pub(crate) fn add_analyst(&mut self, key: PublicKey, group: PublicKey) -> Result<(), Rejection> {
+        if self.groups.has_revoked(group, key) {
+            return Err(Rejection::Revoked);
+        }
+        self.analysts.entry(key).or_default().insert(group).then_some(()).ok_or(Rejection::Repeated)
+    }
+
+    pub(crate) fn resolve(&mut self, network: &Network, resolved: &Resolved) -> Result<(), Rejection> {
+        self.groups.resolve(network, resolved)?;
+        for node in self.nodes.values_mut() {
+            node.contact.leaving |= self.groups.has_revoked(node.group, node.id);
+        }
+        self.analysts.retain(|&analyst, vouchers| {
+            vouchers.retain(|&group| !self.groups.has_revoked(group, analyst));
+            !vouchers.is_empty()
+        });
+        Ok(())
     }
 }

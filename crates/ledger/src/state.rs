@@ -178,6 +178,7 @@ impl State {
             Entry::Council(motion) => self.hear(network, motion),
             Entry::Milestone(milestone) => self.reach(network, milestone),
             Entry::Cancel(cancellation) => self.cancel(network, now, cancellation),
+            Entry::Resolution(resolved) => Arc::make_mut(&mut self.roster).resolve(network, resolved).map(|()| None),
         }?;
         let position = self.next();
         (self.position, self.changed_ms) = (position, now.time_ms);
@@ -213,7 +214,7 @@ impl State {
         vouch: &Signed<Vouch>,
         contact: &Signed<Contact>,
     ) -> Result<Filing, Rejection> {
-        vouch.admits(network, contact.signer, Role::Node)?;
+        self.roster.check(network, vouch, contact.signer, Role::Node)?;
         contact.verify(network)?;
         if contact.statement.muster > self.musters.number {
             return Err(Rejection::Premature);
@@ -252,8 +253,8 @@ impl State {
     }
 
     fn add_analyst(&mut self, network: &Network, vouch: &Signed<Vouch>) -> Result<Filing, Rejection> {
-        vouch.admits(network, vouch.statement.key, Role::Analyst)?;
-        Arc::make_mut(&mut self.roster).add_analyst(vouch.statement.key)?;
+        self.roster.check(network, vouch, vouch.statement.key, Role::Analyst)?;
+        Arc::make_mut(&mut self.roster).add_analyst(vouch.statement.key, vouch.signer)?;
         Ok(None)
     }
 

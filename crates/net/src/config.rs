@@ -1,5 +1,6 @@
 //! What a peer may use.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 const KB: usize = 1 << 10;
@@ -63,6 +64,8 @@ pub struct Config {
     pub stall: Duration,
     /// How long a frame waits for memory before it is shed.
     pub patience: Duration,
+    /// The most bytes a second that it sends, over all its links.
+    pub upload: Option<NonZero<u64>>,
 }
 
 impl Config {
@@ -105,6 +108,7 @@ impl Default for Config {
             idle: Duration::from_secs(30),
             stall: Duration::from_secs(30),
             patience: Duration::from_secs(5),
+            upload: None,
         }
     }
 }

@@ -16,6 +16,7 @@ use crate::frame::Kind;
 use crate::host::Nobody;
 use crate::outbound::Link;
 use crate::outbox::Outgoing;
+use crate::pace::Pace;
 use crate::quota::Quota;
 use crate::tls::{Tls, VERSION};
 use crate::turnstile::Turnstile;
@@ -61,6 +62,7 @@ pub(crate) struct Shared {
     pub config: Config,
     pub host: Arc<dyn Host>,
     pub tls: Tls,
+    pub pace: Option<Pace>,
     pub links: Mutex<HashMap<Peer, Arc<Link>>>,
     /// Memory of frames received.
     pub incoming: Arc<Quota>,
@@ -100,6 +102,7 @@ impl Endpoint {
     /// An endpoint whose tasks run on the current tokio runtime.
     pub fn new(key: &SigningKey, config: Config, host: Arc<dyn Host>) -> Self {
         let shared = Arc::new(Shared {
+            pace: config.upload.map(Pace::new),
             turnstiles: [config.node, config.client, config.stranger].map(|limits| Turnstile::new(limits.rate)),
             config,
             host,

@@ -15,6 +15,7 @@ mod host;
 mod inbound;
 mod outbound;
 mod outbox;
+mod pace;
 mod party;
 mod quota;
 mod reader;

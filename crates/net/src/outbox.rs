@@ -125,6 +125,9 @@ impl Outbox {
                 if wire.is_empty() {
                     break;
                 }
+                if let Some(pace) = &shared.pace {
+                    pace.admit(wire.len()).await;
+                }
                 shared.sent.fetch_add(wire.len() as u64, Relaxed);
                 timeout(shared.config.stall, stream.write_all(&wire)).await??;
                 wire.clear();

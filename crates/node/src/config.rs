@@ -4,6 +4,8 @@ use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
+use crate::Limits;
+
 /// A node's settings. It reads them when it starts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -17,13 +19,18 @@ pub struct Config {
     pub council_ports: Option<[u16; 2]>,
     /// Where it serves browsers, if it does. See `docs/web.md`.
     pub gateway: Option<SocketAddr>,
+    /// Where it serves its volunteer a status page and metrics, if it does.
+    pub status: Option<SocketAddr>,
+    /// What it may use.
+    #[serde(default)]
+    pub limits: Limits,
 }
 
 impl Config {
     /// A node that listens where it is reached, and stands for the council on the next two ports.
     pub fn at(address: SocketAddr) -> Self {
         let council_ports = address.port().checked_add(2).map(|last| [last - 1, last]);
-        Self { address, listen: None, council_ports, gateway: None }
+        Self { address, listen: None, council_ports, gateway: None, status: None, limits: Limits::default() }
     }
 
     /// Where it listens for nodes and clients.

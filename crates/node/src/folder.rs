@@ -3,6 +3,8 @@
 //! ```text
 //! config.toml                                              what its volunteer chose
 //! identity.key  charter  vouch                             who it is; written once
+//! format                                                   the version of all that is in the folder
+//! traffic                                                  what it has sent and received this month
 //! founders                                                 only for a member of the first council: where the others vote
 //! epoch-keys/                                              one for each committee that it is on, and one for the next
 //! leaving                                                  there if its owner wants it relieved of its seats
@@ -23,6 +25,9 @@ use ledgerline_ledger::{Councillor, Network, Signed, Vouch};
 use ledgerline_sharing::Seed;
 
 use crate::{Config, Keyring};
+
+/// Raise it with any change to what a node keeps on disk that an older program would misread.
+const FORMAT: &str = "1";
 
 /// The right to run the node of a folder. The kernel takes it back when the process ends, however that happens.
 pub struct Lock {
@@ -55,6 +60,15 @@ impl Folder {
         Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 
+    /// Its key.
+    pub fn identity_path(&self) -> PathBuf {
+        self.0.join("identity.key")
+    }
+
+    pub(crate) fn traffic(&self) -> PathBuf {
+        self.0.join("traffic")
+    }
+
     /// Its copy of the charter.
     pub fn charter(&self) -> PathBuf {
         self.0.join("charter")
@@ -73,7 +87,16 @@ impl Folder {
     /// Makes a new node's keys, and returns its name.
     pub fn create(&self) -> Result<PublicKey, FileError> {
         fs::create_dir_all(self.data()).map_err(FileError::at(&self.0))?;
-        files::create_key(&self.0.join("identity.key")).map(|seed| SigningKey::new(&seed).public())
+        let seed = files::create_key(&self.identity_path())?;
+        files::create(&self.0.join("format"), format!("{FORMAT}\n").as_bytes())?;
+        Ok(SigningKey::new(&seed).public())
+    }
+
+    /// Checks that this program can read what the folder holds.
+    pub fn check_format(&self) -> Result<(), FileError> {
+        let path = self.0.join("format");
+        let found = fs::read_to_string(&path).map_err(FileError::at(&path))?;
+        files::check_version(found.trim(), FORMAT).map_err(FileError::at(&self.0))
     }
 
     /// Writes the node's settings.
@@ -105,7 +128,7 @@ impl Folder {
         if self.network().is_ok_and(|own| own.id() == network.id()) {
             return Ok(());
         }
-        files::create(&self.charter(), &wire::encode(network.charter()))
+        files::create_charter(&self.charter(), network)
     }
 
     /// Gives a node its network, and a member group's word for it.
@@ -125,7 +148,7 @@ impl Folder {
     }
 
     pub(crate) fn identity(&self) -> Result<Seed, FileError> {
-        files::read_key(&self.0.join("identity.key"))
+        files::read_key(&self.identity_path())
     }
 
     /// The node's secrets.

@@ -1,7 +1,7 @@
 //! What all the parts of a node share.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use ledgerline_client::wire::{self, Health, Message};
 use ledgerline_client::{Follower, Replica, is_fresh};
@@ -9,6 +9,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Accepted, CertifiedSnapshot, Entry, History, Item, Network, Record, Rejection, Snapshot};
 
 use crate::council::Chamber;
+use crate::limits::Consumption;
 use crate::log::Log;
 use crate::tap::Tap;
 use crate::{Config, Folder, Keyring};
@@ -22,6 +23,7 @@ pub struct Node {
     pub(crate) tap: Arc<dyn Tap>,
     pub(crate) log: Log,
     pub(crate) chamber: Chamber,
+    pub(crate) used: Mutex<Consumption>,
 }
 
 impl Node {
@@ -115,6 +117,16 @@ impl Node {
         if let Some(Err(reason)) = self.chamber.seat().map(|council| council.submit(wire::encode(&item))) {
             tracing::warn!(%reason, "the council's pool refused an entry");
         }
+    }
+
+    /// How much more it may write, by its disk and by its volunteer's limit.
+    pub(crate) fn free_bytes(&self) -> std::io::Result<u64> {
+        Ok(self.folder.free_bytes()?.min(self.config.limits.room(&crate::lock(&self.used))))
+    }
+
+    /// The limit for which it stands aside, if any.
+    pub(crate) fn pressing_limit(&self) -> Option<&'static str> {
+        self.config.limits.pressing(&crate::lock(&self.used))
     }
 
     pub(crate) fn health(&self) -> Health {

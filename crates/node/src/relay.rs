@@ -59,6 +59,7 @@ fn sole_signer(entry: &Entry) -> Option<PublicKey> {
         Entry::Job(request) => Some(request.signer),
         Entry::Council(motion) => Some(motion.signer),
         Entry::Cancel(cancellation) => Some(cancellation.signer),
+        Entry::Resolution(resolved) => resolved.signatures.keys().next().copied(),
         _ => None,
     }
 }

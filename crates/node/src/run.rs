@@ -25,7 +25,7 @@ use crate::relay::Relay;
 use crate::seat::Seating;
 use crate::tap::{Tap, Untapped};
 use crate::tasks::Tasks;
-use crate::{Folder, Lock, Node, membership};
+use crate::{Folder, Lock, Node, limits, membership, status};
 
 /// A process that was just killed holds its folder for a moment longer.
 const LOCK_TRIES: u32 = 500;
@@ -108,6 +108,8 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     tasks.spawn(parts.intake.clone().run(parts.tasks.clone()));
     tasks.spawn(parts.keeping.clone().run(seating.clone()));
     tasks.spawn(serve_browsers(node.clone()));
+    tasks.spawn(status::serve(node.clone(), parts.jobs.clone()));
+    tasks.spawn(limits::meter(node.clone()));
     tasks.spawn(membership::attend(node, vouch));
     while let Some(ended) = tasks.join_next().await {
         ended.map_err(|_| NodeError::Panicked)??;
@@ -127,12 +129,14 @@ fn open(folder: Folder, dispatch: Arc<Dispatch>, tap: Arc<dyn Tap>) -> Result<Ar
     let key = &keys.signing;
     let replica = Replica::new(network.clone());
     let log = Log::open(&folder, key.public(), &replica)?;
-    let endpoint = Endpoint::new(key, ledgerline_net::Config::default(), dispatch);
+    let links = ledgerline_net::Config { upload: config.limits.upload_bytes_a_second(), ..Default::default() };
+    let (endpoint, used) = (Endpoint::new(key, links, dispatch), limits::Consumption::recall(&folder.traffic()).into());
     let follower = Follower::new(replica, endpoint, files::read_hints(&folder.hints()));
-    Ok(Arc::new(Node { folder, config, keys, follower, log, chamber: Chamber::default(), tap }))
+    Ok(Arc::new(Node { folder, config, keys, follower, log, chamber: Chamber::default(), tap, used }))
 }
 
 async fn lock(folder: &Folder) -> Result<Lock, NodeError> {
+    folder.check_format()?;
     for _ in 0..LOCK_TRIES {
         if let Some(lock) = folder.try_lock()? {
             return Ok(lock);

@@ -20,3 +20,4 @@ mod topping_up;
 mod traitors;
 mod trips;
 mod verdicts;
+mod volunteering;

@@ -20,6 +20,7 @@ fn copy_of(original: &Folder) -> anyhow::Result<Folder> {
     fs::create_dir(twin.data())?;
     let free = |beside: SocketAddr| TcpListener::bind((beside.ip(), 0))?.local_addr();
     (config.address, config.listen, config.council_ports) = (free(config.address)?, None, None);
+    config.status = None;
     twin.configure(&config)?;
     let mut founders = original.founders()?;
     for founder in founders.iter_mut().filter(|founder| founder.id == id) {

@@ -96,7 +96,7 @@ impl Nomination<'_> {
 
     /// The most seats that a member group need have.
     fn cap(&self) -> usize {
-        self.network.council_size().div_ceil(self.network.charter().groups.len())
+        self.network.council_size().div_ceil(self.state.roster().groups().members(self.network).len())
     }
 
     fn blemishes(&self, node: &Node) -> (bool, bool) {

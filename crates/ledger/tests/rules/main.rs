@@ -6,6 +6,7 @@ mod fixture;
 mod handoffs;
 mod jobs;
 mod membership;
+mod resolutions;
 mod schedule;
 mod snapshots;
 mod splits;

@@ -155,7 +155,7 @@ impl Desk {
 
     /// Refuses while the disk still has room for the log, without which a node could not even say why it stopped.
     fn check_space(&self, manifest: &Manifest) -> Result<(), Refusal> {
-        let free = self.seat.node.folder().free_bytes().map_err(|_| Refusal::DiskFailed)?;
+        let free = self.seat.node.free_bytes().map_err(|_| Refusal::DiskFailed)?;
         let needed = RESERVE + (manifest.elements(&self.seat.format) * size_of::<Fp>()) as u64;
         (free >= needed).then_some(()).ok_or(Refusal::DiskFull)
     }

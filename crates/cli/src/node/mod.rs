@@ -1,7 +1,10 @@
 //! `ledgerline node`
 
+mod doctor;
+
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use clap::Subcommand;
 use ledgerline_client::files;
@@ -33,6 +36,9 @@ pub enum Command {
         /// It holds shares, but never stands for the council
         #[arg(long)]
         no_council: bool,
+        /// Where to serve its status page and metrics, such as 127.0.0.1:7410
+        #[arg(long)]
+        status: Option<SocketAddr>,
     },
     /// Give a node its network's charter, and a member group's word for it
     Join {
@@ -56,6 +62,8 @@ pub enum Command {
         #[arg(long)]
         draft: Option<PathBuf>,
     },
+    /// Check a node's folder, ports, clock and place in the network, whether or not it runs
+    Doctor { folder: PathBuf },
     /// Have the node of a folder hand over its shares. Keep it running until its log says that it has
     Leave { folder: PathBuf },
 }
@@ -65,15 +73,22 @@ impl Command {
         let output = options.output();
         log_to_stderr()?;
         match self {
-            Self::Init { folder, address, listen, no_council } => {
+            Self::Init { folder, address, listen, no_council, status } => {
                 let usual = Config::at(address);
                 let council_ports = usual.council_ports.filter(|_| !no_council);
-                let config = Config { listen: listen.or(Some(everywhere(address))), council_ports, ..usual };
+                let config = Config { listen: listen.or(Some(everywhere(address))), council_ports, status, ..usual };
                 init(&Folder::new(folder), &config, output)?;
             }
             Self::Join { folder, charter, vouch } => join(&Folder::new(folder), &charter, &vouch, output)?,
             Self::Run { folder } => match ledgerline_node::run(Folder::new(folder)).await? {},
-            Self::Leave { folder } => Folder::new(folder).leave()?,
+            Self::Doctor { folder } => {
+                doctor::examine(&Folder::new(folder), options.timeout.unwrap_or(Duration::from_secs(15)), output)
+                    .await?;
+            }
+            Self::Leave { folder } => {
+                Folder::new(folder).leave()?;
+                output.say("Keep the node running until its status page or its log says that it has handed over.");
+            }
             Self::Found { folder, charter_draft: Some(draft), .. } => {
                 found(&Folder::new(folder), charter::Draft::read(&draft)?, output).await?;
             }
@@ -112,7 +127,7 @@ fn init(folder: &Folder, config: &Config, output: Output) -> anyhow::Result<()> 
 fn join(folder: &Folder, charter: &Path, vouch: &Path, output: Output) -> anyhow::Result<()> {
     let network = files::read_charter(charter).map_err(Failure::bad_input)?;
     let vouch: Signed<Vouch> = files::read(vouch).map_err(Failure::bad_input)?;
-    vouch.admits(&network, folder.id().map_err(Failure::bad_input)?, Role::Node).map_err(Failure::bad_input)?;
+    vouch.is_for(&network, folder.id().map_err(Failure::bad_input)?, Role::Node).map_err(Failure::bad_input)?;
     folder.enlist(&network, &vouch).map_err(Failure::bad_input)?;
     output.record(&json!({"network": network.id().to_string(), "group": vouch.signer.to_string()}));
     output.say(format!("Network: {}\nGroup: {}", network.id(), vouch.signer));

@@ -1,0 +1,89 @@
+//! A node from its volunteer's side, and its member group's.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+
+use ledgerline_cli::local::folders;
+use ledgerline_node::{Config, Limits};
+use serde_json::Value;
+
+use crate::harness::{Cooperative, Ran, eventually};
+
+fn get(address: SocketAddr, path: &str) -> String {
+    let (mut answer, request) = (String::new(), format!("GET {path} HTTP/1.1\r\nconnection: close\r\n\r\n"));
+    let exchange = |mut stream: TcpStream| stream.write_all(request.as_bytes()).and(stream.read_to_string(&mut answer));
+    _ = TcpStream::connect(address).and_then(exchange);
+    answer
+}
+
+fn doctor(network: &Cooperative, index: usize) -> Ran {
+    let folder = folders(network.dir()).unwrap().swap_remove(index);
+    network.run(&["node", "doctor", folder.path().to_str().unwrap(), "--timeout", "180s"])
+}
+
+/// What the doctor says of one thing. The others may depend on how busy or full this machine is.
+fn finding(ran: &Ran, check: &str) -> (bool, String) {
+    let line = ran.lines.iter().find(|line| line["check"] == check).unwrap_or_else(|| panic!("{ran:#?}"));
+    (line["ok"] == true, line["detail"].as_str().unwrap().into())
+}
+
+fn is_seated(network: &Cooperative, id: &Value) -> bool {
+    network.status()["partitions"][0].to_string().contains(id.as_str().unwrap())
+}
+
+#[test]
+fn a_node_near_its_limit_hands_over_its_seat_and_its_page_says_why() {
+    let network = Cooperative::up("--nodes 5 --committee 4 --grace 2s");
+    let index = network.members(0)[0];
+    let (folder, id) = (folders(network.dir()).unwrap().swap_remove(index), network.nodes()[index]["id"].clone());
+    let usual = folder.config().unwrap();
+    let status = SocketAddr::new(usual.address.ip(), usual.address.port() + 3);
+    let restart_with = |limits| {
+        network.kill(&[index]);
+        folder.configure(&Config { status: Some(status), gateway: None, limits, ..usual.clone() }).unwrap();
+        network.restart();
+    };
+    restart_with(Limits { disk_gb: Some(100.0), ..Limits::default() });
+    eventually("it is healthy", || get(status, "/metrics").contains("\nledgerline_healthy 1\n"));
+
+    restart_with(Limits { disk_gb: Some(1e-9), ..Limits::default() });
+    eventually("its page says so", || get(status, "/").contains("Near one of its limits"));
+    eventually("it has no seat", || !is_seated(&network, &id));
+    assert!(get(status, "/metrics").contains("\nledgerline_disk_free_bytes 0\n"));
+}
+
+#[test]
+fn a_revoked_node_loses_its_seat_and_an_expelled_groups_analyst_its_voice() {
+    let network = Cooperative::up("--nodes 6 --committee 4 --grace 2s --version-gap 0");
+    let key = |group: usize| network.dir().join(format!("keys/group-{group}.key")).to_str().unwrap().to_owned();
+    let act = |group, act: &[&str]| network.run(&[&["group", "--timeout", "180s", "--key", &key(group)], act].concat());
+    let index = network.members(0)[0];
+    let id = network.nodes()[index]["id"].clone();
+    assert!(["key", "ports", "roster"].iter().all(|check| finding(&doctor(&network, index), check).0));
+
+    act(index % 4, &["revoke", id.as_str().unwrap()]).ok();
+    eventually("it has no seat", || !is_seated(&network, &id));
+    assert_eq!(
+        finding(&doctor(&network, index), "roster"),
+        (false, "no member group vouches for it; ask yours".into())
+    );
+
+    let (first, petition) = (network.run(&["key", "show", &key(0)]).ok().remove(0), network.dir().join("petition"));
+    let expel = |group| act(group, &["expel", first["key"].as_str().unwrap(), petition.to_str().unwrap()]).ok();
+    let ask = || network.run(&["query", "SELECT count(*) FROM trips", "--detach", "--timeout", "180s"]);
+    assert_eq!([1, 2].map(|group| expel(group)[0]["signatures"].clone()), [1, 2]);
+    ask().ok();
+    expel(3);
+    ask().fails(3, "no member group has vouched");
+}
+
+#[test]
+fn a_folder_or_a_charter_of_another_format_is_refused_in_plain_words() {
+    let desk = Cooperative::empty();
+    let (node, charter) = (desk.dir().join("node"), desk.dir().join("charter"));
+    desk.run(&["node", "init", node.to_str().unwrap(), "--address", "192.0.2.1:7400"]).ok();
+    std::fs::write(node.join("format"), "99\n").unwrap();
+    desk.run(&["node", "run", node.to_str().unwrap()]).fails(1, "it is in format 99");
+    std::fs::write(charter, "ledgerline charter 99\n").unwrap();
+    desk.run(&["status"]).fails(2, "it is in format 99");
+}

@@ -1,0 +1,106 @@
+//! How the member groups change who takes part. Nothing here can be undone, so no resolution can be replayed: whoever is
+//! to come back makes a new key.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::{PublicKey, Signature, SigningKey};
+
+use crate::{Network, Rejection, Statement};
+
+/// A decision of member groups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Resolution {
+    /// A majority makes this key a member group.
+    Admit(PublicKey),
+    /// A majority expels this group, which withdraws all its vouches.
+    Expel(PublicKey),
+    /// Each signer withdraws its own vouch for this node or analyst.
+    Withdraw(PublicKey),
+}
+
+impl Statement for Resolution {
+    const DOMAIN: &'static str = "resolution";
+}
+
+/// A resolution with member groups' signatures.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Resolved {
+    /// What they decided.
+    pub resolution: Resolution,
+    /// By member group.
+    pub signatures: BTreeMap<PublicKey, Signature>,
+}
+
+impl Resolved {
+    /// A resolution that nobody has signed.
+    pub fn new(resolution: Resolution) -> Self {
+        Self { resolution, signatures: BTreeMap::new() }
+    }
+
+    /// Adds a group's signature.
+    pub fn signed_by(mut self, network: &Network, group: &SigningKey) -> Self {
+        self.signatures.insert(group.public(), group.sign(&self.resolution.digest(network)));
+        self
+    }
+}
+
+/// What resolutions have made of the charter's member groups and their vouches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Groups {
+    admitted: BTreeSet<PublicKey>,
+    expelled: BTreeSet<PublicKey>,
+    /// A group, and the key that it no longer vouches for.
+    withdrawn: BTreeSet<(PublicKey, PublicKey)>,
+}
+
+impl Groups {
+    /// Today's member groups.
+    pub fn members(&self, network: &Network) -> BTreeSet<PublicKey> {
+        let ever = network.charter().groups.iter().chain(&self.admitted);
+        ever.filter(|group| !self.expelled.contains(group)).copied().collect()
+    }
+
+    /// How many of them it takes to admit or expel one.
+    pub fn majority(&self, network: &Network) -> usize {
+        self.members(network).len() / 2 + 1
+    }
+
+    /// Whether a key is a member group's, or once was.
+    pub(crate) fn knows(&self, network: &Network, group: &PublicKey) -> bool {
+        network.charter().groups.contains(group) || self.admitted.contains(group)
+    }
+
+    /// Whether the vouch of `group` for `key` no longer counts.
+    pub fn has_revoked(&self, group: PublicKey, key: PublicKey) -> bool {
+        self.expelled.contains(&group) || self.withdrawn.contains(&(group, key))
+    }
+
+    /// Carries out a resolution. Signers that are not member groups spoil it.
+    pub(crate) fn resolve(&mut self, network: &Network, resolved: &Resolved) -> Result<(), Rejection> {
+        let (members, signers) = (self.members(network), || resolved.signatures.keys().copied());
+        let (needed, is_new) = match resolved.resolution {
+            Resolution::Admit(group) => (self.majority(network), !self.knows(network, &group)),
+            Resolution::Expel(group) if self.expelled.contains(&group) => return Err(Rejection::Repeated),
+            Resolution::Expel(group) if !members.contains(&group) => return Err(Rejection::UnknownGroup),
+            Resolution::Expel(_) => (self.majority(network).max(2), true),
+            Resolution::Withdraw(key) => (1, signers().any(|group| !self.has_revoked(group, key))),
+        };
+        let (given, digest) = (resolved.signatures.len(), resolved.resolution.digest(network));
+        if !is_new {
+            return Err(Rejection::Repeated);
+        } else if given < needed {
+            return Err(Rejection::TooFewSignatures { given, needed });
+        } else if !signers().all(|group| members.contains(&group)) {
+            return Err(Rejection::UnknownGroup);
+        } else if !resolved.signatures.iter().all(|(group, signature)| group.signed(&digest, signature)) {
+            return Err(Rejection::BadSignature);
+        }
+        match resolved.resolution {
+            Resolution::Admit(group) => _ = self.admitted.insert(group),
+            Resolution::Expel(group) => _ = self.expelled.insert(group),
+            Resolution::Withdraw(key) => self.withdrawn.extend(signers().map(|group| (group, key))),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,67 @@
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::*;
+
+use crate::fixture::*;
+
+fn resolve(log: &mut Log, resolution: Resolution, groups: &[u32]) -> Result<(), Rejection> {
+    let sign = |resolved: Resolved, &group: &u32| resolved.signed_by(&log.network, &key("group", group));
+    log.apply(&Entry::Resolution(groups.iter().fold(Resolved::new(resolution), sign))).map(drop)
+}
+
+fn public(kind: &str, index: u32) -> PublicKey {
+    key(kind, index).public()
+}
+
+#[test]
+fn it_takes_a_majority_of_todays_groups_to_admit_one_whose_vouches_then_count() {
+    let (mut log, admit) = (Log::founded(4, 0), |group| Resolution::Admit(public("group", group)));
+    let joining = Entry::Node { vouch: log.vouch(9, public("node", 7), Role::Node), contact: log.contact(7, 0) };
+    assert_eq!(log.apply(&joining), Err(Rejection::UnknownGroup));
+    assert_eq!(resolve(&mut log, admit(9), &[0, 1]), Err(Rejection::TooFewSignatures { given: 2, needed: 3 }));
+    assert_eq!(resolve(&mut log, admit(9), &[0, 1, 9]), Err(Rejection::UnknownGroup));
+    resolve(&mut log, admit(9), &[0, 1, 2]).unwrap();
+    log.apply(&joining).unwrap();
+    resolve(&mut log, admit(8), &[0, 1, 9]).unwrap();
+    assert_eq!(resolve(&mut log, admit(7), &[0, 1, 9]), Err(Rejection::TooFewSignatures { given: 3, needed: 4 }));
+}
+
+#[test]
+fn a_signature_on_one_resolution_is_no_good_for_another() {
+    let mut log = Log::founded(4, 0);
+    let signed = Resolved::new(Resolution::Withdraw(public("node", 9))).signed_by(&log.network, &key("group", 0));
+    let forged = Resolved { resolution: Resolution::Withdraw(public("node", 0)), ..signed };
+    assert_eq!(log.apply(&Entry::Resolution(forged)), Err(Rejection::BadSignature));
+}
+
+#[test]
+fn only_its_own_group_revokes_a_node_which_then_leaves_whatever_it_says() {
+    let (mut log, node) = (Log::founded(8, 0), public("node", 1));
+    resolve(&mut log, Resolution::Withdraw(node), &[0]).unwrap();
+    assert!(log.state.roster().is_candidate(&node));
+    resolve(&mut log, Resolution::Withdraw(node), &[1]).unwrap();
+    assert!(log.state.roster().is_leaving(&node));
+    log.apply(&Entry::Node { vouch: log.vouch(2, node, Role::Node), contact: log.contact(1, 5) }).unwrap();
+    assert!(log.state.roster().is_leaving(&node) && !log.state.roster().is_candidate(&node));
+}
+
+#[test]
+fn an_analyst_asks_for_as_long_as_any_vouch_stands_and_an_old_vouch_cannot_be_replayed() {
+    let (mut log, analyst) = (Log::founded(4, 0), public("analyst", 0));
+    log.apply(&Entry::Analyst(log.vouch(1, analyst, Role::Analyst))).unwrap();
+    resolve(&mut log, Resolution::Withdraw(analyst), &[1]).unwrap();
+    assert!(log.state.roster().is_analyst(&analyst));
+    resolve(&mut log, Resolution::Withdraw(analyst), &[0]).unwrap();
+    assert_eq!(log.apply(&Entry::Analyst(log.vouch(0, analyst, Role::Analyst))), Err(Rejection::Revoked));
+    assert!(!log.state.roster().is_analyst(&analyst));
+}
+
+#[test]
+fn an_expelled_group_loses_its_nodes_its_analysts_and_its_vote_for_good() {
+    let (mut log, group) = (Log::founded(8, 0), public("group", 0));
+    resolve(&mut log, Resolution::Expel(group), &[1, 2, 3]).unwrap();
+    let leaving: Vec<_> = (0..8).filter(|&node| log.state.roster().is_leaving(&public("node", node))).collect();
+    assert_eq!((leaving, log.state.roster().is_analyst(&public("analyst", 0))), (vec![0, 4], false));
+    assert_eq!(log.apply(&log.join(8, 0)), Err(Rejection::Revoked));
+    assert_eq!(resolve(&mut log, Resolution::Admit(public("group", 9)), &[0, 1]), Err(Rejection::UnknownGroup));
+    assert_eq!(resolve(&mut log, Resolution::Admit(group), &[1, 2, 3]), Err(Rejection::Repeated));
+}

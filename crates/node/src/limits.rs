@@ -1,0 +1,128 @@
+//! What a volunteer lets the node use.
+//!
+//! A node that simply stopped at a limit would take its shares with it. So it steps aside well before: it asks to be
+//! relieved of its seats, and spends what is left on handing them over.
+
+use std::num::NonZero;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chrono::{DateTime, Datelike};
+use ledgerline_client::{files, now_ms, wire};
+use serde::{Deserialize, Serialize};
+
+use crate::{Node, NodeError, blocking, lock};
+
+/// The part of a limit at which the node steps aside.
+const NEARLY: f64 = 0.8;
+const PAUSE: Duration = Duration::from_secs(5);
+const GIGABYTE: f64 = 1e9;
+
+/// The `[limits]` of `config.toml`. One that is left out does not apply.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Limits {
+    /// The size of the node's data. At the limit itself it also refuses uploads.
+    pub disk_gb: Option<f64>,
+    /// How fast it sends, its votes on the council aside.
+    pub upload_mbit_s: Option<NonZero<u64>>,
+    /// What it sends and receives in a calendar month (UTC), likewise.
+    pub monthly_gb: Option<f64>,
+}
+
+/// What the node has used of the things that are limited.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Consumption {
+    pub disk_bytes: u64,
+    pub month: Month,
+    /// Whether its data has come near the limit since it started. Handing over empties the disk, which is no reason to return.
+    outgrown: bool,
+}
+
+/// One month's traffic. It is kept on disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub(crate) struct Month {
+    number: i32,
+    pub bytes: u64,
+}
+
+impl Month {
+    fn plus(self, bytes: u64, now_ms: u64) -> Self {
+        let today = DateTime::from_timestamp_millis(now_ms as i64).unwrap_or_default();
+        let number = today.year() * 12 + today.month0() as i32;
+        Self { number, bytes: bytes + if number == self.number { self.bytes } else { 0 } }
+    }
+}
+
+impl Limits {
+    pub(crate) fn upload_bytes_a_second(&self) -> Option<NonZero<u64>> {
+        NonZero::new(self.upload_mbit_s?.get().saturating_mul(125_000))
+    }
+
+    /// The room that the limit leaves on the disk.
+    pub(crate) fn room(&self, used: &Consumption) -> u64 {
+        self.disk_gb.map_or(u64::MAX, |limit| ((limit * GIGABYTE) as u64).saturating_sub(used.disk_bytes))
+    }
+
+    /// The limit for which the node should step aside, if any.
+    pub(crate) fn pressing(&self, used: &Consumption) -> Option<&'static str> {
+        let traffic = is_near(self.monthly_gb, used.month.bytes).then_some("monthly_gb");
+        used.outgrown.then_some("disk_gb").or(traffic)
+    }
+}
+
+fn is_near(limit_gb: Option<f64>, bytes: u64) -> bool {
+    limit_gb.is_some_and(|limit| bytes as f64 >= NEARLY * limit * GIGABYTE)
+}
+
+impl Consumption {
+    /// As the node's last run left it.
+    pub fn recall(path: &Path) -> Self {
+        Self { month: files::read::<Month>(path).unwrap_or_default().plus(0, now_ms()), ..Self::default() }
+    }
+}
+
+/// Keeps count, if anybody cares.
+pub(crate) async fn meter(node: Arc<Node>) -> Result<(), NodeError> {
+    let (limits, mut counted) = (node.config.limits, 0);
+    while limits.disk_gb.or(limits.monthly_gb).is_some() || node.config.status.is_some() {
+        let (traffic, before, folder) = (node.follower.endpoint().traffic(), *lock(&node.used), node.folder.clone());
+        let total = traffic.sent + traffic.received;
+        let month = before.month.plus(total - std::mem::replace(&mut counted, total), now_ms());
+        let disk_bytes = blocking(move || {
+            _ = files::replace(&folder.traffic(), &wire::encode(&month));
+            size_of_tree(&folder.data())
+        });
+        let disk_bytes = disk_bytes.await;
+        let used = Consumption { disk_bytes, month, outgrown: before.outgrown || is_near(limits.disk_gb, disk_bytes) };
+        if let (None, Some(limit)) = (limits.pressing(&before), limits.pressing(&used)) {
+            tracing::warn!(limit, "this node is near one of its limits, and asks to be relieved of its seats");
+        }
+        *lock(&node.used) = used;
+        tokio::time::sleep(PAUSE).await;
+    }
+    Ok(())
+}
+
+/// The bytes of the files under `path`. Those that vanish meanwhile count for nothing.
+fn size_of_tree(path: &Path) -> u64 {
+    let size = |entry: std::fs::DirEntry| {
+        entry.metadata().map_or(0, |it| if it.is_dir() { size_of_tree(&entry.path()) } else { it.len() })
+    };
+    std::fs::read_dir(path).into_iter().flatten().flatten().map(size).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_stepped_aside_for_its_traffic_returns_with_the_new_month() {
+        let (limits, january) = (Limits { monthly_gb: Some(1.0), ..Limits::default() }, 1_798_761_600_000);
+        let (day, pressing) = (86_400_000, |month| limits.pressing(&Consumption { month, ..Consumption::default() }));
+        let early = Month::default().plus(700_000_000, january);
+        let late = early.plus(100_000_000, january + 30 * day);
+        assert_eq!([early, late, late.plus(5, january + 31 * day)].map(pressing), [None, Some("monthly_gb"), None]);
+    }
+}

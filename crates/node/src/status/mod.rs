@@ -1,0 +1,142 @@
+//! What a volunteer sees of their node: a page, and the same figures for Prometheus. None of it is secret.
+
+mod page;
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::Html;
+use axum::routing::get;
+use ledgerline_client::wire::Inventory;
+use ledgerline_client::{age, is_fresh};
+use ledgerline_ledger::{PartitionId, Snapshot};
+use tokio::net::TcpListener;
+
+use crate::jobs::Jobs;
+use crate::{Node, NodeError, lock};
+
+/// The node at one moment.
+struct Status {
+    id: String,
+    network: String,
+    /// In a sentence, and whether that is good news.
+    condition: (&'static str, bool),
+    figures: Vec<Figure>,
+    seats: Vec<Post>,
+}
+
+/// One metric. Its name ends in its unit, and in `_total` if it only grows.
+struct Figure {
+    name: &'static str,
+    meaning: &'static str,
+    value: f64,
+}
+
+/// A seat on a committee.
+struct Post {
+    partition: PartitionId,
+    /// Incoming, sitting or outgoing.
+    stage: &'static str,
+    holds_all: bool,
+    rows: u64,
+}
+
+/// Serves `/` and `/metrics`, if the settings say where.
+pub(crate) async fn serve(node: Arc<Node>, jobs: Arc<Jobs>) -> Result<(), NodeError> {
+    let Some(address) = node.config.status else { return Ok(()) };
+    let listener = TcpListener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;
+    let page = async |State((node, jobs)): Shared| Html(Status::of(&node, &jobs).await.page());
+    let metrics = async |State((node, jobs)): Shared| {
+        ([(CONTENT_TYPE, "text/plain; version=0.0.4")], Status::of(&node, &jobs).await.metrics())
+    };
+    let routes = Router::new().route("/", get(page)).route("/metrics", get(metrics)).with_state((node, jobs));
+    match ledgerline_gateway::http::serve(listener, routes).await {}
+}
+
+type Shared = State<(Arc<Node>, Arc<Jobs>)>;
+
+impl Status {
+    async fn of(node: &Node, jobs: &Jobs) -> Self {
+        let (current, mut stock) = (node.replica().current(), 0);
+        let seats = posts(node, &current);
+        for seat in seats.iter().filter(|seat| seat.stage == "sitting") {
+            stock += jobs.inventory(Inventory(seat.partition)).await.products;
+        }
+        let (condition, figures) = (condition(node, &current), figures(node, &current, &seats, stock));
+        Self { id: node.id().to_string(), network: node.network().id().to_string(), condition, figures, seats }
+    }
+
+    fn metrics(&self) -> String {
+        let healthy =
+            Figure { name: "healthy", meaning: "Whether all is well", value: u8::from(self.condition.1).into() };
+        let mut text = String::new();
+        for Figure { name, meaning, value } in [&healthy].into_iter().chain(&self.figures) {
+            let (kind, name) =
+                (if name.ends_with("_total") { "counter" } else { "gauge" }, format!("ledgerline_{name}"));
+            _ = writeln!(text, "# HELP {name} {meaning}\n# TYPE {name} {kind}\n{name} {value}");
+        }
+        text
+    }
+}
+
+fn condition(node: &Node, Snapshot { tip, state }: &Snapshot) -> (&'static str, bool) {
+    let (id, roster) = (node.id(), state.roster());
+    let is_free = state.has_let_go(&id) && !state.council().needs(node.network(), &id);
+    match () {
+        () if !is_fresh(*tip) => ("Cannot see the log's latest blocks. Run ledgerline node doctor.", false),
+        () if roster.node(&id).is_none() => ("Not on the roster yet.", false),
+        () if state.verdicts().iter().any(|named| named.node == id) => ("Named in a verdict.", false),
+        () if roster.is_revoked(&id) => ("Its member group no longer vouches for it.", false),
+        () if node.pressing_limit().is_some() => ("Near one of its limits, and standing aside.", false),
+        () if is_free => ("It has handed over all its shares, and can be switched off.", true),
+        () if roster.is_leaving(&id) => ("Handing over its shares. Keep it running.", true),
+        () if state.custodies_of(id).next().is_none() => ("In reserve, and ready for a seat.", true),
+        () => ("Holding shares, and in step with the network.", true),
+    }
+}
+
+fn posts(node: &Node, current: &Snapshot) -> Vec<Post> {
+    let custodies = current.state.custodies_of(node.id());
+    let posts = custodies.map(|(partition, custody, seat)| {
+        let is_incoming = partition.incoming().is_some_and(|it| it.tenure == custody.tenure);
+        let is_sitting = custody.tenure == partition.tenure;
+        let stage = if is_sitting {
+            "sitting"
+        } else if is_incoming {
+            "incoming"
+        } else {
+            "outgoing"
+        };
+        let holds_all = is_sitting && partition.holders().contains(seat);
+        Post { partition: partition.id, stage, holds_all, rows: partition.extent.rows }
+    });
+    posts.collect()
+}
+
+fn figures(node: &Node, Snapshot { tip, state }: &Snapshot, seats: &[Post], stock: u64) -> Vec<Figure> {
+    let (traffic, used) = (node.follower.endpoint().traffic(), *lock(&node.used));
+    let behind = seats.iter().filter(|seat| seat.stage == "sitting" && !seat.holds_all).count();
+    let counts = [
+        ("seats", "Seats on committees", seats.len() as u64),
+        ("seats_behind", "Seats that lack some shares", behind as u64),
+        ("council_seats", "Seats on the council", state.council().has(node.network(), &node.id()).into()),
+        ("disk_used_bytes", "Disk used", used.disk_bytes),
+        ("disk_free_bytes", "Disk left for it", node.free_bytes().unwrap_or(0)),
+        ("stocked_products", "Products in stock", stock),
+        ("month_bytes", "Traffic this month", used.month.bytes),
+        ("sent_bytes_total", "Sent since it started", traffic.sent),
+        ("received_bytes_total", "Received since it started", traffic.received),
+        ("dropped_messages_total", "Messages dropped", traffic.dropped),
+        ("log_age_seconds", "Age of the last block", age(*tip).as_secs()),
+        ("log_height", "Blocks in the log", tip.height),
+        ("log_position", "Position of the log", state.position().0),
+        ("epoch", "Epoch", state.epoch()),
+        ("network_nodes", "Nodes in the network", state.roster().nodes().len() as u64),
+        ("network_open_jobs", "Jobs open in the network", state.jobs().open().len() as u64),
+        ("network_verdicts", "Verdicts in the network", state.verdicts().len() as u64),
+    ];
+    counts.into_iter().map(|(name, meaning, value)| Figure { name, meaning, value: value as f64 }).collect()
+}

@@ -1,0 +1,48 @@
+//! The status as a page. It runs no script, and shows only numbers and this program's own words.
+
+use super::{Figure, Post, Status};
+
+const STYLE: &str = include_str!("page.css");
+
+impl Status {
+    pub(super) fn page(&self) -> String {
+        let Self { id, network, condition: (condition, is_good), figures, seats } = self;
+        let figures: String = figures.iter().map(Figure::tile).collect();
+        let seats = match seats.iter().map(Post::row).collect::<String>() {
+            rows if rows.is_empty() => "<p>None at present.</p>".into(),
+            rows => format!("<table><tr><th>Partition<th>Committee<th>Padded rows<th>Shares</tr>{rows}</table>"),
+        };
+        let (mood, mark) = if *is_good { ("good", "All is well.") } else { ("bad", "Needs a look.") };
+        format!(
+            "<!doctype html><html lang=en><meta charset=utf-8><title>Ledgerline node</title>\
+             <meta name=viewport content='width=device-width,initial-scale=1'><style>{STYLE}</style>\
+             <main><h1>Your Ledgerline node</h1><p class={mood}><b>{mark}</b> {condition}</p>\
+             <h2>Seats</h2>{seats}<h2>Figures</h2><dl>{figures}</dl></main>\
+             <footer><p><a href=''>Refresh</a> · <a href=metrics>Metrics for Prometheus</a>\
+             <p>Node <code>{id}</code><br>Network <code>{network}</code></footer></html>"
+        )
+    }
+}
+
+impl Figure {
+    fn tile(&self) -> String {
+        let value = match self.value {
+            bytes if self.name.contains("_bytes") && bytes >= 1e9 => format!("{:.1} GB", bytes / 1e9),
+            bytes if self.name.contains("_bytes") => format!("{:.1} MB", bytes / 1e6),
+            seconds if self.name.ends_with("_seconds") => format!("{seconds} s"),
+            count => count.to_string(),
+        };
+        format!("<div><dt>{}<dd>{value}</div>", self.meaning)
+    }
+}
+
+impl Post {
+    fn row(&self) -> String {
+        let shares = match self.stage {
+            "outgoing" => "handing over",
+            _ if self.holds_all => "has them all",
+            _ => "catching up",
+        };
+        format!("<tr><td>{}<td>{}<td>{}<td>{shares}</tr>", self.partition, self.stage, self.rows)
+    }
+}
