@@ -33,7 +33,7 @@ check:
 	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS))
 
 CHECKS := answers-4 answers-13 soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn \
-	liars-1 liars-2 liars-epochs liars-crashes full-disks cuts-4 cuts-13
+	liars-1 liars-2 liars-3 liars-epochs liars-crashes full-disks cuts-4 cuts-13
 answers-4 := answers --questions 600
 answers-13 := answers --questions 150 --committee 13
 soak-4 := soak --rounds 3
@@ -46,6 +46,8 @@ liars-1 := soak --rounds 1 --faults $(addprefix corrupt-,wrong-product wrong-tra
 	forgetful staller mute babbler grudging garbler stale-gateway)
 liars-2 := soak --rounds 1 --faults $(addprefix corrupt-,wrong-proof wrong-opening bad-parcel \
 	braggart dawdler tyrant loaded-dice withholder forger false-home twin)
+liars-3 := soak --rounds 1 --nodes 14 --faults flood $(addprefix corrupt-,needle last-word colluder usurper shirker \
+	equivocator censor bad-proposer idler stuffer)
 PROVABLE := wrong-product wrong-proof wrong-transfer wrong-opening bad-parcel two-faced false-accuser
 liars-epochs := soak --rounds 1 --epoch 20s --nodes 16 --faults $(addprefix corrupt-,$(PROVABLE) staller braggart withholder)
 liars-crashes := soak --rounds 1 --committee 7 --nodes 30 --epoch 30s \

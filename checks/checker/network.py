@@ -81,6 +81,7 @@ class Network(Remote):
 
     def __init__(self, binary, folder, settings):
         super().__init__(binary, folder, settings, folder / "network")
+        self.lab = self.binary.with_name("ledgerline-lab")
         self.down = set()  # the nodes that were killed or paused on purpose
         self.gone = set()  # those of them that never come back
 
@@ -154,9 +155,9 @@ class Network(Remote):
         self.local("add", count)
 
     def corrupt(self, indexes, kind, *options):
-        lab, fellows = self.binary.with_name("ledgerline-lab"), "--with=" + ",".join(map(str, indexes))
+        fellows = "--with=" + ",".join(map(str, indexes))
         for index in indexes:
-            command = [lab, "corrupt", self.home, str(index), kind, fellows, *options]
+            command = [self.lab, "corrupt", self.home, str(index), kind, fellows, *options]
             done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
             if done.returncode != 0:
                 raise RuntimeError(f"node {index} was not corrupted: {done.stderr}")

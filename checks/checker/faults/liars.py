@@ -1,5 +1,6 @@
 """Members that lie, by way of `ledgerline-lab corrupt`."""
 
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -93,3 +94,16 @@ def crash_amid(kind, stage):
         with killed(stage, stage.tolerable(among=stage.alive() - liars)):
             stage.try_progress()
         demand_justice(stage, kind, liars)
+
+
+def flood(stage):
+    """Outsiders, a driver, an analyst and a node all abuse the network at once, and others must still be served."""
+    command = [stage.network.lab, "flood", stage.network.home, "--for=1h", "--json"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as flooder:
+        until = stage.record.now() + 20
+        while stage.record.now() < until:
+            stage.demand_progress()
+        if flooder.poll() is not None:
+            stage.record.add("coverage", found=[f"the flood ended early, with {flooder.returncode}"])
+        stage.record.add("strike", how="flood", said=flooder.communicate()[0])
+    stage.demand_progress()
