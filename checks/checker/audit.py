@@ -51,6 +51,7 @@ class Audit:
         self.first_sent = {}  # for each (driver, trip), when it first left a client
         self.positions = {}  # and the first position of any receipt for it
         self.receipts = []
+        self.all_there = 0  # when the last census began that found every trip
 
     def run(self):
         self.read_receipts()
@@ -154,13 +155,15 @@ class Audit:
                 continue
             question = questions.decode(job["question"])
             version = events.get("admitted", outcome).get("version", job["version"])
-            if "refused" in events and "too few drivers" not in outcome["reason"] and job["expected"] != FINISH:
-                continue  # With nodes down, a job may be refused.
+            if "refused" in events and "too few drivers" not in outcome["reason"]:
+                continue  # Whether it might be refused is for `check_commands` to say.
             try:
                 if version is None:
                     raise Wrong(f"it was not admitted: {outcome}")
                 counts.update(reference.check(question, version, outcome))
                 counts["jobs checked"] += 1
+                if question == questions.CENSUS and job["version"] is None:
+                    self.all_there = max(self.all_there, job["began"])
                 if job["version"] is not None:
                     counts["jobs collected later" if job.get("collects") else "jobs on an old version"] += 1
             except Wrong as wrong:
@@ -200,5 +203,7 @@ class Audit:
         promises |= {"loss": "durability", "unheld": "quorum", "coverage": "coverage", "crash": "commands", "leak": "secrecy"}
         for kind, promise in promises.items():
             for entry in self.entries[kind]:
+                if kind in ("loss", "unheld") and entry["at"] < self.all_there:
+                    continue  # The trips turned up, so the job that failed broke only progress.
                 for finding in entry["found"]:
                     self.violate(promise, entry["at"], f"{kind}: {finding}")
