@@ -76,13 +76,21 @@ impl<O: Send> Attempt<O> {
     pub fn holding_up(&self, is_barred: impl Fn(Place) -> bool) -> Vec<Place> {
         let debts: Vec<_> = self.debts().into_iter().filter(|&(_, member, _)| !is_barred(member)).collect();
         match debts.first() {
-            Some(first) => debts.iter().filter(|debt| debt.0 == first.0).map(|debt| debt.2).collect(),
+            Some(first) => {
+                Vec::from_iter(BTreeSet::from_iter(debts.iter().filter(|it| it.0 == first.0).map(|it| it.2)))
+            }
             None => self.awaited(),
         }
     }
 
+    /// Whether those who hold it up may be waiting for a liar themselves. They cannot be in the first step, or if they
+    /// owe this witness a parcel.
+    pub fn has_excuse(&self) -> bool {
+        self.has_reached(1) && self.debts().is_empty()
+    }
+
     /// The speakers that this member has not heard in its current step.
-    pub fn awaited(&self) -> Vec<Place> {
+    fn awaited(&self) -> Vec<Place> {
         self.steps.last().filter(|_| self.is_running()).map_or_else(Vec::new, |current| current.missing())
     }
 

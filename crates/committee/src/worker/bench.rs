@@ -22,7 +22,7 @@ struct Opinion {
     /// How long each node has kept this one waiting, in anybody's attempts. A lying conductor can make the honest look late,
     /// so marks never outweigh a strike.
     lateness: Marks,
-    /// How often each node's attempts have stalled, which is what catches a conductor that does so.
+    /// How long each node's turns have come to nothing. It costs a node only its turns.
     waste: Marks,
     absent: BTreeSet<PublicKey>,
 }
@@ -42,10 +42,14 @@ impl Bench {
         named.get(node).is_some_and(|number| later(number) < committee.t())
     }
 
-    /// Whether a member has been far later than most of its committee, or its attempts have stalled far more often.
+    /// Whether a member has been far later than most of its committee.
     pub fn is_laggard(&self, committee: &Committee, node: &PublicKey) -> bool {
-        let opinion = self.opinion();
-        opinion.lateness.stands_out(committee, node) || opinion.waste.stands_out(committee, node)
+        self.opinion().lateness.stands_out(committee, node)
+    }
+
+    /// Whether a member's turns have come to nothing far more often than those of most of its committee.
+    pub(super) fn wastes_turns(&self, committee: &Committee, node: &PublicKey) -> bool {
+        self.opinion().waste.stands_out(committee, node)
     }
 
     /// Stops waiting for a node until it is heard from.
@@ -75,13 +79,13 @@ impl Bench {
         opinion.count
     }
 
-    pub(super) fn mark(&self, node: PublicKey, more: u32) {
-        self.opinion().lateness.add(node, more);
+    pub(super) fn mark(&self, node: PublicKey, timeouts: f32) {
+        self.opinion().lateness.add(node, timeouts);
     }
 
-    /// Notes that a conductor's attempt has stalled. Twice in a row can cost it its turns.
-    pub(super) fn mark_conductor(&self, node: PublicKey) {
-        self.opinion().waste.add(node, 8);
+    /// Notes that a member has let its turn go by, or that its attempt has stalled.
+    pub(super) fn mark_conductor(&self, node: PublicKey, timeouts: f32) {
+        self.opinion().waste.add(node, timeouts);
     }
 
     /// Notes that an attempt has succeeded.
@@ -96,7 +100,6 @@ impl Bench {
         let mut opinion = self.opinion();
         opinion.strikes.remove(node);
         opinion.lateness.clear(node);
-        opinion.waste.clear(node);
     }
 
     /// Zero for a node in good standing; higher is worse.

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::doubts::Doubts;
-use super::standing::MARKS;
 use super::{Event, Worker, patience};
 use crate::message::Message;
 use crate::task::MOST_INPUTS;
@@ -15,6 +14,8 @@ pub(super) struct Conducting {
     serial: u32,
     /// Others may be conducting until then.
     held_until: Option<Duration>,
+    /// Those who have called the roll, or have been marked for failing to.
+    pub has_had_turn: BTreeSet<Place>,
     /// Those whose turn this member has taken. Each can pass it once.
     passers: BTreeSet<Place>,
     /// Those whose result this member has taken in place of its own. Each can give it one.
@@ -46,9 +47,17 @@ struct RollCall {
 
 impl Conducting {
     pub fn new(may_conduct: bool) -> Self {
-        let (passers, stand_ins, partly_held, doubts) = Default::default();
-        let mut conducting =
-            Self { state: State::Stopped, serial: 0, held_until: None, passers, stand_ins, partly_held, doubts };
+        let (has_had_turn, passers, stand_ins, partly_held, doubts) = Default::default();
+        let mut conducting = Self {
+            state: State::Stopped,
+            serial: 0,
+            held_until: None,
+            has_had_turn,
+            passers,
+            stand_ins,
+            partly_held,
+            doubts,
+        };
         conducting.restart(may_conduct);
         conducting
     }
@@ -103,11 +112,15 @@ impl<P: Program> Worker<P> {
         }
         let n = self.task.committee.n();
         let first = usize::from(u16::from_le_bytes([self.id.0[0], self.id.0[1]]));
-        (first..first + n).map(|seat| seat % n).filter(|&seat| self.is_reliable(seat)).collect()
+        (first..first + n)
+            .map(|seat| seat % n)
+            .filter(|&seat| self.is_reliable(seat) && !self.conducts_badly(seat))
+            .collect()
     }
 
     /// Moves the conducting on. Returns its next deadline.
     pub(super) fn conduct(&mut self, now: Duration) -> Option<Duration> {
+        let overdue = self.pass_over_shirker(now);
         let ahead = self.turns().into_iter().position(|seat| seat == self.me).unwrap_or(0) as u32;
         match &mut self.conducting.state {
             State::Stopped | State::Running => None,
@@ -116,7 +129,7 @@ impl<P: Program> Worker<P> {
                 let in_turn = since.max(self.conducting.held_until.unwrap_or(since)) + self.host.timeout * 2 * ahead;
                 let due = pause.map_or(in_turn, |pause| since + pause);
                 if now < due {
-                    return Some(due);
+                    return Some(overdue.map_or(due, |overdue| overdue.min(due)));
                 }
                 let roll_call = RollCall { began: now, again: now, quorate: None, present: BTreeMap::new() };
                 self.conducting.state = State::Calling(roll_call);
@@ -124,6 +137,27 @@ impl<P: Program> Worker<P> {
             }
             State::Calling(_) => self.call_roll(now),
         }
+    }
+
+    /// Counts it against the first in turn if it lets that go by without a call. Returns when that will be so.
+    fn pass_over_shirker(&mut self, now: Duration) -> Option<Duration> {
+        let first = *self
+            .turns()
+            .first()
+            .filter(|&&first| first != self.me && !self.conducting.has_had_turn.contains(&first))?;
+        let is_untried = self.following.values().all(|following| following.joined == 0);
+        let State::Waiting { pause: None, since } = self.conducting.state else { return None };
+        let due = is_untried.then_some(since.unwrap_or(now) + self.host.timeout * 2)?;
+        if now < due {
+            return Some(due);
+        }
+        self.conducting.has_had_turn.insert(first);
+        self.host.bench.mark_conductor(self.node(first), 3.0);
+        self.conducts_badly(first).then(|| {
+            // The next one's turn begins only now.
+            self.conducting.state = State::Waiting { pause: None, since: Some(now) };
+            now + self.host.timeout * 2
+        })
     }
 
     fn call_roll(&mut self, now: Duration) -> Option<Duration> {
@@ -213,7 +247,7 @@ impl<P: Program> Worker<P> {
         let plan = Plan { conductor: self.me, serial: self.conducting.serial, roll, inputs };
         for &place in unheard {
             if self.is_reliable(place) {
-                bench.mark(self.node(place), MARKS / 2);
+                bench.mark(self.node(place), 0.5);
             }
             bench.miss(self.node(place));
         }

@@ -1,38 +1,38 @@
-//! A running tally of something that honest members do now and then, and liars far more often.
+//! A running tally of lost time, in timeouts. Honest members cause some, and liars far more.
 
 use std::collections::BTreeMap;
 
 use crate::{Committee, PublicKey};
 
-/// Fewer than this many make nobody stand out.
-const FEWEST: u32 = 12;
+/// Less than this makes nobody stand out.
+const FEWEST: f32 = 3.0;
 /// When anybody has more, everybody's are halved. A ceiling would in the end make all look alike.
-const MOST: u32 = 512;
+const MOST: f32 = 128.0;
 
 #[derive(Default)]
-pub(super) struct Marks(BTreeMap<PublicKey, u32>);
+pub(super) struct Marks(BTreeMap<PublicKey, f32>);
 
 impl Marks {
-    pub fn add(&mut self, node: PublicKey, more: u32) {
+    pub fn add(&mut self, node: PublicKey, more: f32) {
         let own = self.0.entry(node).or_default();
         *own += more;
         if *own > MOST {
-            self.0.values_mut().for_each(|marks| *marks /= 2);
+            self.0.values_mut().for_each(|marks| *marks /= 2.0);
         }
     }
 
     /// Takes away an eighth of a node's.
     pub fn credit(&mut self, node: PublicKey) {
-        self.0.entry(node).and_modify(|marks| *marks -= marks.div_ceil(8));
+        self.0.entry(node).and_modify(|marks| *marks *= 0.875);
     }
 
     pub fn clear(&mut self, node: &PublicKey) {
         self.0.remove(node);
     }
 
-    /// Whether a member has twice as many as 2t+1 of its committee, as at most t can.
+    /// Whether a member has twice as much as 2t+1 of its committee, as at most t can.
     pub fn stands_out(&self, committee: &Committee, node: &PublicKey) -> bool {
-        let comparable = |own| committee.members.iter().filter(|it| self.0.get(&it.id) >= Some(&(own / 2))).count();
+        let comparable = |own| committee.members.iter().filter(|it| self.0.get(&it.id) >= Some(&(own / 2.0))).count();
         self.0.get(node).is_some_and(|&own| own >= FEWEST && comparable(own) <= committee.t())
     }
 }
@@ -52,12 +52,15 @@ mod tests {
     fn a_few_stand_out_until_they_mend_and_nobody_does_when_many_are_marked() {
         let mut marks = Marks::default();
         for _ in 0..1000 {
-            [9, 9, 1, 1, 1].into_iter().zip(0..).for_each(|(more, index)| marks.add(PublicKey([index; 32]), more));
+            [2.25, 2.25, 0.25, 0.25, 0.25]
+                .into_iter()
+                .zip(0..)
+                .for_each(|(more, index)| marks.add(PublicKey([index; 32]), more));
         }
         assert_eq!(outliers(&marks), [0, 1]);
         (0..30).for_each(|_| marks.credit(PublicKey([1; 32])));
         assert_eq!(outliers(&marks), [0]);
-        (4..7).for_each(|index| marks.add(PublicKey([index; 32]), 400));
+        (4..7).for_each(|index| marks.add(PublicKey([index; 32]), 100.0));
         assert_eq!(outliers(&marks), [0; 0]);
     }
 }

@@ -23,6 +23,7 @@ use self::backlog::{Backlog, Early};
 pub use self::bench::Bench;
 use self::conductor::Conducting;
 use self::ration::Ration;
+use self::standing::Vigil;
 use crate::attempt::{Attempt, Setting};
 use crate::message::{Envelope, Message};
 use crate::{Conduct, Evidence, Halt, Keys, Place, Plan, Program, PublicKey, Task, Ticket, Verdict};
@@ -83,10 +84,7 @@ struct Run<O> {
     since: Option<Duration>,
     /// How many timeouts have passed since then.
     waited: u32,
-    /// How often those that it waits for have been marked since then.
-    marked: u32,
-    /// And how often in all, after the first step.
-    marked_later: u32,
+    vigil: Vigil,
     /// When this member joined, or last told the conductor that it is getting somewhere.
     reported: Option<Duration>,
     /// Those whose links have broken since it began.
@@ -159,13 +157,15 @@ impl<P: Program> Worker<P> {
     pub fn tick(&mut self, now: Duration) -> Duration {
         self.now = now;
         // The others have the same work to do as this member had, on machines that may be slower.
-        let start = now + 2 * now.saturating_sub(self.busy_since.take().unwrap_or(now));
+        let busy_since = self.busy_since.take().unwrap_or(now);
+        let start = now + 2 * now.saturating_sub(busy_since);
         let mut next = now + self.host.timeout * 64;
         for conductor in self.following.keys().copied().collect::<Vec<_>>() {
             self.report(conductor, now);
             self.cut_losses(conductor);
             next = next.min(self.watch(conductor, now, start).unwrap_or(next));
-            next = next.min(self.mark_late(conductor, now).unwrap_or(next));
+            next = next.min(self.mark_late(conductor, busy_since, now).unwrap_or(next));
+            self.lose_patience(conductor, now);
         }
         next = next.min(self.conduct(now).unwrap_or(next));
         // What this member says to itself waits until here, so that the host can first send what it says to others.
@@ -224,7 +224,10 @@ impl<P: Program> Worker<P> {
 
     fn handle(&mut self, from: Place, message: Message, size: usize) {
         match message {
-            Message::Call { serial } => self.answer_call(from, serial),
+            Message::Call { serial } => {
+                self.conducting.has_had_turn.insert(from);
+                self.answer_call(from, serial);
+            }
             Message::Present { serial, ticket, holdings } => self.count_present(from, serial, ticket, holdings),
             Message::YourTurn => self.conducting.take_turn(Some(from)),
             Message::Plan(plan) => self.join(from, plan),
@@ -272,7 +275,7 @@ impl<P: Program> Worker<P> {
     fn is_deferring(&self, conductor: Place) -> bool {
         self.following.iter().filter(|(other, _)| **other != conductor).any(|(&other, following)| {
             let alive = following.run.as_ref().is_some_and(|run| run.is_alive());
-            alive && following.joined <= DEFERRED && !self.is_laggard(other)
+            alive && following.joined <= DEFERRED && !self.conducts_badly(other)
         })
     }
 
@@ -301,8 +304,7 @@ impl<P: Program> Worker<P> {
             timeout,
             since: None,
             waited: 0,
-            marked: 0,
-            marked_later: 0,
+            vigil: Vigil::default(),
             reported: None,
             lost: Vec::new(),
         });
@@ -320,7 +322,7 @@ impl<P: Program> Worker<P> {
         }
         let (effects, setting) = (std::mem::take(&mut attempt.effects), attempt.setting.clone());
         if effects.progress {
-            (run.since, run.waited, run.marked) = (None, 0, 0);
+            (run.since, run.waited) = (None, 0);
         }
         effects.sends.into_iter().for_each(|(to, message)| self.send(to, message));
         for verdict in effects.verdicts {
@@ -389,7 +391,7 @@ impl<P: Program> Worker<P> {
 
     /// Keeps one attempt's clock. Returns its next deadline.
     fn watch(&mut self, conductor: Place, now: Duration, start: Duration) -> Option<Duration> {
-        let is_awaited = conductor != self.me && !self.is_laggard(conductor);
+        let is_awaited = conductor != self.me && !self.conducts_badly(conductor);
         let (task, bench) = (&self.task, &self.host.bench);
         let following = self.following.get_mut(&conductor)?;
         let run = following.run.as_mut()?;
@@ -410,7 +412,7 @@ impl<P: Program> Worker<P> {
         run.since = Some(now - run.timeout * (run.waited + 1));
         run.waited += 1;
         if run.waited == STALL - 1 && run.attempt.is_running() {
-            bench.mark_conductor(task.committee.members[conductor].id);
+            bench.mark_conductor(task.committee.members[conductor].id, 2.0);
         }
         let next = now + run.timeout;
         if run.waited < STALL {

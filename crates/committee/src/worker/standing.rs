@@ -1,17 +1,30 @@
-//! What a worker makes of the bench, and how it learns who is late from attempts that it does not conduct.
+//! What a worker makes of the bench, and how it learns who wastes its time, in anybody's attempts.
 //!
 //! Strikes alone would have every conductor lose an attempt to every staller, and would never stop a staller from wasting
-//! its own turns. Marks for lateness are no evidence, so they only break ties and shorten waits.
+//! its own turns. Lost time is no evidence, so it only breaks ties and shortens waits.
 
 use std::time::Duration;
 
 use super::{Bench, STALL, Worker};
-use crate::{Committee, Place, Plan, Program, PublicKey};
+use crate::{Committee, Halt, Place, Plan, Program, PublicKey};
 
-/// How many marks a whole timeout of lateness earns.
-pub(super) const MARKS: u32 = 4;
-/// How many times as much lateness counts in an attempt's first step.
-const INEXCUSABLE: u32 = 3;
+/// How many times as much a wait counts when its cause has no excuse.
+const INEXCUSABLE: f32 = 3.0;
+/// How often in a timeout a member looks at whom it is waiting for, if nothing happens.
+const LOOKS: u32 = 4;
+
+/// One attempt's account of the time that it has lost.
+#[derive(Default)]
+pub(super) struct Vigil {
+    began: Option<Duration>,
+    /// Whom it was waiting for at the last look, since when, and how much that counts.
+    waiting: Option<(Vec<Place>, Duration, f32)>,
+    lost: Duration,
+    /// The part of that for which there may be an excuse.
+    excusable: Duration,
+    /// Whether this member has stopped holding back for it.
+    disowned: bool,
+}
 
 impl<P: Program> Worker<P> {
     /// Whoever starts a task with a sole conductor has decided to let that one conduct.
@@ -25,6 +38,11 @@ impl<P: Program> Worker<P> {
 
     pub(super) fn is_laggard(&self, place: Place) -> bool {
         self.consult(place, Bench::is_laggard)
+    }
+
+    /// Whether a member's turns and attempts are not worth waiting for.
+    pub(super) fn conducts_badly(&self, place: Place) -> bool {
+        place != self.me && (self.is_laggard(place) || self.consult(place, Bench::wastes_turns))
     }
 
     pub(super) fn is_reliable(&self, place: Place) -> bool {
@@ -49,27 +67,69 @@ impl<P: Program> Worker<P> {
         unheard.iter().map(grace).max().unwrap_or_default()
     }
 
-    /// Marks the speakers that an attempt has been waiting for, if they are few. Returns when to look again.
+    /// Charges the time up to `until` to those that an attempt was waiting for, if they were few, and notes whom it waits
+    /// for now. Returns when to look again.
     ///
-    /// After the first step a speaker may be late because a liar kept something from it, so that counts for less, and only
-    /// up to a point. In a laggard's attempt, it counts against nobody else.
-    pub(super) fn mark_late(&mut self, conductor: Place, now: Duration) -> Option<Duration> {
-        let (is_fair, few) = (!self.is_laggard(conductor), self.allowance() as usize - 1);
+    /// After the first step a speaker may be late because a liar kept something from it, unless a witness has asked it for
+    /// a parcel. So that counts for less, and only up to a point. A bad conductor's attempt counts against nobody else.
+    pub(super) fn mark_late(&mut self, conductor: Place, until: Duration, now: Duration) -> Option<Duration> {
+        let (is_fair, few) = (!self.conducts_badly(conductor), self.allowance() as usize - 1);
         let run = self.following.get_mut(&conductor)?.run.as_mut()?;
-        let (since, unit) = (run.since.filter(|_| run.attempt.is_running())?, run.timeout / MARKS);
-        let is_first = !run.attempt.has_reached(1);
-        if run.marked >= STALL * MARKS || run.marked_later >= STALL * MARKS {
-            return None;
-        } else if now < since + unit * (run.marked + 1) {
-            return Some(since + unit * (run.marked + 1));
+        let (vigil, look) = (&mut run.vigil, run.timeout / LOOKS);
+        vigil.began.get_or_insert(now);
+        if let Some((late, since, weight)) = vigil.waiting.take() {
+            // Any more was lost to a pause of this member's own.
+            let lost = until.saturating_sub(since).min(look);
+            vigil.lost += lost;
+            vigil.excusable += if weight < INEXCUSABLE { lost } else { Duration::ZERO };
+            for member in late.into_iter().filter_map(|place| self.task.member(place)) {
+                self.host.bench.mark(member.id, weight * lost.div_duration_f32(run.timeout));
+            }
         }
-        run.marked += 1;
-        run.marked_later += u32::from(!is_first);
-        let late = Some(run.attempt.awaited()).filter(|late| late.len() <= few).unwrap_or_default();
-        for place in late.into_iter().filter(|&place| is_fair || place == conductor) {
-            self.host.bench.mark(self.node(place), if is_first { INEXCUSABLE } else { 1 });
+        let since = run.since.filter(|_| run.attempt.is_running() && run.waited < STALL)?.max(now);
+        let (mut late, has_excuse) = (run.attempt.holding_up(|_| false), run.attempt.has_excuse());
+        if late.len() <= few && !(has_excuse && vigil.excusable >= run.timeout * STALL) {
+            late.retain(|&place| is_fair || place == conductor);
+            vigil.waiting = Some((late, since, if has_excuse { 1.0 } else { INEXCUSABLE }));
         }
-        Some(now + unit / 2)
+        Some(since + look)
+    }
+
+    /// Gives up on an attempt that has lost a timeout, and most of its time, to members who are now known as laggards.
+    ///
+    /// Its conductor starts again without them, and strikes nobody. It does so only once for each liar that there could
+    /// be, so that on a slow network some attempt is given its full time.
+    pub(super) fn lose_patience(&mut self, conductor: Place, now: Duration) {
+        let Some(run) = self.following.get(&conductor).and_then(|following| following.run.as_ref()) else { return };
+        let (Vigil { began, lost, disowned, .. }, plan) = (&run.vigil, &run.attempt.setting.plan);
+        if *disowned || *lost < run.timeout.max((now - began.unwrap_or(now)) / 2) || !run.attempt.is_running() {
+            return;
+        }
+        let others = |places: Vec<Place>| places.into_iter().filter(|&place| !self.is_laggard(place)).count();
+        let is_replaceable = |&place: &Place| {
+            let has_others =
+                !self.task.computes(place) || others(plan.members(&self.task)) >= self.task.committee.quorum();
+            has_others && self.is_laggard(place)
+        };
+        let is_own = conductor == self.me;
+        let is_hopeless = match is_own {
+            true => {
+                plan.serial + 1 < self.allowance()
+                    && !run.attempt.has_excuse()
+                    && run.attempt.holding_up(|_| false).iter().any(is_replaceable)
+            }
+            false => self.conducts_badly(conductor),
+        };
+        let run = self.following.get_mut(&conductor).and_then(|following| following.run.as_mut());
+        match run.filter(|_| is_hopeless) {
+            Some(run) if is_own => run.attempt.halt(Halt::Spoilt),
+            Some(run) => {
+                run.vigil.disowned = true;
+                self.conducting.stop_holding_back();
+            }
+            None => return,
+        }
+        self.follow_up(conductor);
     }
 
     /// Credits a successful attempt's conductor, and each member that it had to wait for.

@@ -66,6 +66,8 @@ struct Node<P: Program> {
     tap: Option<Box<dyn Tap>>,
     next_tick: Option<Duration>,
     salt: Option<u64>,
+    bench: Option<Bench>,
+    delay: Duration,
 }
 
 type Watcher = Box<dyn FnMut(Duration, &Envelope)>;
@@ -92,7 +94,15 @@ impl<P: Program> Sim<P> {
     /// Sets up a calm run in which everybody is honest and starts at time zero.
     pub fn new(cast: Cast, seed: &Seed, program: impl Fn(Place) -> P + 'static) -> Self {
         let places = cast.task.places();
-        let node = |_| Node { worker: None, conduct: Arc::new(Honest), tap: None, next_tick: None, salt: None };
+        let node = |_| Node {
+            worker: None,
+            conduct: Arc::new(Honest),
+            tap: None,
+            next_tick: None,
+            salt: None,
+            bench: None,
+            delay: Duration::ZERO,
+        };
         let record = Record {
             results: (0..places).map(|_| Vec::new()).collect(),
             verdicts: Vec::new(),
@@ -126,6 +136,16 @@ impl<P: Program> Sim<P> {
     /// Gives a place other coins from its next start, and leaves the schedule and everybody else's coins as they are.
     pub fn reseed(&mut self, place: Place, salt: u64) {
         self.nodes[place].salt = Some(salt);
+    }
+
+    /// Gives a place the opinions that it formed in earlier tasks, from its next start.
+    pub fn set_bench(&mut self, place: Place, bench: Bench) {
+        self.nodes[place].bench = Some(bench);
+    }
+
+    /// Has all that a place sends arrive so much later.
+    pub fn set_delay(&mut self, place: Place, delay: Duration) {
+        self.nodes[place].delay = delay;
     }
 
     /// Taps a place's links.
@@ -222,7 +242,13 @@ impl<P: Program> Sim<P> {
             }
             Action::Start if node.worker.is_none() => {
                 let (keys, conduct) = (self.cast.keys[place].clone(), node.conduct.clone());
-                let host = Host { keys, conduct, bench: Bench::default(), room: Default::default(), timeout: TIMEOUT };
+                let host = Host {
+                    keys,
+                    conduct,
+                    bench: node.bench.clone().unwrap_or_default(),
+                    room: Default::default(),
+                    timeout: TIMEOUT,
+                };
                 let seed = node.salt.iter().fold(self.coins.seed(), |seed, salt| seed.derive(salt));
                 node.worker = Some(Worker::new(self.cast.task.clone(), place, (self.program)(place), host, &seed));
             }
@@ -271,7 +297,7 @@ impl<P: Program> Sim<P> {
         self.record.messages += 1;
         self.record.trace = Digest::of("trace", &(self.record.trace, self.now.as_nanos(), from, to, bytes.len()));
         for delay in self.weather.delays(self.now, from, to, &mut self.coins) {
-            self.inject(self.now + delay, from, to, bytes.clone());
+            self.inject(self.now + self.nodes[from].delay + delay, from, to, bytes.clone());
         }
     }
 

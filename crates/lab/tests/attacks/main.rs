@@ -9,6 +9,7 @@ mod dispute;
 mod erasure;
 mod excess;
 mod holdings;
+mod laggards;
 mod once;
 mod restarts;
 mod slow;
