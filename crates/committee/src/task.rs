@@ -95,6 +95,11 @@ pub trait Program: Send + Sync + 'static {
         source.quorum()
     }
 
+    /// Whether it costs more to leave a member out than to wait a few timeouts for it at the roll call.
+    fn wants_everybody(&self) -> bool {
+        false
+    }
+
     /// The one member that may conduct, if they do not take turns. The task's `work` must commit to it.
     fn sole_conductor(&self) -> Option<Place> {
         None

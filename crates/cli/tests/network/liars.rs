@@ -105,6 +105,52 @@ fn what_a_forgetful_member_signed_for_with_only_t_plus_one_others_is_rescued() {
     await_full_strength(&network);
 }
 
+/// Two of seven, who also sit on the council, lie in concert through a handoff. If they are `provable`, both are named by
+/// the end of the epoch after the one in which they began.
+fn outlasts(orders: &str, provable: bool) {
+    const LIARS: [usize; 2] = [1, 2];
+    let options = "--nodes 7 --committee 7 --council 7 --epoch 40s --min-drivers 1 --version-gap 0";
+    let (network, mut books) = (Cooperative::up(options), Books::default());
+    books.load(&network, 1_000);
+    LIARS.iter().for_each(|&liar| network.corrupt(liar, &format!("{orders} --with 1,2")));
+    let progress =
+        |status: serde_json::Value| [&status["epoch"], &status["partitions"][0]["handoffs"]].map(|it| it.as_u64());
+    let [epoch, handoffs] = progress(network.status());
+    let mut work_until = |what, done: &dyn Fn() -> bool| {
+        eventually(what, || {
+            books.load(&network, 100);
+            books.check(&network);
+            done()
+        })
+    };
+    let culprits = || BTreeSet::from_iter(named(&network).into_iter().map(|verdict| verdict.0));
+    work_until("both are named", &|| !provable || culprits().len() >= LIARS.len());
+    let late = network.run(&["verdicts"]).ok().into_iter().find(|it| it["epoch"].as_u64() > epoch.map(|it| it + 1));
+    assert_eq!(late, None, "they began in epoch {epoch:?}");
+    network.local("add", "2").ok();
+    work_until("a whole handoff has been made", &|| progress(network.status())[1] > handoffs.map(|it| it + 1));
+    assert!(culprits().is_subset(&LIARS.into()), "an honest node is named: {:?}", named(&network));
+}
+
+macro_rules! through_handoffs {
+    ($($provable:literal: $($kind:ident $($more:literal)?),*;)*) => {
+        mod through_handoffs {$($(
+            #[test]
+            #[ignore = "takes two epochs"]
+            fn $kind() {
+                super::outlasts(&(stringify!($kind).replace('_', "-") $(+ " " + $more)?), $provable);
+            }
+        )*)*}
+    };
+}
+
+through_handoffs! {
+    true: wrong_product, wrong_proof, wrong_transfer, wrong_opening, bad_parcel, two_faced, false_accuser,
+        needle "--every 20000", last_word, colluder;
+    false: loaded_dice, grudging, withholder, garbler, staller, mute, tyrant, babbler, forgetful, braggart, dawdler, forger,
+        stale_gateway, false_home, twin, usurper, shirker, equivocator, censor, bad_proposer, idler, stuffer;
+}
+
 /// A member of the old committee and of the new, lying as told, while a large batch and some small ones are handed over.
 fn hands_over_despite(orders: &str) {
     let (network, mut books) = (Cooperative::up(&format!("{FOUR} --grace 4s")), Books::default());

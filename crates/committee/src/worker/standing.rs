@@ -58,9 +58,11 @@ impl<P: Program> Worker<P> {
         let (n, places) = (self.task.committee.n(), self.task.places());
         let is_short = (0..n).filter(counts).count() < self.task.committee.quorum()
             || (n < places && (n..places).filter(counts).count() < self.program.fewest_holders(self.task.source()));
+        let wants_everybody = !unheard.is_empty() && self.program.wants_everybody();
         let grace = |&place: &Place| match (self.is_reliable(place), is_short) {
             _ if !self.host.bench.is_expected(&self.node(place)) => Duration::ZERO,
             (true, true) => timeout * (STALL + 1),
+            (true, false) if wants_everybody => timeout * 3,
             (true, false) | (false, true) => timeout / 2,
             (false, false) => timeout / 64,
         };

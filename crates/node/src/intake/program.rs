@@ -17,6 +17,8 @@ use crate::seat::{Contents, Unsealed};
 
 /// The most uploads that a member offers at a roll call.
 const MOST_OFFERED: usize = 2048;
+/// With more elements than this in the pool, topping a member up takes longer than waiting for it.
+const BULK: usize = 200_000;
 /// The most elements under one test and its proof, which take about a hundred bytes of memory for each.
 const SLICE: usize = 1 << 19;
 
@@ -56,6 +58,10 @@ impl Program for Saving {
         let names = choose(&candidates, offers, quorum, self.number % 2 == 1, tries)?;
         self.tries.store(tries.wrapping_add(1), Relaxed);
         Some(names.into_iter().map(input).collect())
+    }
+
+    fn wants_everybody(&self) -> bool {
+        self.desk.pool.borrow().whole().map(|pooled| pooled.shares.len()).sum::<usize>() > BULK
     }
 
     /// Sealing comes before the test, though it is wasted on invalid uploads, so that one proof covers both.
