@@ -7,7 +7,7 @@ wrong answer.
 | --- | --- | --- | --- |
 | t+1 members down, or the council's quorum | `load` gave up with "Is the network up?", while `query` said which partition was short. | Only jobs asked the client for the holdup. | Fixed: `load` and `contribute` ask too. |
 | a flipped bit or a missing file in a council member's folder | The whole node stopped, at every start, though a wiped folder recovered. Its committee was a member short for good. | Commonware returns an error or panics on a damaged archive, and the node ended when its council seat did. | Fixed: the node stays up, and takes its seat again. For the panic, see the next table. |
-| a full disk at a council member | The whole node stopped with a panic. It worked again once it had room and was restarted. | Commonware's voter panics when it cannot write its journal. | In part: the node stays up. The panic is still **open**: `make check-full-disks` |
+| a full disk at a council member | The whole node stopped with a panic. It worked again once it had room and was restarted. | Commonware's voter panics when it cannot write its journal. | Fixed: [the engine is stopped first](council.md#a-full-disk-and-a-taken-port). |
 | t+1 full disks in a committee | Uploads were refused, with the reason. But in two cases of three a job waited until there was room, and said only that it was being worked on. | Not found. In both cases a council member with a full disk had stopped. The client asks members only whether they answer. | Not seen again in two strikes on 3a249b1, where both jobs finished. |
 | council members restarted while other programs wrote heavily to the same disk | The log stood still for 162 s, with nothing in the nodes' logs, and then went on. | Commonware's runtime calls `syncfs` on the whole filesystem before it listens. | Changed: the runtime [no longer flushes the whole disk](council-rotation.md). Not seen since. |
 | the same, at a load of 500 | A partition stayed at 12 of 13 holders for over 180 s. A restarted council member took 195 s to rejoin, and began to top up only 3 s after that. | Probably the same `syncfs`, though that was not seen this time. The node seems to do no other work until its council seat runs. | Not seen since that change, at loads of up to about 200. |
@@ -32,8 +32,8 @@ no client noticed. They break "nothing panics" all the same, and the check was l
 | Fault | Where it panics | State |
 | --- | --- | --- |
 | `rot-council` | opening a damaged cache (`marshal/core/cache.rs:360`), or a damaged journal of votes (`voter/actor.rs:1081`) | Fixed in abb72e2, which opens those files before the engine does. The three runs that had failed then passed, with the same seeds. dbcaa11 also reads the votes to their end first. A seed does not fix which files exist to be damaged, and damage that only shows later could still panic. |
-| a full disk at a council member | appending a vote (`voter/actor.rs:328`), and once opening a cache at the retry | **Open** |
-| the liar `twin`, on a council member | binding the council's port (`listener.rs:219`). The log is that of the liar's node, and the two copies presumably wanted one port. An honest node whose port is taken at that moment would panic likewise. | **Open**: `make check-liars-2`, when the twin is on the council |
+| a full disk at a council member | appending a vote (`voter/actor.rs:328`), and once opening a cache at the retry | [Fixed](council.md#a-full-disk-and-a-taken-port). The check passed with seed 1. |
+| the liar `twin`, on a council member | binding the council's port (`listener.rs:219`). The log is that of the liar's node, and the two copies presumably wanted one port. An honest node whose port is taken at that moment would panic likewise. | Fixed likewise, and held by a unit test. |
 
 ## Found by the test of twenty epochs, and two loose ends
 

@@ -104,6 +104,26 @@ Somebody who had not written this crate attacked it on paper.
 - **Open.** f liars who say that they are starting too make a restarted member trust its journal at once, without the
   stall described above. A follower checks only the last certificate of a run of blocks, and passes the others on unchecked.
 
+## A full disk, and a taken port
+
+The engine panics on either. Checking for room beforehand cannot cure that, since another program may fill the disk between
+the check and the write, and neither can binding the port once to see. Space set aside in a file of our own is no use to the
+engine's files. Hiding the panic's message would have passed the check and mended nothing.
+
+The engine is generic over its runtime, and is built to survive a crash. So it now gets a runtime in which a failed open,
+write, sync or bind never returns (`fuse.rs`): the error goes to the member's own thread, which stops the engine. That costs
+some 200 lines of forwarding. A node whose disk is still full does not try again, and does not blame its files: it used to
+throw its share away after two failures, with no room to save the repaired one. The checker's full disks then passed (seed 1,
+two rounds). A failed *read* of a running engine can still panic.
+
+## Lying members
+
+Votes are the library's, and only this crate may name it, so the lab cannot forge one. It need not. The `equivocator` runs two
+engines with one share, each linked to some of the others: a bare quorum, and the rest. Both propose in its turns, and each
+votes for what it sees. The only seam in this crate is a look at a block before it is proposed, which gives the `censor`,
+`bad-proposer`, `idler` and `stuffer`. None forked or stopped a council of four (`traitors.rs`). Not mounted: lies in the
+answers to a member that rejoins or is repaired, and two faces that choose their sides anew in each round.
+
 ## Not done
 
-No test runs a lying member. Rotation, pruning and the slow start are in `council-rotation.md`.
+Nobody is named for lying on the council, or loses a seat for it. Rotation, pruning and the slow start are in `council-rotation.md`.

@@ -40,8 +40,8 @@ digits. An honest one that was left out used to cause that anyway, in an attempt
 
 ## Still open
 
-- A lying conductor may start attempts without end. Each can leave a fresh thin sharing that nobody doubts yet, and seven push
-  a good one out of a slot. So liars that keep at it may still hold a job up. It needs a quota, or a slot for each conductor.
+- A lying conductor may start attempts without end. Those that succeed are now [rationed](../docs/protocol.md), and push only
+  its own results out of a slot. Those that fail are not: each costs a member one step, and the liar a round trip.
 - A remake goes back one task at a time, behind pauses that double. From deep in a job it may take many minutes (an estimate).
 - A job starts afresh under a new home. One that needs longer than the home's tenure never ends. Since
   [mended](batons.md).
