@@ -57,7 +57,7 @@ impl Waiting {
         let mut line = json!({"event": "progress", "job": self.job.to_string()});
         let now = match headway {
             Headway::Queued { ahead } => {
-                self.bar.set_message(format!("queued behind {ahead} other jobs"));
+                self.bar.set_message(format!("queued; {ahead} older jobs like it are open"));
                 line["ahead"] = json!(ahead);
                 Err(ahead)
             }

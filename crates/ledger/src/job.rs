@@ -109,7 +109,7 @@ pub struct Job {
     pub stage: Stage,
     /// The [`Milestone::progress`] after each of its first rounds.
     pub milestones: Vec<Arc<Vec<u8>>>,
-    charge_ms: u64,
+    pub(crate) charge_ms: u64,
 }
 
 impl Job {

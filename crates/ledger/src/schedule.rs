@@ -10,6 +10,8 @@ use ledgerline_committee::PublicKey;
 use crate::{Job, Rejection, Stage};
 
 const DAY_MS: u64 = 86_400_000;
+/// An analyst's job gives way to its cheaper ones that are asked within so many times the difference of their charges.
+const GIVING_WAY: u64 = 16;
 
 /// Jobs of about one weight. Each lane has places of its own, so that no job waits for a far heavier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -26,8 +28,8 @@ impl Lane {
     /// The lane of a job's [weight](crate::JobRequest::weight).
     pub fn of(weight: u32) -> Self {
         match weight {
-            0..=4 => Self::Light,
-            5..=64 => Self::Middle,
+            0..=6 => Self::Light,
+            7..=96 => Self::Middle,
             _ => Self::Heavy,
         }
     }
@@ -51,7 +53,7 @@ pub struct Accounts {
 
 impl Accounts {
     /// What a budget gains in a millisecond, in a job's weight times the rows of an average partition. That is about
-    /// 1,500 medians a day, over 730,000 trips a partition. A budget holds a day's gain at most.
+    /// 800 medians a day, over 730,000 trips a partition. A budget holds a day's gain at most.
     const GAIN: u64 = 128;
 
     /// For how many milliseconds a job takes up a budget's gain.
@@ -83,14 +85,15 @@ impl Accounts {
         self.booked_ms.entry(analyst).and_modify(|booked| *booked = booked.saturating_sub(charge_ms));
     }
 
-    /// Picks a queued job whose lane has a free place: the oldest of the analyst who has gone longest without a turn there.
-    /// Returns its index, and how many jobs began before it.
+    /// Picks a queued job whose lane has a free place: one of the analyst who has gone longest without a turn there.
+    /// Its cheaper ones go first, though not for ever. Returns its index, and how many jobs began before it.
     pub(crate) fn next_turn(&mut self, open: &[Job]) -> Option<(usize, u64)> {
         let running = Vec::from_iter(open.iter().filter(|job| matches!(job.stage, Stage::Running { .. })));
         let has_room = |lane: Lane| running.iter().filter(|job| job.lane() == lane).count() < lane.places();
         let ready =
             open.iter().enumerate().filter(|(_, job)| matches!(job.stage, Stage::Queued(_)) && has_room(job.lane()));
-        let (index, job) = ready.min_by_key(|(_, job)| self.turns.get(&(job.analyst, job.lane())))?;
+        let due_ms = |job: &Job| job.request.made_ms + GIVING_WAY * job.charge_ms;
+        let (index, job) = ready.min_by_key(|(_, job)| (self.turns.get(&(job.analyst, job.lane())), due_ms(job)))?;
         self.turns.insert((job.analyst, job.lane()), self.begun);
         self.begun += 1;
         Some((index, self.begun - 1))

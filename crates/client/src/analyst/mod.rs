@@ -20,6 +20,8 @@ pub use self::holdup::Holdup;
 pub use self::listing::{Listed, Standing};
 use crate::{Client, blocking, now_ms};
 
+/// What reading a row and tallying it weighs, in products.
+const A_ROUND: usize = 3;
 /// About how many rows a run has, for weighing what is paid once a run.
 const ROWS_A_RUN: usize = 16;
 
@@ -57,7 +59,7 @@ pub fn weigh(network: &Network, format: Arc<Format>, question: &Question) -> Res
     let terms = Terms { min_drivers: network.parameters().min_drivers as usize, rows: 1, seed: Digest::default() };
     let plan = Plan::new(format.schema(), question)?;
     let Cost { rounds, products_per_row, products_per_run, .. } = Job::new(format, plan, terms)?.cost();
-    let weight = rounds + products_per_row + products_per_run / ROWS_A_RUN;
+    let weight = A_ROUND * rounds + products_per_row + products_per_run / ROWS_A_RUN;
     Ok(Weighed { weight: weight.try_into().unwrap_or(u32::MAX), rounds })
 }
 

@@ -46,6 +46,19 @@ fn analysts_take_turns_in_a_lane() {
 }
 
 #[test]
+fn an_analysts_cheaper_job_goes_first_but_not_for_ever() {
+    let mut log = with_two_analysts();
+    log.save(0..16, &[0, 1, 2]);
+    let [begun, dear, cheap] = [HEAVY, 10 * HEAVY, HEAVY].map(|weight| ask(&mut log, 0, weight).unwrap());
+    log.now.time_ms += 60_000;
+    let late = ask(&mut log, 0, HEAVY).unwrap();
+    for next in [begun, cheap, dear, late] {
+        assert_eq!(running(&log), [next]);
+        cancel(&mut log, 0, next).unwrap();
+    }
+}
+
+#[test]
 fn a_spent_budget_stops_only_its_analyst_and_comes_back_with_time() {
     let mut log = with_two_analysts();
     log.save(0..16, &[0, 1, 2]);

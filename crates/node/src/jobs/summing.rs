@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, FuturesUnordered};
 use ledgerline_client::rounds::Order;
 use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::Shares;
@@ -24,10 +24,12 @@ use super::{baton, running};
 use crate::blocking;
 use crate::tasks::Pace;
 
-/// How many chunks one job works towards at once. With two, one computes while the other waits for the network.
-const CHUNKS_OF_A_JOB: usize = 2;
+/// How many chunks one job works towards at once. Some compute while the others wait for the network.
+const CHUNKS_OF_A_JOB: usize = 4;
 /// How many all jobs share, though each gets one. This is what bounds a node's memory.
-const CHUNKS_OF_A_NODE: usize = 4;
+const CHUNKS_OF_A_NODE: usize = 8;
+/// Fewer when they are summed again, since then every member conducts at once.
+const REDONE_AT_ONCE: usize = 2;
 /// A member that has a chunk this far beyond one that it lacks was left out of that one.
 const OVERTAKEN: usize = 2 * CHUNKS_OF_A_JOB;
 /// How long a member waits for a baton from its fellows before it sums the chunks again.
@@ -68,7 +70,7 @@ impl Summing {
             }
             let (job, round, chunks) = (self.post.work.id.0, self.leg.number, self.chunks.len());
             tracing::info!(?job, round, chunks, carried = self.sums.carried(), "summing a round");
-            self.each_chunk(|index| self.sum(index)).await;
+            self.sum_all().await;
             tokio::join!(self.send(&tree, &children), self.mend(), self.repeat(&again, &children))
         };
         tokio::join!(summing, baton::share(&self.post, &self.leg, &self.sums), supervise(&mut tasks));
@@ -92,14 +94,14 @@ impl Summing {
     }
 
     /// Goes through the chunks in order, as many at once as is this job's share.
-    async fn each_chunk<F: Future<Output = ()>>(&self, work: impl Fn(usize) -> F) {
+    async fn sum_all(&self) {
         let jobs = || running(&self.post.work.node.replica().current()).count().max(1);
         let mut under_way = FuturesUnordered::new();
         for index in 0..self.chunks.len() {
             while under_way.len() >= (CHUNKS_OF_A_NODE / jobs()).clamp(1, CHUNKS_OF_A_JOB) {
                 under_way.next().await;
             }
-            under_way.push(work(index));
+            under_way.push(self.sum(index));
         }
         under_way.count().await;
     }
@@ -134,7 +136,7 @@ impl Summing {
 
     /// Gets the chunks that this member was left out of, in case too few others have them all.
     async fn mend(&self) {
-        if self.sums.gaps().len() > CHUNKS_OF_A_JOB {
+        if self.sums.gaps().len() > 1 {
             self.catch_up().await;
         }
         for index in self.sums.gaps() {
@@ -164,7 +166,7 @@ impl Summing {
             again.notified().await;
             if backoff.is_due() {
                 children.iter().for_each(|child| drop(child.refill()));
-                self.each_chunk(redo).await;
+                stream::iter(0..self.chunks.len()).for_each_concurrent(REDONE_AT_ONCE, redo).await;
             }
         }
     }
