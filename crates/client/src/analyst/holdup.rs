@@ -122,14 +122,39 @@ impl Client {
 
 /// The batches of a partition that no committee has `needed` holders of, among those `present`.
 fn shortage(partition: &Partition, needed: usize, present: impl Fn(&Committee) -> Seats) -> Option<(Holdup, Ranges)> {
-    let (mut short, mut holding) = (Ranges::from(0..partition.extent.batches), 0);
+    let all = Ranges::from(0..partition.extent.batches);
+    let mut short = vec![all.clone(); needed];
     for custody in partition.custodies() {
-        let shared = short.without(custody.unshared());
-        match custody.holders_of_all(&shared).among(present(&custody.committee)).count() {
-            holders if holders >= needed => short = short.without(&shared),
-            holders => holding = holding.max(holders),
+        let missing = present(&custody.committee).iter().filter_map(|seat| custody.missing(seat));
+        short
+            .iter_mut()
+            .zip(held_by_more_than(&all, missing, needed))
+            .for_each(|(short, held)| *short = short.without(&held));
+    }
+    let holding = short.iter().position(|batches| !batches.is_empty())?;
+    Some((Holdup::Stranded { partition: partition.id, holding, needed: partition.committee.t() + 1 }, short.pop()?))
+}
+
+/// For each number below `limit`, the batches that have more holders than that, given what each member is missing.
+fn held_by_more_than<'a>(all: &Ranges, members: impl Iterator<Item = &'a Ranges>, limit: usize) -> Vec<Ranges> {
+    let mut held = vec![Ranges::default(); limit];
+    for missing in members {
+        for count in (0..limit).rev() {
+            let gained = count.checked_sub(1).map_or(all, |fewer| &held[fewer]).without(missing);
+            held[count].add(&gained);
         }
     }
-    let stranded = Holdup::Stranded { partition: partition.id, holding, needed: partition.committee.t() + 1 };
-    (!short.is_empty()).then_some((stranded, short))
+    held
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holders_are_counted_for_each_batch_and_not_for_all_together() {
+        let (all, missing) = (Ranges::from(0..4), [0..1, 1..2, 2..4, 3..4].map(Ranges::from));
+        let held = held_by_more_than(&all, missing.iter(), 4);
+        assert_eq!(held, [all.clone(), all, Ranges::from(0..3), Ranges::default()]);
+    }
 }

@@ -21,6 +21,8 @@ use crate::tasks::{Pace, Report, Running};
 /// The pause between batons grows by half each time, since a handoff that has lasted long will last longer.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(20);
+/// Most jobs end before a handoff does. So one takes no baton before Seat until it is this old, or an eighth of an epoch.
+const YOUTH: Duration = Duration::from_secs(60);
 
 /// Takes batons from the partition's earlier committees and gives them to its later ones, for as long as the post lasts.
 pub(super) async fn relay(post: &Arc<Post>) {
@@ -67,11 +69,12 @@ async fn each_round(post: Arc<Post>, tenure: u64, committee: Committee) {
 /// Takes one baton after another. Each member leaves it to those before it, in an order that the last baton picks.
 async fn inherit(post: &Post, leg: &Leg, mut running: Running<Baton>) {
     let (batons, mut pause, mut is_seated) = (post.batons(leg.number), FIRST_PAUSE, false);
+    let youth = YOUTH.min(Duration::from_millis(post.work.node.network().parameters().epoch_ms / 8));
     let sits = |current: &Arc<Snapshot>| post.sits(current).then_some(());
     loop {
         let due = async {
             tokio::select! {
-                () = sleep(pause) => {}
+                () = sleep(pause.max(youth.saturating_sub(post.work.began.elapsed()))) => {}
                 () = post.work.node.replica().until(sits), if !is_seated => is_seated = true,
             }
             sleep(post.turn(&batons.results().last().map_or(post.work.id.0, |last| last.0))).await;

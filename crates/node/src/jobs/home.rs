@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use super::ballot::Ballot;
 use super::collector::Collector;
+use super::masks::Supply;
 use super::slot::Slot;
 use super::stock::{Shelf, Stock};
 use super::tree::Tree;
@@ -28,8 +29,6 @@ use crate::tasks::Pace;
 
 /// How long each member leaves it to the one before it to post to the log.
 const POSTING_TURN: Duration = Duration::from_millis(500);
-/// Fewer masks than this are made on the spot, to leave the stock for a job that needs it.
-const WORTH_A_LOT: usize = 64;
 /// What a log entry has room for, beside its signatures.
 const MOST_OUTPUT_BYTES: usize = ledgerline_council::MAX_ENTRY_BYTES - (16 << 10);
 
@@ -131,6 +130,7 @@ impl Home {
         let pace = if self.ballot.is_past(round) || Some(round) <= self.behind { Pace::Behind } else { Pace::InTurn };
         let (began, mut tasks, branches) = (Instant::now(), JoinSet::new(), tree.branches());
         let task = work.task(&leg, Duty::Conclude(tree.digest()), committee, None);
+        let masks = Supply::new(work, &leg, (committee, place), &self.stock, pace == Pace::InTurn, &mut tasks);
         let collector =
             Collector { work: work.clone(), tree, committee: committee.clone(), place, leg: leg.clone(), order, pace };
         let totals = collector.start(branches, &mut tasks);
@@ -138,17 +138,17 @@ impl Home {
             futures::future::join_all(totals.iter().map(|total| total.first())).await;
             futures::future::join_all(previous.iter().map(|previous| previous.first())).await;
             let (summed, is_new) = (began.elapsed(), work.last_logged() <= round);
-            let shelf = self
-                .stock
-                .shelf(round)
-                .filter(|_| leg.round.masks() >= WORTH_A_LOT && is_new && work.is_first_at_home());
-            let program = Conclude { work: work.clone(), leg, totals, previous, shelf };
+            let program = Conclude { work: work.clone(), leg, totals, previous, shelf: masks.shelf.clone() };
             let running = work.tasks.stand_by(task, place, program.clone());
-            running.conduct_at(pace);
             let over = async {
+                tokio::select! {
+                    biased;
+                    _ = conclusion.first() => {}
+                    () = masks.ready() => drop(conclusion.refill()),
+                }
                 conclusion.first().await;
                 // If it was passed over, not all members hold it, and it should be made again.
-                program.shelf.iter().for_each(|shelf| shelf.clear());
+                masks.shelf.clear();
                 tracing::info!(job = ?work.id.0, round, is_new, ?summed, concluded = ?(began.elapsed() - summed), "a round is over");
             };
             tokio::join!(conclusion.fill(running, pace, || program.remake_inputs()), over)
@@ -186,7 +186,7 @@ struct Conclude {
     leg: Arc<Leg>,
     totals: Vec<Arc<Slot<Shares>>>,
     previous: Option<Arc<Slot<Conclusion>>>,
-    shelf: Option<Arc<Shelf>>,
+    shelf: Arc<Shelf>,
 }
 
 impl Conclude {
@@ -214,7 +214,7 @@ impl Program for Conclude {
         totals
             .chain(self.previous.iter().flat_map(|previous| previous.offers(self.totals.len())))
             .chain(self.logged().map(|logged| logged.0))
-            .chain(self.shelf.iter().flat_map(|shelf| shelf.offers(self.inputs())))
+            .chain(self.shelf.offers(self.inputs()))
             .collect()
     }
 
@@ -226,11 +226,7 @@ impl Program for Conclude {
         let (inputs, next, stock) = match (cx.inputs().split_at_checked(self.inputs()), self.logged()) {
             (Some((inputs, [])), _) => (inputs, None, None),
             (Some((inputs, [extra])), Some((word, next))) if *extra == word => (inputs, Some(next), None),
-            (Some((inputs, [lot])), _) => (
-                inputs,
-                None,
-                Some(self.shelf.as_ref().and_then(|shelf| shelf.take(&lot.name)).ok_or(Halt::Abstained)?),
-            ),
+            (Some((inputs, [lot])), _) => (inputs, None, Some(self.shelf.take(&lot.name).ok_or(Halt::Abstained)?)),
             _ => return Err(Halt::Abstained),
         };
         let (round, slot, nothing) = (&self.leg.round, self.totals.len(), Shares::default());

@@ -13,6 +13,7 @@ mod chunks;
 mod collector;
 mod cover;
 mod home;
+mod masks;
 mod partition;
 mod pulse;
 mod slot;

@@ -11,6 +11,7 @@ use ledgerline_query::{Format, Plan, Refusal};
 use ledgerline_sharing::Digest;
 use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use super::tree::Tree;
 use super::{Jobs, running};
@@ -25,6 +26,8 @@ pub(super) struct Work {
     pub request: JobRequest,
     pub version: Version,
     pub home: PartitionId,
+    /// When this node saw it begin.
+    pub began: Instant,
     pub gauge: Gauge,
     /// Once the home has signed it, if the node sits there.
     pub outcome: watch::Sender<Option<Attested<Outcome>>>,
@@ -46,6 +49,7 @@ pub(super) enum Duty {
     Chunk { partition: PartitionId, tenure: u64, index: usize },
     Baton { partition: PartitionId, from: u64, to: u64 },
     Transfer(PartitionId, Digest),
+    Masks,
     Conclude(Digest),
 }
 
@@ -53,7 +57,7 @@ impl Work {
     pub fn new(jobs: &Jobs, job: &ledger::Job, version: Version, home: PartitionId) -> Arc<Self> {
         let (node, tasks, format) = (jobs.node.clone(), jobs.tasks.clone(), jobs.format.clone());
         let ((gauge, outcome, plan, legs), id, request) = (Default::default(), job.id, job.request.clone());
-        Arc::new(Self { node, tasks, format, id, request, version, home, gauge, outcome, plan, legs })
+        Arc::new(Self { node, tasks, format, id, request, version, home, began: Instant::now(), gauge, outcome, plan, legs })
     }
 
     /// Plans the question. Every member comes to the same plan, or the same refusal.

@@ -19,8 +19,7 @@ use ledgerline_sharing::Digest;
 
 pub(super) use self::rack::Reserved;
 use self::rack::{MakeCrate, Rack};
-use self::shelf::MakeLot;
-pub(super) use self::shelf::Shelf;
+pub(super) use self::shelf::{MakeLot, Shelf};
 use super::running;
 use crate::lock;
 use crate::seat::Seat;

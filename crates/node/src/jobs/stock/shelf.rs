@@ -28,24 +28,24 @@ impl Shelf {
         self.0.send_modify(Vec::clear);
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.0.borrow().is_empty()
     }
 
-    pub(super) fn put(&self, name: Digest, lot: Stock) {
+    pub fn put(&self, name: Digest, lot: Stock) {
         self.0.send_modify(|lots| {
             lots.insert(0, (name, lot));
             lots.truncate(LOTS_A_SHELF);
         });
     }
 
-    pub(super) async fn stocked(&self) {
+    pub async fn stocked(&self) {
         _ = self.0.subscribe().wait_for(|lots| !lots.is_empty()).await;
     }
 }
 
 /// Makes so many masks.
-pub(super) struct MakeLot(pub usize);
+pub(in crate::jobs) struct MakeLot(pub usize);
 
 impl Program for MakeLot {
     type Output = Stock;
