@@ -16,7 +16,7 @@ conductor takes everybody who holds the inputs. We assumed that this leaves all 
 [a review](review-of-jobs.md) found four ways in which liars could prevent that. A restarted member works through
 the job from the start in the same way. What is opened again comes out the same, under fresh masks.
 
-The price is that a restart can double the work of one partition's current round, or of the home's rounds so far. We also
+The price was that a restart could double the work of one partition's current round, or of the home's rounds so far; [batons](batons.md) have since removed most of that. We also
 missed that a restarted member would wait for its turn to conduct in every task that it redoes: one job sat for 94 s. A member
 that knows itself to be behind now conducts at once.
 
@@ -47,4 +47,4 @@ took over 0.7 s, yet three jobs took 1.5 to 2.7 s longer than their rounds and a
 council member was killed. So we put what is left of the tail down to the council waiting for a dead leader.
 
 In the simulator a broken link costs under half a timeout, whoever is lost and whenever. A node that just falls silent still
-costs up to nine, which is 9 s on a real network.
+costs up to nine there. Real nodes now [probe for it](batons.md#a-member-that-falls-silent).

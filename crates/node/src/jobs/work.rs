@@ -57,7 +57,20 @@ impl Work {
     pub fn new(jobs: &Jobs, job: &ledger::Job, version: Version, home: PartitionId) -> Arc<Self> {
         let (node, tasks, format) = (jobs.node.clone(), jobs.tasks.clone(), jobs.format.clone());
         let ((gauge, outcome, plan, legs), id, request) = (Default::default(), job.id, job.request.clone());
-        Arc::new(Self { node, tasks, format, id, request, version, home, began: Instant::now(), gauge, outcome, plan, legs })
+        Arc::new(Self {
+            node,
+            tasks,
+            format,
+            id,
+            request,
+            version,
+            home,
+            began: Instant::now(),
+            gauge,
+            outcome,
+            plan,
+            legs,
+        })
     }
 
     /// Plans the question. Every member comes to the same plan, or the same refusal.
