@@ -147,8 +147,7 @@ impl Home {
                     () = masks.ready() => drop(conclusion.refill()),
                 }
                 conclusion.first().await;
-                // If it was passed over, not all members hold it, and it should be made again.
-                masks.shelf.clear();
+                masks.clear();
                 tracing::info!(job = ?work.id.0, round, is_new, ?summed, concluded = ?(began.elapsed() - summed), "a round is over");
             };
             tokio::join!(conclusion.fill(running, pace, || program.remake_inputs()), over)

@@ -1,10 +1,11 @@
 //! The masks for one round's conclusion: from the stock if they are there, and else made while the partitions sum.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use ledgerline_committee::{Committee, Place};
-use tokio::task::JoinSet;
+use ledgerline_committee::{Committee, Context, Halt, Place, Program};
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 
 use super::stock::{MakeLot, Shelf, Stock};
@@ -19,13 +20,14 @@ const MOST: usize = 4096;
 /// beside the summing, which is when the version has this many rows for each.
 const ROWS_A_MASK: u64 = 64;
 /// How long a conclusion waits for a lot that is being made.
-const PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Where a round's masks are, or will be.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(super) struct Supply {
     pub shelf: Arc<Shelf>,
-    is_coming: bool,
+    has_begun: Arc<AtomicBool>,
+    making: Option<AbortHandle>,
 }
 
 impl Supply {
@@ -42,30 +44,50 @@ impl Supply {
         if count == 0 || work.last_logged() > leg.number {
             return Self::default();
         }
-        let stocked =
-            stock.shelf(leg.number).filter(|it| count >= WORTH_A_LOT && !it.is_empty() && work.is_first_at_home());
-        let is_sure = leg.number > 0 || work.version.extent.rows >= ROWS_A_MASK * count as u64;
-        let supply = Self { is_coming: stocked.is_none() && is_sure && on_time, shelf: stocked.unwrap_or_default() };
+        let may_take = count >= WORTH_A_LOT && work.is_first_at_home();
+        let shelf = stock.shelf(leg.number).filter(|_| may_take).unwrap_or_default();
         // Even a member that has stock joins in, for a lot is of use only if all hold it.
-        let task = work.task(leg, Duty::Masks, committee, None);
-        let (mut running, shelf) = (work.tasks.stand_by(task, place, MakeLot(count)), supply.shelf.clone());
-        if supply.is_coming {
+        let (task, has_begun) = (work.task(leg, Duty::Masks, committee, None), Arc::<AtomicBool>::default());
+        let mut running = work.tasks.stand_by(task, place, Make { lot: MakeLot(count), has_begun: has_begun.clone() });
+        if shelf.is_empty() && on_time && (leg.number > 0 || work.version.extent.rows >= ROWS_A_MASK * count as u64) {
             running.conduct();
         }
-        tasks.spawn(async move {
+        let destination = shelf.clone();
+        let making = tasks.spawn(async move {
             loop {
                 if let Report::Done { name, output, .. } = running.next().await {
-                    return shelf.put(name, output);
+                    return destination.put(name, output);
                 }
             }
         });
-        supply
+        Self { shelf, has_begun, making: Some(making) }
     }
 
-    /// Waits a while for a lot that is being made, which takes no longer than making the masks on the spot.
+    /// Waits for a lot that is being made, which takes no longer than making the masks on the spot.
     pub async fn ready(&self) {
-        if self.is_coming {
+        if self.has_begun.load(Relaxed) {
             _ = timeout(PATIENCE, self.shelf.stocked()).await;
         }
+    }
+
+    /// The round is concluded. If its lot was passed over, not all members hold that, and it should be made again.
+    pub fn clear(&self) {
+        self.making.iter().for_each(AbortHandle::abort);
+        self.shelf.clear();
+    }
+}
+
+/// Makes a lot, and says when it has begun to. Only then is it worth waiting for.
+struct Make {
+    lot: MakeLot,
+    has_begun: Arc<AtomicBool>,
+}
+
+impl Program for Make {
+    type Output = <MakeLot as Program>::Output;
+
+    async fn run(&self, cx: &mut Context) -> Result<Self::Output, Halt> {
+        self.has_begun.store(true, Relaxed);
+        self.lot.run(cx).await
     }
 }
