@@ -49,7 +49,7 @@ pub(super) struct Reign {
 
 /// What an inquest would need of one batch.
 pub(super) struct Batch {
-    /// Labels its veils.
+    /// Labels its veils. It is drawn from the view, so members with different views have none in common.
     pub name: Digest,
     pub tributes: Scattered,
     pub own_tribute: Option<Vec<Fp>>,
@@ -108,7 +108,8 @@ impl Context {
         let count = outputs(products);
         self.top_up(count).await?;
         self.agree_on_veils().await;
-        let (randoms, name, realm) = (self.supplies.take(count), self.view(), count.div_ceil(self.crew().len()).max(1));
+        let (randoms, realm) = (self.supplies.take(count), count.div_ceil(self.crew().len()).max(1));
+        let name = Digest(self.challenge().bytes());
         let own = self.rank().map(|rank| (rank, Shares::from(evaluate(products)) + &randoms));
         let own_tribute = own.as_ref().map(|(rank, own)| self.tribute(*rank, own, &name, realm));
 

@@ -9,6 +9,7 @@ mod arithmetic;
 mod dealing;
 mod gadgets;
 mod handoff;
+mod kings;
 mod likeness;
 mod scene;
 mod span;

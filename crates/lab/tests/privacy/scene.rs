@@ -13,7 +13,8 @@ use ledgerline_committee::{Conduct, Moment, Place};
 use ledgerline_lab::liar::{Attack, Liar, LyingTap};
 use ledgerline_lab::sim::{Cast, Script, Sim, Step, TIMEOUT, Tap};
 use ledgerline_sharing::polynomial::{Point, interpolate};
-use ledgerline_sharing::{Digest, Field, Fp, Prg, Seed, Shares};
+use ledgerline_sharing::vector::ExtVec;
+use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg, Seed, Shares};
 
 use crate::likeness::{Leak, Lens, compare};
 use crate::view::{PADS, Wiretap};
@@ -25,6 +26,11 @@ pub type Twist = fn(&mut [Fp]);
 
 pub const ADD_ONE: Twist = |values| values[0] += Fp::ONE;
 pub const ZERO: Twist = |values| values.fill(Fp::ZERO);
+
+/// The weight of the first output in a fold under a run's challenge of this number.
+pub fn fixed_weight(challenge: usize) -> Ext {
+    ExtVec::random(1, &mut Prg::new(&SEED.derive(&Some(challenge)))).at(0)
+}
 
 /// Where on the first plan's roll the corrupt of a committee are.
 #[derive(Clone, Copy)]

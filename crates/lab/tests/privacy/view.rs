@@ -158,6 +158,10 @@ impl Wiretap {
             kit_dealt_in = kit_dealt_in.filter(|&(of, _)| of == attempt && purpose != Purpose::Proof);
             let has_kit =
                 purpose == Purpose::Products && *kit_dealt_in.get_or_insert((attempt, step)) == (attempt, step);
+            if purpose.scatters() {
+                view.extend(purpose, spoken.exposed_pieces());
+                continue;
+            }
             let Some(dealt) = spoken.dealt() else {
                 view.extend(purpose, spoken.elements());
                 continue;
@@ -168,7 +172,7 @@ impl Wiretap {
             view.extend(purpose, dealt.seen_by(&exposed, &kit.map_or(0..0, |kit| kit + used..kit + PADS)));
         }
         // These are linear in the shares, but a narrow one would not show there.
-        [Purpose::ProofCheck, Purpose::Differences, Purpose::Values]
+        [Purpose::ProofCheck, Purpose::Differences, Purpose::Values, Purpose::Discrepancies]
             .into_iter()
             .for_each(|purpose| view.extend(purpose, self.opened(purpose).concat()));
         view
@@ -198,6 +202,14 @@ impl Wiretap {
 impl Spoken {
     fn elements(&self) -> Vec<Fp> {
         Fp::from_bytes(&self.note.body).expect("a note holds a commitment or elements")
+    }
+
+    /// A follower's piece is empty, and so fails as one of the crew's.
+    fn exposed_pieces(&self) -> Vec<Fp> {
+        let (commitment, context) = (self.note.commitment().expect("it scatters"), self.note.header().context());
+        let exposed = self.parcels.iter().filter(|(_, parcel)| parcel.1);
+        let pieces = exposed.filter_map(|(&seat, parcel)| commitment.piece(&context, seat, true, &parcel.0).ok());
+        Shares::concat(pieces).into_vec()
     }
 
     fn dealt(&self) -> Option<Dealt> {
