@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Event, Load, Network, Position, Ranges, Record, Span, Statement};
+use ledgerline_ledger::{Event, Load, Network, Position, Ranges, Record, Resharing, Span, Statement};
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
 
@@ -21,6 +21,26 @@ pub struct Saved {
     pub runs: Arc<[(PublicKey, usize)]>,
 }
 
+/// Sharings that the log has taken, and that are staged as one file.
+#[derive(Clone, Debug)]
+pub(super) struct Taken {
+    pub first: BatchId,
+    /// The position that saved the first.
+    pub saved_at: Position,
+    pub batches: Ranges,
+}
+
+impl Saved {
+    /// Its current sharing, as the store knows it.
+    pub fn id(&self) -> BatchId {
+        BatchId { sequence: self.number, name: self.sharing }
+    }
+
+    fn leading(&self, batches: Ranges) -> Taken {
+        Taken { first: self.id(), saved_at: self.position, batches }
+    }
+}
+
 /// The first records of a partition's batches, and of one committee's re-sharings, added up.
 #[derive(Debug, Default)]
 pub struct Index {
@@ -31,8 +51,8 @@ pub struct Index {
     /// The position of this committee's last re-sharing, or 0.
     pub reshared: Position,
     drivers: HashMap<PublicKey, Vec<u64>>,
-    /// The position of the re-sharing that took each load, by the name of its first batch's sharing.
-    loads: HashMap<Digest, Position>,
+    /// Each load, with the position of the re-sharing that took it, by the name of its first batch's sharing.
+    loads: HashMap<Digest, (Position, Taken)>,
 }
 
 impl Index {
@@ -58,14 +78,15 @@ impl Index {
         Load::may_cover(batches).then(|| batches.iter().map(saved).collect())?
     }
 
-    /// The batches whose current sharings are `staged`, in the order of the log. Each may bring a whole load with it, of
-    /// which a later one has taken over a part.
-    pub(super) fn taken(&self, staged: &[Digest]) -> Vec<Saved> {
-        let names = HashSet::<_>::from_iter(staged);
-        let current = self.batches.iter().rev().filter(|saved| names.contains(&saved.sharing));
-        let mut taken = Vec::from_iter(current.take(staged.len()).cloned());
-        taken.sort_by_key(|saved| self.loads.get(&saved.sharing));
-        taken
+    /// The files among `staged` that the log has taken, in its order: its loads, and the current sharings of batches.
+    pub(super) fn taken(&self, staged: &[Digest]) -> Vec<Taken> {
+        let (loads, others): (Vec<_>, Vec<_>) = staged.iter().partition(|name| self.loads.contains_key(name));
+        let mut loads = Vec::from_iter(loads.into_iter().map(|name| &self.loads[name]));
+        loads.sort_by_key(|load| load.0);
+        let names = HashSet::<_>::from_iter(others);
+        let current = self.batches.iter().rev().filter(|saved| names.contains(&saved.sharing)).take(names.len());
+        let alone = current.map(|saved| saved.leading((saved.number..saved.number + 1).into()));
+        alone.chain(loads.into_iter().map(|load| load.1.clone())).collect()
     }
 
     /// Records from before a split list the other half's drivers too, who are outside `range`. `is_own` knows the tenures
@@ -83,14 +104,17 @@ impl Index {
                 self.batches.push(Saved { number, position, sharing, runs: runs.into() });
                 self.head = batch.digest(network);
             }
-            Event::Reshared { resharing, .. } => {
-                for load in &resharing.loads {
-                    resharing.sharings(load).for_each(|(batch, name)| self.batches[batch as usize].sharing = name);
-                    self.loads.extend(resharing.sharings(load).next().map(|(_, name)| (name, record.position)));
-                }
-                self.reshared = record.position;
-            }
+            Event::Reshared { resharing, .. } => self.reshare(record.position, resharing),
             _ => {}
         }
+    }
+
+    pub(super) fn reshare(&mut self, at: Position, resharing: &Resharing) {
+        for load in &resharing.loads {
+            resharing.sharings(load).for_each(|(batch, name)| self.batches[batch as usize].sharing = name);
+            let first = load.batches.iter().next().map(|number| &self.batches[number as usize]);
+            self.loads.extend(first.map(|first| (first.sharing, (at, first.leading(load.batches.clone())))));
+        }
+        self.reshared = at;
     }
 }

@@ -15,7 +15,7 @@ use ledgerline_sharing::{Fp, Shares};
 use ledgerline_store::{BatchId, Error, Store};
 use tokio::time::{Instant, sleep};
 
-use super::{Closed, Read, Seat, Seating, Shape, Tenure, papers};
+use super::{Closed, Read, Seat, Seating, Shape, Tenure, commit_taken, papers};
 use crate::{blocking, lock};
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -89,9 +89,7 @@ impl Seat {
 
     /// The old seat stopped following the log at the split, and may have left its last sharings staged. This blocks.
     fn wind_up(&self, estate: &Store) -> Result<(), Error> {
-        let staged = estate.staged()?;
-        let taken = self.index.borrow().taken(&staged);
-        taken.iter().try_for_each(|saved| estate.commit(saved.id(), saved.position.0))
+        commit_taken(&self.index, estate, &estate.staged()?)
     }
 
     /// Copies this half of the first few of some batches, and returns the number of the next. This blocks.

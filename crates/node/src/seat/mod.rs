@@ -5,6 +5,7 @@
 //! needs no repair: the seat reads the history again, and looks at what is staged.
 
 mod bids;
+mod commit;
 mod contents;
 mod erasure;
 mod index;
@@ -25,11 +26,12 @@ use ledgerline_ledger::{
 };
 use ledgerline_query::Format;
 use ledgerline_sharing::{Digest, Fp, Shares};
-use ledgerline_store::{BatchId, Error, Held, Store};
+use ledgerline_store::{Error, Held, Store};
 use tokio::sync::{Notify, watch};
 
 pub use self::bids::Bid;
 use self::bids::Bids;
+use self::commit::commit_taken;
 pub use self::contents::{Contents, LOGBOOKS, Shape, TRIPS, Unsealed};
 pub use self::index::{Index, Saved};
 pub use self::seating::Seating;
@@ -312,12 +314,9 @@ impl Seat {
     /// Commits the staged sharings that the log has taken, and discards those whose bids it has closed.
     fn settle(&self, _settling: MutexGuard<'_, ()>) -> Result<(), Error> {
         let (staged, mut closed) = (self.store.staged()?, self.bids.list()?);
-        let taken = {
-            let index = self.index.borrow();
-            closed.retain(|(bid, _)| bid.is_closed(&index));
-            index.taken(&staged)
-        };
-        taken.iter().try_for_each(|saved| self.store.commit(saved.id(), saved.position.0))?;
+        // The index only grows, so whatever won a bid that is closed now is taken below.
+        closed.retain(|(bid, _)| bid.is_closed(&self.index.borrow()));
+        commit_taken(&self.index, &self.store, &staged)?;
         for (bid, name) in closed {
             // One that was staged since the listing may be the winner, and whoever staged it settles again.
             if staged.contains(&name) {
@@ -332,12 +331,5 @@ impl Seat {
         let Tenure { partition, number } = self.tenure;
         let count = |history| current.state.history(history).map_or(0, |history| history.count());
         Read { batches: count(History::Partition(partition)), resharings: count(History::Custody(partition, number)) }
-    }
-}
-
-impl Saved {
-    /// Its current sharing, as the store knows it.
-    pub fn id(&self) -> BatchId {
-        BatchId { sequence: self.number, name: self.sharing }
     }
 }

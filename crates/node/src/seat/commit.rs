@@ -1,0 +1,112 @@
+//! Which staged sharings go into the store.
+//!
+//! The batches of a load are one file, under the name of the first, and a later re-sharing may take over any of them. A
+//! member may be the last of t+1 honest holders of the rest, or of the later one, so neither may cost it the other.
+
+use ledgerline_ledger::Ranges;
+use ledgerline_sharing::Digest;
+use ledgerline_store::{Error, Store};
+use tokio::sync::watch;
+
+use super::Index;
+
+/// Commits those of the `staged` files that the log has taken, unless one would cover a current sharing. Such a file was
+/// staged after the log took it, so its member has not signed for it. This blocks.
+pub(super) fn commit_taken(index: &watch::Sender<Index>, store: &Store, staged: &[Digest]) -> Result<(), Error> {
+    let taken = index.borrow().taken(staged);
+    for file in taken {
+        if !holds_any(index, store, &file.batches)? {
+            store.commit(file.first, file.saved_at.0)?;
+        }
+    }
+    Ok(())
+}
+
+fn holds_any(index: &watch::Sender<Index>, store: &Store, batches: &Ranges) -> Result<bool, Error> {
+    for range in batches.as_slice() {
+        if store.batches(range.clone())?.iter().any(|held| index.borrow().has(&held.id)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use ledgerline_ledger::{Load, PartitionId, Position, Resharing, Seats};
+    use ledgerline_sharing::Fp;
+    use ledgerline_store::{BatchId, Held, Shape};
+
+    use super::*;
+    use crate::seat::Saved;
+
+    struct Member {
+        index: watch::Sender<Index>,
+        store: Store,
+        _folder: tempfile::TempDir,
+    }
+
+    /// A re-sharing of one load, which the log takes at the position after `previous`.
+    fn resharing(previous: u64, batches: Range<u64>) -> Resharing {
+        let loads = vec![Load { batches: batches.into(), transcripts: Digest::default() }];
+        let (partition, previous) = (PartitionId(0), Position(previous));
+        Resharing { partition, tenure: 0, previous, loads, passed_over: Seats::default() }
+    }
+
+    impl Member {
+        /// It knows of three batches, and holds none.
+        fn new() -> Self {
+            let (folder, mut index) = (tempfile::tempdir().unwrap(), Index::default());
+            let saved = |number| Saved { number, position: Position(0), sharing: Digest::default(), runs: [].into() };
+            index.batches.extend((0..3).map(saved));
+            Self { index: watch::Sender::new(index), store: Store::open(folder.path()).unwrap(), _folder: folder }
+        }
+
+        fn stage(&self, resharing: &Resharing) {
+            let shapes = vec![Shape { table: 0, columns: 1, rows: 1 }];
+            let held =
+                |(sequence, name)| (Held { id: BatchId { sequence, name }, position: 0, shapes: shapes.clone() }, []);
+            let listing = Vec::from_iter(resharing.sharings(&resharing.loads[0]).map(held));
+            self.store.stage_together(&listing, &vec![Fp::new(1); listing.len()]).unwrap();
+        }
+
+        /// Reads some records in one go, and returns the batches whose current sharings it then holds.
+        fn read(&self, resharings: &[&Resharing]) -> Vec<u64> {
+            for resharing in resharings {
+                self.index.send_modify(|index| index.reshare(Position(resharing.previous.0 + 1), resharing));
+            }
+            commit_taken(&self.index, &self.store, &self.store.staged().unwrap()).unwrap();
+            let held = self.store.batches(..).unwrap().into_iter().filter(|held| self.index.borrow().has(&held.id));
+            held.map(|held| held.id.sequence).collect()
+        }
+    }
+
+    #[test]
+    fn a_member_that_was_away_keeps_the_rest_of_a_load_whichever_batch_was_shared_again_without_it() {
+        for (again, rest) in [(0, [1, 2]), (1, [0, 2])] {
+            let (member, signed, missed) = (Member::new(), resharing(0, 0..3), resharing(1, again..again + 1));
+            member.stage(&signed);
+            assert_eq!(member.read(&[&signed, &missed]), rest);
+        }
+    }
+
+    #[test]
+    fn a_load_that_arrives_late_does_not_cover_a_newer_sharing() {
+        let (member, late, signed) = (Member::new(), resharing(0, 0..3), resharing(1, 1..2));
+        member.stage(&signed);
+        assert_eq!(member.read(&[&late, &signed]), [1]);
+        member.stage(&late);
+        assert!(member.read(&[]).contains(&1), "a sharing that the member signed for is gone");
+    }
+
+    #[test]
+    fn loads_that_are_read_together_are_committed_in_the_order_of_the_log() {
+        for again in 0..3 {
+            let (member, earlier, later) = (Member::new(), resharing(0, 0..3), resharing(1, again..again + 1));
+            [&later, &earlier].into_iter().for_each(|resharing| member.stage(resharing));
+            assert_eq!(member.read(&[&earlier, &later]), [0, 1, 2]);
+        }
+    }
+}
