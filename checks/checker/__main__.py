@@ -24,7 +24,8 @@ def parse():
     local.add_argument("--keep", action="store_true", help="keep the record and the nodes' folders even if all is well")
     busy = argparse.ArgumentParser(add_help=False)
     busy.add_argument("--minutes", type=float, default=0, help="go on for at least this long, even after a violation")
-    busy.add_argument("--pause", type=float, default=runs.PAUSE, help="the most seconds between a client's commands")
+    pace = "the most seconds between a driver's commands, and an analyst's; and the most jobs left waiting"
+    busy.add_argument("--pace", type=float, nargs=3, default=runs.Pace(), metavar="N", help=pace)
 
     parser = argparse.ArgumentParser(prog="checker", description=__doc__)
     commands = parser.add_subparsers(required=True)
@@ -91,7 +92,8 @@ def soak(options):
             sys.exit("a handoff may save a committee that was to be stranded: leave out --epoch")
         if faults.CUTS.keys() & menu:
             faults.cuts.isolate()
-        runs.soak(options.binary, folder, settings, options.seed, options.rounds, menu, options.minutes, options.pause)
+        pace = runs.Pace(*options.pace)
+        runs.soak(options.binary, folder, settings, options.seed, options.rounds, menu, options.minutes, pace)
 
     return locally(options, run)
 
@@ -111,7 +113,7 @@ def drive(options):
     options.folder.mkdir()
     settings = Settings(options.committee, epoch=options.epoch)
     network = Remote(options.binary, options.folder, settings, options.network)
-    afar.drive(network, options.seed, options.minutes, options.pause)
+    afar.drive(network, options.seed, options.minutes, runs.Pace(*options.pace))
     return True
 
 

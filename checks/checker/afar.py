@@ -20,14 +20,14 @@ from .stage import Stage, Stuck
 SKEW = 0.25
 
 
-def drive(network, seed, minutes, pause):
+def drive(network, seed, minutes, pace):
     """The soak's crowd, and beside it a patient driver and analyst whose every command must finish."""
     record = Record(network.folder / runs.RECORD)
     stage = Stage(network, Clients(network, record, seed), random.Random(seed))
     with suppress(Stuck):
         stage.clients.load(leaks.planted())
         stage.demand_progress()
-        with runs.crowd(stage, seed, pause):
+        with runs.crowd(stage, seed, pace):
             while record.now() < 60 * minutes:
                 with suppress(Stuck):
                     stage.demand_progress()

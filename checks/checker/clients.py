@@ -57,6 +57,8 @@ class Clients:
         refusal = events.get("refused", {}).get("reason")
         ended = "done" in events or "too few drivers" in (refusal or "")
         with self._lock:
+            if ended or refusal:
+                self._unanswered.pop(job, None)
             if admitted := events.get("admitted"):
                 if ended:
                     self.answered.append((question, admitted["version"]))
@@ -68,10 +70,14 @@ class Clients:
         with self._lock:
             return list(self._unacknowledged.values())
 
+    def unanswered(self):
+        with self._lock:
+            return list(self._unanswered.items())
+
     def resolve(self):
         """Sends again what has no receipt, which tells where it lies, and collects the jobs that were left waiting."""
         loads = (self.load(file) for file in into_files(self.unacknowledged()))
-        jobs = (self.ask(question, version, job=job) for job, (question, version) in list(self._unanswered.items()))
+        jobs = (self.ask(question, version, job=job) for job, (question, version) in self.unanswered())
         return all(loads) and all(jobs)
 
     def _run(self, arguments, home=None, timeout=PATIENCE, kill_after=None):

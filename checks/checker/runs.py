@@ -1,12 +1,14 @@
 """The two runs that make a record: questions on a calm network, and the soak."""
 
 import itertools
+import math
 import os
 import random
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from typing import NamedTuple
 
 from . import faults, leaks, questions, trips
 from .clients import EITHER, Clients, into_files
@@ -16,8 +18,14 @@ from .record import Record
 from .stage import Stage, Stuck
 
 RECORD = "record.jsonl"
-# The longest that one of the crowd rests between two commands, in seconds.
-PAUSE = 0.3
+
+
+class Pace(NamedTuple):
+    """How hard the crowd presses. A large network on one machine cannot keep up with what suits a small one."""
+
+    drivers: float = 0.3  # the longest rest between two commands, in seconds
+    analysts: float = 0.3
+    backlog: float = math.inf  # with this many jobs left waiting, an analyst collects one and asks nothing new
 
 
 @contextmanager
@@ -52,7 +60,7 @@ def answers(binary, folder, settings, seed, count):
         clients.ask(*clients.answered[0])
 
 
-def soak(binary, folder, settings, seed, rounds, menu, minutes=0, pause=PAUSE):
+def soak(binary, folder, settings, seed, rounds, menu, minutes=0, pace=Pace()):
     """Strikes with each fault on the menu `rounds` times, in random order, while clients contribute and ask.
 
     It then goes on with further rounds until `minutes` have passed.
@@ -60,7 +68,7 @@ def soak(binary, folder, settings, seed, rounds, menu, minutes=0, pause=PAUSE):
     with staged(binary, folder, settings, seed) as stage:
         stage.demand_progress()
         try:
-            with crowd(stage, seed, pause):
+            with crowd(stage, seed, pace):
                 names = [name for _ in range(rounds) for name in stage.rng.sample(menu, len(menu))]
                 more = (name for _ in itertools.count() for name in stage.rng.sample(menu, len(menu)))
                 until = stage.record.now() + 60 * minutes
@@ -96,18 +104,19 @@ def settle(stage):
 
 
 @contextmanager
-def crowd(stage, seed, pause):
+def crowd(stage, seed, pace):
     """Two devices that contribute for the same drivers, and two analysts, until the block ends."""
     stop, sent = threading.Event(), []
-    turns = [Device(stage, home, sent).turn for home in [stage.network.home, stage.network.device("second-device")]]
-    turns += [Analyst(stage).turn] * 2
+    homes = [stage.network.home, stage.network.device("second-device")]
+    turns = [(Device(stage, home, sent).turn, pace.drivers) for home in homes]
+    turns += [(Analyst(stage, pace.backlog).turn, pace.analysts)] * 2
 
-    def repeat(turn, rng):
+    def repeat(turn, pause, rng):
         while not stop.wait(rng.uniform(0, pause)):
             turn(rng, expected=EITHER, timeout=rng.choice([1, 5, 15]), kill_after=sudden_death(rng))
 
     with ThreadPoolExecutor(len(turns)) as pool:
-        running = [pool.submit(repeat, turn, random.Random(f"{seed} {i}")) for i, turn in enumerate(turns)]
+        running = [pool.submit(repeat, *turn, random.Random(f"{seed} {i}")) for i, turn in enumerate(turns)]
         try:
             yield
         finally:
@@ -142,10 +151,13 @@ class Device:
 
 
 class Analyst:
-    def __init__(self, stage):
-        self.clients = stage.clients
+    def __init__(self, stage, backlog):
+        self.clients, self.backlog = stage.clients, backlog
 
     def turn(self, rng, **how):
+        if len(waiting := self.clients.unanswered()) >= self.backlog:
+            job, asked = rng.choice(waiting)
+            return self.clients.ask(*asked, job=job, **how)
         question, version = rng.choice([questions.CENSUS, questions.question(rng), questions.question(rng)]), None
         if rng.random() < 0.25:
             earlier, version = rng.choice(self.clients.answered)
