@@ -85,6 +85,10 @@ impl Section {
         Piece { offset: self.offset + within as u64, length: rows * ELEMENT }
     }
 
+    pub fn length(&self) -> usize {
+        self.column_length() * self.shape.columns
+    }
+
     fn column_length(&self) -> usize {
         self.shape.rows * ELEMENT + self.shape.rows.div_ceil(block_rows(self.shape.columns)) * TAG
     }
@@ -112,7 +116,7 @@ pub(crate) fn locate(entries: &[Entry], mut metadata_offset: u64) -> Vec<Locatio
     let mut next_rows = BTreeMap::new();
     for shape in sections(entries) {
         let section = Section { offset, shape };
-        offset += (section.column_length() * shape.columns) as u64;
+        offset += section.length() as u64;
         next_rows.insert((shape.table, shape.columns), (section, 0));
     }
     let locate_one = |entry: &Entry| {

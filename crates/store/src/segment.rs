@@ -86,6 +86,8 @@ pub(crate) struct Reader {
     file: Box<dyn DiskFile>,
     cipher: Cipher,
     directory: Piece,
+    /// Some of the file, still encrypted, and its offset.
+    ahead: Option<(u64, Vec<u8>)>,
 }
 
 impl Reader {
@@ -97,7 +99,7 @@ impl Reader {
             return Err(Fault::Rot);
         }
         let directory = Piece { offset: Head::SIZE as u64, length: head.directory };
-        Ok(Self { file, cipher: vault.cipher(&head)?, directory })
+        Ok(Self { file, cipher: vault.cipher(&head)?, directory, ahead: None })
     }
 
     /// The first and the last sequence number in the file, if it knows them.
@@ -118,6 +120,20 @@ impl Reader {
         Ok(bytes)
     }
 
+    /// Fetches a stretch that later reads will lie in, once. If that fails, they go to the file, and say which part is bad.
+    pub fn read_ahead(&mut self, offset: u64, length: usize) {
+        self.ahead.get_or_insert_with(|| {
+            let mut bytes = vec![0; length];
+            let read = self.file.read(offset, &mut bytes);
+            (offset, read.map(|()| bytes).unwrap_or_default())
+        });
+    }
+
+    fn fetched(&self, offset: u64, length: usize) -> Option<&[u8]> {
+        let (start, bytes) = self.ahead.as_ref()?;
+        bytes.get(offset.checked_sub(*start)? as usize..)?.get(..length)
+    }
+
     /// Reads pieces that lie end to end with one call, and decrypts them in turn, in `buffer`.
     pub fn read_each(
         &self,
@@ -128,7 +144,10 @@ impl Reader {
         let (Some(first), Some(last)) = (pieces.clone().next(), pieces.clone().last()) else { return Ok(()) };
         let length = (last.end() - first.offset) as usize;
         buffer.resize(buffer.len().max(length), 0);
-        self.file.read(first.offset, &mut buffer[..length])?;
+        match self.fetched(first.offset, length) {
+            Some(bytes) => buffer[..length].copy_from_slice(bytes),
+            None => self.file.read(first.offset, &mut buffer[..length])?,
+        }
         for piece in pieces {
             let bytes = &mut buffer[(piece.offset - first.offset) as usize..][..piece.length + TAG];
             self.cipher.decrypt(piece.offset, bytes)?;

@@ -15,6 +15,8 @@ use crate::{BatchId, Error, Held, Shape};
 const WINDOW: usize = 16 * STRETCH;
 /// How many files a selection keeps open. It may span more than a process has descriptors.
 const KEPT_OPEN: usize = 24;
+/// A section of up to this many bytes is read with one call, and not with one for each column.
+const SMALL: usize = 256 << 10;
 
 /// Some batches, which stay readable whatever is merged or replaced meanwhile. Their rows run on from one to the next.
 pub struct Snapshot {
@@ -77,8 +79,9 @@ pub(crate) fn read_through(
         let belongs = |shape: &Shape| (shape.table, shape.columns) == (section.table, section.columns);
         let window = |start| Selection::of(batches, belongs, start..section.rows.min(start + WINDOW));
         let windows: Vec<_> = (0..section.rows).step_by(WINDOW).map(window).collect();
+        let mut windows: Vec<_> = windows.iter().map(Selection::columns).collect();
         for column in 0..section.columns {
-            windows.iter().try_for_each(|window| take(section.columns, &window.column(column)?))?;
+            windows.iter_mut().try_for_each(|window| take(section.columns, &window.read(column)?))?;
         }
     }
     Ok(())
@@ -171,7 +174,15 @@ impl Columns<'_> {
         elements: &mut Vec<Fp>,
     ) -> Result<(), Fault> {
         let Source { segment, section } = &self.selection.sources[at];
-        let reader = self.readers.remove(&at).map_or_else(|| segment.open().map(Box::new), Ok)?;
+        let reader = match self.readers.remove(&at) {
+            // Whoever comes back for a second column of a small section wants most of them.
+            Some(mut reader) if section.length() <= SMALL => {
+                reader.read_ahead(section.offset, section.length());
+                reader
+            }
+            Some(reader) => reader,
+            None => Box::new(segment.open()?),
+        };
         let full = layout::block_rows(section.shape.columns);
         while !rows.is_empty() {
             let first = rows.start / full;

@@ -43,26 +43,27 @@ fn scalar_dot(pairs: impl Iterator<Item = (Fp, Fp)>) -> Fp {
     Fp::reduce(sum as u64, (sum >> 64) as u64) - Fp::new(carries << 32)
 }
 
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl"))]
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 fn long_dot(a: &[Fp], b: &[Fp]) -> Fp {
-    if !target_cfg_f!(target_feature = "avx512f") {
+    /// Each term adds less than 2^54 to a sum, which must stay below 2^63.
+    const MOST_TERMS: usize = 512;
+    if !target_cfg_f!(target_feature = "avx2") {
         return scalar_dot(a.iter().copied().zip(b.iter().copied()));
     }
-    // For each of the three weights 1, 2^32 and 2^64: the sum modulo 2^64, and the sum of the terms' high halves.
-    let (mut wrapped, mut high) = ([0u64; 3], [0u64; 3]);
-    for (a, b) in a.iter().zip(b) {
-        let (a0, a1, b0, b1) = (a.value() & LOW, a.value() >> 32, b.value() & LOW, b.value() >> 32);
-        let low = a0.wrapping_mul(b0);
-        let cross = a0.wrapping_mul(b1);
-        let terms = [low, a1.wrapping_mul(b0).wrapping_add(cross & LOW), a1.wrapping_mul(b1).wrapping_add(cross >> 32)];
-        for k in 0..3 {
-            wrapped[k] = wrapped[k].wrapping_add(terms[k]);
-            high[k] = high[k].wrapping_add(terms[k] >> 32);
+    let mut total = Fp::ZERO;
+    for (a, b) in a.chunks(MOST_TERMS).zip(b.chunks(MOST_TERMS)) {
+        // The halves of one side meet three 22-bit limbs of the other.
+        let (mut low, mut high) = ([0u64; 3], [0u64; 3]);
+        for (a, b) in a.iter().zip(b) {
+            for limb in 0..3 {
+                let part = (b.value() >> (22 * limb)) & 0x3f_ffff;
+                low[limb] = low[limb].wrapping_add((a.value() & LOW).wrapping_mul(part));
+                high[limb] = high[limb].wrapping_add((a.value() >> 32).wrapping_mul(part));
+            }
         }
+        total += Weight::total(low) + Weight::total(high) * Fp::new(1 << 32);
     }
-    let shift = Fp::new(1 << 32);
-    let whole = |k: usize| Fp::new(wrapped[k].wrapping_sub(high[k] << 32)) + Fp::new(high[k]) * shift;
-    whole(0) + (whole(1) + whole(2) * shift) * shift
+    total
 }
 
 /// Adds a vector to another of its length.
@@ -288,7 +289,7 @@ mod tests {
                 square(&mut squares);
                 assert!((0..len).all(|k| sums[k] == b[k] + products[k] && squares[k] == a[k] * a[k]));
                 assert_eq!(dot(a, b), products.iter().copied().sum());
-                assert_eq!([dot(a, b), long_dot(a, a)], dots(a, [b, a]));
+                assert_eq!([long_dot(a, b), long_dot(a, a)], dots(a, [b, a]));
                 assert_eq!(dot(a, b), scalar_dot(a.iter().copied().zip(b.iter().copied())));
             }
         }
