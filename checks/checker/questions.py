@@ -104,7 +104,7 @@ def condition(rng, depth):
 
 
 def aggregate(rng):
-    fraction = rng.choice(["0.000001", "0.999999", "0.25", "0.5", "0.75", f"0.{rng.randint(1, 99):02}"])
+    fraction = rng.choice(["0.010001", "0.989999", "0.25", "0.5", "0.75", f"0.{rng.randint(1, 99):02}"])
     return rng.choice([
         ["count", rng.choice(["*", "*", "rider_fare_cents", "tip_cents"])],
         ["sum", rng.choice(NUMERIC)],

@@ -77,6 +77,10 @@ class Reference:
         columns = keys + [in_duckdb(*aggregate) for aggregate in query.aggregates]
         fares = any(column == "rider_fare_cents" for _, column, *_ in query.aggregates)
         drivers = f"count(DISTINCT driver) FILTER ({'rider_fare_cents IS NOT NULL' if fares else 'true'})"
+        # A quantile needs as many rows beyond it, on each side, as the median of the smallest cell has.
+        for fraction in (Fraction(rest[0]) for function, _, *rest in query.aggregates if function == "quantile_disc"):
+            rank = f"(count(*) * {fraction.numerator} + {fraction.denominator - 1}) // {fraction.denominator}"
+            drivers = f"if(least({rank} - 1, count(*) - {rank}) >= {(self.min_drivers - 1) // 2}, {drivers}, 0)"
         cells = f"{selection} GROUP BY ({', '.join(keys)})"
         counts = {tuple(cell): count for *cell, count in self._rows(f"SELECT {', '.join([*keys, drivers])} {cells}")}
 

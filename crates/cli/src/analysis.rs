@@ -235,9 +235,8 @@ fn show_rows(Rows { columns, rows, withheld }: &Rows, output: Output) {
 
 fn cell(value: &Value) -> String {
     match value {
-        Value::Text(text) => text.clone(),
-        Value::Integer(number) => number.to_string(),
         Value::Fraction(fraction) => format!("{:.2}", fraction.to_f64()),
+        other => other.to_string(),
     }
 }
 

@@ -1,100 +1,18 @@
 //! Arithmetic that is done alike on every row. Sums are free. A *gate* is a sum of products, and costs one output a row
-//! however many terms it has.
-//!
-//! `present` stands in for the constant 1, so every wire is zero on padding, unless it reads the logbook's city.
+//! however many terms it has. A *split* gives a number's binary digits, and costs a mask a row.
 
 use std::collections::{BTreeMap, HashMap};
-use std::iter::Sum;
-use std::ops::{Add, Mul, Sub};
+use std::sync::Arc;
 
-use ledgerline_query::{Form, PRESENT};
+use ledgerline_committee::gadget::MOST_DIGITS;
+use ledgerline_query::{Expr, Filter, Format, Grouping};
 use ledgerline_sharing::{Field, Fp};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) enum Source {
-    Stored(usize),
-    Gate(usize),
-    /// A column that the round before left.
-    Kept(usize),
-    /// 1 if the row's logbook is in one of [`Circuit::city_sets`].
-    Cities(usize),
-}
+use crate::wire::{Source, Wire};
 
-/// A value on each row: a weighted sum of sources.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Wire(BTreeMap<Source, Fp>);
-
-impl Wire {
-    pub const ZERO: Self = Self(BTreeMap::new());
-
-    pub fn present() -> Self {
-        Self::of(Source::Stored(PRESENT))
-    }
-
-    pub fn kept(column: usize) -> Self {
-        Self::of(Source::Kept(column))
-    }
-
-    fn of(source: Source) -> Self {
-        Self([(source, Fp::ONE)].into())
-    }
-
-    pub fn is_present(&self) -> bool {
-        self.terms().eq([(Source::Stored(PRESENT), Fp::ONE)])
-    }
-
-    pub fn terms(&self) -> impl Iterator<Item = (Source, Fp)> {
-        self.0.iter().map(|(&source, &weight)| (source, weight))
-    }
-
-    /// Whether it is the same on all the rows of a logbook.
-    pub fn is_by_run(&self) -> bool {
-        self.0.keys().all(|source| matches!(source, Source::Cities(_)))
-    }
-
-    fn reads_city(&self) -> bool {
-        self.0.keys().any(|source| matches!(source, Source::Cities(_)))
-    }
-
-    fn plus(mut self, scale: Fp, other: &Self) -> Self {
-        other.terms().for_each(|(source, weight)| *self.0.entry(source).or_default() += scale * weight);
-        self.0.retain(|_, weight| *weight != Fp::ZERO);
-        self
-    }
-}
-
-impl From<&Form> for Wire {
-    fn from(form: &Form) -> Self {
-        Self(form.terms().map(|(column, weight)| (Source::Stored(column), weight)).collect())
-    }
-}
-
-impl Add<&Wire> for Wire {
-    type Output = Self;
-    fn add(self, other: &Self) -> Self {
-        self.plus(Fp::ONE, other)
-    }
-}
-
-impl Sub<&Wire> for Wire {
-    type Output = Self;
-    fn sub(self, other: &Self) -> Self {
-        self.plus(-Fp::ONE, other)
-    }
-}
-
-impl Mul<Fp> for &Wire {
-    type Output = Wire;
-    fn mul(self, scale: Fp) -> Wire {
-        Wire::ZERO.plus(scale, self)
-    }
-}
-
-impl<'a> Sum<&'a Wire> for Wire {
-    fn sum<I: Iterator<Item = &'a Wire>>(wires: I) -> Self {
-        wires.fold(Self::ZERO, Add::add)
-    }
-}
+/// The layers between two splits that follow one another. Splits take many steps, so each waits for the last layer of its
+/// phase, and all of a phase are made together.
+const PHASE: usize = 1 << 16;
 
 pub(crate) struct Gate {
     pub terms: Vec<(Wire, Wire)>,
@@ -102,15 +20,107 @@ pub(crate) struct Gate {
     pub layer: usize,
 }
 
-/// Asking twice for the same gate gives one.
-#[derive(Default)]
+/// An expression on each row.
+#[derive(Clone)]
+pub(crate) struct Number {
+    /// Zero for NULL.
+    pub value: Wire,
+    /// 1 where it is not NULL.
+    pub known: Wire,
+}
+
+/// A number below 2^width.
+pub(crate) struct Split {
+    pub of: Wire,
+    pub width: u32,
+    pub layer: usize,
+}
+
+/// What a circuit's rows are: trips, or the cells of a grouping. A cell has its measures as stored columns, after `present`.
+#[derive(Clone)]
+pub(crate) struct Subject {
+    pub format: Arc<Format>,
+    /// For cells, their grouping, and the most rows that one can have.
+    pub cells: Option<(Arc<Grouping>, u64)>,
+}
+
+/// Asking twice for the same gate, split, filter or number gives one.
 pub(crate) struct Circuit {
+    pub subject: Subject,
     pub gates: Vec<Gate>,
+    pub splits: Vec<Split>,
     pub city_sets: Vec<Vec<usize>>,
+    /// For each, whether it holds each cell.
+    pub cell_sets: Vec<Vec<bool>>,
+    /// Whether some number might not fit the field. Then the job must be refused.
+    pub is_too_wide: bool,
+    pub filters: HashMap<Filter, Wire>,
+    pub numbers: HashMap<Expr, Number>,
     known: HashMap<Vec<(Wire, Wire)>, usize>,
 }
 
 impl Circuit {
+    pub fn new(subject: Subject) -> Self {
+        let (gates, splits, city_sets, cell_sets, filters, numbers, known) = Default::default();
+        Self { subject, gates, splits, city_sets, cell_sets, is_too_wide: false, filters, numbers, known }
+    }
+
+    /// The first layer in which some wires can be read.
+    fn layer_after<'a>(&self, wires: impl Iterator<Item = &'a Wire>) -> usize {
+        let after = |(source, _)| match source {
+            Source::Gate(gate) => self.gates[gate].layer + 1,
+            Source::Digit(split, _) => self.splits[split].layer + 1,
+            _ => 0,
+        };
+        wires.flat_map(Wire::terms).map(after).max().unwrap_or(0)
+    }
+
+    /// The binary digits, lowest first, of a wire that is below 2^width on every row.
+    pub fn split(&mut self, of: &Wire, width: u32) -> Vec<Wire> {
+        self.is_too_wide |= width > MOST_DIGITS;
+        let width = width.min(MOST_DIGITS);
+        if let Some(value) = of.as_constant() {
+            return (0..width).map(|place| Wire::constant((value.value() >> place & 1).into())).collect();
+        } else if width <= 1 {
+            return vec![of.clone(); width as usize];
+        }
+        let at = self.splits.iter().position(|split| split.of == *of && split.width >= width).unwrap_or_else(|| {
+            let layer = self.layer_after([of].into_iter()) / PHASE * PHASE + PHASE - 1;
+            self.splits.push(Split { of: of.clone(), width, layer });
+            self.splits.len() - 1
+        });
+        (0..width).map(|place| Wire::of(Source::Digit(at, place))).collect()
+    }
+
+    /// The splits of each layer, packed side by side into as few masks as come easily. The widest packs are first.
+    pub fn packs(&self) -> BTreeMap<usize, Vec<Vec<usize>>> {
+        let mut splits = Vec::from_iter(0..self.splits.len());
+        splits.sort_by_key(|&split| std::cmp::Reverse(self.splits[split].width));
+        let mut layers = BTreeMap::<_, Vec<Vec<usize>>>::new();
+        for split in splits {
+            let (packs, width) = (layers.entry(self.splits[split].layer).or_default(), self.splits[split].width);
+            match packs.iter_mut().find(|pack| self.width(pack) + width <= MOST_DIGITS) {
+                Some(pack) => pack.push(split),
+                None => packs.push(vec![split]),
+            }
+        }
+        layers.values_mut().for_each(|packs| packs.sort_by_key(|pack| std::cmp::Reverse(self.width(pack))));
+        layers
+    }
+
+    pub fn width(&self, pack: &[usize]) -> u32 {
+        pack.iter().map(|&split| self.splits[split].width).sum()
+    }
+
+    /// 1 on the rows that stand for these cells.
+    pub fn in_cells(&mut self, cells: Vec<bool>) -> Wire {
+        if cells.iter().all(|is_in| *is_in == cells[0]) {
+            return Wire::constant(cells[0].into());
+        }
+        self.cell_sets.push(cells);
+        Wire::of(Source::Cells(self.cell_sets.len() - 1))
+    }
+
     /// 1 on the rows, padding too, of logbooks in these cities.
     pub fn in_cities(&mut self, cities: Vec<usize>) -> Wire {
         if cities.is_empty() {
@@ -127,18 +137,18 @@ impl Circuit {
     pub fn dot(&mut self, pairs: impl IntoIterator<Item = (Wire, Wire)>) -> Wire {
         let (mut linear, mut terms) = (Wire::ZERO, Vec::new());
         for (a, b) in pairs.into_iter().filter(|(a, b)| *a != Wire::ZERO && *b != Wire::ZERO) {
-            match (a, b) {
-                (one, other) | (other, one) if one.is_present() && !other.reads_city() => linear = linear + &other,
-                pair => terms.push(pair),
+            match (a.as_constant().filter(|_| !b.reads_city()), b.as_constant().filter(|_| !a.reads_city())) {
+                (Some(scale), _) => linear = linear.plus(scale, &b),
+                (_, Some(scale)) => linear = linear.plus(scale, &a),
+                _ => terms.push((a, b)),
             }
         }
         if terms.is_empty() {
             return linear;
         }
+        let layer = self.layer_after(terms.iter().flat_map(|(a, b)| [a, b]));
         let gate = *self.known.entry(terms).or_insert_with_key(|terms| {
-            let sources = terms.iter().flat_map(|(a, b)| a.terms().chain(b.terms()));
-            let after = |(source, _)| if let Source::Gate(gate) = source { self.gates[gate].layer + 1 } else { 0 };
-            self.gates.push(Gate { terms: terms.clone(), layer: sources.map(after).max().unwrap_or(0) });
+            self.gates.push(Gate { terms: terms.clone(), layer });
             self.gates.len() - 1
         });
         linear + &Wire::of(Source::Gate(gate))
@@ -151,6 +161,7 @@ impl Circuit {
     /// Whether all of some bits are set.
     pub fn all(&mut self, mut bits: Vec<Wire>) -> Wire {
         bits.retain(|bit| !bit.is_present());
+        bits.dedup();
         if bits.contains(&Wire::ZERO) { Wire::ZERO } else { self.all_counted(&bits.iter().sum(), bits.len() as u64) }
     }
 
@@ -187,33 +198,5 @@ impl Circuit {
             rows.push(row);
         }
         rows.concat()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn evaluate(circuit: &Circuit, wire: &Wire, row: &[u64]) -> Fp {
-        let value = |source| match source {
-            Source::Stored(column) => Fp::new(row[column]),
-            Source::Gate(gate) => {
-                let terms = circuit.gates[gate].terms.iter();
-                terms.map(|(a, b)| evaluate(circuit, a, row) * evaluate(circuit, b, row)).sum()
-            }
-            Source::Kept(_) | Source::Cities(_) => unreachable!(),
-        };
-        wire.terms().map(|(source, weight)| weight * value(source)).sum()
-    }
-
-    #[test]
-    fn a_count_tells_whether_all_bits_are_set_in_half_as_many_gates() {
-        for k in 0..=34 {
-            let mut circuit = Circuit::default();
-            let all = circuit.all_counted(&Wire::of(Source::Stored(1)), k);
-            assert!((0..=k).all(|count| evaluate(&circuit, &all, &[1, count]) == (count == k).into()));
-            assert_eq!(evaluate(&circuit, &all, &[0, 0]), Fp::ZERO);
-            assert!(circuit.gates.len() as u64 <= k.div_ceil(2));
-        }
     }
 }

@@ -9,13 +9,13 @@ use std::ops::Range;
 
 use ledgerline_committee::gadget::{Masks, WIDEST_SPLIT, is_negative};
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::{Digit, Format, Index, Quantile};
+use ledgerline_query::Quantile;
 use ledgerline_sharing::{Field, Fp, Shares};
 
-use crate::circuit::Wire;
 use crate::groups::Groups;
-use crate::select::{index_of, wires};
+use crate::ladder::Ladder;
 use crate::tally::Tallies;
+use crate::wire::Wire;
 
 /// Narrow digits are taken together up to this radix, for fewer rounds.
 const JOINT_RADIX: usize = 8;
@@ -29,18 +29,19 @@ const BATCH: usize = 1024;
 pub(crate) struct Search {
     pub cell: usize,
     pub measure: usize,
-    pub quantile: Quantile,
+    /// The quantile's numerator and denominator.
+    fraction: [u64; 2],
     /// Where the counts lie. There is one for each value of the digit but the last; in the first round, that too.
     pub counts: Range<usize>,
     /// The least that the quantile can be, for each value of the digit.
-    pub floors: Vec<u64>,
+    pub floors: Vec<i128>,
 }
 
 /// How one quantile is found.
 pub(crate) struct Descent<'a> {
     measure: usize,
-    quantile: Quantile,
-    index: &'a Index,
+    fraction: [u64; 2],
+    index: &'a Ladder,
 }
 
 /// Where a value lies in an index.
@@ -51,25 +52,25 @@ struct Path {
 }
 
 impl<'a> Descent<'a> {
-    pub fn new(format: &'a Format, measure: usize, quantile: Quantile) -> Self {
-        Self { measure, quantile, index: index_of(format, quantile.attribute) }
+    pub fn new(measure: usize, quantile: &Quantile, index: &'a Ladder) -> Self {
+        Self { measure, fraction: [quantile.numerator, quantile.denominator], index }
     }
 
     /// Each bucket's tier and least value.
-    fn buckets(&self) -> impl Iterator<Item = (usize, u64)> {
+    fn buckets(&self) -> impl Iterator<Item = (usize, i128)> {
         let tiers = self.index.tiers.iter().enumerate();
         let widths = tiers.flat_map(|(i, (tier, _))| (0..tier.buckets).map(move |_| (i, tier.bucket_width())));
-        widths.scan(*self.quantile.attribute.range().start(), |next, (tier, width)| {
-            Some((tier, std::mem::replace(next, *next + width)))
+        widths.scan(self.index.least, |next, (tier, width)| {
+            Some((tier, std::mem::replace(next, *next + i128::from(width))))
         })
     }
 
     /// `None` if the index cannot spell the value.
-    fn path(&self, value: u64) -> Option<Path> {
+    fn path(&self, value: i128) -> Option<Path> {
         let (bucket, (tier, floor)) =
             self.buckets().enumerate().take_while(|(_, (_, floor))| *floor <= value).last()?;
-        let (mut rest, mut digits) = (value - floor, Vec::new());
-        for radix in self.index.tiers[tier].1.iter().rev().map(|digit| digit.len() as u64) {
+        let (mut rest, mut digits) = (value.checked_sub(floor)?, Vec::new());
+        for radix in self.index.tiers[tier].1.iter().rev().map(|digit| digit.len() as i128) {
             digits.insert(0, (rest % radix) as usize);
             rest /= radix;
         }
@@ -92,14 +93,14 @@ impl<'a> Descent<'a> {
     }
 
     /// Whether a quantile that is at least `floor` has a digit to be found in this round. `None` if it cannot be that.
-    pub fn goes_on(&self, floor: u64, round: u32) -> Option<bool> {
+    pub fn goes_on(&self, floor: i128, round: u32) -> Option<bool> {
         Some(self.step(self.path(floor)?.tier, round).is_some())
     }
 
     /// The first round: every chosen row is in play.
     pub fn begin(&self, tallies: &mut Tallies, groups: &Groups, chosen: &Wire) -> Vec<Search> {
         let floors: Vec<_> = self.buckets().map(|(_, floor)| floor).collect();
-        let by_cell = groups.sums(tallies, chosen, &running_sums(wires(&self.index.lead)));
+        let by_cell = groups.sums(tallies, chosen, &running_sums(self.index.lead.clone()));
         by_cell.into_iter().enumerate().map(|(cell, counts)| self.search(cell, counts, floors.clone())).collect()
     }
 
@@ -111,7 +112,7 @@ impl<'a> Descent<'a> {
         groups: &Groups,
         before: &Wire,
         round: u32,
-        floors: impl Iterator<Item = (usize, u64)>,
+        floors: impl Iterator<Item = (usize, i128)>,
     ) -> (Vec<Search>, Wire) {
         let mut parties = BTreeMap::<_, Vec<_>>::new();
         for (cell, floor, path) in floors.filter_map(|(cell, floor)| Some((cell, floor, self.path(floor)?))) {
@@ -127,8 +128,9 @@ impl<'a> Descent<'a> {
             let in_play = in_play(tallies, groups, [before, &groups.lanes[lane]], &Vec::from_iter(opened), &paths);
             all_in_play = all_in_play + &in_play;
 
-            let mut next = tallies.circuit.joint(digits[step.clone()].iter().map(wires));
-            let (radix, unit) = (next.len() as u64, digits[step.end..].iter().map(|d| d.len() as u64).product::<u64>());
+            let mut next = tallies.circuit.joint(digits[step.clone()].iter().cloned());
+            let (radix, unit) =
+                (next.len() as i128, digits[step.end..].iter().map(|d| d.len() as i128).product::<i128>());
             next.pop();
             let axis = groups.axis.only(paths.iter().map(|(entry, _)| *entry));
             let block = tallies.sums(&axis, &in_play, running_sums(next));
@@ -139,8 +141,8 @@ impl<'a> Descent<'a> {
         (searches, all_in_play)
     }
 
-    fn search(&self, cell: usize, counts: Range<usize>, floors: Vec<u64>) -> Search {
-        Search { cell, measure: self.measure, quantile: self.quantile, counts, floors }
+    fn search(&self, cell: usize, counts: Range<usize>, floors: Vec<i128>) -> Search {
+        Search { cell, measure: self.measure, fraction: self.fraction, counts, floors }
     }
 }
 
@@ -151,12 +153,12 @@ fn in_play(
     tallies: &mut Tallies,
     groups: &Groups,
     conditions: [&Wire; 2],
-    opened: &[(usize, &Digit)],
+    opened: &[(usize, &Vec<Wire>)],
     paths: &[(usize, &Path)],
 ) -> Wire {
     let mut terms = Vec::new();
     for &(place, digit) in opened {
-        for (value, has_it) in wires(digit).into_iter().enumerate() {
+        for (value, has_it) in digit.iter().cloned().enumerate() {
             let wanting = paths.iter().filter(|(_, path)| path.digits[place] == value).map(|(entry, _)| *entry);
             terms.push((has_it, groups.axis.only(wanting).any(&mut tallies.circuit)));
         }
@@ -176,12 +178,12 @@ fn running_sums(mut wires: Vec<Wire>) -> Vec<Wire> {
 impl Search {
     /// What is wanted at the start, from the first round's total.
     pub fn first_wanted(&self, total: &[Fp]) -> Fp {
-        total[self.counts.end - 1] * Fp::new(self.quantile.numerator)
+        total[self.counts.end - 1] * Fp::new(self.fraction[0])
     }
 
     /// The rows in play up to a value of the digit, in the units of what is wanted.
     fn reach(&self, total: &[Fp], digit: usize) -> Fp {
-        total[self.counts.start + digit] * Fp::new(self.quantile.denominator)
+        total[self.counts.start + digit] * Fp::new(self.fraction[1])
     }
 
     /// What is still wanted once the digit is known.
@@ -202,7 +204,7 @@ pub(crate) struct Probing {
 
 impl Probing {
     pub fn new<'a>(searches: impl Iterator<Item = &'a Search> + Clone, rows: u64) -> Self {
-        let widest = searches.clone().map(|search| search.quantile.denominator).max().unwrap_or(1) * rows.max(1);
+        let widest = searches.clone().map(|search| search.fraction[1]).max().unwrap_or(1) * rows.max(1);
         let bits = widest.ilog2() + 1;
         let radices = searches.map(|search| search.floors.len());
         let exhaustive: usize = radices.clone().map(|radix| radix - 1).sum();

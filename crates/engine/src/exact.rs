@@ -49,8 +49,8 @@ impl CrossProducts {
                     places[i + j].1.push(position(first_limb(a) + i, first_limb(b) + j));
                 }
             }
-            let is_wide =
-                places.iter().rev().fold(0, |sum, (bound, _)| (sum << LIMB_BITS) + bound) >= Fp::MODULUS.into();
+            let is_wide = places.iter().rev().fold(0, |sum: u128, (bound, _)| (sum.min(1 << 64) << LIMB_BITS) + bound)
+                >= Fp::MODULUS.into();
             let place = |(bound, products)| Place { products, is_split: is_wide && bound >= PLACE_LIMIT };
             Entry { places: places.into_iter().map(place).collect(), is_wide }
         };
@@ -116,10 +116,11 @@ impl CrossProducts {
         Ok(total)
     }
 
-    /// The sums that an opened total spells.
+    /// The sums that an opened total spells, modulo 2^128.
     pub fn read(&self, opened: &[Fp]) -> impl Iterator<Item = u128> {
-        let spell =
-            |places: &[Fp]| places.iter().rev().fold(0, |sum, place| (sum << LIMB_BITS) + u128::from(place.value()));
+        let spell = |places: &[Fp]| {
+            places.iter().rev().fold(0, |sum: u128, place| (sum << LIMB_BITS).wrapping_add(place.value().into()))
+        };
         self.spans().map(move |span| spell(&opened[span]))
     }
 

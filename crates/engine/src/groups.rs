@@ -1,20 +1,14 @@
-//! Cells, and the test that each has enough drivers.
+//! Cells.
 //!
 //! One key is the *axis*: the city if it is a key, and otherwise the one with the most levels. It is one side of a
 //! matrix product, so its width costs nothing a row. Each combination of the other keys is a *lane*, a tally of its own.
 
 use std::ops::Range;
 
-use ledgerline_committee::gadget::enough_drivers;
-use ledgerline_committee::{Context, Halt};
-use ledgerline_query::{Format, Grouping, Key};
-use ledgerline_sharing::{Fp, Shares};
+use ledgerline_query::{Grouping, Scale};
 
-use crate::circuit::Wire;
 use crate::tally::{Axis, Block, Tallies};
-
-/// How many products one step of the enough-drivers test may make.
-const TEST_STEP: usize = 1 << 18;
+use crate::wire::Wire;
 
 /// For each cell, where some sums of it lie.
 pub(crate) type ByCell = Vec<Range<usize>>;
@@ -27,19 +21,18 @@ pub(crate) struct Groups {
 }
 
 impl Groups {
-    pub fn new(tallies: &mut Tallies, format: &Format, grouping: &Grouping) -> Self {
+    pub fn new(tallies: &mut Tallies, grouping: &Grouping) -> Self {
         let (keys, circuit) = (grouping.keys(), &mut tallies.circuit);
-        let widest = (0..keys.len()).max_by_key(|&i| (keys[i].0 == Key::City, keys[i].1.len()));
+        let widest = (0..keys.len()).max_by_key(|&i| (keys[i].is_city(), keys[i].levels.len()));
         let axis = match widest.map(|i| &keys[i]) {
             None => Axis::Wires(vec![Wire::present()]),
-            Some((Key::City, cities)) => Axis::Cities((0..cities.len()).collect()),
-            Some((key, levels)) => Axis::Wires(circuit.levels(format, key.scale(), levels)),
+            Some(key) => key.positions(Scale::City).map_or_else(|| Axis::Wires(circuit.levels(key)), Axis::Cities),
         };
         let others = || keys.iter().enumerate().filter(|&(i, _)| Some(i) != widest);
-        let one_hots: Vec<_> = others().map(|(_, (key, levels))| circuit.levels(format, key.scale(), levels)).collect();
+        let one_hots: Vec<_> = others().map(|(_, key)| circuit.levels(key)).collect();
         let cells = (0..grouping.cells()).map(|cell| {
             let at = grouping.coordinates(cell);
-            (others().fold(0, |lane, (i, (_, levels))| lane * levels.len() + at[i]), widest.map_or(0, |i| at[i]))
+            (others().fold(0, |lane, (i, key)| lane * key.levels.len() + at[i]), widest.map_or(0, |i| at[i]))
         });
         Self { axis, lanes: circuit.joint(one_hots), cells: cells.collect() }
     }
@@ -61,15 +54,4 @@ impl Groups {
         }));
         self.cells.iter().map(|&(lane, entry)| blocks[lane].entry(entry)).collect()
     }
-}
-
-/// Opens whether each cell has enough drivers, from the total of [`Groups::drivers`].
-pub(crate) async fn have_enough(cx: &mut Context, total: &[Fp], cells: &[Range<usize>]) -> Result<Vec<bool>, Halt> {
-    let powers = cells.first().map_or(1, Range::len);
-    let mut enough = Vec::new();
-    for batch in cells.chunks((8 * TEST_STEP).div_ceil(powers * powers)) {
-        let power = |exponent| Shares::from_iter(batch.iter().map(|sums| total[sums.start + exponent]));
-        enough.extend(enough_drivers(cx, &Vec::from_iter((0..powers).map(power))).await?);
-    }
-    Ok(enough)
 }

@@ -4,15 +4,20 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_committee::gadget::{Masks, Stock, power_sums_needed};
+use ledgerline_committee::gadget::{Masks, Stock};
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::{Analysis, Format, Outputs, Plan, Refusal};
-use ledgerline_sharing::{Digest, Shares};
+use ledgerline_query::{Analysis, Format, Outputs, Plan, Refusal, Scores};
+use ledgerline_sharing::{Digest, Field, Fp, Shares};
 
-use crate::regression::RegressionRound;
-use crate::table::TableRound;
-use crate::tally::{MAX_CHUNK_ROWS, Tallies};
-use crate::{Chunk, ChunkLimit, Run, Summed, evaluate};
+use crate::chunk::Left;
+use crate::circuit::Subject;
+use crate::cost::Loads;
+use crate::pass::{MAX_CHUNK_ROWS, Pass};
+use crate::reading::Reading;
+use crate::regression::{RegressionRound, first_sums};
+use crate::table::{Query, TableRound};
+use crate::tally::Tallies;
+use crate::{Chunk, ChunkLimit, Cost, Run, Summed};
 
 /// The most rows that a version may have. Any one column can be summed over so many without wrapping.
 pub const MAX_ROWS: u64 = 1 << 32;
@@ -20,6 +25,11 @@ pub const MAX_ROWS: u64 = 1 << 32;
 const MAX_SUMS: usize = 1 << 20;
 /// Beyond this, a chunk would have only a few dozen rows.
 const MAX_GATES: usize = 4096;
+const MAX_PRODUCTS: usize = 1 << 15;
+/// The same for a driver, and for the home's arithmetic on all its cells, which each must fit in one attempt.
+const MAX_IN_ONE_PIECE: usize = 1 << 22;
+/// How many chunks' worth of rows one driver may have.
+const LONGEST_DRIVER: usize = 8;
 
 /// What the log fixes about a job, besides its question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,7 +47,7 @@ pub struct Terms {
 pub struct Progress {
     pub(crate) round: u32,
     /// The outputs, with the least that it can be in place of each quantile.
-    pub(crate) cells: Vec<Option<Vec<u64>>>,
+    pub(crate) cells: Vec<Option<Vec<i128>>>,
 }
 
 impl Progress {
@@ -65,26 +75,14 @@ pub enum Conclusion {
     Done(Outputs),
 }
 
-/// What a job costs if every cell is published and its quantiles lie in the usual range.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Cost {
-    /// Passes over the rows.
-    pub rounds: usize,
-    /// Products that need traffic, for each row, over all rounds.
-    pub products_per_row: usize,
-    /// The same for each run of a logbook.
-    pub products_per_run: usize,
-    /// Sums that each chunk makes and each partition transfers, over all rounds.
-    pub sums: usize,
-    /// Masks that the home spends at least, on comparisons and carries.
-    pub comparisons: usize,
-}
-
 /// A plan that has been admitted. It is cheap to clone.
 #[derive(Clone)]
 pub struct Job {
     format: Arc<Format>,
     plan: Arc<Plan>,
+    /// If the plan is a table's.
+    query: Option<Arc<Query>>,
+    limit: Arc<OnceLock<ChunkLimit>>,
     terms: Terms,
 }
 
@@ -95,10 +93,34 @@ impl Job {
             |what, found, max| if found > max { Err(Refusal::TooLarge { what, found, max }) } else { Ok(()) };
         too_large("rows to read", terms.rows as usize, MAX_ROWS as usize)?;
         too_large("drivers to tell apart in a cell", terms.min_drivers, MAX_SUMS.isqrt())?;
-        let job = Self { format, plan: plan.into(), terms };
+        let query =
+            if let Analysis::Table(table) = plan.analysis() { Some(table.clone()) } else { None }.map(|table| {
+                let reading = Reading::new(
+                    Subject { format: format.clone(), cells: None },
+                    &table,
+                    terms.rows,
+                    terms.min_drivers,
+                );
+                Arc::new(Query { table, reading, terms })
+            });
+        let job = Self { format, plan: plan.into(), query, limit: Arc::default(), terms };
         let first = job.round(&Progress::default()).expect("every job has a first round");
+        let at_home =
+            if let Home::Table(round) = &first.home { round.first.as_ref().map(|it| &it.1.circuit) } else { None };
+        if first.pass.circuits().chain(at_home).any(|circuit| circuit.is_too_wide) {
+            return Err(Refusal::TooWide);
+        }
+        let (Loads { row, run, driver }, gates) = (first.loads(), first.pass.circuits().map(|it| it.gates.len()).sum());
         too_large("sums to take in one round", first.sums(), MAX_SUMS)?;
-        too_large("products a trip to make in one round", first.tallies.circuit.gates.len(), MAX_GATES)?;
+        too_large("products a trip to make in one round", gates, MAX_GATES)?;
+        too_large("products a trip, with those of its masks", row.products, MAX_PRODUCTS)?;
+        too_large("products a driver", (run + driver).products, MAX_IN_ONE_PIECE)?;
+        let cells = job.query.as_ref().map_or(0, |query| query.table.grouping.cells());
+        too_large(
+            "products to make on aggregates",
+            cells * at_home.map_or(0, |it| it.load().products),
+            MAX_IN_ONE_PIECE,
+        )?;
         Ok(job)
     }
 
@@ -109,42 +131,89 @@ impl Job {
 
     /// Works out the round that follows some progress.
     pub fn round(&self, progress: &Progress) -> Result<Round, ForeignProgress> {
-        let mut tallies = Tallies::new(power_sums_needed(self.terms.min_drivers));
-        let home = match self.plan.analysis() {
-            Analysis::Table(table) => Home::Table(TableRound::new(&mut tallies, &self.format, table, progress)?),
-            Analysis::Regression(regression) if *progress == Progress::default() => {
-                Home::Regression(RegressionRound::new(&mut tallies, &self.format, regression, self.terms.rows))
+        let (pass, home) = match (&self.query, self.plan.analysis()) {
+            (Some(query), _) => {
+                TableRound::new(query, progress).map(|(pass, home)| (pass, Home::Table(home.into())))?
             }
-            Analysis::Regression(_) => return Err(ForeignProgress),
+            (_, Analysis::Regression(regression)) if *progress == Progress::default() => {
+                let (pass, home) = RegressionRound::first(self.trips(), regression, self.terms);
+                (pass, Home::Regression(home))
+            }
+            (_, Analysis::Regression(regression)) if progress.round == 1 => {
+                return Ok(
+                    self.second(&regression.scores(&first_sums(progress)).ok_or(ForeignProgress)?, progress.clone())
+                );
+            }
+            _ => return Err(ForeignProgress),
         };
-        Ok(Round { job: self.clone(), tallies, home, progress: progress.clone(), recap: OnceLock::new() })
+        Ok(Round {
+            job: self.clone(),
+            pass,
+            home,
+            progress: progress.clone(),
+            recap: OnceLock::new(),
+            loads: OnceLock::new(),
+        })
+    }
+
+    fn trips(&self) -> Subject {
+        Subject { format: self.format.clone(), cells: None }
+    }
+
+    fn second(&self, scores: &Scores, progress: Progress) -> Round {
+        let (pass, home) = RegressionRound::second(self.trips(), scores, self.terms);
+        Round {
+            job: self.clone(),
+            pass,
+            home: Home::Regression(home),
+            progress,
+            recap: OnceLock::new(),
+            loads: OnceLock::new(),
+        }
     }
 
     /// How large a chunk may be. It is the same in all rounds, so that each can use what the last kept.
     pub fn limit(&self) -> ChunkLimit {
-        let limits = self.plausible_rounds().map(|round| round.tallies.limit());
-        let least = |a: ChunkLimit, b: ChunkLimit| ChunkLimit { rows: a.rows.min(b.rows), runs: a.runs.min(b.runs) };
-        limits.reduce(least).expect("every job has a first round")
+        let limits = || self.plausible_rounds().map(|round| round.loads().limit(self.plan.sums_by_driver()));
+        let least = |a: ChunkLimit, b: ChunkLimit| ChunkLimit {
+            rows: a.rows.min(b.rows),
+            runs: a.runs.min(b.runs),
+            drivers: a.drivers.min(b.drivers),
+        };
+        *self.limit.get_or_init(|| limits().reduce(least).expect("every job has a first round"))
+    }
+
+    /// The most rows that a chunk can have. One driver may be well over the limit, but not so far that memory runs out.
+    fn most_rows(&self) -> usize {
+        if self.plan.sums_by_driver() { MAX_CHUNK_ROWS.min(LONGEST_DRIVER * self.limit().rows) } else { MAX_CHUNK_ROWS }
     }
 
     /// Counts the cost.
     pub fn cost(&self) -> Cost {
         let mut cost = Cost::default();
         for round in self.plausible_rounds() {
+            let Loads { row, run, driver } = round.loads();
             cost.rounds += 1;
-            cost.products_per_row += round.tallies.circuit.gates.len();
-            cost.products_per_run += round.tallies.products_per_run();
+            cost.products_per_row += row.products;
+            cost.products_per_run += (run + driver).products;
+            cost.masks_per_row += row.masks;
+            cost.masks_per_run += (run + driver).masks;
             cost.sums += round.sums();
             cost.comparisons += round.masks();
         }
         cost
     }
 
-    /// The rounds, worked out for made-up digits.
+    /// The rounds, worked out for made-up digits and coefficients.
     fn plausible_rounds(&self) -> impl Iterator<Item = Round> {
-        std::iter::successors(self.round(&Progress::default()).ok(), |round| match &round.home {
-            Home::Table(table) => self.round(&table.plausible_progress()).ok(),
-            Home::Regression(_) => None,
+        std::iter::successors(self.round(&Progress::default()).ok(), |round| {
+            match (&round.home, self.plan.analysis()) {
+                (Home::Table(table), _) => self.round(&table.plausible_progress()).ok(),
+                (_, Analysis::Regression(regression)) if round.progress.round == 0 => {
+                    Some(self.second(&regression.plausible_scores()?, Progress { round: 1, cells: Vec::new() }))
+                }
+                _ => None,
+            }
         })
     }
 }
@@ -157,15 +226,16 @@ pub fn masks_a_round(format: &Format) -> usize {
 /// One pass over the rows, and what the home makes of it.
 pub struct Round {
     job: Job,
-    tallies: Tallies,
+    pass: Pass,
     home: Home,
     progress: Progress,
     /// The circuits of the earlier rounds, for a chunk that has lost what they kept.
     recap: OnceLock<Vec<Tallies>>,
+    loads: OnceLock<Loads>,
 }
 
 enum Home {
-    Table(TableRound),
+    Table(Box<TableRound>),
     Regression(RegressionRound),
 }
 
@@ -173,19 +243,35 @@ impl Round {
     /// The fewest masks that the home spends, if no cell is withheld.
     pub fn masks(&self) -> usize {
         match &self.home {
-            Home::Table(round) => round.masks(self.job.terms.rows),
+            Home::Table(round) => round.masks(),
             Home::Regression(round) => round.masks(),
         }
     }
 
     /// About how many outputs the products on a chunk of these runs have, each of which takes a random sharing.
     pub fn products(&self, runs: &[Run]) -> usize {
-        self.tallies.products(runs)
+        let (Loads { row, run, driver }, drivers) = (self.loads(), runs.chunk_by(|a, b| a.driver == b.driver).count());
+        let rows: usize = runs.iter().map(|run| run.rows).sum();
+        row.products * rows + run.products * runs.len() + driver.products * drivers + self.pass.len()
     }
 
     /// How many sums each chunk gives.
     pub fn sums(&self) -> usize {
-        self.tallies.len
+        self.pass.len() + usize::from(self.counts_overlong())
+    }
+
+    /// Whether its last sum is the number of drivers who have too many rows to be summed in one piece.
+    fn counts_overlong(&self) -> bool {
+        self.progress.round == 0 && self.job.plan.sums_by_driver()
+    }
+
+    /// Whether it goes on from what the round before left.
+    fn resumes(&self) -> bool {
+        self.progress.round > 0 && self.job.query.is_some()
+    }
+
+    fn loads(&self) -> Loads {
+        *self.loads.get_or_init(|| self.pass.loads(!self.resumes()))
     }
 
     /// Loads what this round reads of a chunk: `column` gives a stored column of its trips, and `city` one of the
@@ -201,27 +287,38 @@ impl Round {
         mut column: impl FnMut(usize) -> Result<Shares, E>,
         mut city: impl FnMut(usize) -> Result<Shares, E>,
     ) -> Result<Chunk, E> {
-        let passes = || if before.is_some() { &[] } else { self.recap() }.iter().chain([&self.tallies]);
-        let (columns, cities) = (passes().flat_map(Tallies::columns), passes().flat_map(Tallies::cities));
-        let columns =
-            BTreeSet::from_iter(columns).into_iter().map(|at| Ok((at, column(at)?))).collect::<Result<_, E>>()?;
-        let cities = BTreeSet::from_iter(cities).into_iter().map(|at| Ok((at, city(at)?))).collect::<Result<_, E>>()?;
-        let chunk = Chunk { runs, columns, cities, kept: before.map(|before| before.kept.clone()) };
-        let (rows, runs) = (chunk.rows(), chunk.runs.len());
-        assert!(rows <= MAX_CHUNK_ROWS, "a chunk's sums could wrap");
+        let (rows, left) =
+            (runs.iter().map(|run| run.rows).sum(), before.filter(|_| self.resumes()).map(|it| it.left.clone()));
+        if rows > self.job.most_rows() {
+            assert!(self.job.plan.sums_by_driver(), "a chunk's sums could wrap");
+            return Ok(Chunk { runs, ..Chunk::default() });
+        }
+        let [columns, cities] = self.pass.reads(left.is_none().then(|| self.recap()));
+        let load = |all: BTreeSet<usize>, read: &mut dyn FnMut(usize) -> Result<Shares, E>| {
+            all.into_iter().map(|at| Ok((at, read(at)?))).collect::<Result<_, E>>()
+        };
+        let chunk = Chunk {
+            runs,
+            columns: load(columns, &mut column)?,
+            cities: load(cities, &mut city)?,
+            cells: Vec::new(),
+            left,
+        };
         assert!(chunk.columns.values().all(|column| column.len() == rows), "a column has an element for each row");
-        assert!(chunk.cities.values().all(|city| city.len() == runs), "a city has an element for each run");
+        assert!(chunk.cities.values().all(|city| city.len() == chunk.runs.len()), "a city has an element for each run");
         Ok(chunk)
     }
 
     /// A partition's part. The round's total is the sum of this over every chunk of every partition.
     pub async fn sum_chunk(&self, cx: &mut Context, chunk: &Chunk) -> Result<Summed, Halt> {
-        let (seed, mut recapped) = (self.job.terms.seed, Vec::new());
-        for earlier in if chunk.kept.is_some() { &[] } else { self.recap() } {
-            recapped = evaluate::sum_chunk(cx, earlier, seed, chunk, &recapped).await?.kept;
-            cx.prove().await?;
-        }
-        evaluate::sum_chunk(cx, &self.tallies, seed, chunk, chunk.kept.as_ref().unwrap_or(&recapped)).await
+        let Summed { sums, left } = if (1..=self.job.most_rows()).contains(&chunk.rows()) {
+            cx.foresee(self.products(&chunk.runs)).await?;
+            self.pass.run(cx, self.job.terms.seed, chunk, if chunk.left.is_some() { &[] } else { self.recap() }).await?
+        } else {
+            Summed { sums: Shares::zeros(self.pass.len()), left: Left::default() }
+        };
+        let overlong = Vec::from_iter(self.counts_overlong().then(|| Fp::from(chunk.rows() > self.job.most_rows())));
+        Ok(Summed { sums: Shares::concat([&sums[..], &overlong]), left })
     }
 
     /// The home's part. `kept` is what its last round left, and empty in the first. It abstains if that or the total has
@@ -233,14 +330,18 @@ impl Round {
         kept: &Shares,
         stock: Option<Stock>,
     ) -> Result<Conclusion, Halt> {
-        let (Job { format, plan, terms }, masks) = (&self.job, &mut Masks::from_stock(cx, stock));
-        match (&self.home, plan.analysis()) {
-            _ if total.len() != self.sums() => Err(Halt::Abstained),
-            (Home::Table(round), Analysis::Table(table)) if kept.len() == round.kept() => {
-                round.conclude(cx, (format, table, terms.rows), total, kept, masks).await
+        let masks = &mut Masks::from_stock(cx, stock);
+        if total.len() != self.sums() {
+            return Err(Halt::Abstained);
+        } else if self.counts_overlong() && cx.open(&total[self.pass.len()..]).await? != [Fp::ZERO] {
+            return Ok(Conclusion::Done(Outputs::Overlong));
+        }
+        match (&self.home, self.job.plan.analysis()) {
+            (Home::Table(round), _) if kept.len() == round.kept() => round.conclude(cx, total, kept, masks).await,
+            (Home::Regression(round), Analysis::Regression(regression)) => {
+                round.conclude(cx, (regression, &self.progress), total, masks).await
             }
-            (Home::Table(_), _) => Err(Halt::Abstained),
-            (Home::Regression(round), _) => round.conclude(cx, total, masks).await.map(Conclusion::Done),
+            _ => Err(Halt::Abstained),
         }
     }
 
@@ -258,10 +359,13 @@ impl Round {
     /// An earlier round matches only the digits that were open by then, so today's progress serves to rebuild it.
     fn recap(&self) -> &[Tallies] {
         let earlier = |round| {
-            let cells = if round == 0 { Vec::new() } else { self.progress.cells.clone() };
-            let tallies = self.job.round(&Progress { round, cells }).expect("this round came after it").tallies;
-            Tallies { list: Vec::new(), len: 0, ..tallies }
+            let progress = Progress { round, cells: self.progress.cells.clone() };
+            Tallies {
+                list: Vec::new(),
+                len: 0,
+                ..self.job.round(&progress).expect("this round came after it").pass.tallies
+            }
         };
-        self.recap.get_or_init(|| (0..self.progress.round).map(earlier).collect())
+        self.recap.get_or_init(|| (1..self.progress.round).map(earlier).collect())
     }
 }

@@ -8,17 +8,33 @@
 //! A round is first written down in the clear, as a circuit that is the same for every row and a list of tallies over
 //! its wires. Only then are shares touched, so no secret can change what is sent.
 
+mod binary;
 mod chunk;
 mod circuit;
+mod cost;
 mod descent;
+mod divide;
+mod enough;
 mod evaluate;
 mod exact;
 mod groups;
 mod job;
+mod ladder;
+mod measures;
+mod number;
+mod pass;
+mod prepare;
+mod reading;
 mod regression;
+mod rollup;
 mod select;
 mod table;
 mod tally;
+#[cfg(test)]
+mod tests;
+mod values;
+mod wire;
 
 pub use chunk::{Chunk, ChunkLimit, Run, Summed};
-pub use job::{Conclusion, Cost, ForeignProgress, Job, MAX_ROWS, Progress, Round, Terms, masks_a_round};
+pub use cost::Cost;
+pub use job::{Conclusion, ForeignProgress, Job, MAX_ROWS, Progress, Round, Terms, masks_a_round};

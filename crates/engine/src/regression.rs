@@ -1,57 +1,103 @@
-//! A regression, in one round. Without a filter it makes no product a row: indicators and numbers are the two sides of
-//! matrix products.
+//! A regression, in one round, and a second for robust errors. Without a filter the first makes no product a row:
+//! indicators and numbers are the two sides of matrix products.
 
 use std::ops::Range;
 
-use ledgerline_committee::gadget::{Masks, open_is_zero};
+use ledgerline_committee::gadget::{Masks, open_is_zero, power_sums_needed};
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::{Format, LIMB_BITS, Outputs, Regression};
+use ledgerline_query::{Expr, LIMB_BITS, Outputs, Regression, Scores};
 use ledgerline_sharing::{Fp, Shares};
 
-use crate::circuit::Wire;
+use crate::circuit::{Circuit, Subject};
+use crate::enough::{have_enough, witness};
 use crate::exact::CrossProducts;
-use crate::groups::{ByCell, Groups, have_enough};
+use crate::groups::{ByCell, Groups};
+use crate::pass::Pass;
+use crate::prepare::Preparation;
+use crate::reading::fits;
 use crate::tally::Tallies;
+use crate::wire::Wire;
+use crate::{Conclusion, Progress, Terms};
 
 /// Where the home finds a regression's sums.
 pub(crate) struct RegressionRound {
-    /// The cells of all groupings, one after another.
+    /// The cells that are tested: those of all groupings, one after another, and then those of the terms.
     drivers: ByCell,
+    /// For the first of those, which are opened, their sums.
     sums: ByCell,
     cross: Range<usize>,
     shape: CrossProducts,
 }
 
+/// The sums of the first round, which are all the progress that a regression makes.
+pub(crate) fn first_sums(progress: &Progress) -> Vec<u128> {
+    progress.cells.iter().flatten().flatten().map(|sum| sum.cast_unsigned()).collect()
+}
+
 impl RegressionRound {
-    pub fn new(tallies: &mut Tallies, format: &Format, regression: &Regression, rows: u64) -> Self {
-        let chosen = tallies.circuit.filter(format, &regression.filter);
+    pub fn first(trips: Subject, regression: &Regression, terms: Terms) -> (Pass, Self) {
+        let mut tallies = Tallies::new(Circuit::new(trips.clone()), power_sums_needed(terms.min_drivers));
+        let chosen = tallies.circuit.filter(&regression.filter);
+        let (mut round, numbers) = Self::of_products(&mut tallies, &chosen, &regression.numbers, terms.rows);
+        let circuit = &mut tallies.circuit;
+        circuit.is_too_wide |= !regression.numbers.iter().all(|number| fits(circuit.bounds(number).summed(terms.rows)));
+        let weights = Vec::from_iter(regression.terms.iter().map(|term| circuit.number(term).value));
+        let weights = Vec::from_iter(weights.iter().map(|weight| circuit.times(&chosen, weight)));
+        let mut of_terms = Vec::new();
+        for grouping in &regression.groupings {
+            let (groups, summed) = (Groups::new(&mut tallies, grouping), regression.summed_by(grouping));
+            round.drivers.extend(groups.drivers(&mut tallies, &chosen));
+            // The numbers are zero on the other rows already.
+            round.sums.extend(groups.sums(&mut tallies, &Wire::present(), &numbers[..summed]));
+            of_terms
+                .extend(weights.iter().filter(|_| summed > 0).flat_map(|weight| groups.drivers(&mut tallies, weight)));
+        }
+        for grouping in &regression.tested {
+            round.drivers.extend(Groups::new(&mut tallies, grouping).drivers(&mut tallies, &chosen));
+        }
+        round.drivers.extend(of_terms);
+        (Pass::new(Preparation::new(trips, None).into(), tallies), round)
+    }
+
+    pub fn second(trips: Subject, scores: &Scores, terms: Terms) -> (Pass, Self) {
+        let preparation = Preparation::new(trips, scores.subquery.as_ref());
+        let mut tallies = Tallies::new(Circuit::new(preparation.circuit.subject.clone()), 0);
+        let chosen = tallies.circuit.filter(&scores.filter);
+        let (round, _) = Self::of_products(&mut tallies, &chosen, &scores.numbers, terms.rows);
+        (Pass::new(preparation.into(), tallies), round)
+    }
+
+    /// Takes the sums of products of some numbers. Also gives the numbers, as zero on the rows that are not chosen.
+    fn of_products(tallies: &mut Tallies, chosen: &Wire, of: &[Expr], rows: u64) -> (Self, Vec<Wire>) {
         let (mut limbs, mut numbers, mut bounds) = (Vec::new(), Vec::new(), Vec::new());
-        for column in regression.numbers.iter().map(|&number| format.column(number)) {
-            let own =
-                Vec::from_iter(column.limbs.iter().map(|limb| tallies.circuit.times(&chosen, &(&limb.form).into())));
+        for number in of {
+            let (own, most): (Vec<_>, Vec<_>) = tallies.circuit.limbs(number).into_iter().unzip();
+            let own = Vec::from_iter(own.iter().map(|limb| tallies.circuit.times(chosen, limb)));
             numbers.push(own.iter().rev().fold(Wire::ZERO, |sum, limb| &sum * Fp::new(1 << LIMB_BITS) + limb));
-            bounds.push(column.limbs.iter().map(|limb| limb.max).collect());
+            bounds.push(most);
             limbs.extend(own);
         }
-        let (mut drivers, mut sums) = (Vec::new(), Vec::new());
-        for grouping in &regression.groupings {
-            let groups = Groups::new(tallies, format, grouping);
-            drivers.extend(groups.drivers(tallies, &chosen));
-            // The numbers are zero on the other rows already.
-            sums.extend(groups.sums(tallies, &Wire::present(), &numbers[..regression.summed_by(grouping).len()]));
-        }
         let shape = CrossProducts::new(&bounds, rows);
-        Self { drivers, sums, cross: tallies.cross(limbs, shape.clone()).entry(0), shape }
+        (
+            Self { drivers: Vec::new(), sums: Vec::new(), cross: tallies.cross(limbs, shape.clone()).entry(0), shape },
+            numbers,
+        )
     }
 
     pub fn masks(&self) -> usize {
         self.shape.carries()
     }
 
-    pub async fn conclude(&self, cx: &mut Context, total: &[Fp], masks: &mut Masks) -> Result<Outputs, Halt> {
+    pub async fn conclude(
+        &self,
+        cx: &mut Context,
+        (regression, progress): (&Regression, &Progress),
+        total: &[Fp],
+        masks: &mut Masks,
+    ) -> Result<Conclusion, Halt> {
         let thin = self.thin_cells(cx, total).await?;
         if !thin.is_empty() {
-            return Ok(Outputs::Thin(thin));
+            return Ok(Conclusion::Done(Outputs::Thin(thin)));
         }
         let by_cell = self.drivers.iter().zip(&self.sums);
         let plain = by_cell.flat_map(|(powers, sums)| [powers.start].into_iter().chain(sums.clone()));
@@ -59,12 +105,18 @@ impl RegressionRound {
         let cross = self.shape.carry(cx, &total[self.cross.clone()], masks).await?;
         let opened = cx.open(&Shares::concat([&plain, &cross])).await?;
         let (plain, cross) = opened.split_at(plain.len());
-        Ok(Outputs::CrossProducts(plain.iter().map(|sum| sum.value().into()).chain(self.shape.read(cross)).collect()))
+        let mut sums = first_sums(progress);
+        sums.extend(plain.iter().map(|sum| u128::from(sum.value())).chain(self.shape.read(cross)));
+        if progress.round > 0 || regression.scores(&sums).is_none() {
+            return Ok(Conclusion::Done(Outputs::CrossProducts(sums)));
+        }
+        let cells = vec![Some(sums.into_iter().map(u128::cast_signed).collect())];
+        Ok(Conclusion::Next { progress: Progress { round: 1, cells }, kept: Shares::default() })
     }
 
     async fn thin_cells(&self, cx: &mut Context, total: &[Fp]) -> Result<Vec<u32>, Halt> {
         let enough = have_enough(cx, total, &self.drivers).await?;
-        if !enough[0] {
+        if enough.first() == Some(&false) {
             return Ok(vec![0]);
         }
         let doubtful: Vec<_> = (0..enough.len()).filter(|&cell| !enough[cell]).collect();
@@ -72,7 +124,8 @@ impl RegressionRound {
             return Ok(Vec::new());
         }
         let empty =
-            open_is_zero(cx, &Shares::from_iter(doubtful.iter().map(|&cell| total[self.drivers[cell].start]))).await?;
+            open_is_zero(cx, &Shares::from_iter(doubtful.iter().map(|&cell| witness(total, &self.drivers[cell]))))
+                .await?;
         Ok(doubtful.into_iter().zip(empty).filter(|(_, empty)| !empty).map(|(cell, _)| cell as u32).collect())
     }
 }

@@ -1,8 +1,9 @@
 //! Filters and keys as wires.
 
-use ledgerline_query::{Attribute, Digit, Filter, Format, Index, Level, Ranges, Scale};
+use ledgerline_query::{Attribute, Digit, Expr, Filter, Format, Index, Key, Ranges, Scale};
 
-use crate::circuit::{Circuit, Wire};
+use crate::circuit::{Circuit, Number, Subject};
+use crate::wire::Wire;
 
 /// A digit, and how many positions each of its values spans.
 type Place<'a> = (&'a Digit, u64);
@@ -11,8 +12,8 @@ pub(crate) fn wires(digit: &Digit) -> Vec<Wire> {
     digit.iter().map(Wire::from).collect()
 }
 
-pub(crate) fn index_of(format: &Format, attribute: Attribute) -> &Index {
-    format.column(attribute).index.as_ref().expect("plans compare and rank only what the schema indexes")
+fn index_of(format: &Format, attribute: Attribute) -> &Index {
+    format.column(attribute).index.as_ref().expect("categories and the calendar are always indexed")
 }
 
 /// Digits under a block of `width` positions.
@@ -24,43 +25,84 @@ fn places(digits: &[Digit], width: u64) -> impl Iterator<Item = Place<'_>> {
 }
 
 impl Circuit {
-    /// 1 on the trips that a filter chooses.
-    pub fn filter(&mut self, format: &Format, filter: &Filter) -> Wire {
-        let not = |bit: &Wire| Wire::present() - bit;
-        match filter {
+    /// 1 on the rows that a filter chooses.
+    pub fn filter(&mut self, filter: &Filter) -> Wire {
+        if let Some(known) = self.filters.get(filter) {
+            return known.clone();
+        }
+        let chosen = match filter {
             Filter::All(parts) => {
-                let bits = parts.iter().map(|part| self.filter(format, part)).collect();
+                let bits = parts.iter().map(|part| self.filter(part)).collect();
                 self.all(bits)
             }
             Filter::Any(parts) => {
-                let bits = parts.iter().map(|part| not(&self.filter(format, part))).collect();
-                not(&self.all(bits))
+                let bits = parts.iter().map(|part| self.filter(part).not()).collect();
+                self.all(bits).not()
             }
-            Filter::Within(scale, set) => self.within(format, *scale, set),
-            Filter::Known(attribute, true) => Wire::from(&format.column(*attribute).known),
-            Filter::Known(attribute, false) => not(&Wire::from(&format.column(*attribute).known)),
+            Filter::Within(scale, set) => self.within(*scale, set),
+            Filter::Among(of, set, true) => self.among(of, set),
+            Filter::Among(of, set, false) => self.among(of, set).not(),
+        };
+        self.filters.insert(filter.clone(), chosen.clone());
+        chosen
+    }
+
+    /// An index is used if there is one. Otherwise this takes the number's binary digits.
+    fn among(&mut self, of: &Expr, set: &Ranges) -> Wire {
+        if let Expr::Column(attribute, _) = *of
+            && self.subject.format.column(attribute).index.is_some()
+        {
+            let least = Ranges::position((*attribute.range().start()).into());
+            return self.within(Scale::Attribute(attribute), &set.window(least, u64::MAX));
+        }
+        let bounds = self.bounds(of);
+        let set = set.window(Ranges::position(bounds.low), Ranges::position(bounds.high) + 1);
+        match set.constant() {
+            Some(false) => Wire::ZERO,
+            Some(true) if !bounds.is_nullable => Wire::present(),
+            Some(true) => self.number(of).known,
+            None => {
+                let Number { value, known } = self.number(of);
+                let digits = self.digits(&value, bounds);
+                let inside = self.spells_one_of(&digits, bounds.low, &set);
+                self.times(&known, &inside)
+            }
         }
     }
 
     /// The one-hot vector of a key's levels.
-    pub fn levels(&mut self, format: &Format, scale: Scale, levels: &[Level]) -> Vec<Wire> {
-        if let Scale::Attribute(attribute) = scale
-            && let Index { lead, tiers } = index_of(format, attribute)
-            && tiers[0].0.capacity() < 2 * levels.len() as u64
+    pub fn levels(&mut self, key: &Key) -> Vec<Wire> {
+        let format = self.subject.format.clone();
+        if let Filter::Within(scale @ Scale::Attribute(attribute), _) = key.levels[0].rows
+            && let Some(positions) = key.positions(scale)
+            && let Index { lead, tiers } = index_of(&format, attribute)
+            && tiers[0].0.capacity() < 2 * positions.len() as u64
         {
             // The levels are the index's first values, which share most of their gates.
-            let mut values = self.joint([lead].into_iter().chain(&tiers[0].1).map(wires));
-            values.truncate(levels.len());
-            return values;
+            let values = self.joint([lead].into_iter().chain(&tiers[0].1).map(wires));
+            return positions.into_iter().map(|position| values[position].clone()).collect();
         }
-        levels.iter().map(|level| self.within(format, scale, &level.positions)).collect()
+        key.levels.iter().map(|level| self.filter(&level.rows)).collect()
     }
 
-    fn within(&mut self, format: &Format, scale: Scale, set: &Ranges) -> Wire {
+    /// 1 on the rows, padding too, of the logbooks whose city is in a set.
+    pub fn logbooks_in(&mut self, set: &Ranges) -> Wire {
+        self.in_cities(
+            (0..self.subject.format.schema().cities().len()).filter(|&city| set.contains(city as u64)).collect(),
+        )
+    }
+
+    fn within(&mut self, scale: Scale, set: &Ranges) -> Wire {
+        let Subject { format, cells } = &self.subject.clone();
         match scale {
+            Scale::Level(key) => {
+                let (grouping, _) = cells.as_ref().expect("plans ask only cells for their levels");
+                self.in_cells(
+                    (0..grouping.cells()).map(|cell| set.contains(grouping.coordinates(cell)[key] as u64)).collect(),
+                )
+            }
             Scale::City => {
-                let cities = (0..format.schema().cities().len()).filter(|&city| set.contains(city as u64));
-                let logbooks = self.in_cities(cities.collect());
+                let logbooks = self.logbooks_in(set);
                 self.times(&Wire::present(), &logbooks)
             }
             Scale::Clock => {

@@ -1,107 +1,165 @@
 //! A query. The first round tests the cells, and opens counts, sums and each quantile's leading digit. Any later ones
 //! find the other digits.
 
-use ledgerline_committee::gadget::Masks;
+use std::sync::Arc;
+
+use ledgerline_committee::gadget::{Masks, power_sums_needed};
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::{Format, Measure, Outputs, Table};
+use ledgerline_query::{Expr, Measure, Outputs, Table};
 use ledgerline_sharing::{Fp, Shares};
 
-use crate::circuit::{Circuit, Wire};
+use crate::circuit::Circuit;
 use crate::descent::{Descent, Probing, Search, open_digits};
-use crate::groups::{ByCell, Groups, have_enough};
+use crate::enough::Tests;
+use crate::groups::{ByCell, Groups};
+use crate::measures::{Measures, Summand};
+use crate::pass::Pass;
+use crate::reading::{Read, Reading};
+use crate::rollup::Rollup;
 use crate::tally::Tallies;
-use crate::{Conclusion, ForeignProgress, Progress};
+use crate::wire::Wire;
+use crate::{Conclusion, ForeignProgress, Progress, Terms};
 
-type Cells = Vec<Option<Vec<u64>>>;
+type Cells = Vec<Option<Vec<i128>>>;
+
+/// A query, as the engine runs it.
+pub(crate) struct Query {
+    pub table: Arc<Table>,
+    pub reading: Reading,
+    pub terms: Terms,
+}
 
 /// Where the home finds a query's sums in one round.
 pub(crate) struct TableRound {
+    query: Arc<Query>,
     progress: Progress,
-    /// These three are empty after the first round. `summed` lists the measures whose sums are in `sums`.
-    drivers: ByCell,
-    sums: ByCell,
-    summed: Vec<usize>,
+    /// Only the first round has these.
+    pub first: Option<(Tests, Measures)>,
     searches: Vec<Search>,
     /// The table's cells, and its measures.
     shape: (usize, usize),
 }
 
-fn descents<'a>(format: &'a Format, table: &'a Table) -> impl Iterator<Item = (usize, Descent<'a>)> {
-    table.measures.iter().enumerate().filter_map(|(i, measure)| match *measure {
-        Measure::Quantile(quantile) => Some((i, Descent::new(format, i, quantile))),
-        _ => None,
-    })
-}
-
-fn published(cells: &Cells, measure: usize) -> impl Iterator<Item = (usize, u64)> {
+fn published(cells: &Cells, measure: usize) -> impl Iterator<Item = (usize, i128)> {
     cells.iter().enumerate().filter_map(move |(cell, measures)| Some((cell, measures.as_ref()?[measure])))
 }
 
-/// Whether a later round has a digit to find. `None` if the progress cannot be this table's.
-pub(crate) fn goes_on(format: &Format, table: &Table, Progress { round, cells }: &Progress) -> Option<bool> {
-    if cells.len() != table.grouping.cells() || cells.iter().flatten().any(|cell| cell.len() != table.measures.len()) {
-        return None;
+/// For each cell, where one of some sums lies.
+fn place(sums: &ByCell, at: usize) -> Vec<usize> {
+    sums.iter().map(|sums| sums.start + at).collect()
+}
+
+impl Query {
+    /// Each quantile's number among the measures, the rows that it ranks, and its descent.
+    fn descents(&self) -> impl Iterator<Item = (usize, &Wire, Descent<'_>)> {
+        self.table.measures.iter().zip(&self.reading.measures).enumerate().filter_map(|(i, measure)| match measure {
+            (Measure::Quantile(quantile), Read::Quantile(among, ladder)) => {
+                Some((i, among, Descent::new(i, quantile, ladder)))
+            }
+            _ => None,
+        })
     }
-    descents(format, table).try_fold(false, |any, (measure, descent)| {
-        published(cells, measure).try_fold(any, |any, (_, floor)| Some(any | descent.goes_on(floor, *round)?))
-    })
+
+    /// Whether a later round has a digit to find. `None` if the progress cannot be this table's.
+    fn goes_on(&self, Progress { round, cells }: &Progress) -> Option<bool> {
+        let Table { grouping, measures, .. } = &*self.table;
+        if cells.len() != grouping.cells() || cells.iter().flatten().any(|cell| cell.len() != measures.len()) {
+            return None;
+        }
+        self.descents().try_fold(false, |any, (measure, _, descent)| {
+            published(cells, measure).try_fold(any, |any, (_, floor)| Some(any | descent.goes_on(floor, *round)?))
+        })
+    }
+
+    /// The sums of the measures that are sums.
+    fn sums(&self, tallies: &mut Tallies, groups: &Groups) -> Vec<Summand> {
+        let sums = self.reading.measures.iter().enumerate().filter_map(|(measure, read)| match read {
+            Read::Sum(places, is_signed) => Some((measure, places, *is_signed)),
+            _ => None,
+        });
+        let values = Vec::from_iter(sums.clone().flat_map(|(_, places, _)| places).cloned());
+        let (by_cell, mut next) = (groups.sums(tallies, &self.reading.chosen, &values), 0..);
+        let summand = |(measure, places, is_signed): (_, &Vec<Wire>, _)| Summand {
+            measure,
+            places: next.by_ref().take(places.len()).map(|at| place(&by_cell, at)).collect(),
+            is_signed,
+        };
+        sums.map(summand).collect()
+    }
+
+    /// Distinct drivers are counted by summing their rows, and counting the sums that are not zero.
+    fn distinct(&self, pass: &mut Pass) -> Vec<Summand> {
+        let counts = self.reading.measures.iter().enumerate();
+        let (measures, rows): (Vec<_>, Vec<_>) = counts
+            .filter_map(|(i, read)| if let Read::Drivers(rows) = read { Some((i, rows.clone())) } else { None })
+            .unzip();
+        if measures.is_empty() {
+            return Vec::new();
+        }
+        let (by_city, others, grouping) = self.table.grouping.by_driver();
+        let rollup = Rollup::new(self.reading.circuit(), &self.reading.chosen, by_city, others, rows);
+        let mut tallies = Tallies::new(Circuit::new(rollup.subject.clone()), 0);
+        let has_rows =
+            Vec::from_iter((0..measures.len()).map(|sum| tallies.circuit.filter(&Expr::Total(sum, [0, 1]).positive())));
+        let by_cell = Groups::new(&mut tallies, &grouping).sums(&mut tallies, &Wire::present(), &has_rows);
+        pass.distinct = Some((rollup, tallies));
+        let summand =
+            |(at, measure)| Summand { measure, places: vec![place(&by_cell, pass.tallies.len + at)], is_signed: false };
+        measures.into_iter().enumerate().map(summand).collect()
+    }
 }
 
 impl TableRound {
-    pub fn new(
-        tallies: &mut Tallies,
-        format: &Format,
-        table: &Table,
-        progress: &Progress,
-    ) -> Result<Self, ForeignProgress> {
-        let is_first = *progress == Progress::default();
-        if !is_first && (progress.round == 0 || goes_on(format, table, progress) != Some(true)) {
+    pub fn new(query: &Arc<Query>, progress: &Progress) -> Result<(Pass, Self), ForeignProgress> {
+        let (Query { table, reading, terms }, is_first) = (&**query, *progress == Progress::default());
+        if !is_first && (progress.round == 0 || query.goes_on(progress) != Some(true)) {
             return Err(ForeignProgress);
         }
-        let groups = Groups::new(tallies, format, &table.grouping);
-        let (drivers, sums, summed, searches) = Default::default();
-        let shape = (table.grouping.cells(), table.measures.len());
-        let mut round = Self { progress: progress.clone(), drivers, sums, summed, searches, shape };
+        let tallies = Tallies::new(reading.circuit(), power_sums_needed(terms.min_drivers));
+        let mut pass = Pass::new(reading.preparation.clone(), tallies);
+        let (groups, shape) =
+            (Groups::new(&mut pass.tallies, &table.grouping), (table.grouping.cells(), table.measures.len()));
+        let mut round =
+            Self { query: query.clone(), progress: progress.clone(), first: None, searches: Vec::new(), shape };
         if is_first {
-            round.begin(tallies, format, table, &groups);
+            round.begin(&mut pass, &groups);
         } else {
-            round.resume(tallies, format, table, &groups);
+            round.resume(&mut pass.tallies, &groups);
         }
-        Ok(round)
+        Ok((pass, round))
     }
 
-    /// Keeps the chosen rows, if there is a filter and will be another round.
-    fn begin(&mut self, tallies: &mut Tallies, format: &Format, table: &Table, groups: &Groups) {
-        let chosen = tallies.circuit.filter(format, &table.filter);
-        let feeding = tallies.circuit.filter(format, &table.feeding());
-        self.drivers = groups.drivers(tallies, &feeding);
-        let values = table.measures.iter().enumerate().filter_map(|(i, measure)| match *measure {
-            Measure::Count(None) => Some((i, Wire::present())),
-            Measure::Count(Some(attribute)) => Some((i, Wire::from(&format.column(attribute).known))),
-            Measure::Sum(attribute) => Some((i, Wire::from(&format.column(attribute).value))),
-            Measure::Quantile(_) => None,
-        });
-        let (summed, values): (_, Vec<_>) = values.unzip();
-        (self.summed, self.sums) = (summed, groups.sums(tallies, &chosen, &values));
-        self.searches =
-            descents(format, table).flat_map(|(_, descent)| descent.begin(tallies, groups, &chosen)).collect();
-        tallies.keeps.extend((!self.searches.is_empty() && !chosen.is_present()).then_some(chosen));
+    fn begin(&mut self, pass: &mut Pass, groups: &Groups) {
+        let (Query { table, reading, terms }, mut tests) = (&*self.query, Tests::default());
+        for (weight, may_be_empty) in &reading.guards {
+            let list = if *may_be_empty { &mut tests.unless_empty } else { &mut tests.needed };
+            list.push(groups.drivers(&mut pass.tallies, weight));
+        }
+        for (measure, among, descent) in self.query.descents() {
+            let searches = descent.begin(&mut pass.tallies, groups, among);
+            if let Measure::Quantile(quantile) = &table.measures[measure]
+                && let fewest = quantile.fewest_rows(terms.min_drivers)
+                && fewest > terms.min_drivers.max(1) as u64
+            {
+                tests.counts.push((searches.iter().map(|search| search.counts.end - 1).collect(), fewest));
+            }
+            self.searches.extend(searches);
+        }
+        let mut summands = self.query.sums(&mut pass.tallies, groups);
+        summands.extend(self.query.distinct(pass));
+        self.first = Some((tests, Measures::new(&pass.tallies.circuit.subject.format, table, terms.rows, summands)));
     }
 
     /// Keeps the rows in play for each quantile, if there will be another round.
-    fn resume(&mut self, tallies: &mut Tallies, format: &Format, table: &Table, groups: &Groups) {
+    fn resume(&mut self, tallies: &mut Tallies, groups: &Groups) {
         let Progress { round, cells } = &self.progress;
-        for (quantile, (measure, descent)) in descents(format, table).enumerate() {
-            let before = match round {
-                1 if Circuit::default().filter(format, &table.filter).is_present() => Wire::present(),
-                1 => Wire::kept(0),
-                _ => Wire::kept(quantile),
-            };
+        for (quantile, (measure, among, descent)) in self.query.descents().enumerate() {
+            let before = if *round == 1 { among.clone() } else { Wire::kept(quantile) };
             let (searches, in_play) = descent.resume(tallies, groups, &before, *round, published(cells, measure));
             self.searches.extend(searches);
             tallies.keeps.push(in_play);
         }
-        if goes_on(format, table, &Progress { round: round + 1, cells: cells.clone() }) != Some(true) {
+        if self.query.goes_on(&Progress { round: round + 1, cells: cells.clone() }) != Some(true) {
             tallies.keeps.clear();
         }
     }
@@ -112,8 +170,9 @@ impl TableRound {
     }
 
     /// The fewest masks that the home spends, if no cell is withheld.
-    pub fn masks(&self, rows: u64) -> usize {
-        Probing::new(self.searches.iter(), rows).masks
+    pub fn masks(&self) -> usize {
+        let first = self.first.as_ref().map_or(0, |(tests, measures)| tests.masks() + measures.masks() * self.shape.0);
+        first + Probing::new(self.searches.iter(), self.query.terms.rows).masks
     }
 
     /// Progress that this round could make: every cell published, leading digits that are low, and others of every value.
@@ -121,8 +180,13 @@ impl TableRound {
         let (mut cells, (count, width)) = (self.progress.cells.clone(), self.shape);
         cells.resize(count, Some(vec![0; width]));
         for search in &self.searches {
-            let floor = search.floors
-                [search.cell % if self.progress.round == 0 { 2 } else { usize::MAX } % search.floors.len()];
+            let is_first = self.progress.round == 0;
+            let usual = if is_first {
+                search.floors.partition_point(|&floor| floor < 0) + search.cell % 2
+            } else {
+                search.cell
+            };
+            let floor = search.floors[usual % search.floors.len()];
             cells[search.cell].iter_mut().for_each(|measures| measures[search.measure] = floor);
         }
         Progress { round: self.progress.round + 1, cells }
@@ -131,13 +195,12 @@ impl TableRound {
     pub async fn conclude(
         &self,
         cx: &mut Context,
-        (format, table, rows): (&Format, &Table, u64),
         total: &[Fp],
         kept: &[Fp],
         masks: &mut Masks,
     ) -> Result<Conclusion, Halt> {
-        let (is_first, width) = (self.progress.round == 0, table.measures.len());
-        let mut cells = if is_first { self.open_cells(cx, total, width).await? } else { self.progress.cells.clone() };
+        let (is_first, width, rows) = (self.progress.round == 0, self.shape.1, self.query.terms.rows);
+        let mut cells = self.open_cells(cx, total, masks).await?;
         let slot = |search: &Search| search.cell * width + search.measure;
         let wanted = |search: &Search| if is_first { search.first_wanted(total) } else { kept[slot(search)] };
         let searches = self.searches.iter().filter(|search| cells[search.cell].is_some());
@@ -150,7 +213,7 @@ impl TableRound {
             cells[search.cell].iter_mut().for_each(|measures| measures[search.measure] = search.floors[digit]);
         }
         let progress = Progress { round: self.progress.round + 1, cells };
-        Ok(match goes_on(format, table, &progress) {
+        Ok(match self.query.goes_on(&progress) {
             Some(true) => Conclusion::Next { progress, kept },
             _ => Conclusion::Done(Outputs::Cells(progress.cells)),
         })
@@ -171,17 +234,12 @@ impl TableRound {
         Some(still)
     }
 
-    /// Opens which cells have enough drivers, and only then, and only of those, the counts and sums.
-    async fn open_cells(&self, cx: &mut Context, total: &[Fp], width: usize) -> Result<Cells, Halt> {
-        let enough = have_enough(cx, total, &self.drivers).await?;
-        let allowed = self.sums.iter().zip(&enough).filter(|(_, enough)| **enough);
-        let sums = Shares::concat(allowed.map(|(sums, _)| &total[sums.clone()]));
-        let mut opened = if sums.is_empty() { Vec::new() } else { cx.open(&sums).await? }.into_iter();
-        let mut measures = || {
-            let mut measures = vec![0; width];
-            self.summed.iter().zip(opened.by_ref()).for_each(|(&measure, sum)| measures[measure] = sum.value());
-            measures
-        };
-        Ok(enough.into_iter().map(|enough| enough.then(&mut measures)).collect())
+    /// In the first round, opens which cells pass their tests, and only then, and only of those, the sums.
+    async fn open_cells(&self, cx: &mut Context, total: &[Fp], masks: &mut Masks) -> Result<Cells, Halt> {
+        let Some((tests, measures)) = &self.first else { return Ok(self.progress.cells.clone()) };
+        let passed = tests.open(cx, total, self.query.terms.rows, masks).await?;
+        let cells = (0..passed.len()).filter(|&cell| passed[cell]).collect();
+        let mut opened = measures.open(cx, total, cells, masks).await?.into_iter();
+        Ok(passed.into_iter().map(|passed| if passed { opened.next() } else { None }).collect())
     }
 }

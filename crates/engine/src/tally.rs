@@ -1,20 +1,8 @@
 //! The sums that a round takes over rows, and where each lies in the vector that goes to the home.
 
-use std::collections::BTreeSet;
-
-use crate::circuit::{Circuit, Source, Wire};
+use crate::circuit::Circuit;
 use crate::exact::CrossProducts;
-use crate::{ChunkLimit, Run};
-
-/// What one attempt may hold for its rows, and for its runs, in elements: 48 MB and 24 MB.
-const ROW_BUDGET: usize = 6 << 20;
-const RUN_BUDGET: usize = 3 << 20;
-/// Roughly what a member holds for an output, while its own dealing and the crew's are in flight.
-const HELD_FOR_AN_OUTPUT: usize = 24;
-/// A term's two sides wait for the proof in the extension field.
-const HELD_FOR_A_TERM: usize = 4;
-/// Keeps a chunk's sum of products of two limbs within what a split takes.
-pub(crate) const MAX_CHUNK_ROWS: usize = 1 << 18;
+use crate::wire::Wire;
 
 /// A one-hot vector that sorts rows into entries.
 #[derive(Clone)]
@@ -73,7 +61,7 @@ impl Tally {
         }
     }
 
-    fn cities(&self) -> &[usize] {
+    pub fn cities(&self) -> &[usize] {
         match self {
             Self::ByCity { cities, .. } | Self::Drivers { axis: Axis::Cities(cities), .. } => cities,
             _ => &[],
@@ -81,7 +69,7 @@ impl Tally {
     }
 
     /// How many products it makes for each run.
-    fn products_per_run(&self) -> usize {
+    pub fn products_per_run(&self) -> usize {
         match self {
             Self::ByCity { weight, values, .. } if !weight.is_present() => {
                 values.iter().filter(|value| !value.is_present()).count()
@@ -117,8 +105,8 @@ pub(crate) struct Tallies {
 }
 
 impl Tallies {
-    pub fn new(powers: usize) -> Self {
-        Self { circuit: Circuit::default(), list: Vec::new(), keeps: Vec::new(), powers, len: 0 }
+    pub fn new(circuit: Circuit, powers: usize) -> Self {
+        Self { circuit, list: Vec::new(), keeps: Vec::new(), powers, len: 0 }
     }
 
     fn push(&mut self, tally: Tally, entries: usize, width: usize) -> Block {
@@ -163,42 +151,8 @@ impl Tallies {
         self.push(Tally::Cross { limbs, shape }, 1, width)
     }
 
-    /// The stored columns that are read.
-    pub fn columns(&self) -> BTreeSet<usize> {
-        let in_gates = self.circuit.gates.iter().flat_map(|gate| &gate.terms).flat_map(|(a, b)| [a, b]);
-        let sources = in_gates.chain(self.list.iter().flat_map(Tally::wires)).chain(&self.keeps).flat_map(Wire::terms);
-        sources
-            .filter_map(|(source, _)| if let Source::Stored(column) = source { Some(column) } else { None })
-            .collect()
-    }
-
-    /// The columns of the headers that are read.
-    pub fn cities(&self) -> BTreeSet<usize> {
-        self.circuit.city_sets.iter().flatten().chain(self.list.iter().flat_map(Tally::cities)).copied().collect()
-    }
-
-    pub fn products_per_run(&self) -> usize {
-        self.list.iter().map(Tally::products_per_run).sum()
-    }
-
-    /// About how many outputs a chunk's products have.
-    pub fn products(&self, runs: &[Run]) -> usize {
-        let rows: usize = runs.iter().map(|run| run.rows).sum();
-        self.circuit.gates.len() * rows + self.products_per_run() * runs.len() + self.len
-    }
-
-    pub fn limit(&self) -> ChunkLimit {
-        let gates = &self.circuit.gates;
-        let terms = gates.iter().flat_map(|gate| &gate.terms).filter(|(_, factor)| !factor.is_by_run()).count();
-        let for_gates = gates.len() * HELD_FOR_AN_OUTPUT + terms * (HELD_FOR_A_TERM + 2);
-        let for_tally = |tally: &Tally| match tally {
-            Tally::Drivers { axis: Axis::Wires(_), weight } if !weight.is_present() => self.powers + HELD_FOR_A_TERM,
-            _ => HELD_FOR_A_TERM,
-        };
-        let for_tallies: usize = self.list.iter().map(|tally| tally.wires().len() + for_tally(tally)).sum();
-        let per_row = 1 + self.columns().len() + 2 * self.keeps.len() + for_gates + for_tallies;
-        let per_run =
-            self.cities().len() + self.products_per_run() * HELD_FOR_AN_OUTPUT + self.powers * (1 + self.list.len());
-        ChunkLimit { rows: (ROW_BUDGET / per_row).clamp(1, MAX_CHUNK_ROWS), runs: (RUN_BUDGET / per_run).max(1) }
+    /// The wires that are summed or kept.
+    pub fn wires(&self) -> impl Iterator<Item = &Wire> {
+        self.list.iter().flat_map(Tally::wires).chain(&self.keeps)
     }
 }

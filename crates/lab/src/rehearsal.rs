@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use ledgerline_committee::note::Purpose;
@@ -80,6 +79,12 @@ impl Rehearsal {
         Ok(())
     }
 
+    /// Stores a run that is all padding, as only a hostile driver would send.
+    pub fn pad(&mut self, driver: &str, rows: usize) {
+        self.runs.push((Run { rows, driver: Digest::of("driver", driver) }, 0));
+        self.columns.iter_mut().for_each(|column| column.resize(column.len() + rows, Fp::new(0)));
+    }
+
     /// How many rows are stored, padding included.
     pub fn rows(&self) -> usize {
         self.columns[0].len()
@@ -138,7 +143,7 @@ impl Rehearsal {
         &self,
         stage: &mut Stage,
         round: &Arc<Round>,
-        (rows, runs): &(Range<usize>, Runs),
+        (rows, runs): &(Vec<usize>, Runs),
         before: Option<&Vec<Summed>>,
         bytes: &mut u64,
     ) -> Vec<Summed> {
@@ -147,7 +152,8 @@ impl Rehearsal {
         let (mut for_columns, mut for_cities) = (Prg::new(&stage.coins.seed()), Prg::new(&stage.coins.seed()));
         let load = |member: usize| {
             let column = |at: usize| {
-                let deal = || cast.share(&self.columns[at][rows.clone()], &mut for_columns);
+                let deal =
+                    || cast.share(&Vec::from_iter(rows.iter().map(|&row| self.columns[at][row])), &mut for_columns);
                 Ok::<_, Infallible>(std::mem::take(&mut columns.entry(at).or_insert_with(deal)[member]))
             };
             let city = |at: usize| {
@@ -163,14 +169,27 @@ impl Rehearsal {
         stage.perform(states, |(round, chunk), cx| Box::pin(round.sum_chunk(cx, chunk)), bytes)
     }
 
+    /// Chunks of whole drivers, each with its rows.
+    fn gather(&self, limit: ChunkLimit) -> Vec<(Vec<usize>, Runs)> {
+        let ends = self.runs.iter().scan(0, |end, (run, _)| Some(std::mem::replace(end, *end + run.rows)..*end));
+        let (rows, runs) = (Vec::from_iter(ends), Vec::from_iter(self.runs.iter().map(|run| run.0)));
+        let chunk = |own: Vec<usize>| {
+            (own.iter().flat_map(|&run| rows[run].clone()).collect(), own.iter().map(|&run| self.runs[run]).collect())
+        };
+        ChunkLimit { rows: limit.rows.min(self.chunk_rows), ..limit }.gather(&runs).into_iter().map(chunk).collect()
+    }
+
     /// Fills each chunk to the limit, cutting runs where they fall.
-    fn cut(&self, limit: ChunkLimit) -> Vec<(Range<usize>, Runs)> {
+    fn cut(&self, limit: ChunkLimit) -> Vec<(Vec<usize>, Runs)> {
+        if limit.drivers.is_some() {
+            return self.gather(limit);
+        }
         let (most, mut chunks) = (limit.rows.min(self.chunk_rows), Vec::new());
         let (mut rows, mut runs) = (0..0, Vec::new());
         for &(Run { rows: mut left, driver }, city) in &self.runs {
             while left > 0 {
                 if rows.len() == most || runs.len() == limit.runs {
-                    chunks.push((rows.clone(), std::mem::take(&mut runs)));
+                    chunks.push((rows.clone().collect(), std::mem::take(&mut runs)));
                     rows.start = rows.end;
                 }
                 let taken = left.min(most - rows.len());
@@ -178,7 +197,7 @@ impl Rehearsal {
                 (rows.end, left) = (rows.end + taken, left - taken);
             }
         }
-        chunks.push((rows, runs));
+        chunks.push((rows.collect(), runs));
         chunks
     }
 }

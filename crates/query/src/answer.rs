@@ -1,21 +1,26 @@
 //! What a job opens, and what the analyst makes of it.
 
 use std::fmt;
+use std::mem::discriminant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use dashu_ratio::RBig;
 use serde::{Serialize, Serializer};
 
+use crate::Op;
+
 /// All that a job opens. The home signs it and posts it to the log.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Outputs {
-    /// For each cell of a table its measures, or nothing if it is withheld.
-    Cells(Vec<Option<Vec<u64>>>),
+    /// For each cell of a table its measures, with zero for those that stay secret; or nothing if it is withheld.
+    Cells(Vec<Option<Vec<i128>>>),
     /// A regression's sums, in the order that [`Regression`](crate::Regression) describes.
     CrossProducts(Vec<u128>),
     /// A regression was refused. The cells of its groupings, numbered through, that are neither empty nor have enough
     /// drivers; or cell 0 alone, if the whole selection has too few.
     Thin(Vec<u32>),
+    /// A statistic over drivers was refused: some driver has too many rows to be summed in one piece.
+    Overlong,
 }
 
 /// A finished job. As JSON it is the fields of the `done` event.
@@ -61,29 +66,51 @@ fn as_map<S: Serializer>(pairs: &[(String, impl Serialize)], serializer: S) -> R
 }
 
 /// One field of a row.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 #[serde(untagged)]
 pub enum Value {
     /// A category.
     Text(String),
+    /// The first day of a period, as `2024-03-01`.
+    Date(String),
+    /// A condition.
+    Boolean(bool),
     /// A calendar part, count, sum or quantile.
-    Integer(u64),
-    /// An average.
+    Integer(i128),
+    /// An average, or another quotient by `/`.
     Fraction(Fraction),
+    /// NULL, which sorts last.
+    Null,
+}
+
+impl Value {
+    pub(crate) fn with(&self, op: Op, other: &Self) -> Self {
+        match (self, other) {
+            (Self::Integer(a), Self::Integer(b)) => op.apply(*a, *b).map_or(Self::Null, Self::Integer),
+            _ => Self::Null,
+        }
+    }
+
+    /// Whether the two can stand in one column.
+    pub(crate) fn goes_with(&self, other: &Self) -> bool {
+        [self, other].contains(&&Self::Null) || discriminant(self) == discriminant(other)
+    }
 }
 
 impl fmt::Display for Value {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::Text(text) => text.fmt(f),
+            Self::Text(text) | Self::Date(text) => text.fmt(f),
+            Self::Boolean(truth) => f.pad(if *truth { "TRUE" } else { "FALSE" }),
             Self::Integer(integer) => integer.fmt(f),
             Self::Fraction(fraction) => fraction.fmt(f),
+            Self::Null => f.pad("NULL"),
         }
     }
 }
 
 /// An exact number. It is always written `p/q`, in lowest terms.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Fraction(pub(crate) RBig);
 
 impl Fraction {

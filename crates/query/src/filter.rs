@@ -1,12 +1,28 @@
-//! Conditions on trips, in a normal form: no negations, and all that one AND or OR says about one scale in one set.
+//! Conditions on rows, in a normal form: no negations, and all that one AND or OR says about one scale in one set.
 
-use crate::Attribute;
+use crate::expr::Part;
+use crate::{Attribute, Expr};
 
 /// A set of positions: the places, in rising order, at which membership flips.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Ranges(Vec<u64>);
 
 impl Ranges {
+    /// Where an integer lies, when the set is one of integers. Those that are too large for any secret lie at the ends.
+    pub fn position(value: i128) -> u64 {
+        value.saturating_add(1 << 63).clamp(0, (u64::MAX - 1).into()) as u64
+    }
+
+    /// The integers from `low` to `high`.
+    pub fn integers(low: i128, high: i128) -> Self {
+        Self::between(Self::position(low), Self::position(high) + 1)
+    }
+
+    /// Where membership flips, in rising order.
+    pub fn flips(&self) -> &[u64] {
+        &self.0
+    }
+
     /// Every position from `start` on.
     pub fn from(start: u64) -> Self {
         Self(vec![start])
@@ -48,10 +64,18 @@ impl Ranges {
     pub(crate) fn complement(&self) -> Self {
         self.combine(self, |inside, _| !inside)
     }
+
+    /// The least and the greatest integer in it.
+    fn hull(&self) -> [i128; 2] {
+        let value = |position: u64| i128::from(position) - (1 << 63);
+        let low = self.0.first().map_or(i128::MAX, |&first| if first == 0 { i128::MIN } else { value(first) });
+        let last = self.0.last().filter(|&&last| self.0.len().is_multiple_of(2) && last < u64::MAX);
+        [low, last.map_or(i128::MAX, |&last| value(last) - 1)]
+    }
 }
 
-/// Something that gives each trip a position.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Something that gives each row a position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Scale {
     /// The place of its logbook's city in the charter.
     City,
@@ -59,41 +83,73 @@ pub enum Scale {
     Clock,
     /// An indexed attribute's distance from its smallest value.
     Attribute(Attribute),
+    /// On the cells of a grouping, the level of the key with this number.
+    Level(usize),
 }
 
-/// Which trips a job is about.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// Which rows count. It is never NULL: SQL's third truth value is gone by now.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Filter {
-    /// Those that meet every one of these. Of none, it is all trips.
+    /// Those that meet every one of these. Of none, it is all rows.
     All(Vec<Filter>),
     /// Those that meet any of these.
     Any(Vec<Filter>),
     /// Those with a position in the set.
     Within(Scale, Ranges),
-    /// Those on which the attribute is not NULL (`true`), or is (`false`).
-    Known(Attribute, bool),
+    /// Those on which the expression is an integer of the set (`true`), or all the others (`false`).
+    Among(Expr, Ranges, bool),
 }
 
 impl Filter {
-    /// Every trip.
+    /// Every row.
     pub const EVERYTHING: Self = Self::All(Vec::new());
+    /// No row.
+    pub const NOTHING: Self = Self::Any(Vec::new());
 
-    pub(crate) fn all(parts: impl IntoIterator<Item = Self>) -> Self {
-        let mut merged = Vec::new();
-        let flat = parts.into_iter().flat_map(|part| if let Self::All(inner) = part { inner } else { vec![part] });
-        for part in flat {
-            let absorbed = merged.iter_mut().any(|earlier| match (earlier, &part) {
-                (Self::Within(scale, set), Self::Within(same, other)) if scale == same => {
-                    *set = set.combine(other, |a, b| a && b);
-                    true
-                }
-                (earlier, part) => earlier == part,
-            });
-            if !absorbed {
+    pub(crate) fn constant(truth: bool) -> Self {
+        if truth { Self::EVERYTHING } else { Self::NOTHING }
+    }
+
+    /// The rows that meet all of some filters.
+    pub fn all(parts: impl IntoIterator<Item = Self>) -> Self {
+        let mut merged = Vec::<Self>::new();
+        for part in parts.into_iter().flat_map(|part| if let Self::All(inner) = part { inner } else { vec![part] }) {
+            if !merged.iter_mut().any(|earlier| earlier.absorb(&part)) {
                 merged.push(part);
             }
         }
-        if merged.len() == 1 { merged.remove(0) } else { Self::All(merged) }
+        merged.retain(|part| part.truth() != Some(true));
+        match merged.len() {
+            _ if merged.iter().any(|part| part.truth() == Some(false)) => Self::NOTHING,
+            1 => merged.remove(0),
+            _ => Self::All(merged),
+        }
+    }
+
+    /// Narrows this to the rows that meet another too, if the two are about the same thing.
+    fn absorb(&mut self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Within(scale, set), Self::Within(same, more)) if scale == same => {
+                *set = set.combine(more, |a, b| a && b);
+            }
+            (Self::Among(of, set, inside), Self::Among(same, more, also)) if of == same => {
+                let either = *inside || *also;
+                *set = set.combine(more, |a, b| (a == *inside && b == *also) == either);
+                *inside = either;
+            }
+            (this, other) => return this == other,
+        }
+        true
+    }
+
+    /// Whether every row meets it, or none, if that is plain.
+    fn truth(&self) -> Option<bool> {
+        match self {
+            Self::Any(parts) if parts.is_empty() => Some(false),
+            Self::Within(_, set) => set.constant(),
+            Self::Among(_, set, inside) if set.0.is_empty() => Some(!inside),
+            _ => None,
+        }
     }
 
     pub(crate) fn any(parts: impl IntoIterator<Item = Self>) -> Self {
@@ -105,13 +161,35 @@ impl Filter {
             Self::All(parts) => Self::Any(parts.into_iter().map(Self::negated).collect()),
             Self::Any(parts) => Self::All(parts.into_iter().map(Self::negated).collect()),
             Self::Within(scale, set) => Self::Within(scale, set.complement()),
-            Self::Known(attribute, known) => Self::Known(attribute, !known),
+            Self::Among(of, set, inside) => Self::Among(of, set, !inside),
         }
     }
 
-    /// This, without the trips on which any of the attributes is NULL.
-    pub(crate) fn with_known(&self, attributes: impl IntoIterator<Item = Attribute>) -> Self {
-        let nullable = attributes.into_iter().filter(|attribute| attribute.is_nullable());
-        Self::all([self.clone()].into_iter().chain(nullable.map(|attribute| Self::Known(attribute, true))))
+    /// The least and the most that it lets an expression be.
+    pub(crate) fn limits(&self, expr: &Expr) -> [i128; 2] {
+        let (whole, empty) = ([i128::MIN, i128::MAX], [i128::MAX, i128::MIN]);
+        let each = |parts: &[Self]| Vec::from_iter(parts.iter().map(|part| part.limits(expr))).into_iter();
+        match self {
+            Self::All(parts) => each(parts).fold(whole, |[a, b], [c, d]| [a.max(c), b.min(d)]),
+            Self::Any(parts) => each(parts).fold(empty, |[a, b], [c, d]| [a.min(c), b.max(d)]),
+            Self::Among(of, set, true) if of == expr => set.hull(),
+            Self::Among(of, set, false) if of == expr => set.complement().hull(),
+            _ => whole,
+        }
+    }
+
+    /// Whether it compares any number, which may be costly.
+    pub fn compares(&self) -> bool {
+        !self.visit(&mut |part| !matches!(part, Part::Expr(_)))
+    }
+
+    /// See [`Expr::visit`].
+    pub(crate) fn visit(&self, visit: &mut impl FnMut(Part) -> bool) -> bool {
+        visit(Part::Filter(self))
+            && match self {
+                Self::All(parts) | Self::Any(parts) => parts.iter().all(|part| part.visit(visit)),
+                Self::Within(..) => true,
+                Self::Among(of, ..) => of.visit(visit),
+            }
     }
 }

@@ -1,110 +1,117 @@
-//! What trips can be grouped by.
+//! What rows can be grouped by: any expression with few enough values.
 
-use std::fmt;
-
-use crate::{Attribute, Ranges, Refusal, Scale, Schema, Service, Value};
+use crate::expr::MAX_CHOICES;
+use crate::{Attribute, Expr, Filter, MAX_DRIVER_ROWS, Ranges, Refusal, Scale, Schema, Service, Value};
 
 /// Every cell costs the home an enough-drivers test. This is 512 cities by 24 hours.
 pub(crate) const MAX_CELLS: usize = 12_288;
-/// Each combination of keys other than the city costs a product a trip.
-const MAX_COMBINATIONS: usize = 1024;
-
-/// A category or a part of the calendar.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[expect(missing_docs, reason = "the names say it")]
-pub enum Key {
-    City,
-    Platform,
-    Service,
-    Year,
-    Quarter,
-    Month,
-    Day,
-    Hour,
-    /// Sunday is 0.
-    DayOfWeek,
-    /// Sunday is 7.
-    IsoDow,
-}
 
 /// One value of a key.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Level {
     /// What a result calls it.
     pub label: Value,
-    /// Its positions on the key's scale.
-    pub positions: Ranges,
+    /// The rows that have it.
+    pub rows: Filter,
+}
+
+/// An expression, with its values listed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Key {
+    /// As the question has it.
+    pub name: String,
+    /// In the order of their labels. Each row has exactly one.
+    pub levels: Vec<Level>,
 }
 
 impl Key {
-    /// The scale that it divides.
-    pub fn scale(self) -> Scale {
-        Scale::Attribute(match self {
-            Self::City => return Scale::City,
-            Self::Platform => Attribute::Platform,
-            Self::Service => Attribute::Service,
-            Self::Year => Attribute::Year,
-            Self::Quarter | Self::Month => Attribute::Month,
-            Self::Day => Attribute::Day,
-            Self::Hour => Attribute::Hour,
-            Self::DayOfWeek | Self::IsoDow => Attribute::Weekday,
-        })
+    pub(crate) fn new(name: String, of: &Expr) -> Result<Self, Refusal> {
+        let bounds = of.bounds(MAX_DRIVER_ROWS);
+        let choices = match of.choices() {
+            Some(choices) => choices,
+            None if bounds.high.saturating_sub(bounds.low) < MAX_CHOICES as i128 => {
+                let level =
+                    |value| (Value::Integer(value), Filter::Among(of.clone(), Ranges::integers(value, value), true));
+                let null = bounds.is_nullable.then(|| (Value::Null, of.known().negated()));
+                (bounds.low..=bounds.high).map(level).chain(null).collect()
+            }
+            None => return Err(Refusal::Key(name)),
+        };
+        Ok(Self { name, levels: choices.into_iter().map(|(label, rows)| Level { label, rows }).collect() })
     }
 
-    /// Its levels, in the order of their positions. They cover the scale.
-    pub fn levels(self, schema: &Schema) -> Vec<Level> {
-        let texts = |names: &[String]| names.iter().cloned().map(Value::Text).collect();
-        let labels: Vec<_> = match (self, self.scale()) {
-            (Self::Platform, _) => texts(schema.platforms()),
-            (Self::Service, _) => texts(&Service::ALL.map(|service| service.name().to_owned())),
-            (Self::Quarter, _) => (1..=4).map(Value::Integer).collect(),
-            (Self::IsoDow, _) => [7, 1, 2, 3, 4, 5, 6].map(Value::Integer).into(),
-            (_, Scale::Attribute(attribute)) => attribute.range().map(Value::Integer).collect(),
-            _ => texts(schema.cities()),
+    /// The position of each level, if each is one position of this scale.
+    pub fn positions(&self, scale: Scale) -> Option<Vec<usize>> {
+        let position = |level: &Level| match &level.rows {
+            Filter::Within(on, set) if *on == scale => match *set.flips() {
+                [start, end] if end == start + 1 => Some(start as usize),
+                _ => None,
+            },
+            _ => None,
         };
-        let width = if self == Self::Quarter { 3 } else { 1 };
-        let level = |(label, i): (Value, u64)| Level { label, positions: Ranges::between(i * width, (i + 1) * width) };
-        labels.into_iter().zip(0..).map(level).collect()
+        self.levels.iter().map(position).collect()
+    }
+
+    /// Whether it is the city, under any names.
+    pub fn is_city(&self) -> bool {
+        self.positions(Scale::City).is_some()
+    }
+
+    /// The key as a column of the cells, of which it is key number `at`.
+    pub(crate) fn of_cells(&self, at: usize) -> Expr {
+        labelled(Scale::Level(at), 1, self.levels.iter().map(|level| level.label.clone()))
     }
 }
 
-impl fmt::Display for Key {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let name = format!("{self:?}").to_lowercase();
-        match self {
-            Self::City | Self::Platform | Self::Service => f.write_str(&name),
-            _ => write!(f, "{name}(started_at)"),
+/// Names each stretch of `width` positions of a scale.
+pub(crate) fn labelled(scale: Scale, width: u64, labels: impl IntoIterator<Item = Value>) -> Expr {
+    let arm = |(label, i): (Value, u64)| {
+        (Filter::Within(scale, Ranges::between(i * width, (i + 1) * width)), Expr::Constant(label))
+    };
+    Expr::case(labels.into_iter().zip(0..).map(arm))
+}
+
+/// The column of `trips` with this name, unless it is `driver_id` or `started_at`.
+pub(crate) fn column(schema: &Schema, name: &str) -> Option<Expr> {
+    let texts = |scale, names: &[String]| labelled(scale, 1, names.iter().cloned().map(Value::Text));
+    Some(match name {
+        "city" => texts(Scale::City, schema.cities()),
+        "platform" => texts(Scale::Attribute(Attribute::Platform), schema.platforms()),
+        "service" => {
+            texts(Scale::Attribute(Attribute::Service), &Service::ALL.map(|service| service.name().to_owned()))
         }
-    }
+        _ => schema.layout().column(Attribute::NUMBERS.into_iter().find(|number| number.column() == name)?),
+    })
 }
 
 /// Some keys, and so a list of *cells*: every combination of their levels, the last key changing fastest.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Grouping(Vec<(Key, Vec<Level>)>);
+pub struct Grouping(Vec<Key>);
 
 impl Grouping {
-    pub(crate) fn new(schema: &Schema, keys: &[Key]) -> Result<Self, Refusal> {
-        let grouping = Self(keys.iter().map(|&key| (key, key.levels(schema))).collect());
+    pub(crate) fn new(keys: Vec<Key>) -> Result<Self, Refusal> {
+        let grouping = Self(keys);
         Refusal::at_most(MAX_CELLS, grouping.cells(), "cells")?;
-        let cities = if keys.contains(&Key::City) { schema.cities().len() } else { 1 };
-        Refusal::at_most(MAX_COMBINATIONS, grouping.cells() / cities, "combinations of keys other than city")?;
+        // Each costs a product a trip.
+        let cities = grouping.0.iter().find(|key| key.is_city()).map_or(1, |city| city.levels.len());
+        Refusal::at_most(MAX_CHOICES + 1, grouping.cells() / cities, "combinations of keys other than city")?;
         Ok(grouping)
     }
 
-    /// The keys with their levels.
-    pub fn keys(&self) -> &[(Key, Vec<Level>)] {
+    /// The keys.
+    pub fn keys(&self) -> &[Key] {
         &self.0
     }
 
     /// How many cells there are. With no keys, one.
     pub fn cells(&self) -> usize {
-        self.0.iter().fold(1, |cells: usize, (_, levels)| cells.saturating_mul(levels.len()))
+        self.0.iter().fold(1, |cells: usize, key| cells.saturating_mul(key.levels.len()))
     }
 
     /// A cell's level of each key.
     pub fn coordinates(&self, mut cell: usize) -> Vec<usize> {
         let mut coordinates = vec![0; self.0.len()];
-        for (coordinate, (_, levels)) in coordinates.iter_mut().zip(&self.0).rev() {
+        for (coordinate, Key { levels, .. }) in coordinates.iter_mut().zip(&self.0).rev() {
             (*coordinate, cell) = (cell % levels.len(), cell / levels.len());
         }
         coordinates
@@ -112,6 +119,24 @@ impl Grouping {
 
     /// A cell's label under each key.
     pub fn labels(&self, cell: usize) -> Vec<Value> {
-        self.coordinates(cell).into_iter().zip(&self.0).map(|(at, (_, levels))| levels[at].label.clone()).collect()
+        self.coordinates(cell).into_iter().zip(&self.0).map(|(at, key)| key.levels[at].label.clone()).collect()
+    }
+
+    /// For summing by driver and cell: whether the city is a key, the other keys, and this grouping as one of those sums.
+    pub fn by_driver(&self) -> (bool, Self, Self) {
+        let (city, mut others, mut again) = (self.0.iter().position(Key::is_city), Vec::new(), self.clone());
+        for (_, key) in again.0.iter_mut().enumerate().filter(|(at, _)| Some(*at) != city) {
+            others.push(key.clone());
+            for (level, at) in key.levels.iter_mut().zip(0..) {
+                level.rows = Filter::Within(Scale::Level(others.len() - 1), Ranges::between(at, at + 1));
+            }
+        }
+        (city.is_some(), Self(others), again)
+    }
+
+    /// A cell as R would name its term.
+    pub(crate) fn name(&self, cell: usize) -> String {
+        let names = self.0.iter().zip(self.labels(cell)).map(|(key, label)| format!("{}{label}", key.name));
+        Vec::from_iter(names).join(":")
     }
 }

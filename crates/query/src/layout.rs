@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_PLATFORMS, SchemaError};
+use crate::{Expr, MAX_PLATFORMS, SchemaError};
 
 const MAX_CENTS: u64 = (1 << 17) - 1;
 /// No index may spell a larger number, so that 2^32 rows can be summed in the field.
@@ -184,6 +184,17 @@ impl Layout {
             _ => Storage::Plain,
         };
         Self(Attribute::all().map(|attribute| (attribute, storage(attribute))).collect())
+    }
+
+    /// An attribute as an expression. A number's index may spell more than its range.
+    pub(crate) fn column(&self, attribute: Attribute) -> Expr {
+        let (least, most) = attribute.range().into_inner();
+        match &self.0[attribute as usize].1 {
+            Storage::Indexed(tiers) if Attribute::NUMBERS.contains(&attribute) => {
+                Expr::Column(attribute, least + tiers.iter().map(Tier::capacity).sum::<u64>() - 1)
+            }
+            _ => Expr::Column(attribute, most),
+        }
     }
 
     pub(crate) fn check(&self, platforms: usize) -> Result<(), SchemaError> {

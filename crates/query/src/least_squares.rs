@@ -22,9 +22,9 @@ pub(crate) struct Estimate {
 }
 
 /// Solves `gram * b = moments`.
-pub(crate) fn solve(gram: &[Vec<u128>], moments: &[u128]) -> Solution {
+pub(crate) fn solve(gram: &[Vec<RBig>], moments: &[RBig]) -> Solution {
     let mut columns: Vec<_> = (0..gram.len()).collect();
-    columns.sort_by_key(|&i| gram[i].iter().filter(|&&entry| entry != 0).count());
+    columns.sort_by_key(|&i| gram[i].iter().filter(|entry| !entry.is_zero()).count());
     let mut factors = Factors::new(gram, &columns);
     let aliased = factors.aliased();
     if !aliased.is_empty() {
@@ -32,7 +32,7 @@ pub(crate) fn solve(gram: &[Vec<u128>], moments: &[u128]) -> Solution {
         factors = Factors::new(gram, &columns);
     }
 
-    let reduced = factors.forward(moments.iter().map(|&moment| moment.into()).collect());
+    let reduced = factors.forward(moments.to_vec());
     let (mut scaled, mut explained) = (vec![RBig::ZERO; gram.len()], RBig::ZERO);
     for step in factors.regular() {
         scaled[step.column] = &reduced[step.column] / &step.pivot;
@@ -50,6 +50,17 @@ pub(crate) fn solve(gram: &[Vec<u128>], moments: &[u128]) -> Solution {
     Solution { estimates, explained }
 }
 
+/// The columns of the inverse of a regular matrix.
+pub(crate) fn inverse(gram: &[Vec<RBig>]) -> Vec<Vec<RBig>> {
+    let factors = Factors::new(gram, &Vec::from_iter(0..gram.len()));
+    let column = |column| {
+        let mut reduced = factors.forward(factors.unit(column));
+        factors.regular().for_each(|step| reduced[step.column] /= &step.pivot);
+        factors.backward(reduced)
+    };
+    (0..gram.len()).map(column).collect()
+}
+
 /// `L D L^T` of some columns of a positive semidefinite matrix.
 struct Factors {
     size: usize,
@@ -64,8 +75,8 @@ struct Step {
 }
 
 impl Factors {
-    fn new(gram: &[Vec<u128>], order: &[usize]) -> Self {
-        let mut rest: Vec<Vec<RBig>> = gram.iter().map(|row| row.iter().map(|&entry| entry.into()).collect()).collect();
+    fn new(gram: &[Vec<RBig>], order: &[usize]) -> Self {
+        let mut rest = gram.to_vec();
         let mut steps = Vec::new();
         for (done, &column) in order.iter().enumerate() {
             let row = std::mem::take(&mut rest[column]);

@@ -5,16 +5,20 @@
 //! I/O, and comes out the same at every node.
 
 mod answer;
+mod bounds;
 mod encoding;
 mod explain;
+mod expr;
 mod filter;
 mod format;
 mod formula;
+mod guard;
 mod key;
 mod layout;
 mod least_squares;
 mod plan;
 mod question;
+mod ratio;
 mod refusal;
 mod regression;
 mod schema;
@@ -24,16 +28,19 @@ mod time;
 mod trip;
 
 pub use answer::{Answer, Fit, Fraction, Outputs, Rows, Value};
+pub use bounds::{Bounds, MAX_DRIVER_ROWS};
 pub use encoding::{Encoding, Form, PRESENT, padded_rows};
+pub use expr::{Expr, LOG_FRACTION_BITS, Op};
 pub use filter::{Filter, Ranges, Scale};
 pub use format::{Column, Digit, Format, Index, LIMB_BITS, Limb};
+pub use guard::Guard;
 pub use key::{Grouping, Key, Level};
 pub use layout::{Attribute, Layout, Storage, Tier};
 pub use plan::{Analysis, Plan};
 pub use question::{Question, StandardErrors};
 pub use refusal::Refusal;
-pub use regression::Regression;
+pub use regression::{Regression, Scores};
 pub use schema::{MAX_CITIES, MAX_PLATFORMS, Schema, SchemaError};
-pub use table::{Measure, Quantile, Table};
+pub use table::{Measure, Quantile, Subquery, Table};
 pub use time::Timestamp;
 pub use trip::{Service, Trip, TripError};

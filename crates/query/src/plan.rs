@@ -1,6 +1,8 @@
 //! From a question to a plan, and from a plan's outputs to the answer.
 
-use crate::{Answer, Outputs, Question, Refusal, Regression, Schema, StandardErrors, Table, formula, sql};
+use std::sync::Arc;
+
+use crate::{Answer, Measure, Outputs, Question, Refusal, Regression, Schema, StandardErrors, Table, formula, sql};
 
 /// Enough to list every city.
 const MAX_TEXT_BYTES: usize = 16 << 10;
@@ -15,9 +17,9 @@ pub struct Plan {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Analysis {
     /// Aggregates by cell.
-    Table(Table),
+    Table(Arc<Table>),
     /// Least squares.
-    Regression(Regression),
+    Regression(Arc<Regression>),
 }
 
 impl Plan {
@@ -26,17 +28,11 @@ impl Plan {
         let analysis = match question {
             Question::Sql(text) => {
                 Refusal::at_most(MAX_TEXT_BYTES, text.len(), "bytes")?;
-                Analysis::Table(sql::plan(schema, text)?)
+                Analysis::Table(sql::plan(schema, text)?.into())
             }
             Question::Regression { formula, filter, errors } => {
                 Refusal::at_most(MAX_TEXT_BYTES, formula.len() + filter.as_ref().map_or(0, String::len), "bytes")?;
-                match errors {
-                    StandardErrors::Classical => {
-                        Analysis::Regression(formula::plan(schema, formula, filter.as_deref())?)
-                    }
-                    StandardErrors::Hc1 => return Err(Refusal::StandardErrors("hc1")),
-                    StandardErrors::Cluster => return Err(Refusal::StandardErrors("clustered")),
-                }
+                Analysis::Regression(formula::plan(schema, formula, filter.as_deref(), *errors)?.into())
             }
         };
         Ok(Self { analysis })
@@ -47,6 +43,16 @@ impl Plan {
         &self.analysis
     }
 
+    /// Whether any part of it takes all of a driver's rows together.
+    pub fn sums_by_driver(&self) -> bool {
+        match &self.analysis {
+            Analysis::Table(table) => {
+                table.subquery.is_some() || table.measures.iter().any(|measure| matches!(measure, Measure::Drivers(_)))
+            }
+            Analysis::Regression(regression) => regression.errors == StandardErrors::Cluster,
+        }
+    }
+
     /// The answer that some outputs amount to. A regression on too few drivers is refused here.
     pub fn finish(&self, outputs: &Outputs) -> Result<Answer, Refusal> {
         match (&self.analysis, outputs) {
@@ -55,6 +61,7 @@ impl Plan {
                 regression.finish(sums).map(Answer::Fit)
             }
             (Analysis::Regression(regression), Outputs::Thin(cells)) => Err(regression.refusal(cells)),
+            (_, Outputs::Overlong) => Err(Refusal::Overlong),
             _ => Err(Refusal::ForeignOutputs),
         }
     }

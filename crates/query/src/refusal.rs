@@ -7,45 +7,50 @@ pub enum Refusal {
     #[error("cannot parse the question: {0}")]
     Syntax(String),
     #[error(
-        "{0} is not supported; a query is SELECT keys and aggregates FROM trips [WHERE ...] [GROUP BY keys] \
-         [ORDER BY its columns] [LIMIT n [OFFSET n]]"
+        "{0} is not supported; a query is SELECT keys and aggregates FROM trips, or from one subquery grouped by \
+         driver_id, [WHERE ...] [GROUP BY keys] [HAVING ...] [ORDER BY its columns] [LIMIT n [OFFSET n]]"
     )]
     Clause(String),
+    #[error("there is no column {name}; the columns are {columns}")]
+    UnknownColumn { name: String, columns: String },
     #[error(
-        "there is no column {0}; trips has started_at, city, platform, service, duration_s, wait_s, distance_m, \
-         base_pay_cents, tip_cents, bonus_cents, rider_fare_cents, surge_pct and hourly_pay"
-    )]
-    UnknownColumn(String),
-    #[error(
-        "{0} is not supported; the aggregates are count(*), count(x), sum(x), avg(x), median(x) and \
-         quantile_disc(x, fraction), where x is a numeric column"
+        "{0} is not supported; the aggregates are count, sum and avg, and outside a subquery also count_if, median, \
+         quantile_disc(x, fraction) and count(DISTINCT driver_id)"
     )]
     Aggregate(String),
     #[error(
-        "{0} is not supported as a key; the keys are city, platform, service, and the year, quarter, month, day, \
-         hour, dayofweek or isodow of started_at"
+        "{0} is not supported as a key; a key is text or a whole number with at most 2048 possible values, so cap a \
+         wider one with least() and greatest(), or use CASE"
     )]
     Key(String),
     #[error(
-        "{0} is not supported; a condition is any AND, OR and NOT of comparisons (=, <>, <, <=, >, >=, IN, BETWEEN) \
-         of a constant with a key, started_at or an indexed column, and of IS [NOT] NULL"
+        "{0} is not supported here; expressions have +, -, *, /, //, %, comparisons, AND, OR, NOT, BETWEEN, IN, \
+         IS NULL, CASE, abs, coalesce, greatest, least, nullif and the calendar parts of started_at"
     )]
-    Condition(String),
+    Expression(String),
     #[error("{found} is not supported here; write {expected}")]
     Constant { found: String, expected: &'static str },
-    #[error("{column} has no index, so comparing or ranking it is not supported; the indexed columns are: {indexed}")]
-    NotIndexed { column: &'static str, indexed: String },
+    #[error("{0} is a fraction that differs from row to row, which is not supported; scale it and divide with //")]
+    Fraction(String),
+    #[error("{0} is only supported if what it is made of is selected too, since that would be published")]
+    Unselected(String),
+    #[error("a number in the question could be too large for exact arithmetic; only 61 bits are supported")]
+    TooWide,
     #[error("{0} would publish single trips or drivers; only aggregates, and the keys in GROUP BY, are supported")]
     SinglesOut(String),
-    #[error("{0} is one driver's value, the least or the greatest; quantiles strictly between 0 and 1 are supported")]
+    #[error(
+        "{0} is at or too near the end of its cell, where one driver is; quantiles from 0.01 to 0.99 are supported"
+    )]
     Extreme(String),
     #[error(
-        "{0} is not supported; a formula is `column ~ term + term`, where a term is a numeric column, factor(key), \
-         or 0 for no intercept"
+        "some driver has too many trips to be summed in one piece; fewer comparisons and divisions a trip leave more room"
+    )]
+    Overlong,
+    #[error(
+        "{0} is not supported; a formula is `response ~ term + term`, where a term is a column, factor(key), I(SQL), \
+         log(x), or a product of those with : or *, and `| key` at the end absorbs a factor"
     )]
     Term(String),
-    #[error("{0} standard errors are not supported yet; classical ones are")]
-    StandardErrors(&'static str),
     #[error("the question has {found} {what}, and at most {max} are supported")]
     TooLarge { what: &'static str, found: usize, max: usize },
     #[error("too few drivers have trips in {0}; filter those trips out, or widen the selection")]

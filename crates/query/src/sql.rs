@@ -3,18 +3,24 @@
 //! The parser knows the clauses of many dialects, and gains more with each release. So rather than list those that are
 //! not supported, the planner prints what it understood of a query or a call, and refuses unless that is all of it.
 
+mod aggregate;
+mod calendar;
+mod call;
+mod clauses;
 mod condition;
 mod constant;
-mod operand;
+mod opening;
 mod select;
+mod subquery;
+mod value;
 
 use sqlparser::ast::{Expr, Statement};
 use sqlparser::dialect::DuckDbDialect;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::Token;
+use sqlparser::tokenizer::{Token, Tokenizer};
 
-pub(crate) use self::condition::condition;
-pub(crate) use self::operand::{Call, Operand, key};
+pub(crate) use self::call::Call;
+pub(crate) use self::value::Scope;
 use crate::{Refusal, Schema, Table};
 
 pub(crate) fn plan(schema: &Schema, text: &str) -> Result<Table, Refusal> {
@@ -25,10 +31,32 @@ pub(crate) fn plan(schema: &Schema, text: &str) -> Result<Table, Refusal> {
 }
 
 pub(crate) fn expression(text: &str) -> Result<Expr, Refusal> {
-    let mut parser = Parser::new(&DuckDbDialect {}).try_with_sql(text).map_err(syntax)?;
+    let tokens = Tokenizer::new(&DuckDbDialect {}, text).tokenize().map_err(|error| syntax(error.into()))?;
+    let mut parser = Parser::new(&DuckDbDialect {}).with_tokens(with_powers(tokens));
     let expr = parser.parse_expr().map_err(syntax)?;
     parser.expect_token(&Token::EOF).map_err(syntax)?;
     Ok(expr)
+}
+
+/// Turns `x^2` into `pow(x, 2)`. The parser would take the sign for XOR, which binds less than `+`.
+fn with_powers(tokens: Vec<Token>) -> Vec<Token> {
+    let (mut tokens, mut done) =
+        (tokens.into_iter().filter(|token| !matches!(token, Token::Whitespace(_))), Vec::new());
+    while let Some(token) = tokens.next() {
+        let mut depth = 0;
+        let is_outermost = |token: &Token| {
+            depth += i32::from(*token == Token::RParen) - i32::from(*token == Token::LParen);
+            depth == 0
+        };
+        let Some(mut base) = (token == Token::Caret).then(|| done.iter().rposition(is_outermost)).flatten() else {
+            done.push(token);
+            continue;
+        };
+        base -= usize::from(done[base] == Token::LParen && matches!(done[..base], [.., Token::Word(_)]));
+        done.splice(base..base, [Token::make_word("pow", None), Token::LParen]);
+        done.extend([Token::Comma].into_iter().chain(tokens.next()).chain([Token::RParen]));
+    }
+    done
 }
 
 fn syntax(error: ParserError) -> Refusal {

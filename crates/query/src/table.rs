@@ -4,101 +4,178 @@ use std::cmp::Ordering;
 
 use dashu_ratio::RBig;
 
-use crate::{Attribute, Filter, Fraction, Grouping, Refusal, Rows, Value};
+use crate::ratio::Ratio;
+use crate::{Expr, Filter, Fraction, Grouping, Guard, Ranges, Refusal, Rows, Scale, Value};
 
-/// A number that is opened for each published cell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A number that each cell has.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Measure {
-    /// The trips, or those on which a nullable attribute is known.
-    Count(Option<Attribute>),
-    /// The sum of an attribute.
-    Sum(Attribute),
-    /// A quantile of an indexed attribute.
+    /// The sum over the cell's rows, with zero for NULL. A count is the sum of an indicator.
+    Sum(Expr),
+    /// A quantile of the cell's rows.
     Quantile(Quantile),
+    /// How many drivers have a row in the cell that meets the filter.
+    Drivers(Filter),
+    /// Arithmetic on the cell's sums and counts, which is done in secret, with zero for NULL.
+    Derived(Expr),
 }
 
 /// Of `n` values, the one of rank `ceil(n * numerator / denominator)`, counted from 1. That is DuckDB's rule.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Quantile {
     /// What is ranked.
-    pub attribute: Attribute,
+    pub of: Expr,
+    /// On which rows. It is not NULL on any.
+    pub among: Filter,
     /// Strictly between 0 and the denominator.
     pub numerator: u64,
     /// At most a million.
     pub denominator: u64,
 }
 
-/// Where a column of the answer comes from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Source {
-    Key(usize),
-    Measure(usize),
-    Average { sum: usize, count: usize },
+impl Quantile {
+    /// With fewer rows than this it is nearer an end than the median of the smallest cell that may be published.
+    pub fn fewest_rows(&self, min_drivers: usize) -> u64 {
+        let beyond = (min_drivers.saturating_sub(1) / 2) as u64 * self.denominator;
+        (beyond / self.numerator + 1).max(beyond.div_ceil(self.denominator - self.numerator))
+    }
+}
+
+/// Trips summed by driver and by some keys. Each combination that has a trip is a row of the query around it, in which
+/// [`Expr::Total`] reads the sums.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Subquery {
+    /// Which trips count.
+    pub filter: Filter,
+    /// Whether the city is a key.
+    pub by_city: bool,
+    /// The other keys.
+    pub grouping: Grouping,
+    /// What is summed. The first counts the trips.
+    pub sums: Vec<Expr>,
+}
+
+/// One column of ORDER BY.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Sort {
+    pub by: Ratio,
+    pub is_descending: bool,
+    pub nulls_first: bool,
 }
 
 /// The plan of a query.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Table {
-    /// Which trips count.
+    /// Where the rows come from, if they are not the trips.
+    pub subquery: Option<Subquery>,
+    /// Which rows count.
     pub filter: Filter,
     /// The cells.
     pub grouping: Grouping,
-    /// What is opened of each.
+    /// What is worked out for each.
     pub measures: Vec<Measure>,
-    pub(crate) columns: Vec<(String, Source)>,
-    /// What to sort by, and whether downwards. Ties go by the keys.
-    pub(crate) order: Vec<(Source, bool)>,
+    /// For each measure that is opened, how the question put it. The others stay secret.
+    pub opened: Vec<Option<String>>,
+    /// What each cell must pass, to be published.
+    pub guards: Vec<Guard>,
+    /// These three read only what is opened.
+    pub(crate) columns: Vec<(String, Ratio)>,
+    pub(crate) having: Filter,
+    /// Ties go by the keys.
+    pub(crate) order: Vec<Sort>,
     pub(crate) offset: usize,
     pub(crate) limit: usize,
 }
 
 impl Table {
-    /// The trips whose drivers are counted. An aggregate that skips NULLs is a smaller cell of its own, so a row stands
-    /// or falls with the trips that feed all of its aggregates.
-    pub fn feeding(&self) -> Filter {
-        self.filter.with_known(self.measures.iter().filter_map(|measure| match *measure {
-            Measure::Count(attribute) => attribute,
-            Measure::Sum(attribute) | Measure::Quantile(Quantile { attribute, .. }) => Some(attribute),
-        }))
-    }
-
-    pub(crate) fn finish(&self, cells: &[Option<Vec<u64>>]) -> Result<Rows, Refusal> {
-        if cells.len() != self.grouping.cells() {
+    pub(crate) fn finish(&self, cells: &[Option<Vec<i128>>]) -> Result<Rows, Refusal> {
+        if cells.len() != self.grouping.cells() || cells.iter().flatten().any(|cell| cell.len() != self.measures.len())
+        {
             return Err(Refusal::ForeignOutputs);
         }
-        let mut cells: Vec<_> = cells.iter().enumerate().map(|(i, cell)| (self.grouping.labels(i), cell)).collect();
-        cells.sort();
         let (mut published, mut withheld) = (Vec::new(), Vec::new());
-        for (labels, measures) in cells {
+        for (at, measures) in cells.iter().enumerate() {
             let Some(measures) = measures else {
-                withheld.push(labels);
+                withheld.push(self.grouping.labels(at));
                 continue;
             };
-            let sort_by = read(self.order.iter().map(|(source, _)| source), &labels, measures)?;
-            published.push((sort_by, read(self.columns.iter().map(|(_, source)| source), &labels, measures)?));
+            let cell = Cell { levels: self.grouping.coordinates(at), measures };
+            if cell.meets(&self.having)? {
+                let sort_by = cell.fields(self.order.iter().map(|sort| &sort.by))?;
+                published.push((sort_by, cell.fields(self.columns.iter().map(|(_, column)| column))?));
+            }
         }
         published.sort_by(|(a, _), (b, _)| {
-            let by_column = a.iter().zip(b).zip(&self.order);
-            by_column
-                .fold(Ordering::Equal, |order, ((a, b), (_, down))| order.then(if *down { b.cmp(a) } else { a.cmp(b) }))
+            a.iter()
+                .zip(b)
+                .zip(&self.order)
+                .fold(Ordering::Equal, |order, ((a, b), sort)| order.then(sort.compare(a, b)))
         });
         let rows = published.into_iter().skip(self.offset).take(self.limit).map(|(_, row)| row).collect();
         Ok(Rows { columns: self.columns.iter().map(|(name, _)| name.clone()).collect(), rows, withheld })
     }
 }
 
-fn read<'a>(
-    sources: impl Iterator<Item = &'a Source>,
-    labels: &[Value],
-    measures: &[u64],
-) -> Result<Vec<Value>, Refusal> {
-    let value = |source: &Source| match *source {
-        Source::Key(key) => Some(labels[key].clone()),
-        Source::Measure(measure) => measures.get(measure).copied().map(Value::Integer),
-        Source::Average { sum, count } => {
-            let count = measures.get(count).filter(|&&count| count > 0)?;
-            Some(Value::Fraction(Fraction(RBig::from(*measures.get(sum)?) / RBig::from(*count))))
+impl Sort {
+    fn compare(&self, a: &Value, b: &Value) -> Ordering {
+        let is_reversed = if [a, b].contains(&&Value::Null) { self.nulls_first } else { self.is_descending };
+        if is_reversed { b.cmp(a) } else { a.cmp(b) }
+    }
+}
+
+/// A published cell, on which expressions are worked out in the clear.
+struct Cell<'a> {
+    levels: Vec<usize>,
+    measures: &'a [i128],
+}
+
+impl Cell<'_> {
+    fn fields<'r>(&self, ratios: impl Iterator<Item = &'r Ratio>) -> Result<Vec<Value>, Refusal> {
+        let field = |Ratio { above, below }: &Ratio| match (self.value(above)?, below.as_ref().map(|it| self.value(it)))
+        {
+            (Value::Integer(whole), None) if !(i64::MIN.into()..=u64::MAX.into()).contains(&whole) => {
+                // JSON has no such integer.
+                Ok(Value::Fraction(Fraction(whole.into())))
+            }
+            (value, None) => Ok(value),
+            (Value::Integer(above), Some(Ok(Value::Integer(below)))) if below != 0 => {
+                Ok(Value::Fraction(Fraction(RBig::from(above) / RBig::from(below))))
+            }
+            (_, Some(below)) => below.map(|_| Value::Null),
+        };
+        ratios.map(field).collect()
+    }
+
+    fn value(&self, expr: &Expr) -> Result<Value, Refusal> {
+        match expr {
+            Expr::Constant(value) => Ok(value.clone()),
+            Expr::Total(measure, _) => Ok(Value::Integer(self.measures[*measure])),
+            Expr::Binary(op, sides) => match self.value(&sides[0])?.with(*op, &self.value(&sides[1])?) {
+                Value::Integer(i128::MIN | i128::MAX) => Err(Refusal::TooWide),
+                value => Ok(value),
+            },
+            Expr::Case(arms) => {
+                for (filter, arm) in arms.iter() {
+                    if self.meets(filter)? {
+                        return self.value(arm);
+                    }
+                }
+                Ok(Value::Null)
+            }
+            Expr::Column(..) | Expr::Log(_) | Expr::Bounded(..) => Err(Refusal::ForeignOutputs),
         }
-    };
-    sources.map(value).collect::<Option<_>>().ok_or(Refusal::ForeignOutputs)
+    }
+
+    fn meets(&self, filter: &Filter) -> Result<bool, Refusal> {
+        match filter {
+            Filter::All(parts) => parts.iter().try_fold(true, |all, part| Ok(all && self.meets(part)?)),
+            Filter::Any(parts) => parts.iter().try_fold(false, |any, part| Ok(any || self.meets(part)?)),
+            Filter::Within(Scale::Level(key), set) => Ok(set.contains(self.levels[*key] as u64)),
+            Filter::Within(..) => Err(Refusal::ForeignOutputs),
+            Filter::Among(of, set, inside) => match self.value(of)? {
+                Value::Integer(value) => Ok(set.contains(Ranges::position(value)) == *inside),
+                _ => Ok(!inside),
+            },
+        }
+    }
 }

@@ -48,20 +48,23 @@ fn spellings_of_one_condition_plan_alike() {
 fn no_clause_is_silently_ignored() {
     for text in [
         "SELECT DISTINCT count(*) FROM trips",
-        "SELECT count(*) FROM trips HAVING count(*) > 5",
+        "SELECT count(*) FROM trips AS t (a, b)",
+        "SELECT count(*) FROM (SELECT city FROM trips GROUP BY city)",
+        "SELECT count(*) FROM (SELECT driver_id FROM trips GROUP BY driver_id LIMIT 12)",
         "SELECT count(*) FROM trips TABLESAMPLE (10 PERCENT)",
         "SELECT count(*) FROM trips, trips",
         "SELECT count(*) FROM trips QUALIFY 1 = 2",
         "SELECT count(*) FROM trips FETCH FIRST 1 ROWS ONLY",
         "SELECT count(*) FROM trips UNION SELECT count(*) FROM trips",
         "WITH trips AS (SELECT 1) SELECT count(*) FROM trips",
-        "SELECT city FROM trips GROUP BY city ORDER BY sum(tip_cents)",
+        "WITH d AS (SELECT driver_id FROM trips GROUP BY 1), e AS (SELECT 1) SELECT count(*) FROM d",
         "SELECT count(*) FROM trips; DROP TABLE trips",
     ] {
         assert!(matches!(sql(text), Err(Refusal::Clause(_))), "{text}: {:?}", sql(text));
     }
-    for call in ["count(DISTINCT city)", "sum(tip_cents) FILTER (WHERE true)", "sum(tip_cents) OVER ()", "sum(1 + 1)"] {
-        assert!(matches!(sql(&format!("SELECT {call} FROM trips")), Err(Refusal::Aggregate(_))), "{call}");
+    for call in ["count(DISTINCT city)", "sum(DISTINCT tip_cents)", "sum(tip_cents) OVER ()", "sum(count(*))"] {
+        let refusal = sql(&format!("SELECT {call} FROM trips"));
+        assert!(matches!(refusal, Err(Refusal::Aggregate(_) | Refusal::Expression(_))), "{call}");
     }
 }
 
@@ -70,17 +73,26 @@ fn refusals_say_what_is_wrong() {
     assert!(matches!(sql("SELECT * FROM trips"), Err(Refusal::SinglesOut(_))));
     assert!(matches!(sql("SELECT city, count(*) FROM trips"), Err(Refusal::SinglesOut(_))));
     assert!(matches!(sql("SELECT count(*) FROM trips GROUP BY driver_id"), Err(Refusal::SinglesOut(_))));
-    assert!(matches!(sql("SELECT count(*) FROM trips GROUP BY ROLLUP (city)"), Err(Refusal::Key(_))));
+    assert!(matches!(sql("SELECT count(*) FROM trips GROUP BY ROLLUP (city)"), Err(Refusal::Expression(_))));
+    assert!(matches!(sql("SELECT count(*) FROM trips GROUP BY hourly_pay // 100"), Err(Refusal::Key(_))));
     assert!(matches!(sql("SELECT max(hourly_pay) FROM trips"), Err(Refusal::Extreme(_))));
     assert!(matches!(sql("SELECT quantile_disc(hourly_pay, 1.0) FROM trips"), Err(Refusal::Extreme(_))));
-    assert!(matches!(sql("SELECT median(tip_cents) FROM trips"), Err(Refusal::NotIndexed { .. })));
-    assert!(matches!(sql("SELECT sum(pay) FROM trips"), Err(Refusal::UnknownColumn(_))));
+    assert!(matches!(sql("SELECT quantile_disc(tip_cents, 0.995) FROM trips"), Err(Refusal::Extreme(_))));
+    assert!(matches!(sql("SELECT sum(tip_cents / duration_s) FROM trips"), Err(Refusal::Fraction(_))));
+    assert!(matches!(sql("SELECT sum(log(duration_s)) FROM trips"), Err(Refusal::Expression(_))));
+    assert!(matches!(sql("SELECT city FROM trips GROUP BY 1 ORDER BY sum(tip_cents)"), Err(Refusal::Unselected(_))));
+    assert!(matches!(sql("SELECT median(tip_cents) - median(wait_s) FROM trips"), Err(Refusal::Unselected(_))));
+    let drivers = "(SELECT driver_id, sum(tip_cents) AS tips FROM trips GROUP BY 1)";
+    for outer in ["SELECT tips FROM {}", "SELECT sum(tips) FROM {} GROUP BY driver_id", "SELECT 1 FROM {}"] {
+        assert!(matches!(sql(&outer.replace("{}", drivers)), Err(Refusal::SinglesOut(_))), "{outer}");
+    }
+    assert!(matches!(sql("SELECT sum(pay) FROM trips"), Err(Refusal::UnknownColumn { .. })));
     assert!(matches!(filter("started_at > '2024-03-01T10:00:00+02:00'"), Err(Refusal::Constant { .. })));
-    assert!(matches!(filter("city = NULL"), Err(Refusal::Constant { .. })));
-    assert!(matches!(filter("city LIKE 'o%'"), Err(Refusal::Condition(_))));
+    assert!(matches!(filter("city = 5"), Err(Refusal::Expression(_))));
+    assert!(matches!(filter("city LIKE 'o%'"), Err(Refusal::Expression(_))));
     let calendar = "SELECT count(*) FROM trips GROUP BY year(started_at), month(started_at), day(started_at)";
     assert!(matches!(sql(calendar), Err(Refusal::TooLarge { .. })));
-    for formula in ["tip_cents", "tip_cents ~", "tip_cents ~ wait_s * city", "tip_cents ~ log(wait_s)", "city ~ 1"] {
+    for formula in ["tip_cents", "tip_cents ~", "tip_cents ~ wait_s / city", "tip_cents ~ wait_s^2", "city ~ 1"] {
         assert!(matches!(Plan::new(&schema(), &regression(formula)), Err(Refusal::Term(_))), "{formula}");
     }
 }
@@ -98,15 +110,15 @@ fn the_deepest_text_that_fits_does_not_overflow_the_stack() {
 fn rows_are_named_sorted_and_cut() {
     let plan =
         sql("select city, avg(tip_cents) AS tip, COUNT(*) from trips group by 1 order by tip desc limit 5").unwrap();
-    let answer = plan.finish(&Outputs::Cells(vec![Some(vec![30, 20]), Some(vec![40, 10]), None])).unwrap();
+    let answer = plan.finish(&Outputs::Cells(vec![Some(vec![40, 10]), Some(vec![30, 20]), None])).unwrap();
     let expected = json!({
         "columns": ["city", "tip", "count_star()"],
         "rows": [["lima", "4/1", 10], ["oslo", "3/2", 20]],
         "withheld": [["pune"]],
     });
     assert_eq!(serde_json::to_value(answer).unwrap(), expected);
-    assert_eq!(plan.finish(&Outputs::Cells(vec![Some(vec![1, 0]), None, None])), Err(Refusal::ForeignOutputs));
-    assert!(plan.explain().iter().any(|line| line.contains("the sum of tip_cents")));
+    assert_eq!(plan.finish(&Outputs::Cells(vec![Some(vec![1]), None, None])), Err(Refusal::ForeignOutputs));
+    assert!(plan.explain().iter().any(|line| line.contains("the numerator of tip")));
 }
 
 /// The sums that the engine would open, from rows of numbers and the level of the one factor.
@@ -128,7 +140,7 @@ fn cross_products(plan: &Plan, rows: &[(Vec<u128>, usize)]) -> Outputs {
 fn the_later_of_collinear_terms_is_aliased_and_absent_levels_have_no_term() {
     // surge_pct is the same on every trip, and wait_s is 7 on uber and 0 on lyft. No trip is on bolt.
     let plan = Plan::new(&schema(), &regression("tip_cents ~ surge_pct + wait_s + factor(platform)")).unwrap();
-    let rows = [(1, 0), (3, 0), (10, 1), (12, 1), (14, 1)].map(|(tip, p)| (vec![tip, 100, 7 - 7 * p as u128], p));
+    let rows = [(1, 0), (3, 0), (10, 1), (12, 1), (14, 1)].map(|(tip, p)| (vec![tip, 100, 7 - 7 * p as u128], 2 - p));
     let Ok(Answer::Fit(fit)) = plan.finish(&cross_products(&plan, &rows)) else { panic!("no fit") };
     assert_eq!(fit.aliased, ["surge_pct", "factor(platform)uber"]);
     let json = serde_json::to_value(&fit).unwrap();
@@ -158,6 +170,6 @@ fn a_factor_of_512_cities_is_solved() {
 #[test]
 fn a_thin_level_is_named() {
     let plan = Plan::new(&schema(), &regression("tip_cents ~ factor(platform) + service")).unwrap();
-    let thin = plan.finish(&Outputs::Thin(vec![2, 9]));
+    let thin = plan.finish(&Outputs::Thin(vec![2, 16]));
     assert_eq!(thin, Err(Refusal::TooFewDrivers("factor(platform)lyft, factor(platform)uber:servicedelivery".into())));
 }

@@ -57,7 +57,12 @@ impl Snapshot {
 
     /// Finds some rows of `table`, to be read a column at a time.
     pub fn select(&self, table: u32, rows: Range<usize>) -> Result<Selection, Error> {
-        if rows.start > rows.end || rows.end > self.rows(table) {
+        self.select_all(table, &[rows])
+    }
+
+    /// The same for several stretches of rows, which must be in order and apart.
+    pub fn select_all(&self, table: u32, rows: &[Range<usize>]) -> Result<Selection, Error> {
+        if !rows.iter().flat_map(|rows| [rows.start, rows.end]).chain([self.rows(table)]).is_sorted() {
             return Err(Error::OutOfRange(table));
         }
         Ok(Selection::of(&self.batches, |shape| shape.table == table, rows))
@@ -77,7 +82,8 @@ pub(crate) fn read_through(
 ) -> Result<(), Error> {
     for section in layout::sections(batches.iter().map(|batch| &batch.entry)) {
         let belongs = |shape: &Shape| (shape.table, shape.columns) == (section.table, section.columns);
-        let window = |start| Selection::of(batches, belongs, start..section.rows.min(start + WINDOW));
+        let window =
+            |start| Selection::of(batches, belongs, std::slice::from_ref(&(start..section.rows.min(start + WINDOW))));
         let windows: Vec<_> = (0..section.rows).step_by(WINDOW).map(window).collect();
         let mut windows: Vec<_> = windows.iter().map(Selection::columns).collect();
         for column in 0..section.columns {
@@ -109,7 +115,7 @@ struct Source {
 }
 
 impl Selection {
-    fn of(batches: &[Stored], belongs: impl Fn(&Shape) -> bool, rows: Range<usize>) -> Self {
+    fn of(batches: &[Stored], belongs: impl Fn(&Shape) -> bool, rows: &[Range<usize>]) -> Self {
         let (mut spans, mut sources, mut known) = (Vec::new(), Vec::new(), BTreeMap::new());
         let mut next = 0;
         for batch in batches {
@@ -117,8 +123,11 @@ impl Selection {
             let (section, first) = batch.location.tables[index];
             let start = next;
             next += batch.entry.shapes[index].rows;
-            let (from, to) = (start.max(rows.start), next.min(rows.end));
-            if from < to {
+            let reaching =
+                rows[rows.partition_point(|rows| rows.end <= start)..].iter().take_while(|rows| rows.start < next);
+            for (from, to) in
+                reaching.map(|rows| (start.max(rows.start), next.min(rows.end))).filter(|(from, to)| from < to)
+            {
                 let source = *known.entry((batch.segment.name.generation, section.offset)).or_insert_with(|| {
                     sources.push(Source { segment: batch.segment.clone(), section });
                     sources.len() - 1
@@ -126,7 +135,7 @@ impl Selection {
                 spans.push(Span { batch: batch.id, source, rows: first + (from - start)..first + (to - start) });
             }
         }
-        Self { spans, sources, rows: rows.len() }
+        Self { spans, sources, rows: rows.iter().map(Range::len).sum() }
     }
 
     /// Reads, checks and decrypts one column.

@@ -17,8 +17,7 @@ pub const WIDEST_SPLIT: u32 = 32;
 pub async fn split(cx: &mut Context, values: &[Fp], bits: u32, masks: &mut Masks) -> Result<[Shares; 2], Halt> {
     assert!((1..=WIDEST_SPLIT).contains(&bits));
     let (masked, places) = (masks.hide(cx, values).await?, bits as usize);
-    let top_clear: Vec<_> = masked.sums.iter().map(|sum| Fp::from(sum >> 63 == 0)).collect();
-    let borrow_in = masked.bits[63].times(&top_clear).complement();
+    let borrow_in = masked.wrap().complement();
     let minuends: Vec<_> = masked.sums.iter().map(|sum| (sum + 1) % (1 << bits)).collect();
 
     let digit = |place: usize| {

@@ -18,6 +18,12 @@ pub fn power_sums_needed(k: usize) -> usize {
 /// A cell with too few never passes. One with enough fails only if a leading minor vanishes by accident, with
 /// probability below k³/p over the points, which must therefore be drawn after the data is fixed.
 pub async fn enough_drivers(cx: &mut Context, sums: &[Shares]) -> Result<Vec<bool>, Halt> {
+    let determinant = drivers_determinant(cx, sums).await?;
+    Ok(open_is_zero(cx, &determinant).await?.into_iter().map(|singular| !singular).collect())
+}
+
+/// Shares, for each cell, of a number that is zero just if it fails that test. Nothing else of it may be opened.
+pub async fn drivers_determinant(cx: &mut Context, sums: &[Shares]) -> Result<Shares, Halt> {
     let k = sums.len().div_ceil(2);
     assert_eq!(sums.len(), power_sums_needed(k));
     // Elimination without division keeps the matrix symmetric, so each row starts at the diagonal.
@@ -31,5 +37,5 @@ pub async fn enough_drivers(cx: &mut Context, sums: &[Shares]) -> Result<Vec<boo
         let mut made = cx.multiply(&Vec::from_iter(products)).await?.into_iter();
         rows = below.iter().map(|row| made.by_ref().take(row.len()).collect()).collect();
     }
-    Ok(open_is_zero(cx, &rows[0][0]).await?.into_iter().map(|singular| !singular).collect())
+    Ok(rows.remove(0).remove(0))
 }

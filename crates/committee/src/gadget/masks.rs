@@ -111,6 +111,11 @@ impl Masks {
 }
 
 impl Masked {
+    /// For values below 2^62, whether each sum wrapped: it did just if the mask has its top bit and the sum has not.
+    pub fn wrap(&self) -> Shares {
+        self.bits[BITS - 1].times(&Vec::from_iter(self.sums.iter().map(|sum| Fp::from(sum >> (BITS - 1) == 0))))
+    }
+
     /// For each value, whether the mask's digit at `place` equals that digit of `public`.
     pub fn matches(&self, place: usize, public: &[u64]) -> Shares {
         let digits = self.bits[place].iter().zip(public);

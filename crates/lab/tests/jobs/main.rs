@@ -1,5 +1,7 @@
 //! Jobs on shares, through real workers, against the same questions answered in the clear.
 
+mod disclosure;
+mod general;
 mod oracle;
 mod queries;
 mod regressions;

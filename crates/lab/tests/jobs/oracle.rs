@@ -178,7 +178,7 @@ impl Query {
             _ => dice.pick(&[[0, 1], [2, 0], [1, 3]]).map(|key| KEYS[key]).into(),
         };
         let aggregates = (0..1 + dice.below(3)).map(|_| match dice.below(5) {
-            0 | 1 => (Aggregate::Thousandths(dice.pick(&[500, 500, 1, 250, 333, 900])), dice.pick(&NUMBERS[..2])),
+            0 | 1 => (Aggregate::Thousandths(dice.pick(&[500, 500, 10, 250, 333, 900])), dice.pick(&NUMBERS[..2])),
             _ => (dice.pick(&[Aggregate::Count, Aggregate::Sum, Aggregate::Avg]), dice.pick(&NUMBERS)),
         });
         let aggregates = aggregates.collect();
@@ -217,7 +217,9 @@ impl Query {
                     Aggregate::Sum => json!(sum),
                     Aggregate::Avg => json!(format!("{}/{}", mean.numerator(), mean.denominator())),
                     Aggregate::Thousandths(q) => {
-                        json!(values[(((count * q as u64).div_ceil(1000) - 1) / copies) as usize])
+                        let below = (count * q as u64).div_ceil(1000) - 1;
+                        (below.min(count - 1 - below) >= (min_drivers as u64 - 1) / 2).then_some(())?;
+                        json!(values[(below / copies) as usize])
                     }
                 });
             }

@@ -10,11 +10,11 @@ use crate::pool;
 
 const MEDIAN_BY_CITY: &str = "SELECT city, median(hourly_pay) FROM trips GROUP BY city";
 
-fn run(pool: &Rehearsal, sql: &str) -> Outcome {
+pub fn run(pool: &Rehearsal, sql: &str) -> Outcome {
     pool.run(&pool.job(&Question::Sql(sql.to_owned())).unwrap())
 }
 
-fn rows(pool: &Rehearsal, sql: &str) -> Rows {
+pub fn rows(pool: &Rehearsal, sql: &str) -> Rows {
     let Ok(Answer::Rows(rows)) = run(pool, sql).answer else { panic!("{sql} has no rows") };
     rows
 }
@@ -102,7 +102,7 @@ fn four_billion_rows_wrap_nothing() {
     let mut pool = pool(&oracle::schema(), &trips, 3);
     pool.copies = MAX_ROWS / pool.rows() as u64;
     let aggregates =
-        [Aggregate::Sum, Aggregate::Thousandths(500), Aggregate::Thousandths(999)].map(|a| (a, NUMBERS[0]));
+        [Aggregate::Sum, Aggregate::Thousandths(500), Aggregate::Thousandths(990)].map(|a| (a, NUMBERS[0]));
     assert_eq!(
         check(&pool, &trips, &Query { keys: vec![], aggregates: aggregates.into(), condition: everything() }),
         1

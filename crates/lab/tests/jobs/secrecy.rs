@@ -11,6 +11,10 @@ fn seen(question: &Question, uploads: [&[Trip]; 3]) -> impl PartialEq + std::fmt
     let mut pool = Rehearsal::new(&oracle::schema());
     pool.min_drivers = 2;
     ["a", "b", "c"].iter().zip(uploads).for_each(|(driver, trips)| pool.contribute(driver, trips).unwrap());
+    view(&pool, question)
+}
+
+fn view(pool: &Rehearsal, question: &Question) -> impl PartialEq + std::fmt::Debug + use<> {
     let Outcome { answer, progress, opened, partition_bytes, home_bytes } = pool.run(&pool.job(question).unwrap());
     // Every count, sum and difference here is this small. A masked value is, once in 2^24.
     let unmasked = Vec::from_iter(opened.iter().map(|value| value.centred()).filter(|value| value.abs() < 1 << 39));
@@ -48,4 +52,38 @@ fn a_regression_shows_no_subtotal_of_a_limb() {
         seen(&question, [&a, &b, &c])
     };
     assert_eq!(world([0, 4, 5]), world([1, 2, 6]));
+}
+
+#[test]
+fn arithmetic_on_aggregates_shows_none_of_its_parts() {
+    let question = Question::Sql("SELECT sum(base_pay_cents) // count(*) FROM trips HAVING count(*) > 2".into());
+    let world = |pays: &[u32]| seen(&question, [&in_oslo(pays), &in_oslo(&[100]), &in_oslo(&[100])]);
+    assert_eq!(world(&[100]), world(&[7, 150, 147]));
+    assert_ne!(world(&[100]), world(&[103]));
+}
+
+#[test]
+fn a_statistic_over_drivers_shows_neither_their_sums_nor_which_logbooks_share_a_city() {
+    let sql =
+        "SELECT median(pay) FROM (SELECT driver_id, sum(base_pay_cents) AS pay FROM trips GROUP BY driver_id, city)";
+    let world = |second: Trip| {
+        let mut pool = Rehearsal::new(&oracle::schema());
+        pool.min_drivers = 2;
+        let uploads = [("a", paying(1, "oslo")), ("b", paying(500, "oslo")), ("c", paying(500, "lima")), ("a", second)];
+        uploads.into_iter().for_each(|(driver, trip)| pool.contribute(driver, &[trip]).unwrap());
+        view(&pool, &Question::Sql(sql.into()))
+    };
+    assert_eq!(world(paying(9, "oslo")), world(paying(70_000, "pune")));
+}
+
+#[test]
+fn a_withheld_cell_does_not_show_which_test_it_failed() {
+    let question = Question::Sql(
+        "SELECT city, count(*), count(*) FILTER (WHERE base_pay_cents > 50) FROM trips GROUP BY 1".into(),
+    );
+    let world = |[a, b, c]: [u32; 3]| {
+        let uploads = [a, b, c].map(|cents| [paying(99, "oslo"), paying(cents, "lima")]);
+        seen(&question, [&uploads[0], &uploads[1], &uploads[2]])
+    };
+    assert_eq!(world([60, 1, 1]), world([60, 60, 1]));
 }

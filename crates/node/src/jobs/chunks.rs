@@ -1,6 +1,6 @@
 //! Cutting a partition's version into chunks, and summing one.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use ledgerline_committee::{Context, Halt, Input, Program, one_of_each_and_extra};
@@ -8,43 +8,42 @@ use ledgerline_engine::{Chunk, ChunkLimit, Round, Run, Summed};
 use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error};
 
+use super::scattered::Scattered;
 use super::slot::Slot;
 use super::stock::Reserved;
 use crate::seat::{LOGBOOKS, Saved, Seat, TRIPS};
 
-/// Where a chunk lies. It may begin and end anywhere, even inside a run.
+/// Where a chunk lies. It may begin and end anywhere, even inside a run, or be some drivers' runs from all over.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Cut {
     batches: RangeInclusive<u64>,
-    /// The rows and the runs of its first batch that come before it.
-    skipped_rows: usize,
-    skipped_runs: usize,
+    /// Its rows, and its runs' headers, counted from the start of its first batch.
+    rows: Scattered,
+    headers: Scattered,
     pub runs: Vec<Run>,
 }
 
 /// Cuts batches into chunks within `limit`, and of about one size, so that none is left to the end alone.
 pub(super) fn cut(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
+    if limit.drivers.is_some() {
+        return gather(version, limit);
+    }
     let all_runs = || version.iter().flat_map(|saved| saved.runs.iter());
     let (rows, runs) = (all_runs().map(|run| run.1).sum::<usize>(), all_runs().count());
     let most_rows = rows.div_ceil(rows.div_ceil(limit.rows).max(runs.div_ceil(limit.runs)).max(1));
-    let (mut cuts, mut room) = (Vec::<Cut>::new(), 0);
+    let (mut cuts, mut room) = (Vec::<(RangeInclusive<u64>, usize, usize, Vec<Run>)>::new(), 0);
     for saved in version {
         let mut skipped_rows = 0;
         for (skipped_runs, &(driver, mut left)) in saved.runs.iter().enumerate() {
             // A run of no rows is listed too, since it has a header.
             loop {
-                if cuts.last().is_none_or(|last| room == 0 || last.runs.len() == limit.runs) {
-                    cuts.push(Cut {
-                        batches: saved.number..=saved.number,
-                        skipped_rows,
-                        skipped_runs,
-                        runs: Vec::new(),
-                    });
+                if cuts.last().is_none_or(|last| room == 0 || last.3.len() == limit.runs) {
+                    cuts.push((saved.number..=saved.number, skipped_rows, skipped_runs, Vec::new()));
                     room = most_rows;
                 }
-                let (last, rows) = (cuts.last_mut().expect("there is one by now"), left.min(room));
-                last.batches = *last.batches.start()..=saved.number;
-                last.runs.push(Run { rows, driver: Digest(driver.0) });
+                let ((batches, .., runs), rows) = (cuts.last_mut().expect("there is one by now"), left.min(room));
+                *batches = *batches.start()..=saved.number;
+                runs.push(Run { rows, driver: Digest(driver.0) });
                 (skipped_rows, room, left) = (skipped_rows + rows, room - rows, left - rows);
                 if left == 0 {
                     break;
@@ -52,7 +51,37 @@ pub(super) fn cut(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
             }
         }
     }
-    cuts
+    let cut = |(batches, row, run, runs): (_, usize, usize, Vec<Run>)| {
+        let [rows, headers] = [row..row + runs.iter().map(|run| run.rows).sum::<usize>(), run..run + runs.len()];
+        Cut { batches, rows: Scattered::new([rows]), headers: Scattered::new([headers]), runs }
+    };
+    cuts.into_iter().map(cut).collect()
+}
+
+/// Chunks of whole drivers.
+fn gather(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
+    // For each run its batch and its first row, and for each batch its first row and its first run.
+    let (mut runs, mut places, mut starts, mut rows) = (Vec::new(), Vec::new(), Vec::new(), 0);
+    for (batch, saved) in version.iter().enumerate() {
+        starts.push((rows, runs.len()));
+        for &(driver, length) in saved.runs.iter() {
+            runs.push(Run { rows: length, driver: Digest(driver.0) });
+            places.push((batch, rows));
+            rows += length;
+        }
+    }
+    let cut = |own: Vec<usize>| {
+        let (first, last) = (places[own[0]].0, own.iter().map(|&run| places[run].0).max().unwrap_or(0));
+        let (row, header): (usize, usize) = starts[first];
+        let stretch = |start: usize, length| -> Range<usize> { start..start + length };
+        Cut {
+            batches: version[first].number..=version[last].number,
+            rows: Scattered::new(own.iter().map(|&run| stretch(places[run].1 - row, runs[run].rows))),
+            headers: Scattered::new(own.iter().map(|&run| stretch(run - header, 1))),
+            runs: own.iter().map(|&run| runs[run]).collect(),
+        }
+    };
+    limit.gather(&runs).into_iter().map(cut).collect()
 }
 
 /// Commits to the runs of each chunk.
@@ -86,12 +115,12 @@ impl SumChunk {
     }
 
     fn load(&self, ids: &[BatchId], before: Option<&Summed>) -> Result<Chunk, Error> {
-        let Cut { skipped_rows, skipped_runs, runs, .. } = &*self.cut;
-        let (snapshot, rows) = (self.seat.store.snapshot(ids)?, runs.iter().map(|run| run.rows).sum::<usize>());
-        let trips = snapshot.select(TRIPS, *skipped_rows..skipped_rows + rows)?;
-        let logbooks = snapshot.select(LOGBOOKS, *skipped_runs..skipped_runs + runs.len())?;
+        let (Cut { rows, headers, runs, .. }, snapshot) = (&*self.cut, self.seat.store.snapshot(ids)?);
+        let (trips, logbooks) =
+            (snapshot.select_all(TRIPS, &rows.windows)?, snapshot.select_all(LOGBOOKS, &headers.windows)?);
         let (mut trips, mut logbooks) = (trips.columns(), logbooks.columns());
-        self.round.chunk(runs.clone(), before, |at| Ok(trips.read(at)?.into()), |at| Ok(logbooks.read(at)?.into()))
+        let trip = |at| Ok(rows.pick(trips.read(at)?.into()));
+        self.round.chunk(runs.clone(), before, trip, |at| Ok(headers.pick(logbooks.read(at)?.into())))
     }
 }
 
@@ -148,10 +177,10 @@ mod tests {
         let owners: Vec<_> = flat.iter().enumerate().flat_map(|(run, &rows)| vec![run; rows]).collect();
         for (rows, runs) in [(1, 1), (7, 3), (16, 100), (1000, 2), (1000, 100)] {
             let mut covered = Vec::new();
-            for cut in cut(&version, ChunkLimit { rows, runs }) {
+            for cut in cut(&version, ChunkLimit { rows, runs, drivers: None }) {
                 let before = lengths[..*cut.batches.start() as usize].concat();
-                assert_eq!(before.iter().sum::<usize>() + cut.skipped_rows, covered.len());
-                let first_run = before.len() + cut.skipped_runs;
+                assert_eq!(before.iter().sum::<usize>() + cut.rows.windows[0].start, covered.len());
+                let first_run = before.len() + cut.headers.windows[0].start;
                 assert!(first_run + cut.runs.len() <= lengths[..=*cut.batches.end() as usize].concat().len());
                 assert!(cut.runs.len() <= runs && cut.runs.iter().map(|run| run.rows).sum::<usize>() <= rows);
                 covered.extend(cut.runs.iter().enumerate().flat_map(|(at, run)| vec![first_run + at; run.rows]));

@@ -16,6 +16,7 @@ mod home;
 mod masks;
 mod partition;
 mod pulse;
+mod scattered;
 mod slot;
 mod stock;
 mod summing;

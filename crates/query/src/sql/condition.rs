@@ -1,62 +1,132 @@
-//! WHERE clauses. Nothing that can be NULL can be compared, so the logic has two values.
+//! Conditions. SQL's third truth value goes away here: a condition is the rows on which it is true, and those on which it
+//! is false.
 
 use std::cmp::Ordering;
 
-use chrono::{NaiveTime, TimeDelta, Timelike};
-use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator};
+use chrono::NaiveDate;
+use sqlparser::ast::{self, BinaryOperator, InTarget, UnaryOperator};
 
-use super::constant::{self, clock_position};
-use super::operand::require_index;
-use super::{Operand, bare};
-use crate::{Filter, Key, Ranges, Refusal, Scale, Schema, Value};
+use super::{Scope, bare, calendar, constant};
+use crate::expr::MAX_CHOICES;
+use crate::ratio::Ratio;
+use crate::{Expr, Filter, Op, Ranges, Refusal, Value};
 
-/// Which ways an operand may compare with a constant.
+/// Which ways the left side may compare with the right.
 type Relation = fn(Ordering) -> bool;
 
-pub(crate) fn condition(schema: &Schema, expr: &Expr) -> Result<Filter, Refusal> {
-    let unsupported = || Refusal::Condition(expr.to_string());
-    let operand = |expr| Operand::new(expr)?.ok_or_else(unsupported);
-    let unless = |negated: bool, filter: Filter| if negated { filter.negated() } else { filter };
-    let known = |expr| Ok(Filter::EVERYTHING.with_known(operand(expr)?.nullable()));
-    match bare(expr) {
-        Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
-            let parts = chain(bare(expr), op).into_iter().map(|part| condition(schema, part));
-            let parts: Vec<_> = parts.collect::<Result<_, _>>()?;
-            Ok(if *op == BinaryOperator::And { Filter::all(parts) } else { Filter::any(parts) })
+/// On the rows that meet neither filter, the condition is NULL.
+pub(crate) struct Truth {
+    pub yes: Filter,
+    pub no: Filter,
+}
+
+impl Truth {
+    fn never_null(yes: Filter) -> Self {
+        Self { no: yes.clone().negated(), yes }
+    }
+
+    /// From the rows on which two things compare each way.
+    fn by(relation: impl Fn(Ordering) -> bool, ways: impl IntoIterator<Item = (Ordering, Filter)>) -> Self {
+        let (yes, no): (Vec<_>, Vec<_>) = ways.into_iter().partition(|(order, _)| relation(*order));
+        let [yes, no] = [yes, no].map(|ways| Filter::any(ways.into_iter().map(|(_, rows)| rows)));
+        Self { yes, no }
+    }
+
+    /// `None` if the value is not a Boolean.
+    pub(super) fn of(value: &Expr) -> Option<Self> {
+        value.sample().goes_with(&Value::Boolean(true)).then_some(())?;
+        let known = value.choices()?.into_iter().filter(|(value, _)| *value != Value::Null);
+        Some(Self::by(Ordering::is_eq, known.map(|(value, rows)| (value.cmp(&Value::Boolean(true)), rows))))
+    }
+
+    pub(super) fn into_value(self) -> Expr {
+        let (Self { yes, no }, truth) = (self, |truth| Expr::Constant(Value::Boolean(truth)));
+        let not_yes = yes.clone().negated();
+        let neither = if no == not_yes { Filter::NOTHING } else { Filter::all([not_yes, no.clone().negated()]) };
+        Expr::case([(yes, truth(true)), (no, truth(false)), (neither, Expr::NULL)])
+    }
+
+    fn unless(self, negated: bool) -> Self {
+        if negated { Self { yes: self.no, no: self.yes } } else { self }
+    }
+
+    fn all(parts: Vec<Self>) -> Self {
+        let (yes, no): (Vec<_>, Vec<_>) = parts.into_iter().map(|Self { yes, no }| (yes, no)).unzip();
+        Self { yes: Filter::all(yes), no: Filter::any(no) }
+    }
+
+    fn any(parts: Vec<Self>) -> Self {
+        Self::all(parts.into_iter().map(|part| part.unless(true)).collect()).unless(true)
+    }
+}
+
+impl Scope<'_> {
+    /// The rows that a WHERE chooses, or a missing one.
+    pub fn filter(&mut self, condition: Option<&ast::Expr>) -> Result<Filter, Refusal> {
+        condition.map_or(Ok(Filter::EVERYTHING), |condition| Ok(self.truth(condition)?.yes))
+    }
+
+    pub(super) fn truth(&mut self, expr: &ast::Expr) -> Result<Truth, Refusal> {
+        let not_a_condition = || constant::expected(expr, "a condition");
+        if !is_condition(bare(expr)) {
+            return Truth::of(&self.value(expr)?.above).ok_or_else(not_a_condition);
         }
-        Expr::UnaryOp { op: UnaryOperator::Not, expr } => Ok(condition(schema, expr)?.negated()),
-        Expr::BinaryOp { left, op, right } => {
-            let (forwards, backwards) = relation(op).ok_or_else(unsupported)?;
-            match Operand::new(left)? {
-                Some(left) => compare(schema, left, forwards, right),
-                None => compare(schema, operand(right)?, backwards, left),
+        self.nested(|scope| match bare(expr) {
+            ast::Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
+                let parts =
+                    chain(bare(expr), op).into_iter().map(|part| scope.truth(part)).collect::<Result<_, _>>()?;
+                Ok(if *op == BinaryOperator::And { Truth::all(parts) } else { Truth::any(parts) })
             }
+            ast::Expr::UnaryOp { expr, .. } => Ok(scope.truth(expr)?.unless(true)),
+            ast::Expr::BinaryOp { left, op, right } => {
+                scope.comparison(left, relation(op).ok_or_else(not_a_condition)?, right)
+            }
+            ast::Expr::Between { expr, negated, low, high } => {
+                let ends =
+                    [scope.comparison(expr, Ordering::is_ge, low)?, scope.comparison(expr, Ordering::is_le, high)?];
+                Ok(Truth::all(ends.into()).unless(*negated))
+            }
+            ast::Expr::In { expr, target: InTarget::List(list), negated, global: false } => {
+                let options = list.iter().map(|option| scope.comparison(expr, Ordering::is_eq, option));
+                Ok(Truth::any(options.collect::<Result<_, _>>()?).unless(*negated))
+            }
+            ast::Expr::IsNotNull(of) => Ok(Truth::never_null(scope.known(of)?)),
+            ast::Expr::IsNull(of) => Ok(Truth::never_null(scope.known(of)?).unless(true)),
+            _ => Err(Refusal::Expression(expr.to_string())),
+        })
+    }
+
+    /// The rows on which something is not NULL.
+    pub(super) fn known(&mut self, of: &ast::Expr) -> Result<Filter, Refusal> {
+        let is_there = self.is_driver(of) || (self.sees_trips() && calendar::is_moment(of));
+        Ok(if is_there { Filter::EVERYTHING } else { self.value(of)?.known() })
+    }
+
+    pub(super) fn comparison(&mut self, a: &ast::Expr, relation: Relation, b: &ast::Expr) -> Result<Truth, Refusal> {
+        match (calendar::order(a, b), calendar::order(b, a)) {
+            (Some(ways), _) if self.sees_trips() => Ok(Truth::by(relation, ways?)),
+            (_, Some(ways)) if self.sees_trips() => Ok(Truth::by(|order| relation(order.reverse()), ways?)),
+            _ => compare(&self.value(a)?, relation, &self.value(b)?)
+                .ok_or_else(|| Refusal::Expression(format!("comparing {a} with {b}"))),
         }
-        Expr::Between { expr, negated, low, high } => {
-            let operand = operand(expr)?;
-            let ends =
-                [compare(schema, operand, Ordering::is_ge, low)?, compare(schema, operand, Ordering::is_le, high)?];
-            Ok(unless(*negated, Filter::all(ends)))
+    }
+}
+
+pub(super) fn is_condition(expr: &ast::Expr) -> bool {
+    match expr {
+        ast::Expr::BinaryOp { op, .. } => {
+            matches!(op, BinaryOperator::And | BinaryOperator::Or) || relation(op).is_some()
         }
-        Expr::In { expr, target: InTarget::List(list), negated, global: false } => {
-            let operand = operand(expr)?;
-            let options = list.iter().map(|constant| compare(schema, operand, Ordering::is_eq, constant));
-            Ok(unless(*negated, Filter::any(options.collect::<Result<Vec<_>, _>>()?)))
-        }
-        Expr::IsNotNull(expr) => known(expr),
-        Expr::IsNull(expr) => known(expr).map(Filter::negated),
-        Expr::Value(value) => match value.value {
-            sqlparser::ast::Value::Boolean(truth) => Ok(unless(!truth, Filter::EVERYTHING)),
-            _ => Err(unsupported()),
-        },
-        _ => Err(unsupported()),
+        ast::Expr::UnaryOp { op, .. } => *op == UnaryOperator::Not,
+        ast::Expr::Between { .. } | ast::Expr::In { .. } | ast::Expr::IsNull(_) | ast::Expr::IsNotNull(_) => true,
+        _ => false,
     }
 }
 
 /// The operands of `a AND b AND c`. The parser limits nesting but not the length of a chain, so this must not recurse.
-fn chain<'a>(mut expr: &'a Expr, joint: &BinaryOperator) -> Vec<&'a Expr> {
+fn chain<'a>(mut expr: &'a ast::Expr, joint: &BinaryOperator) -> Vec<&'a ast::Expr> {
     let mut parts = Vec::new();
-    while let Expr::BinaryOp { left, op, right } = expr
+    while let ast::Expr::BinaryOp { left, op, right } = expr
         && op == joint
     {
         parts.push(&**right);
@@ -67,64 +137,86 @@ fn chain<'a>(mut expr: &'a Expr, joint: &BinaryOperator) -> Vec<&'a Expr> {
     parts
 }
 
-/// An operator's relation, and the one that it has with its sides swapped.
-fn relation(op: &BinaryOperator) -> Option<(Relation, Relation)> {
+fn relation(op: &BinaryOperator) -> Option<Relation> {
     Some(match op {
-        BinaryOperator::Eq => (Ordering::is_eq, Ordering::is_eq),
-        BinaryOperator::NotEq => (Ordering::is_ne, Ordering::is_ne),
-        BinaryOperator::Lt => (Ordering::is_lt, Ordering::is_gt),
-        BinaryOperator::LtEq => (Ordering::is_le, Ordering::is_ge),
-        BinaryOperator::Gt => (Ordering::is_gt, Ordering::is_lt),
-        BinaryOperator::GtEq => (Ordering::is_ge, Ordering::is_le),
+        BinaryOperator::Eq => Ordering::is_eq,
+        BinaryOperator::NotEq => Ordering::is_ne,
+        BinaryOperator::Lt => Ordering::is_lt,
+        BinaryOperator::LtEq => Ordering::is_le,
+        BinaryOperator::Gt => Ordering::is_gt,
+        BinaryOperator::GtEq => Ordering::is_ge,
         _ => return None,
     })
 }
 
-fn compare(schema: &Schema, operand: Operand, relation: Relation, constant: &Expr) -> Result<Filter, Refusal> {
-    // The first position that is not below the constant, and the first that is above it.
-    let (scale, equal, above) = match operand {
-        Operand::Key(key) => return compare_levels(schema, key, relation, constant),
-        Operand::Number(number) => {
-            require_index(schema, number)?;
-            let (numerator, denominator) = constant::decimal(constant)?;
-            let position = |value: i128| (value - i128::from(*number.range().start())).clamp(0, u64::MAX.into()) as u64;
-            let floor = numerator.div_euclid(denominator);
-            (Scale::Attribute(number), position(floor + i128::from(numerator % denominator != 0)), position(floor + 1))
+/// `None` if the two are of different types.
+pub(super) fn compare(a: &Ratio, relation: Relation, b: &Ratio) -> Option<Truth> {
+    if !a.is_number() || !b.is_number() {
+        return compare_labels(&a.above, relation, &b.above);
+    }
+    let reversed = |order: Ordering| relation(order.reverse());
+    let truth = if let Some(sets) = thresholds(a, b) {
+        among(&a.above, relation, sets)
+    } else if let Some(sets) = thresholds(b, a) {
+        among(&b.above, reversed, sets)
+    } else {
+        let difference = a.clone().plus(Op::Subtract, b.clone());
+        let signs = || around(0, 1);
+        let forwards = among(&difference.above, relation, signs());
+        if difference.has_positive_denominator() {
+            return Some(forwards);
         }
-        Operand::Moment => {
-            let moment = constant::moment(constant)?;
-            let above = clock_position(moment + TimeDelta::seconds(1));
-            (Scale::Clock, if moment.nanosecond() == 0 { clock_position(moment) } else { above }, above)
-        }
-        Operand::Date => {
-            let moment = constant::moment(constant)?;
-            if moment.time() != NaiveTime::MIN {
-                return Err(constant::expected(constant, "a date such as '2024-03-01'"));
-            }
-            (Scale::Clock, clock_position(moment), clock_position(moment + TimeDelta::days(1)))
-        }
+        let backwards = among(&difference.above, reversed, signs());
+        let [negative, _, positive] = signs().map(|(_, set)| difference.denominator().among(set));
+        let either = |a, b| Filter::any([Filter::all([positive.clone(), a]), Filter::all([negative.clone(), b])]);
+        Truth { yes: either(forwards.yes, backwards.yes), no: either(forwards.no, backwards.no) }
     };
-    let stretches = [
+    Some(truth)
+}
+
+/// The integers that are below a fraction, equal to it, and above it.
+fn around(numerator: i128, denominator: i128) -> [(Ordering, Ranges); 3] {
+    let floor = numerator.div_euclid(denominator);
+    let [equal, above] =
+        [i128::from(numerator % denominator != 0), 1].map(|up| Ranges::position(floor.saturating_add(up)));
+    [
         (Ordering::Less, Ranges::between(0, equal)),
         (Ordering::Equal, Ranges::between(equal, above)),
         (Ordering::Greater, Ranges::from(above)),
-    ];
-    Ok(within(scale, relation, stretches))
+    ]
 }
 
-fn compare_levels(schema: &Schema, key: Key, relation: Relation, constant: &Expr) -> Result<Filter, Refusal> {
-    let order = |label: &Value| match label {
-        Value::Integer(integer) => {
-            let (numerator, denominator) = constant::decimal(constant)?;
-            Ok((i128::from(*integer) * denominator).cmp(&numerator))
-        }
-        text => Ok(text.to_string().as_str().cmp(constant::text(constant)?)),
-    };
-    let levels = key.levels(schema).into_iter().map(|level| Ok((order(&level.label)?, level.positions)));
-    Ok(within(key.scale(), relation, levels.collect::<Result<Vec<_>, Refusal>>()?))
+/// Where a numerator must lie to compare each way with a constant, if its denominator is constant too.
+fn thresholds(of: &Ratio, constant: &Ratio) -> Option<[(Ordering, Ranges); 3]> {
+    let numerator = constant.above.as_integer()?.checked_mul(of.scale()?)?;
+    (numerator.unsigned_abs() >> 62 == 0).then_some(around(numerator, constant.scale()?))
 }
 
-fn within(scale: Scale, relation: Relation, stretches: impl IntoIterator<Item = (Ordering, Ranges)>) -> Filter {
-    let chosen = stretches.into_iter().filter(|(order, _)| relation(*order));
-    Filter::Within(scale, chosen.fold(Ranges::default(), |set, (_, stretch)| set.combine(&stretch, |a, b| a || b)))
+fn among(of: &Expr, relation: impl Fn(Ordering) -> bool, sets: [(Ordering, Ranges); 3]) -> Truth {
+    let chosen = sets.into_iter().filter(|(order, _)| relation(*order));
+    let set = chosen.fold(Ranges::default(), |set, (_, more)| set.combine(&more, |a, b| a || b));
+    let yes = of.among(set.clone());
+    if of.is_nullable() { Truth { yes, no: of.among(set.complement()) } } else { Truth::never_null(yes) }
+}
+
+fn compare_labels(a: &Expr, relation: Relation, b: &Expr) -> Option<Truth> {
+    let (left, right) = (a.choices()?, b.choices()?);
+    (left.len() * right.len() <= MAX_CHOICES).then_some(())?;
+    let mut ways = Vec::new();
+    for ((a, first), (b, second)) in left.iter().flat_map(|a| right.iter().map(move |b| (a, b))) {
+        let order = match (a, b) {
+            (Value::Null, _) | (_, Value::Null) => continue,
+            (Value::Date(date), Value::Text(text)) => date.cmp(&as_date(text)?),
+            (Value::Text(text), Value::Date(date)) => as_date(text)?.cmp(date),
+            _ => a.goes_with(b).then(|| a.cmp(b))?,
+        };
+        ways.push((order, Filter::all([first.clone(), second.clone()])));
+    }
+    let is_total = ways.len() == left.len() * right.len();
+    let truth = Truth::by(relation, ways);
+    Some(if is_total { Truth::never_null(truth.yes) } else { truth })
+}
+
+fn as_date(text: &str) -> Option<String> {
+    text.parse::<NaiveDate>().ok().map(|date| date.to_string()).filter(|date| date.len() == "2024-03-01".len())
 }

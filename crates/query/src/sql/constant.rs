@@ -10,7 +10,7 @@ pub(super) fn expected(found: &Expr, expected: &'static str) -> Refusal {
     Refusal::Constant { found: found.to_string(), expected }
 }
 
-fn literal(expr: &Expr) -> Option<&Value> {
+pub(super) fn literal(expr: &Expr) -> Option<&Value> {
     if let Expr::Value(value) = bare(expr) { Some(&value.value) } else { None }
 }
 

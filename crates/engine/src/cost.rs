@@ -1,0 +1,161 @@
+//! What a pass costs, and so how large its chunks may be.
+
+use std::ops::{Add, Mul};
+
+use crate::ChunkLimit;
+use crate::circuit::Circuit;
+use crate::pass::{MAX_CHUNK_ROWS, Pass};
+use crate::rollup::Rollup;
+use crate::tally::{Axis, Tallies, Tally};
+
+/// What one attempt may hold for its rows, and for its runs, in elements: 48 MB and 24 MB.
+const ROW_BUDGET: usize = 6 << 20;
+const RUN_BUDGET: usize = 3 << 20;
+/// With masks an attempt has many steps, each with its signatures. It may hold 128 MB, to spread them over more rows.
+const BUDGET_WITH_MASKS: usize = 16 << 20;
+/// Roughly what a member holds for an output, while its own dealing and the crew's are in flight.
+const HELD_FOR_AN_OUTPUT: usize = 24;
+/// A term's two sides wait for the proof in the extension field.
+const HELD_FOR_A_TERM: usize = 4;
+/// A mask is 64 squares, each made and opened. A digit takes three products.
+const MASK: Load = Load { held: 1500, products: 64, masks: 1 };
+const DIGIT: Load = Load { held: 30, products: 3, masks: 0 };
+const PRODUCT: Load = Load { held: HELD_FOR_AN_OUTPUT, products: 1, masks: 0 };
+
+/// What a job costs if every cell is published and its quantiles lie in the usual range.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cost {
+    /// Passes over the rows.
+    pub rounds: usize,
+    /// Products that need traffic, for each row, over all rounds. Those that go into masks are among them.
+    pub products_per_row: usize,
+    /// The same for each run of a logbook. What is done once for each driver is counted here too.
+    pub products_per_run: usize,
+    /// Masks that partitions make and spend, for each row.
+    pub masks_per_row: usize,
+    /// The same for each run.
+    pub masks_per_run: usize,
+    /// Sums that each chunk makes and each partition transfers, over all rounds.
+    pub sums: usize,
+    /// Masks that the home spends at least, on comparisons and carries.
+    pub comparisons: usize,
+}
+
+/// What one row, run or driver takes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Load {
+    /// Elements in memory.
+    held: usize,
+    pub products: usize,
+    pub masks: usize,
+}
+
+fn held(elements: usize) -> Load {
+    Load { held: elements, ..Load::default() }
+}
+
+impl Add for Load {
+    type Output = Self;
+    fn add(self, other: Self) -> Self {
+        Self { held: self.held + other.held, products: self.products + other.products, masks: self.masks + other.masks }
+    }
+}
+
+impl Mul<usize> for Load {
+    type Output = Self;
+    fn mul(self, times: usize) -> Self {
+        Self { held: self.held * times, products: self.products * times, masks: self.masks * times }
+    }
+}
+
+/// The load of a row, of a run and of a driver.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Loads {
+    pub row: Load,
+    pub run: Load,
+    pub driver: Load,
+}
+
+impl Add for Loads {
+    type Output = Self;
+    fn add(self, other: Self) -> Self {
+        Self { row: self.row + other.row, run: self.run + other.run, driver: self.driver + other.driver }
+    }
+}
+
+impl Circuit {
+    pub fn load(&self) -> Load {
+        let terms = self.gates.iter().flat_map(|gate| &gate.terms).filter(|(_, factor)| !factor.is_by_run()).count();
+        let (masks, digits) =
+            (self.packs().values().map(Vec::len).sum(), self.splits.iter().map(|it| it.width as usize).sum());
+        PRODUCT * self.gates.len() + held(terms * (HELD_FOR_A_TERM + 2)) + MASK * masks + DIGIT * digits
+    }
+}
+
+impl Tallies {
+    pub fn loads(&self) -> Loads {
+        let for_tally = |tally: &Tally| match tally {
+            Tally::Drivers { axis: Axis::Wires(_), weight } if !weight.is_present() => self.powers + HELD_FOR_A_TERM,
+            _ => HELD_FOR_A_TERM,
+        };
+        let for_tallies: usize = self.list.iter().map(|tally| tally.wires().len() + for_tally(tally)).sum();
+        let row = self.circuit.load()
+            + held(1 + self.circuit.columns(self.wires()).len() + 2 * self.keeps.len() + for_tallies);
+        let run = PRODUCT * self.list.iter().map(Tally::products_per_run).sum();
+        Loads {
+            row,
+            run: run + held(self.cities().len() + self.powers * (1 + self.list.len())),
+            driver: Load::default(),
+        }
+    }
+}
+
+impl Rollup {
+    /// Its own loads, with those of what is done to its result.
+    fn loads(&self, after: Loads) -> Loads {
+        let (lanes, sums) = (self.lanes.len(), self.sums.len());
+        let row = self.circuit.load() + held(self.columns().len() + lanes + sums + HELD_FOR_A_TERM);
+        let own = PRODUCT * (lanes * sums * usize::from(self.multiplies())) + held(lanes * sums);
+        let (slot, cities) = (own + after.row * lanes + after.run, self.subject.format.schema().cities().len());
+        if self.by_city {
+            Loads { row, run: slot + held((2 + HELD_FOR_A_TERM) * cities), driver: after.driver }
+        } else {
+            Loads {
+                row,
+                run: held(1 + self.circuit.city_sets.iter().map(Vec::len).sum::<usize>()),
+                driver: slot + after.driver,
+            }
+        }
+    }
+}
+
+impl Pass {
+    /// Its loads, with the preparation or without.
+    pub fn loads(&self, prepares: bool) -> Loads {
+        let (preparation, mut loads) = (&self.preparation, self.tallies.loads());
+        if let Some((rollup, tallies)) = &self.distinct {
+            loads = loads + rollup.loads(tallies.loads());
+        }
+        if prepares {
+            let columns = preparation.circuit.columns(preparation.columns.iter()).len() + preparation.columns.len();
+            loads.row = loads.row + preparation.circuit.load() + held(columns);
+        }
+        match &preparation.rollup {
+            Some(rollup) if prepares => rollup.loads(loads),
+            Some(rollup) => Loads { run: loads.row * rollup.lanes.len() + loads.run, ..Loads::default() },
+            None => loads,
+        }
+    }
+}
+
+impl Loads {
+    pub fn limit(self, by_driver: bool) -> ChunkLimit {
+        let fit =
+            |load: Load, budget| ((if load.masks > 0 { BUDGET_WITH_MASKS } else { budget }) / load.held.max(1)).max(1);
+        ChunkLimit {
+            rows: fit(self.row, ROW_BUDGET).min(MAX_CHUNK_ROWS),
+            runs: fit(self.run, RUN_BUDGET),
+            drivers: by_driver.then(|| fit(self.driver, RUN_BUDGET)),
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Exact division, and logarithms. `journal/general-path.md` has the options and the error bounds.
+//!
+//! Masks are dear and gates are cheap. So a secret divisor is brought into [1, 2) by its leading digit, its reciprocal is
+//! read off a table, and each estimate finds 17 digits of the quotient for two masks. One comparison makes it exact.
+
+use ledgerline_query::{Bounds, LOG_FRACTION_BITS};
+use ledgerline_sharing::Fp;
+
+use crate::binary::{Binary, two_to, width};
+use crate::circuit::{Circuit, Number};
+use crate::wire::{Wire, element};
+
+/// A table has an entry for each value of so many digits after the leading one.
+const TABLE_BITS: u32 = 6;
+/// A function that is read off a table comes out times 2^this.
+const SCALE: u32 = 40;
+/// How many digits of the distance from an entry go into the linear term, and into the quadratic one.
+const DISTANCE_BITS: [u32; 2] = [22, 14];
+/// The reciprocal is right to within one part in 2^this.
+const PRECISION: u32 = 19;
+/// An estimate is off by under 2^(1 - PRECISION) of the quotient's bound, and a half for rounding.
+const GAIN: u32 = PRECISION - 2;
+
+/// A number that is not negative, seen from its leading digit.
+struct Normal {
+    digits: Binary,
+    /// For each place, whether it is the leading one.
+    leading: Vec<Wire>,
+}
+
+fn within(magnitude: i128) -> Bounds {
+    Bounds::new(-magnitude, magnitude)
+}
+
+impl Circuit {
+    /// `above / below`, rounded towards zero, given the bounds of the two and of the result. It is NULL for a divisor of zero.
+    pub fn quotient(&mut self, above: &Wire, below: &Wire, [top, bottom, result]: [Bounds; 3]) -> Number {
+        if bottom.low < 0 {
+            let sign = Wire::present().plus(-Fp::new(2), &self.digits(below, bottom).negative);
+            let (above, below) = (self.times(&sign, above), self.times(&sign, below));
+            let least = if bottom.high < 0 { bottom.high.saturating_neg() } else { 0 };
+            return self.quotient(
+                &above,
+                &below,
+                [within(top.magnitude()), Bounds::new(least, bottom.magnitude()), result],
+            );
+        }
+        let by_constant = (below.as_constant().is_some() && bottom.low == bottom.high && bottom.low > 0)
+            .then(|| self.by_constant(above, top, bottom.low));
+        match by_constant.flatten() {
+            Some(value) => Number { value, known: Wire::present() },
+            None => self.long_division(above, below, [top, bottom, result]),
+        }
+    }
+
+    /// Each digit's weight is divided in the clear, which leaves only the sum of the remainders to divide in secret.
+    fn by_constant(&mut self, above: &Wire, bounds: Bounds, divisor: i128) -> Option<Wire> {
+        if bounds.low >= 0
+            && let Some(reciprocal) = Reciprocal::new(bounds.high, divisor)
+        {
+            return Some(reciprocal.divide(self, above));
+        }
+        let reciprocal = Reciprocal::new(divisor.checked_mul(i128::from(width(bounds.magnitude()) + 2))?, divisor)?;
+        let Binary { bits, negative } = self.digits(above, bounds);
+        // Rounding a negative number towards zero is rounding down, once the divisor less one has been added.
+        let weights = (0..bits.len()).map(|place| 1 << place).chain([divisor - 1 - (1 << bits.len())]);
+        let (mut whole, mut rest) = (Wire::ZERO, Wire::ZERO);
+        for (bit, weight) in bits.iter().chain([&negative]).zip(weights) {
+            whole = whole.plus(element(weight.div_euclid(divisor)), bit);
+            rest = rest.plus(element(weight.rem_euclid(divisor)), bit);
+        }
+        Some(whole + &reciprocal.divide(self, &rest))
+    }
+
+    fn long_division(&mut self, above: &Wire, below: &Wire, [top, bottom, result]: [Bounds; 3]) -> Number {
+        let divisor = self.normal(below, bottom.high);
+        let known: Wire = divisor.leading.iter().sum();
+        let reciprocal = self.read_table(&divisor, |at| [1.0 / at, -1.0 / (at * at), 1.0 / (at * at * at)]);
+        let mut digits = self.digits(above, top);
+        let sign = Wire::present().plus(-Fp::new(2), &digits.negative);
+        // What is left of the quotient is below 2^left, and the remainder is within `most` of zero.
+        let (mut quotient, mut left, mut most) = (Wire::ZERO, width(result.magnitude()), top.magnitude());
+        self.is_too_wide |= left >= SCALE + PRECISION;
+        let rest = loop {
+            // Rounded towards zero, so that an estimate never overshoots by much.
+            let window = |place: i32| digits.shifted(place + left as i32 - PRECISION as i32) + &digits.negative;
+            let window = self.dot(divisor.leading.iter().cloned().zip((0..).map(window)));
+            let point = (SCALE + PRECISION).saturating_sub(left).max(1);
+            let estimate = self.times(&window, &reciprocal) + &Wire::constant(1 << (point - 1));
+            let estimate = self.digits(&estimate, within((2 << (SCALE + PRECISION)) - 1));
+            quotient = quotient + &estimate.shifted(point as i32);
+            let rest = self.dot([(above.clone(), known.clone()), (Wire::ZERO - &quotient, below.clone())]);
+            if left <= GAIN {
+                break rest;
+            }
+            left -= GAIN;
+            most = most.saturating_add(bottom.high).min(bottom.high.saturating_mul(1 << left));
+            digits = self.digits(&rest, within(most));
+        };
+        let signed_rest = self.times(&sign, &rest);
+        let overshot = self.digits(&signed_rest, within(bottom.high)).negative;
+        Number { value: quotient - &self.times(&sign, &overshot), known }
+    }
+
+    /// The natural logarithm, in fixed point. It is NULL unless the number is positive.
+    pub fn logarithm(&mut self, of: &Wire, bounds: Bounds) -> Number {
+        let is_counted = if bounds.low < 0 { self.digits(of, bounds).negative.not() } else { Wire::present() };
+        let of = self.times(of, &is_counted);
+        let normal = self.normal(&of, bounds.high);
+        let known: Wire = normal.leading.iter().sum();
+        let fraction = self.read_table(&normal, |at| [libm::log(at), 1.0 / at, -0.5 / (at * at)]);
+        let doublings = normal.leading.iter().zip(0..);
+        let whole = doublings
+            .fold(Wire::ZERO, |sum, (is, place)| sum.plus(fixed(f64::from(place) * std::f64::consts::LN_2, SCALE), is));
+        let point = SCALE - LOG_FRACTION_BITS;
+        let exact = self.times(&known, &fraction) + &whole + &Wire::constant(1 << (point - 1));
+        let digits = self.digits(&exact, Bounds::new(0, (normal.leading.len() as i128 + 1) << SCALE));
+        Number { value: digits.shifted(point as i32), known }
+    }
+
+    fn normal(&mut self, of: &Wire, most: i128) -> Normal {
+        let digits = self.digits(of, Bounds::new(0, most.max(0)));
+        Normal { leading: self.leading(&digits.bits), digits }
+    }
+
+    /// A smooth function of the number, once that is brought into [1, 2). `series` gives its first three Taylor
+    /// coefficients at a point. The result means nothing if the number is zero.
+    fn read_table(&mut self, Normal { digits, leading }: &Normal, series: fn(f64) -> [f64; 3]) -> Wire {
+        let bit = |after: usize| self.dot(leading.iter().skip(after).cloned().zip(digits.bits.iter().cloned()));
+        let index = Vec::from_iter((1..=TABLE_BITS as usize).map(bit));
+        let entries = self.joint(index.into_iter().map(|bit| vec![bit.not(), bit]));
+        let middle = |entry: u32| 1.0 + (f64::from(entry) + 0.5) / f64::from(1 << TABLE_BITS);
+        let column = |of: &dyn Fn(f64) -> f64, bits| {
+            entries.iter().zip(0..).fold(Wire::ZERO, |sum, (is, entry)| sum.plus(fixed(of(middle(entry)), bits), is))
+        };
+        let [fine, coarse] = DISTANCE_BITS.map(|bits| {
+            let top = leading.iter().cloned().zip((0..).map(|place| digits.shifted(place - bits as i32)));
+            self.dot(top) - &column(&|middle| middle, bits)
+        });
+        let square = self.times(&coarse, &coarse);
+        let [linear, quadratic] =
+            [1, 2].map(|power| column(&|at| series(at)[power], SCALE - power as u32 * DISTANCE_BITS[power - 1]));
+        self.dot([(fine, linear), (square, quadratic)]) + &column(&|at| series(at)[0], SCALE)
+    }
+}
+
+/// Every machine rounds these alike: only division and `libm` come before.
+fn fixed(number: f64, bits: u32) -> Fp {
+    Fp::signed((number * two_to(bits).value() as f64).round() as i64)
+}
+
+/// Division by a constant, as a multiplication and a shift.
+struct Reciprocal {
+    multiplier: i128,
+    shift: u32,
+    /// The most that the product can be.
+    most: i128,
+}
+
+impl Reciprocal {
+    /// `None` if none is exact for all numbers up to `most`, and fits the field.
+    fn new(most: i128, divisor: i128) -> Option<Self> {
+        let multiplier = |shift: u32| ((1 << shift) - 1) / divisor + 1;
+        let is_exact =
+            |&shift: &u32| most.saturating_mul(multiplier(shift).saturating_mul(divisor) - (1 << shift)) < 1 << shift;
+        let shift = (0..=62).find(is_exact)?;
+        let most = most.checked_mul(multiplier(shift)).filter(|most| most >> 62 == 0)?;
+        Some(Self { multiplier: multiplier(shift), shift, most })
+    }
+
+    fn divide(&self, circuit: &mut Circuit, of: &Wire) -> Wire {
+        match self.shift {
+            0 => of.clone(),
+            shift if self.most >> shift == 0 => Wire::ZERO,
+            shift => circuit.digits(&(of * element(self.multiplier)), Bounds::new(0, self.most)).shifted(shift as i32),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! All that a partition does to one chunk in one round, and what that takes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ledgerline_committee::{Context, Halt};
+use ledgerline_query::MAX_DRIVER_ROWS;
+use ledgerline_sharing::{Digest, Shares};
+
+use crate::chunk::Left;
+use crate::circuit::Circuit;
+use crate::evaluate::sum_rows;
+use crate::prepare::Preparation;
+use crate::rollup::Rollup;
+use crate::tally::{Tallies, Tally};
+use crate::values::Rows;
+use crate::wire::{Source, Wire};
+use crate::{Chunk, Summed};
+
+/// Keeps a chunk's sum of products of two limbs within what a split takes.
+pub(crate) const MAX_CHUNK_ROWS: usize = MAX_DRIVER_ROWS as usize;
+
+pub(crate) struct Pass {
+    pub preparation: Arc<Preparation>,
+    pub tallies: Tallies,
+    /// For counting distinct drivers: the prepared rows summed by driver, and tallies of those. Their sums come last.
+    pub distinct: Option<(Rollup, Tallies)>,
+}
+
+impl Circuit {
+    /// The stored columns that it and some wires on it read.
+    pub fn columns<'a>(&'a self, wires: impl Iterator<Item = &'a Wire>) -> BTreeSet<usize> {
+        let in_gates = self.gates.iter().flat_map(|gate| &gate.terms).flat_map(|(a, b)| [a, b]);
+        let sources = in_gates.chain(self.splits.iter().map(|split| &split.of)).chain(wires).flat_map(Wire::terms);
+        sources
+            .filter_map(|(source, _)| if let Source::Stored(column) = source { Some(column) } else { None })
+            .collect()
+    }
+}
+
+impl Rollup {
+    pub fn columns(&self) -> BTreeSet<usize> {
+        self.circuit.columns(self.lanes.iter().chain(&self.sums))
+    }
+
+    fn cities(&self) -> impl Iterator<Item = usize> {
+        let all = 0..if self.by_city { self.subject.format.schema().cities().len() } else { 0 };
+        all.chain(self.circuit.city_sets.iter().flatten().copied())
+    }
+}
+
+impl Tallies {
+    pub fn cities(&self) -> BTreeSet<usize> {
+        self.circuit.city_sets.iter().flatten().chain(self.list.iter().flat_map(Tally::cities)).copied().collect()
+    }
+}
+
+impl Pass {
+    pub fn new(preparation: Arc<Preparation>, tallies: Tallies) -> Self {
+        Self { preparation, tallies, distinct: None }
+    }
+
+    /// How many sums it gives.
+    pub fn len(&self) -> usize {
+        self.tallies.len + self.distinct.as_ref().map_or(0, |(_, tallies)| tallies.len)
+    }
+
+    pub fn circuits(&self) -> impl Iterator<Item = &Circuit> {
+        let rollups = self.preparation.rollup.iter().chain(self.distinct.iter().map(|(rollup, _)| rollup));
+        let tallies = [&self.tallies].into_iter().chain(self.distinct.iter().map(|(_, tallies)| tallies));
+        rollups.map(|it| &it.circuit).chain([&self.preparation.circuit]).chain(tallies.map(|it| &it.circuit))
+    }
+
+    /// The stored columns of trips, and of headers, that it reads. `recap` is given unless the chunk has been prepared.
+    pub fn reads(&self, recap: Option<&[Tallies]>) -> [BTreeSet<usize>; 2] {
+        let Preparation { rollup, circuit, columns: derived, .. } = &*self.preparation;
+        let tallies = || recap.into_iter().flatten().chain([&self.tallies]);
+        let mut columns = BTreeSet::from_iter(tallies().flat_map(|tallies| tallies.circuit.columns(tallies.wires())));
+        let mut cities = BTreeSet::from_iter(tallies().flat_map(Tallies::cities));
+        if recap.is_some() {
+            columns.extend(circuit.columns(derived.iter()));
+            cities.extend(circuit.city_sets.iter().flatten());
+        }
+        if let Some((rollup, _)) = &self.distinct {
+            columns.extend(rollup.columns());
+            cities.extend(rollup.cities());
+        }
+        if let Some(rollup) = rollup {
+            // So far these were columns of its result.
+            columns = recap.map(|_| rollup.columns()).unwrap_or_default();
+            cities.extend(rollup.cities().filter(|_| recap.is_some()));
+        }
+        [columns, cities]
+    }
+
+    /// `recap` has the earlier rounds' circuits, for a chunk that has lost what they left.
+    pub async fn run(&self, cx: &mut Context, seed: Digest, trips: &Chunk, recap: &[Tallies]) -> Result<Summed, Halt> {
+        let (rolled, mut derived) = match &trips.left {
+            Some(left) => (self.preparation.rollup.as_ref().map(|rollup| rollup.frame(trips)), left.derived.clone()),
+            None => self.preparation.run(cx, trips).await?,
+        };
+        let (rows, mut recapped) =
+            (Rows { chunk: rolled.as_ref().unwrap_or(trips), derived: &derived, kept: &[] }, Vec::new());
+        for earlier in recap {
+            (_, recapped) = sum_rows(cx, earlier, seed, Rows { kept: &recapped, ..rows }).await?;
+            cx.prove().await?;
+        }
+        let kept = trips.left.as_ref().map_or(&recapped, |left| &left.kept);
+        let (mut sums, kept) = sum_rows(cx, &self.tallies, seed, Rows { kept, ..rows }).await?;
+        if let Some((rollup, tallies)) = &self.distinct {
+            let drivers = rollup.run(cx, rows).await?;
+            sums = Shares::concat([sums, sum_rows(cx, tallies, seed, (&drivers).into()).await?.0]);
+        }
+        derived.truncate(self.preparation.lasting);
+        Ok(Summed { sums, left: Left { derived, kept } })
+    }
+}

@@ -1,0 +1,57 @@
+//! What is done to a chunk before any tally: perhaps summing it by driver, and then working out new columns. A query does
+//! this once, and keeps what its later rounds read.
+
+use std::sync::Arc;
+
+use ledgerline_committee::gadget::Masks;
+use ledgerline_committee::{Context, Halt};
+use ledgerline_query::Subquery;
+use ledgerline_sharing::Shares;
+
+use crate::Chunk;
+use crate::circuit::{Circuit, Subject};
+use crate::rollup::Rollup;
+use crate::values::Values;
+use crate::wire::{Source, Wire};
+
+pub(crate) struct Preparation {
+    pub rollup: Option<Rollup>,
+    /// On the rollup's rows if there is one, and otherwise on the trips.
+    pub circuit: Circuit,
+    pub columns: Vec<Wire>,
+    /// How many of the columns, from the first, later rounds read.
+    pub lasting: usize,
+}
+
+impl Preparation {
+    pub fn new(trips: Subject, subquery: Option<&Subquery>) -> Self {
+        let rollup = subquery.map(|subquery| Rollup::of(trips.clone(), subquery));
+        let circuit = Circuit::new(rollup.as_ref().map_or(trips, |rollup| rollup.subject.clone()));
+        Self { rollup, circuit, columns: Vec::new(), lasting: 0 }
+    }
+
+    /// One of its circuit's wires, as the tallies can read it.
+    pub fn export(&mut self, wire: &Wire) -> Wire {
+        let is_stored = self.rollup.is_none() && wire.terms().all(|(source, _)| matches!(source, Source::Stored(_)));
+        if is_stored || wire.as_constant().is_some() {
+            return wire.clone();
+        }
+        let at = self.columns.iter().position(|column| column == wire).unwrap_or_else(|| {
+            self.columns.push(wire.clone());
+            self.columns.len() - 1
+        });
+        Wire::of(Source::Derived(at))
+    }
+
+    /// Gives the rows that take the trips' place, if any do, and the new columns.
+    pub async fn run(&self, cx: &mut Context, trips: &Chunk) -> Result<(Option<Chunk>, Vec<Arc<Shares>>), Halt> {
+        let rolled = match &self.rollup {
+            Some(rollup) => Some(rollup.run(cx, trips.into()).await?),
+            None => None,
+        };
+        let rows = rolled.as_ref().unwrap_or(trips).into();
+        let values = Values::new(cx, &self.circuit, rows, &mut Masks::from_stock(cx, None)).await?;
+        let columns = self.columns.iter().map(|wire| Arc::new(values.wire(wire).into_owned().into())).collect();
+        Ok((rolled, columns))
+    }
+}

@@ -1,0 +1,178 @@
+//! Summing rows by driver. The result is a chunk like any other, whose rows are one driver's cells.
+//!
+//! A driver's logbooks are public, but not whether two are in one city. So by city a driver has a *slot* for each logbook.
+//! The first in each city gets that city's sums, and the others get zeros. A driver with more logbooks than there are
+//! cities has a slot for each city instead.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use ledgerline_committee::gadget::Masks;
+use ledgerline_committee::{Context, Halt};
+use ledgerline_query::{Grouping, MAX_DRIVER_ROWS, PRESENT, Subquery};
+use ledgerline_sharing::{Field, Fp, Product, Runs, Shares, vector};
+
+use crate::circuit::{Circuit, Subject};
+use crate::values::{Rows, Values};
+use crate::wire::Wire;
+use crate::{Chunk, Run};
+
+/// For each slot and each cell of a grouping, some sums over the driver's rows there.
+pub(crate) struct Rollup {
+    pub circuit: Circuit,
+    pub by_city: bool,
+    /// For each cell, its chosen rows.
+    pub lanes: Vec<Wire>,
+    pub sums: Vec<Wire>,
+    /// What the rows of the result are.
+    pub subject: Subject,
+}
+
+impl Rollup {
+    pub fn new(mut circuit: Circuit, chosen: &Wire, by_city: bool, grouping: Grouping, sums: Vec<Wire>) -> Self {
+        let one_hots = Vec::from_iter(grouping.keys().iter().map(|key| circuit.levels(key)));
+        let lanes = circuit.joint(one_hots).iter().map(|lane| circuit.times(chosen, lane)).collect();
+        let subject =
+            Subject { format: circuit.subject.format.clone(), cells: Some((Arc::new(grouping), MAX_DRIVER_ROWS)) };
+        Self { circuit, by_city, lanes, sums, subject }
+    }
+
+    pub fn of(trips: Subject, Subquery { filter, by_city, grouping, sums }: &Subquery) -> Self {
+        let mut circuit = Circuit::new(trips);
+        let (chosen, sums) = (circuit.filter(filter), sums.iter().map(|sum| circuit.number(sum).value).collect());
+        Self::new(circuit, &chosen, *by_city, grouping.clone(), sums)
+    }
+
+    /// Whether it makes a product for each sum of each lane of each run.
+    pub fn multiplies(&self) -> bool {
+        self.lanes[..] != [Wire::present()]
+    }
+
+    /// Each driver's runs, and how many slots they make.
+    fn drivers(&self, chunk: &Chunk) -> Vec<(Range<usize>, usize)> {
+        let (most, mut end) = (if self.by_city { self.subject.format.schema().cities().len() } else { 1 }, 0);
+        let driver = |runs: &[Run]| {
+            end += runs.len();
+            (end - runs.len()..end, runs.len().min(most))
+        };
+        chunk.runs.chunk_by(|a, b| a.driver == b.driver).map(driver).collect()
+    }
+
+    /// The result without its sums, which takes no step.
+    pub fn frame(&self, chunk: &Chunk) -> Chunk {
+        let (drivers, lanes) = (self.drivers(chunk), self.lanes.len());
+        let slots = || drivers.iter().flat_map(|(runs, slots)| (0..*slots).map(move |slot| (runs, *slots, slot)));
+        let runs = Vec::from_iter(slots().map(|(runs, ..)| Run { rows: lanes, driver: chunk.runs[runs.start].driver }));
+        let city = |(&city, by_run): (&usize, &Shares)| {
+            let own = |(runs, slots, slot): (&Range<usize>, _, _)| {
+                if runs.len() == slots { by_run[runs.start + slot] } else { Fp::from(slot == city) }
+            };
+            (city, slots().map(own).collect())
+        };
+        let (cities, rows) = (chunk.cities.iter().filter(|_| self.by_city).map(city).collect(), runs.len() * lanes);
+        let columns = BTreeMap::from([(PRESENT, Shares::constant(Fp::ONE, rows))]);
+        Chunk { runs, columns, cities, cells: (0..rows).map(|row| row % lanes).collect(), ..Chunk::default() }
+    }
+
+    pub async fn run(&self, cx: &mut Context, rows: Rows<'_>) -> Result<Chunk, Halt> {
+        let values = Values::new(cx, &self.circuit, rows, &mut Masks::from_stock(cx, None)).await?;
+        let (chunk, drivers) = (rows.chunk, self.drivers(rows.chunk));
+        let rows = |runs: &[Run]| runs.iter().map(|run| run.rows).sum();
+        let lengths: Vec<usize> = if self.by_city {
+            chunk.runs.chunks(1).map(rows).collect()
+        } else {
+            drivers.iter().map(|(runs, _)| rows(&chunk.runs[runs.clone()])).collect()
+        };
+        let (lanes, sums) = (values.wires(&self.lanes), values.wires(&self.sums));
+        let by_run = if self.multiplies() {
+            let [lanes, sums] = [&lanes, &sums].map(|side| side.iter().map(AsRef::as_ref).collect());
+            cx.product(Product::new(lanes, sums, Runs::Ragged(&lengths))).await?
+        } else {
+            Shares::concat(sums.iter().map(|sum| Shares::from(vector::sum_runs(sum, &lengths))))
+        };
+        let mut columns = by_run.pieces(lanes.len() * sums.len());
+        if self.by_city {
+            columns = merge(cx, chunk, &drivers, &columns).await?;
+        }
+        let mut result = self.frame(chunk);
+        for sum in 0..sums.len() {
+            let rows = (0..columns[0].len())
+                .flat_map(|slot| columns[sum..].iter().step_by(sums.len()).map(move |lane| lane[slot]));
+            result.columns.insert(1 + sum, rows.collect());
+        }
+        Ok(result)
+    }
+}
+
+/// Turns columns with an element for each run into ones with an element for each slot.
+async fn merge(
+    cx: &mut Context,
+    chunk: &Chunk,
+    drivers: &[(Range<usize>, usize)],
+    by_run: &[Shares],
+) -> Result<Vec<Shares>, Halt> {
+    let several = Vec::from_iter(drivers.iter().filter(|(runs, _)| runs.len() > 1));
+    let mut merged = Vec::new().into_iter();
+    if !several.is_empty() {
+        let selections = selections(cx, chunk, &several).await?;
+        let products = several.iter().zip(&selections).map(|((runs, _), slots)| {
+            let sums = by_run.iter().map(|column| &column[runs.clone()]).collect();
+            Product::new(sums, slots.iter().map(AsRef::as_ref).collect(), Runs::Whole)
+        });
+        merged = cx.multiply(&Vec::from_iter(products)).await?.into_iter();
+    }
+    let mut by_slot = vec![Vec::new(); by_run.len()];
+    for (runs, slots) in drivers {
+        let own = if runs.len() > 1 { merged.next() } else { None };
+        let own = own.unwrap_or_else(|| by_run.iter().map(|column| column[runs.start]).collect());
+        by_slot.iter_mut().zip(own.chunks(*slots)).for_each(|(column, more)| column.extend_from_slice(more));
+    }
+    Ok(by_slot.into_iter().map(Shares::from).collect())
+}
+
+/// For each slot of each driver, which of the driver's runs it takes.
+async fn selections(
+    cx: &mut Context,
+    chunk: &Chunk,
+    drivers: &[&(Range<usize>, usize)],
+) -> Result<Vec<Vec<Shares>>, Halt> {
+    let header = |run: usize| Shares::from_iter(chunk.cities.values().map(|city| city[run]));
+    let compared = drivers.iter().filter(|(runs, slots)| runs.len() == *slots);
+    let headers = Vec::from_iter(compared.map(|(runs, _)| Vec::from_iter(runs.clone().map(header))));
+    let products = headers.iter().map(|own| Product::cross(own.iter().map(AsRef::as_ref).collect(), Runs::Whole));
+    let same = cx.multiply(&Vec::from_iter(products)).await?;
+    // Row i of each triangle says which runs, from i on, are in the city of run i.
+    let row = |runs: usize, i: usize| i * (2 * runs - i + 1) / 2..(i + 1) * (2 * runs - i) / 2;
+    let slots =
+        || headers.iter().zip(&same).flat_map(|(own, same)| (0..own.len()).map(move |slot| (own.len(), same, slot)));
+    let differs =
+        slots().map(|(runs, same, slot)| (0..slot).map(|i| Fp::ONE - same[row(runs, i).start + slot - i]).collect());
+    let firsts = products_of(cx, differs.collect()).await?;
+
+    let later = Shares::concat(slots().map(|(runs, same, slot)| &same[row(runs, slot)]));
+    let flags = vector::spread(&firsts, &Vec::from_iter(slots().map(|(runs, _, slot)| runs - slot)));
+    let mut taken = cx.times(&later, &Shares::from(flags)).await?.into_vec().into_iter();
+    let driver = |(runs, slots): &&(Range<usize>, usize)| {
+        if runs.len() > *slots {
+            return chunk.cities.values().map(|city| city[runs.clone()].into()).collect();
+        }
+        (0..*slots)
+            .map(|slot| std::iter::repeat_n(Fp::ZERO, slot).chain(taken.by_ref().take(slots - slot)).collect())
+            .collect()
+    };
+    Ok(drivers.iter().map(driver).collect())
+}
+
+/// The product of each list, by halving them all at once.
+async fn products_of(cx: &mut Context, mut lists: Vec<Shares>) -> Result<Shares, Halt> {
+    while lists.iter().any(|list| list.len() > 1) {
+        let [low, high] = [0, 1]
+            .map(|half| Shares::concat(lists.iter().map(|list| &list[half * (list.len() / 2)..][..list.len() / 2])));
+        let mut made = cx.times(&low, &high).await?.into_vec().into_iter();
+        for list in &mut lists {
+            *list = made.by_ref().take(list.len() / 2).chain(list[list.len() / 2 * 2..].iter().copied()).collect();
+        }
+    }
+    Ok(lists.iter().map(|list| list.first().copied().unwrap_or(Fp::ONE)).collect())
+}

@@ -1,0 +1,136 @@
+//! Circuits worked out in the clear, on many more values than shares could take in a test.
+
+use std::sync::Arc;
+
+use ledgerline_query::{Expr, Filter, Format, Grouping, LOG_FRACTION_BITS, Op, Ranges, Schema};
+use ledgerline_sharing::{Field, Fp, Prg, Seed};
+
+use crate::circuit::{Circuit, Subject};
+use crate::wire::{Source, Wire, element};
+
+/// On cells of one row, so that each measure has the bounds that it is given.
+fn circuit() -> Circuit {
+    let schema = Schema::new(vec!["oslo".into()], vec!["uber".into()]).unwrap();
+    Circuit::new(Subject { format: Arc::new(Format::new(&schema)), cells: Some((Grouping::default().into(), 1)) })
+}
+
+/// Also checks that every number that is split is as narrow as was promised.
+fn evaluate(circuit: &Circuit, wires: &[&Wire], row: &[i128]) -> Vec<i128> {
+    let (mut gates, mut splits) = (vec![Fp::ZERO; circuit.gates.len()], vec![0; circuit.splits.len()]);
+    let value = |wire: &Wire, gates: &[Fp], splits: &[u64]| -> Fp {
+        let source = |source| match source {
+            Source::Stored(column) => element(row[column]),
+            Source::Gate(gate) => gates[gate],
+            Source::Digit(split, place) => Fp::new(splits[split] >> place & 1),
+            _ => unreachable!(),
+        };
+        wire.terms().map(|(of, weight)| weight * source(of)).sum()
+    };
+    let mut steps = Vec::from_iter(circuit.gates.iter().map(|gate| gate.layer).zip((0..).map(Ok)));
+    steps.extend(circuit.splits.iter().map(|split| split.layer).zip((0..).map(Err)));
+    steps.sort();
+    for (_, step) in steps {
+        match step {
+            Ok(gate) => {
+                let terms = circuit.gates[gate as usize].terms.iter();
+                gates[gate as usize] = terms.map(|(a, b)| value(a, &gates, &splits) * value(b, &gates, &splits)).sum();
+            }
+            Err(split) => {
+                splits[split] = value(&circuit.splits[split].of, &gates, &splits).value();
+                assert_eq!(splits[split] >> circuit.splits[split].width, 0, "{row:?}");
+            }
+        }
+    }
+    wires.iter().map(|wire| value(wire, &gates, &splits).centred().into()).collect()
+}
+
+/// Of any size, and often at or beside a power of two, an end of the range or an edge of the table.
+fn draw(coins: &mut Prg, [low, high]: [i128; 2]) -> i128 {
+    let bits = coins.below(63);
+    let size = match coins.below(3) {
+        0 => coins.below(1 << bits).into(),
+        1 => 1 << bits,
+        _ => i128::from(64 + coins.below(64)) << bits >> 6,
+    };
+    let size = size % (2 * high.max(-low)) + i128::from(coins.below(3)) - 1;
+    (if low < 0 && coins.below(2) == 0 { -size } else { size }).clamp(low, high)
+}
+
+#[test]
+fn a_count_tells_whether_all_bits_are_set_in_half_as_many_gates() {
+    for k in 0..=34 {
+        let mut circuit = circuit();
+        let all = circuit.all_counted(&Wire::of(Source::Stored(1)), k);
+        assert!((0..=k).all(|count| evaluate(&circuit, &[&all], &[1, count.into()]) == [i128::from(count == k)]));
+        assert_eq!(evaluate(&circuit, &[&all], &[0, 0]), [0]);
+        assert!(circuit.gates.len() as u64 <= k.div_ceil(2));
+    }
+}
+
+#[test]
+fn division_is_exact_at_every_width_and_sign_and_null_for_zero() {
+    let mut coins = Prg::new(&Seed([1; 32]));
+    let ranges = |bits: u32| [[0, (1 << bits) - 1], [-(1 << bits) + 1, (1 << bits) - 1]];
+    for (top, bottom) in [(3, 2), (17, 17), (18, 5), (34, 20), (35, 35), (51, 38), (58, 10), (58, 58)] {
+        for (above, below) in ranges(top).into_iter().flat_map(|above| ranges(bottom).map(|below| (above, below))) {
+            let mut circuit = circuit();
+            let number = circuit.number(&Expr::Total(0, above).with(Op::Divide, Expr::Total(1, below)));
+            assert!(!circuit.is_too_wide);
+            for _ in 0..150 {
+                // Multiples of the divisor, and their neighbours, are where an estimate goes wrong.
+                let (any, divisor) = (draw(&mut coins, above), draw(&mut coins, below));
+                let near = any - any.checked_rem(divisor).unwrap_or(0) + i128::from(coins.below(3)) - 1;
+                let dividend = if coins.below(3) == 0 { any } else { near.clamp(above[0], above[1]) };
+                let expected = [dividend.checked_div(divisor).unwrap_or(0), (divisor != 0).into()];
+                let found = evaluate(&circuit, &[&number.value, &number.known], &[1, dividend, divisor]);
+                assert_eq!(found, expected, "{dividend} // {divisor}");
+            }
+            assert_eq!(evaluate(&circuit, &[&number.value, &number.known], &[0, 0, 0]), [0, 0]);
+        }
+    }
+}
+
+#[test]
+fn division_by_a_constant_is_exact() {
+    let mut coins = Prg::new(&Seed([2; 32]));
+    for range in [[0, 131_071], [-1000, 5], [0, 1 << 31], [-(1 << 55), 1 << 55]] {
+        for divisor in [2, 3, -7, 1000, 1024, 16_777_259, (1 << 40) + 1] {
+            let mut circuit = circuit();
+            let [quotient, rest] = [Op::Divide, Op::Remainder]
+                .map(|op| circuit.number(&Expr::Total(0, range).with(op, Expr::integer(divisor))));
+            for any in Vec::from_iter((0..40).map(|_| draw(&mut coins, range))) {
+                for x in [any, any / divisor * divisor, (any / divisor * divisor - 1).max(range[0])] {
+                    assert_eq!(
+                        evaluate(&circuit, &[&quotient.value, &rest.value], &[1, x]),
+                        [x / divisor, x % divisor]
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_logarithm_is_within_its_last_place_and_null_unless_the_number_is_positive() {
+    let (mut coins, mut circuit, range) = (Prg::new(&Seed([3; 32])), circuit(), [-100, 1 << 40]);
+    let number = circuit.number(&Expr::Log(Expr::Total(0, range).into()));
+    for x in (-2..200).chain((0..500).map(|_| draw(&mut coins, range))) {
+        let found = evaluate(&circuit, &[&number.value, &number.known], &[1, x]);
+        let exact = (x.max(1) as f64).ln() * f64::from(1 << LOG_FRACTION_BITS);
+        assert!((found[0] as f64 - exact).abs() < 0.6 && found[1] == i128::from(x > 0), "{x}: {found:?}");
+    }
+}
+
+#[test]
+fn every_stretch_of_a_small_range_is_told_from_the_rest() {
+    let mut circuit = circuit();
+    let stretches = Vec::from_iter((-12..22).flat_map(|low| (low..22).map(move |high| (low, high))));
+    let among =
+        |&(low, high): &_| circuit.filter(&Filter::Among(Expr::Total(0, [-11, 20]), Ranges::integers(low, high), true));
+    let wires = Vec::from_iter(stretches.iter().map(among));
+    for x in -11..=20 {
+        let expected = stretches.iter().map(|&(low, high)| i128::from((low..=high).contains(&x)));
+        assert!(evaluate(&circuit, &Vec::from_iter(&wires), &[1, x]).into_iter().eq(expected));
+    }
+    assert_eq!(circuit.splits.len(), 1);
+}

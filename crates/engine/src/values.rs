@@ -1,0 +1,149 @@
+//! A circuit on a chunk's shares, a layer a step. Nothing is opened here but values under fresh masks.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledgerline_committee::gadget::{Masks, binary_digits};
+use ledgerline_committee::{Context, Halt};
+use ledgerline_sharing::{Factor, Field, Fp, Product, Shares, vector};
+
+use crate::Chunk;
+use crate::binary::two_to;
+use crate::circuit::Circuit;
+use crate::wire::{Source, Wire};
+
+pub(crate) type Column<'a> = Cow<'a, [Fp]>;
+
+/// A chunk, with the columns that have been worked out for it.
+#[derive(Clone, Copy)]
+pub(crate) struct Rows<'a> {
+    pub chunk: &'a Chunk,
+    pub derived: &'a [Arc<Shares>],
+    pub kept: &'a [Shares],
+}
+
+impl<'a> From<&'a Chunk> for Rows<'a> {
+    fn from(chunk: &'a Chunk) -> Self {
+        Self { chunk, derived: &[], kept: &[] }
+    }
+}
+
+/// This member's shares of every source.
+pub(crate) struct Values<'a> {
+    rows: Rows<'a>,
+    circuit: &'a Circuit,
+    /// Of the runs.
+    pub lengths: Vec<usize>,
+    gates: Vec<Shares>,
+    digits: Vec<Vec<Shares>>,
+}
+
+impl<'a> Values<'a> {
+    /// Runs the circuit. Masks that are lacking are made first, all at once.
+    pub async fn new(cx: &mut Context, circuit: &'a Circuit, rows: Rows<'a>, masks: &mut Masks) -> Result<Self, Halt> {
+        let mut values = Self {
+            rows,
+            circuit,
+            lengths: rows.chunk.runs.iter().map(|run| run.rows).collect(),
+            gates: vec![Shares::default(); circuit.gates.len()],
+            digits: vec![Vec::new(); circuit.splits.len()],
+        };
+        let packs = circuit.packs();
+        masks.top_up(cx, packs.values().map(Vec::len).sum::<usize>() * rows.chunk.rows()).await?;
+        let mut layers = BTreeMap::from_iter(packs.keys().map(|&layer| (layer, Vec::new())));
+        circuit.gates.iter().enumerate().for_each(|(at, gate)| layers.entry(gate.layer).or_default().push(at));
+        for (layer, gates) in layers {
+            match packs.get(&layer) {
+                Some(packs) => values.split(cx, packs, masks).await?,
+                None => values.multiply(cx, gates).await?,
+            }
+        }
+        Ok(values)
+    }
+
+    async fn multiply(&mut self, cx: &mut Context, due: Vec<usize>) -> Result<(), Halt> {
+        let factor = |wire: &Wire| if wire.is_by_run() { self.of_each_run(wire).into() } else { self.wire(wire) };
+        let sides = |&gate: &usize| {
+            self.circuit.gates[gate].terms.iter().map(|(a, b)| (self.wire(a), factor(b), b.is_by_run())).collect()
+        };
+        let sides: Vec<Vec<(Column, Column, bool)>> = due.iter().map(sides).collect();
+        let products = Vec::from_iter(sides.iter().map(|terms| {
+            Product::sum_each(terms.iter().map(|(a, b, by_run)| {
+                (&a[..], if *by_run { Factor::ByRun(b, &self.lengths) } else { Factor::ByRow(b) })
+            }))
+        }));
+        let made = cx.multiply(&products).await?;
+        due.into_iter().zip(made).for_each(|(gate, shares)| self.gates[gate] = shares);
+        Ok(())
+    }
+
+    /// The numbers of a pack lie side by side in one element, and so share a mask.
+    async fn split(&mut self, cx: &mut Context, packs: &[Vec<usize>], masks: &mut Masks) -> Result<(), Halt> {
+        let (circuit, rows) = (self.circuit, self.rows.chunk.rows());
+        let packed = |pack: &Vec<usize>| {
+            let splits = pack.iter().rev().map(|&split| &circuit.splits[split]);
+            self.wire(&splits.fold(Wire::ZERO, |above, split| &above * two_to(split.width) + &split.of))
+        };
+        let wanting = |place| rows * packs.iter().filter(|pack| circuit.width(pack) > place).count();
+        let wanted = Vec::from_iter((0..circuit.width(&packs[0])).map(wanting));
+        let places = binary_digits(cx, &Shares::concat(packs.iter().map(packed)), &wanted, masks).await?;
+        for (at, pack) in packs.iter().enumerate() {
+            let mut own = places.iter().map(|place| Shares::from(&place[at * rows..][..rows]));
+            for &split in pack {
+                self.digits[split] = own.by_ref().take(circuit.splits[split].width as usize).collect();
+            }
+        }
+        Ok(())
+    }
+
+    pub fn wire(&self, wire: &Wire) -> Column<'_> {
+        let Rows { chunk, derived, kept } = self.rows;
+        let source = |source| match source {
+            Source::Stored(column) => Column::Borrowed(&chunk.columns[&column]),
+            Source::Gate(gate) => Column::Borrowed(&self.gates[gate]),
+            Source::Digit(split, place) => Column::Borrowed(&self.digits[split][place as usize]),
+            Source::Derived(column) => Column::Borrowed(&derived[column]),
+            Source::Kept(column) => Column::Borrowed(&kept[column]),
+            Source::Cells(set) => chunk.cells.iter().map(|&cell| Fp::from(self.circuit.cell_sets[set][cell])).collect(),
+            Source::Cities(set) => self.spread(&self.in_set(set)).into(),
+        };
+        let (mut columns, weights): (Vec<_>, Vec<_>) = wire.terms().map(|(of, weight)| (source(of), weight)).unzip();
+        match weights[..] {
+            [] => vec![Fp::ZERO; chunk.rows()].into(),
+            [Fp::ONE] => columns.remove(0),
+            _ => Shares::combine(&weights, &columns).into_vec().into(),
+        }
+    }
+
+    /// A wire that reads only the city, with an element for each run.
+    fn of_each_run(&self, wire: &Wire) -> Vec<Fp> {
+        let sets =
+            wire.terms().filter_map(
+                |(of, weight)| if let Source::Cities(set) = of { Some(self.in_set(set) * weight) } else { None },
+            );
+        sets.fold(Shares::zeros(self.lengths.len()), |sum, set| sum + &set).into_vec()
+    }
+
+    /// For each run, whether its city is in one of the circuit's sets.
+    fn in_set(&self, set: usize) -> Shares {
+        Shares::sum(&self.cities(&self.circuit.city_sets[set]))
+    }
+
+    pub fn wires<'w>(&self, wires: impl IntoIterator<Item = &'w Wire>) -> Vec<Column<'_>> {
+        wires.into_iter().map(|wire| self.wire(wire)).collect()
+    }
+
+    pub fn cities(&self, cities: &[usize]) -> Vec<Column<'_>> {
+        cities.iter().map(|city| Column::Borrowed(&self.rows.chunk.cities[city])).collect()
+    }
+
+    /// Gives each row its run's element.
+    pub fn spread(&self, by_run: &[Fp]) -> Vec<Fp> {
+        vector::spread(by_run, &self.lengths)
+    }
+
+    pub fn by_run(&self, wire: &Wire) -> Shares {
+        vector::sum_runs(&self.wire(wire), &self.lengths).into()
+    }
+}

@@ -1,0 +1,123 @@
+//! A value on each row, as a weighted sum of what has been stored or made. Working one out is free.
+//!
+//! `present` stands in for the constant 1, so every wire is zero on padding, unless it reads the logbook's city.
+
+use std::collections::BTreeMap;
+use std::iter::Sum;
+use std::ops::{Add, Mul, Sub};
+
+use ledgerline_query::{Form, PRESENT};
+use ledgerline_sharing::{Field, Fp};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Source {
+    Stored(usize),
+    Gate(usize),
+    /// A split, and one of its places.
+    Digit(usize, u32),
+    /// A column that was worked out before the first round's tallies.
+    Derived(usize),
+    /// 1 if the row stands for a cell in one of the circuit's sets. That is public.
+    Cells(usize),
+    /// A column that the round before left.
+    Kept(usize),
+    /// 1 if the row's logbook is in one of the circuit's sets.
+    Cities(usize),
+}
+
+/// A value on each row: a weighted sum of sources.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Wire(BTreeMap<Source, Fp>);
+
+impl Wire {
+    pub const ZERO: Self = Self(BTreeMap::new());
+
+    pub fn present() -> Self {
+        Self::of(Source::Stored(PRESENT))
+    }
+
+    pub fn kept(column: usize) -> Self {
+        Self::of(Source::Kept(column))
+    }
+
+    pub fn of(source: Source) -> Self {
+        Self([(source, Fp::ONE)].into())
+    }
+
+    /// An integer on every row that is present.
+    pub fn constant(value: i128) -> Self {
+        &Self::present() * element(value)
+    }
+
+    /// The constant that it is, if it is one.
+    pub fn as_constant(&self) -> Option<Fp> {
+        let present = Source::Stored(PRESENT);
+        self.0.keys().all(|source| *source == present).then(|| self.0.get(&present).copied().unwrap_or_default())
+    }
+
+    /// Of a bit, the opposite.
+    pub fn not(&self) -> Self {
+        Self::present() - self
+    }
+
+    pub fn is_present(&self) -> bool {
+        self.terms().eq([(Source::Stored(PRESENT), Fp::ONE)])
+    }
+
+    pub fn terms(&self) -> impl Iterator<Item = (Source, Fp)> {
+        self.0.iter().map(|(&source, &weight)| (source, weight))
+    }
+
+    /// Whether it is the same on all the rows of a logbook.
+    pub fn is_by_run(&self) -> bool {
+        self.0.keys().all(|source| matches!(source, Source::Cities(_)))
+    }
+
+    pub fn reads_city(&self) -> bool {
+        self.0.keys().any(|source| matches!(source, Source::Cities(_)))
+    }
+
+    pub fn plus(mut self, scale: Fp, other: &Self) -> Self {
+        other.terms().for_each(|(source, weight)| *self.0.entry(source).or_default() += scale * weight);
+        self.0.retain(|_, weight| *weight != Fp::ZERO);
+        self
+    }
+}
+
+/// An integer in the field. Arithmetic there is right whenever its result is known to be small, whatever came between.
+pub(crate) fn element(value: i128) -> Fp {
+    Fp::new(value.rem_euclid(Fp::MODULUS.into()) as u64)
+}
+
+impl From<&Form> for Wire {
+    fn from(form: &Form) -> Self {
+        Self(form.terms().map(|(column, weight)| (Source::Stored(column), weight)).collect())
+    }
+}
+
+impl Add<&Wire> for Wire {
+    type Output = Self;
+    fn add(self, other: &Self) -> Self {
+        self.plus(Fp::ONE, other)
+    }
+}
+
+impl Sub<&Wire> for Wire {
+    type Output = Self;
+    fn sub(self, other: &Self) -> Self {
+        self.plus(-Fp::ONE, other)
+    }
+}
+
+impl Mul<Fp> for &Wire {
+    type Output = Wire;
+    fn mul(self, scale: Fp) -> Wire {
+        Wire::ZERO.plus(scale, self)
+    }
+}
+
+impl<'a> Sum<&'a Wire> for Wire {
+    fn sum<I: Iterator<Item = &'a Wire>>(wires: I) -> Self {
+        wires.fold(Self::ZERO, Add::add)
+    }
+}

@@ -1,0 +1,75 @@
+"""Checks random queries and formulas against DuckDB and exact rationals, on shares in the simulator or on real nodes.
+
+    cargo build --workspace --bins --examples
+    checks/python crates/lab/examples/against_duckdb target/debug/examples/rehearse SEED QUESTIONS
+    checks/python crates/lab/examples/against_duckdb target/debug/ledgerline SEED QUESTIONS
+"""
+import csv
+import json
+import random
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import duckdb
+import queries
+import regressions
+from dice import CITIES, NUMBERS, PLATFORMS, pick, trip
+
+
+def simulate(program, file, questions):
+    command = [program, file, "--cities", "4", "--min-drivers", "1"]
+    return map(json.loads, subprocess.check_output(command, input="\n".join(map(json.dumps, questions)), text=True).splitlines())
+
+
+def on_nodes(program, file, questions):
+    network = file.parent / "network"
+    options = ["--nodes", "10", "--committee", "4", "--min-drivers", "1", "--version-gap", "0"]
+    for name, slugs in [("cities", CITIES), ("platforms", PLATFORMS)]:
+        (file.parent / name).write_text("\n".join(slugs))
+        options += [f"--{name}", file.parent / name]
+    try:
+        subprocess.check_output([program, "local", "up", network, *options])
+        subprocess.check_output([program, "--network", network, "load", file, "--json"])
+        for question in questions:
+            fit = question.get("regression")
+            words = ["regress", fit["formula"], f"--where={fit['filter']}", f"--se={fit['errors']}"] if fit else ["query", question["sql"]]
+            done = subprocess.run([program, "--network", network, *words, "--json"], capture_output=True, text=True)
+            last = json.loads(done.stdout.splitlines()[-1])
+            yield {"answer": last} if last["event"] == "done" else {"refused": last["reason"]}
+    finally:
+        subprocess.check_output([program, "local", "down", network])
+
+
+def main(program, seed, count):
+    random.seed(seed)
+    # Each driver contributes more than once, and so has several logbooks in a city.
+    trips = [trip(driver) for driver in [*range(16), *range(10), 0, 1] for _ in range(pick([1, 2, 5, 20]))]
+    trips = list({tuple(row.values()): row for row in trips}.values())
+    with tempfile.TemporaryDirectory() as folder:
+        with open(file := Path(folder) / "trips.csv", "w") as text:
+            writer = csv.DictWriter(text, trips[0])
+            writer.writeheader()
+            writer.writerows(trips)
+        db, types = duckdb.connect(), dict.fromkeys(NUMBERS, "BIGINT") | {"started_at": "VARCHAR"}
+        db.execute("SET error_on_division_by_zero = false")
+        wide = ", ".join(f"{name}::HUGEINT AS {name}" for name in NUMBERS)
+        db.execute(f"""CREATE TABLE trips AS SELECT * REPLACE (started_at[:19]::TIMESTAMP AS started_at, {wide}),
+            (base_pay_cents + tip_cents + bonus_cents)::HUGEINT * 3600 // duration_s AS hourly_pay
+            FROM read_csv('{file}', types = {types})""")
+        checks = [pick([queries, queries, queries, regressions]).check(db) for _ in range(int(count))]
+        questions = [next(check) for check in checks]
+        answers = list((simulate if "rehearse" in program else on_nodes)(program, file, questions))
+    kinds = []
+    for check, question, answer in zip(checks, questions, answers, strict=True):
+        try:
+            kinds.append(check.send(answer))
+        except (AssertionError, KeyError, duckdb.Error) as error:
+            print(json.dumps(question), repr(error)[:1500], str(answer)[:300], sep="\n", file=sys.stderr)
+            kinds.append("WRONG")
+    print(json.dumps({kind: kinds.count(kind) for kind in sorted(set(kinds))}))
+    sys.exit("WRONG" in kinds)
+
+
+main(*sys.argv[1:])

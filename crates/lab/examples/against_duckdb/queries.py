@@ -1,0 +1,83 @@
+"""Random queries, and what DuckDB makes of them."""
+import math
+import random
+import re
+from fractions import Fraction
+
+from dice import condition, expression, part, pick
+
+
+def key():
+    return pick([
+        "city", "city", "city", "platform", "service", part(), "hour(started_at) // 6", "surge_pct // 100",
+        f"least(greatest({expression(1)} // 500, -2), 3)", condition(0), "date_trunc('year', started_at)",
+        f"CASE WHEN {condition(0)} THEN 'a' WHEN {condition(0)} THEN 'b' END",
+    ])
+
+
+def aggregate(of, test, kinds):
+    """An aggregate, and a count that is zero just if no row feeds it."""
+    x, where = of(), pick(["", "", f" FILTER (WHERE {test()})"])
+    calls = {
+        "count": pick(["count(*)", f"count({x})"]), "drivers": "count(DISTINCT driver_id)", "sum": f"sum({x})",
+        "avg": f"avg({x})", "quantile": pick([f"median({x})", f"quantile_disc({x}, {pick([0.01, 0.25, 0.333, 0.9])})"]),
+    }
+    call = calls[pick(kinds)]
+    return call + where, f"count({x if f'({x}' in call else '*'}){where}"
+
+
+def by_driver():
+    """A subquery, with keys, numbers and conditions for the query around it."""
+    keys = random.sample(["city", "city", "quarter(started_at)", "platform"], pick([0, 1, 1, 2]))
+    sums = [aggregate(lambda: expression(pick([0, 0, 1])), lambda: condition(0), ["count", "sum", "sum"])[0] for _ in range(3)]
+    columns = [f"{key} AS k{i}" for i, key in enumerate(keys)] + [f"{sums[0]} AS a", f"{sums[1]} AS b"]
+    columns.append(f"{expression(1, sums, lambda: 'count(*) > 3')} AS c")
+    having = pick(["", "", " HAVING count(*) > 1", " HAVING avg(tip_cents) > 250"])
+    sql = f"SELECT driver_id, {', '.join(columns)} FROM trips WHERE {pick(['true', condition(1)])} GROUP BY ALL{having}"
+    test = lambda: f"{pick('abc')} {pick('<>')} {pick(['b', 5, 2000])}"
+    outer_keys = [f"k{i}" for i in range(len(keys))] + [test()]
+    return f"({sql})", lambda: pick(outer_keys), lambda: expression(pick([0, 0, 1]), "abc", test), test
+
+
+def agrees(ours, theirs):
+    if isinstance(theirs, float):
+        return ours is None if not math.isfinite(theirs) else math.isclose(Fraction(ours), theirs, rel_tol=1e-9, abs_tol=1e-6)
+    return ours == (str(theirs)[:10] if hasattr(theirs, "year") else theirs) and isinstance(ours, bool) == isinstance(theirs, bool)
+
+
+def check(db):
+    """With a threshold of one driver, a cell is published just if each of its aggregates has a row."""
+    trips = "trips", key, lambda: expression(pick([0, 1, 1, 2])), lambda: condition(pick([0, 1]))
+    table, a_key, of, test = by_driver() if random.random() < 0.3 else trips
+    keys = [f"({key})" for key in {a_key() for _ in range(pick([0, 1, 1, 1, 2]))}]
+    selected = [aggregate(of, test, ["count", "sum", "avg", "quantile", "quantile", "drivers"]) for _ in range(pick([1, 1, 2]))]
+    (a, fed_a), (b, fed_b) = (aggregate(lambda: of(), test, ["count", "sum", "drivers"]) for _ in range(2))
+    having = "true"
+    if random.random() < 0.35:
+        arithmetic = [f"{a} - {b}", f"100 * {a} // {b}", f"{a} / {b}", f"{a} > {b}", f"greatest({a}, {b}) % 1000"]
+        selected += [(pick(arithmetic), f"{fed_a} * {fed_b}")]
+    elif random.random() < 0.2:
+        having = f"{a} {pick('<>')} {pick([b, 20])}"
+    fed = [count for _, count in selected] + [count for call, count in [(a, fed_a), (b, fed_b)] if call in having]
+    columns = ", ".join([f"{key} AS key{i}" for i, key in enumerate(keys)] + [call for call, _ in selected])
+    names = [f"key{i}" for i in range(len(keys))]
+    grouping = f"GROUP BY {', '.join(names)}" if keys else ""
+    sorts = [pick([f"{len(keys) + 1} DESC", f"{len(keys) + 1} NULLS FIRST", "1 DESC"]), *names]
+    order = f"ORDER BY {', '.join(sorts)} LIMIT {pick([3, 10000])}"
+    sql = f"SELECT {columns} FROM {table} WHERE {pick(['true', test()])} {grouping} HAVING {having} {{}} {order}"
+    found = yield {"sql": sql.format("")}
+    if "refused" in found:
+        assert re.search("too large for exact|at most .* are supported|supported as a key", found["refused"]), found
+        yield "queries refused as too large"
+    published = sql.format("".join(f"AND {count} > 0 " for count in fed))
+    rows, expected = found["answer"]["rows"], db.execute(with_lower_medians(published)).fetchall()
+    assert len(rows) == len(expected) and all(all(map(agrees, *pair)) for pair in zip(rows, expected)), (rows, expected)
+    yield "all withheld" if not rows else "tables of trips" if table == "trips" else "tables of drivers"
+
+
+def with_lower_medians(sql):
+    """DuckDB's own median interpolates."""
+    while (start := sql.find("median(")) >= 0:
+        end = next(at for at in range(start + 7, len(sql)) if sql.count("(", start, at + 1) == sql.count(")", start, at + 1))
+        sql = f"{sql[:start]}quantile_disc({sql[start + 7:end]}, 0.5{sql[end:]}"
+    return sql

@@ -1,0 +1,99 @@
+//! The general path, and statistics over drivers. `examples/against_duckdb` asks thousands more.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use chrono::Datelike;
+use ledgerline_engine::MAX_ROWS;
+use ledgerline_query::{MAX_DRIVER_ROWS, Question, Refusal, Trip};
+use serde_json::json;
+
+use crate::oracle::{self, Dice, Trips, paying};
+use crate::pool;
+use crate::queries::{rows, run};
+
+fn pay(trip: &Trip) -> i64 {
+    (trip.base_pay_cents + trip.tip_cents + trip.bonus_cents).into()
+}
+
+fn median(mut values: Vec<i64>) -> i64 {
+    values.sort_unstable();
+    values[(values.len() - 1) / 2]
+}
+
+fn grouped<K: Ord, V>(pairs: impl IntoIterator<Item = (K, V)>) -> BTreeMap<K, Vec<V>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    pairs.into_iter().for_each(|(key, value)| groups.entry(key).or_default().push(value));
+    groups
+}
+
+/// Some drivers have one logbook, some two in a city, and some more than there are cities.
+#[test]
+fn the_median_drivers_net_pay_is_exact_however_logbooks_are_spread_and_whichever_rounds_forget() {
+    let mut trips = Dice::new(11).trips(14, 150);
+    trips.extend([(90, paying(700, "oslo")), (91, paying(3, "lima"))]);
+    let sql = "SELECT city, median(net), count(*) FROM (
+        SELECT driver_id, city, 18 * sum(1000 * (base_pay_cents + tip_cents + bonus_cents) - 42 * distance_m)
+            // (5 * sum(duration_s + wait_s)) AS net FROM trips GROUP BY driver_id, city) GROUP BY city";
+    let net = |own: Vec<&Trip>| {
+        let earned: i64 = own.iter().map(|trip| 1000 * pay(trip) - 42 * i64::from(trip.distance_m)).sum();
+        18 * earned / own.iter().map(|trip| 5 * i64::from(trip.duration_s + trip.wait_s)).sum::<i64>()
+    };
+    let by_driver = grouped(trips.iter().map(|(driver, trip)| ((&trip.city, driver), trip)));
+    let by_city = grouped(by_driver.into_iter().map(|((city, _), own)| (city, net(own))));
+    let expected =
+        Vec::from_iter(by_city.into_iter().map(|(city, nets)| json!([city, median(nets.clone()), nets.len()])));
+    let mut pool = pool(&oracle::schema(), &trips, 1);
+    pool.chunk_rows = 100;
+    assert_eq!(json!(rows(&pool, sql).rows), json!(expected));
+}
+
+#[test]
+fn distinct_drivers_are_counted_beside_a_quantile_of_an_expression_that_can_be_negative() {
+    let trips = Dice::new(12).trips(12, 120);
+    let sql = "SELECT city, quarter(started_at), count(DISTINCT driver_id), median(tip_cents - wait_s) FROM trips GROUP BY ALL";
+    let cells = grouped(trips.iter().map(|row| ((&row.1.city, row.1.started_at.local().month().div_ceil(3)), row)));
+    let expected = cells.into_iter().map(|((city, quarter), own)| {
+        let values = own.iter().map(|(_, trip)| i64::from(trip.tip_cents) - i64::from(trip.wait_s)).collect();
+        json!([city, quarter, BTreeSet::from_iter(own.iter().map(|row| row.0)).len(), median(values)])
+    });
+    assert_eq!(json!(rows(&pool(&oracle::schema(), &trips, 1), sql).rows), json!(Vec::from_iter(expected)));
+}
+
+#[test]
+fn a_histogram_has_a_cell_for_null_and_having_picks_by_an_aggregate_that_stays_secret() {
+    let trips = Dice::new(13).trips(12, 150);
+    let sql = "SELECT least(rider_fare_cents // 1000, 4 + 0 * rider_fare_cents) AS bin, 100 * sum(tip_cents) // sum(base_pay_cents)
+        FROM trips GROUP BY bin HAVING count(*) > 12 ORDER BY bin NULLS FIRST";
+    let cells = grouped(trips.iter().map(|(_, trip)| (trip.rider_fare_cents.map(|fare| (fare / 1000).min(4)), trip)));
+    let share = |own: &[&Trip]| {
+        100 * own.iter().map(|it| it.tip_cents).sum::<u32>() / own.iter().map(|it| it.base_pay_cents).sum::<u32>()
+    };
+    let expected =
+        Vec::from_iter(cells.iter().filter(|cell| cell.1.len() > 12).map(|(bin, own)| json!([bin, share(own)])));
+    assert!((2..cells.len()).contains(&expected.len()));
+    assert_eq!(json!(rows(&pool(&oracle::schema(), &trips, 1), sql).rows), json!(expected));
+}
+
+#[test]
+fn a_sum_beyond_the_field_is_exact_and_arithmetic_on_it_is_refused() {
+    let mut trips = Dice::new(14).trips(3, 60);
+    trips.push((0, Trip { duration_s: 1, distance_m: 1_000_001, ..paying(131_071, "oslo") }));
+    let mut pool = pool(&oracle::schema(), &trips, 1);
+    pool.copies = MAX_ROWS / pool.rows() as u64;
+    let sum: i128 = trips.iter().map(|(_, trip)| -i128::from(trip.hourly_pay()) * i128::from(trip.distance_m)).sum();
+    let sum = sum * i128::from(pool.copies);
+    assert!(sum < -(1 << 64));
+    assert_eq!(
+        json!(rows(&pool, "SELECT sum(-hourly_pay * distance_m) FROM trips").rows),
+        json!([[format!("{sum}/1")]])
+    );
+    let refused = pool.job(&Question::Sql("SELECT sum(hourly_pay * distance_m) // count(*) FROM trips".into()));
+    assert!(matches!(refused, Err(Refusal::TooWide)));
+}
+
+#[test]
+fn a_driver_too_long_to_sum_in_one_piece_stops_statistics_over_drivers() {
+    let mut pool = pool(&oracle::schema(), &Trips::from([(0, paying(5, "oslo"))]), 1);
+    pool.pad("long", MAX_DRIVER_ROWS as usize + 4);
+    assert_eq!(run(&pool, "SELECT count(DISTINCT driver_id) FROM trips").answer, Err(Refusal::Overlong));
+}

@@ -1,0 +1,204 @@
+//! Expressions on the rows of a table: trips, or the cells of a grouping. They have integer arithmetic and one way to
+//! choose. Every function of SQL is spelt with those.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::{Attribute, Filter, Ranges, Scale, Value};
+
+/// The most values that an expression may have, to be listed.
+pub(crate) const MAX_CHOICES: usize = 2048;
+/// A logarithm is a whole number of 2^-this.
+pub const LOG_FRACTION_BITS: u32 = 16;
+
+/// Arithmetic on two integers. It is NULL if either is, or the divisor is zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[expect(missing_docs, reason = "the names say it")]
+pub enum Op {
+    Add,
+    Subtract,
+    Multiply,
+    /// Rounds towards zero.
+    Divide,
+    /// Has the sign of the dividend.
+    Remainder,
+}
+
+impl Op {
+    /// `None` for NULL. A result beyond 127 bits sticks at the end of the range.
+    pub(crate) fn apply(self, a: i128, b: i128) -> Option<i128> {
+        match self {
+            Self::Add => Some(a.saturating_add(b)),
+            Self::Subtract => Some(a.saturating_sub(b)),
+            Self::Multiply => Some(a.saturating_mul(b)),
+            Self::Divide => a.checked_div(b),
+            Self::Remainder => a.checked_rem(b),
+        }
+    }
+}
+
+/// A value on each row. It is cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Expr {
+    /// The same on every row.
+    Constant(Value),
+    /// An attribute of a trip, with the most that a hostile driver can store in it.
+    Column(Attribute, u64),
+    /// A measure of a cell, by its number, with the least and the most that one row of the cell adds to it.
+    Total(usize, [i128; 2]),
+    /// Arithmetic.
+    Binary(Op, Arc<[Expr; 2]>),
+    /// The value whose filter the row meets. Each row meets exactly one.
+    Case(Arc<[(Filter, Expr)]>),
+    /// The natural logarithm, in fixed point. It is NULL unless the number is positive.
+    Log(Arc<Expr>),
+    /// A number that is known to lie from the one to the other, though its parts' bounds do not show it.
+    Bounded(Arc<Expr>, [i128; 2]),
+}
+
+impl Expr {
+    /// NULL.
+    pub const NULL: Self = Self::Constant(Value::Null);
+    /// 1 on every row.
+    pub const ONE: Self = Self::integer(1);
+
+    /// A constant.
+    pub const fn integer(value: i128) -> Self {
+        Self::Constant(Value::Integer(value))
+    }
+
+    /// The integer that it is on every row, if it is one.
+    pub fn as_integer(&self) -> Option<i128> {
+        if let Self::Constant(Value::Integer(value)) = self { Some(*value) } else { None }
+    }
+
+    /// Arithmetic, done now as far as it can be.
+    #[must_use]
+    pub fn with(self, op: Op, other: Self) -> Self {
+        match (op, self.as_integer(), other.as_integer()) {
+            _ if self == Self::NULL || other == Self::NULL => Self::NULL,
+            (_, Some(a), Some(b)) => op.apply(a, b).map_or(Self::NULL, Self::integer),
+            (Op::Divide | Op::Remainder, _, Some(0)) => Self::NULL,
+            (Op::Add | Op::Subtract, _, Some(0)) | (Op::Multiply | Op::Divide, _, Some(1)) => self,
+            (Op::Add, Some(0), _) | (Op::Multiply, Some(1), _) => other,
+            _ => Self::Binary(op, Arc::new([self, other])),
+        }
+    }
+
+    /// A choice, given filters of which each row meets exactly one.
+    pub(crate) fn case(arms: impl IntoIterator<Item = (Filter, Self)>) -> Self {
+        let mut arms: Vec<_> = arms.into_iter().filter(|(filter, _)| *filter != Filter::NOTHING).collect();
+        if arms.iter().all(|(_, value)| *value == arms[0].1) {
+            return arms.pop().map_or(Self::NULL, |(_, value)| value);
+        }
+        Self::Case(arms.into())
+    }
+
+    /// This where a filter is met, and something else elsewhere.
+    #[must_use]
+    pub fn when(self, filter: Filter, otherwise: Self) -> Self {
+        Self::case([(filter.clone(), self), (filter.negated(), otherwise)])
+    }
+
+    /// 1 where a filter is met, and 0 elsewhere.
+    pub fn indicator(filter: Filter) -> Self {
+        Self::ONE.when(filter, Self::integer(0))
+    }
+
+    /// The rows on which it is not NULL.
+    pub fn known(&self) -> Filter {
+        match self {
+            Self::Constant(value) => Filter::constant(*value != Value::Null),
+            _ if !self.is_nullable() => Filter::EVERYTHING,
+            Self::Case(arms) => {
+                Filter::any(arms.iter().map(|(filter, arm)| Filter::all([filter.clone(), arm.known()])))
+            }
+            _ => Filter::Among(self.clone(), Ranges::from(0), true),
+        }
+    }
+
+    /// The rows on which it is above zero.
+    pub fn positive(&self) -> Filter {
+        self.among(Ranges::from(Ranges::position(1)))
+    }
+
+    /// The rows on which it is an integer with its [position](Ranges::position) in a set.
+    pub(crate) fn among(&self, set: Ranges) -> Filter {
+        let Some(choices) = self.choices() else {
+            // A set and its complement are spelt alike, so that they share their gates.
+            let is_turned = set.contains(0) && !self.is_nullable();
+            return Filter::Among(self.clone(), if is_turned { set.complement() } else { set }, !is_turned);
+        };
+        let is_in = |value: &Value| matches!(value, Value::Integer(value) if set.contains(Ranges::position(*value)));
+        Filter::any(choices.into_iter().filter(|(value, _)| is_in(value)).map(|(_, filter)| filter))
+    }
+
+    /// Its values in order, each with the rows that have it, if they can be told without arithmetic on secrets.
+    pub(crate) fn choices(&self) -> Option<Vec<(Value, Filter)>> {
+        let mut found = BTreeMap::<Value, Vec<Filter>>::new();
+        let mut add = |value, filters: [&Filter; 2]| {
+            let filter = Filter::all(filters.map(Clone::clone));
+            (filter != Filter::NOTHING).then(|| found.entry(value).or_default().push(filter));
+        };
+        match self {
+            Self::Constant(value) => return Some(vec![(value.clone(), Filter::EVERYTHING)]),
+            Self::Column(part, _) if !Attribute::NUMBERS.contains(part) && *part != Attribute::Second => {
+                let level = |at| Filter::Within(Scale::Attribute(*part), Ranges::between(at, at + 1));
+                return Some(
+                    part.range().zip(0..).map(|(value, at)| (Value::Integer(value.into()), level(at))).collect(),
+                );
+            }
+            Self::Case(arms) => {
+                for (filter, arm) in arms.iter() {
+                    arm.choices()?.into_iter().for_each(|(value, within)| add(value, [filter, &within]));
+                }
+            }
+            Self::Binary(op, sides) => {
+                let (left, right) = (sides[0].choices()?, sides[1].choices()?);
+                (left.len() * right.len() <= MAX_CHOICES).then_some(())?;
+                for ((a, first), (b, second)) in left.iter().flat_map(|a| right.iter().map(move |b| (a, b))) {
+                    add(a.with(*op, b), [first, second]);
+                }
+            }
+            _ => return None,
+        }
+        (found.len() <= MAX_CHOICES)
+            .then(|| found.into_iter().map(|(value, rows)| (value, Filter::any(rows))).collect())
+    }
+
+    /// Some value that it can have, other than NULL if there is one. It tells the type.
+    pub(crate) fn sample(&self) -> Value {
+        match self {
+            Self::Constant(value) => value.clone(),
+            Self::Case(arms) => arms.iter().map(|(_, arm)| arm.sample()).min().unwrap_or(Value::Null),
+            _ => Value::Integer(0),
+        }
+    }
+
+    /// Shows it and everything in it to `visit`, filters included, for as long as that returns true.
+    pub(crate) fn visit(&self, visit: &mut impl FnMut(Part) -> bool) -> bool {
+        visit(Part::Expr(self))
+            && match self {
+                Self::Binary(_, sides) => sides.iter().all(|side| side.visit(visit)),
+                Self::Case(arms) => arms.iter().all(|(filter, arm)| filter.visit(visit) && arm.visit(visit)),
+                Self::Log(of) | Self::Bounded(of, _) => of.visit(visit),
+                _ => true,
+            }
+    }
+
+    /// The measures that it reads.
+    pub(crate) fn totals(&self) -> Vec<usize> {
+        let mut totals = Vec::new();
+        self.visit(&mut |part| {
+            totals.extend(if let Part::Expr(Self::Total(measure, _)) = part { Some(*measure) } else { None });
+            true
+        });
+        totals
+    }
+}
+
+/// Something inside an expression.
+pub(crate) enum Part<'a> {
+    Expr(&'a Expr),
+    Filter(&'a Filter),
+}

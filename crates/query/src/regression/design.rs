@@ -1,0 +1,88 @@
+//! From terms to the columns of the design matrix. Which levels are present, and so which is the reference, is known
+//! only once the counts are opened.
+
+use super::moments::Variable;
+use crate::{Key, Regression, Value};
+
+/// One variable of a term.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Part {
+    pub name: String,
+    /// A factor's.
+    pub labels: Option<Vec<Value>>,
+    /// Whether its first level present has no column.
+    pub has_reference: bool,
+}
+
+/// A term, and where its columns are found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Block {
+    pub parts: Vec<Part>,
+    /// The factor whose levels are the combinations of its factors' levels.
+    pub factor: Option<usize>,
+    /// If it has numeric variables, their product. That is one number for each of those levels.
+    pub first_number: Option<usize>,
+    /// What that product has been multiplied by.
+    pub scale: i128,
+}
+
+/// A column of the design matrix.
+pub(super) struct Column {
+    /// `None` if it is absorbed.
+    pub name: Option<String>,
+    pub variable: Variable,
+    pub scale: i128,
+}
+
+impl Regression {
+    pub(super) fn factor(&self, number: usize) -> &Key {
+        &self.groupings[1 + number].keys()[0]
+    }
+
+    /// The columns, given which levels of which factors have trips.
+    pub(super) fn design(&self, is_present: impl Fn(usize, usize) -> bool) -> Vec<Column> {
+        let plain = |name, variable| Column { name, variable, scale: 1 };
+        let constants = match self.absorbed {
+            Some(factor) => {
+                let levels = (0..self.factor(factor).levels.len()).filter(|&level| is_present(factor, level));
+                levels.map(|level| plain(None, Variable::Level(factor, level))).collect()
+            }
+            None => Vec::from_iter(self.has_intercept.then(|| plain(Some("(Intercept)".to_owned()), Variable::One))),
+        };
+        constants.into_iter().chain(self.blocks.iter().flat_map(|block| block.columns(&is_present))).collect()
+    }
+
+    /// How many coefficients are reported if every level is present.
+    pub(crate) fn most_columns(&self) -> usize {
+        self.design(|_, _| true).iter().filter(|column| column.name.is_some()).count()
+    }
+}
+
+impl Block {
+    /// The first factor changes fastest, as in R.
+    fn columns(&self, is_present: impl Fn(usize, usize) -> bool) -> Vec<Column> {
+        let width = |part: &Part| part.labels.as_ref().map_or(1, Vec::len);
+        let all: usize = self.parts.iter().map(width).product();
+        let present =
+            Vec::from_iter((0..all).filter(|&level| self.factor.is_none_or(|factor| is_present(factor, level))));
+        let (mut columns, mut stride) = (vec![(Vec::new(), 0)], all);
+        for part in &self.parts {
+            stride /= width(part);
+            let own = (0..width(part)).filter(|&own| present.iter().any(|level| level / stride % width(part) == own));
+            let extended = own.skip(part.has_reference.into()).flat_map(|own| {
+                let label = part.labels.as_ref().map(|labels| labels[own].to_string()).unwrap_or_default();
+                let name = vec![format!("{}{label}", part.name)];
+                columns.iter().map(move |(names, level)| ([&names[..], &name].concat(), level + own * stride))
+            });
+            columns = extended.collect();
+        }
+        let column = |(names, level): (Vec<String>, usize)| {
+            let variable = match (self.first_number, self.factor) {
+                (Some(first), _) => Variable::Number(first + level),
+                (None, factor) => factor.map_or(Variable::One, |factor| Variable::Level(factor, level)),
+            };
+            Column { name: Some(names.join(":")), variable, scale: self.scale }
+        };
+        columns.into_iter().map(column).collect()
+    }
+}

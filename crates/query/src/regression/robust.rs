@@ -1,0 +1,220 @@
+//! Standard errors that are robust to unequal variances, or clustered by driver. `journal/robust-errors.md` says why they
+//! take a second pass in fixed point.
+//!
+//! The first pass has opened the length of the residuals and of each column. By Cauchy and Schwarz no trip's *score*, its
+//! residual times a column, and no driver's sum of them, is larger than the product of those lengths. So the residuals
+//! are scaled to use all the room that this leaves in the field.
+
+use dashu_ratio::RBig;
+
+use super::moments::{Moments, Variable};
+use super::{RESPONSE, Solved};
+use crate::{Expr, Filter, Grouping, Op, Refusal, Regression, StandardErrors, Subquery, least_squares};
+
+/// Each costs a mask a trip, or a driver.
+pub(crate) const MAX_SCORES: usize = 40;
+/// Residuals and scores are within 2^this of zero.
+const ROOM: u32 = 60;
+/// No column may be longer than 2^this, since rounding its coefficient moves the residuals by half its length.
+const LONGEST: i32 = 40;
+/// A column that has to be rounded is scaled to a length of about 2^this, which shares the room evenly.
+const COLUMN: i32 = 29;
+
+/// A second pass. It opens the sum of `numbers[i] * numbers[j]`, modulo 2^128, for each `i` and each `j` from `i` on.
+pub struct Scores {
+    /// Where the rows come from, if they are drivers.
+    pub subquery: Option<Subquery>,
+    /// Which rows count.
+    pub filter: Filter,
+    /// One, and then each score plus 2^60.
+    pub numbers: Vec<Expr>,
+}
+
+/// The second pass, and what its results have been multiplied by.
+pub(super) struct Sandwich {
+    scores: Scores,
+    /// The cross-products of the reported columns, less what the absorbed factor explains.
+    gram: Vec<Vec<RBig>>,
+    /// For each score, the power of two.
+    scales: Vec<i32>,
+}
+
+fn two_to(exponent: i32) -> RBig {
+    RBig::from(2).pow(exponent as isize)
+}
+
+/// The least power of two that is above the root of a sum of squares, or 2^-40.
+fn length(squares: &RBig) -> i32 {
+    (-LONGEST..).find(|&bits| *squares < two_to(2 * bits)).expect("every number is below some power")
+}
+
+fn rounded(number: &RBig, bits: i32) -> Result<Expr, Refusal> {
+    let whole = i128::try_from((number * two_to(bits)).round()).ok().filter(|whole| whole.unsigned_abs() >> 120 == 0);
+    whole.map(Expr::integer).ok_or(Refusal::TooWide)
+}
+
+/// A number within 2^ROOM of zero, made positive.
+fn lifted(of: Expr) -> Expr {
+    Expr::Bounded(of.with(Op::Add, Expr::integer(1 << ROOM)).into(), [0, (2 << ROOM) - 1])
+}
+
+impl Regression {
+    /// The second pass that follows some sums of the first, if one does.
+    pub fn scores(&self, sums: &[u128]) -> Option<Scores> {
+        (self.errors != StandardErrors::Classical).then_some(())?;
+        let solved = self.solve(&mut sums.iter().copied()).filter(|solved| solved.freedom() > RBig::ZERO)?;
+        Some(self.sandwich(&solved).ok()??.scores)
+    }
+
+    /// A second pass at least as costly as any that could follow.
+    pub fn plausible_scores(&self) -> Option<Scores> {
+        let design = (self.errors != StandardErrors::Classical).then(|| self.design(|_, _| true))?;
+        let residual =
+            self.combination(design.iter().zip(2..).map(|(column, at)| (column.variable, Expr::integer(at))));
+        let reported = design.iter().filter(|column| column.name.is_some()).map(|column| self.value(column.variable));
+        Some(self.pass(self.coarse(residual.with(Op::Add, self.value(RESPONSE)), COLUMN as u32), reported.collect()))
+    }
+
+    fn value(&self, variable: Variable) -> Expr {
+        match variable {
+            Variable::One => Expr::ONE,
+            Variable::Number(number) => self.shifts[number].of.clone(),
+            Variable::Level(factor, level) => Expr::indicator(self.factor(factor).levels[level].rows.clone()),
+        }
+    }
+
+    /// A weighted sum. The levels of a factor are one choice, which for the city is one product a trip.
+    fn combination(&self, terms: impl Iterator<Item = (Variable, Expr)>) -> Expr {
+        let (mut sum, mut by_factor) = (Expr::integer(0), std::collections::BTreeMap::new());
+        for (variable, weight) in terms {
+            let Variable::Level(factor, level) = variable else {
+                sum = sum.with(Op::Add, self.value(variable).with(Op::Multiply, weight));
+                continue;
+            };
+            by_factor.entry(factor).or_insert_with(|| vec![Expr::integer(0); self.factor(factor).levels.len()])
+                [level] = weight;
+        }
+        by_factor.into_iter().fold(sum, |sum, (factor, weights)| {
+            sum.with(
+                Op::Add,
+                Expr::case(self.factor(factor).levels.iter().map(|level| level.rows.clone()).zip(weights)),
+            )
+        })
+    }
+
+    /// A number on the chosen trips, with its low `dropped` bits set to the middle of their range, and then halved
+    /// `dropped - 1` times.
+    fn coarse(&self, of: Expr, dropped: u32) -> Expr {
+        let chosen = |of: Expr| of.when(self.filter.clone(), Expr::integer(0));
+        let floor = lifted(chosen(of)).with(Op::Divide, Expr::integer(1 << dropped));
+        chosen(floor.with(Op::Multiply, Expr::integer(2)).with(Op::Add, Expr::integer(1 - (2 << (ROOM - dropped)))))
+    }
+
+    fn pass(&self, residual: Expr, columns: Vec<Expr>) -> Scores {
+        let scores = columns.into_iter().map(|column| residual.clone().with(Op::Multiply, column));
+        let with_one = |rest: Vec<Expr>| [Expr::ONE].into_iter().chain(rest.into_iter().map(lifted)).collect();
+        if self.errors != StandardErrors::Cluster {
+            return Scores { subquery: None, filter: self.filter.clone(), numbers: with_one(scores.collect()) };
+        }
+        let sums = Vec::from_iter([Expr::ONE].into_iter().chain(scores));
+        Scores {
+            numbers: with_one((1..sums.len()).map(|sum| Expr::Total(sum, [0, 0])).collect()),
+            filter: Expr::Total(0, [1, 1]).positive(),
+            subquery: Some(Subquery {
+                filter: self.filter.clone(),
+                by_city: false,
+                grouping: Grouping::default(),
+                sums,
+            }),
+        }
+    }
+
+    /// `None` if classical errors were asked for, or are the same since they are all zero.
+    pub(super) fn sandwich(&self, solved: &Solved) -> Result<Option<Sandwich>, Refusal> {
+        if self.errors == StandardErrors::Classical || solved.residual.is_zero() {
+            return Ok(None);
+        }
+        let (reported, absorbed): (Vec<_>, Vec<_>) =
+            solved.estimated().map(|it| it.0).partition(|it| it.name.is_some());
+        let [reported, absorbed] = [reported, absorbed].map(|all| Vec::from_iter(all.iter().map(|it| it.variable)));
+        let centred = |a, b| {
+            let moments = &solved.moments;
+            absorbed
+                .iter()
+                .fold(moments.get(a, b), |rest, &level| rest - moments.mean(a, level) * moments.get(b, level))
+        };
+        let gram = Vec::from_iter(reported.iter().map(|&a| Vec::from_iter(reported.iter().map(|&b| centred(a, b)))));
+        let columns =
+            reported.iter().enumerate().map(|(at, &of)| self.column(&solved.moments, of, &absorbed, &gram[at][at]));
+        let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
+
+        // Half of the room is left for rounding, which adds less than 2^50 here and 2^16 once bits are dropped.
+        let bits = (ROOM as i32 - 1 - length(&solved.residual)).min(70);
+        let dropped = columns.iter().map(|column| column.length).fold(1, i32::max) + 1;
+        let terms = solved.estimated().map(|(column, it)| Ok((column.variable, rounded(&-&it.coefficient, bits)?)));
+        let terms: Vec<_> =
+            terms.chain([rounded(&RBig::ONE, bits).map(|one| (RESPONSE, one))]).collect::<Result<_, _>>()?;
+        let residual = self.coarse(self.combination(terms.into_iter()), dropped as u32);
+        let (columns, scales) =
+            columns.into_iter().map(|column| (column.of, column.scale + bits + 1 - dropped)).unzip();
+        Ok(Some(Sandwich { scores: self.pass(residual, columns), gram, scales }))
+    }
+
+    /// A column less its mean in each absorbed level, which leaves it this sum of squares.
+    fn column(
+        &self,
+        moments: &Moments,
+        of: Variable,
+        absorbed: &[Variable],
+        squares: &RBig,
+    ) -> Result<Scaled, Refusal> {
+        if length(&moments.get(of, of)) > LONGEST {
+            return Err(Refusal::TooWide);
+        }
+        let wanted = COLUMN - length(squares);
+        let bits = if absorbed.is_empty() { 0 } else { wanted.clamp(0, LONGEST) };
+        let means = absorbed.iter().map(|&level| Ok((level, rounded(&-moments.mean(of, level), bits)?)));
+        let means = self.combination(means.collect::<Result<Vec<_>, Refusal>>()?.into_iter());
+        let (mut of, mut scale) =
+            (self.value(of).with(Op::Multiply, Expr::integer(1 << bits)).with(Op::Add, means), bits);
+        if wanted < -2 {
+            (of, scale) = (self.coarse(of, 1 + wanted.unsigned_abs()), wanted);
+        }
+        // Rounding moves no trip's value by more than 2, and (a + b)² is at most 5/4 a² + 5 b².
+        let most = squares * two_to(2 * scale) * RBig::from(5) / RBig::from(4) + moments.trips() * RBig::from(20);
+        Ok(Scaled { of, scale, length: length(&most) })
+    }
+}
+
+/// A column times 2^scale, rounded. It is shorter than 2^length.
+struct Scaled {
+    of: Expr,
+    scale: i32,
+    length: i32,
+}
+
+impl Sandwich {
+    /// The variance of each reported coefficient, with the usual corrections for a small sample. `None` if the sums are
+    /// not those of this pass.
+    pub fn variances(&self, solved: &Solved, sums: &[u128]) -> Option<Vec<Option<f64>>> {
+        let size = self.scores.numbers.len();
+        (sums.len() == size * (size + 1) / 2).then_some(())?;
+        let sum = |a: usize, b: usize| sums[a.min(b) * (2 * size - a.min(b) - 1) / 2 + a.max(b)];
+        let meat = |a: usize, b: usize| {
+            let lifts = (sum(0, 1 + a).wrapping_add(sum(0, 1 + b)) << ROOM).wrapping_sub(sum(0, 0) << (2 * ROOM));
+            RBig::from(sum(1 + a, 1 + b).wrapping_sub(lifts) as i128) * two_to(-self.scales[a] - self.scales[b])
+        };
+        let (trips, drivers) = (solved.moments.trips(), RBig::from(sum(0, 0)));
+        let correction = match self.scores.subquery {
+            None => Some(trips),
+            Some(_) => (drivers > RBig::ONE).then(|| (trips - RBig::ONE) * &drivers / (&drivers - RBig::ONE)),
+        };
+        let meat = Vec::from_iter((0..size - 1).map(|a| Vec::from_iter((0..size - 1).map(|b| meat(a, b)))));
+        let dot = |a: &[RBig], b: &[RBig]| a.iter().zip(b).fold(RBig::ZERO, |sum, (a, b)| sum + a * b);
+        let variance = |bread: Vec<RBig>| {
+            let spread = dot(&bread, &Vec::from_iter(meat.iter().map(|row| dot(row, &bread))));
+            Some((spread * correction.as_ref()? / solved.freedom()).to_f64().value())
+        };
+        Some(least_squares::inverse(&self.gram).into_iter().map(variance).collect())
+    }
+}

@@ -1,0 +1,122 @@
+//! Which of a cell's numbers are opened: those that the answer shows, and not what they are made of. Arithmetic on
+//! measures that are opened anyway is left to the analyst's own machine. Any other is done in secret, by the home.
+
+use sqlparser::ast;
+
+use super::aggregate::Cells;
+use crate::ratio::Ratio;
+use crate::{Expr, Filter, Measure, Op, Ranges, Refusal, Value};
+
+pub(super) struct Opening<'a> {
+    cells: Cells<'a>,
+    opened: Vec<Option<String>>,
+    /// Each expression that is worked out in secret, with the one that reads the result.
+    derived: Vec<(Expr, Expr)>,
+}
+
+/// The sides of a ratio, each with its name.
+fn sides<'r>(Ratio { above, below }: &'r Ratio, name: &str) -> Vec<(&'r Expr, String)> {
+    match below {
+        Some(below) if below.as_integer().is_none() => {
+            vec![(above, format!("the numerator of {name}")), (below, format!("the denominator of {name}"))]
+        }
+        _ => vec![(above, name.to_owned())],
+    }
+}
+
+/// The measure that an expression gives away, being that with only constants added and multiplied in.
+fn given_away(expr: &Expr) -> Option<usize> {
+    match expr {
+        Expr::Total(measure, _) => Some(*measure),
+        Expr::Binary(Op::Add | Op::Subtract | Op::Multiply, sides) => match &**sides {
+            [constant, other] | [other, constant] if constant.as_integer().is_some_and(|it| it != 0) => {
+                given_away(other)
+            }
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+impl<'a> Opening<'a> {
+    pub fn new(cells: Cells<'a>, columns: &[(String, Ratio)]) -> Self {
+        let mut opened = vec![None; cells.measures.len()];
+        for (side, name) in columns.iter().flat_map(|(name, column)| sides(column, name)) {
+            given_away(side).map(|measure| opened[measure].get_or_insert(name));
+        }
+        Self { cells, opened, derived: Vec::new() }
+    }
+
+    fn is_open(&self, expr: &Expr) -> bool {
+        expr.totals().into_iter().all(|measure| self.opened[measure].is_some())
+    }
+
+    pub fn column(&mut self, column: Ratio, name: &str) -> Result<Ratio, Refusal> {
+        let mut sides = sides(&column, name).into_iter().map(|(side, name)| self.open(side, name));
+        let (above, below) = (sides.next().expect("there is a numerator")?, sides.next().transpose()?);
+        Ok(Ratio { above, below: below.or(column.below) })
+    }
+
+    /// Of a HAVING, only whether it holds is opened.
+    pub fn condition(&mut self, filter: Filter, text: Option<&ast::Expr>) -> Result<Filter, Refusal> {
+        let (Some(text), parts) = (text, if let Filter::All(parts) = filter { parts } else { vec![filter] }) else {
+            return Ok(Filter::EVERYTHING);
+        };
+        let (plain, secret): (Vec<_>, Vec<_>) =
+            parts.into_iter().partition(|it| self.is_open(&Expr::indicator(it.clone())));
+        let holds = self.open(&Expr::indicator(Filter::all(secret)), format!("whether {text}"))?;
+        Ok(Filter::all(plain.into_iter().chain([holds.among(Ranges::integers(1, 1))])))
+    }
+
+    /// Sorting is done in the clear, so it must not open more than was selected.
+    pub fn already(&self, Ratio { above, below }: Ratio, name: &str) -> Result<Ratio, Refusal> {
+        let side = |side: Expr| self.readable(&side).ok_or_else(|| Refusal::Unselected(name.to_owned()));
+        Ok(Ratio { above: side(above)?, below: below.map(side).transpose()? })
+    }
+
+    fn readable(&self, expr: &Expr) -> Option<Expr> {
+        let derived = self.derived.iter().find(|(secret, _)| secret == expr).map(|(_, read)| read);
+        derived.or(self.is_open(expr).then_some(expr)).cloned()
+    }
+
+    /// The same value, in terms of what is opened.
+    fn open(&mut self, expr: &Expr, name: String) -> Result<Expr, Refusal> {
+        if let Some(readable) = self.readable(expr) {
+            return Ok(readable);
+        } else if expr.totals().into_iter().any(|measure| matches!(self.cells.measures[measure], Measure::Quantile(_)))
+        {
+            // A quantile is found by opening its digits.
+            return Err(Refusal::Unselected(name));
+        }
+        let read = if expr.sample() == Value::Integer(0) || expr.choices().is_none() {
+            let (known, value) = (expr.known(), self.derive(expr.clone(), name.clone()));
+            let is_known = self.derive(Expr::indicator(known), format!("whether {name} is NULL"));
+            value.when(is_known.among(Ranges::integers(1, 1)), Expr::NULL)
+        } else {
+            let (labels, rows): (Vec<_>, Vec<_>) = expr.choices().into_iter().flatten().unzip();
+            let code = self.derive(Expr::case(rows.into_iter().zip((0..).map(Expr::integer))), name);
+            Expr::case(
+                labels
+                    .into_iter()
+                    .zip(0..)
+                    .map(|(label, at)| (code.among(Ranges::integers(at, at)), Expr::Constant(label))),
+            )
+        };
+        self.derived.push((expr.clone(), read.clone()));
+        Ok(read)
+    }
+
+    fn derive(&mut self, expr: Expr, name: String) -> Expr {
+        if expr.as_integer().is_some() {
+            return expr;
+        }
+        let total = self.cells.total(Measure::Derived(expr));
+        self.opened.resize(self.cells.measures.len(), Some(name));
+        total
+    }
+
+    /// The measures, and the names of those that are opened.
+    pub fn finish(self) -> (Vec<Measure>, Vec<Option<String>>) {
+        (self.cells.measures, self.opened)
+    }
+}
