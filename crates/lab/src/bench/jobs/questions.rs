@@ -15,6 +15,9 @@ use super::pool::{Pool, Version};
 const MIN_DRIVERS: usize = 10;
 const FORMULA: &str =
     "base_pay_cents ~ distance_m + duration_s + wait_s + surge_pct + tip_cents + bonus_cents + factor(service)";
+const DRIVER_MEDIAN: &str = "SELECT city, median(net) FROM (SELECT driver_id, city, \
+    18 * sum(1000 * (base_pay_cents + tip_cents + bonus_cents) - 42 * distance_m) // (5 * sum(duration_s + wait_s)) AS net \
+    FROM trips GROUP BY driver_id, city) GROUP BY city";
 
 type Filter = Box<dyn Fn(&Trip) -> bool + Send>;
 type Term = (&'static str, fn(&Trip) -> u32);
@@ -42,6 +45,8 @@ pub enum Kind {
     FilteredMedian,
     /// The same, from a day that is drawn afresh each time.
     DatedMedian,
+    /// The median driver's hourly pay by city, after 42 cents a kilometre and with waiting time.
+    DriverMedian,
     /// A regression of ten terms.
     Regression,
     /// The same, without one platform.
@@ -62,14 +67,20 @@ pub(super) struct Asked {
 }
 
 impl Kind {
-    pub(super) const ALL: [Self; 5] =
-        [Self::Median, Self::Regression, Self::FilteredMedian, Self::FilteredRegression, Self::DatedMedian];
+    pub(super) const ALL: [Self; 6] = [
+        Self::Median,
+        Self::Regression,
+        Self::FilteredMedian,
+        Self::FilteredRegression,
+        Self::DatedMedian,
+        Self::DriverMedian,
+    ];
 
     pub(super) fn ask(self, schema: &Schema, coins: &mut Prg) -> Asked {
         let platform = schema.platforms()[coins.below(schema.platforms().len() as u64) as usize].clone();
         let day = format!("2025-{:02}-{:02}", 1 + coins.below(12), 2 + coins.below(27));
         let (condition, selects): (_, Filter) = match self {
-            Self::Median | Self::Regression => (None, Box::new(|_| true)),
+            Self::Median | Self::DriverMedian | Self::Regression => (None, Box::new(|_| true)),
             Self::FilteredMedian | Self::FilteredRegression => {
                 (Some(format!("platform <> '{platform}'")), Box::new(move |trip| trip.platform != platform))
             }
@@ -82,6 +93,8 @@ impl Kind {
         let arguments = if self.is_regression() {
             let filter = condition.into_iter().flat_map(|condition| ["--where".into(), condition]);
             ["regress".into(), FORMULA.into()].into_iter().chain(filter).collect()
+        } else if self == Self::DriverMedian {
+            vec!["query".into(), DRIVER_MEDIAN.into()]
         } else {
             let filter = condition.map(|condition| format!(" WHERE {condition}")).unwrap_or_default();
             vec!["query".into(), format!("SELECT city, median(hourly_pay) FROM trips{filter} GROUP BY city")]
@@ -108,20 +121,41 @@ impl Asked {
             .filter(|row| (self.selects)(row.1));
         if self.kind.is_regression() {
             check_fit(done, selected.map(|row| row.1))
+        } else if self.kind == Kind::DriverMedian {
+            check_medians(done, net_pay(selected))
         } else {
-            check_medians(done, selected)
+            check_medians(
+                done,
+                selected.map(|(driver, trip)| (driver, &trip.city[..], pay(trip) * 3600 / i64::from(trip.duration_s))),
+            )
         }
     }
 }
 
-fn check_medians<'a>(done: &Value, trips: impl Iterator<Item = (usize, &'a Trip)>) -> anyhow::Result<()> {
-    let mut cities = BTreeMap::<&str, (Vec<usize>, Vec<u64>)>::new();
+fn pay(trip: &Trip) -> i64 {
+    (trip.base_pay_cents + trip.tip_cents + trip.bonus_cents).into()
+}
+
+/// Each driver's, in each city.
+fn net_pay<'a>(trips: impl Iterator<Item = (usize, &'a Trip)>) -> impl Iterator<Item = (usize, &'a str, i64)> {
+    let mut totals = BTreeMap::<_, (i64, i64)>::new();
     for (driver, trip) in trips {
-        let (drivers, pay) = cities.entry(&trip.city).or_default();
+        let (thousandths, seconds) = totals.entry((driver, &trip.city[..])).or_default();
+        *thousandths += 1000 * pay(trip) - 42 * i64::from(trip.distance_m);
+        *seconds += i64::from(trip.duration_s + trip.wait_s);
+    }
+    totals
+        .into_iter()
+        .map(|((driver, city), (thousandths, seconds))| (driver, city, 3600 * thousandths / (1000 * seconds)))
+}
+
+/// Each value comes with its driver and its city.
+fn check_medians<'a>(done: &Value, values: impl Iterator<Item = (usize, &'a str, i64)>) -> anyhow::Result<()> {
+    let mut cities = BTreeMap::<&str, (Vec<usize>, Vec<i64>)>::new();
+    for (driver, city, value) in values {
+        let (drivers, pay) = cities.entry(city).or_default();
         drivers.extend((drivers.last() != Some(&driver)).then_some(driver));
-        pay.push(
-            u64::from(trip.base_pay_cents + trip.tip_cents + trip.bonus_cents) * 3600 / u64::from(trip.duration_s),
-        );
+        pay.push(value);
     }
     let published = cities.into_iter().filter(|(_, cell)| cell.0.len() >= MIN_DRIVERS);
     let expected = published.map(|(city, (_, mut pay))| {
