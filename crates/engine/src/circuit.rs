@@ -1,7 +1,7 @@
 //! Arithmetic that is done alike on every row. Sums are free. A *gate* is a sum of products, and costs one output a row
-//! however many terms it has. A *split* gives a number's binary digits, and costs a mask a row.
+//! however many terms it has. A *pack* opens the way to some numbers' binary digits, and costs a mask a row.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use ledgerline_committee::gadget::MOST_DIGITS;
@@ -10,8 +10,8 @@ use ledgerline_sharing::{Field, Fp};
 
 use crate::wire::{Source, Wire};
 
-/// The layers between two splits that follow one another. Splits take many steps, so each waits for the last layer of its
-/// phase, and all of a phase are made together.
+/// The layers between two openings of packs. An opening takes a proof and many steps, so each waits for the last layer of its
+/// phase, and all of a phase are opened together.
 const PHASE: usize = 1 << 16;
 
 pub(crate) struct Gate {
@@ -29,8 +29,8 @@ pub(crate) struct Number {
     pub known: Wire,
 }
 
-/// A number below 2^width.
-pub(crate) struct Split {
+/// Some numbers side by side, with a zero digit after each, that are opened under one mask.
+pub(crate) struct Pack {
     pub of: Wire,
     pub width: u32,
     pub layer: usize,
@@ -44,11 +44,11 @@ pub(crate) struct Subject {
     pub cells: Option<(Arc<Grouping>, u64)>,
 }
 
-/// Asking twice for the same gate, split, filter or number gives one.
+/// Asking twice for the same gate, filter or number gives one.
 pub(crate) struct Circuit {
     pub subject: Subject,
     pub gates: Vec<Gate>,
-    pub splits: Vec<Split>,
+    pub packs: Vec<Pack>,
     pub city_sets: Vec<Vec<usize>>,
     /// For each, whether it holds each cell.
     pub cell_sets: Vec<Vec<bool>>,
@@ -56,60 +56,41 @@ pub(crate) struct Circuit {
     pub is_too_wide: bool,
     pub filters: HashMap<Filter, Wire>,
     pub numbers: HashMap<Expr, Number>,
+    packed: HashMap<(Wire, u32), (usize, u32)>,
     known: HashMap<Vec<(Wire, Wire)>, usize>,
 }
 
 impl Circuit {
     pub fn new(subject: Subject) -> Self {
-        let (gates, splits, city_sets, cell_sets, filters, numbers, known) = Default::default();
-        Self { subject, gates, splits, city_sets, cell_sets, is_too_wide: false, filters, numbers, known }
+        let (gates, packs, city_sets, cell_sets, filters, numbers, packed, known) = Default::default();
+        Self { subject, gates, packs, city_sets, cell_sets, is_too_wide: false, filters, numbers, packed, known }
     }
 
     /// The first layer in which some wires can be read.
     fn layer_after<'a>(&self, wires: impl Iterator<Item = &'a Wire>) -> usize {
         let after = |(source, _)| match source {
             Source::Gate(gate) => self.gates[gate].layer + 1,
-            Source::Digit(split, _) => self.splits[split].layer + 1,
+            Source::Masked(pack, ..) => self.packs[pack].layer + 1,
             _ => 0,
         };
         wires.flat_map(Wire::terms).map(after).max().unwrap_or(0)
     }
 
-    /// The binary digits, lowest first, of a wire that is below 2^width on every row.
-    pub fn split(&mut self, of: &Wire, width: u32) -> Vec<Wire> {
-        self.is_too_wide |= width > MOST_DIGITS;
-        let width = width.min(MOST_DIGITS);
-        if let Some(value) = of.as_constant() {
-            return (0..width).map(|place| Wire::constant((value.value() >> place & 1).into())).collect();
-        } else if width <= 1 {
-            return vec![of.clone(); width as usize];
+    /// Finds a wire that is below 2^width on every row a pack, and its place there.
+    pub fn pack(&mut self, of: &Wire, width: u32) -> (usize, u32) {
+        if let Some(&packed) = self.packed.get(&(of.clone(), width)) {
+            return packed;
         }
-        let at = self.splits.iter().position(|split| split.of == *of && split.width >= width).unwrap_or_else(|| {
-            let layer = self.layer_after([of].into_iter()) / PHASE * PHASE + PHASE - 1;
-            self.splits.push(Split { of: of.clone(), width, layer });
-            self.splits.len() - 1
+        let layer = self.layer_after([of].into_iter()) / PHASE * PHASE + PHASE - 1;
+        let has_room = |pack: &Pack| pack.layer == layer && pack.width + width <= MOST_DIGITS;
+        let at = self.packs.iter().position(has_room).unwrap_or_else(|| {
+            self.packs.push(Pack { of: Wire::ZERO, width: 0, layer });
+            self.packs.len() - 1
         });
-        (0..width).map(|place| Wire::of(Source::Digit(at, place))).collect()
-    }
-
-    /// The splits of each layer, packed side by side into as few masks as come easily. The widest packs are first.
-    pub fn packs(&self) -> BTreeMap<usize, Vec<Vec<usize>>> {
-        let mut splits = Vec::from_iter(0..self.splits.len());
-        splits.sort_by_key(|&split| std::cmp::Reverse(self.splits[split].width));
-        let mut layers = BTreeMap::<_, Vec<Vec<usize>>>::new();
-        for split in splits {
-            let (packs, width) = (layers.entry(self.splits[split].layer).or_default(), self.splits[split].width);
-            match packs.iter_mut().find(|pack| self.width(pack) + width <= MOST_DIGITS) {
-                Some(pack) => pack.push(split),
-                None => packs.push(vec![split]),
-            }
-        }
-        layers.values_mut().for_each(|packs| packs.sort_by_key(|pack| std::cmp::Reverse(self.width(pack))));
-        layers
-    }
-
-    pub fn width(&self, pack: &[usize]) -> u32 {
-        pack.iter().map(|&split| self.splits[split].width).sum()
+        let (pack, offset) = (&self.packs[at], self.packs[at].width);
+        self.packs[at] = Pack { of: pack.of.clone().plus(Fp::new(1 << offset), of), width: offset + width + 1, layer };
+        self.packed.insert((of.clone(), width), (at, offset));
+        (at, offset)
     }
 
     /// 1 on the rows that stand for these cells.

@@ -1,5 +1,6 @@
 //! What a pass costs, and so how large its chunks may be.
 
+use std::collections::BTreeSet;
 use std::ops::{Add, Mul};
 
 use crate::ChunkLimit;
@@ -15,11 +16,12 @@ const RUN_BUDGET: usize = 3 << 20;
 const BUDGET_WITH_MASKS: usize = 16 << 20;
 /// Roughly what a member holds for an output, while its own dealing and the crew's are in flight.
 const HELD_FOR_AN_OUTPUT: usize = 24;
+/// Of that, what it holds until the attempt ends: the result, and the parcels that it dealt.
+const KEPT_OF_AN_OUTPUT: usize = 9;
 /// A term's two sides wait for the proof in the extension field.
 const HELD_FOR_A_TERM: usize = 4;
-/// A mask is 64 squares, each made and opened. A digit takes three products.
+/// A mask is 64 squares, each made and opened.
 const MASK: Load = Load { held: 1500, products: 64, masks: 1 };
-const DIGIT: Load = Load { held: 30, products: 3, masks: 0 };
 const PRODUCT: Load = Load { held: HELD_FOR_AN_OUTPUT, products: 1, masks: 0 };
 
 /// What a job costs if every cell is published and its quantiles lie in the usual range.
@@ -86,9 +88,12 @@ impl Add for Loads {
 impl Circuit {
     pub fn load(&self) -> Load {
         let terms = self.gates.iter().flat_map(|gate| &gate.terms).filter(|(_, factor)| !factor.is_by_run()).count();
-        let (masks, digits) =
-            (self.packs().values().map(Vec::len).sum(), self.splits.iter().map(|it| it.width as usize).sum());
-        PRODUCT * self.gates.len() + held(terms * (HELD_FOR_A_TERM + 2)) + MASK * masks + DIGIT * digits
+        // Each opening brings a proof, which frees what has waited for one.
+        let phases = BTreeSet::from_iter(self.packs.iter().map(|pack| pack.layer)).len().max(1);
+        let passing = self.gates.len() * (HELD_FOR_AN_OUTPUT - KEPT_OF_AN_OUTPUT) + terms * (HELD_FOR_A_TERM + 2);
+        Load { held: KEPT_OF_AN_OUTPUT, ..PRODUCT } * self.gates.len()
+            + held(passing / phases)
+            + MASK * self.packs.len()
     }
 }
 

@@ -18,12 +18,15 @@ const SCALE: u32 = 40;
 const DISTANCE_BITS: [u32; 2] = [22, 14];
 /// The reciprocal is right to within one part in 2^this.
 const PRECISION: u32 = 19;
-/// An estimate is off by under 2^(1 - PRECISION) of the quotient's bound, and a half for rounding.
+/// An estimate is off by under 2^(1 - PRECISION) of the quotient's bound, and by its rounding.
 const GAIN: u32 = PRECISION - 2;
+/// The last estimate is rounded by so many of its digits. With its own error that keeps it less than 1 from the truth.
+const ROUNDING_DEPTH: u32 = 8;
 
 /// A number that is not negative, seen from its leading digit.
 struct Normal {
     digits: Binary,
+    bits: Vec<Wire>,
     /// For each place, whether it is the leading one.
     leading: Vec<Wire>,
 }
@@ -36,7 +39,7 @@ impl Circuit {
     /// `above / below`, rounded towards zero, given the bounds of the two and of the result. It is NULL for a divisor of zero.
     pub fn quotient(&mut self, above: &Wire, below: &Wire, [top, bottom, result]: [Bounds; 3]) -> Number {
         if bottom.low < 0 {
-            let sign = Wire::present().plus(-Fp::new(2), &self.digits(below, bottom).negative);
+            let sign = self.sign(below, bottom);
             let (above, below) = (self.times(&sign, above), self.times(&sign, below));
             let least = if bottom.high < 0 { bottom.high.saturating_neg() } else { 0 };
             return self.quotient(
@@ -61,7 +64,8 @@ impl Circuit {
             return Some(reciprocal.divide(self, above));
         }
         let reciprocal = Reciprocal::new(divisor.checked_mul(i128::from(width(bounds.magnitude()) + 2))?, divisor)?;
-        let Binary { bits, negative } = self.digits(above, bounds);
+        let digits = self.binary(above, bounds);
+        let (bits, negative) = (self.bits(&digits), self.negative(&digits));
         // Rounding a negative number towards zero is rounding down, once the divisor less one has been added.
         let weights = (0..bits.len()).map(|place| 1 << place).chain([divisor - 1 - (1 << bits.len())]);
         let (mut whole, mut rest) = (Wire::ZERO, Wire::ZERO);
@@ -76,35 +80,56 @@ impl Circuit {
         let divisor = self.normal(below, bottom.high);
         let known: Wire = divisor.leading.iter().sum();
         let reciprocal = self.read_table(&divisor, |at| [1.0 / at, -1.0 / (at * at), 1.0 / (at * at * at)]);
-        let mut digits = self.digits(above, top);
-        let sign = Wire::present().plus(-Fp::new(2), &digits.negative);
-        // What is left of the quotient is below 2^left, and the remainder is within `most` of zero.
-        let (mut quotient, mut left, mut most) = (Wire::ZERO, width(result.magnitude()), top.magnitude());
+        // What is left of the quotient is below 2^left.
+        let (mut quotient, mut left, mut rest) = (Wire::ZERO, width(result.magnitude()), (above.clone(), top));
         self.is_too_wide |= left >= SCALE + PRECISION;
-        let rest = loop {
-            // Rounded towards zero, so that an estimate never overshoots by much.
-            let window = |place: i32| digits.shifted(place + left as i32 - PRECISION as i32) + &digits.negative;
-            let window = self.dot(divisor.leading.iter().cloned().zip((0..).map(window)));
+        loop {
+            // A rough estimate may overshoot, which the remainder must have room for. Rough wires need a secret factor too,
+            // or they would not be zero on padding.
+            let next = bottom.high.saturating_mul(1 << left.saturating_sub(GAIN).min(64));
+            let is_rough = next >> 61 == 0 && below.as_constant().is_none();
+            let window = self.window(&rest, &divisor.leading, left as i32 - PRECISION as i32, is_rough);
             let point = (SCALE + PRECISION).saturating_sub(left).max(1);
-            let estimate = self.times(&window, &reciprocal) + &Wire::constant(1 << (point - 1));
-            let estimate = self.digits(&estimate, within((2 << (SCALE + PRECISION)) - 1));
-            quotient = quotient + &estimate.shifted(point as i32);
-            let rest = self.dot([(above.clone(), known.clone()), (Wire::ZERO - &quotient, below.clone())]);
+            let half = if left > GAIN && is_rough { 0 } else { 1 << (point - 1) };
+            let estimate = self.times(&window, &reciprocal) + &Wire::constant(half);
+            let estimate = self.binary(&estimate, within((2 << (SCALE + PRECISION)) - 1));
+            quotient =
+                quotient + &self.roughly_shifted(&estimate, point as i32, if half == 0 { 0 } else { ROUNDING_DEPTH });
+            let most = if is_rough { next } else { next.min(rest.1.magnitude().saturating_add(bottom.high)) };
+            rest = (self.dot([(above.clone(), known.clone()), (Wire::ZERO - &quotient, below.clone())]), within(most));
             if left <= GAIN {
-                break rest;
+                break;
             }
             left -= GAIN;
-            most = most.saturating_add(bottom.high).min(bottom.high.saturating_mul(1 << left));
-            digits = self.digits(&rest, within(most));
-        };
-        let signed_rest = self.times(&sign, &rest);
-        let overshot = self.digits(&signed_rest, within(bottom.high)).negative;
-        Number { value: quotient - &self.times(&sign, &overshot), known }
+        }
+        let sign = self.sign(above, top);
+        let signed_rest = self.times(&sign, &rest.0);
+        let overshot = self.is_negative(&signed_rest, within(bottom.high));
+        Number { value: self.dot([(quotient, known.clone()), (Wire::ZERO - &sign, overshot)]), known }
+    }
+
+    /// A number over 2^places and over the divisor's leading digit, to within one. Unless rough, it is rounded towards zero.
+    fn window(&mut self, (of, bounds): &(Wire, Bounds), leading: &[Wire], places: i32, is_rough: bool) -> Wire {
+        let digits = self.binary(of, *bounds);
+        let (depth, up) = if is_rough { (0, Wire::ZERO) } else { (u32::MAX, self.negative(&digits)) };
+        let shifts = (places..).map(|places| self.roughly_shifted(&digits, places, depth) + &up);
+        let terms = Vec::from_iter(leading.iter().cloned().zip(shifts));
+        self.dot(terms)
+    }
+
+    fn is_negative(&mut self, of: &Wire, bounds: Bounds) -> Wire {
+        let digits = self.binary(of, bounds);
+        self.negative(&digits)
+    }
+
+    /// -1 or 1.
+    fn sign(&mut self, of: &Wire, bounds: Bounds) -> Wire {
+        Wire::present().plus(-Fp::new(2), &self.is_negative(of, bounds))
     }
 
     /// The natural logarithm, in fixed point. It is NULL unless the number is positive.
     pub fn logarithm(&mut self, of: &Wire, bounds: Bounds) -> Number {
-        let is_counted = if bounds.low < 0 { self.digits(of, bounds).negative.not() } else { Wire::present() };
+        let is_counted = self.is_negative(of, bounds).not();
         let of = self.times(of, &is_counted);
         let normal = self.normal(&of, bounds.high);
         let known: Wire = normal.leading.iter().sum();
@@ -114,19 +139,20 @@ impl Circuit {
             .fold(Wire::ZERO, |sum, (is, place)| sum.plus(fixed(f64::from(place) * std::f64::consts::LN_2, SCALE), is));
         let point = SCALE - LOG_FRACTION_BITS;
         let exact = self.times(&known, &fraction) + &whole + &Wire::constant(1 << (point - 1));
-        let digits = self.digits(&exact, Bounds::new(0, (normal.leading.len() as i128 + 1) << SCALE));
-        Number { value: digits.shifted(point as i32), known }
+        let digits = self.binary(&exact, Bounds::new(0, (normal.leading.len() as i128 + 1) << SCALE));
+        Number { value: self.shifted(&digits, point as i32), known }
     }
 
     fn normal(&mut self, of: &Wire, most: i128) -> Normal {
-        let digits = self.digits(of, Bounds::new(0, most.max(0)));
-        Normal { leading: self.leading(&digits.bits), digits }
+        let digits = self.binary(of, Bounds::new(0, most.max(0)));
+        let bits = self.bits(&digits);
+        Normal { leading: self.leading(&bits), digits, bits }
     }
 
     /// A smooth function of the number, once that is brought into [1, 2). `series` gives its first three Taylor
     /// coefficients at a point. The result means nothing if the number is zero.
-    fn read_table(&mut self, Normal { digits, leading }: &Normal, series: fn(f64) -> [f64; 3]) -> Wire {
-        let bit = |after: usize| self.dot(leading.iter().skip(after).cloned().zip(digits.bits.iter().cloned()));
+    fn read_table(&mut self, Normal { digits, bits, leading }: &Normal, series: fn(f64) -> [f64; 3]) -> Wire {
+        let bit = |after: usize| self.dot(leading.iter().skip(after).cloned().zip(bits.iter().cloned()));
         let index = Vec::from_iter((1..=TABLE_BITS as usize).map(bit));
         let entries = self.joint(index.into_iter().map(|bit| vec![bit.not(), bit]));
         let middle = |entry: u32| 1.0 + (f64::from(entry) + 0.5) / f64::from(1 << TABLE_BITS);
@@ -134,7 +160,9 @@ impl Circuit {
             entries.iter().zip(0..).fold(Wire::ZERO, |sum, (is, entry)| sum.plus(fixed(of(middle(entry)), bits), is))
         };
         let [fine, coarse] = DISTANCE_BITS.map(|bits| {
-            let top = leading.iter().cloned().zip((0..).map(|place| digits.shifted(place - bits as i32)));
+            let top = Vec::from_iter(
+                leading.iter().cloned().zip((0..).map(|place| self.shifted(digits, place - bits as i32))),
+            );
             self.dot(top) - &column(&|middle| middle, bits)
         });
         let square = self.times(&coarse, &coarse);
@@ -172,7 +200,10 @@ impl Reciprocal {
         match self.shift {
             0 => of.clone(),
             shift if self.most >> shift == 0 => Wire::ZERO,
-            shift => circuit.digits(&(of * element(self.multiplier)), Bounds::new(0, self.most)).shifted(shift as i32),
+            shift => {
+                let digits = circuit.binary(&(of * element(self.multiplier)), Bounds::new(0, self.most));
+                circuit.shifted(&digits, shift as i32)
+            }
         }
     }
 }

@@ -25,7 +25,8 @@ pub const MAX_ROWS: u64 = 1 << 32;
 const MAX_SUMS: usize = 1 << 20;
 /// Beyond this, a chunk would have only a few dozen rows.
 const MAX_GATES: usize = 4096;
-const MAX_PRODUCTS: usize = 1 << 15;
+/// Borrows are gates too, and a circuit with masks has larger chunks.
+const MAX_WITH_MASKS: usize = 1 << 15;
 /// The same for a driver, and for the home's arithmetic on all its cells, which each must fit in one attempt.
 const MAX_IN_ONE_PIECE: usize = 1 << 22;
 /// How many chunks' worth of rows one driver may have.
@@ -110,10 +111,10 @@ impl Job {
         if first.pass.circuits().chain(at_home).any(|circuit| circuit.is_too_wide) {
             return Err(Refusal::TooWide);
         }
-        let (Loads { row, run, driver }, gates) = (first.loads(), first.pass.circuits().map(|it| it.gates.len()).sum());
+        let Loads { row, run, driver } = first.loads();
         too_large("sums to take in one round", first.sums(), MAX_SUMS)?;
-        too_large("products a trip to make in one round", gates, MAX_GATES)?;
-        too_large("products a trip, with those of its masks", row.products, MAX_PRODUCTS)?;
+        let most = if row.masks > 0 { MAX_WITH_MASKS } else { MAX_GATES };
+        too_large("products a trip to make in one round", row.products, most)?;
         too_large("products a driver", (run + driver).products, MAX_IN_ONE_PIECE)?;
         let cells = job.query.as_ref().map_or(0, |query| query.table.grouping.cells());
         too_large(

@@ -51,24 +51,22 @@ impl Circuit {
             };
         }
         let (value, bounds) = (self.number(of).value, self.bounds(of));
-        let digits = self.digits(&value, bounds);
-        let (width, even) = (digits.bits.len(), digits.bits.len().min(EVEN_BITS));
+        let digits = self.binary(&value, bounds);
+        let (width, even) = (digits.width as usize, EVEN_BITS.min(digits.width as usize));
         let fine = even.saturating_sub(LEAD_BITS);
         // Each tier's buckets, and the digits under one. Negative numbers mirror the others.
         let upwards = [(1 << (even - fine), fine)].into_iter().chain((even..width).map(|bits| (1, bits)));
-        let is_signed = digits.negative != Wire::ZERO;
+        let is_signed = digits.is_signed;
         let shapes = Vec::from_iter(upwards.clone().rev().filter(|_| is_signed).chain(upwards));
         let least = if is_signed { -(1 << width) } else { 0 };
 
-        let (mut floor, mut lead) = (least, Vec::new());
-        for &(buckets, bits) in &shapes {
-            for _ in 0..buckets {
-                lead.push(self.at_least(&digits, floor) - &self.at_least(&digits, floor + (1 << bits)));
-                floor += 1 << bits;
-            }
-        }
+        let widths = shapes.iter().flat_map(|&(buckets, bits)| (0..buckets).map(move |_| 1 << bits)).chain([0]);
+        let floors =
+            Vec::from_iter(widths.scan(least, |next, width: i128| Some(std::mem::replace(next, *next + width))));
+        let lead = self.at_least(&digits, &floors).windows(2).map(|pair| pair[0].clone() - &pair[1]).collect();
+        let all_bits = self.bits(&digits);
         let tier = |(buckets, bits): (u32, usize)| {
-            let below = digits.bits[..bits].iter().rev().map(|bit| vec![bit.not(), bit.clone()]);
+            let below = all_bits[..bits].iter().rev().map(|bit| vec![bit.not(), bit.clone()]);
             (Tier { buckets, radices: vec![2; bits] }, below.collect())
         };
         Ladder { least, lead, tiers: shapes.into_iter().map(tier).collect() }

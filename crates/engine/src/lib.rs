@@ -11,6 +11,7 @@
 mod binary;
 mod chunk;
 mod circuit;
+mod compare;
 mod cost;
 mod descent;
 mod divide;

@@ -2,7 +2,7 @@
 
 use ledgerline_query::{Bounds, Expr, Filter, LIMB_BITS, Op, Scale};
 
-use crate::binary::{two_to, width};
+use crate::binary::two_to;
 use crate::circuit::{Circuit, Number};
 use crate::wire::{Source, Wire, element};
 
@@ -118,11 +118,12 @@ impl Circuit {
             }
             _ => {
                 let value = self.number(of).value;
-                let bits = self.split(&value, width(bounds.high));
-                let spell = |bits: &[Wire]| {
-                    bits.iter().zip(0..).fold(Wire::ZERO, |sum, (bit, place)| sum.plus(two_to(place), bit))
+                let digits = self.binary(&value, bounds);
+                let limb = |start: u32| {
+                    let [all, higher] = [start, start + LIMB_BITS].map(|places| self.shifted(&digits, places as i32));
+                    (all.plus(-two_to(LIMB_BITS), &higher), (1 << LIMB_BITS.min(digits.width - start)) - 1)
                 };
-                bits.chunks(LIMB_BITS as usize).map(|bits| (spell(bits), (1 << bits.len()) - 1)).collect()
+                (0..digits.width).step_by(LIMB_BITS as usize).map(limb).collect()
             }
         }
     }

@@ -31,7 +31,7 @@ impl Circuit {
     /// The stored columns that it and some wires on it read.
     pub fn columns<'a>(&'a self, wires: impl Iterator<Item = &'a Wire>) -> BTreeSet<usize> {
         let in_gates = self.gates.iter().flat_map(|gate| &gate.terms).flat_map(|(a, b)| [a, b]);
-        let sources = in_gates.chain(self.splits.iter().map(|split| &split.of)).chain(wires).flat_map(Wire::terms);
+        let sources = in_gates.chain(self.packs.iter().map(|pack| &pack.of)).chain(wires).flat_map(Wire::terms);
         sources
             .filter_map(|(source, _)| if let Source::Stored(column) = source { Some(column) } else { None })
             .collect()

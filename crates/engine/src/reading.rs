@@ -94,7 +94,8 @@ impl Preparation {
         let (value, bounds) = (self.circuit.number(of).value, self.circuit.bounds(of));
         let mut places = vec![value];
         if !fits(bounds.summed(rows)) {
-            let high = self.circuit.digits(&places[0], bounds).shifted(LOW_PLACE as i32);
+            let digits = self.circuit.binary(&places[0], bounds);
+            let high = self.circuit.shifted(&digits, LOW_PLACE as i32);
             places = vec![places.remove(0).plus(-two_to(LOW_PLACE), &high), high];
             self.circuit.is_too_wide |=
                 !fits(Bounds::new(bounds.low >> LOW_PLACE, (bounds.high >> LOW_PLACE) + 1).summed(rows));

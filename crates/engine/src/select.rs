@@ -1,6 +1,6 @@
 //! Filters and keys as wires.
 
-use ledgerline_query::{Attribute, Digit, Expr, Filter, Format, Index, Key, Ranges, Scale};
+use ledgerline_query::{Attribute, Bounds, Digit, Expr, Filter, Format, Index, Key, Ranges, Scale};
 
 use crate::circuit::{Circuit, Number, Subject};
 use crate::wire::Wire;
@@ -63,8 +63,20 @@ impl Circuit {
             Some(true) => self.number(of).known,
             None => {
                 let Number { value, known } = self.number(of);
-                let digits = self.digits(&value, bounds);
-                let inside = self.spells_one_of(&digits, bounds.low, &set);
+                let inside = match set.flips() {
+                    // A sign takes one borrow. Other constants take every digit, but share them.
+                    &[flip] | &[0, flip] if let edge @ (0 | 1) = bounds.low.saturating_add(flip.into()) => {
+                        let less = self.binary(
+                            &(value - &Wire::constant(edge)),
+                            Bounds::new(bounds.low.min(0).saturating_sub(edge), bounds.high),
+                        );
+                        if set.contains(0) { self.negative(&less) } else { self.negative(&less).not() }
+                    }
+                    _ => {
+                        let digits = self.binary(&value, bounds);
+                        self.spells_one_of(&digits, bounds.low, &set)
+                    }
+                };
                 self.times(&known, &inside)
             }
         }

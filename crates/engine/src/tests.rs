@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use ledgerline_committee::gadget::{Masked, Place};
 use ledgerline_query::{Expr, Filter, Format, Grouping, LOG_FRACTION_BITS, Op, Ranges, Schema};
 use ledgerline_sharing::{Field, Fp, Prg, Seed};
 
@@ -14,34 +15,41 @@ fn circuit() -> Circuit {
     Circuit::new(Subject { format: Arc::new(Format::new(&schema)), cells: Some((Grouping::default().into(), 1)) })
 }
 
-/// Also checks that every number that is split is as narrow as was promised.
+/// The masks come from the row. Also checks that the numbers in each pack are as narrow as was promised.
 fn evaluate(circuit: &Circuit, wires: &[&Wire], row: &[i128]) -> Vec<i128> {
-    let (mut gates, mut splits) = (vec![Fp::ZERO; circuit.gates.len()], vec![0; circuit.splits.len()]);
-    let value = |wire: &Wire, gates: &[Fp], splits: &[u64]| -> Fp {
+    let mut coins = Prg::new(&Seed([0; 32]).derive(&row));
+    let mut gates = vec![Fp::ZERO; circuit.gates.len()];
+    let mut places = Vec::from_iter(circuit.packs.iter().map(|_| Vec::new()));
+    let value = |wire: &Wire, gates: &[Fp], places: &[Vec<Place>]| -> Fp {
         let source = |source| match source {
             Source::Stored(column) => element(row[column]),
             Source::Gate(gate) => gates[gate],
-            Source::Digit(split, place) => Fp::new(splits[split] >> place & 1),
+            Source::Masked(pack, place, part) => part.of(&places[pack][place as usize])[0],
             _ => unreachable!(),
         };
         wire.terms().map(|(of, weight)| weight * source(of)).sum()
     };
-    let mut steps = Vec::from_iter(circuit.gates.iter().map(|gate| gate.layer).zip((0..).map(Ok)));
-    steps.extend(circuit.splits.iter().map(|split| split.layer).zip((0..).map(Err)));
+    let mut steps = Vec::from_iter(circuit.gates.iter().map(|gate| gate.layer).zip((0..).map(Ok::<usize, usize>)));
+    steps.extend(circuit.packs.iter().map(|pack| pack.layer).zip((0..).map(Err)));
     steps.sort();
     for (_, step) in steps {
         match step {
             Ok(gate) => {
-                let terms = circuit.gates[gate as usize].terms.iter();
-                gates[gate as usize] = terms.map(|(a, b)| value(a, &gates, &splits) * value(b, &gates, &splits)).sum();
+                let terms = circuit.gates[gate].terms.iter();
+                gates[gate] = terms.map(|(a, b)| value(a, &gates, &places) * value(b, &gates, &places)).sum();
             }
-            Err(split) => {
-                splits[split] = value(&circuit.splits[split].of, &gates, &splits).value();
-                assert_eq!(splits[split] >> circuit.splits[split].width, 0, "{row:?}");
+            Err(at) => {
+                let (pack, any) = (&circuit.packs[at], coins.below(Fp::MODULUS - 1));
+                // Masks that make the sum wrap, and long runs of one digit, are rare unless they are looked for.
+                let mask = [any, Fp::MODULUS - 2 - (any >> coins.below(64)), any >> 32 << 32][coins.below(3) as usize];
+                let of = value(&pack.of, &gates, &places);
+                assert_eq!(of.value() >> (pack.width - 1), 0, "{row:?}");
+                let bits = (0..64).map(|place| vec![Fp::new(mask >> place & 1)].into()).collect();
+                places[at] = Masked { sums: vec![(of + Fp::new(mask)).value()], bits }.places(0..1, pack.width + 1);
             }
         }
     }
-    wires.iter().map(|wire| value(wire, &gates, &splits).centred().into()).collect()
+    wires.iter().map(|wire| value(wire, &gates, &places).centred().into()).collect()
 }
 
 /// Of any size, and often at or beside a power of two, an end of the range or an edge of the table.
@@ -132,5 +140,5 @@ fn every_stretch_of_a_small_range_is_told_from_the_rest() {
         let expected = stretches.iter().map(|&(low, high)| i128::from((low..=high).contains(&x)));
         assert!(evaluate(&circuit, &Vec::from_iter(&wires), &[1, x]).into_iter().eq(expected));
     }
-    assert_eq!(circuit.splits.len(), 1);
+    assert_eq!(circuit.packs.len(), 1);
 }

@@ -4,12 +4,11 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_committee::gadget::{Masks, binary_digits};
+use ledgerline_committee::gadget::{Masks, Place};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_sharing::{Factor, Field, Fp, Product, Shares, vector};
 
 use crate::Chunk;
-use crate::binary::two_to;
 use crate::circuit::Circuit;
 use crate::wire::{Source, Wire};
 
@@ -36,7 +35,7 @@ pub(crate) struct Values<'a> {
     /// Of the runs.
     pub lengths: Vec<usize>,
     gates: Vec<Shares>,
-    digits: Vec<Vec<Shares>>,
+    places: Vec<Vec<Place>>,
 }
 
 impl<'a> Values<'a> {
@@ -47,17 +46,14 @@ impl<'a> Values<'a> {
             circuit,
             lengths: rows.chunk.runs.iter().map(|run| run.rows).collect(),
             gates: vec![Shares::default(); circuit.gates.len()],
-            digits: vec![Vec::new(); circuit.splits.len()],
+            places: circuit.packs.iter().map(|_| Vec::new()).collect(),
         };
-        let packs = circuit.packs();
-        masks.top_up(cx, packs.values().map(Vec::len).sum::<usize>() * rows.chunk.rows()).await?;
-        let mut layers = BTreeMap::from_iter(packs.keys().map(|&layer| (layer, Vec::new())));
-        circuit.gates.iter().enumerate().for_each(|(at, gate)| layers.entry(gate.layer).or_default().push(at));
-        for (layer, gates) in layers {
-            match packs.get(&layer) {
-                Some(packs) => values.split(cx, packs, masks).await?,
-                None => values.multiply(cx, gates).await?,
-            }
+        masks.top_up(cx, circuit.packs.len() * rows.chunk.rows()).await?;
+        let mut layers = BTreeMap::<_, [Vec<usize>; 2]>::new();
+        circuit.gates.iter().enumerate().for_each(|(at, gate)| layers.entry(gate.layer).or_default()[0].push(at));
+        circuit.packs.iter().enumerate().for_each(|(at, pack)| layers.entry(pack.layer).or_default()[1].push(at));
+        for [gates, packs] in layers.into_values() {
+            if packs.is_empty() { values.multiply(cx, gates).await? } else { values.open(cx, packs, masks).await? }
         }
         Ok(values)
     }
@@ -78,21 +74,11 @@ impl<'a> Values<'a> {
         Ok(())
     }
 
-    /// The numbers of a pack lie side by side in one element, and so share a mask.
-    async fn split(&mut self, cx: &mut Context, packs: &[Vec<usize>], masks: &mut Masks) -> Result<(), Halt> {
-        let (circuit, rows) = (self.circuit, self.rows.chunk.rows());
-        let packed = |pack: &Vec<usize>| {
-            let splits = pack.iter().rev().map(|&split| &circuit.splits[split]);
-            self.wire(&splits.fold(Wire::ZERO, |above, split| &above * two_to(split.width) + &split.of))
-        };
-        let wanting = |place| rows * packs.iter().filter(|pack| circuit.width(pack) > place).count();
-        let wanted = Vec::from_iter((0..circuit.width(&packs[0])).map(wanting));
-        let places = binary_digits(cx, &Shares::concat(packs.iter().map(packed)), &wanted, masks).await?;
-        for (at, pack) in packs.iter().enumerate() {
-            let mut own = places.iter().map(|place| Shares::from(&place[at * rows..][..rows]));
-            for &split in pack {
-                self.digits[split] = own.by_ref().take(circuit.splits[split].width as usize).collect();
-            }
+    async fn open(&mut self, cx: &mut Context, due: Vec<usize>, masks: &mut Masks) -> Result<(), Halt> {
+        let (packs, rows) = (&self.circuit.packs, self.rows.chunk.rows());
+        let masked = masks.hide(cx, &Shares::concat(due.iter().map(|&pack| self.wire(&packs[pack].of)))).await?;
+        for (at, pack) in due.into_iter().enumerate() {
+            self.places[pack] = masked.places(at * rows..(at + 1) * rows, packs[pack].width + 1);
         }
         Ok(())
     }
@@ -102,7 +88,7 @@ impl<'a> Values<'a> {
         let source = |source| match source {
             Source::Stored(column) => Column::Borrowed(&chunk.columns[&column]),
             Source::Gate(gate) => Column::Borrowed(&self.gates[gate]),
-            Source::Digit(split, place) => Column::Borrowed(&self.digits[split][place as usize]),
+            Source::Masked(pack, place, part) => Column::Borrowed(part.of(&self.places[pack][place as usize])),
             Source::Derived(column) => Column::Borrowed(&derived[column]),
             Source::Kept(column) => Column::Borrowed(&kept[column]),
             Source::Cells(set) => chunk.cells.iter().map(|&cell| Fp::from(self.circuit.cell_sets[set][cell])).collect(),

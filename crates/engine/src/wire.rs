@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::iter::Sum;
 use std::ops::{Add, Mul, Sub};
 
+use ledgerline_committee::gadget::Place;
 use ledgerline_query::{Form, PRESENT};
 use ledgerline_sharing::{Field, Fp};
 
@@ -13,8 +14,8 @@ use ledgerline_sharing::{Field, Fp};
 pub(crate) enum Source {
     Stored(usize),
     Gate(usize),
-    /// A split, and one of its places.
-    Digit(usize, u32),
+    /// A part of one binary place of a pack. Unlike the others, it is not zero on padding.
+    Masked(usize, u32, Part),
     /// A column that was worked out before the first round's tallies.
     Derived(usize),
     /// 1 if the row stands for a cell in one of the circuit's sets. That is public.
@@ -23,6 +24,29 @@ pub(crate) enum Source {
     Kept(usize),
     /// 1 if the row's logbook is in one of the circuit's sets.
     Cities(usize),
+}
+
+/// A column of a [`Place`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Part {
+    Above,
+    Borrows,
+    Passes,
+    Minuend,
+    /// The borrow into the lowest place.
+    Unwrapped,
+}
+
+impl Part {
+    pub fn of(self, place: &Place) -> &[Fp] {
+        match self {
+            Self::Above => &place.above,
+            Self::Borrows => &place.borrows,
+            Self::Passes => &place.passes,
+            Self::Minuend => &place.minuend,
+            Self::Unwrapped => &place.unwrapped,
+        }
+    }
 }
 
 /// A value on each row: a weighted sum of sources.

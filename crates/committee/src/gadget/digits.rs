@@ -17,7 +17,7 @@ pub const WIDEST_SPLIT: u32 = 32;
 pub async fn split(cx: &mut Context, values: &[Fp], bits: u32, masks: &mut Masks) -> Result<[Shares; 2], Halt> {
     assert!((1..=WIDEST_SPLIT).contains(&bits));
     let (masked, places) = (masks.hide(cx, values).await?, bits as usize);
-    let borrow_in = masked.wrap().complement();
+    let borrow_in = masked.wrap(0..values.len()).complement();
     let minuends: Vec<_> = masked.sums.iter().map(|sum| (sum + 1) % (1 << bits)).collect();
 
     let digit = |place: usize| {

@@ -1,5 +1,7 @@
 //! Random bits, and random field elements whose bits are shared.
 
+use std::ops::Range;
+
 use ledgerline_sharing::{Digest, Field, Fp, Shares, inverse_square_roots};
 
 use super::open_is_zero;
@@ -41,7 +43,7 @@ impl Stock {
 }
 
 /// Values that have been hidden under masks and opened.
-pub(super) struct Masked {
+pub struct Masked {
     /// Each value plus its mask, modulo p.
     pub sums: Vec<u64>,
     /// For each binary place, lowest first, that digit of every mask.
@@ -93,7 +95,7 @@ impl Masks {
     }
 
     /// Spends a mask on each value, and opens the sums. If too few are left, more are made first.
-    pub(super) async fn hide(&mut self, cx: &mut Context, values: &[Fp]) -> Result<Masked, Halt> {
+    pub async fn hide(&mut self, cx: &mut Context, values: &[Fp]) -> Result<Masked, Halt> {
         if self.attempt != cx.attempt() {
             // Other members may have spent these in an attempt that this one never saw fail.
             return Err(Halt::Abstained);
@@ -112,12 +114,13 @@ impl Masks {
 
 impl Masked {
     /// For values below 2^62, whether each sum wrapped: it did just if the mask has its top bit and the sum has not.
-    pub fn wrap(&self) -> Shares {
-        self.bits[BITS - 1].times(&Vec::from_iter(self.sums.iter().map(|sum| Fp::from(sum >> (BITS - 1) == 0))))
+    pub fn wrap(&self, values: Range<usize>) -> Shares {
+        let top_clear = Vec::from_iter(self.sums[values.clone()].iter().map(|sum| Fp::from(sum >> (BITS - 1) == 0)));
+        Shares::from(&self.bits[BITS - 1][values]).times(&top_clear)
     }
 
     /// For each value, whether the mask's digit at `place` equals that digit of `public`.
-    pub fn matches(&self, place: usize, public: &[u64]) -> Shares {
+    pub(super) fn matches(&self, place: usize, public: &[u64]) -> Shares {
         let digits = self.bits[place].iter().zip(public);
         digits.map(|(&bit, number)| if number >> place & 1 == 1 { bit } else { Fp::ONE - bit }).collect()
     }
