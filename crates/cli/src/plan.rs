@@ -57,9 +57,12 @@ pub struct Command {
     /// A node's link in Mbit/s, in its slower direction
     #[arg(long, default_value_t = 50.0)]
     link: f64,
-    /// What moving each 2 MB of shares takes besides its bytes: round trips, disks and the log
-    #[arg(long, default_value = "1s", value_parser = parse_duration)]
-    errand: Duration,
+    /// The round trip between two nodes
+    #[arg(long, default_value = "50ms", value_parser = parse_duration)]
+    round_trip: Duration,
+    /// The percentage of the time in which some job is running, so that handoffs give way
+    #[arg(long, default_value_t = 25.0)]
+    busy: f64,
 }
 
 impl Command {
@@ -73,7 +76,7 @@ impl Command {
             output
                 .table(&[title, ""], &Vec::from_iter(rows.into_iter().map(|(what, it)| vec![format!("  {what}"), it])));
         }
-        if forecast.cost.handoffs_a_day * forecast.cost.handoff_seconds > 86_400.0 {
+        if forecast.cost.handoffs_a_day * forecast.cost.repair_seconds > 86_400.0 {
             output.say("\nHandoffs fall due faster than they can finish. This network cannot keep its data.");
         }
         output.say("\nThese come from a model. docs/sizing.md says what it assumes, and which inputs were measured.");
@@ -98,7 +101,8 @@ impl Command {
             after: self.after,
             trips_each: self.trips_each,
             link_mbit: self.link,
-            errand: self.errand,
+            round_trip: self.round_trip,
+            busy: self.busy / 100.0,
         }
     }
 }
@@ -124,7 +128,6 @@ fn risks(Forecast { capture, loss, quorum, .. }: &Forecast) -> Section {
     let rows = [
         ("colluders can read a partition, by the draws alone", capture.by_draws),
         ("  counting early replacements", capture.with_repairs),
-        ("  at most, if they wait in the reserve for those", capture.from_the_reserve),
         ("colluders hold over a third of the council", capture.council),
         ("a partition is lost", loss.yearly),
         ("  to steady churn", loss.from_churn),
@@ -145,13 +148,15 @@ fn waits(Forecast { quorum, .. }: &Forecast) -> Section {
 
 fn needs(Forecast { cost, .. }: &Forecast) -> Section {
     let gigabytes = |bytes: f64| format!("{} GB", figure(bytes / 1e9));
+    let minutes = |seconds: f64| format!("{} minutes", figure(seconds / 60.0));
     let rows = vec![
         ("disk for a seat", gigabytes(cost.disk_bytes)),
         ("  in a handoff", gigabytes(cost.disk_bytes_in_a_handoff)),
-        (
-            "handoffs",
-            format!("{} a day, of {} minutes", figure(cost.handoffs_a_day), figure(cost.handoff_seconds / 60.0)),
-        ),
+        ("handoffs", format!("{} a day", figure(cost.handoffs_a_day))),
+        ("  an epoch's takes", minutes(cost.routine_seconds)),
+        ("  a repair", minutes(cost.repair_seconds)),
+        ("  one in peril", minutes(cost.urgent_seconds)),
+        ("  mean CPU", format!("{} cores", figure(cost.handoff_cores))),
         ("  mean traffic, each way", format!("{} Mbit/s", figure(cost.handoff_mbit))),
         ("contributions received", format!("{} Mbit/s", figure(cost.intake_mbit))),
         ("one median, each way", gigabytes(cost.median_bytes)),

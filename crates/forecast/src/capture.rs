@@ -6,6 +6,9 @@ use crate::odds::{Odds, at_least, climb, ever, hypergeometric};
 use crate::scenario::HOURS_A_YEAR;
 use crate::{Colluders, Scenario};
 
+/// How often the council's senior member retires.
+const RETIREMENT_HOURS: f64 = 0.5;
+
 /// The chances that colluders hold more than a third of some table's seats, at some time in a year.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Capture {
@@ -13,9 +16,7 @@ pub struct Capture {
     pub by_draws: f64,
     /// Of a committee, counting the seats that fall vacant during the epoch.
     pub with_repairs: f64,
-    /// A bound on the same, if colluders give up their other seats to wait in the reserve, from which vacancies are filled.
-    pub from_the_reserve: f64,
-    /// Of the council, whose members keep their seats for as long as they stay.
+    /// Of the council, whose members keep their seats until they leave or are the senior one at a retirement.
     pub council: f64,
 }
 
@@ -23,28 +24,34 @@ impl Capture {
     pub(crate) fn of(scenario: &Scenario) -> Self {
         let tables = f64::from(scenario.partitions()) * scenario.epochs_a_year();
         let yearly = |seats: &[f64]| ever(at_least(seats, scenario.t() + 1), tables);
-        let (committee, council) =
-            (Table::drawn(scenario, scenario.committee), Table::drawn(scenario, scenario.council));
-        let colluders = f64::from(scenario.nodes - scenario.honest_nodes());
-        let reserve = f64::from(scenario.nodes - scenario.partitions() * scenario.committee).max(1.0);
-        let lurking = |held: usize| match committee.next_seat(held) {
-            0.0 => 0.0,
-            fair => ((colluders - held as f64) / reserve).clamp(fair, 1.0),
-        };
-        let council_seats = council.after(scenario.turnover() * HOURS_A_YEAR, |held| council.next_seat(held));
         Self {
-            by_draws: yearly(&committee.colluders),
+            by_draws: yearly(&Table::drawn(scenario, scenario.committee).colluders),
             with_repairs: yearly(&seats_by_the_end_of_an_epoch(scenario)),
-            from_the_reserve: yearly(&committee.after(scenario.turnover() * scenario.epoch_hours(), lurking)),
-            council: at_least(&council_seats, (scenario.council - 1) / 3 + 1),
+            council: council(scenario),
         }
     }
+}
+
+/// A colluder sits until it retires, and an honest member may leave sooner. So each count of colluders is as likely as in a
+/// draw, tilted by the ratio of their tenures. The council falls when it has f of them and an honest seat goes to one more.
+fn council(scenario: &Scenario) -> f64 {
+    let (table, seats) = (Table::drawn(scenario, scenario.council), f64::from(scenario.council));
+    let (f, turnover) = ((scenario.council - 1) / 3, scenario.turnover().max(1e-9));
+    // With f colluders seated, only the others' leaving moves a newcomer up the line.
+    let thinning = turnover * (1.0 - f64::from(f) / seats);
+    let colluders_hours = (thinning * seats * RETIREMENT_HOURS).ln_1p() / thinning;
+    let honest_hours = -(-turnover * colluders_hours).exp_m1() / turnover;
+    let tilt = |(held, chance): (i32, &f64)| chance * (colluders_hours / honest_hours).powi(held);
+    let tilted = Odds::from_iter((0..).zip(&table.colluders).map(tilt));
+    let (total, vacancies) = (tilted.iter().sum::<f64>(), (seats - f64::from(f)) / honest_hours * HOURS_A_YEAR);
+    let at_first = at_least(&table.colluders, f + 1);
+    at_first + (1.0 - at_first) * ever(tilted[f as usize] / total * table.next_seat(f as usize), vacancies)
 }
 
 /// The colluders on one committee when they are most.
 pub(crate) fn seats_by_the_end_of_an_epoch(scenario: &Scenario) -> Odds {
     let committee = Table::drawn(scenario, scenario.committee);
-    committee.after(scenario.turnover() * scenario.epoch_hours(), |held| committee.next_seat(held))
+    committee.after(scenario.turnover() * scenario.epoch_hours())
 }
 
 /// A committee or a council, freshly drawn.
@@ -89,9 +96,9 @@ impl Table {
     }
 
     /// The colluders once each honest seat has fallen vacant `turns` times on average.
-    fn after(&self, turns: f64, next_seat: impl Fn(usize) -> f64) -> Odds {
+    fn after(&self, turns: f64) -> Odds {
         let seats = self.colluders.len() - 1;
-        let rates: Vec<_> = (0..=seats).map(|held| (seats - held) as f64 * turns * next_seat(held)).collect();
+        let rates: Vec<_> = (0..=seats).map(|held| (seats - held) as f64 * turns * self.next_seat(held)).collect();
         climb(&self.colluders, &rates)
     }
 }

@@ -3,8 +3,8 @@
 use serde::Serialize;
 
 use crate::Scenario;
+use crate::errands::{CPU_SECONDS_A_PARCEL, ELEMENT_BYTES, PART, mbit, seconds_a_part};
 
-const ELEMENT_BYTES: f64 = 8.0;
 /// Stored elements, with their seals.
 const ROW: f64 = 128.0;
 const HEADER: f64 = 517.0;
@@ -18,9 +18,8 @@ const PADDING: f64 = 1.11;
 const ROUNDING_ROWS: f64 = 1.5;
 const TAG_BYTES: f64 = 16.0;
 const PAPERS_BYTES: f64 = 750.0;
-const ERRAND_ELEMENTS: f64 = 262_144.0;
-/// A transfer's measured bytes over those of its parcels alone, at n = 13.
-const TRANSFER_OVERHEAD: f64 = 362.0 / 360.0;
+/// A handoff's measured bytes over those of its parcels alone, at n = 13.
+const HANDOFF_OVERHEAD: f64 = 45.9 / 45.0;
 /// A median's measured bytes a trip at n = 13, over the 72 elements that one product sends there.
 const MEDIAN_BYTES: f64 = 5_000.0 / 72.0;
 
@@ -35,8 +34,14 @@ pub struct Cost {
     pub disk_bytes_in_a_handoff: f64,
     /// How often a partition is handed over, repairs included.
     pub handoffs_a_day: f64,
-    /// How long a handoff takes with the links to itself, if it is not restarted.
-    pub handoff_seconds: f64,
+    /// How long a handoff takes if it gives way to nothing, as when a partition is in peril.
+    pub urgent_seconds: f64,
+    /// How long a repair takes, which goes at half speed while jobs run.
+    pub repair_seconds: f64,
+    /// How long an epoch's handoff takes, which goes at a quarter.
+    pub routine_seconds: f64,
+    /// The cores that handoffs keep busy, on average.
+    pub handoff_cores: f64,
     /// The mean rate that keeps up with the handoffs.
     pub handoff_mbit: f64,
     /// The mean rate at which drivers' parcels arrive. This is only received.
@@ -57,25 +62,27 @@ impl Cost {
         let disk_bytes = contributions * (elements * ELEMENT_BYTES + rows * TAG_BYTES + PAPERS_BYTES);
 
         // t+1 members deal, and t of each dealing's parcels are only seeds.
-        let handoff_bytes = contributions * elements * (t + 1.0) * (n - t) * ELEMENT_BYTES * TRANSFER_OVERHEAD;
-        // Errands run one after another, so a handoff goes at the pace of one dealer. So does a rescue.
-        let errands = contributions * elements / ERRAND_ELEMENTS;
+        let (parcels, parts) = ((t + 1.0) * (n - t), contributions * elements / PART);
+        let handoff_bytes = parts * PART * parcels * ELEMENT_BYTES * HANDOFF_OVERHEAD;
+        let seconds = |deference| {
+            let speed = |deference| 1.0 / seconds_a_part(scenario, deference);
+            parts / (scenario.busy * speed(deference) + (1.0 - scenario.busy) * speed(0.0))
+        };
         let handoffs_a_day = scenario.handoffs_an_epoch() * 24.0 / scenario.epoch_hours();
+        let each_second = partitions * handoffs_a_day / 86_400.0 / nodes;
         let dealt_bytes = (rows * DEALT_ROW + DEALT_HEADER) * (n - t) * ELEMENT_BYTES;
         Self {
             trips,
             disk_bytes,
             disk_bytes_in_a_handoff: 2.0 * disk_bytes,
             handoffs_a_day,
-            handoff_seconds: mbit(handoff_bytes) / (t + 1.0) / scenario.link_mbit
-                + errands * scenario.errand.as_secs_f64(),
-            handoff_mbit: mbit(handoff_bytes) * partitions * handoffs_a_day / 86_400.0 / nodes,
+            urgent_seconds: seconds(0.0),
+            repair_seconds: seconds(1.0),
+            routine_seconds: seconds(3.0),
+            handoff_cores: parts * parcels * CPU_SECONDS_A_PARCEL * each_second,
+            handoff_mbit: mbit(handoff_bytes) * each_second,
             intake_mbit: mbit(dealt_bytes) * scenario.intake / 3600.0 / nodes,
             median_bytes: trips * MEDIAN_BYTES * (2.0 * t + 1.0) * (n - t - 1.0) / nodes,
         }
     }
-}
-
-fn mbit(bytes: f64) -> f64 {
-    bytes * 8.0 / 1e6
 }

@@ -6,6 +6,7 @@
 
 mod capture;
 mod cost;
+mod errands;
 mod loss;
 mod odds;
 mod scenario;

@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use crate::capture::seats_by_the_end_of_an_epoch;
-use crate::odds::{at_least, ever, expect, hypergeometric, leavers};
+use crate::odds::{Odds, at_least, ever, expect, hypergeometric, leavers};
 use crate::scenario::HOURS_A_YEAR;
 use crate::{Cost, Scenario};
 
@@ -26,7 +26,7 @@ impl Loss {
         let (mut in_a_handoff, mut in_a_storm) = (0.0, 0.0);
         // A committee with more colluders counts as captured.
         for (colluders, chance) in (0..=scenario.t()).zip(seats_by_the_end_of_an_epoch(scenario)) {
-            let race = Race::new(scenario, cost, scenario.committee - colluders, scenario.t() + 1);
+            let race = Race::for_the_last_batch(scenario, cost, scenario.committee - colluders);
             in_a_handoff += chance * race.in_a_handoff();
             in_a_storm += chance * race.in_a_storm(scenario.honest_nodes());
         }
@@ -55,7 +55,7 @@ pub struct Quorum {
 
 impl Quorum {
     pub(crate) fn of(scenario: &Scenario, cost: &Cost) -> Self {
-        let race = Race::new(scenario, cost, scenario.committee, 2 * scenario.t() + 1);
+        let race = Race::for_the_seat(scenario, cost);
         let (in_a_storm, partitions) = (race.in_a_storm(scenario.nodes), f64::from(scenario.partitions()));
 
         let (seats, term) = (scenario.council, TERM_HOURS.min(scenario.epoch_hours() / 2.0));
@@ -73,41 +73,71 @@ impl Quorum {
     }
 }
 
+/// How often a member is expected to leave during one repair.
+fn exposure(scenario: &Scenario, cost: &Cost) -> f64 {
+    // A quarter of the grace period to miss a member, a quarter between musters, and the whole for the muster.
+    scenario.churn * (1.5 * scenario.grace.as_secs_f64() + cost.repair_seconds) / 3600.0
+}
+
+/// A repair begins with the vacancies that call for one, or with those of a handoff that carried on, which are at most t.
+fn vacancies(scenario: &Scenario, members: u32, exposure: f64) -> Odds {
+    let (tolerance, mut odds) = (scenario.tolerance(), vec![0.0; scenario.t() as usize + 1]);
+    for (late, chance) in (0..).zip(leavers(members, exposure * (1.0 - scenario.undecided()))) {
+        // One more may have gone in the first half, and is taken to have.
+        odds[(late + tolerance - 1).clamp(tolerance, scenario.t()) as usize] += chance;
+    }
+    odds
+}
+
 fn handoffs_a_year(scenario: &Scenario) -> f64 {
     f64::from(scenario.partitions()) * scenario.epochs_a_year() * scenario.handoffs_an_epoch()
 }
 
-/// One committee's repair. The survivors sit in the incoming committee too, and when that has lost enough members it is
-/// drawn again, and the transfer starts over. So the departures that use up the holders also keep moving the finish.
+/// One committee's repair, against the departures of its holders.
 struct Race<'a> {
     scenario: &'a Scenario,
+    /// Those who count, and may leave.
     members: u32,
+    /// How many of them are gone when a repair begins.
+    vacancies: Odds,
     /// The chance of falling short, by the number of holders at the start.
     risk: Vec<f64>,
 }
 
 impl<'a> Race<'a> {
-    /// `members` of the committee count, and may leave. It takes `needed` of them to finish.
-    fn new(scenario: &'a Scenario, cost: &Cost, members: u32, needed: u32) -> Self {
-        // A quarter of the grace period to miss a member, a quarter between musters, and the whole for the muster.
-        let hours = (1.5 * scenario.grace.as_secs_f64() + cost.handoff_seconds) / 3600.0;
-        let (leavers, tolerance) = (leavers(members, scenario.churn * hours), scenario.tolerance());
-        let (finishes, restarts) = (&leavers[..tolerance as usize], at_least(&leavers, tolerance));
+    /// The batches with the fewest holders go first. So however often the incoming committee is drawn again, a batch waits
+    /// for no more than one handoff, and is lost if its honest holders fall to t meanwhile.
+    fn for_the_last_batch(scenario: &'a Scenario, cost: &Cost, members: u32) -> Self {
+        let (exposure, t) = (exposure(scenario, cost), scenario.t());
+        let risk = (0..=members).map(|holders| at_least(&leavers(holders, exposure), holders.saturating_sub(t)));
+        Self { scenario, members, vacancies: vacancies(scenario, members, exposure), risk: risk.collect() }
+    }
+
+    /// Jobs need 2t+1 of the sitting committee until a handoff is finished. Its survivors sit in the incoming committee too,
+    /// so the departures that use them up also start the handoff over, unless it has got far enough to carry on.
+    fn for_the_seat(scenario: &'a Scenario, cost: &Cost) -> Self {
+        let (members, needed, tolerance) = (scenario.committee, 2 * scenario.t() + 1, scenario.tolerance());
+        let (exposure, undecided) = (exposure(scenario, cost), scenario.undecided());
+        let early = leavers(members, exposure * undecided);
+        let (finishes, restarts) = (&early[..tolerance as usize], at_least(&early, tolerance));
+        let late = |holders: u32| {
+            at_least(&leavers(holders, exposure * (1.0 - undecided)), (holders + 1).saturating_sub(needed))
+        };
         let mut risk = vec![1.0; needed as usize];
         for holders in needed..=members {
             let among = |gone| hypergeometric(members.into(), holders.into(), gone);
-            let too_late = expect(finishes, |gone| at_least(&among(gone), holders - needed + 1));
+            let too_late = expect(finishes, |gone| expect(&among(gone), |lost| late(holders.saturating_sub(lost))));
             let thinned = among(tolerance);
             let later = expect(&thinned[1..], |more| risk[holders.saturating_sub(more + 1) as usize]);
             // A restart that costs no holder leaves the race where it was.
             risk.push((too_late + restarts * later) / (1.0 - restarts * thinned[0]));
         }
-        Self { scenario, members, risk }
+        Self { scenario, members, vacancies: vacancies(scenario, members, exposure), risk }
     }
 
-    /// An epoch's own handoff is counted as a repair too, though it starts with more holders.
+    /// An epoch's own handoff is counted as a repair too. It starts with more holders, and is one once it has lost them.
     fn in_a_handoff(&self) -> f64 {
-        self.risk[(self.members - self.scenario.tolerance()) as usize]
+        expect(&self.vacancies, |gone| self.risk[(self.members - gone) as usize])
     }
 
     /// The storm picks its victims from `exposed` nodes.

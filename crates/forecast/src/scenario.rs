@@ -49,8 +49,10 @@ pub struct Scenario {
     pub trips_each: f64,
     /// What a node can send and receive, each, in Mbit/s.
     pub link_mbit: f64,
-    /// What each errand of a handoff takes besides its bytes: turns, round trips, disks and an entry in the log.
-    pub errand: Duration,
+    /// Between two nodes.
+    pub round_trip: Duration,
+    /// The part of the time in which some job is running, and handoffs give way.
+    pub busy: f64,
 }
 
 /// Why there is no forecast for a scenario.
@@ -82,6 +84,7 @@ impl Scenario {
         within("the grace period, in seconds,", self.grace.as_secs_f64(), 1.0, 86_400.0)?;
         within("the intake", self.intake, 0.0, 1e9)?;
         within("the trips in a contribution", self.trips_each, 1.0, 1e6)?;
+        within("the time with a job running, in percent,", self.busy * 100.0, 0.0, 100.0)?;
         within("the link, in Mbit/s,", self.link_mbit, 0.01, 1e6)
     }
 
@@ -96,6 +99,11 @@ impl Scenario {
     /// How many vacancies call for a repair.
     pub(crate) fn tolerance(&self) -> u32 {
         self.t().min(2)
+    }
+
+    /// The part of a handoff in which that many vacancies start it over. Later it carries on, if it has a member to spare.
+    pub(crate) fn undecided(&self) -> f64 {
+        if self.tolerance() < self.t() { 0.5 } else { 1.0 }
     }
 
     pub(crate) fn honest_nodes(&self) -> u32 {

@@ -28,7 +28,8 @@ const CALM: Scenario = Scenario {
     after: Duration::ZERO,
     trips_each: 20.0,
     link_mbit: 50.0,
-    errand: Duration::from_secs(1),
+    round_trip: Duration::from_millis(50),
+    busy: 0.0,
 };
 
 struct Dice(Prg);
@@ -73,7 +74,7 @@ fn extreme_scenarios_give_chances_or_are_refused() {
             let storm = if colluders == Colluders::Nodes(0) { nodes } else { 0 };
             let scenario = Scenario { nodes, groups, committee, council: committee, colluders, storm, ..busy };
             let it = scenario.forecast().unwrap();
-            let chances = [it.capture.from_the_reserve, it.capture.council, it.loss.yearly, it.quorum.council_lost];
+            let chances = [it.capture.with_repairs, it.capture.council, it.loss.yearly, it.quorum.council_lost];
             assert!(chances.iter().all(|chance| (0.0..=1.0).contains(chance)), "{scenario:?} gave {it:?}");
         }
     }

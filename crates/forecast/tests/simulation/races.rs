@@ -1,54 +1,126 @@
-//! Departures, one by one, against handoffs that take time and start over.
+//! Departures, one by one, against one partition that follows the ledger's and the errands' rules.
 
-use ledgerline_forecast::{Cost, Scenario};
+use std::collections::BTreeSet;
+
+use ledgerline_forecast::Scenario;
 
 use crate::{CALM, Dice, HOUR, assert_ratio};
 
 const RUNS: usize = 20_000;
+/// How many loads the partition is made of.
+const LOADS: usize = 16;
 
 /// One partition of 13, whose handoff takes about an hour and a half.
 const SLOW: Scenario = Scenario { nodes: 14, groups: 14, churn: 0.05, trips: 2_000_000, ..CALM };
 
-/// Runs a repair that starts with so many holders. Returns how many are left when it ends.
-fn repair(cost: &Cost, mut holders: usize, dice: &mut Dice) -> usize {
-    let hours = (cost.handoff_seconds + 30.0) / 3600.0;
-    loop {
-        let mut leaves: Vec<_> = (0..13).map(|seat| (dice.wait(SLOW.churn), seat < holders)).collect();
-        leaves.sort_by(|a, b| a.0.total_cmp(&b.0));
-        holders -= leaves[..2].iter().filter(|(when, held)| *when < hours && *held).count();
-        if leaves[1].0 >= hours {
-            return holders;
+/// Members by number. Those who have left are in no set.
+type Members = BTreeSet<usize>;
+
+struct Partition {
+    sitting: Members,
+    /// With the loads that it has yet to get.
+    incoming: Option<(Members, Vec<usize>)>,
+    /// For each load, the holders of its best sharing.
+    holders: Vec<Members>,
+    newcomers: std::ops::RangeFrom<usize>,
+    lacked_quorum: bool,
+}
+
+impl Partition {
+    fn whole() -> Self {
+        let sitting = Members::from_iter(0..13);
+        Self { holders: vec![sitting.clone(); LOADS], sitting, incoming: None, newcomers: 13.., lacked_quorum: false }
+    }
+
+    fn latest(&self) -> &Members {
+        self.incoming.as_ref().map_or(&self.sitting, |incoming| &incoming.0)
+    }
+
+    fn lose(&mut self, member: usize) {
+        let committees = [&mut self.sitting].into_iter().chain(self.incoming.as_mut().map(|incoming| &mut incoming.0));
+        committees.chain(&mut self.holders).for_each(|members| _ = members.remove(&member));
+        self.lacked_quorum |= self.sitting.len() < 9;
+    }
+
+    fn is_lost(&self) -> bool {
+        self.holders.iter().any(|holders| holders.len() < 5)
+    }
+
+    /// Fills the latest committee if it has so many vacancies, unless it is past halfway and has a member to spare.
+    fn muster(&mut self, vacancies: usize) {
+        let gone = 13 - self.latest().len();
+        if gone >= vacancies && !self.incoming.as_ref().is_some_and(|it| gone < 4 && 2 * it.1.len() < LOADS) {
+            let members = self.latest().iter().copied().chain(self.newcomers.clone().take(gone)).collect();
+            (self.incoming, self.newcomers.start) =
+                (Some((members, (0..LOADS).collect())), self.newcomers.start + gone);
         }
+    }
+
+    /// Lets the time of one load pass, and moves the one with the fewest holders.
+    fn step(&mut self, hours: f64, dice: &mut Dice) {
+        if let Some((members, waiting)) = &mut self.incoming {
+            let next = (0..waiting.len()).min_by_key(|&at| self.holders[waiting[at]].len()).unwrap();
+            self.holders[waiting.remove(next)] = members.clone();
+        }
+        let mut now = dice.wait(SLOW.churn * self.latest().len() as f64);
+        while now < hours {
+            self.lose(*self.latest().iter().nth(dice.below(self.latest().len())).unwrap());
+            now += dice.wait(SLOW.churn * self.latest().len() as f64);
+        }
+        if let Some((members, _)) = self.incoming.take_if(|incoming| incoming.1.is_empty()) {
+            self.sitting = members;
+        }
+        self.muster(2);
     }
 }
 
-fn share_below(left: &[usize], needed: usize) -> f64 {
-    left.iter().filter(|&&holders| holders < needed).count() as f64 / left.len() as f64
+fn hours_a_load(scenario: &Scenario) -> f64 {
+    (scenario.forecast().unwrap().cost.repair_seconds + 30.0) / 3600.0 / LOADS as f64
+}
+
+/// How often in a year the partition loses its quorum, and is lost.
+fn steady(scenario: &Scenario, years: f64) -> (f64, f64) {
+    let (hours, mut dice, mut partition) = (hours_a_load(scenario), Dice::new(), Partition::whole());
+    let (mut short, mut lost) = (0.0, 0.0);
+    for _ in 0..(years * 8760.0 / hours) as usize {
+        let had_quorum = partition.sitting.len() >= 9;
+        partition.lacked_quorum = false;
+        partition.step(hours, &mut dice);
+        short += f64::from(had_quorum && partition.lacked_quorum);
+        if partition.is_lost() {
+            (lost, partition) = (lost + 1.0, Partition::whole());
+        }
+    }
+    (short / years, lost / years)
 }
 
 #[test]
-fn repairs_fall_short_as_often_as_forecast() {
-    let (forecast, mut dice) = (SLOW.forecast().unwrap(), Dice::new());
-    let left: Vec<_> = (0..RUNS).map(|_| repair(&forecast.cost, 11, &mut dice)).collect();
-    let handoffs = forecast.cost.handoffs_a_day * 365.0;
-    let lost = -((-forecast.loss.from_churn).ln_1p() / handoffs).exp_m1();
-    assert_ratio("no quorum in a repair", forecast.quorum.lost_to_churn / handoffs, share_below(&left, 9), 0.9, 1.1);
-    assert_ratio("lost in a repair, in 1,000", lost * 1e3, share_below(&left, 5) * 1e3, 0.6, 1.6);
+fn repairs_fall_short_about_as_often_as_forecast_and_no_more() {
+    let scenario = Scenario { trips: 5_000_000, ..SLOW };
+    let (forecast, (short, lost)) = (scenario.forecast().unwrap(), steady(&scenario, 200.0));
+    assert_ratio("no quorum, a year", forecast.quorum.lost_to_churn, short, 0.9, 2.0);
+    assert_ratio("lost, a year", -(-forecast.loss.from_churn).ln_1p(), lost, 0.9, 4.0);
 }
 
 #[test]
 fn storms_do_as_much_harm_as_forecast() {
     let scenario = Scenario { nodes: 20, storm: 7, ..SLOW };
-    let (forecast, mut dice) = (scenario.forecast().unwrap(), Dice::new());
-    let storm = |_| {
-        let mut holds = vec![false; 20];
-        holds[..13 - dice.below(2)].fill(true);
-        (0..7).for_each(|_| _ = holds.swap_remove(dice.below(holds.len())));
-        repair(&forecast.cost, holds.iter().filter(|&&held| held).count(), &mut dice)
-    };
-    let left: Vec<_> = (0..RUNS).map(storm).collect();
-    assert_ratio("no quorum in a storm", forecast.quorum.any_in_a_storm, share_below(&left, 9), 0.97, 1.03);
-    assert_ratio("lost in a storm", forecast.loss.in_a_storm, share_below(&left, 5), 0.85, 1.15);
+    let (forecast, hours, mut dice) = (scenario.forecast().unwrap(), hours_a_load(&scenario), Dice::new());
+    let (mut short, mut lost) = (0.0, 0.0);
+    for _ in 0..RUNS {
+        let (mut partition, mut nodes) = (Partition::whole(), Vec::from_iter((0..13).chain(1000..1007)));
+        (0..dice.below(2)).for_each(|member| partition.lose(member));
+        (0..7).for_each(|_| partition.lose(nodes.swap_remove(dice.below(nodes.len()))));
+        partition.muster(1);
+        let mut is_lost = partition.is_lost();
+        while partition.incoming.is_some() && partition.sitting.last() < Some(&13) && !is_lost {
+            partition.step(hours, &mut dice);
+            is_lost = partition.is_lost();
+        }
+        (short, lost) = (short + f64::from(partition.lacked_quorum), lost + f64::from(is_lost));
+    }
+    assert_ratio("no quorum in a storm", forecast.quorum.any_in_a_storm, short / RUNS as f64, 0.97, 1.03);
+    assert_ratio("lost in a storm", forecast.loss.in_a_storm, lost / RUNS as f64, 0.85, 1.15);
 }
 
 #[test]

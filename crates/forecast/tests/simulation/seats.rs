@@ -129,7 +129,7 @@ fn repairs_add_to_capture_and_no_more_than_forecast() {
 #[test]
 fn four_whole_groups_never_capture_a_committee() {
     let scenario = Scenario { colluders: Colluders::Groups(4), churn: CHURN, ..CALM };
-    assert_eq!(scenario.forecast().unwrap().capture.from_the_reserve, 0.0);
+    assert_eq!(scenario.forecast().unwrap().capture.with_repairs, 0.0);
     assert_eq!(captured(&scenario, 100, |network| network.churn(0.2, 2)), 0.0);
 }
 
@@ -156,21 +156,36 @@ fn counting_vacated_seats_takes_away_what_lurking_gains() {
     assert_ratio("vacated seats count", LURKERS.forecast().unwrap().capture.with_repairs, seen, 0.8, 4.0);
 }
 
-/// The ledger does count them. This is what the forecast's bound is a bound on.
+/// The ledger does count them. This is what that is worth.
 #[test]
-fn colluders_whose_vacated_seats_did_not_count_would_do_far_better_but_within_the_bound() {
+fn colluders_whose_vacated_seats_did_not_count_would_do_far_better() {
     let (capture, seen) = (LURKERS.forecast().unwrap().capture, captured_by_lurking(Network::new(&LURKERS)));
-    assert_ratio("lurking", capture.from_the_reserve, seen, 1.0, 6.0);
     assert_ratio("not lurking", capture.with_repairs, seen, 0.0, 0.5);
 }
 
-/// The council's rule is that of `refill` at one table, with every vacancy filled.
+/// Seats go by lot, and the senior member retires every half hour.
 #[test]
 fn colluders_who_stay_take_over_the_council_as_often_as_forecast() {
-    let scenario = Scenario { nodes: 60, colluders: Colluders::Nodes(6), churn: 5.0 / 8760.0, ..CALM };
-    let year = |network: &mut Network| {
-        network.tables.truncate(1);
-        network.churn(5.0, 1);
-    };
-    assert_ratio("council", scenario.forecast().unwrap().capture.council, captured(&scenario, 500, year), 0.8, 1.3);
+    const YEARS: f64 = 60.0;
+    let scenario = Scenario { groups: 200, council: 31, colluders: Colluders::Nodes(20), churn: 0.05, ..CALM };
+    let (mut dice, mut seats, mut falls) = (Dice::new(), vec![false; 31], 0);
+    let (mut now, mut retirement) = (0.0, 0.5);
+    while now < YEARS * 8760.0 {
+        now += dice.wait(31.0 * scenario.churn);
+        let (retires, leaver) = (now >= retirement, dice.below(31));
+        if retires {
+            (now, retirement) = (retirement, retirement + 0.5);
+        } else if seats[leaver] {
+            continue;
+        }
+        seats.remove(if retires { 0 } else { leaver });
+        let held = seats.iter().filter(|&&colludes| colludes).count();
+        seats.push(dice.below(200 - 30) < 20 - held);
+        if held == 10 && seats[30] {
+            falls += 1;
+            seats.fill(false);
+        }
+    }
+    let a_year = -(-scenario.forecast().unwrap().capture.council).ln_1p();
+    assert_ratio("council, falls a year", a_year, f64::from(falls) / YEARS, 0.8, 3.0);
 }
