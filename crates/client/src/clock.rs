@@ -15,8 +15,10 @@ use crate::lock;
 const FRESH: Duration = Duration::from_secs(3);
 /// The youngest blocks of two such spells in a row are compared.
 const SPELL_MS: u64 = 5_000;
-/// Ages that differ by less are the same, and a smaller error is none.
+/// Ages that differ by less are the same.
 const JITTER_MS: u64 = 1_000;
+/// A smaller error leaves every block fresh for a heartbeat anyway.
+const LEAST_LEAD_MS: u64 = 2_000;
 const MOST_LEAD_MS: u64 = 60_000;
 
 /// There is one clock, whatever the number of replicas.
@@ -43,7 +45,10 @@ pub(crate) fn note(tip: Tip) {
     let before = lead.ms;
     lead.note(now_ms(), tip.moment.time_ms);
     if before == 0 && lead.ms > 0 {
-        tracing::warn!(ms = lead.ms, "blocks arrive late by a steady amount; this machine's clock seems to be fast");
+        tracing::warn!(
+            ms = lead.ms,
+            "blocks arrive late by a steady amount; this machine is overloaded, or its clock is fast"
+        );
     }
 }
 
@@ -68,7 +73,7 @@ impl Lead {
             (self.since_ms, self.youngest_ms) = (now_ms, [present, age]);
         }
         self.youngest_ms[1] = self.youngest_ms[1].min(age);
-        self.ms = Some(self.ms.min(age)).filter(|&ms| ms >= JITTER_MS).unwrap_or(0);
+        self.ms = Some(self.ms.min(age)).filter(|&ms| ms >= LEAST_LEAD_MS).unwrap_or(0);
     }
 }
 
