@@ -75,6 +75,29 @@ These came with [the review of jobs](review-of-jobs.md). All but the first were 
 | `a_member_that_lacks_the_thin_sharing_does_not_choose_it_for_ever` | nor does passing the turn | "the member that was left out never got a result" |
 | `a_liar_cannot_meet_every_wish_for_another_result` | `make_do` always stops | the member never conducted |
 
+These came with [the review of kings](review-of-kings.md). One build had every change, each behind a switch.
+
+| Test | What was changed | What the failure said |
+| --- | --- | --- |
+| every test in `kings.rs` that needs an inquest | `prove` ignores the gap | "a wrong output was opened" |
+| `a_wrong_tribute_cannot_be_made_up_for_in_the_proved_fold` | no dealer fails its proof | the same |
+| `disclosing_another_tribute_than_was_sent_does_not_frame_its_king` | disclosures are not held to their commitments | the honest king was named |
+| `an_accomplice_cannot_take_a_wrong_sum_upon_itself_unnamed` | the same | the disclosure was believed |
+| `a_wrong_sum_in_either_batch_names_its_king` | the sums are not compared; only the first batch is disclosed | nobody was named; an honest member was |
+| `a_wrong_tribute_in_either_batch_…`, `a_wrong_dealt_product_cannot_be_made_up_for_…` | veils need not account for a tribute | both: nobody was named |
+| `a_lie_cannot_be_hidden_in_a_veil_with_oneself` | a member's "pair" with itself is not opened | nobody was named |
+| `a_lie_hidden_in_a_veil_names_the_liar_if_it_picked_the_seed` | the second of a pair is always guilty | the honest second was named |
+| `a_lie_hidden_in_a_veil_names_the_liar_if_the_other_picked_the_seed` | the first always is | the honest first was named |
+| `a_lie_hidden_in_a_veil_between_two_liars_names_one_of_them` | each of those two | an honest member was named |
+| `a_false_seed_does_not_frame_the_other_of_its_pair` | the seed is not held to its commitment | the honest second was named |
+| `an_inquest_shows_no_seed_of_two_honest_members` | everybody states a seed, and not zeros | "whether the seed of 0 and 4 was shown" |
+| `a_lot_that_is_named_in_two_attempts_draws_honest_tributes_in_one_at_most` | honest members keep a second copy | "a lot was paid under twice" |
+| `a_lot_that_its_disk_has_damaged_costs_an_attempt_and_names_nobody` | `redeem` checks no hash | "a member was named for its disk" |
+| privacy: `a_wrong_sum_teaches_its_king_nothing`, `a_wrong_tribute_teaches_nothing_…` | all batches have one name; `take` leaves the sharings in the supplies | both, each time: `Equation(1)` |
+| privacy: `a_king_learns_nothing_…`, `two_kings_of_seven_learn_nothing` | the fold of r is opened with the gap | both: `Equation(1)` |
+| node: `a_member_that_was_away_keeps_the_rest_of_a_load_…` | a load counts only while its first batch is current, as before | it held nothing |
+| node: `a_load_that_arrives_late_does_not_cover_a_newer_sharing` | a load is committed whatever the store has, as before | "a sharing that the member signed for is gone" |
+
 ## What stayed green at first
 
 - **Two versions of a solo proof** passed with no endorsement at all. The first members to notice the differing views stopped

@@ -203,6 +203,21 @@ fn a_lie_hidden_in_a_veil_between_two_liars_names_one_of_them() {
     }
 }
 
+/// With every tribute disclosed, their veils are all that hides the honest members' products.
+#[test]
+fn an_inquest_shows_no_seed_of_two_honest_members() {
+    let stage = survive(fourth_powers(), vec![(1, vec![err(Purpose::Tributes, 0), shift_veil(4, 1)])]);
+    assert_eq!(end(&stage), End::Lifting);
+    let (plan, crew) = (&stage.wire.plans()[0], Vec::from_iter((0..CREW).map(ranked)));
+    let is_seeds = |step: &usize| stage.wire.speech(plan, *step, crew[0]).0.header().purpose == Purpose::Seeds;
+    let step = (0..).find(is_seeds).unwrap();
+    for (first, second) in (0..CREW).flat_map(|first| (first + 1..CREW).map(move |second| (first, second))) {
+        let parcel = &stage.wire.speech(plan, step, crew[first]).1[&crew[second]];
+        let is_shown = stage.wire.exposed(crew[second], &parcel[parcel.len() - VEIL * size_of::<Fp>()..]);
+        assert_eq!(is_shown, (first, second) == (1, 4), "whether the seed of {first} and {second} was shown");
+    }
+}
+
 /// The liar swaps the folds of two of its veils, and shows the seed that bears out what it dealt.
 #[test]
 fn a_false_seed_does_not_frame_the_other_of_its_pair() {

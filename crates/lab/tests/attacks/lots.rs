@@ -96,10 +96,10 @@ fn a_lot_that_is_named_in_two_attempts_draws_honest_tributes_in_one_at_most() {
         stage.sim.run_for(TIMEOUT * 10);
         plan
     });
-    assert_exact(&stage);
     assert!(speakers(&stage, &plans[0], Purpose::Randoms).is_empty(), "the lot was not used");
     assert!(speakers(&stage, &plans[1], Purpose::Seeds).contains(&0), "the member that still had the lot kept away");
     assert!(speakers(&stage, &plans[1], Purpose::Tributes).is_empty(), "a lot was paid under twice");
+    assert_exact(&stage);
     assert_eq!(stage.named(), []);
 }
 

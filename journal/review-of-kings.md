@@ -1,0 +1,58 @@
+# A hostile review of kings, batons, splitting and convoys
+
+Somebody who wrote none of them attacked them as t liars with restarts, racing conductors and control of the schedule. No way
+was found to a wrong output or to an honest member's being named. Convoys could lose data in two ways, both now mended. One
+narrow leak was found in jobs. Kings and their lots were attacked with tests; all else was only read.
+
+## What broke
+
+**A load could cost a member shares that it had signed for.** A load is one file, which goes by its first batch's name, and
+the seat committed it if that one name was current. But a later re-sharing may take over any part of a load.
+
+| The liars | Before | Now |
+| --- | --- | --- |
+| keep a signer from the log, or restart it, while the load's first batch alone is shared again | it read both records together, and discarded the whole load | a load is committed if the log ever took it |
+| hold back the last note of an errand, and let it through once the member has signed for a newer sharing of another of its batches | the late load was committed over that | a load that would cover a current sharing is discarded; its member cannot have signed for it |
+
+A re-sharing needs only 2t+1 signers, so with t liars among them either leaves t honest copies, which no rescue can use. The
+first can also befall one member by mere bad luck. The rule is in `seat/commit.rs`. Its tests use a real store and index; no test
+mounts the whole attack on real nodes.
+
+**Sums could go to a released committee.** An errand's sender checks its receivers against a fresh state. A job's sender took
+whatever state it had, however old. So a member that is cut off from the log during a job would deal its share to a former home.
+Whoever has since taken t+1 seats of that, and has t in the partition, learns the partition's sums for that round.
+
+## What held
+
+- **Every lie to a king or as one opens a gap,** since each output has a challenge of its own that is drawn after it is fixed.
+  A dealer's claim and its fold K are added with no fresh weight, so it can move an error from one to the other. Then the proof
+  passes, and the gap catches it; or the gap is zero, and the proof catches it.
+- **Every branch of the inquest ends at a liar.** An honest member's tribute, sum, folds and seed each match something that it
+  committed to. A stream is the same whether it is read in blocks or whole, even past a word of p or more, so a seed that is
+  ground to hold such a word frames nobody. The gap is the sum of what steps 2 and 3 open, so one of those is not zero.
+- **A wrong sum teaches nothing in the next layer,** which is the known attack on unchecked kings. It needs spare points of a
+  polynomial of degree 2t. Here there are just 2t+1, and a king learns only their sum.
+- **A lot hides one sum.** Sums come before any endorsement, so the argument for masks does not carry over. But no tribute is
+  paid until the whole crew has scattered seeds, and the honest member that two crews share does so in only one.
+- **Chunks and partitions count once.** Senders check a cover against their own cut; a baton is of use only under the cut's name,
+  which commits to its runs; and each transfer and conclusion commits to the tree, ranges included.
+- **Milestones** need t+1 signatures of the sitting home, and what it opens is a function of the version. A stale member can only
+  sum a round again, to the same numbers.
+- **A split** gives a new tenure, so no signature carries over. One committee is never forked twice, so no estate is forgotten.
+- **Release** needs 2t+1 fresh signatures on every batch that the released committee ever had, each after a look at the disk.
+
+## The tests
+
+`attacks/kings.rs` and `attacks/lots.rs` have a liar for each branch, and each was [seen to go red](attacks.md).
+`privacy/kings.rs` compares the ranks of views, with three planted leaks: no veils, no r, and one r for two outputs.
+
+A veil is a stream, so to a test of ranks any veil looks like noise, even one whose seed the liars have. Their own must be
+held still. They come first in the crew and so pick those seeds, and a batch's name is now a challenge, which the test already
+holds still, in place of the bare view. For the same reason ranks cannot tell that a seed has been shown, so a test looks for
+the honest members' seeds on the wire. Not tested: views that liars have split, and corrupt members later in the crew.
+
+## Still open
+
+- A liar that falls silent during an inquest is struck, and not named. It could as well have fallen silent before its proof.
+- A member that crashes between staging a late load and discarding it could still commit it over a newer sharing, if at its
+  restart it settles on a state that lacks the newer record. It would take a store that knows which of two sharings is later.
