@@ -2,7 +2,7 @@
 
 Somebody who wrote none of them attacked them as t liars with restarts, racing conductors and control of the schedule. No way
 was found to a wrong output or to an honest member's being named. Convoys could lose data in two ways, both now mended. One
-narrow leak was found in jobs. Kings and their lots were attacked with tests; all else was only read.
+narrow leak in jobs is now bounded. Kings and their lots were attacked with tests; all else was only read.
 
 ## What broke
 
@@ -20,7 +20,10 @@ mounts the whole attack on real nodes.
 
 **Sums could go to a released committee.** An errand's sender checks its receivers against a fresh state. A job's sender took
 whatever state it had, however old. So a member that is cut off from the log during a job would deal its share to a former home.
-Whoever has since taken t+1 seats of that, and has t in the partition, learns the partition's sums for that round.
+Whoever has since taken t+1 seats of that, and has t in the partition, learns the partition's sums for that round. A sender now
+abstains unless a state from the last minute still lists the receivers. That leaves a minute in which to capture a released
+committee, for a shorter limit would cost busy nodes attempts; and jobs now pause when the log has stood still for that long. The
+test holds only that a sender asks before it deals. No test cuts a real node off from the log.
 
 ## What held
 

@@ -104,7 +104,9 @@ pub(super) async fn share(post: &Post, leg: &Leg, sums: &Sums) {
 fn give(post: &Post, leg: &Leg, sums: Sums, to: u64, receivers: &Committee) -> Running<()> {
     let duty = Duty::Baton { partition: post.partition, from: post.tenure, to };
     let task = post.work.task(leg, duty, receivers, Some(&post.committee));
-    post.work.tasks.start(task, receivers.n() + post.place, SendSums { len: leg.round.sums(), sums, children: None })
+    let trusts_receivers = post.work.trust(post.partition, receivers);
+    let program = SendSums { len: leg.round.sums(), sums, children: None, trusts_receivers };
+    post.work.tasks.start(task, receivers.n() + post.place, program)
 }
 
 fn receive(post: &Post, leg: &Leg, from: u64, senders: &Committee) -> Running<Baton> {

@@ -157,9 +157,18 @@ pub(super) struct SendSums {
     pub sums: Sums,
     /// The totals to add, or `None` for a baton.
     pub children: Option<Vec<Arc<Slot<Shares>>>>,
+    /// Asked at each attempt, since a task stays open for as long as the member hears nothing from the log.
+    pub trusts_receivers: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
 impl SendSums {
+    /// What this member deals under a plan with these inputs, if anything.
+    fn total(&self, inputs: &[Input]) -> Option<Shares> {
+        let wanted = self.children.as_ref().map_or(Wanted::Baton, |children| Wanted::Total(children.len()));
+        Cover::read(inputs, wanted).filter(|_| (self.trusts_receivers)())?;
+        inputs.iter().try_fold(Shares::zeros(self.len), |total, input| self.add(total, input))
+    }
+
     /// Adds this member's shares of one of a cover's inputs, if it has them.
     fn add(&self, total: Shares, input: &Input) -> Option<Shares> {
         let Sums { cut, chunks, .. } = &self.sums;
@@ -188,10 +197,8 @@ impl Program for SendSums {
     }
 
     async fn run(&self, cx: &mut Context) -> Result<(), Halt> {
-        let wanted = self.children.as_ref().map_or(Wanted::Baton, |children| Wanted::Total(children.len()));
-        Cover::read(cx.inputs(), wanted).ok_or(Halt::Abstained)?;
-        let total = cx.inputs().iter().try_fold(Shares::zeros(self.len), |total, input| self.add(total, input));
-        transfer(cx, self.len, Some(&total.ok_or(Halt::Abstained)?)).await.map(drop)
+        let total = self.total(cx.inputs()).ok_or(Halt::Abstained)?;
+        transfer(cx, self.len, Some(&total)).await.map(drop)
     }
 }
 
@@ -255,6 +262,15 @@ mod tests {
             &[Baton(3), Child(0)],
         ];
         assert!(!wrong.into_iter().any(is_total));
+    }
+
+    #[test]
+    fn a_member_deals_nothing_to_receivers_that_it_no_longer_trusts() {
+        for trusted in [true, false] {
+            let sums = Sums { cut: Digest::default(), chunks: [].into(), batons: Slot::new() };
+            let sender = SendSums { len: 1, sums, children: None, trusts_receivers: Arc::new(move || trusted) };
+            assert_eq!(sender.total(&inputs(&[Cut(0)])).is_some(), trusted);
+        }
     }
 
     #[test]

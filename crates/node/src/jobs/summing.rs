@@ -180,11 +180,15 @@ impl Summing {
     async fn send(&self, tree: &Tree, children: &[Arc<Slot<Shares>>]) {
         let Post { work, committee, place, partition, .. } = &*self.post;
         join_all(children.iter().map(|child| child.first())).await;
-        let total =
-            &SendSums { len: self.leg.round.sums(), sums: self.sums.clone(), children: Some(children.to_vec()) };
         let offer = |above| async move {
+            let total = SendSums {
+                len: self.leg.round.sums(),
+                sums: self.sums.clone(),
+                children: Some(children.to_vec()),
+                trusts_receivers: work.trust(tree.parent(*partition), &above),
+            };
             let task = work.task(&self.leg, Duty::Transfer(*partition, tree.digest()), &above, Some(committee));
-            let _sending = work.tasks.start(task, above.n() + place, total.clone());
+            let _sending = work.tasks.start(task, above.n() + place, total);
             std::future::pending().await
         };
         work.whenever(|current: &Snapshot| Work::committee(current, tree.parent(*partition)), offer).await;
