@@ -74,6 +74,7 @@ These came with [the review of jobs](review-of-jobs.md). All but the first were 
 | `a_result_that_is_wanted_again_is_not_made_from_the_same_thin_sharing` | `again` raises no doubt | "the conductor chose the thin sharing again" |
 | `a_member_that_lacks_the_thin_sharing_does_not_choose_it_for_ever` | nor does passing the turn | "the member that was left out never got a result" |
 | `a_liar_cannot_meet_every_wish_for_another_result` | `make_do` always stops | the member never conducted |
+| `a_liar_cannot_make_fresh_sharings_without_end`, which came later | the ration is 600 | "101 results in a hundred timeouts" |
 
 These came with [the review of kings](review-of-kings.md). One build had every change, each behind a switch.
 

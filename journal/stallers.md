@@ -34,9 +34,49 @@ are our reading of the logs and the code; what was measured is that the same soa
 
 One change earlier, at a load of 250, the medians were 4.7, 5.5, 4.8 and 6.0 s.
 
+## Attacking those rules
+
+`attacks/laggards.rs` runs six jobs of twelve short tasks in the simulator, with four of 13 wasting time and the honest keeping
+their opinions. An honest job takes four timeouts, so this is the hard case: a longer one loses no more time. One seed, and
+times as multiples of the honest job's.
+
+| Four of 13 | First job, before | Later jobs, before | First job, now | Later jobs, now |
+| --- | --- | --- | --- | --- |
+| stall at once | 3.7 | 1.1 | 2.7 | 1.1 |
+| stall in one step of 20 | 3.6 | 1.0 to 3.5 | 4.2 | 1.0 |
+| are a fifth of a timeout late | 4.2 | **4.0 to 4.2** | 3.3 | 1.1 |
+| are 0.9 of a timeout late | 4.1 | 1.1 to 1.5 | 5.6 | 1.1 |
+| let their turns go by | 5.7 | **2.7 to 5.8** | 2.8 | 1.0 to 1.6 |
+| withhold from some | 19.6 | 1.1 to 6.0 | 7.6 | 1.1 |
+| withhold until a witness asks | 15.1 | 1.0 to 3.1 | 8.6 | 1.1 to 2.6 |
+| hand witnesses rubbish | 12.9 | 1.1 | 17.0 | 1.1 |
+
+Two attacks worked for ever. What changed:
+
+- **Marks are time,** and no longer whole quarters of a timeout, so no delay is too small to add up. A witness charges the
+  dealers that owe it a parcel, and not their victims.
+- **A turn that goes by** counts against its owner. That tally now costs only turns, where it used to bench a member
+  altogether and had to be forgiven in transfers.
+- **A conductor gives up after one timeout,** not four, on laggards who have no excuse. At first it did so in any step. That
+  threw away attempts that a witness was about to save, and the test of that went red.
+
+Ordering crews by the size of their marks, with no threshold, took the rubbish from 17.0 to 7.0 and the grudgers from 8.6 to
+15.1, and was dropped. Timeouts that follow the measured latency would shrink every figure above. They were not tried: members
+must agree on them roughly, and a busy machine would have the honest struck.
+
+On real processes we had only a machine at a load of 700 to 1,000, where the honest job took 5 to 9 s and hid most of this.
+Side by side there, the old rules and the new gave medians of 8.0 and 7.9 s without liars, and first jobs of 7.4 s against 4.8,
+and 8.8 s against 5.2, with four stallers. In another run the first job took 4.6 s honestly, 14.8 s with stallers, 20.2 s with
+withholders and 55.9 s with dawdlers, while the load was rising. These want repeating on a quiet machine.
+
+Each of the 32 kinds of liar of that day was also run as two of seven real nodes through a handoff, and all passed:
+`cargo test --workspace --test network through_handoffs -- --ignored`.
+
 ## Where the target is missed
 
-- The first job after liars begin pays 5 to 18 s while members learn, and a dawdler takes several jobs. A node forgets at a
-  restart, and learns nothing of a new fellow beforehand.
-- Not mounted, and by our reading not bounded by 3: a liar that is always just under a quarter of a timeout late, one that
-  stalls seldom enough to work its marks off, and one that never calls the roll in its turn, which costs 2 s each time.
+- The first job after liars begin loses 7 to 64 timeouts while members learn, which is over three times a short job for all but
+  plain stallers and shirkers. A node forgets at a restart, and learns nothing of a new fellow beforehand.
+- Not mounted, and by our reading never learnt: a liar that answers each roll call just under half a timeout late (three
+  timeouts, for a large batch) and is prompt otherwise, and one that calls the roll in its turn and never sends a plan. They
+  cost up to half a timeout a task, and two timeouts a turn. Only the conductor sees the first, and benching for it would
+  leave busy honest members without their shares.
