@@ -121,7 +121,9 @@ two rounds). A failed *read* of a running engine can still panic.
 Votes are the library's, and only this crate may name it, so the lab cannot forge one. It need not. The `equivocator` runs two
 engines with one share, each linked to some of the others: a bare quorum, and the rest. Both propose in its turns, and each
 votes for what it sees. The only seam in this crate is a look at a block before it is proposed, which gives the `censor`,
-`bad-proposer`, `idler` and `stuffer`. None forked or stopped a council of four (`traitors.rs`). Not mounted: lies in the
+`bad-proposer`, `idler` and `stuffer`. None forked or stopped a council of four (`traitors.rs`). The test first waited for three rival
+proposals in one council, and took up to 150 s: after one or two there was none for about a minute, which is how long the engine
+blocks a peer that it catches. It now waits for one in each of three councils. Not mounted: lies in the
 answers to a member that rejoins or is repaired, and two faces that choose their sides anew in each round.
 
 ## Not done

@@ -8,15 +8,15 @@ use crate::trips::UNGUARDED;
 
 const LIAR: usize = 1;
 
-/// Works until the liar has `confessed` a few times. Then it goes, and the log needs all three others to agree.
-fn withstands(kind: &str, confessed: &str) {
+/// Works until the liar has `confessed` so many `times`. Then it goes, and the log needs all three others to agree.
+fn withstands(kind: &str, confessed: &str, times: usize) {
     let (network, mut books) = (Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}")), Books::default());
     network.corrupt(LIAR, kind);
     let log = network.data(LIAR).join("node.log");
     eventually("the liar has had its turns", || {
         books.load(&network, 100);
         books.check(&network);
-        fs::read_to_string(&log).unwrap().matches(confessed).count() >= 3
+        fs::read_to_string(&log).unwrap().matches(confessed).count() >= times
     });
     network.kill(&[LIAR]);
     books.load(&network, 100);
@@ -25,27 +25,28 @@ fn withstands(kind: &str, confessed: &str) {
     assert_eq!(network.run(&["verdicts"]).ok().len(), 0, "a forgery counted");
 }
 
+/// A member that has seen both faces shuts the liar out for a minute, so each try has a council of its own.
 #[test]
 fn rival_proposals_and_votes_do_not_fork_the_log() {
-    withstands("equivocator", "proposed two blocks");
+    (0..3).for_each(|_| withstands("equivocator", "proposed two blocks", 1));
 }
 
 #[test]
 fn a_leader_that_leaves_entries_out_keeps_none_from_the_log() {
-    withstands("censor", "abused its turn");
+    withstands("censor", "abused its turn", 3);
 }
 
 #[test]
 fn invalid_proposals_stop_nothing() {
-    withstands("bad-proposer", "abused its turn");
+    withstands("bad-proposer", "abused its turn", 3);
 }
 
 #[test]
 fn a_leader_that_never_proposes_stops_nothing() {
-    withstands("idler", "abused its turn");
+    withstands("idler", "abused its turn", 3);
 }
 
 #[test]
 fn blocks_and_pools_full_of_forgeries_stop_nothing() {
-    withstands("stuffer", "abused its turn");
+    withstands("stuffer", "abused its turn", 3);
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -18,6 +18,9 @@ use crate::flood::forgeries;
 
 /// A port on which nobody listens.
 const NOWHERE: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
+
+/// How long the face that is first to propose waits for the other, whose turn would else be over before it began.
+const STAGGER: Duration = Duration::from_millis(1200);
 
 /// A way for a member of the council to misbehave. A node without a seat is honest until it gets one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
@@ -43,12 +46,13 @@ pub struct Traitor {
     double: Mutex<Option<Council>>,
     /// When it made its proposal, by round.
     proposed: Mutex<HashMap<u64, u64>>,
+    rival: Condvar,
 }
 
 impl Traitor {
     pub fn new(treason: Treason, node: Arc<Node>) -> Arc<Self> {
-        let (doubles, double, proposed) = Default::default();
-        Arc::new(Self { treason, node, doubles, double, proposed })
+        let (doubles, double, proposed, rival) = Default::default();
+        Arc::new(Self { treason, node, doubles, double, proposed, rival })
     }
 
     pub fn convening(self: &Arc<Self>, config: &mut Config) {
@@ -111,10 +115,14 @@ impl Conduct for Traitor {
     fn proposing(&self, Block { header, entries }: &mut Block) -> bool {
         match self.treason {
             Treason::Equivocator => {
-                // So that the two never agree by chance.
-                if let Some(other) = lock(&self.proposed).insert(header.round, header.time_ms) {
+                let mut proposed = lock(&self.proposed);
+                if let Some(other) = proposed.insert(header.round, header.time_ms) {
+                    // So that the two never agree by chance.
                     header.time_ms = header.time_ms.max(other + 1);
                     eprintln!("the liar proposed two blocks in round {}", header.round);
+                    self.rival.notify_all();
+                } else {
+                    drop(self.rival.wait_timeout(proposed, STAGGER));
                 }
                 return true;
             }
