@@ -123,7 +123,9 @@ engines with one share, each linked to some of the others: a bare quorum, and th
 votes for what it sees. The only seam in this crate is a look at a block before it is proposed, which gives the `censor`,
 `bad-proposer`, `idler` and `stuffer`. None forked or stopped a council of four (`traitors.rs`). The test first waited for three rival
 proposals in one council, and took up to 150 s: after one or two there was none for about a minute, which is how long the engine
-blocks a peer that it catches. It now waits for one in each of three councils. Not mounted: lies in the
+blocks a peer that it catches. It now waits for one in each of three councils. That took 37 and 40 s on a
+very busy machine, but 98 s and over 100 s in two runs of four, presumably when the liar was blocked before it had proposed.
+Not mounted: lies in the
 answers to a member that rejoins or is repaired, and two faces that choose their sides anew in each round.
 
 ## Not done
