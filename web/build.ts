@@ -4,15 +4,25 @@ import { cpSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:f
 import { gzipSync } from "node:zlib";
 import { build } from "esbuild";
 
+const PAGES = [
+  { file: "index", script: "driver", title: "pool your pay, and keep it private" },
+  { file: "research", script: "research", title: "ask the pool" },
+  { file: "status", script: "status", title: "the network" },
+];
+
 rmSync("dist", { recursive: true, force: true });
 cpSync("static", "dist", { recursive: true });
+for (const { file, script, title } of PAGES) {
+  writeFileSync(
+    `dist/${file}.html`,
+    readFileSync("page.html", "utf8").replace("TITLE", title).replace("SCRIPT", script),
+  );
+}
 await build({
-  entryPoints: {
-    driver: "src/driver/main.tsx",
-    research: "src/research/main.tsx",
-    status: "src/status/main.tsx",
-    style: "src/ui/style.css",
-  },
+  entryPoints: [
+    ...PAGES.map(({ script }) => ({ in: `src/${script}/main.tsx`, out: script })),
+    { in: "src/ui/style.css", out: "style" },
+  ],
   outdir: "dist",
   bundle: true,
   minify: true,

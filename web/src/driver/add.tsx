@@ -5,6 +5,7 @@ import { Refusal } from "../pool/trouble.ts";
 import { type Imported, importTrips } from "../trips/import.ts";
 import { type Recipe, lacking, recipeOf } from "../trips/recipe.ts";
 import { type Table, Unusable, parseTable } from "../trips/table.ts";
+import { distinct } from "../trips/trip.ts";
 import { Download } from "../ui/parts.tsx";
 import { counted } from "../ui/words.ts";
 import { Doing, useWork } from "../ui/work.tsx";
@@ -76,6 +77,7 @@ function Export({
     () => (lacking(recipe, table).length > 0 ? undefined : importTrips(table, recipe, schema)),
     [recipe],
   );
+  const trips = useMemo(() => distinct(imported?.trips ?? []), [imported]);
   const editing = { schema, recipe, onChange: setRecipe };
   return (
     <>
@@ -86,11 +88,9 @@ function Export({
         {lacking(known, table).length > 0 && <Mapping {...editing} table={table} known={known} />}
         {imported && imported.strangers.size > 0 && <Renames {...editing} strangers={imported.strangers} />}
       </div>
-      {imported && imported.trips.length > 0 && <Pay trips={imported.trips} />}
+      {trips.length > 0 && <Pay trips={trips} />}
       {imported && imported.skipped.length > 0 && <Skipped {...imported} />}
-      {imported && imported.trips.length > 0 && (
-        <Contribute key={JSON.stringify(recipe)} {...own} trips={imported.trips} onSending={onSending} />
-      )}
+      {trips.length > 0 && <Contribute key={JSON.stringify(recipe)} {...own} trips={trips} onSending={onSending} />}
     </>
   );
 }

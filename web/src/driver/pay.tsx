@@ -1,7 +1,6 @@
 // The driver's own trips and pay, worked out on the device.
 
-import { useMemo } from "preact/hooks";
-import { type Trip, encodeTrip, hourlyPay, pay, wallClock } from "../trips/trip.ts";
+import { type Trip, hourlyPay, pay, wallClock } from "../trips/trip.ts";
 import { Figures, Table } from "../ui/parts.tsx";
 import { counted, money, titled, whole } from "../ui/words.ts";
 
@@ -15,14 +14,8 @@ const START = new Intl.DateTimeFormat("en-US", {
   timeZone: "UTC",
 });
 
-/** Latest first. A trip that the file repeats counts once, as it will in the pool. */
-const distinct = (trips: Trip[]) =>
-  [...new Map(trips.map((trip) => [encodeTrip(trip).join(), trip])).values()].sort((a, b) =>
-    a.started_at < b.started_at ? 1 : -1,
-  );
-
-export function Pay(props: { trips: Trip[] }) {
-  const trips = useMemo(() => distinct(props.trips), [props.trips]);
+/** The trips come latest first. */
+export function Pay({ trips }: { trips: Trip[] }) {
   const total = (of: (trip: Trip) => number) => trips.reduce((sum, trip) => sum + of(trip), 0);
   const [earned, driving, waiting] = [total(pay), total((trip) => trip.duration_s), total((trip) => trip.wait_s)];
   const figures: [string, string][] = [
@@ -32,9 +25,12 @@ export function Pay(props: { trips: Trip[] }) {
     [whole(trips.length), trips.length === 1 ? "trip" : "trips"],
   ];
   const row = (trip: Trip) => [
-    START.format(wallClock(trip)),
-    `${titled(trip.platform)}, ${titled(trip.city)}`,
-    Math.round(trip.duration_s / 60),
+    <>
+      {START.format(wallClock(trip))}, {Math.round(trip.duration_s / 60)} min
+      <div class="faint">
+        {titled(trip.platform)}, {titled(trip.city)}
+      </div>
+    </>,
     money(pay(trip)),
     money(hourlyPay(trip)),
   ];
@@ -54,8 +50,8 @@ export function Pay(props: { trips: Trip[] }) {
         </summary>
         <Table
           label="Your trips"
-          columns={["Started", "Where", "Minutes", "Pay", "An hour"]}
-          words={2}
+          columns={["Trip", "Pay", "An hour"]}
+          words={1}
           rows={trips.slice(0, MOST_LISTED).map(row)}
         />
       </details>

@@ -38,3 +38,9 @@ export function encodeTrip(trip: Trip): Bytes {
     u32(trip.surge_pct),
   );
 }
+
+/** Latest first. A trip that is repeated counts once, as it will in the pool. */
+export const distinct = (trips: Trip[]) =>
+  [...new Map(trips.map((trip) => [JSON.stringify(trip), trip])).values()].sort((a, b) =>
+    a.started_at < b.started_at ? 1 : -1,
+  );
