@@ -30,7 +30,7 @@ lint:
 
 # The long form of checks/: see docs/promises.md. `make -j8 check` runs its parts side by side.
 check:
-	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS))
+	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web)
 
 CHECKS := answers-4 answers-13 soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn \
 	liars-1 liars-2 liars-3 liars-epochs liars-crashes full-disks cuts-4 cuts-13
@@ -68,6 +68,10 @@ hour := soak --minutes 60 --rounds 0 --nodes 200 --committee 13 --council 31 --e
 check-planted:
 	checks/planted/build
 	checks/python -m checker planted $(TARGET)/planted
+
+check-web: release pages
+	web/setup --browser
+	cd web && LEDGERLINE=$(abspath $(TARGET))/release/ledgerline npm run --silent soak
 
 check-%: release
 	checks/python -m checker $($*) --seed $(SEED) --binary $(TARGET)/release/ledgerline
