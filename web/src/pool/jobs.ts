@@ -10,11 +10,12 @@ import { Refusal, Trouble, type Watch, backoff, sleep } from "./trouble.ts";
 
 const ERRORS = ["classical", "hc1", "cluster"] as const;
 
-export type Question =
-  { sql: string } | { regression: { formula: string; filter: string | null; errors: (typeof ERRORS)[number] } };
+export type Errors = (typeof ERRORS)[number];
+
+export type Question = { sql: string } | { regression: { formula: string; filter: string | null; errors: Errors } };
 
 /** An exact fraction is text, "p/q", and so is a whole number that a float would round. */
-export type Value = string | number | null;
+export type Value = string | number | boolean | null;
 
 export interface Rows {
   columns: string[];

@@ -2,9 +2,10 @@
 
 import { useState } from "preact/hooks";
 import type { Charter } from "../pool/charter.ts";
-import type { Question } from "../pool/jobs.ts";
+import type { Errors, Question } from "../pool/jobs.ts";
 import { FIELDS } from "../trips/recipe.ts";
 import { SERVICES } from "../trips/trip.ts";
+import { Choice } from "../ui/parts.tsx";
 
 const EXAMPLES = {
   "Pay by city": "SELECT city, median(hourly_pay)\nFROM trips\nGROUP BY city\nORDER BY 2 DESC",
@@ -12,10 +13,16 @@ const EXAMPLES = {
   "What sets the pay": "base_pay_cents ~ distance_m + duration_s + factor(platform)",
 };
 
+const ERRORS: [Errors, string][] = [
+  ["classical", "Classical"],
+  ["hc1", "Robust (HC1)"],
+  ["cluster", "Clustered by driver"],
+];
+
 /** A regression is a formula, and perhaps WHERE and a condition. All else is SQL. */
-function questionOf(text: string): Question {
-  const [, formula, filter = null] = /^(?!\s*select\b)([^~]+~.*?)(?:\s+where\s+(.*))?$/is.exec(text.trim()) ?? [];
-  return formula ? { regression: { formula, filter, errors: "classical" } } : { sql: text.trim() };
+function questionOf(text: string, errors: Errors): Question {
+  const [, formula, filter = null] = /^(?!select\b|with\b)([^~]+~.*?)(?:\s+where\s+(.*))?$/is.exec(text.trim()) ?? [];
+  return formula ? { regression: { formula, filter, errors } } : { sql: text.trim() };
 }
 
 interface Props {
@@ -27,8 +34,10 @@ interface Props {
 
 export function Editor({ charter, mayRun, busy, onSubmit }: Props) {
   const [text, setText] = useState(EXAMPLES["Pay by city"]);
+  const [errors, setErrors] = useState<Errors>("classical");
+  const question = questionOf(text, errors);
   // A second press while the first is on its way would put the question in the log twice.
-  const submit = (run: boolean) => busy || onSubmit(questionOf(text), run);
+  const submit = (run: boolean) => busy || onSubmit(question, run);
   const onKeyDown = ({ key, ctrlKey, metaKey }: KeyboardEvent) =>
     key === "Enter" && (ctrlKey || metaKey) && submit(mayRun);
   return (
@@ -51,6 +60,9 @@ export function Editor({ charter, mayRun, busy, onSubmit }: Props) {
           </button>
         ))}
       </div>
+      {"regression" in question && (
+        <Choice label="Standard errors" value={errors} options={ERRORS} onChoose={(it) => setErrors(it as Errors)} />
+      )}
       <div class="row">
         <button class="main" disabled={!mayRun} onClick={() => submit(true)}>
           Run it

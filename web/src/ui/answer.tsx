@@ -13,11 +13,11 @@ const MOST_WITHHELD = 12;
 export const Answer = ({ answer }: { answer: Rows | Fit }) =>
   "rows" in answer ? <Cells {...answer} /> : <Terms {...answer} />;
 
-const isNumber = (value: Value) => typeof value === "number" || /^-?\d+(\/\d+)?$/.test(value ?? "0");
+const isNumber = (value: Value) => typeof value === "number" || /^-?\d+(\/\d+)?$/.test(String(value ?? 0));
 
 /** The nearest float, or near it. A fraction's two parts may each be too long for one. */
 function approximate(value: Value): number {
-  if (typeof value !== "string") return value ?? NaN;
+  if (typeof value !== "string") return Number(value ?? NaN);
   const [above, below = 1n] = value.split("/").map(BigInt);
   return Number((above * 10n ** 60n) / below) / 1e60;
 }
@@ -28,7 +28,11 @@ function shown(value: Value, column: string): string {
   return String(value).includes("/") ? approximate(value).toFixed(2) : String(value);
 }
 
-const csv = (columns: string[], rows: Value[][]) => `${Papa.unparse([columns, ...rows], { newline: "\n" })}\n`;
+/** What a spreadsheet would run. An analyst names the columns, and anybody may download them. */
+const FORMULA = /^(?!-[\d/]+$)[-=+@\t\r]/;
+
+const csv = (columns: string[], rows: Value[][]) =>
+  `${Papa.unparse([columns, ...rows], { newline: "\n", escapeFormulae: FORMULA })}\n`;
 
 function Cells(answer: Rows) {
   const { columns, rows, withheld } = answer;

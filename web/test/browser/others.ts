@@ -24,9 +24,11 @@ export function others(stage: Stage) {
     await inspect(page, "desktop-research");
 
     const [formula, fitting] = ["base_pay_cents ~ distance_m", await researcher(stage, PHONE)];
+    await press(fitting, "What sets the pay");
+    await fitting.getByLabel("Standard errors").selectOption("hc1");
     const fit = await answer(fitting, `${formula} WHERE service = 'ride'`);
-    const { coef } = (await network.run("regress", formula, "--where", "service = 'ride'")).at(-1);
-    assert.match(fit, new RegExp(`^distance_m,.*,${coef.distance_m}$`, "m"));
+    const { coef, se } = (await network.run("regress", formula, "--se", "hc1", "--where", "service = 'ride'")).at(-1);
+    assert.match(fit, new RegExp(`^distance_m,.*,${se.distance_m},${coef.distance_m}$`, "m"));
     await inspect(fitting, "phone-regression");
   });
 
