@@ -20,7 +20,7 @@ const LISTED: usize = 20;
 /// How far back in the public history one call looks.
 const SEARCHED: usize = 1024;
 
-/// Planning, reading the history and finishing an answer are done for one caller at a time, so strangers get one core at most.
+/// One caller at a time has a question planned, the history read or an answer finished, so strangers get one core.
 static TURN: Semaphore = Semaphore::const_new(1);
 
 pub async fn testify(node: &Arc<Node>, intake: &Intake, asked: Testify) -> Option<Testimony> {
@@ -93,12 +93,14 @@ async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
     })
 }
 
-fn finish(schema: &Schema, question: &Question, answer: Answer) -> Result<ledgerline_query::Answer, String> {
+fn finish(schema: &Schema, question: &Question, answer: Answer) -> Result<Value, String> {
     let outputs = match answer {
         Answer::Published(outputs) => borsh::from_slice(&outputs).map_err(|_| Refusal::ForeignOutputs),
         Answer::Refused(reason) => return Err(reason),
     };
-    outputs.and_then(|outputs| Plan::new(schema, question)?.finish(&outputs)).map_err(|refusal| refusal.to_string())
+    let answer = outputs.and_then(|outputs| Plan::new(schema, question)?.finish(&outputs));
+    serde_json::to_value(answer.map_err(|refusal| refusal.to_string())?)
+        .map_err(|_| "it has a number too long for a page; `ledgerline result` shows it".to_owned())
 }
 
 /// Up to `most` of the requests before record `end` that are `wanted`, latest first, each with its time.
