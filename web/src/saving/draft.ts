@@ -14,7 +14,7 @@ import { paddedRows, setBits } from "./row.ts";
 
 /** So that an offer, with its tags and its commitment, is within the 1 MiB that a gateway takes. */
 const MAX_ELEMENTS = 120_000;
-/** About 2 MB for 13 members: what a poor link can send before the first of them lets its parcel go. */
+/** About 1.3 MB for 13 members: what a poor link can send before the first of them lets its parcel go. */
 const MAX_TRIPS = 64;
 const PIECE = 0;
 
