@@ -80,3 +80,25 @@ simulator keeps 13 members in one heap, so it may overstate the page faults.
 
 Each doubling of the solo threshold saves a long proof one hop, at no cost in CPU that we could see up to 2^16. That should
 pay on real links, and has not been measured on any.
+
+## A median's CPU, the second time
+
+A profile of a million trips on 60 nodes (126 CPU-seconds on a Xeon) had no peak, but nearly two fifths of it went by way of the
+512 city columns: 4 kB a logbook, which all 13 members read, decrypt, sum and fold in each of four rounds.
+
+| Change | Seen |
+| --- | --- |
+| combine 16 vectors at a time, not 512, so that the processor fetches ahead; add where the weights are ±1 | that kernel 19.4 s to 6.7, and 3.5 for the additions; kings came in between, and account for about 2 |
+| keep a chunk's files open; pieces of 512 rows in wide tables; small sections at one go | not separated from the noise of a shared machine |
+| 52-bit multiply-and-add | 0.51 to 0.21 ns a product, in a loop of its own, with four columns abreast |
+| the same sum in 22-bit limbs, for AVX2 | 0.62 to 0.52 ns |
+| another library's Ed25519 | 50 to 40 µs a check. Not taken: 2% of a job, and it accepts other edge cases |
+| huge pages for the heap, by glibc's tunable | the page faults did not fall; not pursued |
+
+We expected nothing of the 52-bit instructions, having counted one port for them, and nearly did not try. Then the benchmark machine
+turned out to have no AVX-512 at all, and there the scalar inner product was the largest entry, at 15%.
+
+Not built, with what each might save of a plain median (estimates): keeping decrypted headers between rounds, 8%, for 160 MB a job at
+full size; two counts to an element, 6%, for a second mask at the home; checking signatures only when something goes wrong, 7%, but a
+liar could then split the views and leave no evidence. Caching counts by filter and prefix would make a repeated question nearly free,
+and does nothing for a new one.

@@ -1,4 +1,4 @@
-# Masks made ahead of time
+# Randomness made ahead of time
 
 **The problem.** The home of a median by city makes about 6,000 comparisons, each with a mask of 64 random bits. That is the
 same for a thousand trips as for forty million, and all of it is on the researcher's wait: the partitions are idle meanwhile.
@@ -27,4 +27,21 @@ free. It cannot be cloned, and leaves the shelf when an attempt starts with it. 
   stored, and failed its test. Now it waits for Release, and for a first job ever to have been asked.
 - Under an unbroken stream of jobs nothing is refilled, and only the oldest job at a home may draw on it.
 
-The design's other stock, random sharings for products through a king, is not built.
+## Random sharings for kings
+
+A median takes about nine a row, which is 50 MB a member at full size. An idle node has 40 MB, so these go on disk, in files with no
+name, each lot under a key that is only in memory. A copy of the disk is then worthless, and a restart loses the stock, as it must.
+
+The hard part is that many chunks draw at once, each under its own conductor, with no agreement between them.
+
+| Option | Why not, or why |
+| --- | --- |
+| offer every lot, and let conductors pick | two pick the same, and both attempts stall; and each roll call lists a thousand names |
+| give each conductor lots of its own | a thirteenth of the stock each, though turns are uneven |
+| reserve the next lots that the member has | one missing crate shifts that member for the rest of the job (seen on paper, before it ran) |
+| **reserve by position in the rack, holes included** | chosen: a missing crate costs only its own chunks their stock |
+
+The forecast is the most that jobs have asked for between two idle spells, fading by a quarter each time; at least one median's
+worth, and at most 256 MB. A chunk wastes half a lot, about a tenth. One member that lacks a lot, or says so, denies it to all: the
+chunk then makes its own, for 116 bytes a product more. With a million trips, refilling both kinds after a median sent 2,100 bytes a
+trip and took under 4 s.
