@@ -14,10 +14,10 @@ const ROW_BUDGET: usize = 6 << 20;
 const RUN_BUDGET: usize = 3 << 20;
 /// With masks an attempt has many steps, each with its signatures. It may hold 128 MB, to spread them over more rows.
 const BUDGET_WITH_MASKS: usize = 16 << 20;
-/// Roughly what a member holds for an output, while its own dealing and the crew's are in flight.
-const HELD_FOR_AN_OUTPUT: usize = 24;
-/// Of that, what it holds until the attempt ends: the result, and the parcels that it dealt.
-const KEPT_OF_AN_OUTPUT: usize = 9;
+/// Roughly what a member holds for an output, while the tributes and the kings' sums are in flight.
+const HELD_FOR_AN_OUTPUT: usize = 13;
+/// Of that, what it holds until the attempt ends: the result, and what an inquest or a latecomer would need.
+const KEPT_OF_AN_OUTPUT: usize = 8;
 /// A term's two sides wait for the proof in the extension field.
 const HELD_FOR_A_TERM: usize = 4;
 /// A mask is 64 squares, each made and opened.
