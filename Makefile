@@ -15,6 +15,7 @@ pages:
 test:
 	cargo test --workspace --locked
 	checks/python -m pytest checks --quiet --binary=$(TARGET)/debug/ledgerline
+	python/test
 	@$(MAKE) --no-print-directory test-web
 
 test-web: pages

@@ -150,16 +150,20 @@ async fn follow(client: &Client, job: JobId, plan: Option<&Plan>, output: Output
     let mut waiting = Waiting::new(output, job);
     let answer = client.answer(job, plan, move |headway| waiting.show(headway)).await;
     let answer = answer.map_err(|why| refuse(why, output))?;
-    let mut record = json!({"event": "done", "job": job.to_string(), "version": version.0});
+    show(json!({"event": "done", "job": job.to_string(), "version": version.0}), &answer, output);
+    Ok(())
+}
+
+/// Prints an answer. As JSON, its fields join those of `record`.
+pub(crate) fn show(mut record: serde_json::Value, answer: &Answer, output: Output) {
     if let (Some(record), serde_json::Value::Object(fields)) = (record.as_object_mut(), json!(answer)) {
         record.extend(fields);
     }
     output.record(&record);
-    match &answer {
+    match answer {
         Answer::Rows(rows) => show_rows(rows, output),
         Answer::Fit(fit) => show_fit(fit, output),
     }
-    Ok(())
 }
 
 /// If time ran out, says what the job is waiting for.

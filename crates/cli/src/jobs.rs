@@ -99,20 +99,26 @@ fn show(job: &Listed, output: Output) {
     }));
     let version = version.map(|version| format!(" at version {version}")).unwrap_or_default();
     let reason = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
-    let words = match &job.question {
-        Question::Sql(sql) => sql.clone(),
-        Question::Regression { formula, filter: None, .. } => formula.clone(),
-        Question::Regression { formula, filter: Some(filter), .. } => format!("{formula}, where {filter}"),
-    };
-    // An analyst's words must not drive the reader's terminal.
-    let plain = |text: &str| text.replace(char::is_control, " ");
     output.say(format!(
         "{}\n  {asked}, by {:?}: {state}{version}{}\n  {}\n",
         job.id,
         job.analyst,
         plain(&reason),
-        plain(&words)
+        words(&job.question)
     ));
+}
+
+/// A question on one line.
+pub(crate) fn words(question: &Question) -> String {
+    match question {
+        Question::Sql(text) | Question::Regression { formula: text, filter: None, .. } => plain(text),
+        Question::Regression { formula, filter: Some(filter), .. } => plain(&format!("{formula}, where {filter}")),
+    }
+}
+
+/// An analyst's words must not drive the reader's terminal.
+fn plain(text: &str) -> String {
+    text.replace(char::is_control, " ")
 }
 
 fn describe(standing: &Standing) -> (&'static str, Option<Position>, Option<&str>) {

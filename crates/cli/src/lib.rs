@@ -3,6 +3,7 @@
 mod analysis;
 mod charter;
 mod demo;
+mod exhibit;
 mod export;
 mod failure;
 mod group;
@@ -92,6 +93,10 @@ enum Command {
     Jobs(jobs::List),
     /// Give up a job of yours that has not ended
     Cancel(jobs::Cancel),
+    /// Write a job's question and answer to a file that proves them
+    Export(exhibit::Export),
+    /// Check such a file against the charter, with no network
+    Verify(exhibit::Verify),
     /// Contribute your own trips
     Contribute(load::Contribute),
     /// Contribute the trips of many drivers, each under a key of their own
@@ -146,6 +151,8 @@ impl Command {
             Self::Result(command) => command.run(options).await,
             Self::Jobs(command) => command.run(options).await,
             Self::Cancel(command) => command.run(options).await,
+            Self::Export(command) => command.run(options).await,
+            Self::Verify(command) => command.run(options),
             Self::Contribute(command) => command.run(options).await,
             Self::Load(command) => command.run(options).await,
             Self::Status => status::status(options).await,

@@ -16,7 +16,7 @@ mod survey;
 pub mod testimony;
 pub mod wire;
 
-pub use analyst::{Headway, Holdup, Listed, Refused, Standing, Weighed, weigh};
+pub use analyst::{BadExhibit, Exhibit, Headway, Holdup, Listed, Refused, Shown, Standing, Weighed, weigh};
 pub use client::Client;
 pub use clock::{age, is_fresh, now_ms};
 pub use follower::Follower;

@@ -9,7 +9,7 @@ use ledgerline_query::Question;
 use crate::Client;
 
 /// How many records are asked for at a time.
-const PAGE: u64 = 64;
+pub(super) const PAGE: u64 = 64;
 
 /// A job, as the log has it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,7 +83,7 @@ impl Client {
         self.jobs(1, |listed| listed.id == job).await.pop().map(|listed| listed.question)
     }
 
-    async fn public_records(&self, start: u64, end: u64) -> Vec<Record> {
+    pub(super) async fn public_records(&self, start: u64, end: u64) -> Vec<Record> {
         let mut records = Vec::new();
         while let Some(next) = Some(start + records.len() as u64).filter(|&next| next < end) {
             records.extend(self.follower().records(History::Public, next, (end - next) as u32).await);

@@ -1,5 +1,6 @@
 //! Asking a question, following its job, and reading what others have asked.
 
+mod exhibit;
 mod headway;
 mod holdup;
 mod listing;
@@ -15,6 +16,7 @@ use ledgerline_ledger::{
 use ledgerline_query::{Answer, Format, Plan, Question, Refusal};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
+pub use self::exhibit::{BadExhibit, Exhibit, Shown};
 pub use self::headway::Headway;
 pub use self::holdup::Holdup;
 pub use self::listing::{Listed, Standing};
@@ -108,12 +110,7 @@ impl Client {
             logged = self.logged_answer(job) => logged?,
             heard = self.watch(job, report) => heard,
         };
-        match answer {
-            ledger::Answer::Published(outputs) => {
-                Ok(plan.finish(&borsh::from_slice(&outputs).map_err(|_| Refusal::ForeignOutputs)?)?)
-            }
-            ledger::Answer::Refused(reason) => Err(Refused::AtHome(reason)),
-        }
+        finish(plan, answer)
     }
 
     async fn logged_answer(&self, job: JobId) -> Result<ledger::Answer, Refused> {
@@ -123,5 +120,14 @@ impl Client {
             Event::Answered(outcome) if outcome.job == job => Ok(outcome.answer),
             _ => Err(Refused::Cancelled),
         }
+    }
+}
+
+fn finish(plan: &Plan, answer: ledger::Answer) -> Result<Answer, Refused> {
+    match answer {
+        ledger::Answer::Published(outputs) => {
+            Ok(plan.finish(&borsh::from_slice(&outputs).map_err(|_| Refusal::ForeignOutputs)?)?)
+        }
+        ledger::Answer::Refused(reason) => Err(Refused::AtHome(reason)),
     }
 }

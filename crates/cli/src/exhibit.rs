@@ -1,0 +1,75 @@
+//! `ledgerline export` and `ledgerline verify`
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use clap::Args;
+use ledgerline_client::{Exhibit, Shown, files};
+use ledgerline_ledger::JobId;
+use serde_json::json;
+
+use crate::analysis::{parse_job, show};
+use crate::home::anonymous;
+use crate::jobs::words;
+use crate::{Failure, Options};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+
+#[derive(Args)]
+pub struct Export {
+    /// The job, as it was printed at admission
+    #[arg(value_parser = parse_job)]
+    job: JobId,
+    /// The file to write
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+#[derive(Args)]
+pub struct Verify {
+    /// What `ledgerline export` wrote
+    file: PathBuf,
+    /// The network's charter, from a source that you trust [default: that of --network]
+    #[arg(long, value_name = "FILE")]
+    charter: Option<PathBuf>,
+}
+
+impl Export {
+    pub async fn run(self, options: &Options) -> anyhow::Result<()> {
+        let (client, output, job) = (options.home()?.client(&anonymous()), options.output(), self.job);
+        let fetching = async {
+            client.ready().await;
+            client.exhibit(job).await
+        };
+        let bytes = options.within(PATIENCE, "the job has not ended, or no node can be reached", fetching).await?;
+        let bytes = bytes.ok_or_else(|| Failure::BadInput(format!("the log has no answer for {job}")))?;
+        files::replace(&self.out, &bytes)?;
+        output.record(&json!({"event": "exported", "job": job.to_string(), "bytes": bytes.len()}));
+        output.say(format!("Anybody who has the charter can now run: ledgerline verify {}", self.out.display()));
+        Ok(())
+    }
+}
+
+impl Verify {
+    pub fn run(self, options: &Options) -> anyhow::Result<()> {
+        let network = match &self.charter {
+            Some(charter) => Arc::new(files::read_charter(charter).map_err(Failure::bad_input)?),
+            None => options.home()?.network().clone(),
+        };
+        let (output, name) = (options.output(), self.file.display());
+        let bytes = std::fs::read(&self.file).map_err(|error| Failure::BadInput(format!("{name}: {error}")))?;
+        let Shown { job, analyst, question, answered_ms, version, answer } = Exhibit::verify(&network, &bytes)
+            .map_err(|why| Failure::Refused(format!("{name} shows no answer: {why}")))?;
+        let answered = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(answered_ms));
+        output.say(format!("The council of network {} certifies this answer.\n", network.id()));
+        output.say(format!("Job {job}, asked by {analyst:?}, was answered at {answered} on version {version}:"));
+        output.say(format!("  {}", words(&question)));
+        let record = json!({
+            "event": "verified", "network": network.id().to_string(), "job": job.to_string(), "version": version.0,
+            "analyst": analyst.to_string(), "question": question, "answered": answered.to_string(),
+        });
+        show(record, &answer, output);
+        Ok(())
+    }
+}

@@ -1,0 +1,136 @@
+//! A job's question and answer as one file, which anybody who has the charter can check with no network.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::{Event, History, JobId, Network, Position, Proved, Record, Snapshot};
+use ledgerline_net::Peer;
+use ledgerline_query::{Answer, Plan, Question};
+
+use super::finish;
+use super::listing::PAGE;
+use crate::client::take;
+use crate::wire::{self, Follow, Records, Update};
+use crate::{BadUpdate, Client, Refused, Replica};
+
+const FORMAT: [u8; 21] = *b"ledgerline exhibit 1\n";
+const PATIENCE: Duration = Duration::from_secs(5);
+const PAUSE: Duration = Duration::from_millis(50);
+
+/// A state that the council has certified, and the proofs that its public history holds a question and its answer.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Exhibit {
+    format: [u8; 21],
+    log: Update,
+    /// The question and the answer, each with its place in that history.
+    records: [(u64, Proved); 2],
+}
+
+/// What an exhibit proves.
+pub struct Shown {
+    /// The job.
+    pub job: JobId,
+    /// Who asked.
+    pub analyst: PublicKey,
+    /// What was asked.
+    pub question: Question,
+    /// When the log took the answer, in Unix time.
+    pub answered_ms: u64,
+    /// What it ran on.
+    pub version: Position,
+    /// What came out, worked out afresh from the published outputs.
+    pub answer: Answer,
+}
+
+/// Why an exhibit proves nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum BadExhibit {
+    /// It is damaged, or something else.
+    #[error("it is not an exhibit in the format that this program reads")]
+    Format,
+    /// It is forged, or another network's.
+    #[error("this network's council did not certify it: {0}")]
+    Log(#[from] BadUpdate),
+    /// Its records are not the log's.
+    #[error("the log that it quotes does not hold this question with this answer")]
+    Records,
+    /// The log has the job, and no answer.
+    #[error("the job was refused: {0}")]
+    Refused(#[from] Refused),
+}
+
+impl Exhibit {
+    /// Checks a file, trusting nothing but the charter.
+    pub fn verify(network: &Arc<Network>, bytes: &[u8]) -> Result<Shown, BadExhibit> {
+        let exhibit = borsh::from_slice(bytes).ok().filter(|exhibit: &Self| exhibit.format == FORMAT);
+        let Self { log, records, .. } = exhibit.ok_or(BadExhibit::Format)?;
+        let certified = certified(network, log)?;
+        let history = certified.state.history(History::Public).map_err(|_| BadExhibit::Records)?;
+        let [
+            Some(Record { event: Event::Asked(request), .. }),
+            Some(Record { event: Event::Answered(outcome), time_ms, .. }),
+        ] = records.map(|(index, proved)| proved.verify(history, index))
+        else {
+            return Err(BadExhibit::Records);
+        };
+        if request.id(network) != outcome.job {
+            return Err(BadExhibit::Records);
+        }
+        let (analyst, question) = (request.signer, request.statement.question);
+        let answer = finish(&Plan::new(&network.charter().schema, &question).map_err(Refused::from)?, outcome.answer)?;
+        Ok(Shown { job: outcome.job, analyst, question, answered_ms: time_ms, version: outcome.version, answer })
+    }
+}
+
+fn certified(network: &Arc<Network>, log: Update) -> Result<Arc<Snapshot>, BadUpdate> {
+    let replica = Replica::new(network.clone());
+    take(&replica, log).map(|()| replica.current())
+}
+
+impl Client {
+    /// The file for a job, once it has ended. `None` if the log has no outcome for it.
+    pub async fn exhibit(&self, job: JobId) -> Option<Vec<u8>> {
+        self.replica().until(|current| current.state.jobs().get(&job).is_none().then_some(())).await;
+        let indices = self.records_of(job).await?;
+        loop {
+            for peer in self.follower().everybody() {
+                let Some(bytes) = self.exhibit_from(peer, indices).await else { continue };
+                if matches!(Exhibit::verify(self.network(), &bytes), Ok(_) | Err(BadExhibit::Refused(_))) {
+                    return Some(bytes);
+                }
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
+    }
+
+    /// Where the public history has a job's question and its outcome.
+    async fn records_of(&self, job: JobId) -> Option<[u64; 2]> {
+        let (mut end, mut answered) = (self.replica().current().state.history(History::Public).ok()?.count(), None);
+        while end > 0 {
+            let start = end.saturating_sub(PAGE);
+            for (index, record) in (start..end).rev().zip(self.public_records(start, end).await.into_iter().rev()) {
+                match record.event {
+                    Event::Answered(outcome) if outcome.job == job => answered = Some(index),
+                    Event::Asked(request) if request.id(self.network()) == job => return Some([index, answered?]),
+                    _ => {}
+                }
+            }
+            end = start;
+        }
+        None
+    }
+
+    async fn exhibit_from(&self, peer: Peer, [asked, answered]: [u64; 2]) -> Option<Vec<u8>> {
+        let endpoint = self.follower().endpoint();
+        let log = wire::call(endpoint, peer, Follow { after: 0, starting: true }, PATIENCE).await.ok()?;
+        let of = certified(self.network(), log.clone()).ok()?.state.history(History::Public).ok()?.count();
+        let fetch = |from| async move {
+            let proved = wire::call(endpoint, peer, Records { history: History::Public, from, limit: 1, of }, PATIENCE);
+            Some((from, proved.await.ok()?.into_iter().next()?))
+        };
+        let records = (answered < of).then_some(async { Some([fetch(asked).await?, fetch(answered).await?]) })?.await?;
+        Some(wire::encode(&Exhibit { format: FORMAT, log, records }).into())
+    }
+}

@@ -1,0 +1,104 @@
+"""Asking a network, and following the jobs that come of it."""
+
+from __future__ import annotations
+
+import json
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from importlib.util import find_spec
+from os import PathLike
+from typing import Any, Literal, cast
+
+from ._native import Session
+from .results import Fit, Table
+
+#: Seconds to wait for the log, and for an answer.
+PATIENCE, ANSWER_PATIENCE = 60.0, 3600.0
+
+#: Told the share of a job that is done, and the seconds left if they can be guessed.
+Progress = Callable[[float, float | None], None]
+
+
+def connect(network: str | PathLike[str], *, timeout: float = PATIENCE) -> Connection:
+    """Opens the folder that has a network's charter and your analyst's key, and catches up with its log."""
+    return Connection(Session(network, timeout))
+
+
+class Connection:
+    """One analyst's link to a network. Nothing that a node says is believed unless the charter bears it out."""
+
+    def __init__(self, session: Session) -> None:
+        self._session = session
+
+    def query(
+        self, sql: str, *, version: int | None = None, timeout: float = ANSWER_PATIENCE, progress: Progress | None = None
+    ) -> Table:
+        """Answers SQL on all that has been contributed, or on the `version` of an earlier result."""
+        return cast(Table, self.submit(sql, version=version).result(timeout=timeout, progress=progress))
+
+    def regress(
+        self,
+        formula: str,
+        *,
+        where: str | None = None,
+        se: Literal["classical", "hc1", "cluster"] = "classical",
+        version: int | None = None,
+        timeout: float = ANSWER_PATIENCE,
+        progress: Progress | None = None,
+    ) -> Fit:
+        """Fits a formula, written as in R, by least squares."""
+        job = self._ask({"regression": {"formula": formula, "filter": where, "errors": se}}, version)
+        return cast(Fit, job.result(timeout=timeout, progress=progress))
+
+    def submit(self, sql: str, *, version: int | None = None) -> Job:
+        """Starts a query, and does not wait for it."""
+        return self._ask({"sql": sql}, version)
+
+    def jobs(self, limit: int = 20) -> list[Job]:
+        """Your latest jobs, newest first. A job goes on if you stop waiting, and can be rejoined from here."""
+        listed = self._session.jobs(limit, PATIENCE)
+        return [Job(name, json.loads(question), is_open, self._session) for name, question, is_open in listed]
+
+    def _ask(self, question: dict[str, Any], version: int | None) -> Job:
+        return Job(self._session.ask(json.dumps(question), version, PATIENCE), question, True, self._session)
+
+
+@dataclass(frozen=True)
+class Job:
+    """A question in the log."""
+
+    id: str
+    question: dict[str, Any]
+    #: Whether it had yet to end, when this was made.
+    is_open: bool
+    _session: Session = field(repr=False, compare=False)
+
+    def result(self, *, timeout: float = ANSWER_PATIENCE, progress: Progress | None = None) -> Table | Fit:
+        """Waits for the answer. Raises `Refused` if there is none, and `TimeoutError` if it is late."""
+        with _bar() as bar:
+            version, text = self._session.answer(self.id, progress or bar, timeout)
+        kind = Table if "sql" in self.question else Fit
+        return kind(self.id, version, self.question, json.loads(text), lambda: self._session.exhibit(self.id, PATIENCE))
+
+    def cancel(self) -> None:
+        """Gives it up. Raises `Refused` if it has already ended."""
+        self._session.cancel(self.id, PATIENCE)
+
+
+@contextmanager
+def _bar() -> Iterator[Progress]:
+    """A progress bar, where somebody is watching and tqdm is installed."""
+    if not find_spec("tqdm") or not (sys.stderr.isatty() or "ipykernel" in sys.modules):
+        yield lambda done, left: None
+        return
+    from tqdm.auto import tqdm
+
+    with tqdm(total=1.0, delay=1, leave=False, bar_format="{l_bar}{bar}| {elapsed}{postfix}") as bar:
+
+        def show(done: float, left: float | None) -> None:
+            bar.set_postfix_str("" if left is None else f"about {left:.0f} s left", refresh=False)
+            bar.update(done - bar.n)
+
+        yield show

@@ -1,0 +1,145 @@
+"""Answers. They hold exact numbers; floats appear only in what is made for printing, pandas and plots."""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Callable
+from fractions import Fraction
+from math import erfc, nan, sqrt
+from os import PathLike
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from matplotlib.axes import Axes
+    from pandas import DataFrame
+
+Value = int | Fraction | str | bool | None
+
+#: A 95% interval reaches this many standard errors each way, by the normal distribution.
+REACH = 1.959963984540054
+
+
+class Result:
+    """What every answer has."""
+
+    def __init__(self, job: str, version: int, question: dict[str, Any], exhibit: Callable[[], bytes]) -> None:
+        self.job = job
+        #: Pass this to a later question to ask it of exactly the same trips.
+        self.version = version
+        self.question = question
+        self._exhibit = exhibit
+
+    def export(self, path: str | PathLike[str]) -> None:
+        """Writes one file that anybody can check offline, with `ledgerline verify`."""
+        Path(path).write_bytes(self._exhibit())
+
+
+class Table(Result):
+    """The answer to a query. A cell with too few drivers has no row, and its keys are in `withheld`."""
+
+    def __init__(self, job: str, version: int, question: dict[str, Any], answer: Any, exhibit: Callable[[], bytes]) -> None:
+        super().__init__(job, version, question, exhibit)
+        self.columns: list[str] = answer["columns"]
+        self.rows: list[tuple[Value, ...]] = [tuple(map(_exact, row)) for row in answer["rows"]]
+        self.withheld: list[tuple[Value, ...]] = [tuple(map(_exact, keys)) for keys in answer["withheld"]]
+
+    def to_pandas(self, *, exact: bool = False) -> DataFrame:
+        """The rows, with averages as floats unless `exact`."""
+        import pandas
+
+        rows = self.rows if exact else [[_rounded(value) for value in row] for row in self.rows]
+        return pandas.DataFrame(rows, columns=self.columns)
+
+    def plot(self, ax: Axes | None = None) -> Axes:
+        """Bars of the numeric columns, by the first column."""
+        frame = self.to_pandas()
+        frame = frame.set_index(self.columns[0]) if len(self.columns) > 1 else frame
+        axes: Axes = frame.plot.barh(ax=ax, title=self._caption(), figsize=(7, 1.5 + len(frame) / 4) if ax is None else None)
+        axes.invert_yaxis()
+        return axes
+
+    def __repr__(self) -> str:
+        rows = [[f"{float(v):.2f}" if isinstance(v, Fraction) else str(v) for v in row] for row in self.rows]
+        return f"{_aligned([self.columns, *rows])}\n{self._caption()}"
+
+    def _caption(self) -> str:
+        withheld = f"; {len(self.withheld)} withheld for too few drivers" if self.withheld else ""
+        return f"Version {self.version}{withheld}"
+
+
+class Fit(Result):
+    """The answer to a regression, under statsmodels' names. Tests and intervals use the normal distribution."""
+
+    def __init__(self, job: str, version: int, question: dict[str, Any], answer: Any, exhibit: Callable[[], bytes]) -> None:
+        super().__init__(job, version, question, exhibit)
+        self.nobs: int = answer["n"]
+        self.rsquared: float | None = answer["r2"]
+        self.params: dict[str, Fraction] = {term: Fraction(text) for term, text in answer["coef"].items()}
+        self.bse: dict[str, float] = {term: nan if error is None else error for term, error in answer["se"].items()}
+        #: Terms that were dropped, as combinations of earlier ones.
+        self.aliased: list[str] = answer["aliased"]
+
+    def to_pandas(self) -> DataFrame:
+        """The table of `summary`, a row for each term."""
+        import pandas
+
+        return pandas.DataFrame.from_dict({term: self._line(term) for term in self.params}, orient="index")
+
+    def summary(self) -> Summary:
+        """The usual table."""
+        asked, lines = self.question["regression"], {term: self._line(term) for term in self.params}
+        facts = {
+            "Formula": asked["formula"],
+            "Where": asked["filter"],
+            "Version": self.version,
+            "No. Observations": self.nobs,
+            "R-squared": None if self.rsquared is None else f"{self.rsquared:.4f}",
+            "Covariance Type": asked["errors"],
+            "Aliased": ", ".join(self.aliased) or None,
+        }
+        rows = [[term, *(f"{number:.5g}" for number in line.values())] for term, line in lines.items()]
+        table = _aligned([["", *next(iter(lines.values()), {})], *rows])
+        rule = "=" * len(table.partition("\n")[0])
+        head = [f"{name + ':':18}{fact}" for name, fact in facts.items() if fact is not None]
+        return Summary("\n".join(["OLS Regression Results", rule, *head, rule, table, rule]))
+
+    def plot(self, ax: Axes | None = None) -> Axes:
+        """Each coefficient but the intercept, with its 95% interval."""
+        from matplotlib import pyplot
+
+        terms = [term for term in reversed(self.params) if term != "(Intercept)"]
+        axes = ax or pyplot.subplots(figsize=(7, 1.5 + len(terms) / 3))[1]
+        axes.errorbar([float(self.params[t]) for t in terms], terms, xerr=[REACH * self.bse[t] for t in terms], fmt="o")
+        axes.axvline(0, color="grey", linewidth=0.8)
+        axes.set_title(f"{self.nobs:,} trips, version {self.version}")
+        return axes
+
+    def __repr__(self) -> str:
+        return self.summary()
+
+    def _line(self, term: str) -> dict[str, float]:
+        coefficient, error = float(self.params[term]), self.bse[term]
+        z = coefficient / error if error else nan
+        low, high = coefficient - REACH * error, coefficient + REACH * error
+        return {"coef": coefficient, "std err": error, "z": z, "P>|z|": erfc(abs(z) / sqrt(2)), "[0.025": low, "0.975]": high}
+
+
+class Summary(str):
+    """Text that a notebook shows as it is."""
+
+    def __repr__(self) -> str:
+        return str(self)
+
+
+def _exact(value: Value) -> Value:
+    return Fraction(value) if isinstance(value, str) and re.fullmatch(r"-?\d+/\d+", value) else value
+
+
+def _rounded(value: Value) -> Value | float:
+    return float(value) if isinstance(value, Fraction) else value
+
+
+def _aligned(rows: list[list[str]]) -> str:
+    first, *rest = (max(map(len, column)) for column in zip(*rows))
+    return "\n".join("  ".join([row[0].ljust(first), *map(str.rjust, row[1:], rest)]) for row in rows)

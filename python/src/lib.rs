@@ -1,0 +1,135 @@
+//! The Rust client as a Python module. Questions and answers cross as JSON; `ledgerline/` makes them pleasant.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use ledgerline_cli::Home;
+use ledgerline_client::{Client, Headway, Standing};
+use ledgerline_committee::SigningKey;
+use ledgerline_ledger::{JobId, Position};
+use ledgerline_query::{Plan, Question};
+use ledgerline_sharing::Digest;
+use pyo3::exceptions::{PyException, PyTimeoutError, PyValueError};
+use pyo3::prelude::*;
+use serde_json::json;
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+
+/// How often Python gets to see Ctrl-C, and to redraw.
+const BREATH: Duration = Duration::from_millis(200);
+
+pyo3::create_exception!(ledgerline, Refused, PyException, "The question has no answer, for the reason given.");
+
+/// An analyst's client. Each call gives up after so many `seconds`.
+#[pyclass(frozen)]
+struct Session {
+    home: Home,
+    key: SigningKey,
+    client: Client,
+    runtime: Runtime,
+}
+
+#[pymethods]
+impl Session {
+    #[new]
+    fn new(py: Python<'_>, folder: PathBuf, seconds: f64) -> PyResult<Self> {
+        let home = Home::open(&folder).map_err(|error| PyValueError::new_err(format!("{error:#}")))?;
+        let (key, runtime) = (home.key("analyst").map_err(bad_input)?, Runtime::new()?);
+        let client = runtime.block_on(async { home.client(&key) });
+        let session = Self { home, key, client, runtime };
+        session.wait(py, seconds, session.client.ready(), || Ok(()))?;
+        session.home.remember(&session.client);
+        Ok(session)
+    }
+
+    /// Puts a question in the log, and returns its job.
+    fn ask(&self, py: Python<'_>, question: &str, version: Option<u64>, seconds: f64) -> PyResult<String> {
+        let asking =
+            self.client.ask(&self.key, serde_json::from_str(question).map_err(bad_input)?, version.map(Position));
+        Ok(self.wait(py, seconds, asking, || Ok(()))?.map_err(refused)?.to_string())
+    }
+
+    /// Waits for a job's version and answer. `report` is told the share that is done, and the seconds left if known.
+    fn answer(&self, py: Python<'_>, job: &str, report: Bound<'_, PyAny>, seconds: f64) -> PyResult<(u64, String)> {
+        let (job, client, (tell, headway)) = (parse(job)?, &self.client, watch::channel((0.0, None)));
+        let answering = async {
+            let question: Question =
+                client.question(job).await.ok_or_else(|| bad_input("no recent job has this name"))?;
+            let plan = Plan::new(&client.network().charter().schema, &question).map_err(refused)?;
+            let version = client.admission(job).await.map_err(refused)?;
+            let note = |headway| {
+                if let Headway::Running { done, left } = headway {
+                    tell.send_replace((done, left.as_ref().map(Duration::as_secs_f64)));
+                }
+            };
+            let answer = client.answer(job, &plan, note).await.map_err(refused)?;
+            Ok((version.0, serde_json::to_string(&answer).map_err(bad_input)?))
+        };
+        let ended = async {
+            tokio::select! {
+                ended = answering => ended,
+                stranded = client.outage() => Err(refused(stranded)),
+            }
+        };
+        self.wait(py, seconds, ended, || report.call1(*headway.borrow()).map(drop))?
+    }
+
+    fn cancel(&self, py: Python<'_>, job: &str, seconds: f64) -> PyResult<()> {
+        self.wait(py, seconds, self.client.cancel(&self.key, parse(job)?), || Ok(()))?.map_err(refused)
+    }
+
+    /// The analyst's latest jobs: each one's name, its question, and whether it is open.
+    fn jobs(&self, py: Python<'_>, limit: usize, seconds: f64) -> PyResult<Vec<(String, String, bool)>> {
+        let me = self.key.public();
+        let jobs = self.wait(py, seconds, self.client.jobs(limit, |job| job.analyst == me), || Ok(()))?.into_iter();
+        Ok(jobs
+            .map(|it| (it.id.to_string(), json!(it.question).to_string(), matches!(it.standing, Standing::Open(_))))
+            .collect())
+    }
+
+    /// The file that `ledgerline verify` checks.
+    fn exhibit(&self, py: Python<'_>, job: &str, seconds: f64) -> PyResult<Vec<u8>> {
+        self.wait(py, seconds, self.client.exhibit(parse(job)?), || Ok(()))?
+            .ok_or_else(|| refused("the job has no answer"))
+    }
+}
+
+impl Session {
+    /// Runs `work` while other Python threads go on, and calls `between` a few times a second.
+    fn wait<T: Send>(
+        &self,
+        py: Python<'_>,
+        seconds: f64,
+        work: impl Future<Output = T> + Send,
+        between: impl Fn() -> PyResult<()>,
+    ) -> PyResult<T> {
+        let (mut work, began) = (std::pin::pin!(work), Instant::now());
+        while began.elapsed().as_secs_f64() < seconds {
+            if let Ok(done) = py.detach(|| self.runtime.block_on(async { timeout(BREATH, &mut work).await })) {
+                return Ok(done);
+            }
+            py.check_signals()?;
+            between()?;
+        }
+        Err(PyTimeoutError::new_err(format!("gave up after {seconds} s")))
+    }
+}
+
+fn parse(job: &str) -> PyResult<JobId> {
+    hex::FromHex::from_hex(job).map(|bytes| JobId(Digest(bytes))).map_err(bad_input)
+}
+
+fn bad_input(why: impl ToString) -> PyErr {
+    PyValueError::new_err(why.to_string())
+}
+
+fn refused(why: impl ToString) -> PyErr {
+    Refused::new_err(why.to_string())
+}
+
+#[pymodule]
+fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add("Refused", module.py().get_type::<Refused>())?;
+    module.add_class::<Session>()
+}

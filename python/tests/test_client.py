@@ -1,0 +1,103 @@
+"""The package against a real network, and against the same trips in the clear."""
+
+import json
+import os
+import subprocess
+from fractions import Fraction
+from pathlib import Path
+
+import ledgerline
+import numpy
+import pandas
+import pytest
+
+NOTEBOOK = Path(__file__).parents[2] / "examples" / "pay-study.ipynb"
+PATIENT = {"timeout": 180}
+
+
+def run(*arguments, code=0):
+    ran = subprocess.run([os.environ["LEDGERLINE"], *map(str, arguments), "--json"], capture_output=True, text=True)
+    assert ran.returncode == code, ran.stderr
+    return [json.loads(line) for line in ran.stdout.splitlines()]
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("study")
+    try:
+        run("local", "up", folder / "pool", "--nodes", 4, "--committee", 4, "--version-gap", 0)
+        run("synth", "--rows", 6000, "--seed", 3, "--out", folder / "trips.csv")
+        run("--network", folder / "pool", "load", folder / "trips.csv")
+        yield folder
+    finally:
+        run("local", "down", folder / "pool")
+
+
+@pytest.fixture(scope="module")
+def pool(folder):
+    return ledgerline.connect(folder / "pool", **PATIENT)
+
+
+@pytest.fixture(scope="module")
+def trips(folder):
+    return pandas.read_csv(folder / "trips.csv")
+
+
+def test_a_query_is_exact_and_withholds_thin_cells(pool, trips):
+    table = pool.query("SELECT city, avg(tip_cents) AS tip FROM trips GROUP BY city ORDER BY city", **PATIENT)
+    cities = [(city, its) for city, its in trips.groupby("city") if its.driver_id.nunique() >= 10]
+    assert table.rows == [(city, Fraction(int(its.tip_cents.sum()), len(its))) for city, its in cities]
+    assert table.withheld and not {keys[0] for keys in table.withheld} & {city for city, _ in cities}
+    assert list(table.to_pandas().tip) == pytest.approx([its.tip_cents.mean() for _, its in cities])
+    assert len(table.plot().patches) == len(cities)
+    assert pool.query("SELECT count(*) FROM trips", version=table.version, **PATIENT).rows == [(len(trips),)]
+
+
+def test_a_regression_is_least_squares(pool, trips):
+    fit = pool.regress("tip_cents ~ duration_s + distance_m", where="platform = 'uber'", **PATIENT)
+    chosen = trips[trips.platform == "uber"]
+    x = numpy.column_stack([numpy.ones(len(chosen)), chosen.duration_s, chosen.distance_m])
+    coefficients, squares, *_ = numpy.linalg.lstsq(x, chosen.tip_cents)
+    errors = numpy.sqrt(numpy.diag(numpy.linalg.inv(x.T @ x)) * squares[0] / (len(chosen) - 3))
+    table = fit.to_pandas()
+    assert list(table.index) == ["(Intercept)", "duration_s", "distance_m"] and fit.nobs == len(chosen)
+    assert list(table["coef"]) == pytest.approx(coefficients) and list(table["std err"]) == pytest.approx(errors)
+    assert f"No. Observations: {len(chosen)}" in fit.summary() and fit.plot().containers
+
+
+def test_what_would_single_out_a_driver_is_refused_with_the_reason(pool):
+    with pytest.raises(ledgerline.Refused, match="driver"):
+        pool.query("SELECT driver_id, count(*) FROM trips GROUP BY driver_id")
+
+
+def test_a_job_outlasts_the_wait_for_it_and_can_be_rejoined(pool, folder, trips):
+    job = pool.submit("SELECT sum(distance_m) FROM trips")
+    with pytest.raises(TimeoutError):
+        job.result(timeout=0)
+    [again] = [it for it in ledgerline.connect(folder / "pool", **PATIENT).jobs() if it.id == job.id]
+    assert again.result(**PATIENT).rows == [(trips.distance_m.sum(),)]
+
+
+def test_an_exported_answer_verifies_offline_and_not_once_it_is_changed(pool, folder, trips):
+    total, file, charter = int(trips.bonus_cents.sum()), folder / "answer", folder / "pool" / "charter"
+    table = pool.query("SELECT sum(bonus_cents) FROM trips", **PATIENT)
+    table.export(file)
+    run("--network", folder / "pool", "export", table.job, "--out", folder / "again")
+    for exhibit in [file, folder / "again"]:
+        [shown] = run("verify", exhibit, "--charter", charter)
+        assert (shown["job"], shown["version"], shown["rows"]) == (table.job, table.version, [[total]])
+
+    whole, spelt = file.read_bytes(), lambda number: number.to_bytes(16, "little")
+    for forged in [whole.replace(spelt(total), spelt(total + 1)), whole.replace(b"bonus_", b"Bonus_"), whole[:-1]]:
+        assert forged != whole
+        file.write_bytes(forged)
+        run("verify", file, "--charter", charter, code=3)
+    run("trial", "write", folder / "other", "--nodes", 4, "--committee", 4, "--hosts", "127.0.0.1:7400")
+    run("verify", folder / "again", "--charter", folder / "other" / "charter", code=3)
+
+
+def test_the_example_notebook_runs(folder, monkeypatch):
+    monkeypatch.chdir(folder)
+    cells = json.loads(NOTEBOOK.read_text())["cells"]
+    exec("\n".join("".join(cell["source"]) for cell in cells if cell["cell_type"] == "code"), {})
+    assert run("verify", "pay-by-city.exhibit", "--charter", "pool/charter")[0]["rows"]
