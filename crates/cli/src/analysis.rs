@@ -1,17 +1,17 @@
 //! `ledgerline query`, `regress` and `result`
 
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use clap::{Args, ValueEnum};
 use ledgerline_client::{Client, Holdup, Refused};
 use ledgerline_committee::SigningKey;
-use ledgerline_engine::{Job, Terms};
 use ledgerline_ledger::{JobId, Position, Rejection};
-use ledgerline_query::{Answer, Fit, Format, Fraction, Plan, Question, Refusal, Rows, Schema, StandardErrors, Value};
+use ledgerline_query::{Answer, Fit, Fraction, Plan, Question, Refusal, Rows, StandardErrors, Value};
 use ledgerline_sharing::Digest;
 use serde_json::json;
 
+use crate::explain::explain;
 use crate::home::anonymous;
 use crate::progress::Waiting;
 use crate::{Failure, Home, Options, Output};
@@ -64,7 +64,7 @@ pub(crate) struct Asking {
     /// Stop once the job is admitted; `ledgerline result JOB` gets its answer
     #[arg(long)]
     detach: bool,
-    /// Show what the job would do and publish, and do not run it
+    /// Show what the job would do, publish and cost, and do not run it
     #[arg(long)]
     explain: bool,
 }
@@ -108,10 +108,7 @@ impl Asking {
         let asked = OnceLock::new();
         let work = async {
             if self.explain {
-                let current = client.ready().await;
-                let min_drivers = home.network().parameters().min_drivers as usize;
-                let terms = Terms { min_drivers, rows: current.state.extent().rows, seed: Digest::default() };
-                return explain(plan, &home.network().charter().schema, terms, output);
+                return explain(&client, &question, output).await.map_err(|refusal| refuse(refusal.into(), output));
             }
             let job =
                 client.ask(&key, question, self.version.map(Position)).await.map_err(|why| refuse(why, output))?;
@@ -186,37 +183,17 @@ async fn finish(
 }
 
 fn refuse(why: Refused, output: Output) -> Failure {
-    use Refusal::{Extreme, ForeignOutputs, SinglesOut, TooFewDrivers, TooLarge};
+    use Refusal::{Extreme, ForeignOutputs, Overlong, SinglesOut, TooFewDrivers, TooLarge, TooWide};
     output.record(&json!({"event": "refused", "reason": why.to_string()}));
     match why {
-        Refused::Planned(SinglesOut(_) | Extreme(_) | TooFewDrivers(_) | TooLarge { .. } | ForeignOutputs) => {
-            Failure::Refused(why.to_string())
-        }
+        Refused::Planned(
+            SinglesOut(_) | Extreme(_) | TooFewDrivers(_) | TooLarge { .. } | TooWide | Overlong | ForeignOutputs,
+        ) => Failure::Refused(why.to_string()),
         Refused::Planned(_) | Refused::Rejected(Rejection::UnknownVersion(_)) => Failure::BadInput(why.to_string()),
         Refused::Rejected(_) | Refused::AtHome(_) | Refused::Cancelled | Refused::Stranded(_) => {
             Failure::Refused(why.to_string())
         }
     }
-}
-
-fn explain(plan: Plan, schema: &Schema, terms: Terms, output: Output) -> Result<(), Failure> {
-    let job = Job::new(Arc::new(Format::new(schema)), plan, terms).map_err(|refusal| refuse(refusal.into(), output))?;
-    let (lines, cost) = (job.plan().explain(), job.cost());
-    output.record(&json!({
-        "event": "explained",
-        "plan": lines,
-        "padded_rows": terms.rows,
-        "rounds": cost.rounds,
-        "products_per_row": cost.products_per_row,
-        "products_per_logbook": cost.products_per_run,
-        "comparisons": cost.comparisons,
-    }));
-    lines.iter().for_each(|line| output.say(line));
-    output.say(format!(
-        "It makes {} passes over {} rows. Products that need traffic: {} a row and {} a logbook. Comparisons: {}.",
-        cost.rounds, terms.rows, cost.products_per_row, cost.products_per_run, cost.comparisons
-    ));
-    Ok(())
 }
 
 fn show_rows(Rows { columns, rows, withheld }: &Rows, output: Output) {

@@ -126,8 +126,10 @@ fn describe(standing: &Standing) -> (&'static str, Option<Position>, Option<&str
         Standing::Open(Stage::Waiting) => ("waiting", None, None),
         Standing::Open(Stage::Queued(version)) => ("queued", Some(version.position), None),
         Standing::Open(Stage::Running { version, .. }) => ("running", Some(version.position), None),
-        Standing::Answered { version, answer: Answer::Published(_) } => ("done", Some(*version), None),
-        Standing::Answered { version, answer: Answer::Refused(reason) } => ("refused", Some(*version), Some(reason)),
+        Standing::Answered { version, answer: Answer::Published(_), .. } => ("done", Some(*version), None),
+        Standing::Answered { version, answer: Answer::Refused(reason), .. } => {
+            ("refused", Some(*version), Some(reason))
+        }
         Standing::Cancelled => ("cancelled", None, None),
     }
 }

@@ -4,6 +4,7 @@ mod analysis;
 mod charter;
 mod demo;
 mod exhibit;
+mod explain;
 mod export;
 mod failure;
 mod group;

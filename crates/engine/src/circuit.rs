@@ -12,7 +12,9 @@ use crate::wire::{Source, Wire};
 
 /// The layers between two openings of packs. An opening takes a proof and many steps, so each waits for the last layer of its
 /// phase, and all of a phase are opened together.
-const PHASE: usize = 1 << 16;
+const PHASE: usize = 1 << 20;
+/// A circuit that passes this will be refused. So its filters and numbers are no longer worked out, which could take minutes.
+pub(crate) const MOST_GATES: usize = 1 << 15;
 
 pub(crate) struct Gate {
     pub terms: Vec<(Wire, Wire)>,
@@ -64,6 +66,10 @@ impl Circuit {
     pub fn new(subject: Subject) -> Self {
         let (gates, packs, city_sets, cell_sets, filters, numbers, packed, known) = Default::default();
         Self { subject, gates, packs, city_sets, cell_sets, is_too_wide: false, filters, numbers, packed, known }
+    }
+
+    pub fn is_hopeless(&self) -> bool {
+        self.gates.len() > MOST_GATES
     }
 
     /// The first layer in which some wires can be read.

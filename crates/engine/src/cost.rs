@@ -47,7 +47,7 @@ pub struct Cost {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Load {
     /// Elements in memory.
-    held: usize,
+    pub held: usize,
     pub products: usize,
     pub masks: usize,
 }

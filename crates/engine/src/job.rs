@@ -10,7 +10,7 @@ use ledgerline_query::{Analysis, Format, Outputs, Plan, Refusal, Scores};
 use ledgerline_sharing::{Digest, Field, Fp, Shares};
 
 use crate::chunk::Left;
-use crate::circuit::Subject;
+use crate::circuit::{MOST_GATES, Subject};
 use crate::cost::Loads;
 use crate::pass::{MAX_CHUNK_ROWS, Pass};
 use crate::reading::Reading;
@@ -23,11 +23,9 @@ use crate::{Chunk, ChunkLimit, Cost, Run, Summed};
 pub const MAX_ROWS: u64 = 1 << 32;
 /// A round's sums are the outputs of one step, and one transfer.
 const MAX_SUMS: usize = 1 << 20;
-/// Beyond this, a chunk would have only a few dozen rows.
+/// Beyond this, a chunk without masks would have only a few dozen rows.
 const MAX_GATES: usize = 4096;
-/// Borrows are gates too, and a circuit with masks has larger chunks.
-const MAX_WITH_MASKS: usize = 1 << 15;
-/// The same for a driver, and for the home's arithmetic on all its cells, which each must fit in one attempt.
+/// The products for one driver, and those of the home's arithmetic on all its cells, must each fit in one attempt.
 const MAX_IN_ONE_PIECE: usize = 1 << 22;
 /// How many chunks' worth of rows one driver may have.
 const LONGEST_DRIVER: usize = 8;
@@ -84,7 +82,7 @@ pub struct Job {
     /// If the plan is a table's.
     query: Option<Arc<Query>>,
     limit: Arc<OnceLock<ChunkLimit>>,
-    terms: Terms,
+    pub(crate) terms: Terms,
 }
 
 impl Job {
@@ -111,9 +109,11 @@ impl Job {
         if first.pass.circuits().chain(at_home).any(|circuit| circuit.is_too_wide) {
             return Err(Refusal::TooWide);
         }
+        let gates = first.pass.circuits().chain(at_home).map(|circuit| circuit.gates.len()).max();
+        too_large("products or more to make on a row", gates.unwrap_or(0), MOST_GATES)?;
         let Loads { row, run, driver } = first.loads();
         too_large("sums to take in one round", first.sums(), MAX_SUMS)?;
-        let most = if row.masks > 0 { MAX_WITH_MASKS } else { MAX_GATES };
+        let most = if row.masks > 0 { MOST_GATES } else { MAX_GATES };
         too_large("products a trip to make in one round", row.products, most)?;
         too_large("products a driver", (run + driver).products, MAX_IN_ONE_PIECE)?;
         let cells = job.query.as_ref().map_or(0, |query| query.table.grouping.cells());
@@ -206,7 +206,7 @@ impl Job {
     }
 
     /// The rounds, worked out for made-up digits and coefficients.
-    fn plausible_rounds(&self) -> impl Iterator<Item = Round> {
+    pub(crate) fn plausible_rounds(&self) -> impl Iterator<Item = Round> {
         std::iter::successors(self.round(&Progress::default()).ok(), |round| {
             match (&round.home, self.plan.analysis()) {
                 (Home::Table(table), _) => self.round(&table.plausible_progress()).ok(),
@@ -227,7 +227,7 @@ pub fn masks_a_round(format: &Format) -> usize {
 /// One pass over the rows, and what the home makes of it.
 pub struct Round {
     job: Job,
-    pass: Pass,
+    pub(crate) pass: Pass,
     home: Home,
     progress: Progress,
     /// The circuits of the earlier rounds, for a chunk that has lost what they kept.
@@ -267,11 +267,11 @@ impl Round {
     }
 
     /// Whether it goes on from what the round before left.
-    fn resumes(&self) -> bool {
+    pub(crate) fn resumes(&self) -> bool {
         self.progress.round > 0 && self.job.query.is_some()
     }
 
-    fn loads(&self) -> Loads {
+    pub(crate) fn loads(&self) -> Loads {
         *self.loads.get_or_init(|| self.pass.loads(!self.resumes()))
     }
 

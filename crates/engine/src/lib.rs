@@ -16,6 +16,7 @@ mod cost;
 mod descent;
 mod divide;
 mod enough;
+mod estimate;
 mod evaluate;
 mod exact;
 mod groups;
@@ -38,4 +39,5 @@ mod wire;
 
 pub use chunk::{Chunk, ChunkLimit, Run, Summed};
 pub use cost::Cost;
+pub use estimate::{Estimate, Pool};
 pub use job::{Conclusion, ForeignProgress, Job, MAX_ROWS, Progress, Round, Terms, masks_a_round};

@@ -141,7 +141,7 @@ async fn selections(
     let compared = drivers.iter().filter(|(runs, slots)| runs.len() == *slots);
     let headers = Vec::from_iter(compared.map(|(runs, _)| Vec::from_iter(runs.clone().map(header))));
     let products = headers.iter().map(|own| Product::cross(own.iter().map(AsRef::as_ref).collect(), Runs::Whole));
-    let same = cx.multiply(&Vec::from_iter(products)).await?;
+    let same = if headers.is_empty() { Vec::new() } else { cx.multiply(&Vec::from_iter(products)).await? };
     // Row i of each triangle says which runs, from i on, are in the city of run i.
     let row = |runs: usize, i: usize| i * (2 * runs - i + 1) / 2..(i + 1) * (2 * runs - i) / 2;
     let slots =
@@ -152,7 +152,8 @@ async fn selections(
 
     let later = Shares::concat(slots().map(|(runs, same, slot)| &same[row(runs, slot)]));
     let flags = vector::spread(&firsts, &Vec::from_iter(slots().map(|(runs, _, slot)| runs - slot)));
-    let mut taken = cx.times(&later, &Shares::from(flags)).await?.into_vec().into_iter();
+    let taken = if later.is_empty() { later } else { cx.times(&later, &Shares::from(flags)).await? };
+    let mut taken = taken.iter().copied();
     let driver = |(runs, slots): &&(Range<usize>, usize)| {
         if runs.len() > *slots {
             return chunk.cities.values().map(|city| city[runs.clone()].into()).collect();

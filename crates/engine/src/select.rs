@@ -31,6 +31,7 @@ impl Circuit {
             return known.clone();
         }
         let chosen = match filter {
+            _ if self.is_hopeless() => Wire::ZERO,
             Filter::All(parts) => {
                 let bits = parts.iter().map(|part| self.filter(part)).collect();
                 self.all(bits)

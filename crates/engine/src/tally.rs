@@ -68,6 +68,11 @@ impl Tally {
         }
     }
 
+    /// How many cells the home tests by it for enough drivers.
+    pub fn cells_tested(&self) -> usize {
+        if let Self::Drivers { axis, .. } = self { axis.len() } else { 0 }
+    }
+
     /// How many products it makes for each run.
     pub fn products_per_run(&self) -> usize {
         match self {

@@ -1,6 +1,7 @@
 //! How large an expression can be, whatever any driver stores. Exactness rests on this: the engine gives each number as
 //! many digits as its bounds need, and refuses if the field has too few.
 
+use crate::expr::is_too_large;
 use crate::{Expr, Filter, LOG_FRACTION_BITS, Op, Value};
 
 /// A statistic over drivers takes each driver's rows in one piece, and so at most this many, padding included.
@@ -41,7 +42,9 @@ impl Bounds {
     fn with(self, op: Op, other: Self) -> Self {
         let is_division = matches!(op, Op::Divide | Op::Remainder);
         let is_nullable = self.is_nullable || other.is_nullable || (is_division && other.holds(0));
-        if op == Op::Remainder {
+        if is_too_large(self.magnitude().max(other.magnitude())) {
+            return Self { low: -i128::MAX, high: i128::MAX, is_nullable };
+        } else if op == Op::Remainder {
             let most = (other.magnitude() - 1).max(0);
             return Self { low: self.low.clamp(-most, 0), high: self.high.clamp(0, most), is_nullable };
         }

@@ -25,7 +25,7 @@ pub enum Op {
 }
 
 impl Op {
-    /// `None` for NULL. A result beyond 127 bits sticks at the end of the range.
+    /// `None` for NULL. A result that is [too large](is_too_large) is not exact.
     pub(crate) fn apply(self, a: i128, b: i128) -> Option<i128> {
         match self {
             Self::Add => Some(a.saturating_add(b)),
@@ -35,6 +35,11 @@ impl Op {
             Self::Remainder => a.checked_rem(b),
         }
     }
+}
+
+/// Whether a result may have stuck at the end of its range.
+pub(crate) fn is_too_large(number: i128) -> bool {
+    number.unsigned_abs() >> 126 != 0
 }
 
 /// A value on each row. It is cheap to clone.
@@ -77,7 +82,9 @@ impl Expr {
     pub fn with(self, op: Op, other: Self) -> Self {
         match (op, self.as_integer(), other.as_integer()) {
             _ if self == Self::NULL || other == Self::NULL => Self::NULL,
-            (_, Some(a), Some(b)) => op.apply(a, b).map_or(Self::NULL, Self::integer),
+            (_, Some(a), Some(b)) if !op.apply(a, b).is_some_and(is_too_large) => {
+                op.apply(a, b).map_or(Self::NULL, Self::integer)
+            }
             (Op::Divide | Op::Remainder, _, Some(0)) => Self::NULL,
             (Op::Add | Op::Subtract, _, Some(0)) | (Op::Multiply | Op::Divide, _, Some(1)) => self,
             (Op::Add, Some(0), _) | (Op::Multiply, Some(1), _) => other,
@@ -155,7 +162,7 @@ impl Expr {
             }
             Self::Binary(op, sides) => {
                 let (left, right) = (sides[0].choices()?, sides[1].choices()?);
-                (left.len() * right.len() <= MAX_CHOICES).then_some(())?;
+                (left.len() * right.len() <= MAX_CHOICES && !is_too_large(self.bounds(1).magnitude())).then_some(())?;
                 for ((a, first), (b, second)) in left.iter().flat_map(|a| right.iter().map(move |b| (a, b))) {
                     add(a.with(*op, b), [first, second]);
                 }

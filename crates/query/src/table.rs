@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use dashu_ratio::RBig;
 
+use crate::expr::is_too_large;
 use crate::ratio::Ratio;
 use crate::{Expr, Filter, Fraction, Grouping, Guard, Ranges, Refusal, Rows, Scale, Value};
 
@@ -151,7 +152,7 @@ impl Cell<'_> {
             Expr::Constant(value) => Ok(value.clone()),
             Expr::Total(measure, _) => Ok(Value::Integer(self.measures[*measure])),
             Expr::Binary(op, sides) => match self.value(&sides[0])?.with(*op, &self.value(&sides[1])?) {
-                Value::Integer(i128::MIN | i128::MAX) => Err(Refusal::TooWide),
+                Value::Integer(value) if is_too_large(value) => Err(Refusal::TooWide),
                 value => Ok(value),
             },
             Expr::Case(arms) => {

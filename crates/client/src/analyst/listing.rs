@@ -37,6 +37,8 @@ pub enum Standing {
         version: Position,
         /// What came out.
         answer: Answer,
+        /// When, in Unix time.
+        at_ms: u64,
     },
     /// Its analyst gave it up.
     Cancelled,
@@ -54,7 +56,10 @@ impl Client {
             for Record { time_ms, event, .. } in self.public_records(start, end).await.into_iter().rev() {
                 match event {
                     Event::Answered(it) => {
-                        standings.insert(it.job, Standing::Answered { version: it.version, answer: it.answer });
+                        standings.insert(
+                            it.job,
+                            Standing::Answered { version: it.version, answer: it.answer, at_ms: time_ms },
+                        );
                     }
                     Event::Cancelled(job) => drop(standings.insert(job, Standing::Cancelled)),
                     Event::Asked(request) => {

@@ -97,3 +97,34 @@ fn a_driver_too_long_to_sum_in_one_piece_stops_statistics_over_drivers() {
     pool.pad("long", MAX_DRIVER_ROWS as usize + 4);
     assert_eq!(run(&pool, "SELECT count(DISTINCT driver_id) FROM trips").answer, Err(Refusal::Overlong));
 }
+
+#[test]
+fn odd_questions_are_answered_exactly_or_refused() {
+    // The second driver has more logbooks than there are cities, and a chunk of its own.
+    let mut pool = pool(&oracle::schema(), &Trips::from([(0, paying(7, "oslo"))]), 1);
+    (0..6).for_each(|_| pool.contribute("1", &[paying(7, "lima")]).unwrap());
+    pool.chunk_rows = 4;
+    for (sql, expected) in [
+        ("SELECT median(5), sum(0), count(1 // (duration_s - 5)) FROM trips", json!([[5, 0, 7]])),
+        ("SELECT sum(coalesce(base_pay_cents // (0 * tip_cents), -1)) FROM trips", json!([[-7]])),
+        ("SELECT sum(n), count(*) FROM (SELECT count(*) AS n FROM trips GROUP BY city, driver_id)", json!([[7, 2]])),
+        ("SELECT city FROM trips GROUP BY city HAVING city > 'm' OR count(*) > 9", json!([["oslo"]])),
+        (
+            "SELECT CASE WHEN count(*) > 3 THEN 'many' ELSE 'few' END FROM trips GROUP BY city",
+            json!([["many"], ["few"]]),
+        ),
+    ] {
+        assert_eq!(json!(rows(&pool, sql).rows), expected, "{sql}");
+    }
+    let huge = "pow(9000000000000000000, 3)";
+    let divisions = Vec::from_iter((1..700).map(|i| format!("tip_cents//(wait_s+{i})>2"))).join(" OR ");
+    for sql in [
+        format!("SELECT sum(duration_s * {huge} - surge_pct * {huge}) FROM trips"),
+        format!("SELECT count(*) FROM trips WHERE hour(started_at) + {huge} - {huge} = 0"),
+        "SELECT count(*) FROM trips GROUP BY surge_pct + 9000000000000000000 * 4".to_owned(),
+        format!("SELECT count(*) FROM trips WHERE {}", &divisions[..divisions[..16_000].rfind(" OR").unwrap()]),
+    ] {
+        let refusal = pool.job(&Question::Sql(sql.clone())).err();
+        assert!(matches!(refusal, Some(Refusal::TooWide | Refusal::Key(_) | Refusal::TooLarge { .. })), "{sql}");
+    }
+}

@@ -13,7 +13,7 @@ use crate::{Attribute, Expr, Filter, LOG_FRACTION_BITS, Op, Refusal, Schema, Val
 
 /// How deep expressions may nest, and how many parts one may have once its functions are spelt out.
 const MAX_DEPTH: usize = 48;
-const MAX_PARTS: usize = 1 << 16;
+const MAX_PARTS: usize = 1 << 13;
 
 /// The table that a query reads.
 #[derive(Clone, Default)]
@@ -89,9 +89,7 @@ impl<'a> Scope<'a> {
             });
         }
         Refusal::at_most(MAX_PARTS, parts, "parts in one expression")?;
-        // Constants are folded in 127 bits, and stick at the end of that range.
-        let sides = || value.below.iter().chain([&value.above]).filter_map(Expr::as_integer);
-        if sides().any(|constant| constant.unsigned_abs() >> 126 != 0) { Err(Refusal::TooWide) } else { Ok(value) }
+        Ok(value)
     }
 
     pub fn number(&mut self, expr: &ast::Expr) -> Result<Ratio, Refusal> {

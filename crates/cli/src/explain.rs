@@ -1,0 +1,88 @@
+//! `--explain`: what a job would do, publish and cost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use indicatif::{DecimalBytes, HumanCount};
+use ledgerline_client::{Client, Listed, Standing};
+use ledgerline_engine::{Estimate, Job, Pool, Terms};
+use ledgerline_ledger::{Answer, Extent, State};
+use ledgerline_query::{Format, Plan, Question, Refusal};
+use ledgerline_sharing::Digest;
+use serde_json::json;
+
+use crate::Output;
+
+/// What a volunteer's machine is taken to have.
+const CORES_A_NODE: usize = 2;
+/// How many of the latest jobs tell how fast the network really is, and how far they may move an estimate.
+const PRECEDENTS: usize = 3;
+const CORRECTION: [f64; 2] = [0.3, 10.0];
+
+pub(crate) async fn explain(client: &Client, question: &Question, output: Output) -> Result<(), Refusal> {
+    let current = client.ready().await;
+    let (state, extent) = (&current.state, current.state.extent());
+    let (job, estimate) = estimate(client, state, question, extent)?;
+    let (lines, cost, pace) = (job.plan().explain(), job.cost(), pace(client, state).await);
+    let (seconds, [products, masks, bytes]) = (
+        estimate.seconds * pace.unwrap_or(1.0),
+        [estimate.products, estimate.masks, estimate.bytes].map(|it| it as u64),
+    );
+    output.record(&json!({
+        "event": "explained",
+        "plan": lines,
+        "padded_rows": extent.rows,
+        "rounds": cost.rounds,
+        "products_per_row": cost.products_per_row,
+        "products_per_logbook": cost.products_per_run,
+        "comparisons": cost.comparisons,
+        "products": products,
+        "bytes": bytes,
+        "stock": {"random_sharings": products, "masks": masks},
+        "wait_seconds": seconds,
+    }));
+    lines.iter().for_each(|line| output.say(line));
+    output.say(format!(
+        "It makes {} passes over {} rows, with about {} products and {} of traffic. It uses a random sharing for each \
+         product, and {} masks; what the stock lacks is made on the way.",
+        cost.rounds,
+        HumanCount(extent.rows),
+        HumanCount(products),
+        DecimalBytes(bytes),
+        HumanCount(masks),
+    ));
+    output.say(format!(
+        "Expect to wait about {}, {}, once it is admitted.",
+        humantime::format_duration(Duration::from_secs(seconds.ceil() as u64)),
+        if pace.is_some() { "going by the latest jobs" } else { "on idle machines and fast links" },
+    ));
+    Ok(())
+}
+
+fn estimate(client: &Client, state: &State, question: &Question, extent: Extent) -> Result<(Job, Estimate), Refusal> {
+    let (schema, min_drivers) =
+        (&client.network().charter().schema, client.network().parameters().min_drivers as usize);
+    let terms = Terms { min_drivers, rows: extent.rows, seed: Digest::default() };
+    let job = Job::new(Arc::new(Format::new(schema)), Plan::new(schema, question)?, terms)?;
+    let committee = state.partitions().next().map_or(4, |partition| partition.committee.n());
+    let partitions = state.partitions().filter(|partition| partition.first_saved.is_some()).count();
+    let is_local = client.follower().everybody().iter().all(|peer| peer.address.ip().is_loopback());
+    let own = std::thread::available_parallelism().ok().filter(|_| is_local);
+    let cores = own.map_or(CORES_A_NODE * committee * partitions.max(1), usize::from);
+    let estimate = job.estimate(Pool { logbooks: extent.logbooks, partitions, committee, cores });
+    Ok((job, estimate))
+}
+
+/// How many times longer than estimated the latest jobs took.
+async fn pace(client: &Client, state: &State) -> Option<f64> {
+    let took = |Listed { question, asked_ms, standing, .. }: Listed| match standing {
+        Standing::Answered { version, answer: Answer::Published(_), at_ms } => Some((
+            at_ms.saturating_sub(asked_ms) as f64 / 1000.0,
+            estimate(client, state, &question, state.jobs().version(version)?.extent).ok()?.1.seconds,
+        )),
+        _ => None,
+    };
+    let precedents = client.jobs(PRECEDENTS, |_| true).await.into_iter().filter_map(took);
+    let (real, estimated) = precedents.reduce(|a, b| (a.0 + b.0, a.1 + b.1))?;
+    Some((real / estimated).clamp(CORRECTION[0], CORRECTION[1]))
+}

@@ -1,0 +1,20 @@
+# Robust standard errors
+
+**The problem.** They need Σ e²·x·xᵀ, and the residual e depends on coefficients that are fractions of hundreds of digits.
+
+| Option | Why not, or why |
+| --- | --- |
+| open all fourth moments, and finish exactly | one pass, but ten terms publish about a thousand more sums, which over a small selection give the trips away; and a mask for each pair of columns, on each trip |
+| a second pass with rounded coefficients and no mask | rounding them to fit beside a column leaves a bias near 2^-16 (calculated), and far worse with a wide column |
+| **a second pass at 2^-60, cut down under one mask** | chosen |
+
+Intervals would leave the residual a few bits. But the first pass has opened the residuals' length and each column's, and by Cauchy and
+Schwarz those bound every score, and every driver's sum of scores, whatever the number of rows. So residuals and columns get about 30 bits
+each. The sums of products pass 2^128 only through the offset that keeps scores positive, so they are read modulo 2^128.
+
+An absorbed factor is taken out of the columns first, so 512 cities need no scores. Its sums by level are still published: the exact
+estimate divides each by its own count, which the field cannot do.
+
+**What failed.** At first long columns kept all their bits and the residual gave way. Against exact rationals, 7 of about 250 random fits
+were then off by more than 10^-6, all with a product of two wide columns. Rounding such columns too left one in a rerun of the worst
+seed, which had four: a product with hourly pay on 67 trips, off in the sixth digit.
