@@ -37,7 +37,23 @@ with 17 bits left an estimate is within 0.48, and rounding it by eight digits ke
 
 ## Measured
 
-MEASURED
+All on real nodes of the test build, on a machine of 32 cores whose load was between 500 and 1,000. The waits are therefore loose, and CPU is the
+better guide. The first two lines are from `ledgerline-lab bench --nodes 15 --rows 150000 --only median,driver-median --runs 2 --contributions 0`.
+
+| | the median trip | the median driver | ratio of waits; of CPU |
+| --- | --- | --- | --- |
+| 20 trips a driver, all digits made | 4.0 to 4.1 s, 106 µs a trip | 34 to 38 s, 1,243 µs | 8.8; 11.8 |
+| the same, borrows on demand | 6.9 to 7.3 s, 143 µs | 34 to 40 s, 1,047 µs | 5.2; 7.3 |
+| 30 drivers of 2,000 trips | 3.6 s, 99 µs | 5.6 to 6.4 s, 157 µs | 1.7; 1.6 |
+
+**So the target of five is missed at 20 trips a driver,** and probably by more on a large pool, where the median trip's fixed costs count for less.
+
+`crates/lab/examples/long_job.py` ran 1.13 × 10^9 products, by the plan's count, on 20 nodes in four committees of 4. It was exact after 563 s,
+12 kills and 12 handoffs. No node passed 598 MB, and 49 short jobs meanwhile took 0.6 to 1.5 s.
+
+`--explain`, on six jobs over 60,000 trips, gave bytes within 6% for the three with masks. For two medians it gave 1.8 and 1.9 times what was
+sent, since it counts making the stock; a regression's were lost in the background. Its waits were from 0.37 to 2.5 times the real ones on that
+machine, too low for masks, whose price has since been doubled. It has not been tried on an idle one.
 
 ## What I guessed wrong, and what is left
 
@@ -45,5 +61,6 @@ MEASURED
   to blame: in a profile, the kernel had 22%, copying and allocating 17%, square roots 10% and signatures 9%.
 - Partitions make their masks on the spot. Masks are a third of the products and two fifths of the bytes, so a stock of them is the largest
   saving in sight. It would help only a job that follows a long enough pause.
+- A lone narrow comparison spends a whole mask, 115 kB a trip. Three rows could share one.
 - A key such as `date_trunc('month', ...)` in a subquery has 384 levels, and each driver pays for all, whatever the filter leaves.
 - A quantile of an expression keeps its digits between rounds: some 250 to 700 bytes a row, at each member, until the job ends.

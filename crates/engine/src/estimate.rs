@@ -12,7 +12,7 @@ use crate::{Job, Round};
 /// besides its products, and for the signatures of a step.
 const AN_ELEMENT: f64 = 0.1e-6;
 const A_PRODUCT: f64 = 4e-6;
-const A_MASK: f64 = 0.4e-3;
+const A_MASK: f64 = 0.9e-3;
 const A_STEP: f64 = 0.01;
 /// The seconds that a step takes even with cores to spare, and that the log takes to admit a job or record a round.
 const STEP_DELAY: f64 = 0.002;
