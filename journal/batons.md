@@ -43,6 +43,5 @@ strands a partition may stop the log too. So the client decides, from the state 
 
 An attempt cannot tell silence from a long computation, so it waited four timeouts, and each conductor had to learn for itself.
 Shorter timeouts would fail on every large chunk. But probes are answered off the computing threads. So while a job runs, members
-probe their fellows every 0.3 s, and treat 0.8 s without an answer as a broken link. That patience grows with the slowest recent
-answer, up to the old 4 s. In a burst on a machine at a load of 900, no node was given up on wrongly.
-
+probe their fellows every 0.3 s, and treat 0.8 s without an answer as a broken link. That patience is thrice the recent answers' time, if
+that is more, so a slow network loses nobody for long.

@@ -44,3 +44,21 @@ fn a_member_that_vanishes_in_silence_costs_a_few_timeouts() {
         assert!(delay < TIMEOUT * 9, "{workload:?}: {delay:?}");
     }
 }
+
+#[test]
+fn a_member_whose_links_break_after_it_has_answered_the_roll_call_is_left_out_of_the_plan() {
+    // The roll call waits half a timeout for the member that is away.
+    let finished_at = |away: usize, lost: Option<usize>| {
+        let mut running = Trial::calm(7, 7, WORKLOADS[0]).start();
+        running.sim.keep_away(away);
+        lost.into_iter().for_each(|lost| running.sim.kill_at(TIMEOUT / 4, LAG, lost));
+        let others = Vec::from_iter((0..7).filter(|&place| place != away && Some(place) != lost));
+        assert!(running.sim.finish(&others, TIMEOUT * 100));
+        running.sim.now()
+    };
+    let away = (0..7).min_by_key(|&away| finished_at(away, None)).unwrap();
+    for lost in (0..7).filter(|&lost| lost != away) {
+        let at = finished_at(away, Some(lost));
+        assert!(at < TIMEOUT * 3, "losing {lost}: {at:?}");
+    }
+}

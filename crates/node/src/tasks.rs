@@ -1,6 +1,6 @@
 //! Gives each of the node's [`Worker`]s its messages, its clock and a thread to compute on.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -47,6 +47,8 @@ struct Route {
     inbox: mpsc::UnboundedSender<Delivery>,
     /// For each place, its room in the inbox.
     room: Vec<Arc<Semaphore>>,
+    /// Those whose loss is the last that the worker has heard of them.
+    lost: Mutex<HashSet<PublicKey>>,
 }
 
 enum Delivery {
@@ -152,7 +154,8 @@ impl Tasks {
         let ((inbox, deliveries), (reporter, reports)) = (mpsc::unbounded_channel(), mpsc::channel(REPORTS));
         let (again, orders) = watch::channel(Pace::InTurn);
         let room = (0..task.places()).map(|_| Arc::new(Semaphore::new(INBOX))).collect();
-        let (address, route) = ((task.id(), place), Arc::new(Route { task: task.clone(), inbox, room }));
+        let (address, route) =
+            ((task.id(), place), Arc::new(Route { task: task.clone(), inbox, room, lost: Mutex::default() }));
         let (tasks, running) = (self.clone(), Running { reports, again, news: Arc::default() });
         // Without the key, the committee has been released, and whoever asked for this is about to find out.
         let Some(keys) = task.member(place).and_then(|me| self.node.keys().behind(&me.epoch_key)) else {
@@ -188,23 +191,18 @@ impl Tasks {
         if route.task.member(envelope.from).is_some_and(|member| member.id == from)
             && let Ok(room) = route.room[envelope.from].clone().try_acquire_owned()
         {
+            lock(&route.lost).remove(&from);
             _ = route.inbox.send(Delivery::Message { from, envelope, _held: (room, frame) });
         }
     }
 
-    /// Tells the workers that the link to a node has broken, unless it has not been heard from since the last time.
+    /// Tells the workers to wait no longer for a node, unless they have had nothing from it since they were last told.
     pub fn lose(&self, node: PublicKey) {
-        if self.bench().is_expected(&node) {
-            self.give_up_on(node);
-        }
-    }
-
-    /// Tells the workers to wait no longer for a node.
-    pub fn give_up_on(&self, node: PublicKey) {
         self.bench().miss(node);
         for route in lock(&self.routes).values() {
             let place =
                 (0..route.task.places()).find(|&place| route.task.member(place).is_some_and(|it| it.id == node));
+            let place = place.filter(|_| lock(&route.lost).insert(node));
             if let Some(Ok(room)) = place.map(|place| route.room[place].clone().try_acquire_owned()) {
                 _ = route.inbox.send(Delivery::Loss(node, room));
             }

@@ -91,6 +91,13 @@ impl Conducting {
         }
     }
 
+    /// Takes back a member's answer to the roll call.
+    pub fn strike_off(&mut self, place: Place) {
+        if let State::Calling(call) = &mut self.state {
+            call.present.remove(&place);
+        }
+    }
+
     pub fn stop_holding_back(&mut self) {
         self.held_until = None;
     }

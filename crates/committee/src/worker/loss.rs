@@ -11,6 +11,7 @@ impl<P: Program> Worker<P> {
         self.host.bench.miss(*node);
         let places: Vec<_> =
             (0..self.task.places()).filter(|&place| place != self.me && self.node(place) == *node).collect();
+        places.iter().for_each(|&place| self.conducting.strike_off(place));
         for run in self.following.values_mut().filter_map(|following| following.run.as_mut()) {
             let was_alive = run.is_alive();
             run.lost.retain(|place| !places.contains(place));

@@ -24,15 +24,16 @@ const TICK: Duration = Duration::from_millis(100);
 /// How many ticks apart fellow members are probed. The committees above and below have many more, and matter less often.
 const FELLOWS: u32 = 3;
 const NEIGHBOURS: u32 = 10;
-/// How long an answer may take: thrice the slowest of late, within these bounds. Beyond them attempts give up anyway.
+/// An answer may take thrice as long as of late, and at least this long.
 const LEAST_PATIENCE: Duration = Duration::from_millis(800);
-const MOST_PATIENCE: Duration = Duration::from_secs(4);
+/// When a probe is sent anew. A node that takes longer is as good as gone.
+const EXPIRY: Duration = Duration::from_secs(64);
 
 /// Probes, whenever the node has a part in a running job.
 pub(super) async fn keep(node: Arc<Node>, tasks: Arc<Tasks>) {
     let has_part = |current: &Snapshot| running(current).count() * current.state.seats_of(node.id()).count() > 0;
-    let (waiting, probes, slowest) = Default::default();
-    let mut pulse = Pulse { node: node.clone(), tasks, waiting, probes, slowest };
+    let (waiting, probes, usual, slow) = Default::default();
+    let mut pulse = Pulse { node: node.clone(), tasks, waiting, probes, usual, slow };
     loop {
         node.replica().until(|current| has_part(current).then_some(())).await;
         for tick in (0..).take_while(|_| has_part(&node.replica().current())) {
@@ -45,28 +46,47 @@ pub(super) async fn keep(node: Arc<Node>, tasks: Arc<Tasks>) {
 struct Pulse {
     node: Arc<Node>,
     tasks: Arc<Tasks>,
-    /// For how many ticks each probe has gone unanswered, or `None` once the workers have been told.
-    waiting: BTreeMap<PublicKey, Option<u32>>,
+    /// For how many ticks each probe has gone unanswered.
+    waiting: BTreeMap<PublicKey, u32>,
     probes: JoinSet<(PublicKey, Option<Duration>)>,
-    slowest: Duration,
+    /// How long answers have taken of late, the slowest of each tick aside: one node must not make all seem slow.
+    usual: Duration,
+    /// The same for each node that is slow by itself, so that it is not given up on again and again.
+    slow: BTreeMap<PublicKey, Duration>,
 }
 
 impl Pulse {
     fn beat(&mut self, tick: u32) {
-        self.slowest = self.slowest * 63 / 64;
-        while let Some(Ok((id, took))) = self.probes.try_join_next() {
-            self.waiting.remove(&id);
-            self.slowest = self.slowest.max(took.unwrap_or_default());
-        }
-        let patience = (self.slowest * 3).clamp(LEAST_PATIENCE, MOST_PATIENCE);
-        for (&id, waited) in &mut self.waiting {
-            *waited = waited.map(|ticks| ticks + 1);
-            if waited.take_if(|ticks| TICK * *ticks >= patience).is_some() {
-                tracing::info!(node = ?id, ?patience, "a member has fallen silent");
-                self.tasks.give_up_on(id);
+        self.take_answers();
+        self.waiting.values_mut().for_each(|ticks| *ticks += 1);
+        for (&id, &ticks) in self.waiting.iter().filter(|&(id, &ticks)| self.is_overdue(id, ticks)) {
+            // It is said again now and then, since a last message may have been on its way.
+            if !self.is_overdue(&id, ticks - 1) || ticks.is_multiple_of(FELLOWS) {
+                self.tasks.lose(id);
             }
         }
         self.due(tick).into_iter().for_each(|id| self.probe(id));
+    }
+
+    fn is_overdue(&self, id: &PublicKey, ticks: u32) -> bool {
+        TICK * ticks >= LEAST_PATIENCE.max(3 * self.usual.max(self.slow.get(id).copied().unwrap_or_default()))
+    }
+
+    fn take_answers(&mut self) {
+        let mut times = Vec::new();
+        while let Some(Ok((id, took))) = self.probes.try_join_next() {
+            let (Some(ticks), Some(took)) = (self.waiting.remove(&id), took) else { continue };
+            // One that is absent for any other reason may well answer probes, and still not be worth waiting for.
+            if self.is_overdue(&id, ticks) {
+                tracing::info!(node = ?id, ?took, "a node that was given up on has answered");
+                self.tasks.bench().hear(&id);
+            }
+            let own = took.max(self.slow.remove(&id).unwrap_or_default() / 2);
+            self.slow.extend((3 * own > LEAST_PATIENCE).then_some((id, own)));
+            times.push(took);
+        }
+        times.sort();
+        self.usual = times.iter().rev().nth(1).copied().unwrap_or_default().max(self.usual * 63 / 64);
     }
 
     /// The first probes also open the links on which the totals will go up.
@@ -87,11 +107,11 @@ impl Pulse {
 
     fn probe(&mut self, id: PublicKey) {
         let Some(peer) = self.node.follower().peer(&id) else { return };
-        let (node, tasks, began) = (self.node.clone(), self.tasks.clone(), Instant::now());
-        self.waiting.insert(id, Some(0));
+        let (node, began) = (self.node.clone(), Instant::now());
+        self.waiting.insert(id, 0);
         self.probes.spawn(async move {
-            let answer = wire::call(node.follower().endpoint(), peer, Probe, MOST_PATIENCE).await;
-            (id, answer.ok().inspect(|_| tasks.bench().hear(&id)).map(|_| began.elapsed()))
+            let answer = wire::call(node.follower().endpoint(), peer, Probe, EXPIRY).await;
+            (id, answer.ok().map(|_| began.elapsed()))
         });
     }
 }
