@@ -188,7 +188,7 @@ impl Program for Carry {
 
     /// A dealer of a whole part sends 18 MB at n = 13, which takes 3 s at 50 Mbit/s. A complaint would have it send more.
     fn leisure(&self) -> u32 {
-        1 + (3 * self.method.elements() / PART) as u32
+        1 + (5 * self.method.elements() / PART) as u32
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Shares, Halt> {

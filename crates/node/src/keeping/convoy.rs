@@ -122,7 +122,10 @@ impl<'a> Convoy<'a> {
         };
         // Members miss batches because they are busy saving, and topping them up at full speed would make them miss more.
         let yields_to_intake = errand.from == errand.to && now.head != then.head;
-        let deference = Urgency::of(now, errand.to, &current).deference(&current);
+        // A standing queue of jobs must not stretch a tenure over many epochs.
+        let half_an_epoch = Duration::from_millis(seat.node.network().parameters().epoch_ms / 2);
+        let is_overdue = errand.to != now.tenure && self.keeper.since.elapsed() > half_an_epoch;
+        let deference = if is_overdue { 0 } else { Urgency::of(now, errand.to, &current).deference(&current) };
         lock(&self.pace).note(took, deference.max(yields_to_intake.into()))
     }
 

@@ -26,7 +26,7 @@ use ledgerline_client::errands::{Adopt, Approve, Countersign, Join};
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use self::lead::Leading;
 use self::presence::Presence;
@@ -51,6 +51,8 @@ struct Keeper {
     tasks: Arc<Tasks>,
     presence: Arc<Presence>,
     serving: Serving,
+    /// When the seat was opened.
+    since: Instant,
     leading: Mutex<Leading>,
     /// Wakes the member when a fellow wants an errand led.
     pleaded: tokio::sync::Notify,
@@ -67,7 +69,7 @@ impl Keeping {
         let keep = |seat: Arc<Seat>| {
             let (tasks, presence, serving) = (self.tasks.clone(), self.presence.clone(), Serving::new(&seat.committee));
             let (leading, pleaded) = Default::default();
-            let keeper = Arc::new(Keeper { seat, tasks, presence, serving, leading, pleaded });
+            let keeper = Arc::new(Keeper { seat, tasks, presence, serving, since: Instant::now(), leading, pleaded });
             self.keepers.send_modify(|keepers| {
                 keepers.retain(|_, keeper| keeper.strong_count() > 0);
                 keepers.insert(keeper.seat.tenure, Arc::downgrade(&keeper));
