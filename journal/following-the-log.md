@@ -23,7 +23,7 @@ vanish. A job's wait contains two trips through the log and the start of a comma
   covers the snapshot. That is smaller, and survives a change of council for free, but makes consensus wait on the
   ledger. The endorsement was f+1 signatures at first, and is now a threshold one: see `council-rotation.md`.
 - **The council keeps every partition's history.** Otherwise a committee that is killed between signing a batch and seeing
-  its block could come back past a snapshot, and find the record nowhere.
+  its block could come back past a snapshot, and find the record nowhere. It now keeps [only the latest part](convoys.md).
 - **Histories are flushed before the snapshot that covers them is written,** and nothing else here is flushed: all of it
   is checked when read, and can be fetched again. At first the flush ran under the lock that applies blocks. It was moved
   to the background on reading, not on a measurement.

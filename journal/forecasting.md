@@ -40,3 +40,19 @@ that: with vacated seats held against them, the lurkers below won 3.5% of epochs
   50% at four, though the draws alone say 4.7% against 25%. Nothing resets it for the council. Retiring a few seats by lot in
   each term would.
 - **Repairing at two vacancies suits n = 13 only.** At n = 31 two members leave every 80 minutes, and a handoff takes 162.
+
+## The second model
+
+[Convoys](convoys.md) changed the rules, and `bench handoff` replaced the guessed second an errand. What moved the figures:
+
+| For 800 nodes and 40 million trips | Before | Now | Why |
+| --- | --- | --- | --- |
+| yearly loss to churn | 80% | 7.0% | the batches with the fewest holders go first, so a restart no longer keeps any waiting; my estimate by hand had been 6% |
+| a quorum lost, a year | 2052 | 882 | a handoff past halfway carries on |
+| the council captured | over 99% | 1.1e-7 | the senior member retires, so colluders cannot collect seats |
+| a repair | 34 minutes | 32 | on 50 Mbit/s it was always the link. Lanes help only on faster ones |
+
+The simulation used to follow the model's own assumptions, and so checked only its arithmetic. It now moves one partition's loads
+by the ledger's and the errands' rules. Against that the model errs high, by 1.7 times for the quorum and 2.2 for loss, probably
+because it counts a whole race for every second departure, though races overlap. The bound for colluders who wait in the reserve
+is gone, since the ledger no longer lets that pay.

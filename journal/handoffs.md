@@ -50,6 +50,7 @@ None of these happened in a run. Each was found by reading, and has a test in `c
   Since then jobs [go on through handoffs](batons.md), and the wait is a minute at most.
 - "Closest to loss first" orders the batches within a partition. Among partitions it only gives first pick of the reserve,
   and errands that never pause for jobs. They mostly use different machines, so there is no queue among them.
+  [Convoys](convoys.md) have since given the others a way to stand back.
 
 ## Measured
 

@@ -16,7 +16,7 @@ blocks. An inclusion proof is therefore no receipt.
 - **Three tiers.** Everybody keeps the state: the roster, the committees, each partition's head and size, open jobs,
   versions and verdicts. What grows is in *histories*, of which the state keeps the roots of a Merkle forest. All nodes
   keep the public history (questions, answers, evidence) on disk. A partition's history (its batches, with their
-  pseudonyms) is on the disks of its committee and of the council.
+  pseudonyms) is on the disks of its committee, and its [latest part](convoys.md) on the council's.
 - **A receipt is a record of a history,** proved against the state. Only entries that counted have records, and a record
   names its position. The same proofs let a member with an empty disk fetch its history from anybody, a page at a time.
   A hash chain would have been simpler, but proves an old record only by way of all the later ones.
@@ -46,4 +46,4 @@ had gone from 13.3 to 15.8 MB of resident memory. One such node's data took 464 
 ## What still grows
 
 Versions, at 40 bytes a job: about 4 MB a year at 300 jobs a day (an estimate). A history's tree is in memory, at 72 bytes
-a record, and council members hold the trees of all partitions. A job that waits for drivers cannot be withdrawn.
+a record. A job that waits for drivers cannot be withdrawn.

@@ -43,7 +43,7 @@ again must follow a pause that doubles, up to 55 minutes. In the unit test a mem
 and 48 times in a day. Errands that *fail* are not charged: a liar can keep one attempt of 2 MB going at each fellow.
 
 An attempt carries about 2^18 elements: up to 128 small batches, or a slice of the rows of a large one. Each slice takes
-the batch's seal key along, so that it can be rescued alone. That size was not tuned.
+the batch's seal key along, so that it can be rescued alone. [Convoys](convoys.md) have since changed this.
 
 ## Finding out
 
