@@ -30,7 +30,8 @@ second reader found that, and `seat/commit.rs` closes both.
 | **each leader reads the state, and times its own parts** | chosen: [the rules](../docs/keeping.md) |
 
 Two corrections came from runs. On 800 nodes a bulk load collapsed, because slow top-ups turned into rescues, which cost twice as
-much. Slowness now gets a second try, and top-ups yield to their committee's intake. And with loopback shaped to 250 Mbit/s, as
+much. Slowness now gets a second try, and top-ups yield to their committee's intake; that load has not been repeated here.
+And with loopback shaped to 250 Mbit/s, as
 five dealers on 50 each would be, members complained of parcels that were only on their way: 24 MB a member took 121 s, and moved
 85 elements for each. With a timeout that grows with the part, up to 6 s, the same took 41 s and moved 45.9.
 
