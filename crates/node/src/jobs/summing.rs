@@ -25,9 +25,9 @@ use crate::blocking;
 use crate::tasks::Pace;
 
 /// How many chunks one job works towards at once. Some compute while the others wait for the network.
-const CHUNKS_OF_A_JOB: usize = 4;
+const CHUNKS_OF_A_JOB: usize = 3;
 /// How many all jobs share, though each gets one. This is what bounds a node's memory.
-const CHUNKS_OF_A_NODE: usize = 8;
+const CHUNKS_OF_A_NODE: usize = 4;
 /// Fewer when they are summed again, since then every member conducts at once.
 const REDONE_AT_ONCE: usize = 2;
 /// A member that has a chunk this far beyond one that it lacks was left out of that one.
