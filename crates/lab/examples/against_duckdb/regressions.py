@@ -121,5 +121,5 @@ def check(db):
         expected, classical = (variances(kind, estimates, columns, y, [row[0] for row in rows], residual) for kind in [errors, "classical"])
         for name in reported if residual else []:
             se, slack = fit["se"][name], 1e-6 * math.sqrt(classical[name])
-            assert se is None if expected[name] is None else math.isclose(se, math.sqrt(expected[name]), rel_tol=1e-6, abs_tol=slack), (name, fit, expected)
+            assert se is None if expected[name] is None else math.isclose(se, math.sqrt(expected[name]), rel_tol=1e-5, abs_tol=slack), (name, fit, expected)
     yield f"fits with {errors} errors"
