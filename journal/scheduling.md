@@ -15,17 +15,17 @@ Every committee must work on the same jobs, and its members on the same chunks: 
 ## A burst
 
 `ledgerline-lab bench apart ask --jobs 15 --burst`, three of each kind, on 13 nodes with 150,000 trips in 512 cities, in the dev
-profile. Every answer was checked. The machine's 32 cores were at a load of 700 to 1,000, so read the order and not the seconds.
-The first two columns ran side by side. The last ran later, with faster arithmetic too.
+profile. Every answer was checked. The machine's 32 cores were at a load of 600 to 1,000, so read the order and not the seconds.
+The first two columns ran side by side. The others ran later, with faster arithmetic too.
 
-| Waits, in seconds | Four oldest | Lanes, oldest first, 4 chunks at once | Lanes, cheaper first, 8 chunks |
-| --- | --- | --- | --- |
-| regression | 5, 5, 82 | 5, 5, 11 | 3, 3, 4 |
-| filtered regression | 13, 17, 93 | 16, 118, 120 | 4, 6, 8 |
-| median | 32, 78, 100 | 29, 79, 114 | 16, 20, 24 |
-| filtered median | 44, 55, 89 | 57, 107, 116 | 28, 34, 39 |
-| dated median | 57, 75, 94 | 51, 89, 105 | 12, 44, 49 |
-| most memory of a node, MB | 246 | 257 | 402 |
+| Waits, in seconds | Four oldest | Lanes, oldest first, 4 chunks at once | Lanes, cheaper first, 8 chunks | The same, 4 chunks |
+| --- | --- | --- | --- | --- |
+| regression | 5, 5, 82 | 5, 5, 11 | 3, 3, 4 | 3, 3, 4 |
+| filtered regression | 13, 17, 93 | 16, 118, 120 | 4, 6, 8 | 12, 13, 14 |
+| median | 32, 78, 100 | 29, 79, 114 | 16, 20, 24 | 9, 19, 21 |
+| filtered median | 44, 55, 89 | 57, 107, 116 | 28, 34, 39 | 10, 27, 29 |
+| dated median | 57, 75, 94 | 51, 89, 105 | 12, 44, 49 | 38, 41, 46 |
+| most memory of a node, MB | 246 | 257 | 402 | 333 |
 
 Lanes alone freed only the lightest jobs. In order of age, every other kind's worst wait is the whole burst, so an analyst's
 cheaper jobs now go first. From the first column we guessed that eight chunks at once were safe. With the newer engine they took
