@@ -71,10 +71,14 @@ cheaper only by the parcel that each dealer keeps. I guessed that parts of 0.5 M
 | 200,000, 50,000 | 1,190 | 173 s | 4.2, 9.4 s (764, 2,377) | 19, 43 s | 2.7, **12.5** s |
 | 400,000, 50,000 | 710 | 341 s | 13.0, 22.8 s (1,108, 4,944) | 36, **127** s | 4.3, **27.7** s |
 | 200,000, 12,500 | 1,175 | 214 s | 19.0, 20.5 s (534, 752) | 36, 105 s | 8.6, 17.1 s |
+| 100,000, 25,000 | 740 | 89 s | 5.7, 10.1 s (500, 666) | 24, 24 s | 6.4, 10.2 s |
 
-Receipts stayed within three times their calm wait in each run, and jobs in one of the three. **That does not show the target
+Receipts stayed within three times their calm wait in each run, and jobs in two of the four. **That does not show the target
 either way.** The nodes got 6 to 10 cores, less in some storms than in the calm before, so the calm was already a queue; and
 there were only two to five jobs of a kind in each phase. No committee lost its quorum in these runs.
+
+One did when 15 of 60 nodes were killed, with 30,000 trips and a calm that was no queue. It had a quorum again after 31 s, and all
+had 13 holders after 39. Its drivers waited up to 28 s. The others' slowest receipt took 2.2 s (of 86), against a p99 of 1.2.
 
 The full size has not run. By the table it costs eight hours of CPU, so 15 minutes needs over 32 cores for that alone, or links of
 about 130 Mbit/s if each node has its own machine.
