@@ -1,6 +1,6 @@
 //! Numbers that need not be whole. `/`, averages and decimals never round: they are carried as two integers.
 
-use crate::{Expr, Filter, MAX_DRIVER_ROWS, Op, Value};
+use crate::{Expr, Filter, Op, Value};
 
 /// A value, or a quotient that has not been taken.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,11 +26,11 @@ impl Ratio {
         self.denominator().as_integer().filter(|&scale| scale > 0)
     }
 
-    /// Whether it has the sign of its numerator on every row.
+    /// Whether it has the sign of its numerator on every row, and on a cell of any size.
     pub fn has_positive_denominator(&self) -> bool {
         let below = self.denominator();
-        let bounds = below.bounds(MAX_DRIVER_ROWS);
-        !bounds.is_nullable && below.rate(MAX_DRIVER_ROWS).unwrap_or(bounds).low > 0
+        let bounds = below.bounds(u64::MAX);
+        !bounds.is_nullable && below.rate(u64::MAX).unwrap_or(bounds).low > 0
     }
 
     pub fn known(&self) -> Filter {

@@ -173,3 +173,21 @@ fn a_thin_level_is_named() {
     let thin = plan.finish(&Outputs::Thin(vec![2, 16]));
     assert_eq!(thin, Err(Refusal::TooFewDrivers("factor(platform)lyft, factor(platform)uber:servicedelivery".into())));
 }
+
+/// The last column of a query's only row, given the measures.
+fn last_column(select: &str, measures: Vec<i128>) -> serde_json::Value {
+    let answer = sql(&format!("SELECT {select} FROM trips")).unwrap().finish(&Outputs::Cells(vec![Some(measures)]));
+    serde_json::to_value(answer.unwrap()).unwrap()["rows"][0].as_array().unwrap().last().unwrap().clone()
+}
+
+#[test]
+fn a_divisor_that_is_a_quantile_less_a_count_may_be_negative() {
+    let select = "median(surge_pct), count(*), 1 / (median(surge_pct) - count(*)) > 0";
+    assert_eq!([50, 500].map(|trips| last_column(select, vec![100, trips])), [true, false]);
+}
+
+#[test]
+fn a_cell_may_have_more_trips_than_a_driver_may() {
+    let select = "count(*), 1 / (300000 - count(*)) > 0";
+    assert_eq!([200_000, 400_000].map(|trips| last_column(select, vec![trips])), [true, false]);
+}

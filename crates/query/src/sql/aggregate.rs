@@ -32,7 +32,9 @@ impl Cells<'_> {
         let [low, high] = match &measure {
             Measure::Sum(of) | Measure::Quantile(Quantile { of, .. }) | Measure::Derived(of) => {
                 let bounds = of.bounds(MAX_DRIVER_ROWS);
-                if bounds.is_nullable { [bounds.low.min(0), bounds.high.max(0)] } else { [bounds.low, bounds.high] }
+                // Only to a sum does every row add its value.
+                let may_add_nothing = bounds.is_nullable || !matches!(measure, Measure::Sum(_));
+                if may_add_nothing { [bounds.low.min(0), bounds.high.max(0)] } else { [bounds.low, bounds.high] }
             }
             Measure::Drivers(_) => [0, 1],
         };
