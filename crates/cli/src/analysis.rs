@@ -13,6 +13,7 @@ use serde_json::json;
 
 use crate::explain::explain;
 use crate::home::anonymous;
+use crate::output::plain;
 use crate::progress::Waiting;
 use crate::{Failure, Home, Options, Output};
 
@@ -201,7 +202,7 @@ fn show_rows(Rows { columns, rows, withheld }: &Rows, output: Output) {
     let cells = |row: &Vec<Value>| Vec::from_iter(row.iter().map(cell));
     output.say("");
     output.table(&Vec::from_iter(columns.iter().map(String::as_str)), &Vec::from_iter(rows.iter().map(cells)));
-    let names: Vec<_> = withheld.iter().take(MOST_LISTED).map(|keys| cells(keys).join("/")).collect();
+    let names: Vec<_> = withheld.iter().take(MOST_LISTED).map(|keys| plain(&cells(keys).join("/"))).collect();
     match withheld.len() {
         0 => {}
         1 if names[0].is_empty() => output.say("\nThe answer is withheld: too few drivers have such trips."),
@@ -230,7 +231,7 @@ fn show_fit(fit: &Fit, output: Output) {
     output.table(&["term", "coefficient", "standard error"], &Vec::from_iter(fit.coef.iter().zip(&fit.se).map(row)));
     output.say(format!("\n{} trips{}.", fit.n, fit.r2.map(|r2| format!(", R² {r2:.4}")).unwrap_or_default()));
     if !fit.aliased.is_empty() {
-        output.say(format!("Dropped, as combinations of earlier terms: {}.", fit.aliased.join(", ")));
+        output.say(format!("Dropped, as combinations of earlier terms: {}.", plain(&fit.aliased.join(", "))));
     }
 }
 

@@ -12,6 +12,7 @@ use serde_json::json;
 use crate::analysis::{parse_job, show};
 use crate::home::anonymous;
 use crate::jobs::words;
+use crate::output::plain;
 use crate::{Failure, Options};
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -60,7 +61,7 @@ impl Verify {
         let (output, name) = (options.output(), self.file.display());
         let bytes = std::fs::read(&self.file).map_err(|error| Failure::BadInput(format!("{name}: {error}")))?;
         let Shown { job, analyst, question, answered_ms, version, answer } = Exhibit::verify(&network, &bytes)
-            .map_err(|why| Failure::Refused(format!("{name} shows no answer: {why}")))?;
+            .map_err(|why| Failure::Refused(format!("{name} shows no answer: {}", plain(&why.to_string()))))?;
         let answered = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(answered_ms));
         output.say(format!("The council of network {} certifies this answer.\n", network.id()));
         output.say(format!("Job {job}, asked by {analyst:?}, was answered at {answered} on version {version}:"));

@@ -10,6 +10,7 @@ use serde_json::json;
 
 use crate::analysis::parse_job;
 use crate::home::anonymous;
+use crate::output::plain;
 use crate::{Failure, Options, Output};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -114,11 +115,6 @@ pub(crate) fn words(question: &Question) -> String {
         Question::Sql(text) | Question::Regression { formula: text, filter: None, .. } => plain(text),
         Question::Regression { formula, filter: Some(filter), .. } => plain(&format!("{formula}, where {filter}")),
     }
-}
-
-/// An analyst's words must not drive the reader's terminal.
-fn plain(text: &str) -> String {
-    text.replace(char::is_control, " ")
 }
 
 fn describe(standing: &Standing) -> (&'static str, Option<Position>, Option<&str>) {

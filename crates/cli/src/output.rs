@@ -36,6 +36,13 @@ fn print(line: impl Display) {
     _ = writeln!(std::io::stdout().lock(), "{line}");
 }
 
+/// An analyst's words must not drive the reader's terminal, or turn its text round. The end of a line stays visible, since
+/// it ends a comment in SQL.
+pub(crate) fn plain(text: &str) -> String {
+    let is_unsafe = |it: char| it.is_control() || matches!(it, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    text.replace('\n', "↵").replace(is_unsafe, " ")
+}
+
 fn table(titles: &[&str], rows: &[Vec<String>]) -> Vec<String> {
     let mut lines = vec![String::new(); rows.len() + 1];
     for (column, title) in titles.iter().enumerate() {
@@ -46,7 +53,7 @@ fn table(titles: &[&str], rows: &[Vec<String>]) -> Vec<String> {
             *line += &if numeric { format!("{cell:>width$}  ") } else { format!("{cell:width$}  ") };
         }
     }
-    lines.iter().map(|line| line.trim_end().to_owned()).collect()
+    lines.iter().map(|line| plain(line.trim_end())).collect()
 }
 
 #[cfg(test)]
@@ -55,5 +62,10 @@ mod tests {
     fn words_line_up_on_the_left_and_numbers_on_the_right() {
         let rows = [["oakland", "7"], ["nyc", "2150"]].map(|row| row.map(String::from).to_vec());
         assert_eq!(super::table(&["city", "pay"], &rows), ["city      pay", "oakland     7", "nyc      2150"]);
+    }
+
+    #[test]
+    fn a_name_or_a_label_cannot_rewrite_the_screen() {
+        assert_eq!(super::table(&["\x1b[1An"], &[vec!["a\nb\u{202e}c".into()]]), [" [1An", "a↵b c"]);
     }
 }
