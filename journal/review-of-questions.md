@@ -1,0 +1,58 @@
+# A review of questions, pages and exhibits
+
+Somebody who wrote none of it read the planner, the gadgets, the pages' trust and `verify`, and tried what looked weak on four
+real nodes: 40 drivers, 481 trips, a threshold of ten. One trip is *far* (`distance_m > 900000`), with pay 61234 and tip 737.
+
+## Wrong answers, now fixed
+
+A comparison with a fraction skips the divisor's sign if the bounds say that it is positive. They said so wrongly in two ways.
+
+- A quantile was bounded as if each row added to it. So `1 / (median(surge_pct) - count(*)) > 0` was TRUE on the network, for 1/-381.
+- A cell was taken to have no more rows than one driver may, 262,144. So `1 / (300000 - count(*)) > 0` was TRUE for 400,000 trips.
+  This was shown in the planner only.
+
+Each has a test in `crates/query/tests/plans.rs` that failed before.
+
+## Leaks in one answer, not closed
+
+`sum(tip_cents) WHERE` far is withheld. These were not.
+
+| Question | Gave |
+| --- | --- |
+| `sum(tip_cents) WHERE` far `OR tip_cents = 0` | 737 |
+| the same for 8 o'clock, by day, with the untipped trips spread over the days by `wait_s % 12` | 12 lines: five of one tip, four of two, three of none |
+| `sum(x) FILTER (WHERE platform = 'uber')`, where a subquery sums pay if far `OR platform = 'lyft'` | 61234 |
+| `(sum(pay * distance_m) - sum(pay * (distance_m % 900000))) // 900000` | 61234 |
+| `sum((`far`)::INT)`, by the far trip's hundreds of tip and anything for the others | only 7 is withheld |
+| a regression on the far trip's `tip_cents // 32` and `% 32`, as factors | refused, naming levels 23 and 1 |
+
+`docs/privacy.md` admitted most of the families, but said that an analyst must compare answers, or ask twenty times, or know the
+padding. None of that is so, and it now says that.
+
+We weighed two more guards. Pairing a subquery's conditions with those outside closes the third line. Testing that a summed column
+is not zero for nearly everybody closes the first, but `tip_cents = 100` pads as well, and honest sums of rare bonuses would be
+withheld. While the first line stands the others add nothing, so we added neither. Exact answers under free conditions cannot be
+made safe by rules like these. That takes noise, or a person who approves each question before it runs.
+
+## Exhibits
+
+None was forged. Of 300 single-bit changes to one, 224 were refused and 76 gave the very same output. But a true exhibit could *show*
+something false. Column names and labels reached the terminal with their escape codes, which can overwrite the lines above. And a
+question was put on one line, so a `WHERE` after a `--` comment looked like part of the comment. Both are fixed in the commands, with
+a test of the table. The page now keeps a question's line ends; no test holds that. A replaced council's key still verifies, which
+the researcher's guide now says.
+
+## What held, by reading only
+
+- **Bounds.** Columns are bounded by what their digits can spell, and calendar parts are held to their range. We found no wrap.
+- **Masks.** `hide` takes each off the list before it opens, and refuses another attempt's. Every opening in `digits`, `masks`, `zero`
+  and `drivers` is masked, blinded or of a fresh random square. Quantile descent and the packing of numbers under one mask were not read.
+- **Pages.** With t members, a gateway gets no false receipt or answer: testimony is bound to the network, the matter and a nonce, and
+  is counted over the bulletin's members. It can have a page deal to a committee released within the last epoch. `docs/web.md` has that.
+
+## `web/soak.ts`
+
+It can fail: it ends on an exact count and sum, and each wait has a limit. But it can pass without the faults that it names. Its waits
+for "1,000 or more saved" also match the final 5,000, so nothing shows that a kill came before the end. The member that it kills is
+of the first partition, which need not be the driver's. And it counts handoffs after the last query, not during the upload. We did
+not change or run it.
