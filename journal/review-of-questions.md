@@ -46,7 +46,8 @@ the researcher's guide now says.
 
 - **Bounds.** Columns are bounded by what their digits can spell, and calendar parts are held to their range. We found no wrap.
 - **Masks.** `hide` takes each off the list before it opens, and refuses another attempt's. Every opening in `digits`, `masks`, `zero`
-  and `drivers` is masked, blinded or of a fresh random square. Quantile descent and the packing of numbers under one mask were not read.
+  and `drivers` is masked, blinded or of a fresh random square. Quantile descent opens only comparisons that its answer implies.
+  Numbers packed under one mask keep to their widths on NULLs and on empty cells. The error bounds of division were not checked.
 - **Pages.** With t members, a gateway gets no false receipt or answer: testimony is bound to the network, the matter and a nonce, and
   is counted over the bulletin's members. It can have a page deal to a committee released within the last epoch. `docs/web.md` has that.
 
