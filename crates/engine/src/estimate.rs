@@ -80,7 +80,7 @@ impl Effort {
         let (n, t) = (committee as f64, (committee / 3) as f64);
         let (dealt, opened) = ((2.0 * t + 1.0) * 2.0 * t, n * (n - 1.0));
         let a_product = if self.products < THROUGH_KINGS * attempts { dealt } else { 5.0 * t + dealt / (t + 1.0) };
-        let elements = self.products * a_product + self.masks * 65.0 * (opened + dealt / (t + 1.0));
+        let elements = self.products * a_product + self.masks * 2.0 * opened;
         estimate.bytes += 8.0 * elements + self.steps * (2.0 * t + 1.0) * (n - 1.0) * (300.0 + 20.0 * n);
         let each_member = self.elements * AN_ELEMENT + self.products * A_PRODUCT + self.masks * A_MASK;
         let cpu = each_member * (n / 13.0).powf(1.3) + self.steps * A_STEP * (n / 13.0).powi(2);

@@ -32,6 +32,13 @@ fn samples(bits: u32, count: usize) -> Vec<u64> {
 }
 
 #[test]
+fn bits_whose_squares_the_kings_state_are_bits_and_even() {
+    let bits = computed(7, &[], |_, cx| Box::pin(gadget::random_bits(cx, 10_000)));
+    let count = |bit: u64| bits.iter().filter(|&&element| element == bit).count();
+    assert!(count(0) + count(1) == 10_000 && (4700..5300).contains(&count(1)));
+}
+
+#[test]
 fn random_bits_are_bits_and_even() {
     for n in [4, 7] {
         let bits = computed(n, &[], |_, cx| Box::pin(gadget::random_bits(cx, 4000)));

@@ -8,14 +8,22 @@ use super::open_is_zero;
 use crate::{Context, Halt};
 
 const BITS: usize = 64;
+/// From this many bits, the steps of kings cost less than an opening.
+const WORTH_KINGS: usize = 1 << 12;
 
 /// Shares `count` uniform bits. The square of a random element is opened; which root that element was is the bit.
 pub async fn random_bits(cx: &mut Context, count: usize) -> Result<Shares, Halt> {
     let mut bits = Vec::with_capacity(count);
     while bits.len() < count {
-        let roots = cx.random(count - bits.len()).await?;
-        let squares = cx.times(&roots, &roots).await?;
-        let inverses = inverse_square_roots(&cx.open(&squares).await?);
+        let wanted = count - bits.len();
+        let (roots, squares) = if wanted >= WORTH_KINGS {
+            cx.random_with_squares(wanted).await?
+        } else {
+            let roots = cx.random(wanted).await?;
+            let squares = cx.times(&roots, &roots).await?;
+            (roots, cx.open(&squares).await?)
+        };
+        let inverses = inverse_square_roots(&squares);
         let signs = roots.iter().zip(inverses).filter_map(|(&root, inverse)| Some(root * inverse?));
         bits.extend(signs.map(|sign| (sign + Fp::ONE) * Fp::HALF));
     }

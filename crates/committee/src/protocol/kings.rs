@@ -107,10 +107,32 @@ impl Context {
     pub async fn multiply_through_kings(&mut self, products: &[Product<'_>]) -> Result<Vec<Shares>, Halt> {
         let count = outputs(products);
         self.top_up(count).await?;
+        let randoms = self.supplies.take(count);
+        let (stated, mut start) = (self.pay_tribute(products, &randoms).await?, 0);
+        let unmasked = |product: &Product| {
+            let range = start..start + product.outputs();
+            start = range.end;
+            Shares::from(&stated[range.clone()]) - &randoms[range]
+        };
+        Ok(products.iter().map(unmasked).collect())
+    }
+
+    /// Shares `count` uniform elements, and has the kings state their squares, which takes an eighth of the bytes of an
+    /// opening. No r need hide those: they are to be opened, and depend on nothing else, not even on another's lie.
+    pub async fn random_with_squares(&mut self, count: usize) -> Result<(Shares, Vec<Fp>), Halt> {
+        self.top_up(count).await?;
+        let roots = self.supplies.take(count);
+        let stated = self.pay_tribute(&[Product::each(&roots, &roots)], &Shares::zeros(count)).await?;
+        self.prove().await?;
+        Ok((roots, stated[..count].to_vec()))
+    }
+
+    /// Returns what the kings state, which is to be each output plus its r, and then some padding.
+    async fn pay_tribute(&mut self, products: &[Product<'_>], randoms: &[Fp]) -> Result<Shares, Halt> {
         self.agree_on_veils().await;
-        let (randoms, realm) = (self.supplies.take(count), count.div_ceil(self.crew().len()).max(1));
+        let realm = randoms.len().div_ceil(self.crew().len()).max(1);
         let name = Digest(self.challenge().bytes());
-        let own = self.rank().map(|rank| (rank, Shares::from(evaluate(products)) + &randoms));
+        let own = self.rank().map(|rank| (rank, Shares::from(evaluate(products)) + randoms));
         let own_tribute = own.as_ref().map(|(rank, own)| self.tribute(*rank, own, &name, realm));
 
         let (pieces, tributes) = self.scatter(Purpose::Tributes, realm, own_tribute.clone()).await;
@@ -123,17 +145,10 @@ impl Context {
         let (batch, reign) =
             (Batch { name, tributes, own_tribute, sums, by_output }, unproved.reign.get_or_insert_default());
         reign.stated += batch.fold(&stated);
-        reign.randoms += batch.fold(&randoms);
+        reign.randoms += batch.fold(randoms);
         reign.own += own.map_or(Ext::ZERO, |(_, own)| batch.fold(&own));
         reign.batches.push(batch);
-
-        let mut start = 0;
-        let unmasked = |product: &Product| {
-            let range = start..start + product.outputs();
-            start = range.end;
-            Shares::from(&stated[range.clone()]) - &randoms[range]
-        };
-        Ok(products.iter().map(unmasked).collect())
+        Ok(stated)
     }
 
     async fn agree_on_veils(&mut self) {

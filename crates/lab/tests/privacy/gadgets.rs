@@ -101,6 +101,11 @@ fn making_a_random_bit_does_not_show_which_it_is() {
 }
 
 #[test]
+fn a_square_that_kings_state_does_not_show_which_root_it_has() {
+    assert_eq!(signs_are_alike(|_, cx| Box::pin(async { cx.random_with_squares(1).await.map(drop) })), Ok(()));
+}
+
+#[test]
 fn an_opened_root_is_a_leak() {
     let leak = signs_are_alike(|_, cx| {
         Box::pin(async move {
