@@ -79,7 +79,7 @@ struct Server {
 impl Server {
     async fn run(mut self, mut reader: Reader<'_, impl AsyncRead + Unpin>) -> io::Result<()> {
         let (shared, party) = (self.shared.clone(), self.peer);
-        let (host, peer) = (&shared.host, party.key);
+        let (host, peer) = (shared.host.clone(), party.key);
         loop {
             let Some(frame) = self.replying_during(reader.chunk(|| host.standing(&peer))).await?? else { continue };
             let (turnstile, length) = (&shared.turnstiles[frame.standing as usize], frame.header.length as usize);
