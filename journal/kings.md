@@ -40,6 +40,13 @@ liars has only t+1. But a share of r is that share times one, so it is one more 
 Evidence that a stranger could replay would have to hold every tribute, which is megabytes. So the inquest runs inside the attempt,
 and its evidence is 2t+1 members' word on the finding. A failed proof's evidence rests on the same 2t+1.
 
+## Squares in the open
+
+A driver's median sent 16 times the bytes of a trip's, nearly all for masks, and three quarters of a mask was the opening of 64
+squares, at 1,249 bytes each. But a king's sum *is* an opening, if no r is added. That is safe only here: the square of a fresh
+random element depends on no secret and on no earlier lie. It is proved before it is used. By count, a random bit now takes 282
+bytes, or 166 from stock, where it took 1,650.
+
 ## What we guessed wrong
 
 - That kings would halve a product's CPU, as they halve its bytes. They save a seventh. The fold and the proof, which all 13 members
