@@ -83,7 +83,8 @@ function Promises({ minDrivers }: { minDrivers: number }) {
           <li>Anybody can see when your random ID sent trips, roughly how many, and from how many cities.</li>
           <li>The volunteer who carries your shares sees your internet address.</li>
           <li>
-            Answers are exact, so comparing several can hint at a small group. Researchers are vetted for that reason.
+            Answers are exact, so a dishonest researcher could word a question to reveal one of your trips. Researchers
+            are vetted for that reason.
           </li>
         </ul>
       </details>
