@@ -18,6 +18,7 @@ def parse():
     run.add_argument("--committee", type=int, default=4, help="the seats of a committee (default: 4)")
     run.add_argument("--epoch", help="such as 20s, to have committees hand over (default: they never do)")
     run.add_argument("--seed", type=int, default=1, help="fixes the faults and the workload, though not their timing")
+    run.add_argument("--wide", type=float, default=0, help="the share of questions with expressions, subqueries and such")
     local = argparse.ArgumentParser(add_help=False)
     local.add_argument("--nodes", type=int, help="default: enough for two partitions")
     local.add_argument("--council", type=int, help="default: as large as a committee")
@@ -25,7 +26,7 @@ def parse():
     busy = argparse.ArgumentParser(add_help=False)
     busy.add_argument("--minutes", type=float, default=0, help="go on for at least this long, even after a violation")
     pace = "the most seconds between a driver's commands, and an analyst's; and the most jobs left waiting"
-    busy.add_argument("--pace", type=float, nargs=3, default=runs.Pace(), metavar="N", help=pace)
+    busy.add_argument("--pace", type=float, nargs=3, default=runs.Pace()[:3], metavar="N", help=pace)
 
     parser = argparse.ArgumentParser(prog="checker", description=__doc__)
     commands = parser.add_subparsers(required=True)
@@ -76,7 +77,7 @@ def answers(options):
     """random questions on a calm network"""
 
     def run(folder, settings):
-        runs.answers(options.binary, folder, settings, options.seed, options.questions)
+        runs.answers(options.binary, folder, settings, options.seed, options.questions, options.wide)
 
     return locally(options, run)
 
@@ -92,7 +93,7 @@ def soak(options):
             sys.exit("a handoff may save a committee that was to be stranded: leave out --epoch")
         if faults.CUTS.keys() & menu:
             faults.cuts.isolate()
-        pace = runs.Pace(*options.pace)
+        pace = runs.Pace(*options.pace, options.wide)
         runs.soak(options.binary, folder, settings, options.seed, options.rounds, menu, options.minutes, pace)
 
     return locally(options, run)
@@ -113,7 +114,7 @@ def drive(options):
     options.folder.mkdir()
     settings = Settings(options.committee, epoch=options.epoch)
     network = Remote(options.binary, options.folder, settings, options.network)
-    afar.drive(network, options.seed, options.minutes, runs.Pace(*options.pace))
+    afar.drive(network, options.seed, options.minutes, runs.Pace(*options.pace, options.wide))
     return True
 
 

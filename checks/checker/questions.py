@@ -2,7 +2,7 @@
 
 from dataclasses import asdict, dataclass, field
 
-from . import trips
+from . import trips, wide
 
 NUMERIC = [*trips.RANGES, "hourly_pay"]
 INDEXED = ["hourly_pay", "duration_s"]
@@ -42,11 +42,21 @@ class Regression:
     terms: list  # numeric columns, and the keys of factors
     intercept: bool = True
     where: str | None = None
+    crossed: list | None = None  # two of the terms, in their order: a numeric column, and another or a factor
+    squared: str | None = None
+    absorbed: str | None = None
+    errors: str | None = None
 
     def arguments(self):
-        terms = " + ".join(term if term in NUMERIC else f"factor({term})" for term in self.terms)
-        formula = f"{self.response} ~ {terms}{'' if self.intercept else ' - 1'}"
-        return ["regress", formula, *([f"--where={self.where}"] if self.where else [])]
+        terms = [written(term) for term in self.terms]
+        terms += [f"I({self.squared}^2)"] * bool(self.squared) + [":".join(map(written, self.crossed or []))]
+        formula = f"{self.response} ~ {' + '.join(filter(None, terms))}{'' if self.intercept else ' - 1'}"
+        options = [f"--{name}={value}" for name, value in [("where", self.where), ("se", self.errors)] if value]
+        return ["regress", formula + (f" | {self.absorbed}" if self.absorbed else ""), *options]
+
+
+def written(term):
+    return term if term in NUMERIC else f"factor({term})"
 
 
 # Reads every row and every number, so any trip that is lost, doubled or changed shows in it.
@@ -58,7 +68,7 @@ def encode(question):
 
 
 def decode(fields):
-    return Query(**fields) if "aggregates" in fields else Regression(**fields)
+    return (Query if "aggregates" in fields else wide.WideQuery if "sql" in fields else Regression)(**fields)
 
 
 def key(rng):
@@ -145,5 +155,22 @@ def regression(rng):
     return Regression(response, terms, intercept=rng.random() < 0.8, where=where)
 
 
-def question(rng):
+def wide_regression(rng):
+    response, *terms = rng.sample(list(trips.RANGES), rng.randint(2, 4))
+    terms += rng.sample(["platform", "service"], rng.choice([0, 1, 1]))
+    return Regression(
+        response,
+        terms,
+        where=rng.choice([None, "city IN ('tulsa', 'akron', 'st-paul')", "tip_cents < distance_m"]),
+        crossed=[terms[0], terms[-1]] if len(terms) > 1 and rng.random() < 0.5 else None,
+        squared=rng.choice([None, None, terms[0]]),
+        absorbed=rng.choice([None, None, "city"]),
+        errors=rng.choice([None, "hc1", "cluster"]),
+    )
+
+
+def question(rng, wide_share=0):
+    """`wide_share` is how often it needs the general path, or a regression's later features."""
+    if wide_share and rng.random() < wide_share:
+        return wide.query(rng) if rng.random() < 0.7 else wide_regression(rng)
     return query(rng) if rng.random() < 0.65 else regression(rng)

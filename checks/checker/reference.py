@@ -2,6 +2,7 @@
 
 import csv
 import math
+import re
 import tempfile
 from collections import defaultdict
 from fractions import Fraction
@@ -9,9 +10,11 @@ from itertools import combinations, product
 
 import duckdb
 
-from . import least_squares
-from .questions import CALENDAR, CENSUS, NUMERIC, Query
+from . import least_squares, wide
+from .questions import CALENDAR, CENSUS, NUMERIC, Query, Regression, written
 from .trips import RANGES, SERVICES, Trip
+
+ABSORBED = "| "
 
 
 class Wrong(Exception):
@@ -23,14 +26,20 @@ def same(what, found, expected):
         raise Wrong(f"{what}: got {found!r}, and it should be {expected!r}")
 
 
-def close(what, found, expected):
+def close(what, found, expected, within=1e-12):
     """For the two figures that are printed as floats."""
-    if found is None or expected is None or not math.isclose(found, expected, rel_tol=1e-12):
+    if found is None or expected is None or not math.isclose(found, expected, rel_tol=within):
         same(what, found, expected)
 
 
 def ratio(fraction):
     return f"{fraction.numerator}/{fraction.denominator}"
+
+
+def printed(value):
+    if isinstance(value, list):
+        return ratio(Fraction(*value))
+    return f"{value}/1" if isinstance(value, int) and not -(2**63) <= value < 2**64 else value
 
 
 def in_duckdb(function, column, *rest):
@@ -62,9 +71,12 @@ class Reference:
 
     def check(self, question, version, outcome):
         """Raises `Wrong` unless the `done` or `refused` event is right. Returns what was notable about the case."""
-        selection = f"FROM saved WHERE position <= {version} AND ({question.where or 'true'})"
-        check = self._query if isinstance(question, Query) else self._regression
-        return [case for case, applies in check(question, selection, outcome).items() if applies]
+        if isinstance(question, (Query, Regression)):
+            selection = f"FROM saved WHERE position <= {version} AND ({question.where or 'true'})"
+            cases = (self._query if isinstance(question, Query) else self._regression)(question, selection, outcome)
+        else:
+            cases = self._wide_query(question, version, outcome)
+        return [case for case, applies in cases.items() if applies]
 
     def batches(self):
         """For each position, the census of what it saved."""
@@ -90,7 +102,7 @@ class Reference:
         for name, (function, *_) in zip(names[len(keys) :], query.aggregates):
             order = order.replace(name, f"{name}[1] / {name}[2]") if function == "avg" else order
         rows = self._rows(f"FROM (SELECT {select} {cells} HAVING {drivers} >= {self.min_drivers}) {order}")
-        rows = [[ratio(Fraction(*value)) if isinstance(value, list) else value for value in row] for row in rows]
+        rows = [[printed(value) for value in row] for row in rows]
         every_cell = product(*(self.domains[name] for name, _ in query.keys))
         withheld = [list(cell) for cell in every_cell if counts.get(cell, 0) < self.min_drivers]
 
@@ -106,8 +118,23 @@ class Reference:
             "cells with just enough drivers": self.min_drivers in counts.values(),
         }
 
+    def _wide_query(self, query, version, outcome):
+        same("the outcome", outcome.get("reason", outcome["event"]), "done")
+        unbounded = ", ".join(f"{column}::HUGEINT AS {column}" for column in NUMERIC)
+        trips = f"SELECT * REPLACE ({unbounded}), driver AS driver_id FROM saved WHERE position <= {version}"
+        cells = wide.cells(query, lambda sql: self._rows(f"WITH trips AS ({trips}) {sql}"), self.min_drivers)
+        withheld, rows = {tuple(cell) for cell in outcome["withheld"]}, []
+        for cell, (row, rule) in cells.items():
+            if rule != "may":
+                same(f"whether {cell} is withheld", cell in withheld, rule == "must")
+            if row and cell not in withheld:
+                rows.append([printed(value) for value in row])
+        same("rows", sorted(map(str, outcome["rows"])), sorted(map(str, rows)))
+        excused = any(rule == "may" and cell in withheld for cell, (_, rule) in cells.items())
+        return {"wide queries with rows": rows, "wide queries with a cell that might be withheld, and was": excused}
+
     def _regression(self, regression, selection, outcome):
-        terms = [regression.response, *regression.terms]
+        terms = [regression.response, *regression.terms, *filter(None, [regression.absorbed])]
         known = " AND ".join(f"{term} IS NOT NULL" for term in terms)
         rows = self._rows(f"SELECT driver, {', '.join(terms)} {selection} AND {known}")
         values = {term: [row[at] for row in rows] for at, term in enumerate(["driver", *terms])}
@@ -115,19 +142,23 @@ class Reference:
         if thin := self._thin([term for term in terms if term not in NUMERIC], values):
             same("the outcome", outcome["event"], "refused")
             reason = outcome["reason"]
-            if "too few drivers" not in reason or not any(all(name in reason for name in cell) for cell in thin):
+            if "too few drivers" not in reason or not any(all(is_named(name, reason) for name in cell) for cell in thin):
                 raise Wrong(f"the refusal {reason!r} names none of the thin cells {thin}")
             return {"regressions refused as thin": True}
 
         same("the outcome", outcome.get("reason", outcome["event"]), "done")
-        fit = least_squares.fit(design(regression, values), values[regression.response], regression.intercept)
+        clusters = {"hc1": range(len(rows)), "cluster": values["driver"]}.get(regression.errors)
+        fit = least_squares.fit(design(regression, values), values[regression.response], regression.intercept, clusters)
+        reported = [term for term in fit.coefficients if not term.startswith(ABSORBED)]
         same("n", outcome["n"], len(rows))
         same("aliased", outcome["aliased"], fit.aliased)
-        same("coef", outcome["coef"], {term: ratio(value) for term, value in fit.coefficients.items()})
+        same("coef", outcome["coef"], {term: ratio(fit.coefficients[term]) for term in reported})
         close("r2", outcome["r2"], fit.r2)
-        for term, variance in fit.variances.items():
-            close(f"se of {term}", outcome["se"].get(term), None if variance is None else math.sqrt(variance))
-        return {"fits": True, "fits with aliased terms": fit.aliased, "sums past 2^64": fit.greatest_sum >= 2**64}
+        for term in reported:
+            error = None if fit.variances[term] is None else math.sqrt(fit.variances[term])
+            close(f"se of {term}", outcome["se"].get(term), error, within=1e-4 if clusters else 1e-12)
+        cases = {"fits": True, "fits with aliased terms": fit.aliased, "sums past 2^64": fit.greatest_sum >= 2**64}
+        return cases | {"fits with robust errors": clusters}
 
     def _thin(self, factors, values):
         """The cells of a regression that have too few drivers, each as the names of its levels."""
@@ -146,6 +177,8 @@ class Reference:
 def design(regression, values):
     """R's model matrix. Without an intercept, the first factor keeps all of its levels."""
     columns = {"(Intercept)": [1] * len(values["driver"])} if regression.intercept else {}
+    if key := regression.absorbed:
+        columns = {f"{ABSORBED}{level}": [int(value == level) for value in values[key]] for level in set(values[key])}
     skipped = int(regression.intercept)
     for term in regression.terms:
         if term in NUMERIC:
@@ -154,4 +187,15 @@ def design(regression, values):
             for level in sorted(set(values[term]))[skipped:]:
                 columns[f"factor({term}){level}"] = [int(value == level) for value in values[term]]
             skipped = 1
+    if column := regression.squared:
+        columns[f"I({column}^2)"] = [value**2 for value in values[column]]
+    if regression.crossed:
+        column, other = regression.crossed
+        for name in [name for name in columns if name.startswith(written(other))]:
+            columns[f"{column}:{name}"] = [a * b for a, b in zip(values[column], columns[name])]
     return columns
+
+
+def is_named(level, reason):
+    """An absorbed factor is written without `factor()`."""
+    return level in reason or re.sub(r"factor\((.*)\)", r"\1", level) in reason

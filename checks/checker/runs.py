@@ -26,6 +26,7 @@ class Pace(NamedTuple):
     drivers: float = 0.3  # the longest rest between two commands, in seconds
     analysts: float = 0.3
     backlog: float = math.inf  # with this many jobs left waiting, an analyst collects one and asks nothing new
+    wide: float = 0  # the share of questions that take the general path, which is costly
 
 
 @contextmanager
@@ -46,7 +47,7 @@ def staged(binary, folder, settings, seed):
     inspect(record, network.home / "nodes")
 
 
-def answers(binary, folder, settings, seed, count):
+def answers(binary, folder, settings, seed, count, wide=0):
     """Asks `count` random questions, a third each time that more trips have come in."""
     with staged(binary, folder, settings, seed) as stage, ThreadPoolExecutor(3) as analysts:
         rng, clients = stage.rng, stage.clients
@@ -55,7 +56,7 @@ def answers(binary, folder, settings, seed, count):
             sent = [trips.Contribution(d, trips.some_trips(rng, rng.choice([1, 2, 9, 33, 70]))) for d in drivers]
             if not all(map(clients.load, into_files(sent))):
                 raise Stuck
-            asked = [questions.CENSUS, *(questions.question(rng) for _ in range(part, count, 3))]
+            asked = [questions.CENSUS, *(questions.question(rng, wide) for _ in range(part, count, 3))]
             list(analysts.map(clients.ask, asked))
         clients.ask(*clients.answered[0])
 
@@ -109,7 +110,7 @@ def crowd(stage, seed, pace):
     stop, sent = threading.Event(), []
     homes = [stage.network.home, stage.network.device("second-device")]
     turns = [(Device(stage, home, sent).turn, pace.drivers) for home in homes]
-    turns += [(Analyst(stage, pace.backlog).turn, pace.analysts)] * 2
+    turns += [(Analyst(stage, pace).turn, pace.analysts)] * 2
 
     def repeat(turn, pause, rng):
         while not stop.wait(rng.uniform(0, pause)):
@@ -151,14 +152,15 @@ class Device:
 
 
 class Analyst:
-    def __init__(self, stage, backlog):
-        self.clients, self.backlog = stage.clients, backlog
+    def __init__(self, stage, pace):
+        self.clients, self.pace = stage.clients, pace
 
     def turn(self, rng, **how):
-        if len(waiting := self.clients.unanswered()) >= self.backlog:
+        if len(waiting := self.clients.unanswered()) >= self.pace.backlog:
             job, asked = rng.choice(waiting)
             return self.clients.ask(*asked, job=job, **how)
-        question, version = rng.choice([questions.CENSUS, questions.question(rng), questions.question(rng)]), None
+        drawn = [questions.question(rng, self.pace.wide) for _ in range(2)]
+        question, version = rng.choice([questions.CENSUS, *drawn]), None
         if rng.random() < 0.25:
             earlier, version = rng.choice(self.clients.answered)
             question = rng.choice([question, earlier])

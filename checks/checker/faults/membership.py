@@ -37,7 +37,8 @@ def grow(stage):
     network = stage.network
     before, n = len(network.status()["partitions"]), network.settings.committee
     wanted = max(math.ceil((before + 1) * n / 0.9), (before + 1) * n + network.t)
-    if (count := wanted - len(stage.alive())) > 0:
+    # Room is counted among those who may be drawn, which the named may not.
+    if (count := wanted - len(stage.alive() - stage.named())) > 0:
         stage.record.add("strike", how="add", count=count)
         network.add(count)
     epoch = seconds(network.settings.epoch)
