@@ -62,6 +62,10 @@ Somebody who wrote neither the tests nor the code reviewed these changes, by rea
 | A test of **stragglers** expects 1 in place of 3 (`intake/choice.rs`). | Yes: its helper returns an upload's index, and 3 was that upload's driver. | Yes. It is the same upload. |
 | The **naming** of liars, which their own author added (d981367) and then changed (0141954). | Yes: it excused a liar that had lost its seat. | The change is stricter. The addition had loosened "nobody is ever named" further than it had to: a verdict from *before* a node lied would pass, and so would a strike that found nobody to corrupt. **Both now fail.** |
 | The set-up of the two tests in `network/verdicts.rs` (362fc92, 29bd876). | No: the code that makes evidence and keys changed. | Yes. No assertion went, and several came. The evidence must now be an honest member's find. Keeping a member away only puts the liar in the simulated crew, before the network under test is involved. |
+| The **equivocator** on the council had to propose two blocks three times in one council, and now does so once in each of three (682a007). | Yes. Members who have seen both faces shut it out, so the test demanded that an attack go on working. | Yes. There are as many rival proposals, and the survivors must agree three times, not once. The checker's `corrupt-equivocator` keeps one lying for longer. |
+| The unit test of **marks** (4025846); the simulator's audit and forger, for **kings**. | No: a unit changed, and steps were added. | Yes. Every mark is a quarter of what it was, and no assertion moved. Old seeds draw what they drew, and never reach the new case. |
+| The checker's **quantiles**, changed by the query planner's author: 0.000001 became 0.010001, and one too near its end is withheld. | No: the promise narrowed, for privacy. | Yes. The draws are the same, and the reference demands the new rule exactly, from both sides. |
+| The checker's **`grow`** wanted a split of 203 nodes, and failed. It now leaves named nodes out of the count. | Yes. Four were named, so a draw had 199 candidates, which carry no more partitions. | Yes, and it waits no longer. Somebody who did not write the change confirmed both. |
 
 The test of 50 elements a handoff failed at 50.3. Its limit stayed, and the system changed: stock is no longer made during a
 handoff. No other loosening was found in the history of the tests since topping up was added. Changes made before a test's

@@ -26,6 +26,7 @@ class Clients:
         self._lock = threading.Lock()
         self._unacknowledged = {}
         self._unanswered = {}
+        self.done = []  # the jobs that gave an answer
         self.answered = []  # each is (question, version)
         lists = {"cities": network.cities, "platforms": network.platforms}
         record.add("charter", seed=seed, origin=record.origin, **lists, **asdict(network.settings))
@@ -57,6 +58,8 @@ class Clients:
         refusal = events.get("refused", {}).get("reason")
         ended = "done" in events or "too few drivers" in (refusal or "")
         with self._lock:
+            if "done" in events:
+                self.done.append(events["done"]["job"])
             if ended or refusal:
                 self._unanswered.pop(job, None)
             if admitted := events.get("admitted"):

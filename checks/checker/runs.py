@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from . import faults, leaks, questions, trips
 from .clients import EITHER, Clients, into_files
-from .inspection import hear_verdicts, inspect
+from .inspection import export_answers, hear_verdicts, inspect
 from .network import Network
 from .record import Record
 from .stage import Stage, Stuck
@@ -40,6 +40,8 @@ def staged(binary, folder, settings, seed):
                 stage.clients.load(leaks.planted())
                 yield stage
                 stage.look_for_crashes()
+            some = stage.rng.sample(stage.clients.done, min(3, len(stage.clients.done)))
+            export_answers(record, network, [(job, stage.rng.random()) for job in some])
             hear_verdicts(record, network)
             record.add("status", **network.status())
         except (RuntimeError, subprocess.TimeoutExpired) as error:

@@ -41,7 +41,10 @@ class Story:
 
 @pytest.fixture
 def story(honest):
-    return Story(honest)
+    story = Story(honest)
+    # They would give away every doctored answer, whether or not the reference did.
+    story.entries = [entry for entry in story.entries if entry["kind"] != "exhibit"]
+    return story
 
 
 def last_line(run):
@@ -51,6 +54,14 @@ def last_line(run):
 def test_the_honest_record_passes(story):
     assert story.broken() == set()
     assert audit(story.entries).counts["jobs checked"] == 5
+
+
+@pytest.mark.parametrize("doctored", [{"forged": True}, {"said": {}}])
+def test_an_exhibit_that_passes_when_altered_or_shows_another_answer(honest, doctored):
+    story = Story(honest)
+    assert story.broken() == set()
+    next(entry for entry in story.entries if entry["kind"] == "exhibit").update(doctored)
+    assert story.broken() == {"exhibits"}
 
 
 def test_a_lost_contribution(story):
