@@ -120,7 +120,7 @@ impl Expr {
                 (Op::Add | Op::Subtract, Some(a), Some(b)) => Some(a.with(*op, b)),
                 (Op::Multiply, Some(a), _) => Some(a.with(*op, sides[1].bounds(rows))),
                 (Op::Multiply, _, Some(b)) => Some(b.with(*op, sides[0].bounds(rows))),
-                (Op::Divide, Some(a), _) => {
+                (Op::Divide, Some(a), _) if !is_too_large(a.magnitude()) => {
                     let by = sides[1].as_integer().filter(|&by| by > 0)?;
                     Some(Bounds::new(a.low.div_euclid(by), a.high.div_euclid(by).saturating_add(1)))
                 }

@@ -112,8 +112,19 @@ impl Table {
                 .zip(&self.order)
                 .fold(Ordering::Equal, |order, ((a, b), sort)| order.then(sort.compare(a, b)))
         });
-        let rows = published.into_iter().skip(self.offset).take(self.limit).map(|(_, row)| row).collect();
+        let shown = published.into_iter().skip(self.offset).take(self.limit);
+        let rows = shown.map(|(_, row)| row.into_iter().map(written).collect()).collect();
         Ok(Rows { columns: self.columns.iter().map(|(name, _)| name.clone()).collect(), rows, withheld })
+    }
+}
+
+/// JSON has no integer beyond 64 bits, so that is written as a fraction. This comes after sorting, which goes by type first.
+fn written(value: Value) -> Value {
+    match value {
+        Value::Integer(whole) if !(i64::MIN.into()..=u64::MAX.into()).contains(&whole) => {
+            Value::Fraction(Fraction(whole.into()))
+        }
+        value => value,
     }
 }
 
@@ -134,10 +145,6 @@ impl Cell<'_> {
     fn fields<'r>(&self, ratios: impl Iterator<Item = &'r Ratio>) -> Result<Vec<Value>, Refusal> {
         let field = |Ratio { above, below }: &Ratio| match (self.value(above)?, below.as_ref().map(|it| self.value(it)))
         {
-            (Value::Integer(whole), None) if !(i64::MIN.into()..=u64::MAX.into()).contains(&whole) => {
-                // JSON has no such integer.
-                Ok(Value::Fraction(Fraction(whole.into())))
-            }
             (value, None) => Ok(value),
             (Value::Integer(above), Some(Ok(Value::Integer(below)))) if below != 0 => {
                 Ok(Value::Fraction(Fraction(RBig::from(above) / RBig::from(below))))

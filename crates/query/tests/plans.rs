@@ -1,6 +1,8 @@
 //! What is planned, what is refused, and how outputs are finished. The engine's tests check plans against real rows.
 
-use ledgerline_query::{Analysis, Answer, Outputs, Plan, Question, Refusal, Schema, StandardErrors};
+use ledgerline_query::{
+    Analysis, Answer, Expr, Filter, Measure, Outputs, Plan, Question, Refusal, Schema, StandardErrors,
+};
 use serde_json::json;
 
 fn schema() -> Schema {
@@ -190,4 +192,33 @@ fn a_divisor_that_is_a_quantile_less_a_count_may_be_negative() {
 fn a_cell_may_have_more_trips_than_a_driver_may() {
     let select = "count(*), 1 / (300000 - count(*)) > 0";
     assert_eq!([200_000, 400_000].map(|trips| last_column(select, vec![trips])), [true, false]);
+}
+
+/// The cities of an answer in order, given the measures of Lima, Oslo and Pune.
+fn cities(query: &str, cells: [&[i128]; 3]) -> Vec<String> {
+    let outputs = Outputs::Cells(cells.map(|cell| Some(cell.to_vec())).into());
+    let Ok(Answer::Rows(answer)) = sql(query).unwrap().finish(&outputs) else { panic!("no rows") };
+    answer.rows.iter().map(|row| row[0].to_string()).collect()
+}
+
+#[test]
+fn sums_beyond_64_bits_are_sorted_by_their_values() {
+    let query = "SELECT city, sum(tip_cents - pow(distance_m, 3)) FROM trips GROUP BY 1 ORDER BY 2";
+    assert_eq!(cities(query, [&[1 << 70], &[5], &[-1 << 70]]), ["pune", "oslo", "lima"]);
+}
+
+#[test]
+fn of_two_columns_with_one_name_having_means_the_last() {
+    let query = "SELECT city, count(*) AS a, sum(tip_cents) AS a FROM trips GROUP BY 1 HAVING a > 100";
+    assert_eq!(cities(query, [&[20, 500], &[500, 20], &[20, 20]]), ["lima"]);
+}
+
+#[test]
+fn a_bound_that_has_overflowed_does_not_shrink_by_division() {
+    let [up, down] = [("*", 3), ("//", 2)].map(|(op, times)| format!(" {op} 10000000000000000000").repeat(times));
+    let plan = sql(&format!("SELECT count(*) FROM trips HAVING sum(surge_pct){up}{down} // count(*) > 1000")).unwrap();
+    let Analysis::Table(table) = plan.analysis() else { panic!("no table") };
+    let Some(Measure::Derived(Expr::Case(arms))) = table.measures.last() else { panic!("no secret condition") };
+    let Filter::Among(quotient, ..) = &arms[0].0 else { panic!("no comparison") };
+    assert!(quotient.bounds(100).high >= 10i128.pow(21));
 }

@@ -84,7 +84,7 @@ impl<'a> Scope<'a> {
         }
         let Some((table, name)) = column_name(expr) else { return Ok(None) };
         let is_alias = |item: &&Item| table.is_none() && item.name.eq_ignore_ascii_case(&name) && item.expr != expr;
-        match (items.iter().find(is_alias), of_row) {
+        match (items.iter().rfind(is_alias), of_row) {
             (Some(item), Err(Refusal::UnknownColumn { .. })) => self.value(item.expr).map(Some),
             (_, Err(unknown @ Refusal::UnknownColumn { .. })) => Err(unknown),
             _ => Err(Refusal::SinglesOut(name)),
