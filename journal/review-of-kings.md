@@ -44,6 +44,26 @@ test holds only that a sender asks before it deals. No test cuts a real node off
 - **A split** gives a new tenure, so no signature carries over. One committee is never forked twice, so no estate is forgotten.
 - **Release** needs 2t+1 fresh signatures on every batch that the released committee ever had, each after a look at the disk.
 
+## Squares in the open
+
+`random_with_squares` came later, and was attacked by reading only. No way was found to learn or bias a bit, or to frame anybody.
+
+- **A king learns r² and no more.** The t+1 honest tributes are uniform but for their sum. Knowing r² and t shares leaves both roots
+  equally likely. So whatever the liars then do, be it a wrong sum or an abort, cannot depend on the bit.
+- **Split views give noise.** A batch's name comes from the view, which covers the dealing of the roots. Honest members who hold
+  different dealings so have veils that do not cancel, and each sends one tribute for a step. Stocked roots have an endorsed name.
+- **No earlier lie gets in.** The roots come from a dealing or a lot, never from a product. That alone is why no r is needed, and
+  so `pay_tribute` must stay private: zeros under any other product would open it, unproved.
+- **A root is never also an r.** That would be the real danger, since r² and xy + r give xy away. Within an attempt `take` removes
+  it. Across attempts, whoever conducts, the honest member that two crews share gives the lot up before it signs, and the other
+  attempt stops at its seeds. Each lot has a name of its own, and the plan fixes their order.
+- **A wrong square is never used.** `prove` comes before the return, and opens its gap under an endorsed view, so the honest agree
+  on the squares. A king may lie in the padding, which nothing reads.
+- **The inquest is unchanged,** with zero for the fold of r. The tributes that it shows add up to the squares, and the roots die with
+  the attempt.
+
+No test has a liar in this very step; they lie in `pay_tribute` by way of products.
+
 ## The tests
 
 `attacks/kings.rs` and `attacks/lots.rs` have a liar for each branch, and each was [seen to go red](attacks.md).

@@ -13,6 +13,18 @@ A comparison with a fraction skips the divisor's sign if the bounds say that it 
 
 Each has a test in `crates/query/tests/plans.rs` that failed before.
 
+A second reader found three more, in the simulator against DuckDB, and each has such a test too.
+
+- A whole number beyond 64 bits is written as a fraction, and became one before sorting, which goes by type first. So `ORDER BY`
+  put a sum below -2^63 after all the others, and `LIMIT` kept the wrong rows.
+- Of two columns with one name, `HAVING` took the first. DuckDB takes the last, as our `ORDER BY` did.
+- A bound for each row that had stuck at 2^127 was divided as if it were true. So a `HAVING` that multiplied a count by 10^57 and divided
+  it again was taken to be false, where it should have been refused.
+
+Division held. 540 random quotients and remainders, each on 150 to 250 trips, were all exact: quotients of up to 58 bits, either sign
+on either side, exact multiples and their neighbours, and divisors at zero and at the edges of the table. So were 1,541 queries with
+arithmetic on aggregates, in `SELECT`, in `HAVING` and by driver. That is a test, and no proof of the error bounds.
+
 ## Leaks in one answer, not closed
 
 `sum(tip_cents) WHERE` far is withheld. These were not.
@@ -53,7 +65,8 @@ the researcher's guide now says.
 
 ## `web/soak.ts`
 
-It can fail: it ends on an exact count and sum, and each wait has a limit. But it can pass without the faults that it names. Its waits
-for "1,000 or more saved" also match the final 5,000, so nothing shows that a kill came before the end. The member that it kills is
-of the first partition, which need not be the driver's. And it counts handoffs after the last query, not during the upload. We did
-not change or run it.
+It ends on an exact count and sum, but could pass without the faults that it names. Its waits for "1,000 or more saved" also match the
+final 5,000, so nothing showed that a kill came before the end. The member that it killed was of the first partition, which need not be
+the driver's. And it counted handoffs only after the last query. Now the member is one of the driver's committee, the page must send
+parcels after the last kill, and that committee must be redrawn between the first kill and the last. In one run, 137 of 349 parcels
+came after the last kill.
