@@ -25,6 +25,29 @@ Division held. 540 random quotients and remainders, each on 150 to 250 trips, we
 on either side, exact multiples and their neighbours, and divisors at zero and at the edges of the table. So were 1,541 queries with
 arithmetic on aggregates, in `SELECT`, in `HAVING` and by driver. That is a test, and no proof of the error bounds.
 
+### Names, brackets and formulas
+
+A third reader wrote 259 queries and 32 formulas by hand, where the random ones do not go, and ran them in the simulator. Ten things
+were read otherwise than DuckDB or R reads them. There was no R to run, so its side is from its documented rules. Each has a test that
+failed before.
+
+| Question | Was | Now |
+| --- | --- | --- |
+| `ORDER BY (2)`, `ORDER BY (alias)` | sorted by a constant, or by the column under the alias | right |
+| `count(*) AS city, city ... ORDER BY city` | took the column | refused |
+| `surge_pct // 100 AS surge_pct ... HAVING surge_pct // 100 > 1` | took the column | refused |
+| a subquery with columns `a`, `a`, `a_1` | DuckDB calls the second `a_1` | refused |
+| `p = q IN (...)` or `BETWEEN`, on conditions | bound from the left | refused |
+| `SELECT 1 FROM trips GROUP BY ALL` | one row | refused |
+| `x:I(x)`, `x + I(x)`, `x - I(x)` | one variable, so no square and nothing aliased | right |
+| `x + rider_fare_cents - rider_fare_cents` | kept the trips with no fare | right |
+| `I(x^2^3)` | bound from the left | refused |
+| `--where "-x^2 > 0"` | bound as in R, though it is SQL | refused, like `^` in any query |
+
+Two differences stay, and `docs/queries.md` now has them. `pow(x, 2) // 7` rounds, where DuckDB divides doubles. And `I(x^2+y)` keeps
+its spelling, where R would add spaces. NULLs in conditions and in sorting, the calendar, casts and `LIMIT` agreed or were refused, and
+no clause was ignored.
+
 ## Leaks in one answer, not closed
 
 `sum(tip_cents) WHERE` far is withheld. These were not.

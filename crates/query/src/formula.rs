@@ -22,6 +22,13 @@ struct Variable {
     key: Option<Key>,
 }
 
+impl Variable {
+    /// R tells variables apart by name: `x:I(x)` is a square, where `x:x` is `x`.
+    fn identity(&self) -> (String, &Ratio) {
+        (self.name.to_lowercase().replace([' ', '"'], ""), &self.value)
+    }
+}
+
 pub(crate) fn plan(
     schema: &Schema,
     formula: &str,
@@ -41,7 +48,7 @@ pub(crate) fn plan(
     };
     let number = |text: &str| {
         let new = variable(schema, text, false)?;
-        let known = variables.iter().position(|it| (&it.value, it.key.is_some()) == (&new.value, new.key.is_some()));
+        let known = variables.iter().position(|it| it.identity() == new.identity());
         variables.extend(known.is_none().then_some(new));
         Ok(known.unwrap_or(variables.len() - 1))
     };
@@ -52,7 +59,9 @@ pub(crate) fn plan(
 
     let used = || terms.iter().flatten().chain(&[0]).map(|&at| &variables[at]).chain(&absorbed);
     let chosen = Scope::of_trips(schema).filter(filter.map(sql::expression).transpose()?.as_ref())?;
-    let filter = Filter::all([chosen].into_iter().chain(used().map(|variable| variable.value.known())));
+    // As in R, this counts a variable whose terms were all taken out.
+    let known = variables.iter().chain(&absorbed).map(|variable| variable.value.known());
+    let filter = Filter::all([chosen].into_iter().chain(known));
     let mut model = Model::default();
     model.number(variables[0].value.above.clone());
     let absorbed_key = absorbed.as_ref().and_then(|variable| variable.key.clone()).map(|key| model.factor(key));
@@ -80,7 +89,7 @@ pub(crate) fn plan(
 /// Text and conditions are factors, as in R.
 fn variable(schema: &Schema, text: &str, is_absorbed: bool) -> Result<Variable, Refusal> {
     let unsupported = || Refusal::Term(if text.is_empty() { "an empty term" } else { text }.to_owned());
-    let expr = sql::expression(text).map_err(|_| unsupported())?;
+    let expr = sql::variable(text).map_err(|_| unsupported())?;
     let call = Call::plain(&expr);
     let (inner, is_factor) = match call.as_ref().map(|(name, arguments)| (name.as_str(), &arguments[..])) {
         Some(("factor", [inner])) => (*inner, true),

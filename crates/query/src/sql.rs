@@ -31,8 +31,17 @@ pub(crate) fn plan(schema: &Schema, text: &str) -> Result<Table, Refusal> {
 }
 
 pub(crate) fn expression(text: &str) -> Result<Expr, Refusal> {
+    parse(text, |tokens| tokens)
+}
+
+/// A variable of a formula, in which `^` binds as in R.
+pub(crate) fn variable(text: &str) -> Result<Expr, Refusal> {
+    parse(text, with_powers)
+}
+
+fn parse(text: &str, rewrite: fn(Vec<Token>) -> Vec<Token>) -> Result<Expr, Refusal> {
     let tokens = Tokenizer::new(&DuckDbDialect {}, text).tokenize().map_err(|error| syntax(error.into()))?;
-    let mut parser = Parser::new(&DuckDbDialect {}).with_tokens(with_powers(tokens));
+    let mut parser = Parser::new(&DuckDbDialect {}).with_tokens(rewrite(tokens));
     let expr = parser.parse_expr().map_err(syntax)?;
     parser.expect_token(&Token::EOF).map_err(syntax)?;
     Ok(expr)
@@ -41,7 +50,7 @@ pub(crate) fn expression(text: &str) -> Result<Expr, Refusal> {
 /// Turns `x^2` into `pow(x, 2)`. The parser would take the sign for XOR, which binds less than `+`.
 fn with_powers(tokens: Vec<Token>) -> Vec<Token> {
     let (mut tokens, mut done) =
-        (tokens.into_iter().filter(|token| !matches!(token, Token::Whitespace(_))), Vec::new());
+        (tokens.into_iter().filter(|token| !matches!(token, Token::Whitespace(_))).peekable(), Vec::new());
     while let Some(token) = tokens.next() {
         let mut depth = 0;
         let is_outermost = |token: &Token| {
@@ -55,6 +64,8 @@ fn with_powers(tokens: Vec<Token>) -> Vec<Token> {
         base -= usize::from(done[base] == Token::LParen && matches!(done[..base], [.., Token::Word(_)]));
         done.splice(base..base, [Token::make_word("pow", None), Token::LParen]);
         done.extend([Token::Comma].into_iter().chain(tokens.next()).chain([Token::RParen]));
+        // R reads `x^2^3` from the right. Left as a sign, it is refused.
+        done.extend(tokens.next_if_eq(&Token::Caret));
     }
     done
 }

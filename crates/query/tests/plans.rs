@@ -222,3 +222,52 @@ fn a_bound_that_has_overflowed_does_not_shrink_by_division() {
     let Filter::Among(quotient, ..) = &arms[0].0 else { panic!("no comparison") };
     assert!(quotient.bounds(100).high >= 10i128.pow(21));
 }
+
+#[test]
+fn brackets_do_not_hide_a_position_or_an_alias_from_order_by() {
+    for by in ["(2)", "(city)"] {
+        let query = format!("SELECT city AS place, count(*) AS city FROM trips GROUP BY 1 ORDER BY {by}");
+        assert_eq!(cities(&query, [&[30], &[20], &[10]]), ["pune", "oslo", "lima"], "{by}");
+    }
+}
+
+#[test]
+fn what_duckdb_would_read_another_way_is_refused() {
+    let ambiguous = [
+        "SELECT count(*) AS city, city FROM trips GROUP BY city ORDER BY city",
+        "SELECT surge_pct // 100 AS surge_pct, count(*) FROM trips GROUP BY 1 HAVING surge_pct // 100 > 1",
+        "SELECT sum(a_1) FROM (SELECT count(*) a, sum(wait_s) a, sum(tip_cents) a_1 FROM trips GROUP BY driver_id)",
+        "SELECT count(*) FROM trips WHERE (wait_s > 9) > (tip_cents > 9) IN (false)",
+        "SELECT count(*) FROM trips WHERE (wait_s > 9) = (tip_cents > 9) BETWEEN false AND true",
+        "SELECT 1 FROM trips GROUP BY ALL",
+    ];
+    assert_eq!(Vec::from_iter(ambiguous.into_iter().filter(|query| sql(query).is_ok())), [""; 0]);
+    sql("SELECT city AS city, sum(wait_s) AS wait_s FROM trips GROUP BY 1 HAVING sum(wait_s) > 9 OR city < 'm'")
+        .unwrap();
+}
+
+fn fitted(formula: &str) -> std::sync::Arc<ledgerline_query::Regression> {
+    let plan = Plan::new(&schema(), &regression(formula)).unwrap();
+    let Analysis::Regression(regression) = plan.analysis() else { panic!("no regression") };
+    regression.clone()
+}
+
+#[test]
+fn variables_of_one_value_but_two_names_are_two_variables() {
+    assert_eq!(fitted("tip_cents ~ wait_s:I(wait_s)").numbers, fitted("tip_cents ~ I(wait_s^2)").numbers);
+    assert_eq!(fitted("tip_cents ~ I(wait_s^2) + I(WAIT_S ^ 2)"), fitted("tip_cents ~ I(wait_s^2)"));
+}
+
+#[test]
+fn a_null_in_a_term_that_is_taken_out_still_leaves_the_trip_out() {
+    let with_fares = fitted("tip_cents ~ wait_s + rider_fare_cents").filter.clone();
+    assert_eq!(fitted("tip_cents ~ wait_s + rider_fare_cents - rider_fare_cents").filter, with_fares);
+}
+
+#[test]
+fn a_power_that_r_or_duckdb_would_bind_another_way_is_refused() {
+    let (formula, filter) = ("tip_cents ~ wait_s".to_owned(), Some("-surge_pct^2 > 0".to_owned()));
+    let filtered = Question::Regression { formula, filter, errors: StandardErrors::Classical };
+    let questions = [regression("tip_cents ~ I(surge_pct^1^2)"), filtered];
+    assert_eq!(questions.map(|question| Plan::new(&schema(), &question).is_ok()), [false; 2]);
+}

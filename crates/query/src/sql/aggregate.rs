@@ -66,6 +66,15 @@ pub(super) fn has_aggregate(rows: &Scope, expr: &ast::Expr) -> bool {
 }
 
 impl<'a> Scope<'a> {
+    /// The cells that a HAVING chooses, or a missing one.
+    pub(super) fn having(&mut self, condition: Option<&ast::Expr>, items: &[Item]) -> Result<Filter, Refusal> {
+        let renames = |item: &&Item| column_name(item.expr).is_none_or(|it| !it.1.eq_ignore_ascii_case(&item.name));
+        self.from.shadowed = items.iter().filter(renames).map(|item| item.name.clone()).collect();
+        let having = self.filter(condition);
+        self.from.shadowed.clear();
+        having
+    }
+
     /// After grouping, the value of an aggregate, a key or an alias. `None` for anything else.
     pub(super) fn of_cells(&mut self, expr: &ast::Expr) -> Result<Option<Ratio>, Refusal> {
         let call = Call::new(expr).filter(|call| AGGREGATES.contains(&call.name.as_str()));
@@ -74,6 +83,7 @@ impl<'a> Scope<'a> {
         };
         let (mut rows, items) = (self.of_rows(), cells.items);
         if let (Some(call), Some(cells)) = (call, &mut self.cells) {
+            rows.from.shadowed.clear();
             return aggregate(&mut rows, cells, &call, expr).map(Some);
         }
         let of_row = rows.value(expr);
@@ -86,7 +96,7 @@ impl<'a> Scope<'a> {
         let is_alias = |item: &&Item| table.is_none() && item.name.eq_ignore_ascii_case(&name) && item.expr != expr;
         match (items.iter().rfind(is_alias), of_row) {
             (Some(item), Err(Refusal::UnknownColumn { .. })) => self.value(item.expr).map(Some),
-            (_, Err(unknown @ Refusal::UnknownColumn { .. })) => Err(unknown),
+            (_, Err(unclear @ (Refusal::UnknownColumn { .. } | Refusal::Clause(_)))) => Err(unclear),
             _ => Err(Refusal::SinglesOut(name)),
         }
     }

@@ -3,7 +3,7 @@
 use sqlparser::ast::{Expr, GroupByExpr, LimitClause, Query, Select, SelectItem, SetExpr, TableFactor};
 
 use super::value::column_name;
-use super::{Call, commas, constant};
+use super::{Call, bare, commas, constant};
 use crate::Refusal;
 
 pub(super) const MAX_COLUMNS: usize = 32;
@@ -91,9 +91,12 @@ fn item(item: &SelectItem) -> Result<Item<'_>, Refusal> {
 
 /// What an alias or a position stands for. Any other expression stands for itself.
 pub(super) fn resolve<'a>(expr: &'a Expr, items: &[Item<'a>]) -> Result<&'a Expr, Refusal> {
-    match expr {
+    match bare(expr) {
         Expr::Identifier(name) => {
-            Ok(items.iter().rfind(|item| item.name.eq_ignore_ascii_case(&name.value)).map_or(expr, |item| item.expr))
+            let mut named = items.iter().filter(|item| item.name.eq_ignore_ascii_case(&name.value));
+            let first = named.next().map_or(expr, |item| item.expr);
+            let is_ambiguous = named.any(|item| item.expr != first);
+            if is_ambiguous { Err(constant::expected(expr, "the name of just one selected column")) } else { Ok(first) }
         }
         Expr::Value(_) => {
             let item = constant::count(expr)?.checked_sub(1).and_then(|position| items.get(position));

@@ -81,6 +81,10 @@ impl Scope<'_> {
             ast::Expr::BinaryOp { left, op, right } => {
                 scope.comparison(left, relation(op).ok_or_else(not_a_condition)?, right)
             }
+            // The parser reads `a = b IN (c)` from the left, and DuckDB does not.
+            ast::Expr::Between { expr, .. } | ast::Expr::In { expr, .. } if is_condition(expr) => {
+                Err(constant::expected(expr, "brackets around a condition before IN or BETWEEN"))
+            }
             ast::Expr::Between { expr, negated, low, high } => {
                 let ends =
                     [scope.comparison(expr, Ordering::is_ge, low)?, scope.comparison(expr, Ordering::is_le, high)?];

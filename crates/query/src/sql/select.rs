@@ -11,7 +11,7 @@ use crate::guard::Marks;
 use crate::key::MAX_CELLS;
 use crate::ratio::Ratio;
 use crate::table::Sort;
-use crate::{Filter, Grouping, Key, Refusal, Schema, Table};
+use crate::{Expr, Filter, Grouping, Key, Refusal, Schema, Table};
 
 /// Each takes the home some 200 products, in one attempt.
 const MAX_TESTS: usize = 16_384;
@@ -22,7 +22,7 @@ pub(super) fn plan(schema: &Schema, query: &Query) -> Result<Table, Refusal> {
         Some(inner) => (Some(inner.subquery), Some(inner.columns), inner.filter, inner.marked),
         None => (None, None, Filter::EVERYTHING, Vec::new()),
     };
-    let mut scope = Scope { from: From { alias, columns }, ..Scope::of_trips(schema) };
+    let mut scope = Scope { from: From { alias, columns, ..From::default() }, ..Scope::of_trips(schema) };
     let filter = Filter::all([is_there, scope.filter(select.selection.as_ref())?]);
     let keys = keys(listed(&scope, &select.group_by, &items)?, &mut scope)?;
     let of_cells = keys.iter().enumerate().map(|(at, (value, key))| (value.clone(), key.of_cells(at))).collect();
@@ -37,12 +37,12 @@ pub(super) fn plan(schema: &Schema, query: &Query) -> Result<Table, Refusal> {
     });
     let columns = items.iter().map(|item| Ok((item.name.clone(), scope.value(item.expr)?)));
     let columns: Vec<_> = columns.collect::<Result<_, Refusal>>()?;
-    let having = scope.filter(select.having.as_ref())?;
+    let having = scope.having(select.having.as_ref(), &items)?;
     let order = order(query, &items, &mut scope)?;
     let (offset, limit) = window(query)?;
 
     let cells = scope.cells.expect("it was just set");
-    if cells.measures.is_empty() && grouping.keys().is_empty() {
+    if cells.measures.is_empty() && cells.keys.iter().all(|(key, _)| matches!(key.above, Expr::Constant(_))) {
         return Err(Refusal::SinglesOut("a SELECT with no aggregate".to_owned()));
     }
     let guards = cells.marks.guards(marked)?;

@@ -30,8 +30,10 @@ pub(super) fn plan(schema: &Schema, query: &Query) -> Result<Inner, Refusal> {
         return refuse("a subquery of a subquery");
     } else if query.order_by.is_some() || query.limit_clause.is_some() {
         return refuse("ORDER BY or LIMIT in a subquery");
+    } else if (1..items.len()).any(|at| items[..at].iter().any(|it| it.name.eq_ignore_ascii_case(&items[at].name))) {
+        return refuse("a subquery with two columns of one name");
     }
-    let mut scope = Scope { from: From { alias, columns: None }, ..Scope::of_trips(schema) };
+    let mut scope = Scope { from: From { alias, ..From::default() }, ..Scope::of_trips(schema) };
     let filter = scope.filter(select.selection.as_ref())?;
     let (drivers, others): (Vec<_>, _) =
         listed(&scope, &select.group_by, &items)?.into_iter().partition(|it| scope.is_driver(it));
@@ -54,7 +56,7 @@ pub(super) fn plan(schema: &Schema, query: &Query) -> Result<Inner, Refusal> {
         columns
             .push((item.name.clone(), if scope.is_driver(item.expr) { None } else { Some(scope.value(item.expr)?) }));
     }
-    let having = scope.filter(select.having.as_ref())?;
+    let having = scope.having(select.having.as_ref(), &items)?;
     let mut cells = scope.cells.expect("it was just set");
     let marked = cells.marks.weights()?.into_iter().map(|weight| cells.total(Measure::Sum(weight))).collect();
     let sums =

@@ -21,6 +21,8 @@ pub(crate) struct From {
     pub alias: Option<String>,
     /// Those of a subquery, where `None` is the driver. Without them it is `trips`.
     pub columns: Option<Vec<(String, Option<Ratio>)>>,
+    /// In HAVING, the aliases of other things. A column of such a name is ambiguous outside an aggregate.
+    pub shadowed: Vec<String>,
 }
 
 /// What the names in an expression mean.
@@ -156,6 +158,7 @@ impl<'a> Scope<'a> {
 
     /// `None` is the driver.
     fn column(&self, table: Option<String>, name: &str) -> Result<Option<Ratio>, Refusal> {
+        let is_shadowed = table.is_none() && self.from.shadowed.iter().any(|alias| alias.eq_ignore_ascii_case(name));
         let is_ours = table.is_none_or(|table| table == self.from.alias.as_deref().unwrap_or("trips"));
         let found = match &self.from.columns {
             Some(columns) => columns.iter().find(|column| column.0.eq_ignore_ascii_case(name)).map(|it| it.1.clone()),
@@ -163,6 +166,9 @@ impl<'a> Scope<'a> {
             None if name == "started_at" => return Err(Refusal::Expression(name.to_owned())),
             None => column(self.schema, name).map(|column| Some(column.into())),
         };
+        if is_shadowed && found.is_some() {
+            return Err(Refusal::Clause(format!("HAVING on {name}, which is both a column and an alias,")));
+        }
         found.filter(|_| is_ours).ok_or_else(|| {
             let of_trips = ["started_at", "city", "platform", "service"].into_iter();
             let columns = match &self.from.columns {
