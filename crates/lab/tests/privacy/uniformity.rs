@@ -35,10 +35,13 @@ fn all_that_a_comparison_opens_is_uniform_and_so_are_the_coins_behind_it() {
                 gadget::is_negative(cx, values, 20, &mut masks).await.map(drop)
             })
         });
-        // The bits' squares, the test of the masks' range, and the values under each of two masks.
+        // Kings state the bits' squares, and later some products plus their r.
+        let stated = run.stated(Purpose::Sums);
+        assert!(stated[0].len() >= 64 * 2 * COUNT && stated.iter().all(|step| looks_uniform(step)));
+        // The test of the masks' range, and the values under each of two masks.
         let opened = run.opened(Purpose::Values);
-        assert!(opened.len() == 4 && opened.iter().all(|step| looks_uniform(step)));
-        assert!(looks_uniform(&(Shares::from(&opened[2][..]) - &opened[3])), "no mask serves twice");
+        assert!(opened.len() == 3 && opened.iter().all(|step| looks_uniform(step)));
+        assert!(looks_uniform(&(Shares::from(&opened[1][..]) - &opened[2])), "no mask serves twice");
         for dealt in run.dealings(Purpose::Randoms) {
             assert!(looks_uniform(&dealt.values()) && dealt.shares.values().all(|shares| looks_uniform(shares)));
         }

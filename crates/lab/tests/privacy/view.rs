@@ -189,6 +189,15 @@ impl Wiretap {
         steps.values().map(|shares| self.cast.reconstruct(shares).expect("the honest agree")).collect()
     }
 
+    /// What the crew stated in each step of one kind, end to end.
+    pub fn stated(&self, purpose: Purpose) -> Vec<Vec<Fp>> {
+        let mut steps = BTreeMap::<_, Vec<_>>::new();
+        for (&(attempt, step, _), spoken) in self.of_kind(purpose) {
+            steps.entry((attempt, step)).or_default().extend(spoken.elements());
+        }
+        steps.into_values().collect()
+    }
+
     /// Every dealing in steps of one kind.
     pub fn dealings(&self, purpose: Purpose) -> impl Iterator<Item = Dealt> {
         self.of_kind(purpose).filter_map(|(_, spoken)| spoken.dealt())
