@@ -76,12 +76,19 @@ pub(crate) struct Loads {
     pub row: Load,
     pub run: Load,
     pub driver: Load,
+    /// Whether each chunk spends masks on its sums, which over very many rows could wrap.
+    pub splits_sums: bool,
 }
 
 impl Add for Loads {
     type Output = Self;
     fn add(self, other: Self) -> Self {
-        Self { row: self.row + other.row, run: self.run + other.run, driver: self.driver + other.driver }
+        Self {
+            row: self.row + other.row,
+            run: self.run + other.run,
+            driver: self.driver + other.driver,
+            splits_sums: self.splits_sums || other.splits_sums,
+        }
     }
 }
 
@@ -111,6 +118,7 @@ impl Tallies {
             row,
             run: run + held(self.cities().len() + self.powers * (1 + self.list.len())),
             driver: Load::default(),
+            splits_sums: self.list.iter().any(|tally| matches!(tally, Tally::Cross { shape, .. } if shape.splits())),
         }
     }
 }
@@ -123,12 +131,13 @@ impl Rollup {
         let own = PRODUCT * (lanes * sums * usize::from(self.multiplies())) + held(lanes * sums);
         let (slot, cities) = (own + after.row * lanes + after.run, self.subject.format.schema().cities().len());
         if self.by_city {
-            Loads { row, run: slot + held((2 + HELD_FOR_A_TERM) * cities), driver: after.driver }
+            Loads { row, run: slot + held((2 + HELD_FOR_A_TERM) * cities), ..after }
         } else {
             Loads {
                 row,
                 run: held(1 + self.circuit.city_sets.iter().map(Vec::len).sum::<usize>()),
                 driver: slot + after.driver,
+                ..after
             }
         }
     }
@@ -158,7 +167,7 @@ impl Loads {
         let fit =
             |load: Load, budget| ((if load.masks > 0 { BUDGET_WITH_MASKS } else { budget }) / load.held.max(1)).max(1);
         ChunkLimit {
-            rows: fit(self.row, ROW_BUDGET).min(MAX_CHUNK_ROWS),
+            rows: fit(self.row, if self.splits_sums { BUDGET_WITH_MASKS } else { ROW_BUDGET }).min(MAX_CHUNK_ROWS),
             runs: fit(self.run, RUN_BUDGET),
             drivers: by_driver.then(|| fit(self.driver, RUN_BUDGET)),
         }

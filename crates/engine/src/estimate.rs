@@ -99,7 +99,7 @@ impl Job {
         let (chunks, members) = (each * partitions, pool.committee as f64);
         let mut estimate = Estimate { seconds: LOG_DELAY, ..Estimate::default() };
         for round in self.plausible_rounds() {
-            let (Loads { row, run, driver }, sums) = (round.loads(), round.sums() as f64);
+            let (Loads { row, run, driver, .. }, sums) = (round.loads(), round.sums() as f64);
             let in_all = |row: usize, run: usize| row as f64 * rows + run as f64 * runs;
             let (run, steps) = (run + driver, round.steps() as f64);
             let partitions_part = Effort {

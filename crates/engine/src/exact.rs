@@ -70,6 +70,11 @@ impl CrossProducts {
         self.entries.iter().map(|entry| self.width(entry)).sum()
     }
 
+    /// Whether [`regroup`](Self::regroup) takes steps.
+    pub fn splits(&self) -> bool {
+        self.entries.iter().flat_map(|entry| &entry.places).any(|place| place.is_split)
+    }
+
     /// How many masks the home spends.
     pub fn carries(&self) -> usize {
         self.len() - self.entries.len()

@@ -111,7 +111,7 @@ impl Job {
         }
         let gates = first.pass.circuits().chain(at_home).map(|circuit| circuit.gates.len()).max();
         too_large("products or more to make on a row", gates.unwrap_or(0), MOST_GATES)?;
-        let Loads { row, run, driver } = first.loads();
+        let Loads { row, run, driver, .. } = first.loads();
         too_large("sums to take in one round", first.sums(), MAX_SUMS)?;
         let most = if row.masks > 0 { MOST_GATES } else { MAX_GATES };
         too_large("products a trip to make in one round", row.products, most)?;
@@ -193,7 +193,7 @@ impl Job {
     pub fn cost(&self) -> Cost {
         let mut cost = Cost::default();
         for round in self.plausible_rounds() {
-            let Loads { row, run, driver } = round.loads();
+            let Loads { row, run, driver, .. } = round.loads();
             cost.rounds += 1;
             cost.products_per_row += row.products;
             cost.products_per_run += (run + driver).products;
@@ -251,7 +251,8 @@ impl Round {
 
     /// About how many outputs the products on a chunk of these runs have, each of which takes a random sharing.
     pub fn products(&self, runs: &[Run]) -> usize {
-        let (Loads { row, run, driver }, drivers) = (self.loads(), runs.chunk_by(|a, b| a.driver == b.driver).count());
+        let (Loads { row, run, driver, .. }, drivers) =
+            (self.loads(), runs.chunk_by(|a, b| a.driver == b.driver).count());
         let rows: usize = runs.iter().map(|run| run.rows).sum();
         row.products * rows + run.products * runs.len() + driver.products * drivers + self.pass.len()
     }
