@@ -69,6 +69,24 @@ answer checked. Grace was 20 s, and the council had 13 members.
 The samples are small (4 to 125), too small for a 99th percentile, and the load reached 325 in the second run. The largest
 peak memory of a node outside the council was 146 and 161 MB; loading alone had taken it to 104 and 90.
 
+## A storm on a quiet machine
+
+`ledgerline-lab bench storm`, a release build of `20bfc9b`, on an otherwise idle AMD EPYC of 32 virtual cores: 200 nodes, 400,000
+trips, 50,000 contributions an hour, and a median and a regression by turns. After 90 s of calm, 25 nodes were killed and their
+disks deleted. The 13 committees lost 0 to 3 members each, so none lost its quorum. **All had 13 holders again after 63 s,** and
+every answer was right.
+
+| Wait | Calm (samples) | Storm (samples) | Ratio; the target is 3 |
+| --- | --- | --- | --- |
+| a receipt, p99 | 1.22 s (1,273) | 2.28 s (869) | 1.9 |
+| the slowest median | 6.97 s (8) | 10.20 s (6) | 1.5 |
+| the slowest regression | 1.14 s (8) | 2.03 s (5) | 1.8 |
+
+The nodes used 23 cores in the calm and 25 in the storm. The most memory that any had held rose from 147 to 225 MB.
+
+This meets the target, in one run (seed 3935882098) with few jobs. A second ran out of the time we had before its storm struck.
+[Runs on a busy machine](convoys.md) did worse, and these partitions are small: it says little about the full size.
+
 ## What failed
 
 A driver whose members saw Seat a moment before it did was told that its upload was forged: the survivors checked it against

@@ -72,10 +72,26 @@ withholders and 55.9 s with dawdlers, while the load was rising. These want repe
 Each of the 32 kinds of liar of that day was also run as two of seven real nodes through a handoff, and all passed:
 `cargo test --workspace --test network through_handoffs -- --ignored`.
 
+## On a quiet machine
+
+`ledgerline-lab bench --nodes 15 --rows 150000 --runs 7 --pause 2 --only median --contributions 3600 --seed 1 --liars KIND`, a
+release build of `20bfc9b`, on an idle AMD EPYC of 32 virtual cores. One network of each kind, one after another. Every answer
+was right.
+
+| Four of 13 are | The seven jobs in order, seconds | First, against none | Median | Slowest, against the honest median |
+| --- | --- | --- | --- | --- |
+| honest | 1.37, 1.26, 1.30, 1.28, 1.29, 1.31, 1.33 | | | 1.1 |
+| `staller` | 1.84, 1.31, 1.49, 1.58, 1.50, 1.51, **19.08** | 1.3 | 1.2 | **14.7** |
+| `dawdler` | **4.85**, 1.58, **4.54**, 2.36, 2.45, 2.27, 2.19 | **3.5** | 1.8 | **3.7** |
+
+The typical job meets the target, and three of the fourteen miss it. The stallers' seventh job is a surprise, since it came
+after six that had gone well. Its logs were not kept, and we do not know the cause.
+
 ## Where the target is missed
 
 - The first job after liars begin loses 7 to 64 timeouts while members learn, which is over three times a short job for all but
   plain stallers and shirkers. A node forgets at a restart, and learns nothing of a new fellow beforehand.
+- A later job can be slow too, as the 19 s above shows.
 - Not mounted, and by our reading never learnt: a liar that answers each roll call just under half a timeout late (three
   timeouts, for a large batch) and is prompt otherwise, and one that calls the roll in its turn and never sends a plan. They
   cost up to half a timeout a task, and two timeouts a turn. Only the conductor sees the first, and benching for it would
