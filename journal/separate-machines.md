@@ -33,3 +33,8 @@ before for 13. That raised the median time to a receipt from 0.18 s to 0.33 s, a
 **A rescue stops every job.** When 100 nodes were killed under a burst, one committee lost its quorum. Its rescue took its turn
 among 40 ordinary handoffs, and for two and a half minutes no job finished. And 15 partitions with one vacancy each had all their
 data across, but put off their Seat for as long as jobs were open.
+
+**The rehearsal was too small to show the worst.** At a seventh of the size, memory stayed under 360 MB and the storm was mostly
+mended in three minutes, so we expected twenty at full size. Instead nodes grew to gigabytes, most of all in a few committees, and
+the kernel killed them. Whatever grows was not found. Next time, run the nodes under something that restarts them, as volunteers
+will, and profile the heap of one member of a committee that is handing over while jobs are open.
