@@ -38,3 +38,7 @@ data across, but put off their Seat for as long as jobs were open.
 mended in three minutes, so we expected twenty at full size. Instead nodes grew to gigabytes, most of all in a few committees, and
 the kernel killed them. Whatever grows was not found. Next time, run the nodes under something that restarts them, as volunteers
 will, and profile the heap of one member of a committee that is handing over while jobs are open.
+
+**A regression's chunks split their sums only at full size.** From 2^24 rows the square of a distance could wrap, so each chunk makes
+a mask and splits that one sum, in dozens of further steps. No smaller benchmark showed it. Such chunks now get 128 MB, which by
+count makes four a partition where there were eleven; that has not been measured. Splitting once a partition would be better.
