@@ -98,7 +98,7 @@ def crash_amid(kind, stage):
 
 def flood(stage):
     """Outsiders, a driver, an analyst and a node all abuse the network at once, and others must still be served."""
-    command = [stage.network.lab, "flood", stage.network.home, "--for=1h", "--json"]
+    command = [stage.network.lab, "flood", stage.network.home, "--json"]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as flooder:
         until = stage.record.now() + 20
         while stage.record.now() < until:
