@@ -66,6 +66,10 @@ Somebody who wrote neither the tests nor the code reviewed these changes, by rea
 | The unit test of **marks** (4025846); the simulator's audit and forger, for **kings**. | No: a unit changed, and steps were added. | Yes. Every mark is a quarter of what it was, and no assertion moved. Old seeds draw what they drew, and never reach the new case. |
 | The checker's **quantiles**, changed by the query planner's author: 0.000001 became 0.010001, and one too near its end is withheld. | No: the promise narrowed, for privacy. | Yes. The draws are the same, and the reference demands the new rule exactly, from both sides. |
 | The checker's **`grow`** wanted a split of 203 nodes, and failed. It now leaves named nodes out of the count. | Yes. Four were named, so a draw had 199 candidates, which carry no more partitions. | Yes, and it waits no longer. Somebody who did not write the change confirmed both. |
+| A **restarted member's** job (`jobs.rs`) was split into two tests before its first commit, and then the council was kept out of one (d389f36). | The first form cannot be seen. The second was wrong: it paused one of a council of four while another restarted, which is two faults where one is allowed. | Yes. Each still needs the restarted member for its quorum, and wants the exact answer. The one about batons restarts until a member is handed everything, so it shows that this can happen, not that it always does. |
+| The ledger's test of **a round that is never revealed** wants round 22 in place of 19 (02cd14f). | No: the rule changed, to fix a real hang. | Yes, and a new test covers 39 places at which a term can end. |
+| The **forecast** may now be up to 2, 4 and 3 times its simulation, for quorums, losses and the council, where it was 1.1, 1.6 and 1.3. The bound on lurking colluders went. | In part: the old simulation shared the model's assumptions, and the new one does not. | **No, on one side.** A forecast may overstate a risk by more. It may understate one by no more than before. It is no fault test, and was kept. |
+| The bar for **clustered errors** in `against_duckdb` went from 10^-6 to 10^-5, after one was off by 1.07 × 10^-6. | It asked for more than the five digits that the documents had promised before the failure. | **No**, by a factor of ten, though it now matches the promise. The checker holds robust errors to the same 10^-5. |
 
 The test of 50 elements a handoff failed at 50.3. Its limit stayed, and the system changed: stock is no longer made during a
 handoff. No other loosening was found in the history of the tests since topping up was added. Changes made before a test's

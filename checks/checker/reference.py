@@ -156,7 +156,7 @@ class Reference:
         close("r2", outcome["r2"], fit.r2)
         for term in reported:
             error = None if fit.variances[term] is None else math.sqrt(fit.variances[term])
-            close(f"se of {term}", outcome["se"].get(term), error, within=1e-4 if clusters else 1e-12)
+            close(f"se of {term}", outcome["se"].get(term), error, within=1e-5 if clusters else 1e-12)
         cases = {"fits": True, "fits with aliased terms": fit.aliased, "sums past 2^64": fit.greatest_sum >= 2**64}
         return cases | {"fits with robust errors": clusters}
 
