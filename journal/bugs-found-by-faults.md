@@ -43,6 +43,13 @@ no client noticed. They break "nothing panics" all the same, and the check was l
 | a batch that Seat overtakes | "The log refused a batch", for its signatures, twice in three soaks. | The signatures were checked against the new committee before the batch's tenure was looked at. Nothing was lost: drivers deal again. Found by reading; the ledger test gives that very rejection under the old rule. | Fixed: it is late, like any batch that has lost its place. |
 | a clock 3 s fast | The node never counted as caught up, so it answered no muster and signed nothing. | A block was fresh if it was under 3 s old by the node's own clock. | Fixed, up to a minute: a lateness that stays the same for 10 s, while the node asks everybody for more, is put down to the clock (`client/src/clock.rs`). The price is that liars who hold all of a node's links can keep it up to a minute behind, where it was 3 s. |
 
+## Found with the newer liars
+
+| Fault | What happened | Cause | State |
+| --- | --- | --- | --- |
+| `usurper`, on a busy machine | A job was refused for want of holders, with every node up. | Each batch lacked a different member, and the client counted only those who held all. | Fixed: it counts batch by batch. |
+| `shirker` | A job waited over 180 s, with two members of four holding everything. | Not found. Each errand to top up timed out while the liar sat. | **Open**: `make check-liars-3` |
+
 ## Tests that were changed after a failure
 
 When a fault test fails, the system is fixed and the test stays. A test that is itself wrong gets a replacement as strict.
@@ -70,6 +77,7 @@ Somebody who wrote neither the tests nor the code reviewed these changes, by rea
 | The ledger's test of **a round that is never revealed** wants round 22 in place of 19 (02cd14f). | No: the rule changed, to fix a real hang. | Yes, and a new test covers 39 places at which a term can end. |
 | The **forecast** may now be up to 2, 4 and 3 times its simulation, for quorums, losses and the council, where it was 1.1, 1.6 and 1.3. The bound on lurking colluders went. | In part: the old simulation shared the model's assumptions, and the new one does not. | **No, on one side.** A forecast may overstate a risk by more. It may understate one by no more than before. It is no fault test, and was kept. |
 | The bar for **clustered errors** in `against_duckdb` went from 10^-6 to 10^-5, after one was off by 1.07 × 10^-6. | It asked for more than the five digits that the documents had promised before the failure. | **No**, by a factor of ten, though it now matches the promise. The checker holds robust errors to the same 10^-5. |
+| The **pages' soak** now kills a member of the driver's own committee; the test of **uniformity** looks for the bits' squares where kings state them. | The soak was: its kills could land after the upload. The other's protocol changed. | Yes. The soak only gained demands. The squares are still held to be uniform, and so are the kings' other sums. |
 
 The test of 50 elements a handoff failed at 50.3. Its limit stayed, and the system changed: stock is no longer made during a
 handoff. No other loosening was found in the history of the tests since topping up was added. Changes made before a test's
