@@ -10,7 +10,7 @@
 import random
 from contextlib import suppress
 
-from . import leaks, runs
+from . import leaks, publicity, runs
 from .clients import Clients
 from .inspection import hear_verdicts
 from .record import Record
@@ -33,6 +33,7 @@ def drive(network, seed, minutes, pace):
                     stage.demand_progress()
                 stage.linger()
         runs.settle(stage)
+    publicity.list_jobs(record, network)
     hear_verdicts(record, network)
     record.add("status", **network.status())
 

@@ -6,13 +6,12 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from . import diagnosis, justice, questions
+from . import diagnosis, justice, publicity, questions
 from .clients import EXPLAIN, FINISH, REFUSE, WAIT, first_rows
 from .reference import Reference, Wrong
 from .trips import Trip
 
 CAUSE = "members of partition|council|disk is full"
-ANSWER = ["job", "version", "columns", "rows", "withheld", "n", "r2", "coef", "se", "aliased"]
 
 
 class Violation(NamedTuple):
@@ -60,7 +59,6 @@ class Audit:
         self.check_commands()
         self.check_versions()
         self.check_answers()
-        self.check_exhibits()
         self.check_observations()
         self.report.violations.sort(key=lambda violation: violation.at)
         return self.report
@@ -184,14 +182,6 @@ class Audit:
         later = filter(None, (counted(other) for other in self.entries["job"] if other["at"] > job["at"]))
         return diagnosis.promise(reference.batches(), *counted(job), later)
 
-    def check_exhibits(self):
-        answers = {line["job"]: line for job in self.entries["job"] for _, line in job["lines"] if line.get("event") == "done"}
-        for exhibit in self.entries["exhibit"]:
-            self.report.counts["exhibits"] += 1
-            given, shown = ({field: it.get(field) for field in ANSWER} for it in [answers[exhibit["job"]], exhibit["said"]])
-            if shown != given or exhibit["forged"]:
-                self.violate("exhibits", exhibit["at"], f"{exhibit} is not {given}, or can be altered")
-
     def check_observations(self):
         self.report.counts.update(f"faults: {fault['name']}" for fault in self.entries["fault"])
         self.report.counts.update({"bytes searched": sum(entry["searched"] for entry in self.entries["leak"])})
@@ -200,7 +190,7 @@ class Audit:
             self.report.counts.update({"partitions": len(handoffs), "handoffs": sum(handoffs), "epochs": status["epoch"]})
             if self.entries["charter"][0]["epoch"] and min(handoffs) == 0:
                 self.violate("handoffs", status["at"], "epochs turned, and a partition was never handed over")
-        for violation in justice.judge(self.entries, self.report):
+        for violation in [*justice.judge(self.entries, self.report), *publicity.judge(self.entries, self.report.counts)]:
             self.violate(*violation)
         if loads := [round(fault["load"]) for fault in self.entries["fault"] if "load" in fault]:
             self.report.counts.update({"machine's load, least": min(loads), "machine's load, most": max(loads)})

@@ -43,21 +43,3 @@ def hear_verdicts(record, network):
             if copy := next(network.home.glob(f"nodes/*/data/evidence/{said['evidence']}"), None):
                 done = network.run(*recheck, "--evidence", copy)
         record.add("recheck", verdict=verdict, exit=done.returncode, said=fields(done.stdout), stderr=done.stderr)
-
-
-def export_answers(record, network, jobs):
-    """Has each job's answer exported and verified, and then verified again with one bit changed."""
-    path = network.folder / "answer.exhibit"
-    verify = ["verify", path, "--charter", network.home / "charter"]
-    for job, place in jobs:
-        exported, verified, forged = network.run("export", job, "--out", path), network.run(*verify), None
-        if exported.returncode == 0:
-            content = bytearray(path.read_bytes())
-            content[int(place * len(content))] ^= 1
-            path.write_bytes(content)
-            again = network.run(*verify)
-            # Some bytes are not read at all, and then all that is shown must stay the same.
-            forged = again.returncode not in (2, 3) and (again.returncode, again.stdout) != (0, verified.stdout)
-            path.unlink()
-        said = fields((verified.stdout.splitlines() or [""])[-1])
-        record.add("exhibit", job=job, said=said, forged=forged, place=place, stderr=exported.stderr + verified.stderr)

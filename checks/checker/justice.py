@@ -12,8 +12,8 @@ def judge(entries, report):
 
 
 def innocence(entries, counts):
-    def lied(node, offence, position=math.inf):
-        strikes = (liars for liars in entries["liars"] if liars["position"] < position)
+    def lied(node, offence, position=math.inf, when=math.inf):
+        strikes = (liars for liars in entries["liars"] if liars["position"] < position and liars["at"] < when)
         return any(node in liars["nodes"] and offence in liars["offences"] for liars in strikes)
 
     for entry in entries["verdicts"]:
@@ -22,7 +22,7 @@ def innocence(entries, counts):
             if not lied(verdict["node"], verdict["offence"], verdict["position"]):
                 yield "innocence", entry["at"], f"verdicts: {verdict}"
     for catch in honest_catches(entries):
-        if not lied(catch["node"], catch["offence"]):
+        if not lied(catch["node"], catch["offence"], when=catch["when"]):
             yield "innocence", catch["when"], f"an honest node believes that it {catch}"
 
 
@@ -30,6 +30,10 @@ def coverage(entries, _):
     for liars in entries["liars"]:
         if not liars["nodes"]:
             yield "coverage", liars["at"], f"nobody was left to be a {liars['lie']}, so the run needs more nodes"
+    # Catches are read from the nodes' logs. If that line were reworded, the checks that rest on it would pass unseen.
+    for entry in entries["verdicts"]:
+        if entry["found"] and entries["watch"] and not entries["caught"]:
+            yield "coverage", entry["at"], "liars were named, and no node's log says that it caught one"
 
 
 def timeliness(entries, counts):

@@ -11,6 +11,7 @@
 | caught | what a node's own log says that it caught, and when |
 | watch | until when each node was seen unnamed |
 | verdicts, recheck, impunity, crash, leak | what was found |
+| listing, exhibit | the jobs that a stranger is shown, and what an exported answer proves |
 | status | the network's state at the end |
 """
 

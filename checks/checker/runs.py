@@ -10,9 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
-from . import faults, leaks, questions, trips
+from . import faults, leaks, publicity, questions, trips
 from .clients import EITHER, Clients, into_files
-from .inspection import export_answers, hear_verdicts, inspect
+from .inspection import hear_verdicts, inspect
 from .network import Network
 from .record import Record
 from .stage import Stage, Stuck
@@ -32,7 +32,7 @@ class Pace(NamedTuple):
 @contextmanager
 def staged(binary, folder, settings, seed):
     """A network with the markers planted in it, which is searched and asked for its verdicts at the end."""
-    record = Record(folder / RECORD)
+    record, exhibits = Record(folder / RECORD), []
     with Network.up(binary, folder, settings) as network:
         stage = Stage(network, Clients(network, record, seed), random.Random(seed))
         try:
@@ -41,11 +41,14 @@ def staged(binary, folder, settings, seed):
                 yield stage
                 stage.look_for_crashes()
             some = stage.rng.sample(stage.clients.done, min(3, len(stage.clients.done)))
-            export_answers(record, network, [(job, stage.rng.random()) for job in some])
+            exhibits = [publicity.export(network, job) for job in some]
+            publicity.list_jobs(record, network)
             hear_verdicts(record, network)
             record.add("status", **network.status())
         except (RuntimeError, subprocess.TimeoutExpired) as error:
             record.add("crash", found=[str(error)])
+    for exhibit in exhibits:
+        publicity.verify(record, network, *exhibit)
     inspect(record, network.home / "nodes")
 
 

@@ -43,7 +43,7 @@ class Story:
 def story(honest):
     story = Story(honest)
     # They would give away every doctored answer, whether or not the reference did.
-    story.entries = [entry for entry in story.entries if entry["kind"] != "exhibit"]
+    story.entries = [entry for entry in story.entries if entry["kind"] not in ("exhibit", "listing")]
     return story
 
 
@@ -56,12 +56,25 @@ def test_the_honest_record_passes(story):
     assert audit(story.entries).counts["jobs checked"] == 5
 
 
-@pytest.mark.parametrize("doctored", [{"forged": True}, {"said": {}}])
+@pytest.mark.parametrize("doctored", [{"forged": [0]}, {"said": {}}])
 def test_an_exhibit_that_passes_when_altered_or_shows_another_answer(honest, doctored):
     story = Story(honest)
     assert story.broken() == set()
     next(entry for entry in story.entries if entry["kind"] == "exhibit").update(doctored)
     assert story.broken() == {"exhibits"}
+
+
+def test_an_exhibit_that_puts_the_answer_under_another_question(honest):
+    story = Story(honest)
+    next(entry for entry in story.entries if entry["kind"] == "exhibit")["said"]["question"] = {"sql": "SELECT 1"}
+    assert story.broken() == {"exhibits"}
+
+
+@pytest.mark.parametrize("doctored", [{"job": "00"}, {"version": 1}, {"question": {"sql": "SELECT 1"}}])
+def test_a_question_that_is_not_on_public_record_as_it_was_asked(honest, doctored):
+    story = Story(honest)
+    next(entry for entry in story.entries if entry["kind"] == "listing")["jobs"][-1].update(doctored)
+    assert story.broken() == {"publicity"}
 
 
 def test_a_lost_contribution(story):
@@ -146,8 +159,9 @@ def test_a_job_that_does_not_finish(story):
     assert story.broken() == {"progress"}
 
 
-def test_a_job_that_waits_without_saying_why(story):
-    story.medians |= {"lines": story.medians["lines"][:1], "exit": 4, "expected": "wait"}
+@pytest.mark.parametrize("expected", ["wait", "explain"])
+def test_a_job_that_waits_without_saying_why(story, expected):
+    story.medians |= {"lines": story.medians["lines"][:1], "exit": 4, "expected": expected}
     assert story.broken() == {"reasons"}
 
 
@@ -200,6 +214,16 @@ def trial(story):
 def test_a_node_that_is_named_before_it_lies(story, trial):
     trial["liars"]["position"] = 9
     assert story.broken() == {"innocence"}
+
+
+def test_a_node_that_is_caught_before_it_lies(story, trial):
+    trial["liars"]["at"] = 2
+    assert story.broken() == {"innocence"}
+
+
+def test_logs_from_which_no_catch_can_be_read(story, trial):
+    story.entries.remove(trial["caught"])
+    assert story.broken() == {"coverage"}
 
 
 def test_a_liar_that_is_caught_and_never_named(story, trial):
