@@ -79,6 +79,15 @@ Somebody who wrote neither the tests nor the code reviewed these changes, by rea
 | The bar for **clustered errors** in `against_duckdb` went from 10^-6 to 10^-5, after one was off by 1.07 × 10^-6. | It asked for more than the five digits that the documents had promised before the failure. | **No**, by a factor of ten, though it now matches the promise. The checker holds robust errors to the same 10^-5. |
 | The **pages' soak** now kills a member of the driver's own committee; the test of **uniformity** looks for the bits' squares where kings state them. | The soak was: its kills could land after the upload. The other's protocol changed. | Yes. The soak only gained demands. The squares are still held to be uniform, and so are the kings' other sums. |
 
+The checker's own later changes were read by somebody else again:
+
+| The change | Is it as strict? |
+| --- | --- |
+| The restored **wait for a reason** | Yes. After 2 s a job must give a reason in JSON, as at first. A contribution need only say something then, which is all that the first form asked of it; its cause is demanded after 4 s. |
+| The restored check of **naming** | For verdicts, yes. But an honest node's *catch* of another passed even if it came before the lie, and all checks of catches would have passed unseen had that line of the log been reworded. **Both now fail.** |
+| While epochs turn, the t **liars are placed** in one committee, where they were scattered over all. | Yes. There are as many, they are all where the bound is tight, and the next draw scatters them anyway. |
+| The check of **exhibits** | It replaced nothing, but held less than it said. It ran with the nodes up and the client's keys at hand, never compared the question, and changed one bit of a file that is mostly signatures. **All three are mended.** |
+
 The test of 50 elements a handoff failed at 50.3. Its limit stayed, and the system changed: stock is no longer made during a
 handoff. No other loosening was found in the history of the tests since topping up was added. Changes made before a test's
 first commit cannot be seen there.
