@@ -30,6 +30,5 @@ revoke it later. That node's volunteer would see it on the status page, and need
 **Limits make a node step aside, at 80%.** Stopping at a monthly cap would make nodes vanish together near each month's end,
 which is the storm that loses data. We guessed the 80%; it has not been tuned.
 
-**Not built.** Cities cannot be added: their number is the width of every logbook's header, so that needs either spare slots
-whose names are in the state, or segments of differing layouts in one job. And a decree still takes a majority of the *founding*
+**Not built.** A decree still takes a majority of the *founding*
 groups, because whoever checks one may have nothing but the charter; it would have to carry the chain of resolutions.

@@ -56,6 +56,10 @@ class Connection:
         """Starts a query, and does not wait for it."""
         return self._ask({"sql": sql}, version)
 
+    def cities(self, *, version: int | None = None) -> list[str]:
+        """The cooperative's cities: now, or as they were in the `version` of an earlier result."""
+        return self._session.cities(version, PATIENCE)
+
     def jobs(self, limit: int = 20) -> list[Job]:
         """Your latest jobs, newest first. A job goes on if you stop waiting, and can be rejoined from here."""
         listed = self._session.jobs(limit, PATIENCE)

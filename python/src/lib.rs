@@ -7,7 +7,7 @@ use ledgerline_cli::Home;
 use ledgerline_client::{Client, Headway, Standing};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{JobId, Position};
-use ledgerline_query::{Plan, Question};
+use ledgerline_query::Question;
 use ledgerline_sharing::Digest;
 use pyo3::exceptions::{PyException, PyTimeoutError, PyValueError};
 use pyo3::prelude::*;
@@ -43,6 +43,11 @@ impl Session {
         Ok(session)
     }
 
+    /// The cities of a version, or else of now.
+    fn cities(&self, py: Python<'_>, version: Option<u64>, seconds: f64) -> PyResult<Vec<String>> {
+        Ok(self.wait(py, seconds, self.client.format(version.map(Position)), || Ok(()))?.schema().cities().into())
+    }
+
     /// Puts a question in the log, and returns its job.
     fn ask(&self, py: Python<'_>, question: &str, version: Option<u64>, seconds: f64) -> PyResult<String> {
         let asking =
@@ -56,14 +61,13 @@ impl Session {
         let answering = async {
             let question: Question =
                 client.question(job).await.ok_or_else(|| bad_input("no recent job has this name"))?;
-            let plan = Plan::new(&client.network().charter().schema, &question).map_err(refused)?;
             let version = client.admission(job).await.map_err(refused)?;
             let note = |headway| {
                 if let Headway::Running { done, left } = headway {
                     tell.send_replace((done, left.as_ref().map(Duration::as_secs_f64)));
                 }
             };
-            let answer = client.answer(job, &plan, note).await.map_err(refused)?;
+            let answer = client.answer(job, &question, note).await.map_err(refused)?;
             Ok((version.0, serde_json::to_string(&answer).map_err(bad_input)?))
         };
         let ended = async {

@@ -25,7 +25,7 @@ def run(*arguments, code=0):
 def folder(tmp_path_factory):
     folder = tmp_path_factory.mktemp("study")
     try:
-        run("local", "up", folder / "pool", "--nodes", 4, "--committee", 4, "--version-gap", 0)
+        run("local", "up", folder / "pool", "--nodes", 4, "--committee", 4, "--version-gap", 0, "--spare-cities", 1)
         run("synth", "--rows", 6000, "--seed", 3, "--out", folder / "trips.csv")
         run("--network", folder / "pool", "load", folder / "trips.csv")
         yield folder
@@ -101,3 +101,15 @@ def test_the_example_notebook_runs(folder, monkeypatch):
     cells = json.loads(NOTEBOOK.read_text())["cells"]
     exec("\n".join("".join(cell["source"]) for cell in cells if cell["cell_type"] == "code"), {})
     assert run("verify", "pay-by-city.exhibit", "--charter", "pool/charter")[0]["rows"]
+
+
+def test_an_added_city_is_in_later_versions_only(pool, folder):
+    sql, network = "SELECT city, count(*) FROM trips GROUP BY city", folder / "pool"
+    before = pool.query(sql, **PATIENT)
+    for group in range(3):
+        key = network / "keys" / f"group-{group}.key"
+        run("--network", network, "group", "--key", key, "add-cities", "tulsa", folder / "petition")
+    after, again = pool.query(sql, **PATIENT), pool.query(sql, version=before.version, **PATIENT)
+    assert pool.cities() == [*pool.cities(version=before.version), "tulsa"]
+    assert after.rows == before.rows and set(after.withheld) - set(before.withheld) == {("tulsa",)}
+    assert (again.rows, again.withheld) == (before.rows, before.withheld)

@@ -1,6 +1,7 @@
 // The pages in a real browser, on a real network. The parts share both, since each takes a while to start.
 
 import { after, afterEach, before, describe } from "node:test";
+import { cities } from "./browser/cities.ts";
 import { journeys } from "./browser/journeys.ts";
 import { lies } from "./browser/lies.ts";
 import { others } from "./browser/others.ts";
@@ -12,7 +13,7 @@ const stage = {} as Stage;
 
 before(async () => {
   stage.browser = await launch();
-  stage.network = await startNetwork("--nodes 5 --committee 4 --min-drivers 3 --version-gap 0");
+  stage.network = await startNetwork("--nodes 5 --committee 4 --min-drivers 3 --version-gap 0 --spare-cities 4");
 });
 
 afterEach(() => Promise.all(stage.browser.contexts().map((context) => context.close())));
@@ -21,4 +22,5 @@ after(() => Promise.all([stage.browser?.close(), stage.network?.stop()]));
 
 describe("a driver", () => journeys(stage));
 describe("a gateway that lies", () => lies(stage));
+describe("a city that is added", () => cities(stage));
 describe("everybody else", () => others(stage));

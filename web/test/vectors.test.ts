@@ -42,7 +42,7 @@ test("the largest upload fits a gateway's limit, in one city or in hundreds", as
   const cities = Array.from({ length: 512 }, (_, index) => `town-${index}`);
   for (const spread of [1, 512]) {
     const many = cities.map((_, index) => ({ ...trips[0], city: cities[index % spread] }));
-    const [wide, members] = [{ ...terms, cities }, membersOf(vectors.uploads[0].members)];
+    const [wide, members] = [{ ...terms, cities, places: 512 }, membersOf(vectors.uploads[0].members)];
     const { offers } = await draft(wide, members, driver, portion(wide, many), filled(0x33));
     assert.ok(offers.every(({ length }) => length < 2 ** 20));
   }
@@ -52,9 +52,10 @@ test("a bulletin reads as it was written, under the checkpoint that the council 
   const certified = unhex(vectors.bulletin.certified);
   assert.equal(hex(checkpoint(terms.network, certified)), vectors.bulletin.checkpoint);
   const [bulletin, members] = [decode(certified), membersOf(vectors.uploads[0].members)];
-  const { partitions: _, verdicts, ...numbers } = bulletin;
+  const { partitions: _, verdicts, addedCities, ...numbers } = bulletin;
   assert.deepEqual(numbers, { timeMs: 1, position: 2, epoch: 3, nodes: 4, absent: 5, openJobs: 6 });
   assert.deepEqual(verdicts, [{ node: members[1].id, offence: "wrong-product", position: 10 }]);
+  assert.deepEqual(addedCities, ["tulsa"]);
   const { first, last, ...own } = partitionOf(bulletin, driver.pseudonym);
   const holds = [true, false, true, true];
   assert.deepEqual(own, { id: 1, members, holds, handoffs: 7, handingOver: true, uploads: 8, rows: 9 });

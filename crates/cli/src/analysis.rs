@@ -95,8 +95,7 @@ impl Rejoin {
         let work = async {
             client.ready().await;
             let unknown = || Failure::BadInput(format!("{} is neither open nor among the recent jobs", self.job));
-            let plan = plan(&home, &client.question(self.job).await.ok_or_else(unknown)?, output)?;
-            follow(&client, self.job, Some(&plan), output).await
+            follow(&client, self.job, Some(&client.question(self.job).await.ok_or_else(unknown)?), output).await
         };
         finish(options, &home, &client, Some(self.job), options.within(PATIENCE, "", work).await).await
     }
@@ -105,16 +104,16 @@ impl Rejoin {
 impl Asking {
     pub(crate) async fn ask(&self, options: &Options, home: &Home, question: Question) -> anyhow::Result<()> {
         let (output, key) = (options.output(), home.key("analyst")?);
-        let (client, plan) = (home.client(&key), plan(home, &question, output)?);
-        let asked = OnceLock::new();
+        let (client, version, asked) = (home.client(&key), self.version.map(Position), OnceLock::new());
         let work = async {
+            // A mistake in the question is told before anything else is waited for.
+            Plan::new(client.format(version).await.schema(), &question).map_err(|why| refuse(why.into(), output))?;
             if self.explain {
                 return explain(&client, &question, output).await.map_err(|refusal| refuse(refusal.into(), output));
             }
-            let job =
-                client.ask(&key, question, self.version.map(Position)).await.map_err(|why| refuse(why, output))?;
+            let job = client.ask(&key, question.clone(), version).await.map_err(|why| refuse(why, output))?;
             _ = asked.set(job);
-            follow(&client, job, (!self.detach).then_some(&plan), output).await
+            follow(&client, job, (!self.detach).then_some(&question), output).await
         };
         let ended = tokio::select! {
             ended = options.within(PATIENCE, "", work) => ended,
@@ -135,18 +134,14 @@ async fn give_up(client: &Client, key: &SigningKey, job: Option<&JobId>, why: Ho
     refuse(Refused::Stranded(why), output)
 }
 
-fn plan(home: &Home, question: &Question, output: Output) -> Result<Plan, Failure> {
-    Plan::new(&home.network().charter().schema, question).map_err(|refusal| refuse(refusal.into(), output))
-}
-
-/// Reports a job's admission and then, given its plan, its answer.
-async fn follow(client: &Client, job: JobId, plan: Option<&Plan>, output: Output) -> Result<(), Failure> {
+/// Reports a job's admission and then, given its question, its answer.
+async fn follow(client: &Client, job: JobId, question: Option<&Question>, output: Output) -> Result<(), Failure> {
     let version = client.admission(job).await.map_err(|why| refuse(why, output))?;
     output.record(&json!({"event": "admitted", "job": job.to_string(), "version": version.0}));
     output.say(format!("Job {job} is admitted at version {version}."));
-    let Some(plan) = plan else { return Ok(()) };
+    let Some(question) = question else { return Ok(()) };
     let mut waiting = Waiting::new(output, job);
-    let answer = client.answer(job, plan, move |headway| waiting.show(headway)).await;
+    let answer = client.answer(job, question, move |headway| waiting.show(headway)).await;
     let answer = answer.map_err(|why| refuse(why, output))?;
     show(json!({"event": "done", "job": job.to_string(), "version": version.0}), &answer, output);
     Ok(())

@@ -76,10 +76,14 @@ fn show(charter: &Charter, network: Option<String>, output: Output) {
     let (cities, platforms, parameters) = (charter.schema.cities(), charter.schema.platforms(), charter.parameters);
     output.record(&json!({
         "network": network, "groups": groups, "enrolment": charter.enrolment.to_string(), "founders": founders,
-        "cities": cities, "platforms": platforms, "committee": parameters.committee_size,
+        "cities": cities, "spare_cities": charter.schema.spare(), "platforms": platforms, "committee": parameters.committee_size,
     }));
     output.say(format!("Network: {}\n{parameters:#?}", network.as_deref().unwrap_or("(a draft has no name yet)")));
     output.say(format!("Cities: {}\nPlatforms: {}", cities.join(" "), platforms.join(" ")));
+    output.say(match charter.schema.spare() {
+        0 => "No city can ever be added: `--spare-cities` keeps places for some.".into(),
+        spare => format!("Places for cities that are added later: {spare}"),
+    });
     output.say(format!("Enrolment: {}", charter.enrolment));
     groups.iter().for_each(|group| output.say(format!("Group: {group}")));
     founders.iter().for_each(|founder| output.say(format!("Founder: {founder}")));

@@ -1,13 +1,12 @@
 //! `--explain`: what a job would do, publish and cost.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use indicatif::{DecimalBytes, HumanCount};
 use ledgerline_client::{Client, Listed, Standing};
 use ledgerline_engine::{Estimate, Job, Pool, Terms};
 use ledgerline_ledger::{Answer, Extent, State};
-use ledgerline_query::{Format, Plan, Question, Refusal};
+use ledgerline_query::{Plan, Question, Refusal};
 use ledgerline_sharing::Digest;
 use serde_json::json;
 
@@ -60,10 +59,9 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
 }
 
 fn estimate(client: &Client, state: &State, question: &Question, extent: Extent) -> Result<(Job, Estimate), Refusal> {
-    let (schema, min_drivers) =
-        (&client.network().charter().schema, client.network().parameters().min_drivers as usize);
+    let (format, min_drivers) = (client.replica().format(None), client.network().parameters().min_drivers as usize);
     let terms = Terms { min_drivers, rows: extent.rows, seed: Digest::default() };
-    let job = Job::new(Arc::new(Format::new(schema)), Plan::new(schema, question)?, terms)?;
+    let job = Job::new(format.clone(), Plan::new(format.schema(), question)?, terms)?;
     let committee = state.partitions().next().map_or(4, |partition| partition.committee.n());
     let partitions = state.partitions().filter(|partition| partition.first_saved.is_some()).count();
     let is_local = client.follower().everybody().iter().all(|peer| peer.address.ip().is_loopback());

@@ -51,6 +51,12 @@ enum Act {
     },
     /// Sign for expelling a member group for good, with its nodes and analysts, likewise
     Expel { group: PublicKey, petition: PathBuf },
+    /// Sign for adding cities for good, in the charter's spare places, likewise
+    AddCities {
+        /// Their slugs, with commas between
+        cities: String,
+        petition: PathBuf,
+    },
 }
 
 impl Command {
@@ -74,9 +80,13 @@ impl Command {
                 Act::Expel { group, petition } => {
                     sign(&client, &own, Resolution::Expel(group), &petition, output).await
                 }
+                Act::AddCities { cities, petition } => {
+                    sign(&client, &own, adding(&client, &cities).await?, &petition, output).await
+                }
             }
         };
         output.say(options.within(PATIENCE, "the log did not take it; is the network running?", act).await??);
+        home.remember(&client);
         Ok(())
     }
 }
@@ -90,6 +100,13 @@ async fn revoke(client: &Client, own: &SigningKey, subject: PublicKey) -> Result
     Ok(format!("This group's vouch is withdrawn.{}", if stays { " Another group's still stands." } else { "" }))
 }
 
+/// The resolution that adds some cities. The first signer learns of a mistake, and not the last.
+async fn adding(client: &Client, cities: &str) -> Result<Resolution, Failure> {
+    let cities = Vec::from_iter(cities.split(',').map(String::from));
+    client.format(None).await.schema().clone().with_cities(cities.clone()).map_err(Failure::bad_input)?;
+    Ok(Resolution::AddCities(cities))
+}
+
 /// Adds a signature to a petition, and posts it if that makes a majority.
 async fn sign(
     client: &Client,
@@ -99,7 +116,7 @@ async fn sign(
     output: Output,
 ) -> Result<String, Failure> {
     let earlier = path.exists().then(|| files::read::<Resolved>(path)).transpose().map_err(Failure::bad_input)?;
-    let mut resolved = earlier.unwrap_or_else(|| Resolved::new(resolution)).signed_by(client.network(), own);
+    let mut resolved = earlier.unwrap_or_else(|| Resolved::new(resolution.clone())).signed_by(client.network(), own);
     let current = client.ready().await;
     let (groups, network) = (current.state.roster().groups(), client.network());
     let members = groups.members(network);

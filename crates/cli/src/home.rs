@@ -13,14 +13,19 @@ use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use ledgerline_client::{Client, files};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::Network;
+use ledgerline_query::Schema;
 use ledgerline_sharing::Seed;
 
 use crate::Failure;
+
+/// How long the log gets to say which cities there are, before a file is read without its word.
+const PATIENCE: Duration = Duration::from_secs(20);
 
 /// A user's folder for one network.
 pub struct Home {
@@ -82,6 +87,15 @@ impl Home {
             eprintln!("warning: {:#}", anyhow::Error::from(error));
         }
     }
+}
+
+/// What a trip is now. If the log is out of reach it is what it last was, so that files can be tried offline.
+pub(crate) async fn schema(client: &Client) -> Schema {
+    let format = tokio::time::timeout(PATIENCE, client.format(None)).await.unwrap_or_else(|_| {
+        eprintln!("warning: the log is out of reach, so cities that were added lately are not known here");
+        client.replica().format(None)
+    });
+    format.schema().clone()
 }
 
 pub(crate) fn charter_path(home: &Path) -> PathBuf {

@@ -162,7 +162,7 @@ impl Command {
             Self::Plan(command) => command.run(options.output()),
             Self::Recover(command) => command.run(options).await,
             Self::Web(command) => command.run(options).await,
-            Self::Synth(command) => command.run(options),
+            Self::Synth(command) => command.run(options).await,
         }
     }
 }

@@ -15,6 +15,9 @@ pub struct Lists {
     /// A file of up to 512 cities, a slug a line
     #[arg(long, value_name = "FILE")]
     pub cities: Option<PathBuf>,
+    /// Places to keep for cities that member groups add later. With the cities, up to 512
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    pub spare_cities: usize,
     /// A file of up to 16 platforms, a slug a line
     #[arg(long, value_name = "FILE")]
     pub platforms: Option<PathBuf>,
@@ -25,7 +28,9 @@ impl Lists {
     pub fn schema(&self) -> Result<Schema, Failure> {
         let cities = self.cities.as_deref().map_or_else(|| Ok(default_cities()), read)?;
         let platforms = self.platforms.as_deref().map_or_else(|| Ok(default_platforms()), read)?;
-        Schema::new(cities, platforms).map_err(Failure::bad_input)
+        Schema::new(cities, platforms)
+            .and_then(|schema| schema.with_spare(self.spare_cities))
+            .map_err(Failure::bad_input)
     }
 }
 

@@ -11,7 +11,7 @@ use clap::Args;
 use ledgerline_client::saving::ContributeError;
 use ledgerline_client::{Holdup, files};
 use ledgerline_committee::Signature;
-use ledgerline_query::{Schema, TripError};
+use ledgerline_query::TripError;
 use ledgerline_sharing::Seed;
 use ledgerline_trips::{Problem, ReadError, Reader, Run};
 use serde_json::json;
@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::export::Mapping;
-use crate::home::key_path;
+use crate::home::{self, key_path};
 use crate::{Failure, Home, LoadError, Loaded, Loader, Options, Output, Progress};
 
 /// Without `--timeout`, the command gives up when nothing has been acknowledged for this long.
@@ -46,7 +46,9 @@ pub struct Contribute {
 impl Load {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
         let home = options.home()?;
-        send(options, &home, Loader::for_many(&home)?, &self.file, |path, schema| Reader::open(path, schema)).await
+        let loader = Loader::for_many(&home)?;
+        let schema = home::schema(loader.client()).await;
+        send(options, &home, loader, &self.file, |path| Reader::open(path, &schema)).await
     }
 }
 
@@ -55,8 +57,9 @@ impl Contribute {
         let home = options.home()?;
         let (secret, enrolment) = read_own_key(&self.key.unwrap_or_else(|| key_path(home.path(), "driver")))?;
         let loader = Loader::for_one(&home, secret, enrolment)?;
-        let Some(trips) = self.mapping.read(&self.file, &home.network().charter().schema, options.output())? else {
-            return send(options, &home, loader, &self.file, |path, schema| Reader::own(path, schema)).await;
+        let schema = home::schema(loader.client()).await;
+        let Some(trips) = self.mapping.read(&self.file, &schema, options.output())? else {
+            return send(options, &home, loader, &self.file, |path| Reader::own(path, &schema)).await;
         };
         if self.mapping.dry_run {
             return Ok(());
@@ -76,16 +79,20 @@ fn read_own_key(path: &Path) -> Result<(Seed, Option<Signature>), Failure> {
     Ok((secret, enrolment.map_err(|_| Failure::BadInput(format!("{} is damaged", path.display())))?.map(Signature)))
 }
 
-type Open = fn(&Path, &Schema) -> Result<Reader, ReadError>;
-
-async fn send(options: &Options, home: &Home, loader: Loader, file: &Path, open: Open) -> anyhow::Result<()> {
-    let (schema, output) = (&home.network().charter().schema, options.output());
+async fn send(
+    options: &Options,
+    home: &Home,
+    loader: Loader,
+    file: &Path,
+    open: impl Fn(&Path) -> Result<Reader, ReadError>,
+) -> anyhow::Result<()> {
+    let output = options.output();
     let unusable = |error: &ReadError| Failure::BadInput(format!("{}: {error}. Nothing was sent", file.display()));
-    let rows = open(file, schema).and_then(|reader| survey(reader, output)).map_err(|error| unusable(&error))?;
+    let rows = open(file).and_then(|reader| survey(reader, output)).map_err(|error| unusable(&error))?;
 
     let changed = Arc::new(OnceLock::new());
     let note = changed.clone();
-    let runs = open(file, schema).map_err(|error| unusable(&error))?;
+    let runs = open(file).map_err(|error| unusable(&error))?;
     let runs = runs.map_while(move |run| run.map_err(|error| note.set(error)).ok());
     let (tally, holdup) = deliver(options, home, &loader, rows, runs).await;
     if let Some(error) = changed.get() {

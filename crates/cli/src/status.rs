@@ -25,6 +25,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     let stocks = join_all(current.state.partitions().map(|it| stock(&client, it, current.state.roster()))).await;
     let stocked = || current.state.partitions().zip(stocks.iter().copied());
     let (state, council) = (&current.state, current.state.council().members(home.network()));
+    let schema = state.cities().schema(home.network(), state.position());
     let absent = state.roster().nodes().filter(|node| state.roster().is_absent(&node.id));
     output.record(&json!({
         "network": home.network().id().to_string(),
@@ -36,13 +37,18 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         "absent": absent.map(|node| node.id.to_string()).collect::<Vec<_>>(),
         "council": council.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "term": state.council().term(),
+        "cities": schema.cities(),
+        "spare_cities": schema.spare(),
         "open_jobs": state.jobs().open().len(),
         "partitions": stocked().map(|(it, stock)| partition_record(it, state.roster(), stock)).collect::<Vec<_>>(),
     }));
 
     let (nodes, jobs) = (state.roster().nodes().len(), state.jobs().open().len());
     output.say(format!("Network {:?}: epoch {}, position {}", home.network().id(), state.epoch(), state.position()));
-    output.say(format!("{nodes} nodes, {} of them on the council; {jobs} jobs open\n", council.len()));
+    output.say(format!("{nodes} nodes, {} of them on the council; {jobs} jobs open", council.len()));
+    let added = Vec::from_iter(state.cities().added(state.position()));
+    let added = if added.is_empty() { String::new() } else { format!(" (added: {})", added.join(" ")) };
+    output.say(format!("{} cities{added}, and room for {} more\n", schema.cities().len(), schema.spare()));
     let rows: Vec<_> = stocked().map(|(it, stock)| partition_row(it, state.roster(), stock)).collect();
     output.table(
         &[

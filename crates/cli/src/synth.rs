@@ -7,7 +7,7 @@ use ledgerline_client::files::FileError;
 use ledgerline_trips::{Writer, synthesize};
 use serde_json::json;
 
-use crate::home::charter_path;
+use crate::home::{anonymous, charter_path, schema};
 use crate::{Failure, Lists, Options};
 
 #[derive(Args)]
@@ -27,10 +27,10 @@ pub struct Command {
 }
 
 impl Command {
-    pub fn run(self, options: &Options) -> anyhow::Result<()> {
+    pub async fn run(self, options: &Options) -> anyhow::Result<()> {
         let schema = match (&options.network, &self.lists) {
-            (Some(dir), Lists { cities: None, platforms: None }) if charter_path(dir).exists() => {
-                options.home()?.network().charter().schema.clone()
+            (Some(dir), Lists { cities: None, platforms: None, .. }) if charter_path(dir).exists() => {
+                schema(&options.home()?.client(&anonymous())).await
             }
             (_, lists) => lists.schema()?,
         };

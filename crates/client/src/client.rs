@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_committee::SigningKey;
-use ledgerline_ledger::{Accepted, Entry, History, Network, Record, Rejection, Snapshot};
+use ledgerline_ledger::{Accepted, Entry, History, Network, Position, Record, Rejection, Snapshot};
 use ledgerline_net::{Endpoint, Peer};
+use ledgerline_query::Format;
 use ledgerline_sharing::Digest;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -47,6 +48,14 @@ impl Client {
         _ = timeout(SEARCH, replica.until(|current| is_fresh(current.tip).then_some(()))).await;
         let epoch = Duration::from_millis(self.network().parameters().epoch_ms);
         replica.until(|current| (is_fresh(current.tip) || age(current.tip) < epoch).then(|| current.clone())).await
+    }
+
+    /// What a trip is in a version, or else now. This waits for the log only if the charter lets it add cities.
+    pub async fn format(&self, version: Option<Position>) -> Arc<Format> {
+        if self.network().charter().schema.spare() > 0 {
+            self.ready().await;
+        }
+        self.replica().format(version)
     }
 
     /// The network.

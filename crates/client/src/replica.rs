@@ -1,17 +1,18 @@
 //! A verified copy of the log's state, and the ways to watch it.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use ledgerline_council::{Block, CertifiedBlock, Forged, GroupKey, Header, Stage};
 use ledgerline_ledger::{
-    Accepted, Beacon, CertifiedSnapshot, Endorsed, Entry, Item, LastBlock, Moment, Network, Rejection, Snapshot,
-    SnapshotError, Tip,
+    Accepted, Beacon, CertifiedSnapshot, Endorsed, Entry, Item, LastBlock, Moment, Network, Position, Rejection,
+    Snapshot, SnapshotError, Tip,
 };
+use ledgerline_query::Format;
 use ledgerline_sharing::Digest;
 use tokio::sync::{broadcast, watch};
 
-use crate::clock;
 use crate::wire::Update;
+use crate::{clock, lock};
 
 /// How many steps a subscriber may fall behind before it misses some.
 const BACKLOG: usize = 64;
@@ -90,17 +91,33 @@ pub struct Replica {
     network: Arc<Network>,
     current: watch::Sender<Arc<Snapshot>>,
     steps: broadcast::Sender<Arc<Step>>,
+    /// The last that was asked for.
+    format: Mutex<Option<Arc<Format>>>,
 }
 
 impl Replica {
     /// Starts from the empty state before the first block.
     pub fn new(network: Arc<Network>) -> Self {
-        Self { network, current: watch::Sender::default(), steps: broadcast::Sender::new(BACKLOG) }
+        Self {
+            network,
+            current: watch::Sender::default(),
+            steps: broadcast::Sender::new(BACKLOG),
+            format: Mutex::default(),
+        }
     }
 
     /// Whose log it is.
     pub fn network(&self) -> &Arc<Network> {
         &self.network
+    }
+
+    /// What a trip is in a version that this replica has reached, or else now.
+    pub fn format(&self, version: Option<Position>) -> Arc<Format> {
+        let current = self.current();
+        let (cities, at) = (current.state.cities(), version.unwrap_or(current.state.position()));
+        let mut last = lock(&self.format);
+        last.take_if(|format| format.schema().cities().len() != cities.count(&self.network, at));
+        last.get_or_insert_with(|| Format::new(&cities.schema(&self.network, at)).into()).clone()
     }
 
     /// The state now.

@@ -221,7 +221,7 @@ impl Job {
 
 /// How many masks are enough for the home in one round of a quantile by city: four probes find any digit.
 pub fn masks_a_round(format: &Format) -> usize {
-    4 * format.schema().cities().len()
+    4 * format.schema().places()
 }
 
 /// One pass over the rows, and what the home makes of it.

@@ -19,6 +19,10 @@ pub enum Cheat {
     DirtyPadding,
     /// The logbook is in two cities.
     SecondCity,
+    /// The logbook is in the header's last place, which has no name yet.
+    SparePlace,
+    /// So it is, and its manifest says that every place has a name.
+    InventedCity,
     /// The first so many seats get shares that are off the polynomial, under a commitment that lists their hashes.
     InconsistentShares(usize),
     /// It is signed by a key other than its driver's.
@@ -35,6 +39,8 @@ pub enum Cheat {
 pub struct Hostile<'a> {
     /// The network.
     pub network: &'a Network,
+    /// What a trip is.
+    pub format: &'a Format,
     /// The driver's committee.
     pub committee: &'a Committee,
     /// Its key.
@@ -46,17 +52,18 @@ pub struct Hostile<'a> {
 impl Hostile<'_> {
     /// The driver's first upload: for each piece, what each seat is to be offered.
     pub fn upload(&self, trips: &[Trip], cheat: Cheat) -> Vec<Vec<Offer>> {
-        let (format, mut coins) = (Format::new(&self.network.charter().schema), Prg::new(&Seed::fresh()));
-        let (values, rows) = encode(&format, trips, cheat);
-        let tags = Bytes::from(vec![0; rows * TAG_BYTES]);
+        let (format, mut coins) = (self.format, Prg::new(&Seed::fresh()));
+        let (values, rows) = encode(format, trips, cheat);
+        let (schema, tags) = (format.schema(), Bytes::from(vec![0; rows * TAG_BYTES]));
         let mut manifest = Manifest {
             driver: self.key.public(),
             sequence: 0,
             nonce: coins.bytes(),
+            cities: if cheat == Cheat::InventedCity { schema.places() } else { schema.cities().len() } as u32,
             runs: vec![rows as u32],
             tags: Manifest::hash_tags(&tags),
         };
-        let pieces = manifest.pieces(&format);
+        let pieces = manifest.pieces(format);
         if cheat == Cheat::Oversized {
             manifest.runs = vec![2 * MAX_ROWS as u32];
         }
@@ -112,6 +119,11 @@ fn encode(format: &Format, trips: &[Trip], cheat: Cheat) -> (Vec<Fp>, usize) {
             rows[count * width - 1] = Fp::ONE;
         }
         Cheat::SecondCity => *header.iter_mut().find(|bit| **bit == Fp::ZERO).expect("there is one city") = Fp::ONE,
+        Cheat::SparePlace | Cheat::InventedCity => {
+            let last = header.len() - 1;
+            header[PRESENT + 1..].fill(Fp::ZERO);
+            header[last] = Fp::ONE;
+        }
         _ => {}
     }
     ([header, rows].concat(), count)

@@ -22,6 +22,8 @@ pub struct Bulletin {
     pub partitions: Vec<Sitting>,
     /// Each node that has been named, with its offence and the verdict's position.
     pub verdicts: Vec<(PublicKey, String, u64)>,
+    /// The cities that have been added to the charter's, in the order of their places.
+    pub cities: Vec<String>,
 }
 
 /// A partition, and the committee that saves its uploads.
@@ -52,6 +54,7 @@ impl Bulletin {
             open_jobs: state.jobs().open().len() as u32,
             partitions: state.partitions().map(|partition| Sitting::of(partition, roster)).collect(),
             verdicts: state.verdicts().iter().map(|it| (it.node, it.offence.to_string(), it.position.0)).collect(),
+            cities: state.cities().added(state.position()).collect(),
         }
     }
 

@@ -77,7 +77,7 @@ pub enum Entry {
     Milestone(Attested<Milestone>),
     /// An analyst gives up one of its jobs.
     Cancel(Signed<Cancellation>),
-    /// Member groups admit or expel a group, or withdraw a vouch.
+    /// Member groups admit or expel a group, withdraw a vouch, or add cities.
     Resolution(Resolved),
 }
 
@@ -149,6 +149,8 @@ pub enum Rejection {
     NotTheAnalyst,
     #[error("the member group has withdrawn that vouch, or has been expelled")]
     Revoked,
+    #[error("the charter has too few spare places left for those cities")]
+    NoPlace,
 }
 
 impl Rejection {

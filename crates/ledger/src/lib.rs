@@ -11,6 +11,7 @@
 mod batch;
 mod bulletin;
 mod charter;
+mod cities;
 mod council;
 mod custody;
 mod draw;
@@ -36,6 +37,7 @@ mod verdict;
 pub use batch::{Batch, Extent, Holding, Load, Resharing, Upload};
 pub use bulletin::{Bulletin, CertifiedBulletin, Sitting};
 pub use charter::{Charter, CharterError, CouncilSeat, Network, Parameters};
+pub use cities::Cities;
 pub use council::{Council, Councillor, Decree, Decreed, LastBlock, Motion, Readiness, Rotation, Speech, Term};
 pub use custody::Custody;
 pub use draw::{Beacon, Reveal, draw, partition_count, refill};

@@ -1,5 +1,5 @@
-//! How the member groups change who takes part. Nothing here can be undone, so no resolution can be replayed: whoever is
-//! to come back makes a new key.
+//! How the member groups change who takes part, and where. Nothing here can be undone, so no resolution can be replayed:
+//! whoever is to come back makes a new key.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +9,7 @@ use ledgerline_committee::{PublicKey, Signature, SigningKey};
 use crate::{Network, Rejection, Statement};
 
 /// A decision of member groups.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Resolution {
     /// A majority makes this key a member group.
     Admit(PublicKey),
@@ -17,6 +17,8 @@ pub enum Resolution {
     Expel(PublicKey),
     /// Each signer withdraws its own vouch for this node or analyst.
     Withdraw(PublicKey),
+    /// A majority gives the next of the charter's spare places to these cities.
+    AddCities(Vec<String>),
 }
 
 impl Statement for Resolution {
@@ -61,7 +63,7 @@ impl Groups {
         ever.filter(|group| !self.expelled.contains(group)).copied().collect()
     }
 
-    /// How many of them it takes to admit or expel one.
+    /// How many of them it takes to admit or expel one, or to add cities.
     pub fn majority(&self, network: &Network) -> usize {
         self.members(network).len() / 2 + 1
     }
@@ -76,8 +78,8 @@ impl Groups {
         self.expelled.contains(&group) || self.withdrawn.contains(&(group, key))
     }
 
-    /// Carries out a resolution. Signers that are not member groups spoil it.
-    pub(crate) fn resolve(&mut self, network: &Network, resolved: &Resolved) -> Result<(), Rejection> {
+    /// Checks that enough groups have signed a resolution. Signers that are not member groups spoil it.
+    pub(crate) fn check(&self, network: &Network, resolved: &Resolved) -> Result<(), Rejection> {
         let (members, signers) = (self.members(network), || resolved.signatures.keys().copied());
         let (needed, is_new) = match resolved.resolution {
             Resolution::Admit(group) => (self.majority(network), !self.knows(network, &group)),
@@ -85,6 +87,7 @@ impl Groups {
             Resolution::Expel(group) if !members.contains(&group) => return Err(Rejection::UnknownGroup),
             Resolution::Expel(_) => (self.majority(network).max(2), true),
             Resolution::Withdraw(key) => (1, signers().any(|group| !self.has_revoked(group, key))),
+            Resolution::AddCities(_) => (self.majority(network), true),
         };
         let (given, digest) = (resolved.signatures.len(), resolved.resolution.digest(network));
         if !is_new {
@@ -96,11 +99,16 @@ impl Groups {
         } else if !resolved.signatures.iter().all(|(group, signature)| group.signed(&digest, signature)) {
             return Err(Rejection::BadSignature);
         }
+        Ok(())
+    }
+
+    /// Carries out what a checked resolution says of groups and their vouches.
+    pub(crate) fn resolve(&mut self, resolved: &Resolved) {
         match resolved.resolution {
             Resolution::Admit(group) => _ = self.admitted.insert(group),
             Resolution::Expel(group) => _ = self.expelled.insert(group),
-            Resolution::Withdraw(key) => self.withdrawn.extend(signers().map(|group| (group, key))),
+            Resolution::Withdraw(key) => self.withdrawn.extend(resolved.signatures.keys().map(|&group| (group, key))),
+            Resolution::AddCities(_) => {}
         }
-        Ok(())
     }
 }

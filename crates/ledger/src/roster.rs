@@ -229,8 +229,8 @@ impl Roster {
         self.analysts.entry(key).or_default().insert(group).then_some(()).ok_or(Rejection::Repeated)
     }
 
-    pub(crate) fn resolve(&mut self, network: &Network, resolved: &Resolved) -> Result<(), Rejection> {
-        self.groups.resolve(network, resolved)?;
+    pub(crate) fn resolve(&mut self, resolved: &Resolved) {
+        self.groups.resolve(resolved);
         for node in self.nodes.values_mut() {
             node.contact.leaving |= self.groups.has_revoked(node.group, node.id);
         }
@@ -238,6 +238,5 @@ impl Roster {
             vouchers.retain(|&group| !self.groups.has_revoked(group, analyst));
             !vouchers.is_empty()
         });
-        Ok(())
     }
 }

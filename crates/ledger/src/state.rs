@@ -10,10 +10,10 @@ use crate::muster::Musters;
 use crate::redraw::{depleted, redraw};
 use crate::split::{Growth, split};
 use crate::{
-    Accumulator, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Custody, Draw,
-    Entry, Event, Extent, Filed, Handover, History, Holding, JobId, JobRequest, Jobs, LastBlock, Milestone, Moment,
-    Motion, Named, Network, Node, Outcome, Partition, PartitionId, Position, Record, Rejection, Resharing, Reveal,
-    Role, Roster, Signed, Span, Statement, Version, Vouch, draw, partition_count,
+    Accumulator, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Cities, Contact, Council, Custody,
+    Draw, Entry, Event, Extent, Filed, Handover, History, Holding, JobId, JobRequest, Jobs, LastBlock, Milestone,
+    Moment, Motion, Named, Network, Node, Outcome, Partition, PartitionId, Position, Record, Rejection, Resharing,
+    Resolution, Resolved, Reveal, Role, Roster, Signed, Span, Statement, Version, Vouch, draw, partition_count,
 };
 
 /// What the log adds up to. A clone shares the large parts, and a change copies only the part that it touches.
@@ -23,6 +23,7 @@ pub struct State {
     changed_ms: u64,
     musters: Musters,
     roster: Arc<Roster>,
+    cities: Arc<Cities>,
     council: Arc<Council>,
     partitions: Vec<Arc<Partition>>,
     growth: Growth,
@@ -86,6 +87,11 @@ impl State {
     /// The nodes and analysts.
     pub fn roster(&self) -> &Roster {
         &self.roster
+    }
+
+    /// The cities that have been added.
+    pub fn cities(&self) -> &Cities {
+        &self.cities
     }
 
     /// Who orders the log.
@@ -178,7 +184,7 @@ impl State {
             Entry::Council(motion) => self.hear(network, motion),
             Entry::Milestone(milestone) => self.reach(network, milestone),
             Entry::Cancel(cancellation) => self.cancel(network, now, cancellation),
-            Entry::Resolution(resolved) => Arc::make_mut(&mut self.roster).resolve(network, resolved).map(|()| None),
+            Entry::Resolution(resolved) => self.resolve(network, resolved),
         }?;
         let position = self.next();
         (self.position, self.changed_ms) = (position, now.time_ms);
@@ -205,6 +211,16 @@ impl State {
     fn hear(&mut self, network: &Network, motion: &Signed<Motion>) -> Result<Filing, Rejection> {
         self.roster.node(&motion.signer).ok_or(Rejection::NotAMember)?;
         Arc::make_mut(&mut self.council).hear(network, motion).map(|()| None)
+    }
+
+    fn resolve(&mut self, network: &Network, resolved: &Resolved) -> Result<Filing, Rejection> {
+        let at = self.next();
+        self.roster.groups().check(network, resolved)?;
+        match &resolved.resolution {
+            Resolution::AddCities(names) => Arc::make_mut(&mut self.cities).add(network, at, names)?,
+            _ => Arc::make_mut(&mut self.roster).resolve(resolved),
+        }
+        Ok(None)
     }
 
     fn add_node(

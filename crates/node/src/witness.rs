@@ -6,8 +6,8 @@ use ledgerline_client::saving::Recall;
 use ledgerline_client::testimony::{Account, Matter, Testify, Testimony};
 use ledgerline_client::{Weighed, weigh};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Answer, Event, History, JobId, JobRequest, Network, Signed, Stage, Statement};
-use ledgerline_query::{Format, Plan, Question, Refusal, Schema};
+use ledgerline_ledger::{Answer, Event, History, JobId, JobRequest, Signed, Stage, Statement};
+use ledgerline_query::{Plan, Question, Refusal, Schema};
 use ledgerline_sharing::Digest;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -26,7 +26,7 @@ static TURN: Semaphore = Semaphore::const_new(1);
 pub async fn testify(node: &Arc<Node>, intake: &Intake, asked: Testify) -> Option<Testimony> {
     let found = match asked.matter.clone() {
         Matter::Uploads { driver, from } => uploads(intake, PublicKey(driver), from).await?,
-        Matter::Cost { question } => cost(node.network().clone(), question).await,
+        Matter::Cost { question } => cost(node.clone(), question).await,
         Matter::Questions => questions(node).await?,
         Matter::Job { job } => self::job(node, JobId(Digest(job))).await?,
     };
@@ -45,11 +45,12 @@ async fn uploads(intake: &Intake, driver: PublicKey, from: u64) -> Option<Value>
     Some(json!({"count": recalled.uploads, "uploads": uploads.collect::<Option<Vec<_>>>()?}))
 }
 
-async fn cost(network: Arc<Network>, question: Question) -> Value {
+async fn cost(node: Arc<Node>, question: Question) -> Value {
     let describe = move || {
-        let schema = &network.charter().schema;
-        let Weighed { weight, rounds } = weigh(&network, Arc::new(Format::new(schema)), &question)?;
-        Ok::<_, Refusal>(json!({"plan": Plan::new(schema, &question)?.explain(), "weight": weight, "rounds": rounds}))
+        let format = node.replica().format(None);
+        let plan = Plan::new(format.schema(), &question)?;
+        let Weighed { weight, rounds } = weigh(node.network(), format, &question)?;
+        Ok::<_, Refusal>(json!({"plan": plan.explain(), "weight": weight, "rounds": rounds}))
     };
     let turn = TURN.acquire().await;
     blocking(move || (describe(), turn).0).await.unwrap_or_else(|refusal| json!({"refused": refusal.to_string()}))
@@ -85,8 +86,8 @@ async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
         return Some(json!({"stage": "refused", "reason": "its analyst cancelled it"}));
     };
     let (request, _) = asked_before(node, finished.record, 1, |it| it.id(node.network()) == id).await.pop()?;
-    let (network, version) = (node.network().clone(), outcome.version.0);
-    let finishing = move || (finish(&network.charter().schema, &request.statement.question, outcome.answer), turn).0;
+    let (schema, version) = (current.state.cities().schema(node.network(), outcome.version), outcome.version.0);
+    let finishing = move || (finish(&schema, &request.statement.question, outcome.answer), turn).0;
     Some(match blocking(finishing).await {
         Ok(answer) => json!({"stage": "done", "version": version, "answer": answer}),
         Err(reason) => json!({"stage": "refused", "reason": reason}),

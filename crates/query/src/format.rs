@@ -72,7 +72,7 @@ impl Format {
         let platforms = schema.platforms().len();
         let entries = schema.layout().0.iter();
         let columns = entries.map(|(attribute, storage)| builder.column(*attribute, storage, platforms)).collect();
-        Self { schema: schema.clone(), trips: builder.finish(), headers: headers(schema.cities().len()), columns }
+        Self { schema: schema.clone(), trips: builder.finish(), headers: headers(schema.places()), columns }
     }
 
     /// The schema that it came from.
@@ -88,6 +88,12 @@ impl Format {
     /// The encoding of headers. Stored column `i` is 1 if the logbook is in city `i`.
     pub fn headers(&self) -> &Encoding {
         &self.headers
+    }
+
+    /// The form of a header that is zero when its logbook is in one of the first so many cities. A logbook in a place that
+    /// has no name yet would count in a total and in no city.
+    pub fn beyond(&self, cities: usize) -> Form {
+        Form::sum(&Vec::from_iter((1 + cities..self.headers.width).map(Form::element)))
     }
 
     /// How to read an attribute.
@@ -173,11 +179,11 @@ fn value_of(attribute: Attribute, trip: &Trip, platform: usize) -> Option<u64> {
 
 /// A header is `present` and a one-hot city. One that is all zero would pass as padding and leave its trips in no city,
 /// so it is stored as the first city.
-fn headers(cities: usize) -> Encoding {
+fn headers(places: usize) -> Encoding {
     let present = Form::element(PRESENT);
-    let one_hot: Vec<_> = (1..=cities).map(Form::element).collect();
+    let one_hot: Vec<_> = (1..=places).map(Form::element).collect();
     let zeros = vec![Form::sum(&one_hot).plus(-1, &present)];
     let mut stored: Vec<_> = one_hot.into_iter().map(|form| (Fp::ZERO, form)).collect();
     stored[0] = (Fp::ONE, Form::element(1).plus(-1, &present));
-    Encoding { width: 1 + cities, zeros, exclusions: Vec::new(), stored }
+    Encoding { width: 1 + places, zeros, exclusions: Vec::new(), stored }
 }

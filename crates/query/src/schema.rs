@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Attribute, Layout, Trip, TripError};
 
-/// The most cities that a charter may list.
+/// The most cities that a charter may have places for.
 pub const MAX_CITIES: usize = 512;
 /// The most platforms that a charter may list.
 pub const MAX_PLATFORMS: usize = 16;
@@ -19,6 +19,7 @@ const MAX_SLUG_BYTES: usize = 64;
 #[serde(try_from = "Unchecked")]
 pub struct Schema {
     cities: Vec<String>,
+    spare: usize,
     platforms: Vec<String>,
     layout: Layout,
 }
@@ -26,6 +27,7 @@ pub struct Schema {
 #[derive(BorshDeserialize, Deserialize)]
 struct Unchecked {
     cities: Vec<String>,
+    spare: usize,
     platforms: Vec<String>,
     layout: Layout,
 }
@@ -40,6 +42,8 @@ pub enum SchemaError {
     BadSlug(String),
     #[error("{0:?} is listed twice")]
     Repeated(String),
+    #[error("there is room for {room} more cities, and not for {wanted}")]
+    NoPlace { room: usize, wanted: usize },
     #[error("the layout must give every attribute once, in order")]
     IncompleteLayout,
     #[error("the layout's storage cannot hold {0:?}")]
@@ -58,7 +62,32 @@ impl Schema {
         check_list("cities", &cities, MAX_CITIES)?;
         check_list("platforms", &platforms, MAX_PLATFORMS)?;
         layout.check(platforms.len())?;
-        Ok(Self { cities, platforms, layout })
+        Ok(Self { cities, spare: 0, platforms, layout })
+    }
+
+    /// Keeps so many places in a logbook's header for cities that have no name yet.
+    pub fn with_spare(self, spare: usize) -> Result<Self, SchemaError> {
+        let room = MAX_CITIES - self.cities.len();
+        (spare <= room).then_some(Self { spare, ..self }).ok_or(SchemaError::NoPlace { room, wanted: spare })
+    }
+
+    /// Gives the next spare places to some cities.
+    pub fn with_cities(mut self, added: impl IntoIterator<Item = String>) -> Result<Self, SchemaError> {
+        let added = Vec::from_iter(added);
+        let no_place = SchemaError::NoPlace { room: self.spare, wanted: added.len() };
+        self.spare = self.spare.checked_sub(added.len()).ok_or(no_place)?;
+        self.cities.extend(added);
+        check_list("cities", &self.cities, MAX_CITIES).map(|()| self)
+    }
+
+    /// How many more cities can be added.
+    pub fn spare(&self) -> usize {
+        self.spare
+    }
+
+    /// The places of a logbook's header, named and spare. Adding a city does not change it.
+    pub fn places(&self) -> usize {
+        self.cities.len() + self.spare
     }
 
     /// The cities, in the order of a logbook's header.
@@ -114,8 +143,8 @@ fn check_list(list: &'static str, slugs: &[String], max: usize) -> Result<(), Sc
 impl TryFrom<Unchecked> for Schema {
     type Error = SchemaError;
 
-    fn try_from(Unchecked { cities, platforms, layout }: Unchecked) -> Result<Self, SchemaError> {
-        Self::with_layout(cities, platforms, layout)
+    fn try_from(Unchecked { cities, spare, platforms, layout }: Unchecked) -> Result<Self, SchemaError> {
+        Self::with_layout(cities, platforms, layout)?.with_spare(spare)
     }
 }
 

@@ -118,7 +118,7 @@ pub enum TripError {
     OutOfRange { column: &'static str, value: u64, min: u64, max: u64 },
     #[error("{0:?} is not an RFC 3339 time with an offset, such as 2024-03-01T17:30:00-05:00")]
     BadTimestamp(String),
-    #[error("{0:?} is not one of the charter's cities")]
+    #[error("{0:?} is not one of the cooperative's cities")]
     UnknownCity(String),
     #[error("{0:?} is not one of the charter's platforms")]
     UnknownPlatform(String),

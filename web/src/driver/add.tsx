@@ -8,7 +8,7 @@ import { type Table, Unusable, parseTable } from "../trips/table.ts";
 import { distinct } from "../trips/trip.ts";
 import { Download } from "../ui/parts.tsx";
 import { counted } from "../ui/words.ts";
-import { Doing, useWork } from "../ui/work.tsx";
+import { Doing, useTerms, useWork } from "../ui/work.tsx";
 import { Contribute } from "./contribute.tsx";
 import { Mapping, Renames } from "./mapping.tsx";
 import { Pay } from "./pay.tsx";
@@ -70,12 +70,12 @@ function Export({
   onSending,
   ...own
 }: Own & { table: Table; sending: boolean; onSending(is: boolean): void }) {
-  const schema = own.pool.charter;
+  const [schema, listing] = useTerms(own.pool);
   const known = useMemo(() => recipeOf(table), []);
   const [recipe, setRecipe] = useState<Recipe>(known);
   const imported = useMemo(
     () => (lacking(recipe, table).length > 0 ? undefined : importTrips(table, recipe, schema)),
-    [recipe],
+    [recipe, schema.cities.length],
   );
   const trips = useMemo(() => distinct(imported?.trips ?? []), [imported]);
   const editing = { schema, recipe, onChange: setRecipe };
@@ -86,11 +86,18 @@ function Export({
       </p>
       <div class="stack" hidden={sending}>
         {lacking(known, table).length > 0 && <Mapping {...editing} table={table} known={known} />}
-        {imported && imported.strangers.size > 0 && <Renames {...editing} strangers={imported.strangers} />}
+        {imported && imported.strangers.size > 0 && (
+          <>
+            <Doing work={listing}>Asking whether any cities have been added…</Doing>
+            <Renames {...editing} strangers={imported.strangers} />
+          </>
+        )}
       </div>
       {trips.length > 0 && <Pay trips={trips} />}
       {imported && imported.skipped.length > 0 && <Skipped {...imported} />}
-      {trips.length > 0 && <Contribute key={JSON.stringify(recipe)} {...own} trips={trips} onSending={onSending} />}
+      {trips.length > 0 && (
+        <Contribute key={JSON.stringify([recipe, trips.length])} {...own} trips={trips} onSending={onSending} />
+      )}
     </>
   );
 }

@@ -59,6 +59,7 @@ export function decode(certified: Bytes) {
       rows: read.count(),
     })),
     verdicts: read.list(() => ({ node: key(), offence: read.text(), position: read.count() })),
+    addedCities: read.list(() => read.text()),
   };
 }
 

@@ -11,7 +11,10 @@ export interface Charter {
   epoch_ms: number;
   min_drivers: number;
   version_gap: number;
+  /** Those of the founding. `Pool.terms` adds the rest. */
   cities: string[];
+  /** The width of a header: those cities, and the spare places. */
+  places: number;
   platforms: string[];
   row: RowFormat;
   /** Where to find the network. Nothing rests on these. */

@@ -38,6 +38,13 @@ export class Pool {
     return this.known.bulletin;
   }
 
+  /** The charter, with the cities that the council says have been added. With no spare place, there is nothing to ask. */
+  async terms(): Promise<Charter> {
+    const { cities, places } = this.charter;
+    const added = places > cities.length ? (await this.bulletin()).addedCities : [];
+    return { ...this.charter, cities: [...cities, ...added] };
+  }
+
   /** What a committee of the bulletin finds in the log, and the signatures for it. */
   ask<T>(members: Member[], matter: Matter): Promise<{ found: T; testimony: Testimony }> {
     const asked = { matter, nonce: hex(randomBytes(16)) };

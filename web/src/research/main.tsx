@@ -7,7 +7,7 @@ import { Arrival, Figures, Tabs } from "../ui/parts.tsx";
 import { Outcome, Questions } from "../ui/questions.tsx";
 import { start } from "../ui/shell.tsx";
 import { whole } from "../ui/words.ts";
-import { Doing, useWork } from "../ui/work.tsx";
+import { Doing, useTerms, useWork } from "../ui/work.tsx";
 import { Editor } from "./editor.tsx";
 import { KeyPicker, useKey } from "./key.tsx";
 
@@ -29,7 +29,7 @@ start("Researchers", ({ pool }: { pool: Pool }) => {
 });
 
 function Asking({ pool }: { pool: Pool }) {
-  const [[key, setKey], work] = [useKey(), useWork()];
+  const [[key, setKey], work, [terms]] = [useKey(), useWork(), useTerms(pool)];
   const [plan, setPlan] = useState<{ question: Question; cost: Cost; job?: string }>();
   const submit = (question: Question, run: boolean, version: number | null = null) =>
     work.start(async (watch) => {
@@ -42,7 +42,7 @@ function Asking({ pool }: { pool: Pool }) {
   return (
     <>
       {!key && <KeyPicker onKey={setKey} />}
-      <Editor charter={pool.charter} mayRun={!!key} busy={work.busy} onSubmit={submit} />
+      <Editor charter={terms} mayRun={!!key} busy={work.busy} onSubmit={submit} />
       <Doing work={work}>{plan ? "Putting your question in the log…" : "Planning it…"}</Doing>
       {plan?.job && (
         <section class="card" key={plan.job}>

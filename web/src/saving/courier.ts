@@ -91,7 +91,8 @@ export class Courier {
       if (delivery && (await isTaken(members))) return;
       if (!delivery || JSON.stringify(delivery.members) !== JSON.stringify(members)) {
         advance({ step: "splitting", held: 0, members: members.length });
-        delivery = new Delivery(members, await draft(pool.charter, members, driver, trips, randomBytes(32)));
+        // Always the latest list of cities, whichever these trips need, since the manifest says how long it is.
+        delivery = new Delivery(members, await draft(await pool.terms(), members, driver, trips, randomBytes(32)));
         this.drafted.add(delivery.draft.nonce);
         advance({ step: "sending" });
       }

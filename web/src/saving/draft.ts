@@ -18,7 +18,7 @@ const MAX_ELEMENTS = 120_000;
 const MAX_TRIPS = 64;
 const PIECE = 0;
 
-export type Terms = Pick<Charter, "network" | "cities" | "platforms" | "row">;
+export type Terms = Pick<Charter, "network" | "cities" | "places" | "platforms" | "row">;
 
 export interface Draft {
   nonce: string;
@@ -43,8 +43,8 @@ export async function draft(terms: Terms, members: Member[], driver: Driver, tri
   const runs = lots.sort((a, b) => (a.lot < b.lot ? -1 : 1)).map(({ run }) => run);
   const [lengths, nonce] = [runs.map((run) => paddedRows(run.length)), coins.bytes(16)];
   const tags = driver.hide(nonce, trips, sum(lengths));
-  const sequence = u64(driver.uploads.length);
-  const manifest = join(driver.pseudonym, sequence, nonce, list(lengths.map(u32)), bulkDigest("tags", tags));
+  const [sequence, cities] = [u64(driver.uploads.length), u32(terms.cities.length)];
+  const manifest = join(driver.pseudonym, sequence, nonce, cities, list(lengths.map(u32)), bulkDigest("tags", tags));
 
   const piece = digest("piece of an upload", manifest, u32(PIECE));
   const committee = list(members.map(({ id, epochKey }) => unhex(id + epochKey)));
@@ -67,19 +67,19 @@ function byCity(trips: Trip[]): Trip[][] {
 
 const sum = (numbers: number[]) => numbers.reduce((a, b) => a + b, 0);
 
-const elements = ({ cities, row }: Terms, runs: Trip[][]) =>
-  sum(runs.map((run) => 1 + cities.length + paddedRows(run.length) * row.width));
+const elements = ({ places, row }: Terms, runs: Trip[][]) =>
+  sum(runs.map((run) => 1 + places + paddedRows(run.length) * row.width));
 
 /** Each run's header, and then each run's rows. */
 function encode(terms: Terms, runs: Trip[][]): Vector {
-  const { cities, platforms, row } = terms;
+  const { cities, places, platforms, row } = terms;
   const vector = new BigUint64Array(elements(terms, runs));
   let start = 0;
   const write = (width: number, bits: number[]) => {
     for (const bit of bits) vector[start + bit] = 1n;
     start += width;
   };
-  for (const run of runs) write(1 + cities.length, [0, 1 + cities.indexOf(run[0].city)]);
+  for (const run of runs) write(1 + places, [0, 1 + cities.indexOf(run[0].city)]);
   for (const run of runs) {
     for (const trip of run) write(row.width, setBits(row, platforms, trip));
     write((paddedRows(run.length) - run.length) * row.width, []);

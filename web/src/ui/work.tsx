@@ -2,6 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
+import type { Charter } from "../pool/charter.ts";
 import type { Pool } from "../pool/pool.ts";
 import { Refusal, type Trouble, type Watch, sleep } from "../pool/trouble.ts";
 
@@ -70,6 +71,12 @@ export function usePolled<T>(pool: Pool, everyMs: number, look: () => Promise<T>
     for (; ; await sleep(everyMs, watch.signal)) setSeen(await pool.persist(watch, look));
   });
   return [seen, work];
+}
+
+/** The charter with the cities that have been added. Until the council's word has come, it has those of the founding. */
+export function useTerms(pool: Pool): [Charter, Work] {
+  const [terms, work] = usePolled(pool, 30_000, () => pool.terms());
+  return [terms ?? pool.charter, { ...work, busy: !terms }];
 }
 
 /** What some work is doing, which are the children, or what holds it up, or why it failed. */

@@ -7,7 +7,7 @@ import { uberExport } from "../support/week.ts";
 import type { Stage } from "./stage.ts";
 
 /** Has the gateways whose addresses begin so change their true answers to some call. */
-function tamper(page: Page, gateway: string, path: string, change: (answer: Buffer) => Buffer | string) {
+export function tamper(page: Page, gateway: string, path: string, change: (answer: Buffer) => Buffer | string) {
   async function lie(route: Route) {
     const response = await route.fetch();
     await route.fulfill({ response, body: response.ok() ? change(await response.body()) : "" });

@@ -147,6 +147,7 @@ async fn charter(home: &Home, desk: &str, gateways: &Gateways, options: &Options
         "min_drivers": parameters.min_drivers,
         "version_gap": parameters.version_gap,
         "cities": schema.cities(),
+        "places": schema.places(),
         "platforms": schema.platforms(),
         "row": Format::new(schema).row(),
         "gateways": gateways,

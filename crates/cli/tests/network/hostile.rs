@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use ledgerline_client::Client;
 use ledgerline_client::saving::{Fate, Inquire, Introduce, Offer, Refusal};
 use ledgerline_client::wire::{self, Call};
@@ -50,7 +51,8 @@ impl<'a> Gateway<'a> {
     /// A new driver's upload.
     fn upload(&self, trips: &[Trip], cheat: Cheat) -> Vec<Vec<Offer>> {
         let (key, network) = (&SigningKey::new(&Seed::fresh()), self.client.network());
-        Hostile { network, committee: &self.committee, key, enrolment: self.enrol(key) }.upload(trips, cheat)
+        let format = &self.client.replica().format(None);
+        Hostile { network, format, committee: &self.committee, key, enrolment: self.enrol(key) }.upload(trips, cheat)
     }
 
     /// Offers an upload to the first so many seats, and returns their last answers.
@@ -118,6 +120,17 @@ async fn every_cheat_is_refused_with_its_reason_while_honest_drivers_are_saved()
     assert!(load.wait_with_output().unwrap().status.success());
     assert_eq!(network.totals(), totals(&honest));
     assert_eq!(network.run(&["verdicts"]).ok().len(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_logbook_gets_into_a_place_that_has_no_name() {
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 --spare-cities 2 {UNGUARDED}"));
+    let (gateway, trips) = (Gateway::new(&network).await, trips(&network, 5));
+    assert_eq!(gateway.verdict(&gateway.upload(&trips, Cheat::SparePlace), N).await, Fate::Refused(Refusal::Invalid));
+    let invented = gateway.upload(&trips, Cheat::InventedCity).remove(0).into_iter().enumerate();
+    assert_eq!(join_all(invented.map(|(seat, offer)| gateway.call(seat, offer))).await, [Fate::Unknown; N]);
+    assert_eq!(gateway.verdict(&gateway.upload(&trips, Cheat::None), N).await, Fate::Spent { record: 0 });
+    assert_eq!(network.totals()[0][0], 5);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,7 +2,7 @@
 
 use ledgerline_client::{Refused, now_ms};
 use ledgerline_ledger::{Entry, JobRequest, Signed};
-use ledgerline_query::{Plan, Question};
+use ledgerline_query::Question;
 use serde_json::{Value, json};
 
 use crate::harness::{Cooperative, eventually, in_time};
@@ -48,11 +48,10 @@ fn a_short_job_passes_long_ones_which_can_be_listed_cancelled_and_rejoined() {
 async fn a_job_that_understates_its_weight_is_refused() {
     let (network, _) = loaded("--nodes 4", 100);
     let (client, question) = (connect(&network).await, Question::Sql(Quantiles(1).sql()));
-    let plan = Plan::new(&client.network().charter().schema, &question).unwrap();
-    let request = JobRequest { question, version: None, made_ms: now_ms(), nonce: 0, weight: 1 };
+    let request = JobRequest { question: question.clone(), version: None, made_ms: now_ms(), nonce: 0, weight: 1 };
     let request = Signed::new(client.network(), &network.home().key("analyst").unwrap(), request);
     let job = request.id(client.network());
     in_time("the log has the request", client.submit(&Entry::Job(request))).await.unwrap();
-    let answer = in_time("the job ends", client.answer(job, &plan, drop)).await;
+    let answer = in_time("the job ends", client.answer(job, &question, drop)).await;
     assert!(matches!(answer, Err(Refused::AtHome(reason)) if reason.contains("weight")));
 }

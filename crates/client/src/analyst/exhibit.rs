@@ -15,7 +15,7 @@ use crate::client::take;
 use crate::wire::{self, Follow, Records, Update};
 use crate::{BadUpdate, Client, Refused, Replica};
 
-const FORMAT: [u8; 21] = *b"ledgerline exhibit 1\n";
+const FORMAT: [u8; 21] = *b"ledgerline exhibit 2\n";
 const PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -79,7 +79,8 @@ impl Exhibit {
             return Err(BadExhibit::Records);
         }
         let (analyst, question) = (request.signer, request.statement.question);
-        let answer = finish(&Plan::new(&network.charter().schema, &question).map_err(Refused::from)?, outcome.answer)?;
+        let schema = certified.state.cities().schema(network, outcome.version);
+        let answer = finish(&Plan::new(&schema, &question).map_err(Refused::from)?, outcome.answer)?;
         Ok(Shown { job: outcome.job, analyst, question, answered_ms: time_ms, version: outcome.version, answer })
     }
 }

@@ -73,9 +73,8 @@ impl Client {
         question: Question,
         version: Option<Position>,
     ) -> Result<JobId, Refused> {
-        let (network, asked) = (self.network().clone(), question.clone());
-        let weight =
-            blocking(move || weigh(&network, Format::new(&network.charter().schema).into(), &asked)).await?.weight;
+        let (network, format, asked) = (self.network().clone(), self.format(version).await, question.clone());
+        let weight = blocking(move || weigh(&network, format, &asked)).await?.weight;
         self.ready().await;
         let nonce = u64::from_le_bytes(Prg::new(&Seed::fresh()).bytes());
         let request = JobRequest { question, version, made_ms: now_ms(), nonce, weight };
@@ -101,16 +100,22 @@ impl Client {
         self.replica().until(version).await.ok_or(Refused::Cancelled)
     }
 
-    /// Waits for a job's outcome, and finishes it. `plan` is that of its question. `report` is told how far the job has
-    /// come, about twice a second.
+    /// Waits for a job's outcome, and finishes it. `report` is told how far the job has come, about twice a second.
     ///
     /// The outcome is taken from the log, or else from the home, with the signatures that the log will ask for.
-    pub async fn answer(&self, job: JobId, plan: &Plan, report: impl FnMut(Headway)) -> Result<Answer, Refused> {
+    pub async fn answer(
+        &self,
+        job: JobId,
+        question: &Question,
+        report: impl FnMut(Headway),
+    ) -> Result<Answer, Refused> {
+        let version = self.admission(job).await?;
+        let plan = Plan::new(self.replica().format(Some(version)).schema(), question)?;
         let answer = tokio::select! {
             logged = self.logged_answer(job) => logged?,
             heard = self.watch(job, report) => heard,
         };
-        finish(plan, answer)
+        finish(&plan, answer)
     }
 
     async fn logged_answer(&self, job: JobId) -> Result<ledger::Answer, Refused> {

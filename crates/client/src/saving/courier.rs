@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_committee::Committee;
 use ledgerline_ledger::{Enrolment, PartitionId, Position, Snapshot};
-use ledgerline_query::{Format, Trip, TripError};
+use ledgerline_query::{Trip, TripError};
 use ledgerline_sharing::Seed;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
@@ -58,7 +58,6 @@ pub enum ContributeError {
 /// Carries contributions to their committees, for one driver or for many at once, in bounded memory.
 pub struct Courier {
     client: Client,
-    format: Arc<Format>,
     depot: Arc<Depot>,
     windows: Mutex<HashMap<PartitionId, Arc<Semaphore>>>,
     _watching: JoinSet<()>,
@@ -70,14 +69,14 @@ impl Courier {
         let (receipts, mut watching) = (Arc::new(Receipts::new(client.clone())), JoinSet::new());
         watching.spawn(receipts.clone().watch(client.replica().subscribe()));
         let depot = Arc::new(Depot::new(Links::new(client.clone(), enrolment), receipts));
-        let format = Arc::new(Format::new(&client.network().charter().schema));
-        Self { client, format, depot, windows: Mutex::default(), _watching: watching }
+        Self { client, depot, windows: Mutex::default(), _watching: watching }
     }
 
     /// Saves, all together or not at all, those of `trips` that the driver has not sent before. It waits for as long as the
     /// committee or the log is out of reach. It may be dropped, and tried again from any device, at any moment.
     pub async fn contribute(&self, driver: &mut Driver, trips: Vec<Trip>) -> Result<Receipt, ContributeError> {
-        trips.iter().try_for_each(|trip| self.format.schema().check(trip)).map_err(ContributeError::Trip)?;
+        let format = self.client.replica().format(None);
+        trips.iter().try_for_each(|trip| format.schema().check(trip)).map_err(ContributeError::Trip)?;
         let mut seen = HashSet::new();
         let trips = trips.into_iter().map(|trip| (driver.tag(&trip), trip));
         let trips: Vec<_> = trips.filter(|(tag, _)| seen.insert(*tag)).collect();
@@ -120,7 +119,8 @@ impl Courier {
                 let position = trips.iter().filter_map(|(tag, _)| driver.saved_at(tag)).max();
                 return Ok(Receipt { position: position.ok_or(ContributeError::Empty)?, new_trips });
             }
-            let (network, format) = (self.client.network().id(), self.format.clone());
+            // Always the latest list of cities, whichever these trips need, since the manifest says how long it is.
+            let (network, format) = (self.client.network().id(), self.client.replica().format(None));
             let draft = Draft::new(network, format, committee.clone(), driver, &new, &Seed::fresh());
             if draft.manifest.rows() > MAX_ROWS {
                 return Err(ContributeError::TooLarge(new.len()));

@@ -54,6 +54,7 @@ impl Draft {
             driver: driver.pseudonym(),
             sequence: driver.next_sequence(),
             nonce,
+            cities: format.schema().cities().len() as u32,
             runs: lengths.into_iter().map(|rows| u32::try_from(rows).unwrap_or(u32::MAX)).collect(),
             tags: Manifest::hash_tags(&tags),
         };

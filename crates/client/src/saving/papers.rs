@@ -35,6 +35,8 @@ pub struct Manifest {
     pub sequence: u64,
     /// Fresh for each upload. The tags are encrypted under it.
     pub nonce: [u8; 16],
+    /// How many cities the log had when it was made. Its logbooks are in those, and in no spare place.
+    pub cities: u32,
     /// The length of each run, padding included.
     pub runs: Vec<u32>,
     /// The [hash](Self::hash_tags) of the tags.
@@ -49,7 +51,8 @@ impl Manifest {
 
     /// Whether it has from one run to one for each city, all of padded lengths.
     pub fn is_well_formed(&self, format: &Format) -> bool {
-        (1..=format.schema().cities().len()).contains(&self.runs.len())
+        self.cities as usize <= format.schema().places()
+            && (1..=self.cities as usize).contains(&self.runs.len())
             && self.runs.iter().all(|&rows| padded_rows(rows as usize) == rows as usize)
     }
 

@@ -90,8 +90,17 @@ fn bulletin(driver: &Driver) -> Value {
     };
     let partitions = vec![sitting(0, (0, place - 1)), sitting(1, (place, place)), sitting(2, (place + 1, u64::MAX))];
     let verdicts = vec![(committee(4).members[1].id, "wrong-product".into(), 10)];
-    let bulletin =
-        Bulletin { time_ms: 1, position: 2, epoch: 3, nodes: 4, absent: 5, open_jobs: 6, partitions, verdicts };
+    let bulletin = Bulletin {
+        time_ms: 1,
+        position: 2,
+        epoch: 3,
+        nodes: 4,
+        absent: 5,
+        open_jobs: 6,
+        partitions,
+        verdicts,
+        cities: vec!["tulsa".into()],
+    };
     let (height, endorsement) = (11, [0x44; 48]);
     let snapshot =
         CertifiedSnapshot { height, bytes: vec![12], bulletin: bulletin.digest(), endorsement: None, decreed: None };
@@ -112,7 +121,8 @@ fn job(question: Question, version: Option<u64>) -> Value {
 fn the_web_pages_vectors_are_this_clients() {
     let list = |names: [&str; 3]| names.map(String::from).to_vec();
     let schema = Schema::new(list(["chicago", "boston", "austin"]), list(["uber", "lyft", "doordash"])).unwrap();
-    let format = Arc::new(Format::new(&schema));
+    let format = Arc::new(Format::new(&schema.with_spare(2).unwrap()));
+    let schema = format.schema();
     let driver =
         Driver::new(&SECRET, |driver| Enrolment { driver, signature: ledgerline_committee::Signature([0x55; 64]) });
     let row = |trip: Trip| {
@@ -121,7 +131,7 @@ fn the_web_pages_vectors_are_this_clients() {
     };
     let (formula, filter) = ("tip_cents ~ distance_m".into(), Some("city = 'boston'".into()));
     let vectors = json!({
-        "terms": {"network": NETWORK.to_string(), "cities": schema.cities(), "platforms": schema.platforms(), "row": format.row()},
+        "terms": {"network": NETWORK.to_string(), "cities": schema.cities(), "places": schema.places(), "platforms": schema.platforms(), "row": format.row()},
         "padded_rows": (1..=256).map(padded_rows).collect::<Vec<_>>(),
         "rows": trips().into_iter().map(row).collect::<Vec<_>>(),
         "uploads": ([4, 13].map(|n| upload(&format, &driver, n))),

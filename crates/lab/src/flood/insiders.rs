@@ -51,10 +51,11 @@ impl Flood {
             return "there are no committees".into();
         };
         let (network, dealt_to) = (self.client.network().clone(), committee.clone());
+        let format = self.client.replica().format(None);
         let offers = blocking(move || {
             let trips =
                 Vec::from_iter(ledgerline_trips::synthesize(&network.charter().schema, 5, 1).flat_map(|it| it.trips));
-            Hostile { network: &network, committee: &dealt_to, key: &key, enrolment }
+            Hostile { network: &network, format: &format, committee: &dealt_to, key: &key, enrolment }
                 .upload(&trips[..1], cheat)
                 .remove(0)
         });

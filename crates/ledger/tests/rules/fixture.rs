@@ -27,7 +27,7 @@ pub fn charter(nodes: u32, version_gap: u32) -> Charter {
     };
     let seat = |index| CouncilSeat { id: key("node", index).public(), address: ([127, 0, 0, 1], 1).into() };
     Charter {
-        schema: Schema::new(vec!["oakland".into()], vec!["lyft".into()]).unwrap(),
+        schema: Schema::new(vec!["oakland".into()], vec!["lyft".into()]).unwrap().with_spare(3).unwrap(),
         parameters,
         groups: (0..4).map(|index| key("group", index).public()).collect(),
         enrolment: key("enrolment", 0).public(),

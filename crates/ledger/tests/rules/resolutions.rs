@@ -65,3 +65,25 @@ fn an_expelled_group_loses_its_nodes_its_analysts_and_its_vote_for_good() {
     assert_eq!(resolve(&mut log, Resolution::Admit(public("group", 9)), &[0, 1]), Err(Rejection::UnknownGroup));
     assert_eq!(resolve(&mut log, Resolution::Admit(group), &[1, 2, 3]), Err(Rejection::Repeated));
 }
+
+#[test]
+fn a_majority_adds_cities_while_there_are_places_and_an_earlier_position_keeps_its_list() {
+    let (mut log, add) =
+        (Log::founded(4, 0), |names: &[&str]| Resolution::AddCities(names.iter().map(|&name| name.into()).collect()));
+    let cities = |log: &Log, at| log.state.cities().schema(&log.network, at).cities().join(" ");
+    assert_eq!(resolve(&mut log, add(&["reno"]), &[0, 1]), Err(Rejection::TooFewSignatures { given: 2, needed: 3 }));
+    let before = log.state.position();
+    resolve(&mut log, add(&["reno"]), &[0, 1, 2]).unwrap();
+    for (names, rejection) in [
+        (&["reno"][..], Rejection::Repeated),
+        (&[], Rejection::Repeated),
+        (&["akron", "oakland"], Rejection::Malformed),
+        (&["st paul"], Rejection::Malformed),
+        (&["akron", "boise", "tulsa"], Rejection::NoPlace),
+    ] {
+        assert_eq!(resolve(&mut log, add(names), &[0, 1, 2]), Err(rejection));
+    }
+    resolve(&mut log, add(&["tulsa", "akron"]), &[1, 2, 3]).unwrap();
+    let lists = [0, 1, 2].map(|later| cities(&log, Position(before.0 + later)));
+    assert_eq!(lists, ["oakland", "oakland reno", "oakland reno tulsa akron"]);
+}

@@ -8,7 +8,7 @@ use ledgerline_client::saving::{
     TAG_BYTES,
 };
 use ledgerline_committee::{PublicKey, UploadError};
-use ledgerline_ledger::Position;
+use ledgerline_ledger::{Position, State};
 use ledgerline_sharing::Fp;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::timeout;
@@ -22,7 +22,7 @@ use crate::seat::{Index, Seat};
 const SMALL_ROOM: usize = 1 << 24;
 /// Its room for longer ones, which is apart so that they never keep short ones waiting.
 const LARGE_ROOM: usize = 1 << 26;
-/// How long an offer waits for room, or for this member to see the driver's last upload in the log.
+/// How long an offer waits for room, or for this member to see in the log what the driver has seen there.
 const WAIT: Duration = Duration::from_secs(10);
 /// How many parcels are opened at once.
 const OPENERS: usize = 2;
@@ -108,9 +108,7 @@ impl Desk {
         let (desk, opener) = (self.clone(), self.openers.clone().acquire_owned().await);
         let piece = blocking(move || (desk.open(offer), opener).0).await.map_err(Fate::Refused)?;
         let manifest = &piece.papers.manifest;
-        let mut index = self.index.clone();
-        let in_turn = index.wait_for(|index| index.uploads_of(&manifest.driver).len() as u64 >= manifest.sequence);
-        timeout(WAIT, in_turn).await.map(drop).map_err(|_| Fate::Unknown)?;
+        timeout(WAIT, self.catch_up_with(manifest)).await.map_err(|_| Fate::Unknown)?;
         if let fate @ (Fate::Spent { .. } | Fate::Refused(_)) = self.inquire(manifest) {
             return Err(fate);
         }
@@ -122,6 +120,15 @@ impl Desk {
         let mut held = false;
         self.pool.send_modify(|pool| held = pool.add(piece, room));
         held.then_some(()).ok_or(Fate::Unknown)
+    }
+
+    /// Waits until the log has all that an upload takes it to have: the driver's earlier uploads, and so many cities.
+    async fn catch_up_with(&self, manifest: &Manifest) {
+        let (node, mut index) = (&self.seat.node, self.index.clone());
+        let cities = |state: &State| state.cities().count(node.network(), state.position());
+        node.replica().until(|current| (cities(&current.state) >= manifest.cities as usize).then_some(())).await;
+        let in_turn = index.wait_for(|index| index.uploads_of(&manifest.driver).len() as u64 >= manifest.sequence);
+        in_turn.await.map(drop).expect("the seat keeps its index");
     }
 
     /// Makes every check that needs only the offer, and opens its parcel.
@@ -195,7 +202,7 @@ mod tests {
             let (driver, tags, runs) = (PublicKey([1; 32]), Digest::default(), vec![rows as u32]);
             is_over_quota(
                 &Index::default(),
-                &Manifest { driver, sequence: sequence as u64, nonce: [0; 16], runs, tags },
+                &Manifest { driver, sequence: sequence as u64, nonce: [0; 16], cities: 1, runs, tags },
             )
         };
         assert!(!over(DRIVERS_UPLOADS - 1, DRIVERS_ROWS) && over(DRIVERS_UPLOADS, 1) && over(0, DRIVERS_ROWS + 1));

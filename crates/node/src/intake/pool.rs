@@ -43,7 +43,7 @@ pub(super) struct Piece {
 }
 
 enum Stage {
-    Arriving { papers: Papers, pieces: Vec<Shares>, since: Instant },
+    Arriving { papers: Box<Papers>, pieces: Vec<Shares>, since: Instant },
     Whole(Arc<Pooled>),
 }
 
@@ -118,7 +118,7 @@ impl Pool {
         let Piece { index, papers, dealing, shares } = piece;
         let (driver, manifest) = (papers.manifest.driver, papers.manifest.digest());
         if let Some(room) = room.filter(|_| self.entry(&papers.manifest).is_none() && self.welcomes(&driver)) {
-            let stage = Stage::Arriving { papers, pieces: Vec::new(), since: Instant::now() };
+            let stage = Stage::Arriving { papers: papers.into(), pieces: Vec::new(), since: Instant::now() };
             self.drivers.entry(driver).or_default().push(Entry { manifest, stage, room });
         }
         let mut entries = self.drivers.get_mut(&driver).into_iter().flatten();
@@ -132,7 +132,8 @@ impl Pool {
             if pieces.iter().map(|piece| piece.len()).sum::<usize>() == entry.room.num_permits() {
                 let shares = if index == 0 { pieces.remove(0) } else { Shares::concat(pieces.drain(..)) };
                 let name = papers.digest();
-                entry.stage = Stage::Whole(Arc::new(Pooled { name, papers: papers.clone(), shares, since: *since }));
+                entry.stage =
+                    Stage::Whole(Arc::new(Pooled { name, papers: Papers::clone(papers), shares, since: *since }));
             }
         }
         index < entry.papers().dealings.len()

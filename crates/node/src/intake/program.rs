@@ -125,10 +125,14 @@ fn tables<'a>(format: &Format, pooled: &'a Pooled) -> (&'a [Fp], &'a [Fp]) {
 
 /// Opens whether each upload is valid, testing [`SLICE`] elements at a time.
 async fn test(cx: &mut Context, format: &Format, uploads: &[Arc<Pooled>]) -> Result<Vec<bool>, Halt> {
-    let (header_rules, trip_rules) = (rules(format.headers()), rules(format.trips()));
+    let (mut header_rules, trip_rules) = (HashMap::new(), rules(format.trips(), None));
+    for cities in uploads.iter().map(|pooled| pooled.papers.manifest.cities) {
+        header_rules.entry(cities).or_insert_with(|| rules(format.headers(), Some(format.beyond(cities as usize))));
+    }
     let mut parts = VecDeque::new();
-    for (upload, (headers, trips)) in uploads.iter().map(|pooled| tables(format, pooled)).enumerate() {
-        for (rules, table) in [(&header_rules, headers), (&trip_rules, trips)] {
+    for (upload, pooled) in uploads.iter().enumerate() {
+        let (headers, trips) = tables(format, pooled);
+        for (rules, table) in [(&header_rules[&pooled.papers.manifest.cities], headers), (&trip_rules, trips)] {
             parts.extend(table.chunks(SLICE / rules.width * rules.width).map(|rows| (upload, rules, rows)));
         }
     }
@@ -145,12 +149,12 @@ async fn test(cx: &mut Context, format: &Format, uploads: &[Arc<Pooled>]) -> Res
     Ok(verdicts)
 }
 
-fn rules(encoding: &Encoding) -> Rules {
+fn rules(encoding: &Encoding, also_zero: Option<Form>) -> Rules {
     let terms = |form: &Form| form.terms().collect();
     Rules {
         width: encoding.upload_width(),
         present: PRESENT,
-        zeros: encoding.zeros().iter().map(terms).collect(),
+        zeros: encoding.zeros().iter().chain(&also_zero).map(terms).collect(),
         exclusions: encoding.exclusions().iter().map(|(left, right)| (terms(left), terms(right))).collect(),
     }
 }

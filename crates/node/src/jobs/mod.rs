@@ -31,7 +31,6 @@ use ledgerline_client::rounds::{News, Order, Vote, Watch};
 use ledgerline_client::wire::{Inventory, Stocked};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{self as ledger, Custody, JobId, Partition, PartitionId, Snapshot, Stage, Version};
-use ledgerline_query::Format;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
@@ -54,7 +53,6 @@ pub(crate) struct Jobs {
     node: Arc<Node>,
     tasks: Arc<Tasks>,
     seating: Arc<Seating>,
-    format: Arc<Format>,
     stocks: Stocks,
     works: watch::Sender<BTreeMap<JobId, Arc<Work>>>,
     roles: Mutex<BTreeMap<RoleKey, Role>>,
@@ -81,9 +79,8 @@ enum Mailbox {
 
 impl Jobs {
     pub fn new(node: Arc<Node>, tasks: Arc<Tasks>, seating: Arc<Seating>) -> Arc<Self> {
-        let format = Arc::new(Format::new(&node.network().charter().schema));
         let (stocks, works, roles) = Default::default();
-        Arc::new(Self { node, tasks, seating, format, stocks, works, roles })
+        Arc::new(Self { node, tasks, seating, stocks, works, roles })
     }
 
     /// Takes up and lays down roles as the log begins and finishes jobs.

@@ -60,7 +60,8 @@ pub(super) enum Duty {
 
 impl Work {
     pub fn new(jobs: &Jobs, job: &ledger::Job, version: Version, home: PartitionId) -> Arc<Self> {
-        let (node, tasks, format) = (jobs.node.clone(), jobs.tasks.clone(), jobs.format.clone());
+        let (node, tasks, format) =
+            (jobs.node.clone(), jobs.tasks.clone(), jobs.node.replica().format(Some(version.position)));
         let ((gauge, outcome, plan, legs), id, request) = (Default::default(), job.id, job.request.clone());
         Arc::new(Self {
             node,
