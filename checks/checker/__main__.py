@@ -23,6 +23,7 @@ def parse():
     local.add_argument("--nodes", type=int, help="default: enough for two partitions")
     local.add_argument("--council", type=int, help="default: as large as a committee")
     local.add_argument("--keep", action="store_true", help="keep the record and the nodes' folders even if all is well")
+    local.add_argument("--spare-cities", type=int, default=0, help="each strike of add-city takes one")
     busy = argparse.ArgumentParser(add_help=False)
     busy.add_argument("--minutes", type=float, default=0, help="go on for at least this long, even after a violation")
     pace = "the most seconds between a driver's commands, and an analyst's; and the most jobs left waiting"
@@ -66,7 +67,7 @@ def judge(entries):
 def locally(options, run):
     folder = Path(tempfile.mkdtemp(prefix=f"ledgerline-{options.run.__name__}-"))
     print(f"Recording in {folder}, which is kept if a promise is broken.", flush=True)
-    run(folder, Settings(options.committee, options.nodes, options.council, options.epoch))
+    run(folder, Settings(options.committee, options.nodes, options.council, options.epoch, spare_cities=options.spare_cities))
     held = judge(record.read(folder / runs.RECORD))
     if held and not options.keep:
         shutil.rmtree(folder)

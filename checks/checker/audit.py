@@ -147,7 +147,7 @@ class Audit:
                     break
 
     def check_answers(self):
-        reference, counts = Reference(self.entries["charter"][0], self.positions), self.report.counts
+        reference, counts = Reference(self.entries["charter"][0], self.entries["city"], self.positions), self.report.counts
         for job in self.entries["job"]:
             events = {line.get("event"): line for _, line in job["lines"]}
             outcome = events.get("done") or events.get("refused")

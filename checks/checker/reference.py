@@ -53,10 +53,11 @@ def in_duckdb(function, column, *rest):
 
 
 class Reference:
-    def __init__(self, charter, positions):
+    def __init__(self, charter, added_cities, positions):
         """`positions` maps each (driver, trip) to the position that saved it."""
         self.min_drivers = charter["min_drivers"]
-        self.domains = {"city": charter["cities"], "platform": charter["platforms"], "service": SERVICES, **CALENDAR}
+        self.cities, self.added_cities = charter["cities"], added_cities
+        self.domains = {"platform": charter["platforms"], "service": SERVICES, **CALENDAR}
         self.db = duckdb.connect(config={"threads": 1})
         types = {"position": "BIGINT", "driver": "VARCHAR"}
         types |= {column: "BIGINT" if column in RANGES else "VARCHAR" for column in Trip._fields}
@@ -71,6 +72,7 @@ class Reference:
 
     def check(self, question, version, outcome):
         """Raises `Wrong` unless the `done` or `refused` event is right. Returns what was notable about the case."""
+        self.domains["city"] = self._cities(version, outcome)
         if isinstance(question, (Query, Regression)):
             selection = f"FROM saved WHERE position <= {version} AND ({question.where or 'true'})"
             cases = (self._query if isinstance(question, Query) else self._regression)(question, selection, outcome)
@@ -82,6 +84,12 @@ class Reference:
         """For each position, the census of what it saved."""
         sums = ", ".join(f"coalesce({in_duckdb(*aggregate)}, 0)" for aggregate in CENSUS.aggregates)
         return {position: row for position, *row in self._rows(f"SELECT position, {sums} FROM saved GROUP BY ALL")}
+
+    def _cities(self, version, outcome):
+        """The version's list. While a petition was being signed, the answer says whether it had the city yet."""
+        shown = {key for cell in outcome.get("withheld", []) for key in cell}
+        added = (it for it in self.added_cities if it["by"] <= version or it["after"] < version and it["name"] in shown)
+        return self.cities + [it["name"] for it in added]
 
     def _query(self, query, selection, outcome):
         same("the outcome", outcome.get("reason", outcome["event"]), "done")
