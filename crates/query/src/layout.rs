@@ -141,6 +141,9 @@ pub enum Storage {
     /// One-hot digits of its distance from the smallest value, which can also be compared and ranked. The tiers follow
     /// one another along the range. A value lies in one only, so their digits share the same stored elements.
     Indexed(Vec<Tier>),
+    /// The same digits in as many elements, of which one is the value itself. So a sum reads one element and not all, and
+    /// the last digit reads all and not its own. An index of several tiers always has the value too.
+    Both(Vec<Tier>),
 }
 
 impl Storage {
@@ -148,14 +151,21 @@ impl Storage {
         Self::Indexed(vec![Tier { buckets: lead, radices: rest.to_vec() }])
     }
 
+    fn tiers(&self) -> Option<&[Tier]> {
+        match self {
+            Self::Plain => None,
+            Self::Indexed(tiers) | Self::Both(tiers) => Some(tiers),
+        }
+    }
+
     fn can_hold(&self, attribute: Attribute, span: u64) -> bool {
         let is_number = Attribute::NUMBERS.contains(&attribute);
-        let Self::Indexed(tiers) = self else { return is_number };
+        let Some(tiers) = self.tiers() else { return is_number };
         let capacity = tiers.iter().fold(0, |sum: u64, tier| sum.saturating_add(tier.capacity()));
         let lead: u64 = tiers.iter().map(|tier| u64::from(tier.buckets)).sum();
         let sound = |tier: &Tier| tier.buckets > 0 && tier.radices.iter().all(|radix| (2..=MAX_RADIX).contains(radix));
         // Only a number may spell values past its range, and a comparison with NULL is not planned for.
-        let shaped = (is_number || tiers.len() == 1) && !attribute.is_nullable();
+        let shaped = (is_number || matches!(self, Self::Indexed(_)) && tiers.len() == 1) && !attribute.is_nullable();
         shaped && tiers.iter().all(sound) && lead <= MAX_RADIX.into() && (span..=MAX_CAPACITY).contains(&capacity)
     }
 }
@@ -175,7 +185,7 @@ impl Layout {
             Attribute::Hour => Storage::digits(4, &[6]),
             Attribute::Second => Storage::digits(2, &[2; 11]),
             Attribute::Weekday => Storage::digits(2, &[2; 2]),
-            Attribute::Duration => Storage::digits(2, &[2; 15]),
+            Attribute::Duration => Storage::Both(vec![Tier { buckets: 2, radices: vec![2; 15] }]),
             // Four digits up to $99 an hour, and plain bits from there on.
             Attribute::HourlyPay => Storage::Indexed(vec![
                 Tier { buckets: 9, radices: vec![11, 10, 10] },
@@ -189,8 +199,8 @@ impl Layout {
     /// An attribute as an expression. A number's index may spell more than its range.
     pub(crate) fn column(&self, attribute: Attribute) -> Expr {
         let (least, most) = attribute.range().into_inner();
-        match &self.0[attribute as usize].1 {
-            Storage::Indexed(tiers) if Attribute::NUMBERS.contains(&attribute) => {
+        match self.0[attribute as usize].1.tiers() {
+            Some(tiers) if Attribute::NUMBERS.contains(&attribute) => {
                 Expr::Column(attribute, least + tiers.iter().map(Tier::capacity).sum::<u64>() - 1)
             }
             _ => Expr::Column(attribute, most),
