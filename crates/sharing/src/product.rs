@@ -15,6 +15,8 @@ pub enum Runs<'a> {
     Whole,
     /// Consecutive runs of these lengths, such as the trips of each logbook.
     Ragged(&'a [usize]),
+    /// The same, but the outputs are sums of the runs' sums: one for each of these public vectors, which weigh each run.
+    Weighted(&'a [usize], &'a [Vec<Fp>]),
 }
 
 /// For each left column i, right column j and run g, the sum over the terms, and over the rows of g, of
@@ -24,7 +26,7 @@ pub enum Runs<'a> {
 pub struct Product<'a> {
     terms: Vec<Term<'a>>,
     runs: Runs<'a>,
-    /// Both sides are the same columns, so only the pairs with i ≤ j are made.
+    /// The left side begins with the right side's columns, so of those only the pairs with i ≤ j are made.
     symmetric: bool,
 }
 
@@ -81,6 +83,13 @@ impl<'a> Product<'a> {
         Self { symmetric: true, ..Self::new(columns.clone(), columns, runs) }
     }
 
+    /// Adds left columns to some [cross-products](Self::cross). Their outputs come last, and the proof gets no longer.
+    pub fn bordered(mut self, left: Vec<&'a [Fp]>) -> Self {
+        assert!(self.symmetric && left.iter().all(|column| column.len() == self.rows()));
+        self.terms[0].left.extend(left);
+        self
+    }
+
     /// Adds another term of the same shape to each output, which costs no traffic.
     pub fn plus(mut self, left: Vec<&'a [Fp]>, right: Vec<&'a [Fp]>) -> Self {
         assert!(!self.symmetric && !left.is_empty() && !right.is_empty());
@@ -88,7 +97,7 @@ impl<'a> Product<'a> {
         let (first, last) = (&self.terms[0], &self.terms[self.terms.len() - 1]);
         assert!(last.left.len() == first.left.len() && last.right.len() == first.right.len());
         assert!(last.left.iter().chain(&last.right).all(|column| column.len() == self.rows()));
-        if let Runs::Ragged(lengths) = self.runs {
+        if let Runs::Ragged(lengths) | Runs::Weighted(lengths, _) = self.runs {
             assert_eq!(lengths.iter().sum::<usize>(), self.rows());
         }
         self
@@ -96,13 +105,21 @@ impl<'a> Product<'a> {
 
     /// The number of outputs.
     pub fn outputs(&self) -> usize {
-        self.pairs().count() * self.run_count()
+        self.pairs().count() * self.outputs_a_pair()
     }
 
     /// The product of the columns as they are. On shares of degree t, that gives shares of degree 2t.
     pub fn evaluate(&self) -> Vec<Fp> {
+        let (by_run, runs) = (self.sum_runs(), self.run_count());
+        let Runs::Weighted(_, weights) = self.runs else { return by_run };
+        let pairs = (0..self.pairs().count()).map(|pair| &by_run[pair * runs..][..runs]);
+        pairs.flat_map(|sums| weights.iter().map(|weights| vector::dot(sums, weights))).collect()
+    }
+
+    /// For each pair of columns, each run's sum.
+    fn sum_runs(&self) -> Vec<Fp> {
         let runs = self.run_count();
-        let mut outputs = vec![Fp::ZERO; self.outputs()];
+        let mut outputs = vec![Fp::ZERO; self.pairs().count() * runs];
         for Term { left, right, spread: lengths } in &self.terms {
             if let Some(lengths) = lengths {
                 vector::add_products(&mut outputs, left[0], &spread(right[0], lengths));
@@ -118,7 +135,7 @@ impl<'a> Product<'a> {
                     let mut sums = outputs[run..].iter_mut().step_by(runs);
                     let mut add = |dots: &[Fp]| dots.iter().zip(&mut sums).for_each(|(&dot, sum)| *sum += dot);
                     for (i, left) in left.iter().map(|column| &column[block.clone()]).enumerate() {
-                        let (threes, rest) = right[if self.symmetric { i } else { 0 }..].as_chunks::<3>();
+                        let (threes, rest) = right[self.first_partner(i)..].as_chunks::<3>();
                         threes.iter().for_each(|three| add(&vector::dots(left, three.map(|it| &it[block.clone()]))));
                         rest.iter().for_each(|right| add(&[vector::dot(left, &right[block.clone()])]));
                     }
@@ -134,9 +151,15 @@ impl<'a> Product<'a> {
         // The first weight of each side may be one, because a run's weight multiplies everything.
         let mut side = |len| (0..len).map(|k| if k == 0 { Ext::ONE } else { challenge.ext() }).collect::<Vec<_>>();
         let (by_left, by_right) = (side(self.terms[0].left.len()), side(self.terms[0].right.len()));
-        let by_run = ExtVec::random(self.run_count(), challenge);
+        let by_run = ExtVec::random(self.outputs_a_pair(), challenge);
 
-        self.fold_left(&by_left, &by_run, &mut claimed.left);
+        if let Runs::Weighted(_, weights) = self.runs {
+            let by_sum = Vec::from_iter((0..weights.len()).map(|sum| by_run.at(sum)));
+            let by_run = ExtVec::combine(&by_sum, &Vec::from_iter(weights.iter().map(Vec::as_slice)));
+            self.fold_left(&by_left, &by_run, &mut claimed.left);
+        } else {
+            self.fold_left(&by_left, &by_run, &mut claimed.left);
+        }
         claimed.right.reserve(self.folded_len());
         self.terms.iter().for_each(|term| weigh(&by_right, &term.right, &mut claimed.right));
 
@@ -146,7 +169,7 @@ impl<'a> Product<'a> {
         let mut weights = ExtVec::default();
         weights.reserve(self.outputs());
         for (i, j) in self.pairs() {
-            let mirrored = if self.symmetric && i != j { by_left[j] * by_right[i] } else { Ext::ZERO };
+            let mirrored = if self.symmetric && i < j { by_left[j] * by_right[i] } else { Ext::ZERO };
             let by_pair = by_left[i] * by_right[j] + mirrored;
             weights.append_combined(&[by_pair, by_pair * Ext::X], &[&by_run.re, &by_run.im]);
         }
@@ -162,7 +185,9 @@ impl<'a> Product<'a> {
                 return self.terms.iter().for_each(|term| folded.append_combined(&weights, &term.left));
             }
             Runs::Each => by_run,
-            Runs::Ragged(lengths) => &ExtVec { re: spread(&by_run.re, lengths), im: spread(&by_run.im, lengths) },
+            Runs::Ragged(lengths) | Runs::Weighted(lengths, _) => {
+                &ExtVec { re: spread(&by_run.re, lengths), im: spread(&by_run.im, lengths) }
+            }
         };
         for Term { left, spread, .. } in &self.terms {
             if let Some(lengths) = spread {
@@ -190,8 +215,12 @@ impl<'a> Product<'a> {
         match self.runs {
             Runs::Each => self.rows(),
             Runs::Whole => 1,
-            Runs::Ragged(lengths) => lengths.len(),
+            Runs::Ragged(lengths) | Runs::Weighted(lengths, _) => lengths.len(),
         }
+    }
+
+    fn outputs_a_pair(&self) -> usize {
+        if let Runs::Weighted(_, weights) = self.runs { weights.len() } else { self.run_count() }
     }
 
     fn ranges(&self) -> impl Iterator<Item = Range<usize>> {
@@ -200,7 +229,7 @@ impl<'a> Product<'a> {
             *end += match self.runs {
                 Runs::Each => 1,
                 Runs::Whole => self.rows(),
-                Runs::Ragged(lengths) => lengths[run],
+                Runs::Ragged(lengths) | Runs::Weighted(lengths, _) => lengths[run],
             };
             Some(start..*end)
         })
@@ -208,7 +237,12 @@ impl<'a> Product<'a> {
 
     fn pairs(&self) -> impl Iterator<Item = (usize, usize)> {
         let Term { left, right, .. } = &self.terms[0];
-        (0..left.len()).flat_map(move |i| (if self.symmetric { i } else { 0 }..right.len()).map(move |j| (i, j)))
+        (0..left.len()).flat_map(move |i| (self.first_partner(i)..right.len()).map(move |j| (i, j)))
+    }
+
+    /// The first right column that a left one meets.
+    fn first_partner(&self, left: usize) -> usize {
+        if self.symmetric && left < self.terms[0].right.len() { left } else { 0 }
     }
 }
 

@@ -131,12 +131,18 @@ fn products_of_every_shape_are_right_and_any_wrong_output_fails_the_proof() {
         let columns: Vec<_> = (0..5).map(|_| coins.elements(rows)).collect();
         let c: Vec<&[Fp]> = columns.iter().map(Vec::as_slice).collect();
         let ragged = [rows / 3, 0, rows - rows / 3];
-        for (runs, lengths) in
-            [(Runs::Each, &vec![1; rows][..]), (Runs::Whole, &[rows]), (Runs::Ragged(&ragged), &ragged)]
-        {
+        let weights = [coins.elements(3), coins.elements(3)];
+        for (runs, lengths) in [
+            (Runs::Each, &vec![1; rows][..]),
+            (Runs::Whole, &[rows]),
+            (Runs::Ragged(&ragged), &ragged),
+            (Runs::Weighted(&ragged, &weights), &ragged),
+        ] {
             let plain = |terms: &[(usize, usize)]| {
                 let mut cells = (0..rows).map(|row| terms.iter().map(|&(i, j)| c[i][row] * c[j][row]).sum::<Fp>());
-                lengths.iter().map(|&len| cells.by_ref().take(len).sum()).collect::<Vec<Fp>>()
+                let sums: Vec<Fp> = lengths.iter().map(|&len| cells.by_ref().take(len).sum()).collect();
+                let weighed = |weights: &Vec<Fp>| weights.iter().zip(&sums).map(|(&weight, &sum)| weight * sum).sum();
+                if let Runs::Weighted(..) = runs { weights.iter().map(weighed).collect() } else { sums }
             };
             let cases = [
                 (Product::new(vec![c[0]], vec![c[1]], runs).plus(vec![c[2]], vec![c[3]]), plain(&[(0, 1), (2, 3)])),
@@ -145,6 +151,10 @@ fn products_of_every_shape_are_right_and_any_wrong_output_fails_the_proof() {
                     [(0, 3), (0, 4), (1, 3), (1, 4)].map(|pair| plain(&[pair])).concat(),
                 ),
                 (Product::cross(c[..2].to_vec(), runs), [(0, 0), (0, 1), (1, 1)].map(|pair| plain(&[pair])).concat()),
+                (
+                    Product::cross(c[..2].to_vec(), runs).bordered(vec![c[4]]),
+                    [(0, 0), (0, 1), (1, 1), (4, 0), (4, 1)].map(|pair| plain(&[pair])).concat(),
+                ),
             ];
             for (product, expected) in cases {
                 assert_eq!(product.evaluate(), expected);
