@@ -57,6 +57,8 @@ impl ChunkLimit {
 #[derive(Default)]
 pub struct Chunk {
     pub(crate) runs: Vec<Run>,
+    /// How many rows the partition's earlier chunks have.
+    pub(crate) first: usize,
     /// Stored columns of the trips, by number.
     pub(crate) columns: BTreeMap<usize, Shares>,
     /// Stored columns of the headers, by city, with an element for each run.
@@ -86,5 +88,10 @@ pub(crate) struct Left {
 impl Chunk {
     pub(crate) fn rows(&self) -> usize {
         self.runs.iter().map(|run| run.rows).sum()
+    }
+
+    /// Where its rows lie among the partition's.
+    pub(crate) fn place(&self) -> std::ops::Range<usize> {
+        self.first..self.first + self.rows()
     }
 }

@@ -82,6 +82,21 @@ impl Circuit {
         wires.flat_map(Wire::terms).map(after).max().unwrap_or(0)
     }
 
+    /// Sorts some gates of one layer. Those that multiply the same wire by one other, such as a filter by each number,
+    /// go together, since their proof is then as short as one's.
+    pub fn families(&self, gates: Vec<usize>) -> Vec<Vec<usize>> {
+        let (mut families, mut places) = (Vec::<Vec<usize>>::new(), HashMap::new());
+        for gate in gates {
+            let place = match &self.gates[gate].terms[..] {
+                [(common, other)] if !other.is_by_run() => *places.entry(common).or_insert(families.len()),
+                _ => families.len(),
+            };
+            families.resize(families.len().max(place + 1), Vec::new());
+            families[place].push(gate);
+        }
+        families
+    }
+
     /// Finds a wire that is below 2^width on every row a pack, and its place there.
     pub fn pack(&mut self, of: &Wire, width: u32) -> (usize, u32) {
         if let Some(&packed) = self.packed.get(&(of.clone(), width)) {

@@ -76,19 +76,12 @@ pub(crate) struct Loads {
     pub row: Load,
     pub run: Load,
     pub driver: Load,
-    /// Whether each chunk spends masks on its sums, which over very many rows could wrap.
-    pub splits_sums: bool,
 }
 
 impl Add for Loads {
     type Output = Self;
     fn add(self, other: Self) -> Self {
-        Self {
-            row: self.row + other.row,
-            run: self.run + other.run,
-            driver: self.driver + other.driver,
-            splits_sums: self.splits_sums || other.splits_sums,
-        }
+        Self { row: self.row + other.row, run: self.run + other.run, driver: self.driver + other.driver }
     }
 }
 
@@ -106,11 +99,13 @@ impl Circuit {
 
 impl Tallies {
     pub fn loads(&self) -> Loads {
+        let worked_out = |tally: &Tally| tally.wires().into_iter().filter(|wire| !wire.is_a_column()).count();
         let for_tally = |tally: &Tally| match tally {
-            Tally::Drivers { axis: Axis::Wires(_), weight } if !weight.is_present() => self.powers + HELD_FOR_A_TERM,
-            _ => HELD_FOR_A_TERM,
+            Tally::Drivers { axis: Axis::Wires(_), weight } if weight.is_present() => 0,
+            Tally::Cross { .. } | Tally::Stripes { .. } => worked_out(tally) + HELD_FOR_A_TERM,
+            _ => tally.wires().len() + HELD_FOR_A_TERM,
         };
-        let for_tallies: usize = self.list.iter().map(|tally| tally.wires().len() + for_tally(tally)).sum();
+        let for_tallies: usize = self.list.iter().map(for_tally).sum();
         let row = self.circuit.load()
             + held(1 + self.circuit.columns(self.wires()).len() + 2 * self.keeps.len() + for_tallies);
         let run = PRODUCT * self.list.iter().map(Tally::products_per_run).sum();
@@ -118,7 +113,6 @@ impl Tallies {
             row,
             run: run + held(self.cities().len() + self.powers * (1 + self.list.len())),
             driver: Load::default(),
-            splits_sums: self.list.iter().any(|tally| matches!(tally, Tally::Cross { shape, .. } if shape.splits())),
         }
     }
 }
@@ -137,7 +131,6 @@ impl Rollup {
                 row,
                 run: held(1 + self.circuit.city_sets.iter().map(Vec::len).sum::<usize>()),
                 driver: slot + after.driver,
-                ..after
             }
         }
     }
@@ -167,7 +160,7 @@ impl Loads {
         let fit =
             |load: Load, budget| ((if load.masks > 0 { BUDGET_WITH_MASKS } else { budget }) / load.held.max(1)).max(1);
         ChunkLimit {
-            rows: fit(self.row, if self.splits_sums { BUDGET_WITH_MASKS } else { ROW_BUDGET }).min(MAX_CHUNK_ROWS),
+            rows: fit(self.row, ROW_BUDGET).min(if by_driver { MAX_CHUNK_ROWS } else { usize::MAX }),
             runs: fit(self.run, RUN_BUDGET),
             drivers: by_driver.then(|| fit(self.driver, RUN_BUDGET)),
         }

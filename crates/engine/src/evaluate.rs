@@ -18,15 +18,14 @@ pub(crate) async fn sum_rows(
     let counts_drivers = tallies.list.iter().any(|tally| matches!(tally, Tally::Drivers { .. }));
     let powers = powers(seed, rows.chunk, if counts_drivers { tallies.powers } else { 0 });
     let values = Values::new(cx, &tallies.circuit, rows, &mut Masks::from_stock(cx, None)).await?;
+    let stripes =
+        tallies.list.iter().find_map(|tally| if let Tally::Stripes { shape, .. } = tally { Some(shape) } else { None });
+    let stripes = stripes.map(|shape| shape.stripe_lengths(rows.chunk.place())).unwrap_or_default();
 
-    let over_rows = perform(cx, tallies.list.iter().map(|tally| values.over_rows(tally, &powers)).collect()).await?;
+    let over_rows =
+        perform(cx, tallies.list.iter().map(|tally| values.over_rows(tally, &powers, &stripes)).collect()).await?;
     let over_runs = tallies.list.iter().zip(over_rows).map(|(tally, sums)| values.over_runs(tally, sums));
-    let mut sums = perform(cx, over_runs.collect()).await?;
-    for (tally, sums) in tallies.list.iter().zip(&mut sums) {
-        if let Tally::Cross { shape, .. } = tally {
-            *sums = shape.regroup(cx, sums).await?;
-        }
-    }
+    let sums = perform(cx, over_runs.collect()).await?;
     let kept = tallies.keeps.iter().map(|wire| values.wire(wire).into_owned().into()).collect();
     Ok((Shares::concat(sums), kept))
 }
@@ -49,7 +48,8 @@ fn powers(seed: Digest, chunk: &Chunk, count: usize) -> Vec<Vec<Fp>> {
 enum Work<'a> {
     Done(Shares),
     Matrix(Vec<Column<'a>>, Vec<Column<'a>>, Runs<'a>),
-    Cross(Vec<Column<'a>>),
+    /// Some columns with each other, and with some more.
+    Cross(Vec<Column<'a>>, Vec<Column<'a>>, Runs<'a>),
 }
 
 /// Makes all the products in one step, or takes no step if there are none.
@@ -60,7 +60,7 @@ async fn perform(cx: &mut Context, works: Vec<Work<'_>>) -> Result<Vec<Shares>, 
     let products = Vec::from_iter(works.iter().filter_map(|work| match work {
         Work::Done(_) => None,
         Work::Matrix(left, right, runs) => Some(Product::new(borrow(left), borrow(right), *runs)),
-        Work::Cross(columns) => Some(Product::cross(borrow(columns), Runs::Whole)),
+        Work::Cross(columns, border, runs) => Some(Product::cross(borrow(columns), *runs).bordered(borrow(border))),
     }));
     let mut made = if products.is_empty() { Vec::new() } else { cx.multiply(&products).await? }.into_iter();
     Ok(works
@@ -71,10 +71,11 @@ async fn perform(cx: &mut Context, works: Vec<Work<'_>>) -> Result<Vec<Shares>, 
 
 impl Values<'_> {
     /// The step that sums rows. For a tally by city it leaves a sum for each run.
-    fn over_rows(&self, tally: &Tally, powers: &[Vec<Fp>]) -> Work<'_> {
+    fn over_rows<'a>(&'a self, tally: &Tally, powers: &'a [Vec<Fp>], stripes: &'a [usize]) -> Work<'a> {
         match tally {
             Tally::Matrix { left, right } => Work::Matrix(self.wires(left), self.wires(right), Runs::Whole),
-            Tally::Cross { limbs, .. } => Work::Cross(self.wires(limbs)),
+            Tally::Cross { limbs, levels, .. } => Work::Cross(self.wires(limbs), self.wires(levels), Runs::Whole),
+            Tally::Stripes { limbs, .. } => Work::Cross(self.wires(limbs), Vec::new(), Runs::Ragged(stripes)),
             Tally::ByCity { weight, values, .. } => {
                 let multiplied = self.wires(values.iter().filter(|value| !weight.is_present() && !value.is_present()));
                 if multiplied.is_empty() {
@@ -91,14 +92,12 @@ impl Values<'_> {
                 Work::Done(trips.iter().flat_map(|trips| powers.iter().map(|p| vector::dot(trips, p))).collect())
             }
             Tally::Drivers { axis: Axis::Wires(entries), weight } => {
-                let weight = self.wire(weight);
-                let weighted = powers.iter().map(|power| vector::times(&weight, &self.spread(power)).into());
-                Work::Matrix(self.wires(entries), weighted.collect(), Runs::Whole)
+                Work::Matrix(self.wires([weight]), self.wires(entries), Runs::Weighted(&self.lengths, powers))
             }
         }
     }
 
-    /// The step that sums runs by city.
+    /// The step that sums runs by city. Other tallies need none.
     fn over_runs(&self, tally: &Tally, over_rows: Shares) -> Work<'_> {
         let mut made = over_rows.chunks(self.lengths.len()).map(<[Fp]>::to_vec);
         let (cities, by_run): (_, Vec<_>) = match tally {
@@ -110,6 +109,8 @@ impl Values<'_> {
                 });
                 (cities, by_run.collect())
             }
+            Tally::Cross { shape, .. } => return Work::Done(shape.regroup(&over_rows)),
+            Tally::Stripes { shape, .. } => return Work::Done(shape.regroup_stripes(&over_rows)),
             _ => return Work::Done(over_rows),
         };
         Work::Matrix(self.cities(cities), by_run.into_iter().map(Column::Owned).collect(), Runs::Whole)

@@ -2,6 +2,11 @@
 //!
 //! The bounds are public: those of the limbs, and the number of rows. A sum that cannot wrap is one element. Any other
 //! is kept in *places* of [`LIMB_BITS`], whose subtotals say more than the sum does, so the home carries before it opens.
+//!
+//! Over very many rows even one place could wrap. Then the rows are shared out evenly among *stripes*, each of which has
+//! a sum of its own, and the home splits those before it adds them up. Partitions never take a step for any of this.
+
+use std::ops::Range;
 
 use ledgerline_committee::gadget::{Masks, carry, split};
 use ledgerline_committee::{Context, Halt};
@@ -10,14 +15,19 @@ use ledgerline_sharing::{Fp, Shares};
 
 /// Half of what a carry takes, which leaves room for what is split off the place below.
 const PLACE_LIMIT: u128 = 1 << 60;
+/// Half of what a split takes. Each partition may give a stripe one row more than its share, and the other half is room
+/// for 2^19 such rows.
+const STRIPE_LIMIT: u128 = 1 << 61;
+/// Their masks take 50 MB.
+const SPLIT_AT_ONCE: usize = 1 << 12;
 
 /// Some products of two limbs that have the same weight.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Place {
-    /// Where they lie in the upper triangle of all limbs' products.
-    products: Vec<usize>,
-    /// Their total over all rows could pass the limit, so each chunk moves all but its low bits to the next place.
-    is_split: bool,
+    /// The limbs, by their numbers among all.
+    pairs: Vec<[usize; 2]>,
+    /// If their total could pass the limit, how many sums it is sent in. That is a power of two.
+    stripes: Option<usize>,
 }
 
 /// The sum of the product of two numbers.
@@ -27,9 +37,40 @@ struct Entry {
     is_wide: bool,
 }
 
+impl Entry {
+    /// Each number comes as its limbs' numbers and bounds.
+    fn new(left: &[(usize, u64)], right: &[(usize, u64)], rows: u64) -> Self {
+        let mut places = vec![(0, Vec::new()); left.len() + right.len() - 1];
+        for (i, &(a, left)) in left.iter().enumerate() {
+            for (j, &(b, right)) in right.iter().enumerate() {
+                places[i + j].0 += u128::from(left) * u128::from(right) * u128::from(rows);
+                places[i + j].1.push([a, b]);
+            }
+        }
+        let bound = places.iter().rev().fold(0, |sum: u128, (bound, _)| (sum.min(1 << 64) << LIMB_BITS) + bound);
+        let is_wide = bound >= Fp::MODULUS.into();
+        let place = |(bound, pairs): (u128, _)| {
+            let stripes = (bound.div_ceil(STRIPE_LIMIT) as usize).next_power_of_two();
+            Place { pairs, stripes: (is_wide && bound >= PLACE_LIMIT).then_some(stripes) }
+        };
+        Self { places: places.into_iter().map(place).collect(), is_wide }
+    }
+}
+
+/// Where the product of two of some columns lies in their upper triangle.
+fn position(columns: usize, [a, b]: [usize; 2]) -> usize {
+    a.min(b) * (2 * columns - a.min(b) - 1) / 2 + a.max(b)
+}
+
+/// What some places or limbs spell, in the field.
+fn spell(places: impl DoubleEndedIterator<Item = Fp>) -> Fp {
+    places.rev().fold(Fp::new(0), |sum, place| sum * Fp::new(1 << LIMB_BITS) + place)
+}
+
 /// How to sum the products of each number with itself and each later one.
-#[derive(Clone)]
 pub(crate) struct CrossProducts {
+    /// Each number's limbs.
+    numbers: Vec<Range<usize>>,
     entries: Vec<Entry>,
     /// How many places every wide entry is sent in.
     places: usize,
@@ -38,85 +79,129 @@ pub(crate) struct CrossProducts {
 impl CrossProducts {
     /// `numbers` gives each one's limbs' bounds.
     pub fn new(numbers: &[Vec<u64>], rows: u64) -> Self {
-        let limbs: usize = numbers.iter().map(Vec::len).sum();
-        let first_limb = |number: usize| numbers[..number].iter().map(Vec::len).sum::<usize>();
-        let position = |a: usize, b: usize| a.min(b) * (2 * limbs - a.min(b) - 1) / 2 + a.max(b);
-        let entry = |(a, b): (usize, usize)| {
-            let mut places = vec![(0, Vec::new()); numbers[a].len() + numbers[b].len() - 1];
-            for (i, &left) in numbers[a].iter().enumerate() {
-                for (j, &right) in numbers[b].iter().enumerate() {
-                    places[i + j].0 += u128::from(left) * u128::from(right) * u128::from(rows);
-                    places[i + j].1.push(position(first_limb(a) + i, first_limb(b) + j));
-                }
-            }
-            let is_wide = places.iter().rev().fold(0, |sum: u128, (bound, _)| (sum.min(1 << 64) << LIMB_BITS) + bound)
-                >= Fp::MODULUS.into();
-            let place = |(bound, products)| Place { products, is_split: is_wide && bound >= PLACE_LIMIT };
-            Entry { places: places.into_iter().map(place).collect(), is_wide }
+        let mut next = 0..;
+        let limbs = Vec::from_iter(
+            numbers.iter().map(|own| Vec::from_iter(own.iter().zip(&mut next).map(|(&most, at)| (at, most)))),
+        );
+        let pairs = (0..limbs.len()).flat_map(|a| (a..limbs.len()).map(move |b| (a, b)));
+        let entries = Vec::from_iter(pairs.map(|(a, b)| Entry::new(&limbs[a], &limbs[b], rows)));
+        let reach = |entry: &Entry| {
+            entry.places.len() + usize::from(entry.places.last().is_some_and(|top| top.stripes.is_some()))
         };
-        let entries: Vec<_> =
-            (0..numbers.len()).flat_map(|a| (a..numbers.len()).map(move |b| (a, b))).map(entry).collect();
-        let reach =
-            |entry: &Entry| entry.places.len() + usize::from(entry.places.last().is_some_and(|top| top.is_split));
-        Self { places: entries.iter().filter(|entry| entry.is_wide).map(reach).max().unwrap_or(0), entries }
+        let places = entries.iter().filter(|entry| entry.is_wide).map(reach).max().unwrap_or(0);
+        Self { numbers: laid_out(numbers.iter().map(Vec::len)).collect(), entries, places }
     }
 
     fn width(&self, entry: &Entry) -> usize {
         if entry.is_wide { self.places } else { 1 }
     }
 
-    /// How many sums go to the home.
+    fn spans(&self) -> impl Iterator<Item = Range<usize>> {
+        laid_out(self.entries.iter().map(|entry| self.width(entry)))
+    }
+
+    /// The places that are striped, each with where it lies among the sums and its number of stripes.
+    fn striped(&self) -> impl Iterator<Item = (usize, &Place, usize)> {
+        let places = self.entries.iter().zip(self.spans()).flat_map(|(entry, span)| span.zip(&entry.places));
+        places.filter_map(|(at, place)| Some((at, place, place.stripes?)))
+    }
+
+    /// How many numbers there are.
+    pub fn numbers(&self) -> usize {
+        self.numbers.len()
+    }
+
+    /// How many sums go to the home, besides those of stripes.
     pub fn len(&self) -> usize {
         self.entries.iter().map(|entry| self.width(entry)).sum()
     }
 
-    /// Whether [`regroup`](Self::regroup) takes steps.
-    pub fn splits(&self) -> bool {
-        self.entries.iter().flat_map(|entry| &entry.places).any(|place| place.is_split)
+    /// How many sums of stripes do.
+    pub fn splits(&self) -> usize {
+        self.striped().map(|(.., stripes)| stripes).sum()
     }
 
     /// How many masks the home spends.
-    pub fn carries(&self) -> usize {
-        self.len() - self.entries.len()
+    pub fn masks(&self) -> usize {
+        self.splits() + self.len() - self.entries.len()
     }
 
-    /// Turns a chunk's products of limbs into sums that can be added to every other chunk's.
-    pub async fn regroup(&self, cx: &mut Context, products: &[Fp]) -> Result<Shares, Halt> {
-        let (mut sums, mut to_split) = (Shares::zeros(self.len()), Vec::new());
-        let mut start = 0;
-        for entry in &self.entries {
-            for (i, place) in entry.places.iter().enumerate() {
-                let sum: Fp = place.products.iter().map(|&at| products[at]).sum();
-                match (entry.is_wide, place.is_split) {
-                    (false, _) => sums[start] += sum * Fp::new(1 << (i as u32 * LIMB_BITS)),
-                    (true, false) => sums[start + i] += sum,
-                    (true, true) => to_split.push((start + i, sum)),
-                }
-            }
-            start += self.width(entry);
-        }
-        if !to_split.is_empty() {
-            let mut masks = Masks::new(cx, to_split.len()).await?;
-            let values = Shares::from_iter(to_split.iter().map(|&(_, sum)| sum));
-            let [low, high] = split(cx, &values, LIMB_BITS, &mut masks).await?;
-            for (i, (at, _)) in to_split.into_iter().enumerate() {
-                sums[at] += low[i];
-                sums[at + 1] += high[i];
-            }
-        }
-        Ok(sums)
+    /// The limbs that are in a striped place, in order.
+    pub fn striped_limbs(&self) -> Vec<usize> {
+        let mut limbs = Vec::from_iter(self.striped().flat_map(|(_, place, _)| place.pairs.concat()));
+        limbs.sort_unstable();
+        limbs.dedup();
+        limbs
     }
 
-    /// Resolves the carries in the total, after which it may be opened.
-    pub async fn carry(&self, cx: &mut Context, total: &[Fp], masks: &mut Masks) -> Result<Shares, Halt> {
+    /// As many stripes as any place has. The others each take several for one.
+    pub fn stripes(&self) -> usize {
+        self.striped().map(|(.., stripes)| stripes).max().unwrap_or(1)
+    }
+
+    /// How many of some of a partition's rows each stripe takes: as many as if they all took one in turn.
+    pub fn stripe_lengths(&self, rows: Range<usize>) -> Vec<usize> {
+        let stripes = self.stripes();
+        let taken = |stripe: usize, rows: usize| (rows + stripe) / stripes;
+        (0..stripes).map(|stripe| taken(stripe, rows.end) - taken(stripe, rows.start)).collect()
+    }
+
+    /// Turns a chunk's products of limbs into sums that can be added to every other chunk's. After the triangle may come
+    /// other columns' products with each limb, which become their products with each number. Those must not wrap.
+    pub fn regroup(&self, products: &[Fp]) -> Shares {
+        let limbs = self.numbers.last().map_or(0, |last| last.end);
+        let (triangle, border) = products.split_at(limbs * (limbs + 1) / 2);
+        let sum = |place: &Place| place.pairs.iter().map(|&pair| triangle[position(limbs, pair)]).sum();
+        let mut sums = Shares::zeros(self.len());
+        for (entry, span) in self.entries.iter().zip(self.spans()) {
+            if entry.is_wide {
+                let whole = span.zip(&entry.places).filter(|(_, place)| place.stripes.is_none());
+                whole.for_each(|(at, place)| sums[at] = sum(place));
+            } else {
+                sums[span.start] = spell(entry.places.iter().map(sum));
+            }
+        }
+        let border =
+            border.chunks(limbs).flat_map(|row| self.numbers.iter().map(|own| spell(row[own.clone()].iter().copied())));
+        sums.iter().copied().chain(border).collect()
+    }
+
+    /// The same for the [striped limbs'](Self::striped_limbs) products in each stripe.
+    pub fn regroup_stripes(&self, products: &[Fp]) -> Shares {
+        let (limbs, all) = (self.striped_limbs(), self.stripes());
+        let by_stripe = |pair: &[usize; 2]| {
+            &products[position(limbs.len(), pair.map(|limb| limbs.partition_point(|&it| it < limb))) * all..][..all]
+        };
+        let sums = self.striped().map(|(_, place, stripes)| {
+            // Stripes that lie evenly apart take their turns evenly too.
+            Shares::sum(&Vec::from_iter(place.pairs.iter().flat_map(|pair| by_stripe(pair).chunks(stripes))))
+        });
+        Shares::concat(sums)
+    }
+
+    /// Adds up the stripes and resolves the carries, after which the total may be opened.
+    pub async fn carry(
+        &self,
+        cx: &mut Context,
+        total: &[Fp],
+        stripes: &[Fp],
+        masks: &mut Masks,
+    ) -> Result<Shares, Halt> {
         let mut total = Shares::from(total);
-        if self.carries() > 0 {
-            let wide: Vec<_> = self.spans().filter(|span| span.len() > 1).map(|span| span.start).collect();
-            let sums = (0..self.places).map(|place| wide.iter().map(|start| total[start + place]).collect()).collect();
-            masks.top_up(cx, self.carries()).await?;
-            for (place, carried) in carry(cx, sums, LIMB_BITS, masks).await?.iter().enumerate() {
-                wide.iter().zip(carried.iter()).for_each(|(start, &share)| total[start + place] = share);
+        let mut places = self.striped().flat_map(|(at, _, stripes)| std::iter::repeat_n(at, stripes));
+        masks.top_up(cx, self.masks().min(SPLIT_AT_ONCE)).await?;
+        for stripes in stripes.chunks(SPLIT_AT_ONCE) {
+            let [low, high] = split(cx, stripes, LIMB_BITS, masks).await?;
+            for (stripe, at) in places.by_ref().take(stripes.len()).enumerate() {
+                total[at] += low[stripe];
+                total[at + 1] += high[stripe];
             }
+        }
+        masks.top_up(cx, self.masks() - self.splits()).await?;
+        let wide: Vec<_> = self.spans().filter(|span| span.len() > 1).map(|span| span.start).collect();
+        let sums = (0..self.places).map(|place| wide.iter().map(|start| total[start + place]).collect()).collect();
+        for (place, carried) in carry(cx, sums, LIMB_BITS, masks).await?.iter().enumerate() {
+            wide.iter().zip(carried.iter()).for_each(|(start, &share)| total[start + place] = share);
         }
         Ok(total)
     }
@@ -128,11 +213,32 @@ impl CrossProducts {
         };
         self.spans().map(move |span| spell(&opened[span]))
     }
+}
 
-    fn spans(&self) -> impl Iterator<Item = std::ops::Range<usize>> {
-        self.entries.iter().scan(0, |end, entry| {
-            *end += self.width(entry);
-            Some(*end - self.width(entry)..*end)
-        })
+/// Stretches of these lengths, end to end.
+fn laid_out(lengths: impl Iterator<Item = usize>) -> impl Iterator<Item = Range<usize>> {
+    lengths.scan(0, |end, length| Some(std::mem::replace(end, *end + length)..*end))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn however_a_partition_is_cut_no_stripe_gets_a_whole_row_more_than_its_share() {
+        let shape = CrossProducts::new(&[vec![1 << 20]], 1 << 26);
+        assert_eq!((shape.stripes(), shape.splits()), (32, 32));
+        for chunk in [1, 7, 32, 45, 1000] {
+            let mut taken = [0; 32];
+            for first in (0..100).map(|index| index * chunk) {
+                let lengths = shape.stripe_lengths(first..first + chunk);
+                assert_eq!(lengths.iter().sum::<usize>(), chunk);
+                taken.iter_mut().zip(lengths).for_each(|(rows, more)| *rows += more);
+                for stripes in [32, 8, 1] {
+                    let rows = |stripe: usize| taken[stripe..].iter().step_by(stripes).sum::<usize>();
+                    assert!((0..stripes).all(|stripe| rows(stripe) <= (first + chunk).div_ceil(stripes)));
+                }
+            }
+        }
     }
 }

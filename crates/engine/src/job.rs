@@ -186,7 +186,7 @@ impl Job {
 
     /// The most rows that a chunk can have. One driver may be well over the limit, but not so far that memory runs out.
     fn most_rows(&self) -> usize {
-        if self.plan.sums_by_driver() { MAX_CHUNK_ROWS.min(LONGEST_DRIVER * self.limit().rows) } else { MAX_CHUNK_ROWS }
+        if self.plan.sums_by_driver() { MAX_CHUNK_ROWS.min(LONGEST_DRIVER * self.limit().rows) } else { usize::MAX }
     }
 
     /// Counts the cost.
@@ -276,15 +276,15 @@ impl Round {
         *self.loads.get_or_init(|| self.pass.loads(!self.resumes()))
     }
 
-    /// Loads what this round reads of a chunk: `column` gives a stored column of its trips, and `city` one of the
+    /// Loads what this round reads of a chunk, which follows `first` rows in the partition's earlier ones. `column` gives a stored column of its trips, and `city` one of the
     /// headers, with an element for each run. `before` is what the last round made of the same chunk; without it, the rows
     /// in play are worked out from the start.
     ///
     /// # Panics
-    /// If the runs are far over the job's [limit](Job::limit), or a column has the wrong length.
+    /// If a column has the wrong length.
     pub fn chunk<E>(
         &self,
-        runs: Vec<Run>,
+        (first, runs): (usize, Vec<Run>),
         before: Option<&Summed>,
         mut column: impl FnMut(usize) -> Result<Shares, E>,
         mut city: impl FnMut(usize) -> Result<Shares, E>,
@@ -292,7 +292,6 @@ impl Round {
         let (rows, left) =
             (runs.iter().map(|run| run.rows).sum(), before.filter(|_| self.resumes()).map(|it| it.left.clone()));
         if rows > self.job.most_rows() {
-            assert!(self.job.plan.sums_by_driver(), "a chunk's sums could wrap");
             return Ok(Chunk { runs, ..Chunk::default() });
         }
         let [columns, cities] = self.pass.reads(left.is_none().then(|| self.recap()));
@@ -301,6 +300,7 @@ impl Round {
         };
         let chunk = Chunk {
             runs,
+            first,
             columns: load(columns, &mut column)?,
             cities: load(cities, &mut city)?,
             cells: Vec::new(),

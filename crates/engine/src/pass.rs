@@ -17,7 +17,7 @@ use crate::values::Rows;
 use crate::wire::{Source, Wire};
 use crate::{Chunk, Summed};
 
-/// Keeps a chunk's sum of products of two limbs within what a split takes.
+/// For a job that sums by driver. It keeps each driver's sums within their bounds.
 pub(crate) const MAX_CHUNK_ROWS: usize = MAX_DRIVER_ROWS as usize;
 
 pub(crate) struct Pass {

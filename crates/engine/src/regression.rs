@@ -1,7 +1,8 @@
 //! A regression, in one round, and a second for robust errors. Without a filter the first makes no product a row:
-//! indicators and numbers are the two sides of matrix products.
+//! indicators and numbers are the two sides of one matrix product, and cities of another.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use ledgerline_committee::gadget::{Masks, open_is_zero, power_sums_needed};
 use ledgerline_committee::{Context, Halt};
@@ -15,7 +16,7 @@ use crate::groups::{ByCell, Groups};
 use crate::pass::Pass;
 use crate::prepare::Preparation;
 use crate::reading::fits;
-use crate::tally::Tallies;
+use crate::tally::{Axis, Block, Tallies};
 use crate::wire::Wire;
 use crate::{Conclusion, Progress, Terms};
 
@@ -26,7 +27,8 @@ pub(crate) struct RegressionRound {
     /// For the first of those, which are opened, their sums.
     sums: ByCell,
     cross: Range<usize>,
-    shape: CrossProducts,
+    stripes: Range<usize>,
+    shape: Arc<CrossProducts>,
 }
 
 /// The sums of the first round, which are all the progress that a regression makes.
@@ -34,21 +36,37 @@ pub(crate) fn first_sums(progress: &Progress) -> Vec<u128> {
     progress.cells.iter().flatten().flatten().map(|sum| sum.cast_unsigned()).collect()
 }
 
+/// A grouping's cells, if numbers are summed in them and they are not cities. It then has one key at most.
+fn summed_levels(groups: &Groups, summed: usize) -> Option<&[Wire]> {
+    if let (Axis::Wires(levels), 1..) = (&groups.axis, summed) { Some(levels) } else { None }
+}
+
 impl RegressionRound {
     pub fn first(trips: Subject, regression: &Regression, terms: Terms) -> (Pass, Self) {
         let mut tallies = Tallies::new(Circuit::new(trips.clone()), power_sums_needed(terms.min_drivers));
         let chosen = tallies.circuit.filter(&regression.filter);
-        let (mut round, numbers) = Self::of_products(&mut tallies, &chosen, &regression.numbers, terms.rows);
+        let groups = Vec::from_iter(
+            regression
+                .groupings
+                .iter()
+                .map(|grouping| (Groups::new(&mut tallies, grouping), regression.summed_by(grouping))),
+        );
+        let levels =
+            groups.iter().flat_map(|(groups, summed)| summed_levels(groups, *summed)).flatten().cloned().collect();
+        let (mut round, numbers, by_level) =
+            Self::of_products(&mut tallies, &chosen, &regression.numbers, levels, terms.rows);
         let circuit = &mut tallies.circuit;
         circuit.is_too_wide |= !regression.numbers.iter().all(|number| fits(circuit.bounds(number).summed(terms.rows)));
         let weights = Vec::from_iter(regression.terms.iter().map(|term| circuit.number(term).value));
         let weights = Vec::from_iter(weights.iter().map(|weight| circuit.times(&chosen, weight)));
-        let mut of_terms = Vec::new();
-        for grouping in &regression.groupings {
-            let (groups, summed) = (Groups::new(&mut tallies, grouping), regression.summed_by(grouping));
+        let (mut of_terms, mut by_level) = (Vec::new(), (0..).map(|level| by_level.entry(level)));
+        for (groups, summed) in groups {
             round.drivers.extend(groups.drivers(&mut tallies, &chosen));
             // The numbers are zero on the other rows already.
-            round.sums.extend(groups.sums(&mut tallies, &Wire::present(), &numbers[..summed]));
+            match summed_levels(&groups, summed) {
+                Some(levels) => round.sums.extend(by_level.by_ref().take(levels.len())),
+                None => round.sums.extend(groups.sums(&mut tallies, &Wire::present(), &numbers[..summed])),
+            }
             of_terms
                 .extend(weights.iter().filter(|_| summed > 0).flat_map(|weight| groups.drivers(&mut tallies, weight)));
         }
@@ -63,12 +81,19 @@ impl RegressionRound {
         let preparation = Preparation::new(trips, scores.subquery.as_ref());
         let mut tallies = Tallies::new(Circuit::new(preparation.circuit.subject.clone()), 0);
         let chosen = tallies.circuit.filter(&scores.filter);
-        let (round, _) = Self::of_products(&mut tallies, &chosen, &scores.numbers, terms.rows);
+        let (round, ..) = Self::of_products(&mut tallies, &chosen, &scores.numbers, Vec::new(), terms.rows);
         (Pass::new(preparation.into(), tallies), round)
     }
 
-    /// Takes the sums of products of some numbers. Also gives the numbers, as zero on the rows that are not chosen.
-    fn of_products(tallies: &mut Tallies, chosen: &Wire, of: &[Expr], rows: u64) -> (Self, Vec<Wire>) {
+    /// Takes the sums of products of some numbers. Also gives the numbers, as zero on the rows that are not chosen, and
+    /// their sums in each of some levels.
+    fn of_products(
+        tallies: &mut Tallies,
+        chosen: &Wire,
+        of: &[Expr],
+        levels: Vec<Wire>,
+        rows: u64,
+    ) -> (Self, Vec<Wire>, Block) {
         let (mut limbs, mut numbers, mut bounds) = (Vec::new(), Vec::new(), Vec::new());
         for number in of {
             let (own, most): (Vec<_>, Vec<_>) = tallies.circuit.limbs(number).into_iter().unzip();
@@ -77,15 +102,14 @@ impl RegressionRound {
             bounds.push(most);
             limbs.extend(own);
         }
-        let shape = CrossProducts::new(&bounds, rows);
-        (
-            Self { drivers: Vec::new(), sums: Vec::new(), cross: tallies.cross(limbs, shape.clone()).entry(0), shape },
-            numbers,
-        )
+        let shape = Arc::new(CrossProducts::new(&bounds, rows));
+        let [cross, by_level, stripes] = tallies.cross(limbs, levels, &shape);
+        let (cross, stripes) = (cross.entry(0), stripes.entry(0));
+        (Self { drivers: Vec::new(), sums: Vec::new(), cross, stripes, shape }, numbers, by_level)
     }
 
     pub fn masks(&self) -> usize {
-        self.shape.carries()
+        self.shape.masks()
     }
 
     pub async fn conclude(
@@ -102,7 +126,7 @@ impl RegressionRound {
         let by_cell = self.drivers.iter().zip(&self.sums);
         let plain = by_cell.flat_map(|(powers, sums)| [powers.start].into_iter().chain(sums.clone()));
         let plain: Shares = plain.map(|at| total[at]).collect();
-        let cross = self.shape.carry(cx, &total[self.cross.clone()], masks).await?;
+        let cross = self.shape.carry(cx, &total[self.cross.clone()], &total[self.stripes.clone()], masks).await?;
         let opened = cx.open(&Shares::concat([&plain, &cross])).await?;
         let (plain, cross) = opened.split_at(plain.len());
         let mut sums = first_sums(progress);

@@ -72,7 +72,14 @@ impl Rollup {
         };
         let (cities, rows) = (chunk.cities.iter().filter(|_| self.by_city).map(city).collect(), runs.len() * lanes);
         let columns = BTreeMap::from([(PRESENT, Shares::constant(Fp::ONE, rows))]);
-        Chunk { runs, columns, cities, cells: (0..rows).map(|row| row % lanes).collect(), ..Chunk::default() }
+        Chunk {
+            runs,
+            first: chunk.first,
+            columns,
+            cities,
+            cells: (0..rows).map(|row| row % lanes).collect(),
+            ..Chunk::default()
+        }
     }
 
     pub async fn run(&self, cx: &mut Context, rows: Rows<'_>) -> Result<Chunk, Halt> {

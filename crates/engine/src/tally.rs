@@ -1,5 +1,7 @@
 //! The sums that a round takes over rows, and where each lies in the vector that goes to the home.
 
+use std::sync::Arc;
+
 use crate::circuit::Circuit;
 use crate::exact::CrossProducts;
 use crate::wire::Wire;
@@ -45,19 +47,24 @@ pub(crate) enum Tally {
     ByCity { cities: Vec<usize>, weight: Wire, values: Vec<Wire> },
     /// For each entry, `weight` times each power of the driver's point.
     Drivers { axis: Axis, weight: Wire },
-    /// The products of some limbs with each other, regrouped so that they can be added up without wrapping.
-    Cross { limbs: Vec<Wire>, shape: CrossProducts },
+    /// The products of some limbs with each other, regrouped so that they can be added up without wrapping; and then
+    /// each of `levels` times each number that the limbs spell.
+    Cross { limbs: Vec<Wire>, levels: Vec<Wire>, shape: Arc<CrossProducts> },
+    /// Those of the products that must be summed a stripe at a time.
+    Stripes { limbs: Vec<Wire>, shape: Arc<CrossProducts> },
 }
 
 impl Tally {
     pub fn wires(&self) -> Vec<&Wire> {
         match self {
-            Self::Matrix { left, right } => left.iter().chain(right).collect(),
+            Self::Matrix { left, right } | Self::Cross { limbs: left, levels: right, .. } => {
+                left.iter().chain(right).collect()
+            }
             Self::ByCity { weight, values: wires, .. } | Self::Drivers { axis: Axis::Wires(wires), weight } => {
                 wires.iter().chain([weight]).collect()
             }
             Self::Drivers { axis: Axis::Cities(_), weight } => vec![weight],
-            Self::Cross { limbs, .. } => limbs.iter().collect(),
+            Self::Stripes { limbs, .. } => limbs.iter().collect(),
         }
     }
 
@@ -114,13 +121,16 @@ impl Tallies {
         Self { circuit, list: Vec::new(), keeps: Vec::new(), powers, len: 0 }
     }
 
-    fn push(&mut self, tally: Tally, entries: usize, width: usize) -> Block {
-        let block = Block { start: self.len, width };
+    fn reserve(&mut self, entries: usize, width: usize) -> Block {
         self.len += entries * width;
+        Block { start: self.len - entries * width, width }
+    }
+
+    fn push(&mut self, tally: Tally, entries: usize, width: usize) -> Block {
         if entries * width > 0 {
             self.list.push(tally);
         }
-        block
+        self.reserve(entries, width)
     }
 
     /// For each entry of the axis, the sum of `weight` times each value.
@@ -151,9 +161,13 @@ impl Tallies {
         self.push(tally, axis.len(), self.powers)
     }
 
-    pub fn cross(&mut self, limbs: Vec<Wire>, shape: CrossProducts) -> Block {
-        let width = shape.len();
-        self.push(Tally::Cross { limbs, shape }, 1, width)
+    /// The sums of the products of some numbers, given as their limbs; those of each level with each number; and those
+    /// of the stripes.
+    pub fn cross(&mut self, limbs: Vec<Wire>, levels: Vec<Wire>, shape: &Arc<CrossProducts>) -> [Block; 3] {
+        let (striped, count) = (shape.striped_limbs().into_iter().map(|at| limbs[at].clone()).collect(), levels.len());
+        let cross = self.push(Tally::Cross { limbs, levels, shape: shape.clone() }, 1, shape.len());
+        let by_level = self.reserve(count, shape.numbers());
+        [cross, by_level, self.push(Tally::Stripes { limbs: striped, shape: shape.clone() }, 1, shape.splits())]
     }
 
     /// The wires that are summed or kept.

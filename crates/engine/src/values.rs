@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ledgerline_committee::gadget::{Masks, Place};
 use ledgerline_committee::{Context, Halt};
-use ledgerline_sharing::{Factor, Field, Fp, Product, Shares, vector};
+use ledgerline_sharing::{Factor, Field, Fp, Product, Runs, Shares, vector};
 
 use crate::Chunk;
 use crate::circuit::Circuit;
@@ -59,18 +59,27 @@ impl<'a> Values<'a> {
     }
 
     async fn multiply(&mut self, cx: &mut Context, due: Vec<usize>) -> Result<(), Halt> {
+        let (gates, families) = (&self.circuit.gates, self.circuit.families(due));
         let factor = |wire: &Wire| if wire.is_by_run() { self.of_each_run(wire).into() } else { self.wire(wire) };
-        let sides = |&gate: &usize| {
-            self.circuit.gates[gate].terms.iter().map(|(a, b)| (self.wire(a), factor(b), b.is_by_run())).collect()
+        let sides = |family: &Vec<usize>| {
+            let lefts = self.wires(gates[family[0]].terms.iter().map(|(a, _)| a));
+            let rights = family.iter().flat_map(|&gate| &gates[gate].terms).map(|(_, b)| (factor(b), b.is_by_run()));
+            (lefts, Vec::from_iter(rights))
         };
-        let sides: Vec<Vec<(Column, Column, bool)>> = due.iter().map(sides).collect();
-        let products = Vec::from_iter(sides.iter().map(|terms| {
-            Product::sum_each(terms.iter().map(|(a, b, by_run)| {
+        let sides = Vec::from_iter(families.iter().map(sides));
+        let products = Vec::from_iter(sides.iter().map(|(lefts, rights)| {
+            if rights.len() > lefts.len() {
+                return Product::new(vec![&lefts[0]], rights.iter().map(|(b, _)| &b[..]).collect(), Runs::Each);
+            }
+            Product::sum_each(lefts.iter().zip(rights).map(|(a, (b, by_run))| {
                 (&a[..], if *by_run { Factor::ByRun(b, &self.lengths) } else { Factor::ByRow(b) })
             }))
         }));
         let made = cx.multiply(&products).await?;
-        due.into_iter().zip(made).for_each(|(gate, shares)| self.gates[gate] = shares);
+        for (family, made) in families.into_iter().zip(made) {
+            let each = if family.len() == 1 { vec![made] } else { made.pieces(family.len()) };
+            family.into_iter().zip(each).for_each(|(gate, shares)| self.gates[gate] = shares);
+        }
         Ok(())
     }
 

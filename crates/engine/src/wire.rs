@@ -88,6 +88,12 @@ impl Wire {
         self.terms().eq([(Source::Stored(PRESENT), Fp::ONE)])
     }
 
+    /// Whether it can be read where it lies.
+    pub fn is_a_column(&self) -> bool {
+        self.0.values().eq([&Fp::ONE])
+            && self.0.keys().all(|source| matches!(source, Source::Stored(_) | Source::Gate(_)))
+    }
+
     pub fn terms(&self) -> impl Iterator<Item = (Source, Fp)> {
         self.0.iter().map(|(&source, &weight)| (source, weight))
     }

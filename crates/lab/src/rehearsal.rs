@@ -23,7 +23,8 @@ pub struct Rehearsal {
     pub chunk_rows: usize,
     /// Every so many chunks lose what they kept between rounds.
     pub forgetting: usize,
-    /// Counts every chunk this many times, which reaches the sums of billions of rows.
+    /// Counts every chunk this many times, which reaches the sums of billions of rows. A regression shares the
+    /// rows out among up to 2^14 stripes, and their copies come out even only if the stripes divide the rows.
     pub copies: u64,
     format: Arc<Format>,
     columns: Vec<Vec<Fp>>,
@@ -109,7 +110,10 @@ impl Rehearsal {
             let before = |chunk: usize| {
                 summed.get(chunk).filter(|_| !(1 + chunk + history.len()).is_multiple_of(self.forgetting))
             };
-            let sum = |(chunk, cut)| self.sum_chunk(&mut stage, &round, cut, before(chunk), &mut partition_bytes);
+            let sum = |(chunk, cut)| {
+                let first = cuts[..chunk].iter().map(|(rows, _)| rows.len()).sum();
+                self.sum_chunk(&mut stage, &round, (first, cut), before(chunk), &mut partition_bytes)
+            };
             summed = cuts.iter().enumerate().map(sum).collect();
             let add = |total, chunk: &Summed| chunk.sums.clone() * Fp::new(self.copies) + &total;
             let total =
@@ -143,7 +147,7 @@ impl Rehearsal {
         &self,
         stage: &mut Stage,
         round: &Arc<Round>,
-        (rows, runs): &(Vec<usize>, Runs),
+        (first, (rows, runs)): (usize, &(Vec<usize>, Runs)),
         before: Option<&Vec<Summed>>,
         bytes: &mut u64,
     ) -> Vec<Summed> {
@@ -162,7 +166,7 @@ impl Rehearsal {
                 Ok(std::mem::take(&mut cities.entry(at).or_insert_with(deal)[member]))
             };
             let before = before.map(|summed| &summed[member]);
-            let Ok(chunk) = round.chunk(runs.iter().map(|run| run.0).collect(), before, column, city);
+            let Ok(chunk) = round.chunk((first, runs.iter().map(|run| run.0).collect()), before, column, city);
             (round.clone(), Arc::new(chunk))
         };
         let states = (0..self.committee).map(load).collect();

@@ -103,16 +103,31 @@ fn sums_of_products_are_exact_past_two_to_the_64() {
     let mut trips = dice.trips(3, 100);
     let (base_pay_cents, tip_cents, bonus_cents, distance_m) = (131_071, 131_071, 131_071, 1_048_575);
     let top = Trip { duration_s: 1, base_pay_cents, tip_cents, bonus_cents, distance_m, ..dice.trip() };
-    trips.extend((0..500).map(|_| (0, Trip { rider_fare_cents: Some(131_071), ..top.clone() })));
+    trips.extend((0..1790).map(|_| (0, Trip { rider_fare_cents: Some(131_071), ..top.clone() })));
     assert!(u128::from(top.hourly_pay()).pow(2) * 500 > 1 << 64);
 
     let mut pool = pool(&oracle::schema(), &trips, 1);
+    pool.pad("0", 2048 - pool.rows());
+    pool.chunk_rows = 700;
     let model = Model { numbers: NUMBERS.into(), factors: vec![KEYS[1]], condition: everything() };
-    // With more rows, first the home must carry more sums, and then the partitions must split some.
+    // With more rows, first the home must carry more sums, and then it must split some, in up to 2,048 stripes.
     for rows in [pool.rows() as u64, 1 << 24, MAX_ROWS] {
         pool.copies = rows / pool.rows() as u64;
         assert!(check(&pool, &trips, &model));
     }
+}
+
+#[test]
+fn a_version_of_many_rows_costs_its_partitions_little_more_than_a_small_one() {
+    let trips = Dice::new(8).trips(3, 100);
+    let formula = "base_pay_cents ~ distance_m".into();
+    let question = Question::Regression { formula, filter: None, errors: StandardErrors::Classical };
+    let mut pool = pool(&oracle::schema(), &trips, 1);
+    let [few, many] = [1, (1 << 26) / pool.rows() as u64].map(|copies| {
+        pool.copies = copies;
+        pool.run(&pool.job(&question).unwrap()).partition_bytes
+    });
+    assert!(many < few * 5 / 4, "{many} bytes against {few}");
 }
 
 #[test]

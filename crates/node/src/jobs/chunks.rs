@@ -21,13 +21,21 @@ pub(super) struct Cut {
     rows: Scattered,
     headers: Scattered,
     pub runs: Vec<Run>,
+    /// How many rows the earlier chunks have.
+    first: usize,
 }
 
 /// Cuts batches into chunks within `limit`, and of about one size, so that none is left to the end alone.
 pub(super) fn cut(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
-    if limit.drivers.is_some() {
-        return gather(version, limit);
+    let mut cuts = if limit.drivers.is_some() { gather(version, limit) } else { slice(version, limit) };
+    for at in 1..cuts.len() {
+        cuts[at].first = cuts[at - 1].first + cuts[at - 1].runs.iter().map(|run| run.rows).sum::<usize>();
     }
+    cuts
+}
+
+/// Chunks of consecutive rows.
+fn slice(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
     let all_runs = || version.iter().flat_map(|saved| saved.runs.iter());
     let (rows, runs) = (all_runs().map(|run| run.1).sum::<usize>(), all_runs().count());
     let most_rows = rows.div_ceil(rows.div_ceil(limit.rows).max(runs.div_ceil(limit.runs)).max(1));
@@ -53,7 +61,7 @@ pub(super) fn cut(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
     }
     let cut = |(batches, row, run, runs): (_, usize, usize, Vec<Run>)| {
         let [rows, headers] = [row..row + runs.iter().map(|run| run.rows).sum::<usize>(), run..run + runs.len()];
-        Cut { batches, rows: Scattered::new([rows]), headers: Scattered::new([headers]), runs }
+        Cut { batches, rows: Scattered::new([rows]), headers: Scattered::new([headers]), runs, first: 0 }
     };
     cuts.into_iter().map(cut).collect()
 }
@@ -79,6 +87,7 @@ fn gather(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
             rows: Scattered::new(own.iter().map(|&run| stretch(places[run].1 - row, runs[run].rows))),
             headers: Scattered::new(own.iter().map(|&run| stretch(run - header, 1))),
             runs: own.iter().map(|&run| runs[run]).collect(),
+            first: 0,
         }
     };
     limit.gather(&runs).into_iter().map(cut).collect()
@@ -115,12 +124,12 @@ impl SumChunk {
     }
 
     fn load(&self, ids: &[BatchId], before: Option<&Summed>) -> Result<Chunk, Error> {
-        let (Cut { rows, headers, runs, .. }, snapshot) = (&*self.cut, self.seat.store.snapshot(ids)?);
+        let (Cut { rows, headers, runs, first, .. }, snapshot) = (&*self.cut, self.seat.store.snapshot(ids)?);
         let (trips, logbooks) =
             (snapshot.select_all(TRIPS, &rows.windows)?, snapshot.select_all(LOGBOOKS, &headers.windows)?);
         let (mut trips, mut logbooks) = (trips.columns(), logbooks.columns());
         let trip = |at| Ok(rows.pick(trips.read(at)?.into()));
-        self.round.chunk(runs.clone(), before, trip, |at| Ok(headers.pick(logbooks.read(at)?.into())))
+        self.round.chunk((*first, runs.clone()), before, trip, |at| Ok(headers.pick(logbooks.read(at)?.into())))
     }
 }
 
@@ -180,6 +189,7 @@ mod tests {
             for cut in cut(&version, ChunkLimit { rows, runs, drivers: None }) {
                 let before = lengths[..*cut.batches.start() as usize].concat();
                 assert_eq!(before.iter().sum::<usize>() + cut.rows.windows[0].start, covered.len());
+                assert_eq!(cut.first, covered.len());
                 let first_run = before.len() + cut.headers.windows[0].start;
                 assert!(first_run + cut.runs.len() <= lengths[..=*cut.batches.end() as usize].concat().len());
                 assert!(cut.runs.len() <= runs && cut.runs.iter().map(|run| run.rows).sum::<usize>() <= rows);
