@@ -126,6 +126,6 @@ fn describe(standing: &Standing) -> (&'static str, Option<Position>, Option<&str
         Standing::Answered { version, answer: Answer::Refused(reason), .. } => {
             ("refused", Some(*version), Some(reason))
         }
-        Standing::Cancelled => ("cancelled", None, None),
+        Standing::Cancelled(version) => ("cancelled", *version, None),
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledgerline_client::files;
 use ledgerline_committee::Verdict;
-use ledgerline_ledger::{Accusation, Event, Finding, History, Named, Network};
+use ledgerline_ledger::{Accusation, Event, Finding, Named, Network};
 use serde_json::json;
 
 use crate::home::anonymous;
@@ -29,7 +29,7 @@ impl Command {
         let current = options.within(PATIENCE, "no node could show the log", client.ready()).await?;
         let named = current.state.verdicts().iter().find(|named| named.position.0 == self.position);
         let named = named.ok_or_else(|| Failure::BadInput(format!("no verdict has position {}", self.position)))?;
-        let record = client.record(History::Public, named.record);
+        let record = client.public_record(named.record);
         let Event::Named(accusation) = options.within(PATIENCE, "no node had the verdict", record).await?.event else {
             return Err(Failure::Refused("the log has no accusation behind this verdict".into()).into());
         };

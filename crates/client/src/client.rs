@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_committee::SigningKey;
-use ledgerline_ledger::{Accepted, Entry, History, Network, Position, Record, Rejection, Snapshot};
+use ledgerline_ledger::{Accepted, Entry, History, Network, Position, Record, Rejection, Snapshot, Volumes};
 use ledgerline_net::{Endpoint, Peer};
 use ledgerline_query::Format;
 use ledgerline_sharing::Digest;
@@ -81,6 +81,12 @@ impl Client {
     /// One record of a history, proved against the state: a receipt, a question or an answer.
     pub async fn record(&self, history: History, index: u64) -> Record {
         self.follower.records(history, index, 1).await.swap_remove(0)
+    }
+
+    /// One record of the public history, in whichever volume.
+    pub async fn public_record(&self, record: u64) -> Record {
+        let (volume, index) = Volumes::locate(record);
+        self.record(volume, index).await
     }
 
     /// Saves the state, so that the next client starts from here, and is never shown an older one.

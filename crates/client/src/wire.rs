@@ -164,6 +164,8 @@ pub struct Health {
     pub position: Position,
     /// Whether it has a seat on the council and does not vote yet.
     pub rejoining: bool,
+    /// Whether it has any old volume of the public history.
+    pub keeps_volumes: bool,
     /// Bytes that it has sent since it started, the council's own links aside.
     pub sent: u64,
     /// Bytes that it has received, likewise.

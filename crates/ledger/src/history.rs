@@ -12,8 +12,8 @@ use crate::{
 /// Names a list of [`Record`]s.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum History {
-    /// Every question, answer and verdict. All nodes keep it.
-    Public,
+    /// One of the [volumes](crate::Volumes) of questions, answers and verdicts.
+    Public(u64),
     /// A partition's batches, each at the index that is its number. Its committees keep it, and the council its latest part.
     Partition(PartitionId),
     /// The re-sharings of a partition's committee of some tenure. That committee and the council keep it, until Release.
@@ -23,7 +23,7 @@ pub enum History {
 impl fmt::Display for History {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Public => f.write_str("public"),
+            Self::Public(volume) => write!(f, "public-{volume}"),
             Self::Partition(id) => write!(f, "partition-{id}"),
             Self::Custody(id, tenure) => write!(f, "partition-{id}-tenure-{tenure}"),
         }
@@ -39,7 +39,7 @@ pub enum Event {
     Asked(Signed<JobRequest>),
     Answered(Outcome),
     Named(Accusation),
-    Cancelled(JobId),
+    Cancelled { job: JobId, version: Option<Position> },
 }
 
 /// An event, and when it happened.
@@ -81,8 +81,13 @@ pub struct Proved {
 }
 
 impl Proved {
-    /// The record, if it is number `index` of that history.
+    /// Whether the record is number `index` of that history.
+    pub fn holds(&self, history: &Accumulator, index: u64) -> bool {
+        history.contains(index, self.record.leaf(), &self.path)
+    }
+
+    /// The record, if it is.
     pub fn verify(self, history: &Accumulator, index: u64) -> Option<Record> {
-        history.contains(index, self.record.leaf(), &self.path).then_some(self.record)
+        self.holds(history, index).then_some(self.record)
     }
 }

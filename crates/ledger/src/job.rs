@@ -183,7 +183,9 @@ pub struct Finished {
 pub struct Jobs {
     open: Vec<Job>,
     finished: VecDeque<Finished>,
-    versions: BTreeMap<Position, Extent>,
+    /// The last of each run of versions that have the same batches, by the position of the first. So they grow with the data,
+    /// and not with the jobs.
+    versions: BTreeMap<Position, Version>,
     /// Who has contributed since the last version. It stops growing at the gap.
     contributors: BTreeSet<PublicKey>,
     accounts: Accounts,
@@ -214,14 +216,15 @@ impl Jobs {
         self.finished.iter().rev().find(|job| job.id == *id)
     }
 
-    /// The version made at a position, if one was.
+    /// The version at a position, if one was made there, or on both sides of it with no batch between.
     pub fn version(&self, position: Position) -> Option<Version> {
-        self.versions.get(&position).map(|&extent| Version { position, extent })
+        let (_, last) = self.versions.range(..=position).next_back()?;
+        (position <= last.position).then_some(Version { position, ..*last })
     }
 
     /// The last version made.
     pub fn last_version(&self) -> Option<Version> {
-        self.versions.last_key_value().map(|(&position, &extent)| Version { position, extent })
+        self.versions.values().next_back().copied()
     }
 
     /// How many distinct drivers have contributed since the last version, counted only up to the charter's gap.
@@ -286,7 +289,8 @@ impl Jobs {
         for index in 0..self.open.len() {
             if self.open[index].stage == Stage::Waiting {
                 self.open[index].stage = Stage::Queued(present.version);
-                self.versions.insert(present.version.position, present.version.extent);
+                let alike = self.versions.last_key_value().filter(|(_, last)| last.extent == present.version.extent);
+                self.versions.insert(alike.map_or(present.version.position, |(&first, _)| first), present.version);
                 self.contributors.clear();
             }
         }
@@ -328,13 +332,14 @@ impl Jobs {
         Ok(())
     }
 
-    /// Checks that `analyst` may cancel a job, and gives back its charge if it has not begun.
-    pub(crate) fn withdraw(&mut self, id: &JobId, analyst: PublicKey) -> Result<(), Rejection> {
+    /// Checks that `analyst` may cancel a job, and gives back its charge if it has not begun. Returns its version.
+    pub(crate) fn withdraw(&mut self, id: &JobId, analyst: PublicKey) -> Result<Option<Position>, Rejection> {
         let job = Some(self.named(id)?).filter(|job| job.analyst == analyst).ok_or(Rejection::NotTheAnalyst)?;
+        let version = job.stage.version().map(|version| version.position);
         if !matches!(job.stage, Stage::Running { .. }) {
             self.accounts.refund(analyst, job.charge_ms);
         }
-        Ok(())
+        Ok(version)
     }
 
     /// Closes a job, and gives its place to the next.

@@ -33,6 +33,7 @@ mod span;
 mod split;
 mod state;
 mod verdict;
+mod volumes;
 
 pub use batch::{Batch, Extent, Holding, Load, Resharing, Upload};
 pub use bulletin::{Bulletin, CertifiedBulletin, Sitting};
@@ -59,3 +60,4 @@ pub use span::Span;
 pub use split::Forebear;
 pub use state::{Accepted, State};
 pub use verdict::{Accusation, Finding, Named};
+pub use volumes::Volumes;

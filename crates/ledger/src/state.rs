@@ -13,7 +13,8 @@ use crate::{
     Accumulator, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Cities, Contact, Council, Custody,
     Draw, Entry, Event, Extent, Filed, Handover, History, Holding, JobId, JobRequest, Jobs, LastBlock, Milestone,
     Moment, Motion, Named, Network, Node, Outcome, Partition, PartitionId, Position, Record, Rejection, Resharing,
-    Resolution, Resolved, Reveal, Role, Roster, Signed, Span, Statement, Version, Vouch, draw, partition_count,
+    Resolution, Resolved, Reveal, Role, Roster, Signed, Span, Statement, Version, Volumes, Vouch, draw,
+    partition_count,
 };
 
 /// What the log adds up to. A clone shares the large parts, and a change copies only the part that it touches.
@@ -29,7 +30,7 @@ pub struct State {
     growth: Growth,
     jobs: Arc<Jobs>,
     verdicts: Arc<Vec<Named>>,
-    public: Accumulator,
+    public: Arc<Volumes>,
 }
 
 /// What an entry that counted did.
@@ -148,10 +149,20 @@ impl State {
         self.partitions().fold(Extent::default(), |sum, partition| sum + partition.extent)
     }
 
+    /// The public history.
+    pub fn public(&self) -> &Volumes {
+        &self.public
+    }
+
+    /// The partition whose committees keep a volume of it, once that is old.
+    pub fn keeper_of(&self, volume: u64) -> Option<&Partition> {
+        self.partitions().find(|partition| partition.range.contains(Volumes::place(volume)))
+    }
+
     /// The commitment to a history.
     pub fn history(&self, history: History) -> Result<&Accumulator, Rejection> {
         match history {
-            History::Public => Ok(&self.public),
+            History::Public(volume) => self.public.get(volume).ok_or(Rejection::Premature),
             History::Partition(id) => Ok(&self.partition(id)?.history),
             History::Custody(id, tenure) => {
                 Ok(&self.partition(id)?.custody(tenure).ok_or(Rejection::Outdated)?.resharings)
@@ -339,7 +350,7 @@ impl State {
         request.verify(network)?;
         let present = self.present(network);
         Arc::make_mut(&mut self.jobs).ask(request.id(network), request, now, present)?;
-        Ok(Some((History::Public, Event::Asked(request.clone()))))
+        Ok(self.publish(Event::Asked(request.clone())))
     }
 
     fn answer(&mut self, network: &Network, now: Moment, attested: &Attested<Outcome>) -> Result<Filing, Rejection> {
@@ -370,14 +381,14 @@ impl State {
     fn cancel(&mut self, network: &Network, now: Moment, signed: &Signed<Cancellation>) -> Result<Filing, Rejection> {
         let Cancellation(job) = signed.statement;
         signed.verify(network)?;
-        Arc::make_mut(&mut self.jobs).withdraw(&job, signed.signer)?;
-        Ok(self.close(network, now, job, Event::Cancelled(job)))
+        let version = Arc::make_mut(&mut self.jobs).withdraw(&job, signed.signer)?;
+        Ok(self.close(network, now, job, Event::Cancelled { job, version }))
     }
 
     fn close(&mut self, network: &Network, now: Moment, job: JobId, end: Event) -> Filing {
         let present = self.present(network);
         Arc::make_mut(&mut self.jobs).finish(job, self.public.count(), now, present);
-        Some((History::Public, end))
+        self.publish(end)
     }
 
     fn name(&mut self, network: &Network, accusation: &Accusation) -> Result<Filing, Rejection> {
@@ -388,7 +399,11 @@ impl State {
         let named = Named { node, offence, position: self.next(), epoch: self.epoch(), record: self.public.count() };
         Arc::make_mut(&mut self.verdicts).push(named);
         Arc::make_mut(&mut self.roster).name(node);
-        Ok(Some((History::Public, Event::Named(accusation.clone()))))
+        Ok(self.publish(Event::Named(accusation.clone())))
+    }
+
+    fn publish(&self, event: Event) -> Filing {
+        Some((Volumes::locate(self.public.count()).0, event))
     }
 
     /// The position of the entry being applied, if it counts.
@@ -403,7 +418,7 @@ impl State {
 
     fn file(&mut self, history: History, record: Record) -> Filed {
         let accumulator = match history {
-            History::Public => Ok(&mut self.public),
+            History::Public(_) => Ok(Arc::make_mut(&mut self.public).open()),
             History::Partition(id) => self.partition_mut(id).map(|partition| &mut partition.history),
             History::Custody(id, tenure) => {
                 self.partition_mut(id).and_then(|it| it.custody_mut(tenure)).map(|custody| &mut custody.resharings)

@@ -22,8 +22,7 @@ pub(crate) async fn attend(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), 
             Ok(()) | Err(Rejection::Repeated | Rejection::Premature) => {}
             Err(rejection) => return Err(NodeError::NotAdmitted(rejection)),
         }
-        let on_council = current.state.council().needs(node.network(), &node.id());
-        let free = leaving && (farewell || (current.state.has_let_go(&node.id()) && !on_council));
+        let free = leaving && (farewell || node.is_relieved(&current.state));
         if free && !farewell {
             tracing::info!("this node has handed over all its shares");
         }

@@ -6,7 +6,9 @@ use std::sync::{Arc, Mutex};
 use ledgerline_client::wire::{self, Health, Message};
 use ledgerline_client::{Follower, Replica, is_fresh};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Accepted, CertifiedSnapshot, Entry, History, Item, Network, Record, Rejection, Snapshot};
+use ledgerline_ledger::{
+    Accepted, CertifiedSnapshot, Entry, History, Item, Network, Record, Rejection, Snapshot, State,
+};
 
 use crate::council::Chamber;
 use crate::limits::Consumption;
@@ -67,7 +69,7 @@ impl Node {
         self.replica().until(|current| is_fresh(current.tip).then(|| current.clone())).await
     }
 
-    /// Record `index` of the public history, or of a partition on whose committee this node sits. It waits until the
+    /// Record `index` of a recent volume, or of a partition on whose committee this node sits. It waits until the
     /// state has that record, and so has the disk, so counting up from 0 reads all that was and all that will be.
     pub async fn record(self: &Arc<Self>, history: History, index: u64) -> Record {
         self.records(history, index..index + 1).await.swap_remove(0)
@@ -124,6 +126,17 @@ impl Node {
         Ok(self.folder.free_bytes()?.min(self.config.limits.room(&crate::lock(&self.used))))
     }
 
+    /// Whether it has asked to leave, and can now be switched off at no cost to the network.
+    pub(crate) fn is_relieved(&self, state: &State) -> bool {
+        state.has_let_go(&self.id())
+            && !state.council().needs(self.network(), &self.id())
+            && !self.keeps_volumes(state)
+    }
+
+    fn keeps_volumes(&self, state: &State) -> bool {
+        self.log.histories.has_volume_before(state.public().recent().start)
+    }
+
     /// The limit for which it stands aside, if any.
     pub(crate) fn pressing_limit(&self) -> Option<&'static str> {
         self.config.limits.pressing(&crate::lock(&self.used))
@@ -137,6 +150,7 @@ impl Node {
             tip: current.tip,
             position: current.state.position(),
             rejoining,
+            keeps_volumes: self.keeps_volumes(&current.state),
             sent: traffic.sent,
             received: traffic.received,
         }

@@ -6,7 +6,9 @@ use ledgerline_client::saving::Recall;
 use ledgerline_client::testimony::{Account, Matter, Testify, Testimony};
 use ledgerline_client::{Weighed, weigh};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Answer, Event, History, JobId, JobRequest, Signed, Stage, Statement};
+use ledgerline_ledger::{
+    Answer, Event, Finished, JobId, JobRequest, Record, Signed, Snapshot, Stage, Statement, Volumes,
+};
 use ledgerline_query::{Plan, Question, Refusal, Schema};
 use ledgerline_sharing::Digest;
 use serde_json::{Value, json};
@@ -58,7 +60,7 @@ async fn cost(node: Arc<Node>, question: Question) -> Value {
 
 async fn questions(node: &Arc<Node>) -> Option<Value> {
     let _turn = TURN.acquire().await;
-    let end = node.replica().current().state.history(History::Public).ok()?.count();
+    let end = node.replica().current().state.public().count();
     let describe = |(request, time_ms): (Signed<JobRequest>, u64)| {
         let (job, analyst) = (request.id(node.network()).to_string(), request.signer.to_string());
         json!({"job": job, "analyst": analyst, "time_ms": time_ms, "question": request.statement.question})
@@ -80,9 +82,10 @@ async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
             }
         });
     }
-    let Some(finished) = jobs.finished(&id) else { return Some(json!({"stage": "unknown"})) };
+    let is_recent = |finished: &&Finished| finished.record / Volumes::RECORDS >= current.state.public().recent().start;
+    let Some(finished) = jobs.finished(&id).filter(is_recent) else { return Some(json!({"stage": "unknown"})) };
     let turn = TURN.acquire().await;
-    let Event::Answered(outcome) = node.record(History::Public, finished.record).await.event else {
+    let Event::Answered(outcome) = recent(node, finished.record).await?.event else {
         return Some(json!({"stage": "refused", "reason": "its analyst cancelled it"}));
     };
     let (request, _) = asked_before(node, finished.record, 1, |it| it.id(node.network()) == id).await.pop()?;
@@ -104,6 +107,17 @@ fn finish(schema: &Schema, question: &Question, answer: Answer) -> Result<Value,
         .map_err(|_| "it has a number too long for a page; `ledgerline result` shows it".to_owned())
 }
 
+/// A record of the public history, unless its volume is old, or becomes so before the disk has it.
+async fn recent(node: &Arc<Node>, record: u64) -> Option<Record> {
+    let (volume, index) = Volumes::locate(record);
+    let is_old = |now: &Arc<Snapshot>| (record / Volumes::RECORDS < now.state.public().recent().start).then_some(None);
+    tokio::select! {
+        biased;
+        none = node.replica().until(is_old) => none,
+        record = node.record(volume, index) => Some(record),
+    }
+}
+
 /// Up to `most` of the requests before record `end` that are `wanted`, latest first, each with its time.
 async fn asked_before(
     node: &Arc<Node>,
@@ -113,7 +127,7 @@ async fn asked_before(
 ) -> Vec<(Signed<JobRequest>, u64)> {
     let mut found = Vec::new();
     for index in (0..end).rev().take(SEARCHED) {
-        let record = node.record(History::Public, index).await;
+        let Some(record) = recent(node, index).await else { break };
         match record.event {
             Event::Asked(request) if wanted(&request) => found.push((request, record.time_ms)),
             _ => {}

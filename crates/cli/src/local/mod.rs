@@ -156,6 +156,11 @@ async fn leave(home: &Home, indices: &[usize], shares_only: bool) -> anyhow::Res
     let is_free =
         |state: &State, id| state.has_let_go(id) && (shares_only || !state.council().needs(home.network(), id));
     client.replica().until(|current| ids.iter().all(|id| is_free(&current.state, id)).then_some(())).await;
+    for &index in indices {
+        while process::probe(client.follower().endpoint(), &all[index]).await?.is_ok_and(|it| it.keeps_volumes) {
+            tokio::time::sleep(process::POLL).await;
+        }
+    }
     home.remember(&client);
     Ok(())
 }

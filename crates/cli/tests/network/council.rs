@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_cli::local::folders;
 use ledgerline_client::Client;
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Council, History, Rotation};
+use ledgerline_ledger::{Council, Rotation};
 use rustix::process::Signal;
 
 use crate::harness::{Cooperative, eventually, in_time};
@@ -59,7 +59,7 @@ async fn the_log_outlives_every_node_twice_over() {
     fs::write(network.home().hints(), hints.lines().last().unwrap()).unwrap();
     let newcomer = connect(&network).await;
     for filed in filed {
-        assert_eq!(in_time("it is proved", newcomer.record(History::Public, filed.index)).await, filed.record);
+        assert_eq!(in_time("it is proved", newcomer.record(filed.history, filed.index)).await, filed.record);
     }
 
     // A founder that was away erases its share when it is back, and the others keep only the last terms.
@@ -127,7 +127,7 @@ async fn killing_everybody_at_any_step_of_a_rotation_loses_nothing() {
     }
     let newcomer = connect(&network).await;
     for filed in filed {
-        assert_eq!(in_time("it is proved", newcomer.record(History::Public, filed.index)).await, filed.record);
+        assert_eq!(in_time("it is proved", newcomer.record(filed.history, filed.index)).await, filed.record);
     }
 }
 
@@ -150,7 +150,7 @@ async fn the_member_groups_replace_a_council_that_is_lost() {
     renewed(&network, &client, &[]).await;
     let newcomer = connect(&network).await;
     for filed in [before, after] {
-        assert_eq!(in_time("it is proved", newcomer.record(History::Public, filed.index)).await, filed.record);
+        assert_eq!(in_time("it is proved", newcomer.record(filed.history, filed.index)).await, filed.record);
     }
     let decreed = client.replica().current().state.council().decree().unwrap().term;
     for index in 0..8 {

@@ -64,7 +64,7 @@ async fn snapshot_and_blocks(network: &Cooperative, client: &Client, index: usiz
 }
 
 async fn holds(network: &Cooperative, client: &Client, index: usize, filed: &[Filed]) {
-    let accumulator = client.replica().current().state.history(History::Public).unwrap().clone();
+    let accumulator = client.replica().current().state.history(History::Public(0)).unwrap().clone();
     for Filed { history, index: from, record } in filed.iter().cloned() {
         let call = Records { history, from, limit: 1, of: accumulator.count() };
         let proved = poll((network, client), index, call, |mut proofs| proofs.pop()).await;
@@ -83,7 +83,7 @@ async fn an_entry_counts_once_and_only_from_somebody_vouched_for() {
     let Event::Asked(request) = filed.record.event.clone() else { panic!("{filed:?}") };
     assert_eq!(client.submit(&Entry::Job(request)).await, Err(Rejection::Repeated));
     let later = connect(&network).await;
-    assert_eq!(in_time("it is proved", later.record(History::Public, filed.index)).await, filed.record);
+    assert_eq!(in_time("it is proved", later.record(filed.history, filed.index)).await, filed.record);
 
     let state = &later.replica().current().state;
     let Draw::Made { seed, .. } = state.draw() else { panic!("{:?}", state.draw()) };
@@ -137,7 +137,7 @@ async fn nodes_with_empty_old_or_damaged_disks_catch_up() {
     network.wipe(0);
     network.wipe(4);
     roll_back();
-    let history = network.data(6).join("log/history-public");
+    let history = network.data(6).join("log/volume-0");
     let mut rotten = std::fs::read(&history).unwrap();
     rotten[50] ^= 1;
     std::fs::write(history, rotten).unwrap();

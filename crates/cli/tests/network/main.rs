@@ -21,4 +21,5 @@ mod topping_up;
 mod traitors;
 mod trips;
 mod verdicts;
+mod volumes;
 mod volunteering;

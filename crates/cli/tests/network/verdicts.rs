@@ -7,7 +7,7 @@ use ledgerline_client::wire::{self, Judge};
 use ledgerline_committee::{Committee, Keys, Task, Verdict};
 use ledgerline_lab::liar::{Attack, Liar, LyingTap};
 use ledgerline_lab::sim::{Cast, Script, Sim, Step, TIMEOUT};
-use ledgerline_ledger::{Accusation, Entry, Event, Finding, History, Rejection, Statement};
+use ledgerline_ledger::{Accusation, Entry, Event, Finding, Rejection, Statement};
 use ledgerline_net::Endpoint;
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 use serde_json::json;
@@ -74,7 +74,7 @@ async fn evidence_names_its_culprit_once_and_nobody_else() {
     assert_eq!(network.run(&["verdicts"]).ok(), [named]);
 
     let index = client.replica().current().state.verdicts()[0].record;
-    let kept = in_time("the evidence is served", client.record(History::Public, index)).await.event;
+    let kept = in_time("the evidence is served", client.public_record(index)).await.event;
     assert!(matches!(kept, Event::Named(Accusation::Proved(verdict)) if verdict.check().is_some()));
     assert_eq!(network.run(&["recheck", &position.to_string()]).ok()[0]["evidence_checked"], true);
     network.run(&["recheck", "1"]).fails(2, "no verdict has position 1");

@@ -1,18 +1,18 @@
 //! A job's question and answer as one file, which anybody who has the charter can check with no network.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Event, History, JobId, Network, Position, Proved, Record, Snapshot};
-use ledgerline_net::Peer;
+use ledgerline_ledger::{Event, JobId, Network, Position, Proved, Record, Snapshot, Volumes};
 use ledgerline_query::{Answer, Plan, Question};
 
+use super::backwards::Backwards;
 use super::finish;
-use super::listing::PAGE;
 use crate::client::take;
-use crate::wire::{self, Follow, Records, Update};
+use crate::wire::{self, Follow, Update};
 use crate::{BadUpdate, Client, Refused, Replica};
 
 const FORMAT: [u8; 21] = *b"ledgerline exhibit 2\n";
@@ -67,11 +67,14 @@ impl Exhibit {
         let exhibit = borsh::from_slice(bytes).ok().filter(|exhibit: &Self| exhibit.format == FORMAT);
         let Self { log, records, .. } = exhibit.ok_or(BadExhibit::Format)?;
         let certified = certified(network, log)?;
-        let history = certified.state.history(History::Public).map_err(|_| BadExhibit::Records)?;
+        let verify = |(record, proved): (u64, Proved)| {
+            let (volume, index) = Volumes::locate(record);
+            proved.verify(certified.state.history(volume).ok()?, index)
+        };
         let [
             Some(Record { event: Event::Asked(request), .. }),
             Some(Record { event: Event::Answered(outcome), time_ms, .. }),
-        ] = records.map(|(index, proved)| proved.verify(history, index))
+        ] = records.map(verify)
         else {
             return Err(BadExhibit::Records);
         };
@@ -94,44 +97,44 @@ impl Client {
     /// The file for a job, once it has ended. `None` if the log has no outcome for it.
     pub async fn exhibit(&self, job: JobId) -> Option<Vec<u8>> {
         self.replica().until(|current| current.state.jobs().get(&job).is_none().then_some(())).await;
-        let indices = self.records_of(job).await?;
-        loop {
-            for peer in self.follower().everybody() {
-                let Some(bytes) = self.exhibit_from(peer, indices).await else { continue };
-                if matches!(Exhibit::verify(self.network(), &bytes), Ok(_) | Err(BadExhibit::Refused(_))) {
-                    return Some(bytes);
-                }
-            }
-            tokio::time::sleep(PAUSE).await;
-        }
+        let [asked, answered] = self.records_of(job).await?;
+        let (log, certified) = self.certified_beyond(answered).await;
+        let prove = async |record| {
+            let (volume, index) = Volumes::locate(record);
+            let against = certified.state.history(volume).expect("the state has the answer");
+            (record, self.follower().proofs(volume, index, 1, || ready(against.clone())).await.swap_remove(0))
+        };
+        Some(
+            wire::encode(&Exhibit { format: FORMAT, log, records: [prove(asked).await, prove(answered).await] }).into(),
+        )
     }
 
     /// Where the public history has a job's question and its outcome.
     async fn records_of(&self, job: JobId) -> Option<[u64; 2]> {
-        let (mut end, mut answered) = (self.replica().current().state.history(History::Public).ok()?.count(), None);
-        while end > 0 {
-            let start = end.saturating_sub(PAGE);
-            for (index, record) in (start..end).rev().zip(self.public_records(start, end).await.into_iter().rev()) {
-                match record.event {
-                    Event::Answered(outcome) if outcome.job == job => answered = Some(index),
-                    Event::Asked(request) if request.id(self.network()) == job => return Some([index, answered?]),
-                    _ => {}
-                }
+        let (mut records, mut answered) = (Backwards::new(self.follower(), &self.replica().current().state), None);
+        loop {
+            let (index, record) = records.next().await?;
+            match record.event {
+                Event::Answered(outcome) if outcome.job == job => answered = Some(index),
+                Event::Asked(request) if request.id(self.network()) == job => return Some([index, answered?]),
+                _ => {}
             }
-            end = start;
         }
-        None
     }
 
-    async fn exhibit_from(&self, peer: Peer, [asked, answered]: [u64; 2]) -> Option<Vec<u8>> {
-        let endpoint = self.follower().endpoint();
-        let log = wire::call(endpoint, peer, Follow { after: 0, starting: true }, PATIENCE).await.ok()?;
-        let of = certified(self.network(), log.clone()).ok()?.state.history(History::Public).ok()?.count();
-        let fetch = |from| async move {
-            let proved = wire::call(endpoint, peer, Records { history: History::Public, from, limit: 1, of }, PATIENCE);
-            Some((from, proved.await.ok()?.into_iter().next()?))
-        };
-        let records = (answered < of).then_some(async { Some([fetch(asked).await?, fetch(answered).await?]) })?.await?;
-        Some(wire::encode(&Exhibit { format: FORMAT, log, records }).into())
+    /// The council's word for a state that has some record of the public history, and that state.
+    async fn certified_beyond(&self, record: u64) -> (Update, Arc<Snapshot>) {
+        let (endpoint, afresh) = (self.follower().endpoint(), Follow { after: 0, starting: true });
+        loop {
+            for peer in self.follower().everybody() {
+                if let Ok(log) = wire::call(endpoint, peer, afresh, PATIENCE).await
+                    && let Ok(certified) = certified(self.network(), log.clone())
+                    && record < certified.state.public().count()
+                {
+                    return (log, certified);
+                }
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
     }
 }

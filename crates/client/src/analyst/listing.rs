@@ -3,13 +3,11 @@
 use std::collections::HashMap;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Answer, Event, History, JobId, Position, Record, Stage};
+use ledgerline_ledger::{Answer, Event, JobId, Outcome, Position, Record, Stage};
 use ledgerline_query::Question;
 
+use super::backwards::Backwards;
 use crate::Client;
-
-/// How many records are asked for at a time.
-pub(super) const PAGE: u64 = 64;
 
 /// A job, as the log has it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,8 +38,8 @@ pub enum Standing {
         /// When, in Unix time.
         at_ms: u64,
     },
-    /// Its analyst gave it up.
-    Cancelled,
+    /// Its analyst gave it up, after its admission at this version or else before any.
+    Cancelled(Option<Position>),
 }
 
 impl Client {
@@ -50,31 +48,24 @@ impl Client {
         let current = self.replica().current();
         let open = current.state.jobs().open().iter();
         let mut standings: HashMap<_, _> = open.map(|job| (job.id, Standing::Open(job.stage))).collect();
-        let (mut end, mut listed) = (current.state.history(History::Public).map_or(0, |it| it.count()), Vec::new());
-        while end > 0 && listed.len() < limit {
-            let start = end.saturating_sub(PAGE);
-            for Record { time_ms, event, .. } in self.public_records(start, end).await.into_iter().rev() {
-                match event {
-                    Event::Answered(it) => {
-                        standings.insert(
-                            it.job,
-                            Standing::Answered { version: it.version, answer: it.answer, at_ms: time_ms },
-                        );
-                    }
-                    Event::Cancelled(job) => drop(standings.insert(job, Standing::Cancelled)),
-                    Event::Asked(request) => {
-                        let (id, analyst) = (request.id(self.network()), request.signer);
-                        let Some(standing) = standings.remove(&id) else { continue };
-                        let job =
-                            Listed { id, analyst, question: request.statement.question, asked_ms: time_ms, standing };
-                        listed.extend(Some(job).filter(&wanted));
-                    }
-                    _ => {}
+        let (mut records, mut listed) = (Backwards::new(self.follower(), &current.state), Vec::new());
+        while listed.len() < limit
+            && let Some((_, Record { time_ms, event, .. })) = records.next().await
+        {
+            match event {
+                Event::Answered(Outcome { job, version, answer }) => {
+                    standings.insert(job, Standing::Answered { version, answer, at_ms: time_ms });
                 }
+                Event::Cancelled { job, version } => drop(standings.insert(job, Standing::Cancelled(version))),
+                Event::Asked(request) => {
+                    let (id, analyst) = (request.id(self.network()), request.signer);
+                    let Some(standing) = standings.remove(&id) else { continue };
+                    let job = Listed { id, analyst, question: request.statement.question, asked_ms: time_ms, standing };
+                    listed.extend(Some(job).filter(&wanted));
+                }
+                _ => {}
             }
-            end = start;
         }
-        listed.truncate(limit);
         listed
     }
 
@@ -86,13 +77,5 @@ impl Client {
         }
         current.state.jobs().finished(&job)?;
         self.jobs(1, |listed| listed.id == job).await.pop().map(|listed| listed.question)
-    }
-
-    pub(super) async fn public_records(&self, start: u64, end: u64) -> Vec<Record> {
-        let mut records = Vec::new();
-        while let Some(next) = Some(start + records.len() as u64).filter(|&next| next < end) {
-            records.extend(self.follower().records(History::Public, next, (end - next) as u32).await);
-        }
-        records
     }
 }

@@ -1,5 +1,6 @@
 //! Asking a question, following its job, and reading what others have asked.
 
+mod backwards;
 mod exhibit;
 mod headway;
 mod holdup;
@@ -10,8 +11,7 @@ use std::sync::Arc;
 use ledgerline_committee::SigningKey;
 use ledgerline_engine::{Cost, Job, Terms};
 use ledgerline_ledger::{
-    self as ledger, Cancellation, Entry, Event, History, JobId, JobRequest, Network, Position, Rejection, Signed,
-    Snapshot,
+    self as ledger, Cancellation, Entry, Event, JobId, JobRequest, Network, Position, Rejection, Signed, Snapshot,
 };
 use ledgerline_query::{Answer, Format, Plan, Question, Refusal};
 use ledgerline_sharing::{Digest, Prg, Seed};
@@ -121,7 +121,7 @@ impl Client {
     async fn logged_answer(&self, job: JobId) -> Result<ledger::Answer, Refused> {
         let record =
             self.replica().until(|current| current.state.jobs().finished(&job).map(|finished| finished.record)).await;
-        match self.record(History::Public, record).await.event {
+        match self.public_record(record).await.event {
             Event::Answered(outcome) if outcome.job == job => Ok(outcome.answer),
             _ => Err(Refused::Cancelled),
         }

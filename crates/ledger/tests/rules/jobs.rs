@@ -72,6 +72,29 @@ fn a_job_waits_until_enough_distinct_drivers_have_contributed() {
 }
 
 #[test]
+fn jobs_on_the_same_batches_do_not_grow_the_state_and_each_ones_version_can_still_be_named() {
+    let mut log = Log::founded(4, 0);
+    log.save(0..1, QUORUM);
+    let run = |log: &mut Log, jobs: usize| {
+        for _ in 0..jobs {
+            log.now.time_ms += 60_000;
+            let job = ask(log, None);
+            log.apply(&Entry::Outcome(log.attest(FIRST, QUORUM, outcome(log, job)))).unwrap();
+        }
+        borsh::object_length(log.state.jobs()).unwrap()
+    };
+    let first = Position(log.state.position().0 + 1);
+    assert_eq!(run(&mut log, 300), run(&mut log, 100));
+    let saved = log.save(1..2, QUORUM);
+    run(&mut log, 1);
+    let uploads = |at: u64| log.state.jobs().version(Position(at)).map(|version| version.extent.uploads);
+    assert_eq!(
+        [first.0 - 1, first.0, first.0 + 2, saved.0, saved.0 + 1].map(uploads),
+        [None, Some(1), Some(1), None, Some(2)]
+    );
+}
+
+#[test]
 fn only_an_earlier_jobs_version_can_be_named() {
     let mut log = Log::founded(4, 3);
     let saved = log.save(0..1, QUORUM);

@@ -87,7 +87,7 @@ fn only_its_analyst_cancels_a_job_which_frees_its_place_and_stays_in_the_history
     assert_eq!(running(&log), [second]);
     assert_eq!((cancel(&mut log, 0, first), log.apply(&late)), (Err(Rejection::Repeated), Err(Rejection::Repeated)));
     assert!(matches!(log.filed[0].record.event, Event::Asked(_)));
-    assert_eq!(log.filed[2].record.event, Event::Cancelled(first));
+    assert_eq!(log.filed[2].record.event, Event::Cancelled { job: first, version: Some(log.filed[0].record.position) });
 }
 
 #[test]

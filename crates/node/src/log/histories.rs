@@ -1,7 +1,8 @@
 //! The histories that this node keeps, and for how long.
 //!
 //! Only a partition's own members keep all of its batches' records. The council keeps those since its oldest committee was
-//! drawn, in case its members were all away. Re-sharings go with their committee at Release.
+//! drawn, in case its members were all away. Re-sharings go with their committee at Release. Old volumes of the
+//! public history are left to [`super::volumes`].
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -28,9 +29,10 @@ pub enum Title {
 }
 
 impl Title {
-    /// The books that a node keeps.
+    /// The books that a node keeps, but for old volumes.
     pub fn kept_by(node: &PublicKey, network: &Network, state: &State) -> Vec<Self> {
-        let (in_council, mut kept) = (state.council().has(network, node), vec![Self::Whole(History::Public)]);
+        let in_council = state.council().has(network, node);
+        let mut kept = Vec::from_iter(state.public().recent().map(Self::volume));
         for partition in state.partitions() {
             let is_mine = |custody: &Custody| custody.committee.seat_of(node).is_some();
             let custodies = partition.custodies().filter(|custody| in_council || is_mine(custody));
@@ -39,6 +41,14 @@ impl Title {
             kept.extend(in_council.then_some(Self::Latest(partition.id)));
         }
         kept
+    }
+
+    pub fn volume(volume: u64) -> Self {
+        Self::Whole(History::Public(volume))
+    }
+
+    fn is_volume(self) -> bool {
+        matches!(self, Self::Whole(History::Public(_)))
     }
 
     pub fn history(self) -> History {
@@ -52,7 +62,7 @@ impl Title {
     fn forebear(self, state: &State) -> Option<(Self, u64)> {
         let forebear = |id| state.partition(id).ok()?.forebear().filter(|it| it.partition != id);
         match self {
-            Self::Whole(History::Public) => None,
+            Self::Whole(History::Public(_)) => None,
             Self::Latest(id) => forebear(id).map(|it| (Self::Latest(it.partition), it.batches)),
             Self::Whole(History::Partition(id)) => {
                 forebear(id).map(|it| (Self::Whole(History::Partition(it.partition)), it.batches))
@@ -66,6 +76,7 @@ impl Title {
 
     fn file_name(self) -> String {
         match self {
+            Self::Whole(History::Public(volume)) => format!("{VOLUME}{volume}"),
             Self::Whole(history) => format!("{PREFIX}{history}"),
             Self::Latest(_) => format!("{PREFIX}{}-latest", self.history()),
         }
@@ -73,6 +84,7 @@ impl Title {
 }
 
 const PREFIX: &str = "history-";
+const VOLUME: &str = "volume-";
 
 pub struct Histories {
     folder: PathBuf,
@@ -134,10 +146,32 @@ impl Histories {
         self.with_book(title, |book| book.prove(request)).unwrap_or_default()
     }
 
-    /// Deletes every other book, also those from before a restart.
+    /// Whether a book is open.
+    pub fn has(&self, title: Title) -> bool {
+        lock(&self.books).contains_key(&title)
+    }
+
+    /// Whether any volume before this one is open.
+    pub fn has_volume_before(&self, volume: u64) -> bool {
+        lock(&self.books).range(Title::volume(0)..Title::volume(volume)).next().is_some()
+    }
+
+    /// The volumes that are on disk, whole or not.
+    pub fn volumes(&self) -> Vec<u64> {
+        let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        files.filter_map(|file| file.file_name().to_str()?.strip_prefix(VOLUME)?.parse().ok()).collect()
+    }
+
+    pub fn remove(&self, title: Title) {
+        let mut books = lock(&self.books);
+        books.remove(&title);
+        _ = fs::remove_file(self.folder.join(title.file_name()));
+    }
+
+    /// Deletes every other book of a partition, also those from before a restart.
     pub fn keep_only(&self, kept: &[Title]) {
         let mut books = lock(&self.books);
-        let closed = books.extract_if(.., |title, _| !kept.contains(title)).count();
+        let closed = books.extract_if(.., |title, _| !kept.contains(title) && !title.is_volume()).count();
         if std::mem::replace(&mut *lock(&self.swept), kept.into()) == kept && closed == 0 {
             return;
         }

@@ -1,6 +1,6 @@
 //! A node's part in the log: following it, keeping what it needs of it, and serving that to others.
 //!
-//! The disk holds the last certified snapshot, the blocks since, and the histories. All of it is checked when it is read
+//! The disk holds the last certified snapshot, the blocks since, and some histories. All of it is checked when it is read
 //! and can be had again from other nodes, so a disk that is full, damaged or old costs time and nothing else.
 
 mod book;
@@ -11,6 +11,7 @@ mod serve;
 mod snapshots;
 mod tail;
 mod upkeep;
+mod volumes;
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
@@ -179,6 +180,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), NodeError> {
         never = follow::endorse_snapshots(&node) => match never {},
         never = follow::prompt_draws(&node) => match never {},
         never = upkeep::repair_histories(&node) => match never {},
+        never = volumes::keep(&node) => match never {},
         never = upkeep::save_snapshots(&node) => match never {},
     }
 }

@@ -52,7 +52,7 @@ fn gaps(node: &Node) -> Vec<(Title, u64)> {
 }
 
 /// Fetches one page, and says whether the disk took it. Nobody has the records of a committee that has been released.
-async fn fetch(node: Arc<Node>, title: Title, from: u64) -> bool {
+pub async fn fetch(node: Arc<Node>, title: Title, from: u64) -> bool {
     let history = title.history();
     let is_dropped = |current: &Arc<Snapshot>| current.state.history(history).err();
     let records = tokio::select! {

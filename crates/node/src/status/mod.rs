@@ -84,7 +84,7 @@ impl Status {
 
 fn condition(node: &Node, Snapshot { tip, state }: &Snapshot) -> (&'static str, bool) {
     let (id, roster) = (node.id(), state.roster());
-    let is_free = state.has_let_go(&id) && !state.council().needs(node.network(), &id);
+    let is_free = node.is_relieved(state);
     match () {
         () if !is_fresh(*tip) => ("Cannot see the log's latest blocks. Run ledgerline node doctor.", false),
         () if roster.node(&id).is_none() => ("Not on the roster yet.", false),

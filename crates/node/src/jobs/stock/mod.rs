@@ -14,7 +14,7 @@ use futures::future::join_all;
 use ledgerline_client::wire::Stocked;
 use ledgerline_committee::{Committee, Program, Task};
 use ledgerline_engine::masks_a_round;
-use ledgerline_ledger::{History, Snapshot};
+use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::Digest;
 
 pub(super) use self::rack::Reserved;
@@ -83,7 +83,7 @@ fn idle_spell(current: &Snapshot, seat: &Seat) -> Option<Spell> {
     let is_wanted = state.extent().rows > 0 && (seat.tenure.number == 0 || state.jobs().last_version().is_some());
     // The two halves of a split have one committee, and would both make the same lots.
     let is_settled = partition.outgoing().next().is_none() && seat.forebear.is_none();
-    let name = state.history(History::Public).ok()?.count();
+    let name = state.public().count();
     let spell = Spell { name, crates: rack::crates_for(partition.extent.rows) };
     (is_wanted && is_settled && running(current).next().is_none()).then_some(spell)
 }

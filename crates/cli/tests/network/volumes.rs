@@ -1,0 +1,66 @@
+//! The public history, once it is too long for every node to keep.
+
+use std::collections::BTreeSet;
+use std::fs::read_dir;
+
+use futures::StreamExt;
+use ledgerline_client::Client;
+use ledgerline_ledger::{State, Volumes};
+use ledgerline_query::Question;
+use serde_json::Value;
+
+use crate::books::Books;
+use crate::harness::{Cooperative, eventually, in_time};
+use crate::log::connect;
+
+/// With the first job's two records, these fill four volumes and begin a fifth.
+const CANCELLED: u64 = 2 * Volumes::RECORDS;
+
+/// Whether each running node has the recent volumes, the old ones of its own committees, and no others.
+fn each_has_its_own(network: &Cooperative, state: &State) -> bool {
+    let is_own = |node: &Value, volume| {
+        let mut members = state.keeper_of(volume).unwrap().custodies().flat_map(|it| &it.committee.members);
+        state.public().recent().contains(&volume) || members.any(|member| node["id"] == member.id.to_string())
+    };
+    network.nodes().iter().filter(|node| node["running"] == true).all(|node| {
+        let files = read_dir(format!("{}/log", node["data"].as_str().unwrap())).unwrap().flatten();
+        let held = files.filter_map(|file| file.file_name().to_str()?.strip_prefix("volume-")?.parse().ok());
+        BTreeSet::from_iter(held) == (0..state.public().recent().end).filter(|&volume| is_own(node, volume)).collect()
+    })
+}
+
+async fn ask_and_cancel(network: &Cooperative, client: &Client) {
+    let key = network.home().key("analyst").unwrap();
+    let once = async |_| {
+        let job = client.ask(&key, Question::Sql("SELECT count(*) FROM trips".into()), None).await.unwrap();
+        client.cancel(&key, job).await.unwrap();
+    };
+    in_time("the log has them", futures::stream::iter(0..CANCELLED).for_each_concurrent(64, once)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_questions_are_kept_by_a_few_nodes_only_and_outlive_them() {
+    let network = Cooperative::up("--nodes 10 --committee 4 --epoch 20s --min-drivers 1");
+    let mut books = Books::default();
+    books.load(&network, 300);
+    books.check(&network);
+    // One more driver is too few for a version, so that the next jobs wait and cost nothing.
+    books.load(&network, 1);
+    let client = connect(&network).await;
+    ask_and_cancel(&network, &client).await;
+    let settled = || each_has_its_own(&network, &client.replica().current().state);
+    assert_eq!(client.replica().current().state.public().recent(), 2..5);
+    eventually("only their keepers have the old volumes", settled);
+
+    network.local("add", "10").ok();
+    network.local("leave", "0 1 2 3 4 5 6 7 8 9 --timeout 180s").ok();
+    network.kill(&network.running()[..10]);
+
+    let jobs = network.run(&["jobs", "--limit", "5000", "--timeout", "180s"]).ok();
+    assert_eq!(jobs.len() as u64, CANCELLED + 1);
+    let [exhibit, charter] = ["exhibit", "charter"].map(|name| network.dir().join(name).to_str().unwrap().to_owned());
+    network
+        .run(&["export", jobs.last().unwrap()["job"].as_str().unwrap(), "--out", &exhibit, "--timeout", "180s"])
+        .ok();
+    assert_eq!(network.run(&["verify", &exhibit, "--charter", &charter]).ok()[0]["rows"][0][0], 300);
+}

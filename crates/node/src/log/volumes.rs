@@ -1,0 +1,87 @@
+//! Old [volumes](ledgerline_ledger::Volumes) of the public history: taking up those that fall to this node's committees, and
+//! letting go of the rest.
+//!
+//! No handoff waits for a volume, since one that was lost would then cost a partition its trips. Instead a node lets go only
+//! when it has seen for itself that the volume's keepers have it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_client::wire::Records;
+use ledgerline_ledger::{History, Snapshot, State, Volumes};
+use tokio::time::timeout;
+
+use super::histories::Title;
+use super::upkeep::fetch;
+use crate::{Node, blocking};
+
+const BEAT: Duration = Duration::from_secs(5);
+/// How long a page is looked for, before the next volume has its turn.
+const SEARCH: Duration = Duration::from_secs(120);
+/// How long a keeper has to show that it has a volume.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub async fn keep(node: &Arc<Node>) -> Infallible {
+    node.replica().until(|current| (current.state.public().recent().start > 0).then_some(())).await;
+    loop {
+        let (current, own) = (node.caught_up().await, node.clone());
+        let (state, on_disk) = (&current.state, blocking(move || own.log.histories.volumes()).await);
+        let mut wanted = Vec::new();
+        for volume in 0..state.public().recent().start {
+            if is_keeper(node, state, volume) {
+                wanted.push(volume);
+            } else if on_disk.contains(&volume) {
+                let_go(node, &node.replica().current(), volume).await;
+            }
+        }
+        for volume in wanted {
+            complete(node, &current, volume).await;
+        }
+        let seats = |state: &State| Vec::from_iter(state.custodies_of(node.id()).map(|it| (it.0.id, it.1.tenure)));
+        _ = timeout(BEAT, node.replica().until(|now| (seats(&now.state) != seats(state)).then_some(()))).await;
+    }
+}
+
+fn is_keeper(node: &Node, state: &State, volume: u64) -> bool {
+    let keeper = state.keeper_of(volume).map(|partition| partition.id);
+    state.custodies_of(node.id()).any(|(partition, ..)| Some(partition.id) == keeper)
+}
+
+/// The first record of a volume that the disk lacks. This opens it, and from then on it is served.
+async fn first_missing(node: &Arc<Node>, current: &Arc<Snapshot>, volume: u64) -> Option<u64> {
+    let (node, current) = (node.clone(), current.clone());
+    blocking(move || node.log.histories.first_missing(Title::volume(volume), &current.state)).await
+}
+
+async fn complete(node: &Arc<Node>, current: &Arc<Snapshot>, volume: u64) {
+    while let Some(from) = first_missing(node, current, volume).await
+        && timeout(SEARCH, fetch(node.clone(), Title::volume(volume), from)).await == Ok(true)
+    {
+        // Others let go of it on this node's word.
+        let node = node.clone();
+        _ = blocking(move || node.log.histories.sync()).await;
+    }
+}
+
+/// Deletes a volume that has fallen to others, unless they may yet need this copy.
+async fn let_go(node: &Arc<Node>, current: &Arc<Snapshot>, volume: u64) {
+    let is_spare = first_missing(node, current, volume).await.is_some() || is_kept(node, &current.state, volume).await;
+    // A draw may have given it back meanwhile, and others may have let go on this node's word.
+    if is_spare && !is_keeper(node, &node.replica().current().state, volume) {
+        let node = node.clone();
+        blocking(move || node.log.histories.remove(Title::volume(volume))).await;
+    }
+}
+
+/// Whether a quorum of a volume's keepers prove its last record. A book takes records only in order, so t+1 honest members
+/// then have them all.
+async fn is_kept(node: &Node, state: &State, volume: u64) -> bool {
+    let (history, follower) = (History::Public(volume), node.follower());
+    let (Some(keeper), Ok(whole)) = (state.keeper_of(volume), state.history(history)) else { return false };
+    let last = Records { history, from: Volumes::RECORDS - 1, limit: 1, of: Volumes::RECORDS };
+    let members = keeper.committee.members.iter().filter_map(|member| follower.peer(&member.id));
+    let proofs = join_all(members.map(|peer| follower.proofs_from(peer, last, whole, PATIENCE))).await;
+    proofs.iter().filter(|proofs| !proofs.is_empty()).count() >= keeper.committee.quorum()
+}
