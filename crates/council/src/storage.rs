@@ -14,6 +14,7 @@ use commonware_parallel::Sequential;
 use commonware_runtime::buffer::paged::{self, CacheRef};
 use commonware_runtime::{Handle, ReadOptions, Supervisor};
 use commonware_storage::archive::prunable::{self, Archive};
+use commonware_storage::archive::{self, MultiArchive};
 use commonware_storage::journal::{self, segmented::variable};
 use commonware_storage::translator::EightCap;
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
@@ -59,9 +60,9 @@ impl Storage {
         try_votes(context).await.map_err(std::io::Error::other)?;
         let cache = page_cache();
         let finalizations = Archive::init(context.child("finalizations"), archive("finalizations", &cache, ()));
-        let finalizations = finalizations.await.map_err(std::io::Error::other)?;
+        let finalizations = read_through(finalizations.await).await.map_err(std::io::Error::other)?;
         let blocks = Archive::init(context.child("blocks"), archive("blocks", &cache, self.opening.height));
-        let blocks = blocks.await.map_err(std::io::Error::other)?;
+        let blocks = read_through(blocks.await).await.map_err(std::io::Error::other)?;
         let (actor, marshal, _) =
             Actor::init(context.child("marshal"), finalizations, blocks, self.marshal(cache)).await;
 
@@ -101,7 +102,7 @@ impl Storage {
             ..archive(name, &page_cache(), codec)
         };
         let opened = Archive::<_, _, Digest, T>::init(context.child("trial").child(name), config).await;
-        opened.map(drop).map_err(std::io::Error::other)
+        read_through(opened).await.map(drop).map_err(std::io::Error::other)
     }
 
     fn marshal(&self, page_cache: CacheRef) -> MarshalConfig {
@@ -148,6 +149,15 @@ impl Storage {
             priority_responses: false,
         }
     }
+}
+
+/// An archive opens without reading its values, and the marshal panics on one that has rotted.
+async fn read_through<A: MultiArchive>(opened: Result<A, archive::Error>) -> Result<A, archive::Error> {
+    let archive = opened?;
+    for index in Vec::from_iter(archive.ranges()).into_iter().flat_map(|(first, last)| first..=last) {
+        archive.get_all(index).await?;
+    }
+    Ok(archive)
 }
 
 /// The voter likewise panics on a journal that it cannot read to the end.

@@ -128,9 +128,7 @@ impl Node {
 
     /// Whether it has asked to leave, and can now be switched off at no cost to the network.
     pub(crate) fn is_relieved(&self, state: &State) -> bool {
-        state.has_let_go(&self.id())
-            && !state.council().needs(self.network(), &self.id())
-            && !self.keeps_volumes(state)
+        state.has_let_go(&self.id()) && !state.council().needs(self.network(), &self.id()) && !self.keeps_volumes(state)
     }
 
     fn keeps_volumes(&self, state: &State) -> bool {
