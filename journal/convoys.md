@@ -46,7 +46,7 @@ the forecast's simulation exercise this: at n = 4, which most tests of processes
 Re-sharings have a history for each committee, which ends at its Release. A checkpoint of the partition's history would have had
 to list every batch anyway, and be signed by somebody. The council kept every partition's whole history, which each new
 councillor fetched: about 1.5 GB at 40 million trips (an estimate). It now keeps what follows the draw of the oldest committee,
-and proves that from the Merkle roots of what came before. The public history still grows, with each job.
+and proves that from the Merkle roots of what came before. The public history is [cut into volumes](volumes.md).
 
 ## Measured
 

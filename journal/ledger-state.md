@@ -15,7 +15,7 @@ blocks. An inclusion proof is therefore no receipt.
 
 - **Three tiers.** Everybody keeps the state: the roster, the committees, each partition's head and size, open jobs,
   versions and verdicts. What grows is in *histories*, of which the state keeps the roots of a Merkle forest. All nodes
-  keep the public history (questions, answers, evidence) on disk. A partition's history (its batches, with their
+  keep the [latest part](volumes.md) of the public history (questions, answers, evidence) on disk. A partition's history (its batches, with their
   pseudonyms) is on the disks of its committee, and its [latest part](convoys.md) on the council's.
 - **A receipt is a record of a history,** proved against the state. Only entries that counted have records, and a record
   names its position. The same proofs let a member with an empty disk fetch its history from anybody, a page at a time.
@@ -43,7 +43,4 @@ blocks. An inclusion proof is therefore no receipt.
 involved: 2,005 batches, 50,000 drivers, a million padded rows. Afterwards the state was 48 kB. A node outside the council
 had gone from 13.3 to 15.8 MB of resident memory. One such node's data took 464 kB of disk, and a council member's 13 MB.
 
-## What still grows
-
-Versions, at 40 bytes a job: about 4 MB a year at 300 jobs a day (an estimate). A history's tree is in memory, at 72 bytes
-a record. A job that waits for drivers cannot be withdrawn.
+What still grows is in [sizing.md](../docs/sizing.md#what-grows).
