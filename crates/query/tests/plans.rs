@@ -232,6 +232,12 @@ fn brackets_do_not_hide_a_position_or_an_alias_from_order_by() {
 }
 
 #[test]
+fn brackets_do_not_let_an_alias_hide_a_column_from_group_by() {
+    let plan = sql("SELECT city < 'm' AS city, count(*) FROM trips GROUP BY (city)").unwrap();
+    assert!(matches!(plan.analysis(), Analysis::Table(table) if table.grouping.cells() == 3));
+}
+
+#[test]
 fn what_duckdb_would_read_another_way_is_refused() {
     let ambiguous = [
         "SELECT count(*) AS city, city FROM trips GROUP BY city ORDER BY city",
@@ -240,6 +246,7 @@ fn what_duckdb_would_read_another_way_is_refused() {
         "SELECT count(*) FROM trips WHERE (wait_s > 9) > (tip_cents > 9) IN (false)",
         "SELECT count(*) FROM trips WHERE (wait_s > 9) = (tip_cents > 9) BETWEEN false AND true",
         "SELECT 1 FROM trips GROUP BY ALL",
+        "SELECT sum(rider_fare_cents) ISNULL FROM trips",
     ];
     assert_eq!(Vec::from_iter(ambiguous.into_iter().filter(|query| sql(query).is_ok())), [""; 0]);
     sql("SELECT city AS city, sum(wait_s) AS wait_s FROM trips GROUP BY 1 HAVING sum(wait_s) > 9 OR city < 'm'")

@@ -1,8 +1,8 @@
 """Checks random queries and formulas against DuckDB and exact rationals, on shares in the simulator or on real nodes.
 
     cargo build --workspace --bins --examples
-    checks/python crates/lab/examples/against_duckdb target/debug/examples/rehearse SEED QUESTIONS
-    checks/python crates/lab/examples/against_duckdb target/debug/ledgerline SEED QUESTIONS
+    checks/python crates/lab/examples/against_duckdb target/debug/examples/rehearse SEED QUESTIONS [KIND...]
+    checks/python crates/lab/examples/against_duckdb target/debug/ledgerline SEED QUESTIONS [KIND...]
 """
 import csv
 import json
@@ -12,10 +12,14 @@ import sys
 import tempfile
 from pathlib import Path
 
+import careless
 import duckdb
 import queries
 import regressions
 from dice import CITIES, NUMBERS, PLATFORMS, pick, trip
+
+KINDS = {"queries": queries, "careless": careless, "regressions": regressions}
+USUAL = [*KINDS, "queries", "queries"]
 
 
 def simulate(program, file, questions):
@@ -42,7 +46,7 @@ def on_nodes(program, file, questions):
         subprocess.check_output([program, "local", "down", network])
 
 
-def main(program, seed, count):
+def main(program, seed, count, *kinds):
     random.seed(seed)
     # Each driver contributes more than once, and so has several logbooks in a city.
     trips = [trip(driver) for driver in [*range(16), *range(10), 0, 1] for _ in range(pick([1, 2, 5, 20]))]
@@ -58,18 +62,18 @@ def main(program, seed, count):
         db.execute(f"""CREATE TABLE trips AS SELECT * REPLACE (started_at[:19]::TIMESTAMP AS started_at, {wide}),
             (base_pay_cents + tip_cents + bonus_cents)::HUGEINT * 3600 // duration_s AS hourly_pay
             FROM read_csv('{file}', types = {types})""")
-        checks = [pick([queries, queries, queries, regressions]).check(db) for _ in range(int(count))]
+        checks = [KINDS[pick(kinds or USUAL)].check(db) for _ in range(int(count))]
         questions = [next(check) for check in checks]
         answers = list((simulate if "rehearse" in program else on_nodes)(program, file, questions))
-    kinds = []
+    outcomes = []
     for check, question, answer in zip(checks, questions, answers, strict=True):
         try:
-            kinds.append(check.send(answer))
+            outcomes.append(check.send(answer))
         except (AssertionError, KeyError, duckdb.Error) as error:
             print(json.dumps(question), repr(error)[:1500], str(answer)[:300], sep="\n", file=sys.stderr)
-            kinds.append("WRONG")
-    print(json.dumps({kind: kinds.count(kind) for kind in sorted(set(kinds))}))
-    sys.exit("WRONG" in kinds)
+            outcomes.append("WRONG")
+    print(json.dumps({outcome: outcomes.count(outcome) for outcome in sorted(set(outcomes))}))
+    sys.exit("WRONG" in outcomes)
 
 
 main(*sys.argv[1:])

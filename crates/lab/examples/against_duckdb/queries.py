@@ -2,6 +2,7 @@
 import math
 import random
 import re
+from decimal import Decimal
 from fractions import Fraction
 
 from dice import condition, expression, part, pick
@@ -40,8 +41,8 @@ def by_driver():
 
 
 def agrees(ours, theirs):
-    if isinstance(theirs, float):
-        return ours is None if not math.isfinite(theirs) else math.isclose(Fraction(ours), theirs, rel_tol=1e-9, abs_tol=1e-6)
+    if isinstance(theirs, (float, Decimal)):
+        return ours is None if not math.isfinite(theirs) else ours is not None and math.isclose(Fraction(ours), theirs, rel_tol=1e-9, abs_tol=1e-6)
     return ours == (str(theirs)[:10] if hasattr(theirs, "year") else theirs) and isinstance(ours, bool) == isinstance(theirs, bool)
 
 

@@ -74,6 +74,10 @@ impl<'a> Clauses<'a> {
 
 fn item(item: &SelectItem) -> Result<Item<'_>, Refusal> {
     match item {
+        // The parser takes this for a name, and DuckDB for IS NULL.
+        SelectItem::ExprWithAlias { alias, .. } if alias.to_string().eq_ignore_ascii_case("isnull") => {
+            Err(Refusal::Expression(alias.to_string()))
+        }
         SelectItem::ExprWithAlias { expr, alias } => Ok(Item { name: alias.value.clone(), expr }),
         SelectItem::UnnamedExpr(expr) => {
             let name = match Call::new(expr) {

@@ -6,7 +6,7 @@ use super::aggregate::{Cells, has_aggregate};
 use super::clauses::{Clauses, Item, MAX_COLUMNS, resolve, window};
 use super::opening::Opening;
 use super::value::From;
-use super::{Scope, subquery};
+use super::{Scope, bare, subquery};
 use crate::guard::Marks;
 use crate::key::MAX_CELLS;
 use crate::ratio::Ratio;
@@ -69,7 +69,7 @@ pub(super) fn listed<'a>(
     };
     // Here a column hides an alias of its name. In ORDER BY it is the other way round.
     let is_column = |expr: &ast::Expr| {
-        matches!(expr, ast::Expr::Identifier(_))
+        matches!(bare(expr), ast::Expr::Identifier(_))
             && !matches!(rows.of_rows().value(expr), Err(Refusal::UnknownColumn { .. }))
     };
     exprs.iter().map(|expr| if is_column(expr) { Ok(expr) } else { resolve(expr, items) }).collect()
