@@ -48,7 +48,18 @@ Two differences stay, and `docs/queries.md` now has them. `pow(x, 2) // 7` round
 its spelling, where R would add spaces. NULLs in conditions and in sorting, the calendar, casts and `LIMIT` agreed or were refused, and
 no clause was ignored.
 
-## Leaks in one answer, not closed
+### Careless spelling
+
+The random queries put brackets around everything, and never reused a name. A fourth reader added `careless.py`, which does neither.
+Of 8,000 such queries 2,734 were answered by both sides, and two things were read otherwise than DuckDB reads them. Each has a test that
+failed before.
+
+- `GROUP BY (city)` took an alias of that name, where `GROUP BY city` took the column.
+- `sum(x) ISNULL` was the sum, under the name `ISNULL`. It is refused.
+
+Some 5% were answered though DuckDB refuses them. Nothing checks what those mean.
+
+## Leaks in one answer
 
 `sum(tip_cents) WHERE` far is withheld. These were not.
 
@@ -68,6 +79,8 @@ We weighed two more guards. Pairing a subquery's conditions with those outside c
 is not zero for nearly everybody closes the first, but `tip_cents = 100` pads as well, and honest sums of rare bonuses would be
 withheld. While the first line stands the others add nothing, so we added neither. Exact answers under free conditions cannot be
 made safe by rules like these. That takes noise, or a person who approves each question before it runs.
+
+The first three lines have since been closed: [disclosure.md](disclosure.md) says how.
 
 ## Exhibits
 

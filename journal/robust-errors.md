@@ -18,3 +18,6 @@ estimate divides each by its own count, which the field cannot do.
 **What failed.** At first long columns kept all their bits and the residual gave way. Against exact rationals, 7 of about 250 random fits
 were then off by more than 10^-6, all with a product of two wide columns. Rounding such columns too left one in a rerun of the worst
 seed, which had four: a product with hourly pay on 67 trips, off in the sixth digit.
+
+A column longer than 2^40, such as `I(distance_m^2)` with a few very long trips, was refused once the first pass had run. The checker found
+that. Now its high digits get a second, finer coefficient, for one more mask, and no length or coefficient can refuse a job that has begun.

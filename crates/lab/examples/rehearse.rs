@@ -61,7 +61,10 @@ fn report(pool: &Rehearsal, question: &Question, only_explain: bool) -> Result<V
         let outcome = pool.run(&job);
         report["bytes"] = json!({"partitions": outcome.partition_bytes, "home": outcome.home_bytes});
         report["rounds"] = json!(outcome.progress.len() + 1);
-        report["answer"] = json!(outcome.answer?);
+        match outcome.answer {
+            Ok(answer) => report["answer"] = json!(answer),
+            Err(refusal) => report = json!({"refused": refusal.to_string(), "ran": true}),
+        }
     }
     Ok(report)
 }

@@ -30,7 +30,7 @@ fn explain_table(table: &Table) -> Vec<String> {
     if table.guards.iter().any(|guard| guard.weight != Expr::ONE) {
         lines.push(
             "A cell is also withheld if too few drivers feed one of its aggregates, or are marked out by a condition, \
-             product or quotient inside them."
+             product or quotient inside them, or add to one what the conditions do not fix."
                 .to_owned(),
         );
     }
@@ -51,8 +51,8 @@ fn explain_regression(regression: &Regression) -> Vec<String> {
     let mut lines = vec![selection(&regression.filter), "Refuses if too few drivers have such trips.".to_owned()];
     if regression.groupings.len() + regression.tested.len() + regression.terms.len() > 1 {
         lines.push(
-            "Publishes whether each level, each pair of levels, and each case, product or quotient inside a term, is \
-             empty, has enough drivers, or has too few. Refuses if any has too few."
+            "Publishes whether each level, each pair of levels, each case, product or quotient inside a term, and what the \
+             conditions do not fix of a variable, is empty, has enough drivers, or has too few. Refuses if any has too few."
                 .to_owned(),
         );
     }

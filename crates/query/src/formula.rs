@@ -3,10 +3,10 @@
 mod terms;
 
 use self::terms::{Expansion, Term, split};
-use crate::guard::Marks;
+use crate::guard::{Marks, Selection};
 use crate::key::MAX_CELLS;
 use crate::ratio::Ratio;
-use crate::regression::{Block, MAX_SCORES, Part, Shifted};
+use crate::regression::{Block, MAX_SCORES, Part, Shifted, WIDEST};
 use crate::sql::{self, Call, Scope};
 use crate::{Expr, Filter, Grouping, Key, Level, Refusal, Regression, Schema, StandardErrors, Value};
 
@@ -67,12 +67,13 @@ pub(crate) fn plan(
     let absorbed_key = absorbed.as_ref().and_then(|variable| variable.key.clone()).map(|key| model.factor(key));
     let blocks = model.blocks(&variables, &terms, has_intercept)?;
     let (groupings, tested) = model.groupings(used().filter(|variable| variable.key.is_none()))?;
+    let unfixed = model.unfixed(&filter, used())?;
     let regression = Regression {
         filter,
         numbers: model.numbers.iter().map(|number| number.shifted()).collect(),
         groupings,
         tested,
-        terms: model.marks.terms,
+        terms: [model.marks.terms, unfixed].concat(),
         errors,
         shifts: model.numbers,
         scale: variables[0].value.scale().unwrap_or(1),
@@ -82,6 +83,9 @@ pub(crate) fn plan(
     };
     if errors != StandardErrors::Classical {
         Refusal::at_most(MAX_SCORES, regression.most_columns(), "coefficients with robust errors, unless absorbed")?;
+        if regression.shifts.iter().any(|number| number.of.bounds(1).magnitude() >> WIDEST != 0) {
+            return Err(Refusal::TooWide);
+        }
     }
     Ok(regression)
 }
@@ -195,6 +199,16 @@ impl Model {
         let cells = opened.iter().chain(&tested).map(Grouping::cells).sum();
         Refusal::at_most(MAX_CELLS, cells, "levels and pairs of levels")?;
         Ok((opened, tested))
+    }
+
+    /// Each number is multiplied by every other, and so summed over each arm of any of them.
+    fn unfixed<'a>(&self, filter: &Filter, used: impl Iterator<Item = &'a Variable>) -> Result<Vec<Expr>, Refusal> {
+        let (factors, numbers): (Vec<_>, Vec<_>) = used.partition(|variable| variable.key.is_some());
+        let mut marks = Marks::default();
+        for number in numbers {
+            marks.sums(&number.value.above, self.marks.sets.iter().flatten().chain([&Filter::EVERYTHING]));
+        }
+        marks.unfixed(&Selection { filter, keys: factors.iter().map(|factor| factor.value.above.clone()).collect() })
     }
 }
 

@@ -10,8 +10,8 @@ use self::design::Column;
 pub(crate) use self::design::{Block, Part};
 pub(crate) use self::moments::Shifted;
 use self::moments::{Moments, Variable};
-pub(crate) use self::robust::MAX_SCORES;
 pub use self::robust::Scores;
+pub(crate) use self::robust::{MAX_SCORES, WIDEST};
 use crate::least_squares::{self, Estimate, Solution};
 use crate::{Expr, Filter, Fit, Fraction, Grouping, Refusal, StandardErrors};
 
@@ -31,8 +31,8 @@ pub struct Regression {
     pub groupings: Vec<Grouping>,
     /// The same for the choices inside numbers, of whose cells nothing more is opened.
     pub tested: Vec<Grouping>,
-    /// Products and quotients inside numbers. In all, and in each level of a factor, each must be zero for every driver, or
-    /// not zero for enough.
+    /// Products and quotients inside numbers, and numbers without their makeweights. In all, and in each level of a factor, each
+    /// must be zero for every driver, or not zero for enough.
     pub terms: Vec<Expr>,
     /// The kind of standard errors.
     pub errors: StandardErrors,
@@ -95,7 +95,7 @@ impl Regression {
         let reported = || solved.estimated().filter(|(column, _)| column.name.is_some());
         let variances: Vec<_> = if solved.freedom() <= RBig::ZERO {
             reported().map(|_| None).collect()
-        } else if let Some(sandwich) = self.sandwich(&solved)? {
+        } else if let Some(sandwich) = self.sandwich(&solved) {
             sandwich.variances(&solved, &Vec::from_iter(sums.by_ref())).ok_or(Refusal::ForeignOutputs)?
         } else {
             let variance = float(residual / solved.freedom());
@@ -123,7 +123,7 @@ impl Regression {
             match cells.nth(at as usize) {
                 _ if at == 0 => "the selection".to_owned(),
                 Some((grouping, cell)) => grouping.name(cell),
-                None => "which a product or quotient of the formula has an unusual value".to_owned(),
+                None => "which a variable, product or quotient of the formula has an unusual value".to_owned(),
             }
         };
         let mut names = Vec::from_iter(thin.iter().take(SHOWN).map(name));

@@ -79,7 +79,8 @@ def check(db):
     except duckdb.Error:
         yield "careless queries that only DuckDB refuses"
     rows = found["answer"]["rows"]
-    if found["answer"]["withheld"] == [[]]:
+    # Where SQL gives a row for no trips, we withhold the one cell.
+    if not rows and len(found["answer"]["withheld"]) == len(expected) == 1:
         yield "all withheld"
     assert len(rows) == len(expected) and all(all(map(agrees, *pair)) for pair in zip(rows, expected)), (rows, expected)
     yield "careless queries answered"

@@ -30,7 +30,9 @@ def numeric(name):
         (f"I({name}/1000)", name, lambda x: Fraction(x, 1000)),
         (f"I({name} - wait_s)", f"{name} - wait_s", same),
         (f"I({name} // 7)", f"{name} // 7", same),
-    ] + [(f"I({name}^2)", f"{name} * {name}", same)] * (name != "hourly_pay"))
+    ] + [(f"I({name}^2)", f"{name} * {name}", same)] * (name != "hourly_pay") + [
+        (f"I({name} * 9000000 - wait_s)", f"{name} * 9000000 - wait_s", same),
+    ])
 
 
 def least_squares(columns, y):
@@ -102,6 +104,7 @@ def check(db):
     rows = db.execute(f"SELECT driver_id, {', '.join(sql for _, sql, _ in variables)} FROM trips WHERE {where}").fetchall()
     rows = [row for row in rows if None not in row]
     if re.search("too large for exact|at most .* are supported", found.get("refused", "")):
+        assert not found.get("ran"), "it was refused only after it had run"
         yield "formulas refused as too large"
     if not rows:
         assert "too few drivers" in found.get("refused", ""), found

@@ -117,6 +117,26 @@ fn sums_of_products_are_exact_past_two_to_the_64() {
     }
 }
 
+/// Scaling a column by a constant scales its error, and leaves the others as they were.
+#[test]
+fn robust_errors_hold_for_a_column_or_a_response_of_any_length() {
+    let pool = pool(&oracle::schema(), &Dice::new(3).trips(12, 60), 1);
+    let errors = |formula: &str| {
+        let question = Question::Regression { formula: formula.into(), filter: None, errors: StandardErrors::Cluster };
+        let answer = pool.run(&pool.job(&question).unwrap()).answer;
+        let Ok(Answer::Fit(fit)) = answer else { panic!("{formula} gave {answer:?}") };
+        Vec::from_iter(fit.se.into_iter().map(|(_, error)| error.unwrap()))
+    };
+    let plain = errors("tip_cents ~ distance_m");
+    for (formula, scales) in [
+        ("tip_cents ~ I(distance_m * 10000000000)", [1.0, 1e-10]),
+        ("I(tip_cents * 100000000000) ~ distance_m", [1e11, 1e11]),
+    ] {
+        let found = errors(formula);
+        assert!((0..2).all(|at| (found[at] / scales[at] / plain[at] - 1.0).abs() < 1e-6), "{found:?} and {plain:?}");
+    }
+}
+
 #[test]
 fn a_version_of_many_rows_costs_its_partitions_little_more_than_a_small_one() {
     let trips = Dice::new(8).trips(3, 100);

@@ -6,16 +6,19 @@
 //! are scaled to use all the room that this leaves in the field.
 
 use dashu_ratio::RBig;
+use ledgerline_sharing::Fp;
 
 use super::moments::{Moments, Variable};
 use super::{RESPONSE, Solved};
-use crate::{Expr, Filter, Grouping, Op, Refusal, Regression, StandardErrors, Subquery, least_squares};
+use crate::{Expr, Filter, Grouping, Op, Regression, StandardErrors, Subquery, least_squares};
 
 /// Each costs a mask a trip, or a driver.
 pub(crate) const MAX_SCORES: usize = 40;
 /// Residuals and scores are within 2^this of zero.
 const ROOM: u32 = 60;
-/// No column may be longer than 2^this, since rounding its coefficient moves the residuals by half its length.
+/// A variable must be within 2^this of zero, so that it still has room once a mean is taken from it.
+pub(crate) const WIDEST: u32 = ROOM - 1;
+/// Rounding a coefficient moves the residuals by half its column's length. So a column longer than 2^this is taken in two parts.
 const LONGEST: i32 = 40;
 /// A column that has to be rounded is scaled to a length of about 2^this, which shares the room evenly.
 const COLUMN: i32 = 29;
@@ -48,9 +51,9 @@ fn length(squares: &RBig) -> i32 {
     (-LONGEST..).find(|&bits| *squares < two_to(2 * bits)).expect("every number is below some power")
 }
 
-fn rounded(number: &RBig, bits: i32) -> Result<Expr, Refusal> {
-    let whole = i128::try_from((number * two_to(bits)).round()).ok().filter(|whole| whole.unsigned_abs() >> 120 == 0);
-    whole.map(Expr::integer).ok_or(Refusal::TooWide)
+/// A weight, rounded. Only sums of weighted terms are known to be small, so it may as well wrap as they do.
+fn rounded(number: &RBig, bits: i32) -> Expr {
+    Expr::integer((number * two_to(bits)).round() % i128::from(Fp::MODULUS))
 }
 
 /// A number within 2^ROOM of zero, made positive.
@@ -63,10 +66,10 @@ impl Regression {
     pub fn scores(&self, sums: &[u128]) -> Option<Scores> {
         (self.errors != StandardErrors::Classical).then_some(())?;
         let solved = self.solve(&mut sums.iter().copied()).filter(|solved| solved.freedom() > RBig::ZERO)?;
-        Some(self.sandwich(&solved).ok()??.scores)
+        Some(self.sandwich(&solved)?.scores)
     }
 
-    /// A second pass at least as costly as any that could follow.
+    /// A second pass as costly as most that could follow. Each very long column adds a mask or two.
     pub fn plausible_scores(&self) -> Option<Scores> {
         let design = (self.errors != StandardErrors::Classical).then(|| self.design(|_, _| true))?;
         let residual =
@@ -130,9 +133,9 @@ impl Regression {
     }
 
     /// `None` if classical errors were asked for, or are the same since they are all zero.
-    pub(super) fn sandwich(&self, solved: &Solved) -> Result<Option<Sandwich>, Refusal> {
+    pub(super) fn sandwich(&self, solved: &Solved) -> Option<Sandwich> {
         if self.errors == StandardErrors::Classical || solved.residual.is_zero() {
-            return Ok(None);
+            return None;
         }
         let (reported, absorbed): (Vec<_>, Vec<_>) =
             solved.estimated().map(|it| it.0).partition(|it| it.name.is_some());
@@ -146,35 +149,35 @@ impl Regression {
         let gram = Vec::from_iter(reported.iter().map(|&a| Vec::from_iter(reported.iter().map(|&b| centred(a, b)))));
         let columns =
             reported.iter().enumerate().map(|(at, &of)| self.column(&solved.moments, of, &absorbed, &gram[at][at]));
-        let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
+        let columns: Vec<_> = columns.collect();
 
         // Half of the room is left for rounding, which adds less than 2^50 here and 2^16 once bits are dropped.
         let bits = (ROOM as i32 - 1 - length(&solved.residual)).min(70);
         let dropped = columns.iter().map(|column| column.length).fold(1, i32::max) + 1;
-        let terms = solved.estimated().map(|(column, it)| Ok((column.variable, rounded(&-&it.coefficient, bits)?)));
-        let terms: Vec<_> =
-            terms.chain([rounded(&RBig::ONE, bits).map(|one| (RESPONSE, one))]).collect::<Result<_, _>>()?;
-        let residual = self.coarse(self.combination(terms.into_iter()), dropped as u32);
+        let terms = solved.estimated().map(|(column, it)| (column.variable, -&it.coefficient));
+        let terms =
+            Vec::from_iter(terms.chain([(RESPONSE, RBig::ONE)]).map(|(of, weight)| (of, weight * two_to(bits))));
+        let whole = self.combination(terms.iter().map(|(of, weight)| (*of, rounded(weight, 0))));
+        let rest = terms.iter().filter_map(|(of, weight)| self.rounded_off(&solved.moments, *of, weight));
+        let residual = self.coarse(rest.fold(whole, |sum, term| sum.with(Op::Add, term)), dropped as u32);
         let (columns, scales) =
             columns.into_iter().map(|column| (column.of, column.scale + bits + 1 - dropped)).unzip();
-        Ok(Some(Sandwich { scores: self.pass(residual, columns), gram, scales }))
+        Some(Sandwich { scores: self.pass(residual, columns), gram, scales })
+    }
+
+    /// If a column is too long, what rounding its weight has lost: its high digits, times more of the weight's.
+    fn rounded_off(&self, moments: &Moments, of: Variable, weight: &RBig) -> Option<Expr> {
+        let excess = Some(length(&moments.get(of, of)) - LONGEST).filter(|&excess| excess > 0)?;
+        let high = self.value(of).with(Op::Divide, Expr::integer(1 << excess));
+        Some(high.with(Op::Multiply, rounded(&(weight - RBig::from(weight.round())), excess)))
     }
 
     /// A column less its mean in each absorbed level, which leaves it this sum of squares.
-    fn column(
-        &self,
-        moments: &Moments,
-        of: Variable,
-        absorbed: &[Variable],
-        squares: &RBig,
-    ) -> Result<Scaled, Refusal> {
-        if length(&moments.get(of, of)) > LONGEST {
-            return Err(Refusal::TooWide);
-        }
+    fn column(&self, moments: &Moments, of: Variable, absorbed: &[Variable], squares: &RBig) -> Scaled {
         let wanted = COLUMN - length(squares);
         let bits = if absorbed.is_empty() { 0 } else { wanted.clamp(0, LONGEST) };
-        let means = absorbed.iter().map(|&level| Ok((level, rounded(&-moments.mean(of, level), bits)?)));
-        let means = self.combination(means.collect::<Result<Vec<_>, Refusal>>()?.into_iter());
+        let means = absorbed.iter().map(|&level| (level, rounded(&-moments.mean(of, level), bits)));
+        let means = self.combination(means);
         let (mut of, mut scale) =
             (self.value(of).with(Op::Multiply, Expr::integer(1 << bits)).with(Op::Add, means), bits);
         if wanted < -2 {
@@ -182,7 +185,7 @@ impl Regression {
         }
         // Rounding moves no trip's value by more than 2, and (a + b)² is at most 5/4 a² + 5 b².
         let most = squares * two_to(2 * scale) * RBig::from(5) / RBig::from(4) + moments.trips() * RBig::from(20);
-        Ok(Scaled { of, scale, length: length(&most) })
+        Scaled { of, scale, length: length(&most) }
     }
 }
 

@@ -5,7 +5,7 @@ use sqlparser::ast;
 use super::clauses::Item;
 use super::value::column_name;
 use super::{Call, Scope, constant};
-use crate::guard::Marks;
+use crate::guard::{Marks, Selection};
 use crate::ratio::Ratio;
 use crate::{Expr, Filter, MAX_DRIVER_ROWS, Measure, Quantile, Refusal};
 
@@ -43,6 +43,11 @@ impl Cells<'_> {
             self.measures.len() - 1
         });
         Expr::Total(at, [low, high])
+    }
+
+    /// With a WHERE, all that puts a row in a cell.
+    pub fn selection<'f>(&self, filter: &'f Filter) -> Selection<'f> {
+        Selection { filter, keys: self.keys.iter().map(|(key, _)| key.above.clone()).collect() }
     }
 
     fn count(&mut self, rows: Filter) -> Expr {
@@ -125,6 +130,9 @@ fn aggregate(rows: &mut Scope, cells: &mut Cells, call: &Call, whole: &ast::Expr
             let value = rows.number(of)?;
             value.scale().ok_or_else(|| Refusal::Fraction(of.to_string()))?;
             cells.marks.aggregate(&value.above, &among);
+            if matches!(call.name.as_str(), "sum" | "avg" | "mean") {
+                cells.marks.sum(&value.above, &among);
+            }
             let fed = Filter::all([among.clone(), value.known()]);
             let Ratio { above: of, below } = value;
             let quantile = match (call.name.as_str(), rest) {

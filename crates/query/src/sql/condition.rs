@@ -172,6 +172,7 @@ pub(super) fn compare(a: &Ratio, relation: Relation, b: &Ratio) -> Option<Truth>
         }
         let backwards = among(&difference.above, reversed, signs());
         let [negative, _, positive] = signs().map(|(_, set)| difference.denominator().among(set));
+        let negative = if difference.denominator().bounds(u64::MAX).low < 0 { negative } else { Filter::NOTHING };
         let either = |a, b| Filter::any([Filter::all([positive.clone(), a]), Filter::all([negative.clone(), b])]);
         Truth { yes: either(forwards.yes, backwards.yes), no: either(forwards.no, backwards.no) }
     };

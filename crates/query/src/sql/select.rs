@@ -45,7 +45,7 @@ pub(super) fn plan(schema: &Schema, query: &Query) -> Result<Table, Refusal> {
     if cells.measures.is_empty() && cells.keys.iter().all(|(key, _)| matches!(key.above, Expr::Constant(_))) {
         return Err(Refusal::SinglesOut("a SELECT with no aggregate".to_owned()));
     }
-    let guards = cells.marks.guards(marked)?;
+    let guards = cells.marks.guards(&cells.selection(&filter), &marked)?;
     Refusal::at_most(MAX_TESTS, grouping.cells() * guards.len(), "tests for enough drivers, over all cells")?;
     let mut opening = Opening::new(cells, &columns);
     let columns = columns.into_iter().map(|(name, column)| Ok((name.clone(), opening.column(column, &name)?)));

@@ -58,7 +58,8 @@ pub(super) fn plan(schema: &Schema, query: &Query) -> Result<Inner, Refusal> {
     }
     let having = scope.having(select.having.as_ref(), &items)?;
     let mut cells = scope.cells.expect("it was just set");
-    let marked = cells.marks.weights()?.into_iter().map(|weight| cells.total(Measure::Sum(weight))).collect();
+    let weights = cells.marks.weights(&cells.selection(&filter))?;
+    let marked = weights.into_iter().map(|weight| cells.total(Measure::Sum(weight))).collect();
     let sums =
         cells.measures.into_iter().filter_map(|it| if let Measure::Sum(of) = it { Some(of) } else { None }).collect();
     let subquery = Subquery { filter, by_city: !cities.is_empty(), grouping, sums };
