@@ -82,13 +82,15 @@ impl Circuit {
         wires.flat_map(Wire::terms).map(after).max().unwrap_or(0)
     }
 
-    /// Sorts some gates of one layer. Those that multiply the same wire by one other, such as a filter by each number,
+    /// Sorts some gates. Those of one layer that multiply the same wire by one other, such as a filter by each number,
     /// go together, since their proof is then as short as one's.
     pub fn families(&self, gates: Vec<usize>) -> Vec<Vec<usize>> {
         let (mut families, mut places) = (Vec::<Vec<usize>>::new(), HashMap::new());
         for gate in gates {
             let place = match &self.gates[gate].terms[..] {
-                [(common, other)] if !other.is_by_run() => *places.entry(common).or_insert(families.len()),
+                [(common, other)] if !other.is_by_run() => {
+                    *places.entry((self.gates[gate].layer, common)).or_insert(families.len())
+                }
                 _ => families.len(),
             };
             families.resize(families.len().max(place + 1), Vec::new());

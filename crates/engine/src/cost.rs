@@ -87,7 +87,12 @@ impl Add for Loads {
 
 impl Circuit {
     pub fn load(&self) -> Load {
-        let terms = self.gates.iter().flat_map(|gate| &gate.terms).filter(|(_, factor)| !factor.is_by_run()).count();
+        let families = self.families((0..self.gates.len()).collect());
+        let terms = families
+            .iter()
+            .flat_map(|family| &self.gates[family[0]].terms)
+            .filter(|(_, factor)| !factor.is_by_run())
+            .count();
         // Each opening brings a proof, which frees what has waited for one.
         let phases = BTreeSet::from_iter(self.packs.iter().map(|pack| pack.layer)).len().max(1);
         let passing = self.gates.len() * (HELD_FOR_AN_OUTPUT - KEPT_OF_AN_OUTPUT) + terms * (HELD_FOR_A_TERM + 2);

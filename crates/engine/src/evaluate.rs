@@ -7,6 +7,7 @@ use ledgerline_sharing::{Digest, Field, Fp, Product, Runs, Shares, vector};
 use crate::Chunk;
 use crate::tally::{Axis, Tallies, Tally};
 use crate::values::{Column, Rows, Values};
+use crate::wire::Basis;
 
 /// Runs one round's circuit and tallies on some rows. Returns the sums, and the columns that are kept.
 pub(crate) async fn sum_rows(
@@ -35,8 +36,9 @@ fn powers(seed: Digest, chunk: &Chunk, count: usize) -> Vec<Vec<Fp>> {
     if count == 0 {
         return Vec::new();
     }
+    let key = Digest::of("drivers' points", &seed);
     let point = |driver: Digest| {
-        let hash = Digest::of("driver's point", &(seed, driver)).0;
+        let hash = key.keyed(&driver.0).0;
         Fp::new(u64::from_le_bytes(std::array::from_fn(|i| hash[i])))
     };
     let points: Vec<_> = chunk.runs.iter().map(|run| point(run.driver)).collect();
@@ -74,7 +76,9 @@ impl Values<'_> {
     fn over_rows<'a>(&'a self, tally: &Tally, powers: &'a [Vec<Fp>], stripes: &'a [usize]) -> Work<'a> {
         match tally {
             Tally::Matrix { left, right } => Work::Matrix(self.wires(left), self.wires(right), Runs::Whole),
-            Tally::Cross { limbs, levels, .. } => Work::Cross(self.wires(limbs), self.wires(levels), Runs::Whole),
+            Tally::Cross { limbs, levels, .. } => {
+                Work::Cross(self.wires(limbs), self.wires(&levels.wires), Runs::Whole)
+            }
             Tally::Stripes { limbs, .. } => Work::Cross(self.wires(limbs), Vec::new(), Runs::Ragged(stripes)),
             Tally::ByCity { weight, values, .. } => {
                 let multiplied = self.wires(values.iter().filter(|value| !weight.is_present() && !value.is_present()));
@@ -88,8 +92,11 @@ impl Values<'_> {
                 Work::Done(Shares::concat(powers.iter().map(|power| trips.times(power))))
             }
             Tally::Drivers { axis: Axis::Wires(entries), weight } if weight.is_present() => {
-                let trips: Vec<_> = entries.iter().map(|entry| self.by_run(entry)).collect();
-                Work::Done(trips.iter().flat_map(|trips| powers.iter().map(|p| vector::dot(trips, p))).collect())
+                let basis = Basis::new(entries.clone());
+                let trips: Vec<_> = basis.wires.iter().map(|entry| self.by_run(entry)).collect();
+                Work::Done(
+                    basis.expand(trips.iter().flat_map(|trips| powers.iter().map(|p| vector::dot(trips, p))).collect()),
+                )
             }
             Tally::Drivers { axis: Axis::Wires(entries), weight } => {
                 Work::Matrix(self.wires([weight]), self.wires(entries), Runs::Weighted(&self.lengths, powers))
@@ -109,7 +116,10 @@ impl Values<'_> {
                 });
                 (cities, by_run.collect())
             }
-            Tally::Cross { shape, .. } => return Work::Done(shape.regroup(&over_rows)),
+            Tally::Cross { levels, shape, .. } => {
+                let [cross, by_level] = shape.regroup(&over_rows);
+                return Work::Done(Shares::concat([cross, levels.expand(by_level)]));
+            }
             Tally::Stripes { shape, .. } => return Work::Done(shape.regroup_stripes(&over_rows)),
             _ => return Work::Done(over_rows),
         };

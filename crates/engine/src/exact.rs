@@ -148,7 +148,7 @@ impl CrossProducts {
 
     /// Turns a chunk's products of limbs into sums that can be added to every other chunk's. After the triangle may come
     /// other columns' products with each limb, which become their products with each number. Those must not wrap.
-    pub fn regroup(&self, products: &[Fp]) -> Shares {
+    pub fn regroup(&self, products: &[Fp]) -> [Shares; 2] {
         let limbs = self.numbers.last().map_or(0, |last| last.end);
         let (triangle, border) = products.split_at(limbs * (limbs + 1) / 2);
         let sum = |place: &Place| place.pairs.iter().map(|&pair| triangle[position(limbs, pair)]).sum();
@@ -163,7 +163,7 @@ impl CrossProducts {
         }
         let border =
             border.chunks(limbs).flat_map(|row| self.numbers.iter().map(|own| spell(row[own.clone()].iter().copied())));
-        sums.iter().copied().chain(border).collect()
+        [sums, border.collect()]
     }
 
     /// The same for the [striped limbs'](Self::striped_limbs) products in each stripe.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::circuit::Circuit;
 use crate::exact::CrossProducts;
-use crate::wire::Wire;
+use crate::wire::{Basis, Wire};
 
 /// A one-hot vector that sorts rows into entries.
 #[derive(Clone)]
@@ -49,7 +49,7 @@ pub(crate) enum Tally {
     Drivers { axis: Axis, weight: Wire },
     /// The products of some limbs with each other, regrouped so that they can be added up without wrapping; and then
     /// each of `levels` times each number that the limbs spell.
-    Cross { limbs: Vec<Wire>, levels: Vec<Wire>, shape: Arc<CrossProducts> },
+    Cross { limbs: Vec<Wire>, levels: Basis, shape: Arc<CrossProducts> },
     /// Those of the products that must be summed a stripe at a time.
     Stripes { limbs: Vec<Wire>, shape: Arc<CrossProducts> },
 }
@@ -57,7 +57,7 @@ pub(crate) enum Tally {
 impl Tally {
     pub fn wires(&self) -> Vec<&Wire> {
         match self {
-            Self::Matrix { left, right } | Self::Cross { limbs: left, levels: right, .. } => {
+            Self::Matrix { left, right } | Self::Cross { limbs: left, levels: Basis { wires: right, .. }, .. } => {
                 left.iter().chain(right).collect()
             }
             Self::ByCity { weight, values: wires, .. } | Self::Drivers { axis: Axis::Wires(wires), weight } => {
@@ -165,7 +165,7 @@ impl Tallies {
     /// of the stripes.
     pub fn cross(&mut self, limbs: Vec<Wire>, levels: Vec<Wire>, shape: &Arc<CrossProducts>) -> [Block; 3] {
         let (striped, count) = (shape.striped_limbs().into_iter().map(|at| limbs[at].clone()).collect(), levels.len());
-        let cross = self.push(Tally::Cross { limbs, levels, shape: shape.clone() }, 1, shape.len());
+        let cross = self.push(Tally::Cross { limbs, levels: Basis::new(levels), shape: shape.clone() }, 1, shape.len());
         let by_level = self.reserve(count, shape.numbers());
         [cross, by_level, self.push(Tally::Stripes { limbs: striped, shape: shape.clone() }, 1, shape.splits())]
     }

@@ -2,13 +2,13 @@
 //!
 //! `present` stands in for the constant 1, so every wire is zero on padding, unless it reads the logbook's city.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Sum;
 use std::ops::{Add, Mul, Sub};
 
 use ledgerline_committee::gadget::Place;
 use ledgerline_query::{Form, PRESENT};
-use ledgerline_sharing::{Field, Fp};
+use ledgerline_sharing::{Field, Fp, Shares};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Source {
@@ -111,6 +111,34 @@ impl Wire {
         other.terms().for_each(|(source, weight)| *self.0.entry(source).or_default() += scale * weight);
         self.0.retain(|_, weight| *weight != Fp::ZERO);
         self
+    }
+}
+
+/// What to sum in place of some wires. The values of a digit are made of as many sources as they are, so it is less work
+/// to sum the sources as they lie and combine the sums, than to work out a value on every row.
+pub(crate) struct Basis {
+    pub wires: Vec<Wire>,
+    /// For each wire that is wanted, the weight of each of those. `None` if they are the same.
+    weights: Option<Vec<Vec<Fp>>>,
+}
+
+impl Basis {
+    pub fn new(wanted: Vec<Wire>) -> Self {
+        let sources = BTreeSet::from_iter(wanted.iter().flat_map(|wire| wire.0.keys().copied()));
+        if !(1..=wanted.len()).contains(&sources.len()) {
+            return Self { wires: wanted, weights: None };
+        }
+        let weights =
+            |wire: &Wire| sources.iter().map(|source| wire.0.get(source).copied().unwrap_or_default()).collect();
+        Self { weights: Some(wanted.iter().map(weights).collect()), wires: sources.into_iter().map(Wire::of).collect() }
+    }
+
+    /// Turns some sums for each of its wires into the same for each that is wanted.
+    pub fn expand(&self, sums: Shares) -> Shares {
+        match &self.weights {
+            Some(weights) => Shares::combine_each(weights, &sums.pieces(self.wires.len())),
+            None => sums,
+        }
     }
 }
 

@@ -166,13 +166,15 @@ impl<'a> Product<'a> {
         if self.pairs().count() == 1 {
             return by_run;
         }
+        let by_pair = self.pairs().map(|(i, j)| {
+            by_left[i] * by_right[j] + if self.symmetric && i < j { by_left[j] * by_right[i] } else { Ext::ZERO }
+        });
+        if by_run.len() == 1 {
+            return by_pair.map(|weight| weight * by_run.at(0)).collect();
+        }
         let mut weights = ExtVec::default();
         weights.reserve(self.outputs());
-        for (i, j) in self.pairs() {
-            let mirrored = if self.symmetric && i < j { by_left[j] * by_right[i] } else { Ext::ZERO };
-            let by_pair = by_left[i] * by_right[j] + mirrored;
-            weights.append_combined(&[by_pair, by_pair * Ext::X], &[&by_run.re, &by_run.im]);
-        }
+        by_pair.for_each(|weight| weights.append_combined(&[weight, weight * Ext::X], &[&by_run.re, &by_run.im]));
         weights
     }
 
