@@ -13,6 +13,7 @@ the seat committed it if that one name was current. But a later re-sharing may t
 | --- | --- | --- |
 | keep a signer from the log, or restart it, while the load's first batch alone is shared again | it read both records together, and discarded the whole load | a load is committed if the log ever took it |
 | hold back the last note of an errand, and let it through once the member has signed for a newer sharing of another of its batches | the late load was committed over that | a load that would cover a current sharing is discarded; its member cannot have signed for it |
+| do the same, and have the member crash before it discards that load, and restart from a state older than the newer sharing | it took the newer sharing for a stale one, and covered it | a load covers only sharings that the member has read the log replace |
 
 A re-sharing needs only 2t+1 signers, so with t liars among them either leaves t honest copies, which no rescue can use. The
 first can also befall one member by mere bad luck. The rule is in `seat/commit.rs`. Its tests use a real store and index; no test
@@ -77,5 +78,3 @@ the honest members' seeds on the wire. Not tested: views that liars have split, 
 ## Still open
 
 - A liar that falls silent during an inquest is struck, and not named. It could as well have fallen silent before its proof.
-- A member that crashes between staging a late load and discarding it could still commit it over a newer sharing, if at its
-  restart it settles on a state that lacks the newer record. It would take a store that knows which of two sharings is later.

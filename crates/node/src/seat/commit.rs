@@ -10,21 +10,22 @@ use tokio::sync::watch;
 
 use super::Index;
 
-/// Commits those of the `staged` files that the log has taken, unless one would cover a current sharing. Such a file was
+/// Commits those of the `staged` files that the log has taken, unless one would cover a later sharing. Such a file was
 /// staged after the log took it, so its member has not signed for it. This blocks.
 pub(super) fn commit_taken(index: &watch::Sender<Index>, store: &Store, staged: &[Digest]) -> Result<(), Error> {
     let taken = index.borrow().taken(staged);
     for file in taken {
-        if !holds_any(index, store, &file.batches)? {
+        if !holds_later(index, store, &file.batches)? {
             store.commit(file.first, file.saved_at.0)?;
         }
     }
     Ok(())
 }
 
-fn holds_any(index: &watch::Sender<Index>, store: &Store, batches: &Ranges) -> Result<bool, Error> {
+/// After a restart the index may be behind the store, so a sharing that it has never heard of is a later one too.
+fn holds_later(index: &watch::Sender<Index>, store: &Store, batches: &Ranges) -> Result<bool, Error> {
     for range in batches.as_slice() {
-        if store.batches(range.clone())?.iter().any(|held| index.borrow().has(&held.id)) {
+        if store.batches(range.clone())?.iter().any(|held| !index.borrow().has_replaced(&held.id)) {
             return Ok(true);
         }
     }
@@ -99,6 +100,26 @@ mod tests {
         assert_eq!(member.read(&[&late, &signed]), [1]);
         member.stage(&late);
         assert!(member.read(&[]).contains(&1), "a sharing that the member signed for is gone");
+    }
+
+    #[test]
+    fn a_late_load_does_not_cover_a_newer_sharing_after_a_restart_from_an_older_state() {
+        let (mut member, late, signed) = (Member::new(), resharing(0, 0..3), resharing(1, 1..2));
+        member.stage(&signed);
+        assert_eq!(member.read(&[&late, &signed]), [1]);
+        member.stage(&late);
+        member.index = Member::new().index;
+        member.read(&[&late]);
+        assert!(member.read(&[&signed]).contains(&1), "a sharing that the member signed for is gone");
+    }
+
+    #[test]
+    fn a_load_takes_the_place_of_the_sharings_that_it_replaced() {
+        let (member, earlier, later) = (Member::new(), resharing(0, 0..3), resharing(1, 0..3));
+        for resharing in [earlier, later] {
+            member.stage(&resharing);
+            assert_eq!(member.read(&[&resharing]), [0, 1, 2]);
+        }
     }
 
     #[test]

@@ -53,6 +53,8 @@ pub struct Index {
     drivers: HashMap<PublicKey, Vec<u64>>,
     /// Each load, with the position of the re-sharing that took it, by the name of its first batch's sharing.
     loads: HashMap<Digest, (Position, Taken)>,
+    /// The names of this committee's former sharings.
+    replaced: HashSet<Digest>,
 }
 
 impl Index {
@@ -70,6 +72,11 @@ impl Index {
     /// Whether a sharing is its batch's current one.
     pub fn has(&self, id: &BatchId) -> bool {
         self.batches.get(id.sequence as usize).is_some_and(|saved| saved.sharing == id.name)
+    }
+
+    /// Whether a sharing is known to have made way for another.
+    pub(super) fn has_replaced(&self, id: &BatchId) -> bool {
+        self.replaced.contains(&id.name)
     }
 
     /// Some batches that a peer has named, if they are known and one errand may carry that many.
@@ -111,7 +118,9 @@ impl Index {
 
     pub(super) fn reshare(&mut self, at: Position, resharing: &Resharing) {
         for load in &resharing.loads {
-            resharing.sharings(load).for_each(|(batch, name)| self.batches[batch as usize].sharing = name);
+            for (batch, name) in resharing.sharings(load) {
+                self.replaced.insert(std::mem::replace(&mut self.batches[batch as usize].sharing, name));
+            }
             let first = load.batches.iter().next().map(|number| &self.batches[number as usize]);
             self.loads.extend(first.map(|first| (first.sharing, (at, first.leading(load.batches.clone())))));
         }
