@@ -119,3 +119,15 @@ fn a_holder_that_answers_probes_and_takes_no_part_is_passed_over() {
     let holders = holders(&network, &network.status()["partitions"][0]);
     assert!(holders.contains(&members[0]) && !holders.contains(&members[1]));
 }
+
+#[test]
+fn the_holders_top_up_members_who_shirk_their_own_errands() {
+    let (network, mut books, members) = loaded(300);
+    for &shirker in &members[..2] {
+        network.kill(&[shirker]);
+        books.load(&network, 100);
+        network.corrupt(shirker, "shirker");
+    }
+    assert_eq!(holders(&network, &network.status()["partitions"][0]).len(), 2);
+    books.check(&network);
+}

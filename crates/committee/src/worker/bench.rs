@@ -48,7 +48,7 @@ impl Bench {
     }
 
     /// Whether a member's turns have come to nothing far more often than those of most of its committee.
-    pub(super) fn wastes_turns(&self, committee: &Committee, node: &PublicKey) -> bool {
+    pub fn wastes_turns(&self, committee: &Committee, node: &PublicKey) -> bool {
         self.opinion().waste.stands_out(committee, node)
     }
 
@@ -84,7 +84,7 @@ impl Bench {
     }
 
     /// Notes that a member has let its turn go by, or that its attempt has stalled.
-    pub(super) fn mark_conductor(&self, node: PublicKey, timeouts: f32) {
+    pub fn mark_conductor(&self, node: PublicKey, timeouts: f32) {
         self.opinion().waste.add(node, timeouts);
     }
 

@@ -12,7 +12,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 /// Makes the longest pause nearly an hour.
 const MOST_PASSES: u32 = 16;
 /// One pass is forgiven for each of these, in which the member asks for nothing.
-const FORGIVENESS: Duration = Duration::from_secs(60);
+pub const FORGIVENESS: Duration = Duration::from_secs(60);
 
 /// What one leader has had.
 #[derive(Default)]

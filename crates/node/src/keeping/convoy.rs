@@ -84,7 +84,7 @@ impl<'a> Convoy<'a> {
             free.push(lane);
             boarding &= outcome.as_ref().is_ok_and(|(_, receivers)| expected.without(*receivers).is_empty())
                 && began.elapsed() < BOARDING
-                && !lock(&self.keeper.leading).has_rival_since(began);
+                && !lock(&self.keeper.rivals).have_called_since(began);
             match outcome {
                 Ok(load) => arrived.push(load),
                 Err(why) => setback = Some(why),

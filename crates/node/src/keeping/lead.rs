@@ -1,28 +1,28 @@
-//! Leading errands: for the batches that this member lacks, and now and then for a fellow's.
+//! Leading errands: for the batches that this member lacks, and now and then for its fellows'.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::errands::Errand;
-use ledgerline_committee::{Committee, PublicKey};
+use ledgerline_committee::Committee;
 use ledgerline_ledger::{Entry, Position, Ranges, Resharing, Seats, Snapshot};
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep};
 
+use super::allowance::FORGIVENESS;
 use super::convoy::{Convoy, Setback};
+use super::rivals::COURTESY;
 use super::route::Route;
 use super::serve::ABANDONED;
-use super::{Keeper, READYING, custody_of};
+use super::{Keeper, custody_of};
 use crate::lock;
 
 /// A member that did not sign a batch may be about to have it. It waits this long, which also gathers small batches.
 const SETTLING: Duration = Duration::from_millis(2500);
 /// How long each member waits for each one ahead of it in turn.
 pub const TURN: Duration = Duration::from_secs(1);
-/// A member holds back for this long after another's errand has moved on, but no longer than [`ABANDONED`] in all.
-const COURTESY: Duration = ATTEMPTS.saturating_add(READYING);
 /// How long one part may take at first. Each failure adds as much again.
-const ATTEMPTS: Duration = Duration::from_secs(30);
+pub const ATTEMPTS: Duration = Duration::from_secs(30);
 /// How long a member remembers who took no part in its errands.
 const MEMORY: Duration = Duration::from_secs(120);
 /// For how long after a failed transfer it leads rescues, which cost twice as much. Each further failure doubles this.
@@ -34,8 +34,6 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 pub struct Leading {
     /// Who answered probes and yet did not sign for the last one that it led, and when they last had a fair wait.
     idlers: Option<(Seats, Instant)>,
-    /// The last fellow whose errand it heard from, the re-sharing that this is to follow, and when that was.
-    rival: Option<(PublicKey, Position, Instant)>,
     /// What it would not sign, because a holder that seems alive was passed over.
     pub plea: Option<Resharing>,
 }
@@ -43,10 +41,6 @@ pub struct Leading {
 impl Leading {
     pub fn idlers(&self) -> Seats {
         self.idlers.filter(|(_, at)| at.elapsed() < MEMORY).map_or(Seats::default(), |(seats, _)| seats)
-    }
-
-    pub fn has_rival_since(&self, moment: Instant) -> bool {
-        self.rival.is_some_and(|(.., at)| at > moment)
     }
 
     pub fn note_idlers(&mut self, seats: Seats) {
@@ -125,6 +119,38 @@ impl Keeper {
         }
     }
 
+    /// Leads errands for fellows who get nowhere with their own, while too few hold everything for a job to run. They may
+    /// well take part in another's. It comes out of this member's allowance, so each time is given room to be forgiven.
+    pub(super) async fn relieve(&self) {
+        let node = &self.seat.node;
+        loop {
+            let (previous, holders, lacked) = node.replica().until(|current| self.scarcity(current)).await;
+            let (since, turn) = (Instant::now(), self.turn_among(holders, &Digest::of("turn to relieve", &previous)));
+            if self.unless_overtaken(previous, sleep(COURTESY * (1 + turn))).await.is_none() {
+                continue;
+            }
+            let current = node.caught_up().await;
+            if self.scarcity(&current).is_some()
+                && !lock(&self.rivals).have_advanced_since(since)
+                && let Some(route) = self.route(&current, &lacked, &Ranges::default(), false).await
+            {
+                _ = self.lead(&route, 0).await;
+                sleep(FORGIVENESS).await;
+            }
+        }
+    }
+
+    /// If this member is one of too few that hold everything: the last re-sharing, those few, and what the rest lack.
+    fn scarcity(&self, current: &Snapshot) -> Option<(Position, Seats, Ranges)> {
+        let (_, own) = custody_of(&self.seat, current).filter(|(partition, own)| partition.tenure == own.tenure)?;
+        let holders = own.holders().among(current.state.roster().serving(&own.committee));
+        (holders.contains(self.seat.place) && holders.count() < own.committee.quorum()).then(|| {
+            let mut lacked = Ranges::default();
+            (0..own.committee.n()).filter_map(|seat| own.missing(seat)).for_each(|missing| lacked.add(missing));
+            (own.reshared, holders, lacked)
+        })
+    }
+
     /// What this member lacks, if anything, leaving out what its own committee has saved from batch `settled` on.
     fn wants(&self, current: &Snapshot, settled: u64) -> Option<Ranges> {
         let (_, own) = custody_of(&self.seat, current).filter(|(partition, own)| partition.receives(own.tenure))?;
@@ -135,25 +161,19 @@ impl Keeper {
     /// The log takes one re-sharing at a time, so the members that lack batches take turns.
     fn turn(&self, current: &Snapshot) -> Duration {
         let Some((_, own)) = custody_of(&self.seat, current) else { return TURN };
-        let members = own.committee.members.iter().enumerate().filter(|(seat, _)| !own.holders().contains(*seat));
-        let lacking = Committee { members: members.map(|(_, member)| *member).collect() };
-        TURN * self.tasks.turn(&lacking, &Digest::of("turn to lead", &(own.tenure, own.reshared)))
+        let lacking = (0..own.committee.n()).filter(|&seat| !own.holders().contains(seat)).collect();
+        TURN * self.turn_among(lacking, &Digest::of("turn to lead", &(own.tenure, own.reshared)))
     }
 
-    /// Notes that a fellow's errand has moved on.
-    pub(super) fn hear_of(&self, leader: PublicKey, previous: Position) {
-        if leader != self.seat.node.id() && self.seat.committee.seat_of(&leader).is_some() {
-            lock(&self.leading).rival = Some((leader, previous, Instant::now()));
-        }
+    /// How many of some fellows come before this member on an occasion.
+    pub(super) fn turn_among(&self, seats: Seats, occasion: &Digest) -> u32 {
+        let members = seats.iter().map(|seat| self.seat.committee.members[seat]).collect();
+        self.tasks.turn(&Committee { members }, occasion)
     }
 
-    /// Of two convoys at once, one is wasted.
     async fn await_rivals(&self, previous: Position, turn: Duration) {
-        let is_live = |(leader, after, at): (PublicKey, Position, Instant)| {
-            after >= previous && at.elapsed() < COURTESY + turn && self.tasks.bench().is_expected(&leader)
-        };
         let began = Instant::now();
-        while began.elapsed() < ABANDONED && lock(&self.leading).rival.is_some_and(is_live) {
+        while began.elapsed() < ABANDONED && lock(&self.rivals).defer(previous, TURN + turn, Instant::now()) {
             sleep(TURN + turn).await;
         }
     }

@@ -14,6 +14,7 @@ mod convoy;
 mod lead;
 mod pace;
 mod presence;
+mod rivals;
 mod route;
 mod serve;
 mod succession;
@@ -30,6 +31,7 @@ use tokio::time::{Instant, timeout};
 
 use self::lead::Leading;
 use self::presence::Presence;
+use self::rivals::Rivals;
 use self::serve::Serving;
 use crate::seat::{Seat, Seating, Tenure};
 use crate::tasks::Tasks;
@@ -54,6 +56,7 @@ struct Keeper {
     /// When the seat was opened.
     since: Instant,
     leading: Mutex<Leading>,
+    rivals: Mutex<Rivals>,
     /// Wakes the member when a fellow wants an errand led.
     pleaded: tokio::sync::Notify,
 }
@@ -68,8 +71,9 @@ impl Keeping {
     pub async fn run(self: Arc<Self>, seating: Arc<Seating>) -> Result<(), NodeError> {
         let keep = |seat: Arc<Seat>| {
             let (tasks, presence, serving) = (self.tasks.clone(), self.presence.clone(), Serving::new(&seat.committee));
-            let (leading, pleaded) = Default::default();
-            let keeper = Arc::new(Keeper { seat, tasks, presence, serving, since: Instant::now(), leading, pleaded });
+            let ((leading, pleaded), since) = (Default::default(), Instant::now());
+            let rivals = Rivals::new(seat.committee.clone(), tasks.bench().clone()).into();
+            let keeper = Arc::new(Keeper { seat, tasks, presence, serving, since, leading, rivals, pleaded });
             self.keepers.send_modify(|keepers| {
                 keepers.retain(|_, keeper| keeper.strong_count() > 0);
                 keepers.insert(keeper.seat.tenure, Arc::downgrade(&keeper));
@@ -79,6 +83,7 @@ impl Keeping {
                     audit::run(&keeper.seat),
                     keeper.catch_up(),
                     keeper.stand_in(),
+                    keeper.relieve(),
                     keeper.sweep(),
                     keeper.watch(),
                     keeper.hand_over()

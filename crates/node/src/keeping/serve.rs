@@ -91,9 +91,6 @@ fn committees<'a>(errand: &Errand, current: &'a Snapshot) -> Option<(&'a Committ
 impl Keeper {
     /// Takes this member's place in one part. Shares go only to a committee that a fresh state says should have them.
     pub(super) async fn join(&self, leader: PublicKey, Join { errand, part, sending }: Join) -> Option<()> {
-        if !sending {
-            self.hear_of(leader, errand.previous);
-        }
         let reached = |current: &Arc<Snapshot>| {
             let partition = current.state.partition(errand.partition).ok()?;
             let known =
@@ -107,6 +104,9 @@ impl Keeper {
         let (receivers, senders) = committees(&errand, &current)?;
         let ((batches, cargo), part) = (self.cargo(&errand)?, part as usize);
         let seat = receivers.seat_of(&leader).filter(|_| part < cargo.parts())?;
+        if !sending && seat != self.seat.place {
+            lock(&self.rivals).hear(leader, errand.previous, Instant::now());
+        }
         let carry = Carry { method: cargo.method(part), leader: seat, held: None };
         let task = Arc::new(Task {
             network: self.seat.node.network().id(),
@@ -188,9 +188,8 @@ impl Keeper {
     }
 
     /// Waits for the result that the leader names, and keeps it. With the last part it stages the batches.
-    pub(super) async fn adopt(&self, leader: PublicKey, Adopt { errand, name }: Adopt) -> Option<()> {
-        self.hear_of(leader, errand.previous);
-        let leader = self.seat.committee.seat_of(&leader)?;
+    pub(super) async fn adopt(&self, caller: PublicKey, Adopt { errand, name }: Adopt) -> Option<()> {
+        let leader = self.seat.committee.seat_of(&caller)?;
         let mut berth = self.serving.berth(leader, &errand)?.lock().await;
         let open =
             berth.as_mut().filter(|it| it.errand == errand && it.arrival.names.len() < it.arrival.cargo.parts())?;
@@ -201,6 +200,7 @@ impl Keeper {
                 open.result = Some((name, output));
             }
         };
+        lock(&self.rivals).credit(&caller, Instant::now());
         let Arrival { batches, cargo, papers, elements, names } = &mut open.arrival;
         if names.is_empty() {
             lock(&self.serving.desks[leader].allowance).charge(&errand.batches, Instant::now());
@@ -225,7 +225,6 @@ impl Keeper {
     /// Signs for sharings that are on this member's disk, unless that would drop a holder that it has no reason to.
     pub(super) async fn countersign(&self, leader: PublicKey, resharing: Resharing) -> Option<Signature> {
         self.seat.committee.seat_of(&leader).and(resharing.batches())?;
-        self.hear_of(leader, resharing.previous);
         let store = self.seat.store.clone();
         let staged = blocking(move || store.staged()).await.ok()?;
         if !resharing

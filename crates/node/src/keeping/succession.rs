@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::errands::Approve;
-use ledgerline_committee::{Committee, PublicKey, Signature};
+use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_ledger::{
     Alarm, Entry, Handover, JobId, Partition, Seats, Signed, Snapshot, Stage, Statement, Stride, vacancies_to_repair,
 };
@@ -76,8 +76,7 @@ impl Keeper {
                 if stride == Stride::Seat {
                     self.await_lull().await;
                 }
-                let ready = Committee { members: ready.iter().map(|seat| committee.members[seat]).collect() };
-                sleep(TURN * self.tasks.turn(&ready, &Digest::of("turn to hand over", &(stride, committee)))).await;
+                sleep(TURN * self.turn_among(ready, &Digest::of("turn to hand over", &(stride, committee)))).await;
                 while !self.try_stride(stride).await {
                     sleep(since.elapsed().clamp(TURN, 8 * TURN)).await;
                 }

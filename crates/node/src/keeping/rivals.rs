@@ -1,0 +1,126 @@
+//! Leaving the floor to fellows who lead errands already. Of two convoys at once, one is wasted.
+//!
+//! A liar can hold the floor and do nothing with it. That is a turn wasted like any other, so it goes on the bench, where
+//! it counts only if few waste theirs: when a crowd makes every leader slow, they still wait for each other.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_committee::{Bench, Committee, PublicKey};
+use ledgerline_ledger::Position;
+use tokio::time::Instant;
+
+use super::serve::ABANDONED;
+
+/// How long a part may take to arrive, from the call to join it.
+pub const COURTESY: Duration = super::lead::ATTEMPTS.saturating_add(super::READYING);
+
+/// The fellows whose errands one member has joined.
+pub struct Rivals {
+    committee: Committee,
+    bench: Bench,
+    leaders: BTreeMap<PublicKey, Rival>,
+    /// When a part of any of their errands last arrived.
+    arrival: Option<Instant>,
+}
+
+struct Rival {
+    /// The re-sharing that its convoy is to follow.
+    previous: Position,
+    heard: Instant,
+    /// How long this member has waited for that convoy, and how much of that since a part arrived.
+    waited: Duration,
+    idled: Duration,
+    /// Whether that has been counted against it.
+    is_marked: bool,
+}
+
+impl Rivals {
+    pub fn new(committee: Committee, bench: Bench) -> Self {
+        Self { committee, bench, leaders: BTreeMap::new(), arrival: None }
+    }
+
+    /// Notes that a fellow has called for a part of an errand, which is to follow the log's last re-sharing.
+    pub fn hear(&mut self, leader: PublicKey, previous: Position, now: Instant) {
+        let fresh = Rival { previous, heard: now, waited: Duration::ZERO, idled: Duration::ZERO, is_marked: false };
+        let known = self.leaders.remove(&leader).filter(|rival| rival.previous == previous);
+        self.leaders.insert(leader, Rival { heard: now, ..known.unwrap_or(fresh) });
+    }
+
+    /// Notes that the part has arrived.
+    pub fn credit(&mut self, leader: &PublicKey, now: Instant) {
+        if let Some(rival) = self.leaders.get_mut(leader) {
+            (rival.heard, rival.idled, self.arrival) = (now, Duration::ZERO, Some(now));
+        }
+    }
+
+    pub fn have_called_since(&self, moment: Instant) -> bool {
+        let counts = |leader| !self.bench.wastes_turns(&self.committee, leader);
+        self.leaders.iter().any(|(leader, rival)| rival.heard > moment && counts(leader))
+    }
+
+    pub fn have_advanced_since(&self, moment: Instant) -> bool {
+        self.arrival > Some(moment)
+    }
+
+    /// Whether to leave the successor of `previous` to others for a further `pause`, which is charged to them.
+    pub fn defer(&mut self, previous: Position, pause: Duration, now: Instant) -> bool {
+        let (Self { committee, bench, leaders, .. }, mut deferred) = (self, false);
+        for (leader, rival) in leaders.iter_mut().filter(|(_, rival)| rival.previous >= previous) {
+            if !rival.is_marked && (rival.idled >= COURTESY || rival.waited >= ABANDONED) {
+                bench.mark_conductor(*leader, COURTESY.as_secs_f32());
+                rival.is_marked = true;
+            }
+            let is_live = now < rival.heard + COURTESY + pause && bench.is_expected(leader);
+            if is_live && !bench.wastes_turns(committee, leader) {
+                (rival.waited, rival.idled, deferred) = (rival.waited + pause, rival.idled + pause, true);
+            }
+        }
+        deferred
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_committee::{EpochKey, Member};
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn rivals() -> Rivals {
+        let member = |index| Member { id: PublicKey([index; 32]), epoch_key: EpochKey([0; 32]) };
+        Rivals::new(Committee { members: (0..7).map(member).collect() }, Bench::default())
+    }
+
+    /// How long a member waits, up to an hour, while some `leaders` call every second and never finish a convoy.
+    fn wait(rivals: &mut Rivals, previous: u64, leaders: &[u8], parts_arrive: bool) -> Duration {
+        let start = Instant::now();
+        let mut defers = |second| {
+            let now = start + SECOND * second;
+            for leader in leaders.iter().map(|&index| PublicKey([index; 32])) {
+                rivals.hear(leader, Position(previous), now);
+                parts_arrive.then(|| rivals.credit(&leader, now));
+            }
+            rivals.defer(Position(previous), SECOND, now)
+        };
+        SECOND * (0..3600).take_while(|&second| defers(second)).count() as u32
+    }
+
+    #[test]
+    fn liars_who_hold_the_floor_are_waited_for_once_and_stop_no_later_convoy() {
+        for (parts_arrive, first) in [(false, COURTESY), (true, ABANDONED)] {
+            let (mut rivals, began) = (rivals(), Instant::now());
+            assert_eq!(wait(&mut rivals, 0, &[1, 2], parts_arrive), first);
+            assert_eq!(wait(&mut rivals, 1, &[1, 2], parts_arrive), Duration::ZERO);
+            assert!(!rivals.have_called_since(began));
+        }
+    }
+
+    #[test]
+    fn leaders_are_still_waited_for_when_more_than_t_are_slow() {
+        let mut rivals = rivals();
+        (1..=2).for_each(|leader| _ = wait(&mut rivals, leader.into(), &[leader], false));
+        assert!(wait(&mut rivals, 3, &[3], false) > ABANDONED);
+    }
+}
