@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::books::{Books, await_full_strength};
+use crate::handoffs::{apart_from_the_council, await_no_handoff};
 use crate::harness::{Cooperative, eventually};
 
 const FOUR: &str = "--nodes 4 --committee 4 --min-drivers 1 --version-gap 0";
@@ -179,8 +180,8 @@ fn a_member_that_claims_what_it_lacks_stops_no_handoff() {
     hands_over_despite("braggart");
 }
 
-#[test]
-fn five_honest_members_and_two_liars_are_rescued_and_four_are_not_enough() {
+/// A committee of 13 that has lost seven members, and in which two of the other six lie. Returns its members, in that order.
+fn four_honest_members_and_two_liars() -> (Cooperative, Books, Vec<usize>) {
     let (network, mut books) =
         (Cooperative::up("--nodes 13 --min-drivers 1 --version-gap 0 --grace 6s"), Books::default());
     network.local("add", "22 --no-council").ok();
@@ -190,11 +191,39 @@ fn five_honest_members_and_two_liars_are_rescued_and_four_are_not_enough() {
     let old = network.members(0);
     network.kill(&old[..7]);
     old[7..9].iter().for_each(|&liar| network.corrupt(liar, "wrong-transfer"));
-
     books.load(&network, 200);
+    (network, books, old)
+}
+
+#[test]
+fn five_honest_members_and_two_liars_are_rescued_and_four_are_not_enough() {
+    let (network, books, old) = four_honest_members_and_two_liars();
     let late = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "10s"]);
     assert!(matches!(late.code, Some(3 | 4)), "{late:#?}");
     network.local("start", &old[0].to_string()).ok();
     books.check(&network);
     assert!(named(&network).iter().all(|verdict| old[7..9].contains(&verdict.0)));
+}
+
+#[test]
+fn with_four_honest_members_and_two_liars_jobs_are_refused_until_a_fifth_is_back() {
+    let (network, mut books, old) = four_honest_members_and_two_liars();
+    let refused = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "180s"]);
+    refused.fails(3, "only 6 members of partition 0 that hold its trips are left, and it takes 5 honest ones");
+    assert_eq!(refused.lines.last().unwrap()["event"], "refused");
+    eventually("the job is closed", || network.status()["open_jobs"] == 0);
+    books.load(&network, 200);
+
+    network.local("start", &old[0].to_string()).ok();
+    books.check(&network);
+    await_no_handoff(&network);
+    assert!(named(&network).iter().all(|verdict| old[7..9].contains(&verdict.0)));
+}
+
+#[test]
+fn holders_that_are_slow_to_answer_are_not_said_to_be_gone() {
+    let (network, _) = apart_from_the_council(4..8, 200);
+    network.members(0)[..3].iter().for_each(|&member| network.corrupt(member, "dawdler --delay 2500ms"));
+    let late = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "2s"]);
+    assert_eq!(late.code, Some(4), "{late:#?}");
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{JobId, Partition, PartitionId, Position, Ranges, Seats, Snapshot, Stage};
 use tokio::time::timeout;
@@ -16,6 +18,10 @@ use crate::{Client, is_fresh};
 const OUTAGE: Duration = Duration::from_secs(10);
 /// How long a rescue may bring nothing. Then too few of the survivors are honest, though nobody can tell which.
 const FRUITLESS: Duration = Duration::from_secs(120);
+/// How long a holder may take to answer before it is counted as gone. A job is refused on that, so a busy one gets time.
+const SILENCE: Duration = Duration::from_secs(5);
+/// How many partitions are probed together. A client that dials a whole network at once is too slow to hear its answers.
+const AT_ONCE: usize = 4;
 
 /// What an unfinished job or contribution seems to be waiting for.
 #[derive(Debug, thiserror::Error)]
@@ -70,47 +76,60 @@ impl Client {
         join_all(short).await.into_iter().flatten().next().unwrap_or(otherwise)
     }
 
-    /// Finds a partition whose trips have so few holders that answer that they cannot even be rescued. If no member of
-    /// any partition answers, the trouble may be at this end, and it finds none.
+    /// Finds a partition whose trips have so few holders that answer that they cannot even be rescued.
     pub async fn stranded(&self) -> Option<Holdup> {
-        const PATIENCE: Duration = Duration::from_secs(2);
         let current = self.replica().current();
-        let members = current.state.partitions().flat_map(Partition::custodies).flat_map(|it| &it.committee.members);
-        let ids = BTreeSet::from_iter(members.map(|member| member.id));
-        let answers = join_all(ids.into_iter().map(async |id| self.probe(id, PATIENCE).await.map(|_| id))).await;
-        let answering = BTreeSet::from_iter(answers.into_iter().flatten());
-        let present = |it: &Committee| (0..it.n()).filter(|&seat| answering.contains(&it.members[seat].id)).collect();
-        let mut partitions = current.state.partitions().filter(|_| !answering.is_empty());
-        partitions.find_map(|it| shortage(it, it.committee.t() + 1, present)).map(|found| found.0)
+        for partitions in Vec::from_iter(current.state.partitions()).chunks(AT_ONCE) {
+            let counts = join_all(partitions.iter().map(|it| self.count_holders(it, it.committee.t() + 1))).await;
+            if let Some((stranded, is_sure)) = counts.into_iter().flatten().max_by_key(|count| count.1) {
+                return is_sure.then_some(stranded);
+            }
+        }
+        None
     }
 
     /// Waits until some trips have been out of reach for so long that a job should be refused. A shorter outage only delays it.
     pub async fn outage(&self) -> Holdup {
-        let lost = async {
-            loop {
-                self.lasting(OUTAGE, |it| it.t() + 1).await;
-                if let Some(stranded) = self.stranded().await {
-                    return stranded;
-                }
-            }
-        };
         tokio::select! {
-            stranded = lost => stranded,
+            stranded = self.lasting(OUTAGE, |it| it.t() + 1) => stranded,
             stranded = self.lasting(FRUITLESS, Committee::quorum) => stranded,
         }
     }
 
-    /// Waits until the log has shown for `patience` that the very same batches have fewer holders than `needed`.
+    /// Waits until the log has shown for `patience` that the very same batches have fewer holders than `needed`, and probes
+    /// bear it out. The log also takes for absent those who were too busy to answer a muster.
     async fn lasting(&self, patience: Duration, needed: fn(&Committee) -> usize) -> Holdup {
         let find = |current: &Arc<Snapshot>| {
             let serving = |committee: &Committee| current.state.roster().serving(committee);
-            current.state.partitions().find_map(|it| shortage(it, needed(&it.committee), serving))
+            let short = |it: &Partition| Some((it.id, shortage(it, needed(&it.committee), serving)?.1));
+            current.state.partitions().find_map(short)
         };
         loop {
-            let (stranded, batches) = self.replica().until(find).await;
-            let eased = self.replica().until(|current| find(current).is_none_or(|now| now.1 != batches).then_some(()));
-            if timeout(patience, eased).await.is_err() {
+            let short = self.replica().until(find).await;
+            let eased = self.replica().until(|current| (find(current).as_ref() != Some(&short)).then_some(()));
+            let (has_lasted, current) = (timeout(patience, eased).await.is_err(), self.replica().current());
+            if has_lasted
+                && let Ok(partition) = current.state.partition(short.0)
+                && let Some((stranded, true)) = self.count_holders(partition, needed(&partition.committee)).await
+            {
                 return stranded;
+            }
+        }
+    }
+
+    /// Probes a partition's committees until every batch has `needed` holders that answer, or else says how few it has, and
+    /// whether that is sure. If nobody answers and the log is not heard from either, the trouble may be at this end.
+    async fn count_holders(&self, partition: &Partition, needed: usize) -> Option<(Holdup, bool)> {
+        let ids = BTreeSet::from_iter(partition.custodies().flat_map(|it| &it.committee.members).map(|it| it.id));
+        let probe = |id| async move { self.probe(id, SILENCE).await.map(|_| id) };
+        let (mut probes, mut answering) = (FuturesUnordered::from_iter(ids.into_iter().map(probe)), BTreeSet::new());
+        loop {
+            let present =
+                |it: &Committee| (0..it.n()).filter(|&seat| answering.contains(&it.members[seat].id)).collect();
+            let (stranded, _) = shortage(partition, needed, present)?;
+            match probes.next().await {
+                Some(answer) => answering.extend(answer),
+                None => return Some((stranded, !answering.is_empty() || is_fresh(self.replica().current().tip))),
             }
         }
     }
