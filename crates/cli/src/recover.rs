@@ -11,7 +11,7 @@ use clap::Subcommand;
 use ledgerline_client::{Survey, age, files, survey, wire};
 use ledgerline_committee::SigningKey;
 use ledgerline_council::GroupKey;
-use ledgerline_ledger::{CertifiedSnapshot, Councillor, Decree, Decreed, Snapshot, Statement};
+use ledgerline_ledger::{CertifiedSnapshot, Councillor, Decree, Decreed, Groups, Snapshot, Statement};
 use ledgerline_net::Endpoint;
 use serde_json::json;
 
@@ -65,7 +65,7 @@ impl Command {
                 }
                 draft.members.iter().for_each(|it| output.say(format!("New member: {}@{}", it.id, it.address)));
                 let signatures = draft.sign(&home, council_key, &SigningKey::new(&key), &decree)?;
-                let needed = Decreed::majority(home.network());
+                let needed = draft.groups().majority(home.network());
                 output.record(&json!({"signatures": signatures, "needed": needed}));
                 output.say(format!("{signatures} member groups have signed, and {needed} must."));
             }
@@ -111,6 +111,11 @@ impl Draft {
         Ok(Self { term: from.state.council().issued() + 1, members, from })
     }
 
+    /// Those who may sign it.
+    pub fn groups(&self) -> &Groups {
+        self.from.state.roster().groups()
+    }
+
     pub fn read(path: &Path) -> Result<Self, Failure> {
         files::read(path).map_err(Failure::bad_input)
     }
@@ -121,7 +126,7 @@ impl Draft {
 
     /// Adds a signature to the decree in the file at `path`, or begins that file. Says how many it then has.
     pub fn sign(&self, home: &Home, council_key: GroupKey, group: &SigningKey, path: &Path) -> anyhow::Result<usize> {
-        if !home.network().charter().groups.contains(&group.public()) {
+        if !self.groups().members(home.network()).contains(&group.public()) {
             return Err(Failure::BadInput("that key is not a member group's".into()).into());
         }
         let from = self.from.encode();
@@ -134,8 +139,8 @@ impl Draft {
             None => BTreeMap::new(),
         };
         signatures.insert(group.public(), group.sign(&decree.digest(home.network())));
-        let count = signatures.len();
-        files::replace(path, &wire::encode(&CertifiedSnapshot::decreed(from, Decreed { decree, signatures })))?;
+        let (count, lineage) = (signatures.len(), self.groups().lineage().to_vec());
+        files::replace(path, &wire::encode(&CertifiedSnapshot::decreed(from, Decreed { decree, signatures, lineage })))?;
         Ok(count)
     }
 }

@@ -21,6 +21,12 @@ pub enum Resolution {
     AddCities(Vec<String>),
 }
 
+impl Resolution {
+    fn changes_members(&self) -> bool {
+        matches!(self, Self::Admit(_) | Self::Expel(_))
+    }
+}
+
 impl Statement for Resolution {
     const DOMAIN: &'static str = "resolution";
 }
@@ -54,16 +60,33 @@ pub struct Groups {
     expelled: BTreeSet<PublicKey>,
     /// A group, and the key that it no longer vouches for.
     withdrawn: BTreeSet<(PublicKey, PublicKey)>,
+    /// The admissions and expulsions, in order.
+    lineage: Vec<Resolved>,
 }
 
 impl Groups {
+    /// Who the groups are after some admissions and expulsions, if each had its majority.
+    pub(crate) fn after(network: &Network, lineage: &[Resolved]) -> Option<Self> {
+        lineage.iter().try_fold(Self::default(), |mut groups, resolved| {
+            (resolved.resolution.changes_members() && groups.check(network, resolved).is_ok()).then(|| {
+                groups.resolve(resolved);
+                groups
+            })
+        })
+    }
+
+    /// What proves today's member groups to somebody who has only the charter.
+    pub fn lineage(&self) -> &[Resolved] {
+        &self.lineage
+    }
+
     /// Today's member groups.
     pub fn members(&self, network: &Network) -> BTreeSet<PublicKey> {
         let ever = network.charter().groups.iter().chain(&self.admitted);
         ever.filter(|group| !self.expelled.contains(group)).copied().collect()
     }
 
-    /// How many of them it takes to admit or expel one, or to add cities.
+    /// How many of them it takes to admit or expel one, to add cities, or to decree a council.
     pub fn majority(&self, network: &Network) -> usize {
         self.members(network).len() / 2 + 1
     }
@@ -104,6 +127,7 @@ impl Groups {
 
     /// Carries out what a checked resolution says of groups and their vouches.
     pub(crate) fn resolve(&mut self, resolved: &Resolved) {
+        self.lineage.extend(resolved.resolution.changes_members().then(|| resolved.clone()));
         match resolved.resolution {
             Resolution::Admit(group) => _ = self.admitted.insert(group),
             Resolution::Expel(group) => _ = self.expelled.insert(group),

@@ -140,9 +140,14 @@ impl CertifiedSnapshot {
 
     fn key(&self, network: &Network, known: &Snapshot) -> Result<[u8; 96], SnapshotError> {
         self.decreed.as_ref().map_or(Ok(()), |decreed| decreed.verify(network))?;
+        // Groups that have been expelled must not get their votes back by leaving that out.
+        let omits = |decreed: &Decreed| !decreed.lineage.starts_with(known.state.roster().groups().lineage());
         match (self.decreed.as_ref().map(|decreed| &decreed.decree), known.state.council().decree()) {
             (theirs, ours) if theirs == ours => Ok(known.state.council().key(network)),
             (Some(theirs), ours) if ours.is_none_or(|ours| ours.term < theirs.term) => {
+                if self.decreed.as_ref().is_some_and(omits) {
+                    return Err(SnapshotError::NotDecreed);
+                }
                 let continues = known.tip.height <= theirs.from.height;
                 continues.then_some(theirs.key).ok_or(SnapshotError::Diverged(theirs.from.height))
             }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use ledgerline_ledger::{Councillor, Decreed, Snapshot};
+use ledgerline_ledger::{Councillor, Snapshot};
 use ledgerline_node::Folder;
 
 use super::{folders, found, is_running, leave_hints, process};
@@ -19,7 +19,8 @@ pub async fn recover(program: &Path, home: &Home, output: Output) -> anyhow::Res
     output.say(format!("The new council's {} members are making its key...", members.len()));
     process::stop(&members).await;
     let key = found::make_council_key(program, &members, Some(&draft_path)).await?;
-    for group in 0..Decreed::majority(home.network()) {
+    let (groups, founders) = (draft.groups().members(home.network()), &home.network().charter().groups);
+    for group in (0..founders.len()).filter(|&group| groups.contains(&founders[group])) {
         draft.sign(home, key, &home.key(&format!("group-{group}"))?, &decree_path)?;
     }
     members.iter().try_for_each(|member| std::fs::copy(&decree_path, member.decree()).map(drop))?;

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{PublicKey, Signature};
 
 use super::{Council, Councillor, LastBlock, Term};
-use crate::{Checkpoint, Network, Snapshot, SnapshotError, Statement};
+use crate::{Checkpoint, Groups, Network, Resolved, Snapshot, SnapshotError, Statement};
 
 /// A new council with a new key, and the state from which it goes on.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,19 +32,17 @@ pub struct Decreed {
     pub decree: Decree,
     /// By member group.
     pub signatures: BTreeMap<PublicKey, Signature>,
+    /// Who the groups were by then: the [`Groups::lineage`] of the state that it starts from.
+    pub lineage: Vec<Resolved>,
 }
 
 impl Decreed {
-    /// How many member groups must sign.
-    pub fn majority(network: &Network) -> usize {
-        network.charter().groups.len() / 2 + 1
-    }
-
-    /// Checks that a majority of the member groups signed.
-    pub fn verify(&self, network: &Network) -> Result<(), SnapshotError> {
-        let (digest, groups) = (self.decree.digest(network), &network.charter().groups);
-        let genuine = |(group, signature): (&PublicKey, _)| groups.contains(group) && group.signed(&digest, signature);
-        let signed = self.signatures.len() >= Self::majority(network) && self.signatures.iter().all(genuine);
+    /// Checks that a majority of the member groups signed, as its own lineage has them.
+    pub(crate) fn verify(&self, network: &Network) -> Result<(), SnapshotError> {
+        let groups = Groups::after(network, &self.lineage).ok_or(SnapshotError::NotDecreed)?;
+        let (digest, members) = (self.decree.digest(network), groups.members(network));
+        let genuine = |(group, signature): (&PublicKey, _)| members.contains(group) && group.signed(&digest, signature);
+        let signed = self.signatures.len() >= groups.majority(network) && self.signatures.iter().all(genuine);
         signed.then_some(()).ok_or(SnapshotError::NotDecreed)
     }
 

@@ -3,7 +3,7 @@ use ledgerline_ledger::*;
 
 use crate::fixture::*;
 
-fn resolve(log: &mut Log, resolution: Resolution, groups: &[u32]) -> Result<(), Rejection> {
+pub fn resolve(log: &mut Log, resolution: Resolution, groups: &[u32]) -> Result<(), Rejection> {
     let sign = |resolved: Resolved, &group: &u32| resolved.signed_by(&log.network, &key("group", group));
     log.apply(&Entry::Resolution(groups.iter().fold(Resolved::new(resolution), sign))).map(drop)
 }

@@ -2,6 +2,7 @@ use ledgerline_ledger::*;
 use ledgerline_sharing::Digest;
 
 use crate::fixture::*;
+use crate::resolutions::resolve;
 
 fn tip(time_ms: u64) -> Tip {
     Tip { height: 9, moment: Moment { round: 9, time_ms } }
@@ -28,7 +29,8 @@ fn decree(log: &Log, from: &Snapshot, signers: &[(&str, u32)]) -> Decreed {
     let decree =
         Decree { from: from.encode().checkpoint(), term: 1, members: (2..6).map(seat).collect(), key: [1; 96] };
     let sign = |&(kind, index)| (key(kind, index).public(), key(kind, index).sign(&decree.digest(&log.network)));
-    Decreed { signatures: signers.iter().map(sign).collect(), decree }
+    let lineage = from.state.roster().groups().lineage().to_vec();
+    Decreed { signatures: signers.iter().map(sign).collect(), decree, lineage }
 }
 
 const MAJORITY: [(&str, u32); 3] = [("group", 0), ("group", 1), ("group", 2)];
@@ -65,6 +67,28 @@ fn a_decree_needs_a_majority_of_the_groups_and_the_very_state_that_they_signed()
     assert_eq!(obey(last.encode(), rekeyed), Err(SnapshotError::NotDecreed));
     let other_state = Snapshot { tip: tip(1), state: State::default() }.encode();
     assert_eq!(obey(other_state, decree(&log, &last, &MAJORITY)), Err(SnapshotError::NotEndorsed));
+}
+
+#[test]
+fn a_decree_counts_the_groups_that_were_admitted_and_not_those_that_were_expelled() {
+    let (mut log, group) = (Log::founded(6, 0), |index| key("group", index).public());
+    resolve(&mut log, Resolution::Admit(group(9)), &[0, 1, 2]).unwrap();
+    resolve(&mut log, Resolution::Expel(group(0)), &[1, 2, 9]).unwrap();
+    let (last, newcomer) = (Snapshot { tip: tip(1), state: log.state.clone() }, Snapshot::default());
+    let obey = |decreed, known| verify(&log, &CertifiedSnapshot::decreed(last.encode(), decreed), known).map(drop);
+    let (todays, refused) = ([("group", 1), ("group", 2), ("group", 9)], Err(SnapshotError::NotDecreed));
+    for known in [&last, &newcomer] {
+        assert_eq!(obey(decree(&log, &last, &todays), known), Ok(()));
+        assert_eq!(obey(decree(&log, &last, &MAJORITY), known), refused);
+        let mut forged = decree(&log, &last, &todays);
+        forged.lineage[0].signatures.pop_first();
+        assert_eq!(obey(forged, known), refused);
+    }
+    for kept in 0..2 {
+        let mut silent = decree(&log, &last, &MAJORITY);
+        silent.lineage.truncate(kept);
+        assert_eq!(obey(silent, &last), refused);
+    }
 }
 
 #[test]
