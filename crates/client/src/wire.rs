@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use ledgerline_committee::message::Envelope;
+use ledgerline_committee::message::{Envelope, Pouch};
 use ledgerline_committee::{Signature, Verdict};
 use ledgerline_council::{CertifiedBlock, Letter};
 use ledgerline_ledger::{CertifiedSnapshot, Entry, History, PartitionId, Position, Proved, Tip};
@@ -33,6 +33,8 @@ pub enum Message {
     Order(Order),
     /// The sender has a batch on disk.
     Signed(BatchSignature),
+    /// From one worker to another, with shares that leave their committee.
+    Pouch(Pouch),
 }
 
 /// A member's signature on a batch, for whichever member puts that in the log.

@@ -38,12 +38,20 @@ impl Parts {
         }
     }
 
+    /// Decodes a message, and takes it out of its pouch if it has one.
+    fn read(&self, from: &PublicKey, frame: &[u8]) -> Option<Message> {
+        match borsh::from_slice(frame).ok()? {
+            Message::Pouch(pouch) => self.tasks.open(from, &pouch).map(Message::Task),
+            message => Some(message),
+        }
+    }
+
     /// The sender's link is not read until this returns. The sender's key is proved, but it may be anybody's.
     async fn message(&self, from: PublicKey, message: Message, frame: Bytes) {
         self.tasks.bench().hear(&from);
         match message {
             Message::Post(entry) => self.relay.pass(self.standing(&from), entry).await,
-            Message::Hello => {}
+            Message::Hello | Message::Pouch(_) => {}
             Message::Task(envelope) => self.tasks.deliver(from, envelope, frame),
             Message::Vote(vote) => self.jobs.take_vote(&from, &vote),
             Message::Order(order) => self.jobs.take_order(&from, &order),
@@ -91,7 +99,8 @@ impl Host for Dispatch {
 
     fn message(&self, from: PublicKey, bytes: Bytes) -> BoxFuture<'_, ()> {
         Box::pin(async move {
-            if let (Some(parts), Ok(message)) = (self.0.get(), borsh::from_slice(&bytes))
+            if let Some(parts) = self.0.get()
+                && let Some(message) = parts.read(&from, &bytes)
                 && parts.node.tap.lets_in(&from, &message)
             {
                 parts.message(from, message, bytes).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_client::wire::Message;
-use ledgerline_committee::message::Envelope;
+use ledgerline_committee::message::{Envelope, Pouch};
 use ledgerline_committee::{
     Bench, Committee, Conduct, Event, Host, Place, Program, PublicKey, Task, WaitingRoom, Worker,
 };
@@ -175,7 +175,7 @@ impl Tasks {
             tasks.node.tap.joined(&task, place, &host.keys);
             let mut worker = blocking(move || Worker::new(task, place, program, host, &Seed::fresh())).await;
             worker.stand_by();
-            let driver = Driver { tasks: tasks.clone(), worker, reporter, origin: Instant::now() };
+            let driver = Driver { tasks: tasks.clone(), task: route.task.clone(), worker, reporter, origin: Instant::now() };
             driver.run(deliveries, orders, &news).await;
             let mut routes = lock(&tasks.routes);
             if routes.get(&address).is_some_and(|current| Arc::ptr_eq(current, &route)) {
@@ -193,6 +193,25 @@ impl Tasks {
         {
             lock(&route.lost).remove(&from);
             _ = route.inbox.send(Delivery::Message { from, envelope, _held: (room, frame) });
+        }
+    }
+
+    /// Opens a pouch, if it is from one of a task's senders to a worker that is here.
+    pub fn open(&self, from: &PublicKey, pouch: &Pouch) -> Option<Envelope> {
+        let task = lock(&self.routes).get(&(pouch.task, pouch.to))?.task.clone();
+        task.source().seat_of(from)?;
+        pouch.open(&self.node.keys().behind(&task.member(pouch.to)?.epoch_key)?.epoch)
+    }
+
+    /// Sends a worker's message to another node. The tap sees it as it is, and then in its pouch if it needs one.
+    fn send(&self, task: &Task, to: &PublicKey, envelope: Envelope) {
+        let message = Message::Task(envelope);
+        match &message {
+            Message::Task(envelope) if Pouch::is_needed(task, envelope) => {
+                let pouch = self.node.tap.lets_out(to, &message).then(|| Pouch::new(task, envelope, &Seed::fresh()));
+                pouch.flatten().into_iter().for_each(|pouch| self.node.send(to, &Message::Pouch(pouch)));
+            }
+            _ => self.node.send(to, &message),
         }
     }
 
@@ -241,6 +260,7 @@ impl Tasks {
 
 struct Driver<P: Program> {
     tasks: Arc<Tasks>,
+    task: Arc<Task>,
     worker: Worker<P>,
     reporter: mpsc::Sender<Report<P::Output>>,
     origin: Instant,
@@ -317,7 +337,7 @@ impl<P: Program> Driver<P> {
         while let Some(event) = self.worker.next_event() {
             match event {
                 Event::Send(to, envelope) if to == tasks.node.id() => tasks.deliver(to, envelope, Bytes::new()),
-                Event::Send(to, envelope) => tasks.node.send(&to, &Message::Task(envelope)),
+                Event::Send(to, envelope) => tasks.send(&self.task, &to, envelope),
                 Event::Verdict(verdict) => tasks.court.accuse(verdict.into()),
                 Event::Done { name, conductor, output } => {
                     _ = self.reporter.try_send(Report::Done { name, conductor, output })
