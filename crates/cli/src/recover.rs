@@ -140,7 +140,10 @@ impl Draft {
         };
         signatures.insert(group.public(), group.sign(&decree.digest(home.network())));
         let (count, lineage) = (signatures.len(), self.groups().lineage().to_vec());
-        files::replace(path, &wire::encode(&CertifiedSnapshot::decreed(from, Decreed { decree, signatures, lineage })))?;
+        files::replace(
+            path,
+            &wire::encode(&CertifiedSnapshot::decreed(from, Decreed { decree, signatures, lineage })),
+        )?;
         Ok(count)
     }
 }

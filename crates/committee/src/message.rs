@@ -108,6 +108,8 @@ pub enum Message {
         /// What is said of it.
         word: Box<Word>,
     },
+    /// A member tells the conductor not to wait for it in this attempt, since it lacks what the plan names.
+    Abstention(Digest),
 }
 
 /// What is said about one step of an attempt.

@@ -175,7 +175,8 @@ impl Tasks {
             tasks.node.tap.joined(&task, place, &host.keys);
             let mut worker = blocking(move || Worker::new(task, place, program, host, &Seed::fresh())).await;
             worker.stand_by();
-            let driver = Driver { tasks: tasks.clone(), task: route.task.clone(), worker, reporter, origin: Instant::now() };
+            let driver =
+                Driver { tasks: tasks.clone(), task: route.task.clone(), worker, reporter, origin: Instant::now() };
             driver.run(deliveries, orders, &news).await;
             let mut routes = lock(&tasks.routes);
             if routes.get(&address).is_some_and(|current| Arc::ptr_eq(current, &route)) {

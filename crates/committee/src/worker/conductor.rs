@@ -11,7 +11,7 @@ use crate::{Halt, Input, Place, Plan, Program, PublicKey, Ticket};
 
 pub(super) struct Conducting {
     state: State,
-    serial: u32,
+    pub serial: u32,
     /// Others may be conducting until then.
     held_until: Option<Duration>,
     /// Those who have called the roll, or have been marked for failing to.
@@ -204,11 +204,8 @@ impl<P: Program> Worker<P> {
     /// Those who have answered, most trusted first, if they are enough: who should hold the inputs, and the others.
     fn answered(&self) -> Option<(Vec<Place>, Vec<Place>)> {
         let State::Calling(RollCall { present, .. }) = &self.conducting.state else { return None };
-        let (task, bench) = (&self.task, &self.host.bench);
-        let mut order: Vec<_> = present.keys().copied().collect();
-        order.sort_by_cached_key(|&place| {
-            (place != self.me, bench.latest_strike(&self.node(place)), self.is_laggard(place), self.rotated(place))
-        });
+        let (task, mut order) = (&self.task, Vec::from_iter(present.keys().copied()));
+        order.sort_by_cached_key(|&place| (place != self.me, self.distrust(place), self.rotated(place)));
         let is_source = |place: &Place| task.computes(*place) == task.senders.is_none();
         let (sources, receivers): (Vec<_>, Vec<_>) = order.into_iter().partition(is_source);
         let enough = present.contains_key(&self.me)
@@ -237,8 +234,7 @@ impl<P: Program> Worker<P> {
         };
         if task.senders.is_some() {
             // Every sender in a plan is waited for, so the benched come in only to make up the number.
-            let in_good_standing =
-                |&&place: &&Place| bench.latest_strike(&self.node(place)) == 0 && !self.is_laggard(place);
+            let in_good_standing = |&&place: &&Place| self.distrust(place) == Default::default();
             holders.truncate(holders.iter().filter(in_good_standing).count().max(fewest));
         }
         roll.extend(holders);

@@ -1,6 +1,9 @@
 //! Acting on a broken link at once. Most nodes that leave close their sockets, and need not cost anybody a timeout.
+//! Nor need a member that abstains, say because another conductor has just had the lot that the plan names.
 //!
-//! A liar can break only its own links, which is a way of stalling, and earns it the same strike.
+//! A liar can break only its own links, and abstain only for itself. Both are ways of stalling, and earn the same strike.
+
+use ledgerline_sharing::Digest;
 
 use super::{Run, STALL, Worker};
 use crate::{Halt, Place, Program, PublicKey};
@@ -22,6 +25,14 @@ impl<P: Program> Worker<P> {
         }
         if self.following.values().all(|following| following.ticket.is_none()) {
             self.volunteer();
+        }
+    }
+
+    /// Learns that a member takes no further part in an attempt of this one's.
+    pub(super) fn excuse(&mut self, member: Place, attempt: &Digest) {
+        let own = self.following.get_mut(&self.me).and_then(|following| following.run.as_mut());
+        if let Some(run) = own.filter(|run| run.attempt.setting.id == *attempt && !run.lost.contains(&member)) {
+            run.lost.push(member);
         }
     }
 

@@ -87,7 +87,7 @@ struct Run<O> {
     vigil: Vigil,
     /// When this member joined, or last told the conductor that it is getting somewhere.
     reported: Option<Duration>,
-    /// Those whose links have broken since it began.
+    /// Those whose links have broken since it began, or who have said that they abstain.
     lost: Vec<Place>,
 }
 
@@ -232,6 +232,7 @@ impl<P: Program> Worker<P> {
             Message::YourTurn => self.conducting.take_turn(Some(from)),
             Message::Plan(plan) => self.join(from, plan),
             Message::Verdict(verdict) => self.learn(from, *verdict),
+            Message::Abstention(attempt) => self.excuse(from, &attempt),
             Message::Step { attempt, step, word } => {
                 let early = Early { attempt, step, word, size };
                 let found = self.following.iter_mut().find_map(|(&conductor, following)| {
@@ -347,6 +348,7 @@ impl<P: Program> Worker<P> {
                 self.events.push_back(Event::Done { name, conductor, output });
             }
             Some(Err(why)) if conductor == self.me => self.own_attempt_failed(why),
+            Some(Err(Halt::Abstained)) => self.send(conductor, Message::Abstention(setting.id)),
             Some(Err(_)) | None => {}
         }
     }

@@ -1,11 +1,11 @@
 //! What a worker makes of the bench, and how it learns who wastes its time, in anybody's attempts.
 //!
 //! Strikes alone would have every conductor lose an attempt to every staller, and would never stop a staller from wasting
-//! its own turns. Lost time is no evidence, so it only breaks ties and shortens waits.
+//! its own turns. Lost time is no evidence, so it only shortens waits, and has its say in the first attempts.
 
 use std::time::Duration;
 
-use super::{Bench, STALL, Worker};
+use super::{Bench, DEFERRED, STALL, Worker};
 use crate::{Committee, Halt, Place, Plan, Program, PublicKey};
 
 /// How many times as much a wait counts when its cause has no excuse.
@@ -47,6 +47,15 @@ impl<P: Program> Worker<P> {
 
     pub(super) fn is_reliable(&self, place: Place) -> bool {
         place == self.me || self.consult(place, Bench::is_reliable)
+    }
+
+    /// Orders those who answer a roll call. It is least for a member in good standing.
+    ///
+    /// Honest members earn a strike now and then, while known laggards are in no crew and earn none. So laggards come last
+    /// at first. But liars can get the honest marked, so in the end strikes decide.
+    pub(super) fn distrust(&self, place: Place) -> (bool, u64, bool) {
+        let (strike, is_laggard) = (self.host.bench.latest_strike(&self.node(place)), self.is_laggard(place));
+        (self.conducting.serial < DEFERRED && (is_laggard || self.is_barred(place)), strike, is_laggard)
     }
 
     /// How long a roll call waits for the `unheard` once enough have answered.

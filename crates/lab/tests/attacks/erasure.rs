@@ -1,11 +1,12 @@
 //! Rule 8, as far as it lies within a committee: what is stolen later adds nothing to what was stolen before.
 
+use ledgerline_committee::message::{Message, Pouch, Word};
 use ledgerline_committee::{EpochSecret, SigningKey, Upload, transfer};
 use ledgerline_lab::sim::{Cast, calmly};
 use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::{Digest, Prg, Seed, dealing};
 
-use crate::stage::{SECRET, SEED};
+use crate::stage::{SECRET, SEED, Stage};
 
 /// The committee sends to itself, which is where keeping the old shares would go unnoticed.
 #[test]
@@ -33,6 +34,25 @@ fn a_recorded_parcel_is_useless_without_its_own_epochs_key() {
     for other in [&EpochSecret::new(&SEED.derive(&"the next epoch")), &cast.keys[1].epoch] {
         assert!(other.decrypt(&label, &recorded[0]).is_none(), "another key opened the parcel");
     }
+}
+
+#[test]
+fn what_a_sender_deals_is_useless_to_whoever_takes_a_seat_once_its_epoch_key_is_erased() {
+    let cast = Cast::repairing(4, &SEED);
+    let mut stage = Stage::new(&cast, &[SECRET], |held, cx| Box::pin(transfer(cx, 1, Some(held))));
+    assert!(stage.finishes_despite(&[]));
+    let mut dealt = 0;
+    for envelope in stage.wire.sent().into_iter().filter(|envelope| !cast.task.computes(envelope.from)) {
+        let Message::Step { word, .. } = &envelope.message else { continue };
+        let Word::Note { parcel: Some(parcel), .. } = &**word else { continue };
+        assert!(Pouch::is_needed(&cast.task, &envelope));
+        let pouch = Pouch::new(&cast.task, &envelope, &SEED).unwrap();
+        assert!(!borsh::to_vec(&pouch).unwrap().windows(16).any(|window| parcel.ends_with(window)));
+        assert!(pouch.open(&EpochSecret::new(&SEED.derive(&"the next epoch"))).is_none());
+        assert_eq!(pouch.open(&cast.keys[envelope.to].epoch).unwrap().encode(), envelope.encode());
+        dealt += 1;
+    }
+    assert_eq!(dealt, 4 * 4);
 }
 
 /// These read the process's own memory, as a thief would.

@@ -1,10 +1,11 @@
 //! t liars who only waste time, through one job after another, while the honest form their opinions. Time is virtual.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline_committee::message::{Envelope, Message};
-use ledgerline_committee::{Bench, Place, Task};
+use ledgerline_committee::{Bench, Halt, Place, Task};
 use ledgerline_lab::liar::{Attack, Liar, LyingTap};
 use ledgerline_lab::sim::{Cast, Script, Sim, TIMEOUT, Tap};
 use ledgerline_sharing::{Digest, Fp, Prg, Shares};
@@ -35,14 +36,19 @@ impl Tap for Shirking {
     }
 }
 
-/// How long the honest take over one task of a few products and an opening.
-fn task(cast: &Cast, number: usize, benches: &[Bench], waster: Option<Waster>) -> Duration {
+/// How long the honest take over one task of a few products and an opening. One may be `unready` for its first attempt, as
+/// when it has just given its lot to another conductor.
+fn task(cast: &Cast, number: usize, benches: &[Bench], waster: Option<Waster>, unready: Option<Place>) -> Duration {
     let task = Arc::new(Task { work: Digest::of("task", &number), ..Task::clone(&cast.task) });
     let (cast, seed) = (Cast { task: task.clone(), ..cast.clone() }, SEED.derive(&number));
     let shares = cast.share(&[Fp::new(3)], &mut Prg::new(&seed));
     let mut sim = Sim::new(cast.clone(), &seed, move |place| {
-        Script::new(shares[place].clone(), |input: &Shares, cx| {
+        let state = (shares[place].clone(), AtomicBool::new(unready == Some(place)));
+        Script::new(state, |(input, is_unready): &(Shares, AtomicBool), cx| {
             Box::pin(async move {
+                if is_unready.swap(false, Relaxed) {
+                    return Err(Halt::Abstained);
+                }
                 let square = cx.times(input, input).await?;
                 let cube = cx.times(&square, input).await?;
                 cx.open(&cube).await
@@ -68,18 +74,29 @@ fn task(cast: &Cast, number: usize, benches: &[Bench], waster: Option<Waster>) -
     sim.now()
 }
 
-fn jobs(waster: Option<Waster>) -> Vec<f64> {
+fn jobs(waster: Option<Waster>, unready: impl Fn(usize) -> Option<Place>) -> Vec<f64> {
     let (cast, benches) = (Cast::new(N, &SEED), [(); N].map(|()| Bench::default()));
-    let job = |job| (0..TASKS_A_JOB).map(|at| task(&cast, job * TASKS_A_JOB + at, &benches, waster)).sum::<Duration>();
-    (0..JOBS).map(|number| job(number).as_secs_f64()).collect()
+    let task = |number| task(&cast, number, &benches, waster, unready(number)).as_secs_f64();
+    (0..JOBS).map(|job| (0..TASKS_A_JOB).map(|at| task(job * TASKS_A_JOB + at)).sum()).collect()
+}
+
+/// Each job's time, over the honest time.
+fn slowdowns(waster: Waster, unready: impl Fn(usize) -> Option<Place>) -> Vec<f64> {
+    static CALM: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| jobs(None, |_| None));
+    let slowdowns = Vec::from_iter(jobs(Some(waster), unready).iter().zip(&*CALM).map(|(slow, calm)| slow / calm));
+    println!("{waster:?}: {slowdowns:.1?}, of {:.1} timeouts", CALM[0] / TIMEOUT.as_secs_f64());
+    slowdowns
 }
 
 /// Holds the later jobs to three times the honest time. The first pays for the learning: see `journal/stallers.md`.
 fn slows_jobs_little(waster: Waster) {
-    static CALM: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| jobs(None));
-    let slowdowns = Vec::from_iter(jobs(Some(waster)).iter().zip(&*CALM).map(|(slow, calm)| slow / calm));
-    println!("{waster:?}: {slowdowns:.1?}, of {:.1} timeouts", CALM[0] / TIMEOUT.as_secs_f64());
-    assert!(slowdowns[1..].iter().sum::<f64>() <= 3.0 * (JOBS - 1) as f64);
+    assert!(slowdowns(waster, |_| None)[1..].iter().sum::<f64>() <= 3.0 * (JOBS - 1) as f64);
+}
+
+#[test]
+fn an_honest_member_that_abstains_now_and_then_does_not_bring_the_stallers_back() {
+    let unready = |task| (task >= TASKS_A_JOB && task % 4 == 0).then_some([0, 3, 7][task / 4 % 3]);
+    assert!(slowdowns(Waster::Attacking(Attack::Staller, 1), unready)[1..].iter().all(|&slowdown| slowdown <= 3.0));
 }
 
 macro_rules! wasters {

@@ -31,6 +31,7 @@ fn messages(cast: &Cast) -> Vec<(&'static str, Vec<u8>)> {
         ("plan", envelope(Message::Plan(plan))),
         ("verdict: two versions", envelope(Message::Verdict(Box::new(verdict)))),
         ("step: demand", envelope(step)),
+        ("abstention", envelope(Message::Abstention(Digest([0xaa; 32])))),
     ]
 }
 

@@ -111,7 +111,11 @@ impl Wiretap {
             Message::Plan(plan) if self.plans.iter().all(|known| known.1 != *plan) => {
                 self.plans.push((plan.attempt(&self.cast.task), plan.clone()));
             }
-            Message::Plan(_) | Message::Call { .. } | Message::Present { .. } | Message::YourTurn => {}
+            Message::Plan(_)
+            | Message::Call { .. }
+            | Message::Present { .. }
+            | Message::YourTurn
+            | Message::Abstention(_) => {}
             Message::Verdict(verdict) => match &verdict.evidence {
                 Evidence::BadParcel { note, parcel, .. } | Evidence::FalseComplaint { note, parcel, .. } => {
                     self.record(note, Some(parcel.clone()), true);
