@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_client::age;
 use ledgerline_client::wire::Message;
 use ledgerline_committee::message::{Envelope, Pouch};
 use ledgerline_committee::{
@@ -24,6 +25,9 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 const LINGER: Duration = Duration::from_secs(4);
 /// By then every worker that was let go has ended.
 const QUIET: Duration = Duration::from_secs(6);
+/// A node that is so far behind the log takes part in nothing, for its committees may have been released and captured.
+/// A busy node's state can be many seconds old, and it must not drop out for that.
+const OUT_OF_TOUCH: Duration = Duration::from_secs(60);
 /// Messages from one place that may wait for one worker. Their bytes count against the sender's link meanwhile.
 const INBOX: usize = 1024;
 /// Results that may wait for their owner. A lying conductor can cause any number, so further ones are dropped.
@@ -190,6 +194,7 @@ impl Tasks {
     pub fn deliver(&self, from: PublicKey, envelope: Envelope, frame: Bytes) {
         let Some(route) = lock(&self.routes).get(&(envelope.task, envelope.to)).cloned() else { return };
         if route.task.member(envelope.from).is_some_and(|member| member.id == from)
+            && age(self.node.replica().current().tip) < OUT_OF_TOUCH
             && let Ok(room) = route.room[envelope.from].clone().try_acquire_owned()
         {
             lock(&route.lost).remove(&from);

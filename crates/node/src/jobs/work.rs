@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
-use ledgerline_client::age;
 use ledgerline_committee::{Committee, Task};
 use ledgerline_engine::{Job, Progress, Round, Terms};
 use ledgerline_ledger::{self as ledger, Attested, JobId, JobRequest, Outcome, PartitionId, Snapshot, Version};
@@ -19,9 +17,6 @@ use super::tree::Tree;
 use super::{Jobs, running};
 use crate::tasks::Tasks;
 use crate::{Node, blocking, lock};
-
-/// A busy node's state can be many seconds old, and a member that abstains costs the job an attempt.
-const OUT_OF_TOUCH: Duration = Duration::from_secs(60);
 
 pub(super) struct Work {
     pub node: Arc<Node>,
@@ -132,14 +127,13 @@ impl Work {
         current.state.partition(partition).expect("partitions never go away").committee.clone()
     }
 
-    /// Tells whether a recent state still has this committee among a partition's. Once released it may be captured, and a
-    /// member that is kept from the log would go on dealing sums to it.
+    /// Tells whether the state still has this committee among a partition's. Once released it may be captured.
     pub fn trust(&self, partition: PartitionId, committee: &Committee) -> Arc<dyn Fn() -> bool + Send + Sync> {
         let (node, committee) = (self.node.clone(), committee.clone());
         Arc::new(move || {
             let current = node.replica().current();
             let has_it = |partition: &ledger::Partition| partition.custodies().any(|it| it.committee == committee);
-            age(current.tip) < OUT_OF_TOUCH && current.state.partition(partition).is_ok_and(has_it)
+            current.state.partition(partition).is_ok_and(has_it)
         })
     }
 
