@@ -48,7 +48,10 @@ no client noticed. They break "nothing panics" all the same, and the check was l
 | Fault | What happened | Cause | State |
 | --- | --- | --- | --- |
 | `usurper`, on a busy machine | A job was refused for want of holders, with every node up. | Each batch lacked a different member, and the client counted only those who held all. | Fixed: it counts batch by batch. |
-| `shirker` | A job waited over 180 s, with two members of four holding everything. | Not found. Each errand to top up timed out while the liar sat. | **Open**: `make check-liars-3` |
+| `shirker` | A job waited over 180 s, with two members of four holding everything. | Only a member that lacks batches led errands, and both who lacked were shirkers, so neither ever sent a plan. That is one liar too many: the checker had placed them by the sitting committees, and an incoming one with both took its seat 4 s later. | Fixed all the same: holders now [lead for those who do not](topping-up.md#leaders-who-get-nowhere). `the_holders_top_up_members_who_shirk_their_own_errands` waited 180 s before. |
+| found by reading the above | One liar could hold the floor, and have the honest wait 180 s before each convoy. | Any call from a leader counted as progress, and nobody remembered it. | Fixed, with a unit test. |
+| `staller` | One job in five to one in two took 10 to 38 s, where the rest took 1 to 6. | An honest member abstained in silence, was struck for it, and so ranked below the stallers. | Fixed: see [stallers](stallers.md#the-slow-job-that-came-late). |
+| a storm at full size | 60 refusals, most of which said that no member of partition 0 was left. It had 10. | Each of 60 clients on one machine dialled all 800 nodes at once, gave them 2 s, and named the first partition that seemed short. Another really was. A busy client could so have cancelled a sound job at its `--timeout`. This is our reading of the logs; the test has slow members. | Fixed: it probes the partition that the log finds short, or four at a time, for 5 s. |
 
 ## Tests that were changed after a failure
 

@@ -30,5 +30,6 @@ revoke it later. That node's volunteer would see it on the status page, and need
 **Limits make a node step aside, at 80%.** Stopping at a monthly cap would make nodes vanish together near each month's end,
 which is the storm that loses data. We guessed the 80%; it has not been tuned.
 
-**Not built.** A decree still takes a majority of the *founding*
-groups, because whoever checks one may have nothing but the charter; it would have to carry the chain of resolutions.
+**A decree carries its own roll of groups.** Whoever checks one may have nothing but the charter, so at first it took a majority of
+the *founding* groups, expelled or not. Now the state keeps each admission and expulsion with its signatures, and a decree brings
+them along. Demanding both majorities would have needed no such chain, but would have left the expelled a veto over recovery.

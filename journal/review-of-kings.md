@@ -2,7 +2,7 @@
 
 Somebody who wrote none of them attacked them as t liars with restarts, racing conductors and control of the schedule. No way
 was found to a wrong output or to an honest member's being named. Convoys could lose data in two ways, both now mended. One
-narrow leak in jobs is now bounded. Kings and their lots were attacked with tests; all else was only read.
+narrow leak is closed for transfers, and bounded for products. Kings and their lots were attacked with tests; all else was only read.
 
 ## What broke
 
@@ -22,9 +22,13 @@ mounts the whole attack on real nodes.
 **Sums could go to a released committee.** An errand's sender checks its receivers against a fresh state. A job's sender took
 whatever state it had, however old. So a member that is cut off from the log during a job would deal its share to a former home.
 Whoever has since taken t+1 seats of that, and has t in the partition, learns the partition's sums for that round. A sender now
-abstains unless a state from the last minute still lists the receivers. That leaves a minute in which to capture a released
-committee, for a shorter limit would cost busy nodes attempts; and jobs now pause when the log has stood still for that long. The
-test holds only that a sender asks before it deals. No test cuts a real node off from the log.
+abstains unless its state still lists the receivers, and a node whose state is a minute old takes part in no task at all. Jobs so pause when the log has stood still for that long.
+
+At first only a job's senders had that limit. An errand's sender checked once, when it joined, and stayed in its place for ever if it
+was then cut off; so did a member summing a chunk. A minute is still left, for less would cost busy nodes attempts, and no limit
+helps against a parcel that is held up on its way. So a sender's parcels are now encrypted to the receivers' epoch keys, which
+Release erases, and taking a released seat gains nothing. The minute remains for products, which are dealt within a committee
+at every step, and for a node that needs one key for two seats. The tests hold that a sender asks before it deals, and that only the epoch key opens its parcels. None cuts a real node off from the log.
 
 ## What held
 
@@ -75,6 +79,14 @@ held still. They come first in the crew and so pick those seeds, and a batch's n
 holds still, in place of the bare view. For the same reason ranks cannot tell that a seed has been shown, so a test looks for
 the honest members' seeds on the wire. Not tested: views that liars have split, and corrupt members later in the crew.
 
-## Still open
+## Silence in an inquest
 
-- A liar that falls silent during an inquest is struck, and not named. It could as well have fallen silent before its proof.
+A liar that falls silent during an inquest is struck, and not named. We looked for a proof against it, and believe that there is none.
+
+- **Silence is no evidence.** Let a king K and a member A both say nothing more. Either A paid a wrong tribute and K is slow, or K
+  stated a wrong sum and A is slow. All others have seen the same in both cases, so naming either names an honest member in one.
+- **Elimination leaks.** If only one is silent, the others could show its tributes and all the seeds that they share with it, and find
+  whether it lied. But that lifts its veil, and if it is honest and slow, publishes its product. Rule 6 forbids just that.
+
+It gains no more than a staller does: one attempt of each conductor. `a_liar_that_falls_silent_at_the_inquest_loses_its_place_in_the_crew`
+holds that.

@@ -45,6 +45,22 @@ and 48 times in a day. Errands that *fail* are not charged: a liar can keep one 
 An attempt carries about 2^18 elements: up to 128 small batches, or a slice of the rows of a large one. Each slice takes
 the batch's seal key along, so that it can be rescued alone. [Convoys](convoys.md) have since changed this.
 
+## Leaders who get nowhere
+
+A member that never conducts never gets what it lacks. That harms only itself, until fewer than 2t+1 hold everything; then jobs stop,
+though it would take part in another's errand. So then a holder leads, after 35 s in which no part has arrived.
+
+| Option | Why not, or why |
+| --- | --- |
+| holders always lead for those who lack | liars could spend the holders' allowances, which those need when their own disks fail |
+| any member may conduct an errand's parts | the leader would learn nothing of who takes part, and passing over rests on that |
+| **holders lead only while jobs cannot run, 35 s apart, and each then rests a minute** | chosen. A minute's quiet forgives a pass, and 35 s outlast a first part, so a crowded committee gets about one more errand |
+
+Reading that code showed a worse thing. Members wait up to 180 s for a fellow's convoy, and any call counted as a sign of life, so one
+liar could have allowed a handoff one load in three minutes. A leader that is waited for in vain is now marked like a conductor that
+wastes its turn. Ignoring every such leader was not chosen: in a storm all are slow, and all would then lead at once. Marks single
+out at most t.
+
 ## Finding out
 
 A member scrubs its whole store at the start, when a read fails, and otherwise for a thousandth of the time (at most every
