@@ -1,35 +1,18 @@
 //! One program's end of all its links.
 
-use std::collections::HashMap;
-use std::net::SocketAddr;
-use std::sync::atomic::AtomicU64;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use ledgerline_committee::{PublicKey, SigningKey};
 use tokio::net::TcpListener;
-use tokio::runtime::Handle;
-use tokio::sync::watch;
 
 use crate::frame::Kind;
 use crate::host::Nobody;
-use crate::outbound::Link;
+use crate::outbound::{Link, Links};
 use crate::outbox::Outgoing;
-use crate::pace::Pace;
-use crate::quota::Quota;
-use crate::tls::{Tls, VERSION};
-use crate::turnstile::Turnstile;
-use crate::{CallError, Config, Host, inbound, lock};
-
-/// Somebody to talk to. The address is a hint; the key is checked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Peer {
-    /// The key that it must prove.
-    pub key: PublicKey,
-    /// Where it listens.
-    pub address: SocketAddr,
-}
+use crate::shared::Shared;
+use crate::{CallError, Config, Host, Peer, inbound, lock};
 
 /// Totals since the endpoint started. Bytes include frame headers, and not those of TLS and TCP.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,6 +29,7 @@ pub struct Traffic {
 #[derive(Clone)]
 pub struct Endpoint {
     pub(crate) shared: Arc<Shared>,
+    links: Arc<Links>,
     _last: Arc<CloseOnDrop>,
 }
 
@@ -53,72 +37,15 @@ struct CloseOnDrop(Arc<Shared>);
 
 impl Drop for CloseOnDrop {
     fn drop(&mut self) {
-        self.0.closed.send_replace(true);
-    }
-}
-
-/// What an endpoint's tasks have in common.
-pub(crate) struct Shared {
-    pub config: Config,
-    pub host: Arc<dyn Host>,
-    pub tls: Tls,
-    pub pace: Option<Pace>,
-    pub links: Mutex<HashMap<Peer, Arc<Link>>>,
-    /// Memory of frames received.
-    pub incoming: Arc<Quota>,
-    /// Memory of replies not yet sent.
-    pub replies: Arc<Quota>,
-    pub requests: Arc<Quota>,
-    /// By standing.
-    pub turnstiles: [Turnstile; 3],
-    pub sent: AtomicU64,
-    pub received: AtomicU64,
-    pub dropped: AtomicU64,
-    key: PublicKey,
-    runtime: Handle,
-    closed: watch::Sender<bool>,
-}
-
-impl Shared {
-    /// Runs `work` until the endpoint closes.
-    pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
-        let closed = self.closed();
-        self.runtime.spawn(async move {
-            tokio::select! {
-                biased;
-                () = closed => {}
-                () = work => {}
-            }
-        });
-    }
-
-    fn closed(&self) -> impl Future<Output = ()> + use<> {
-        let mut closed = self.closed.subscribe();
-        async move { drop(closed.wait_for(|&closed| closed).await) }
+        self.0.close();
     }
 }
 
 impl Endpoint {
     /// An endpoint whose tasks run on the current tokio runtime.
     pub fn new(key: &SigningKey, config: Config, host: Arc<dyn Host>) -> Self {
-        let shared = Arc::new(Shared {
-            pace: config.upload.map(Pace::new),
-            turnstiles: [config.node, config.client, config.stranger].map(|limits| Turnstile::new(limits.rate)),
-            config,
-            host,
-            tls: Tls::new(key, VERSION),
-            links: Mutex::default(),
-            incoming: Arc::default(),
-            replies: Arc::default(),
-            requests: Arc::default(),
-            sent: AtomicU64::new(0),
-            received: AtomicU64::new(0),
-            dropped: AtomicU64::new(0),
-            key: key.public(),
-            runtime: Handle::current(),
-            closed: watch::Sender::new(false),
-        });
-        Self { _last: Arc::new(CloseOnDrop(shared.clone())), shared }
+        let shared = Arc::new(Shared::new(key, config, host));
+        Self { _last: Arc::new(CloseOnDrop(shared.clone())), links: Arc::default(), shared }
     }
 
     /// An endpoint that will not listen.
@@ -157,7 +84,7 @@ impl Endpoint {
 
     /// Closes every link and listener for good. A host that keeps a clone of its own endpoint needs this.
     pub fn close(&self) {
-        self.shared.closed.send_replace(true);
+        self.shared.close();
     }
 
     /// The key that this endpoint proves.
@@ -173,10 +100,10 @@ impl Endpoint {
 
     /// Queues under the lock with which links retire, so that nothing is left in a retired one.
     fn with_link<T>(&self, peer: Peer, queue: impl FnOnce(&Arc<Link>) -> T) -> T {
-        let mut links = lock(&self.shared.links);
+        let mut links = lock(&self.links);
         queue(links.entry(peer).or_insert_with(|| {
             let link = Arc::<Link>::default();
-            self.shared.spawn(link.clone().run(self.shared.clone(), peer));
+            self.shared.spawn(link.clone().run(self.shared.clone(), self.links.clone(), peer));
             link
         }))
     }

@@ -13,12 +13,12 @@ use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
-use crate::endpoint::Shared;
 use crate::frame::{CHUNK, Kind};
 use crate::outbox::{Outbox, Outgoing};
 use crate::party::{Owner, Party};
 use crate::reader::{Incoming, Reader, Shed};
 use crate::seats::Seats;
+use crate::shared::Shared;
 use crate::tls::Stream;
 use crate::{Cap, Standing};
 

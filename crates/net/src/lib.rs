@@ -17,16 +17,19 @@ mod outbound;
 mod outbox;
 mod pace;
 mod party;
+mod peer;
 mod quota;
 mod reader;
 mod seats;
+mod shared;
 mod tls;
 mod turnstile;
 
 pub use config::{Cap, Config, Limits, Standing};
-pub use endpoint::{Endpoint, Peer, Traffic};
+pub use endpoint::{Endpoint, Traffic};
 pub use error::CallError;
 pub use host::{BoxFuture, Host};
+pub use peer::Peer;
 
 /// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

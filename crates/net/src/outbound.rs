@@ -11,11 +11,11 @@ use tokio::io::AsyncRead;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use crate::endpoint::Shared;
 use crate::frame::Kind;
 use crate::outbox::{Outbox, Outgoing};
 use crate::party::Party;
 use crate::reader::{Reader, Shed};
+use crate::shared::Shared;
 use crate::{CallError, Peer, Standing, lock};
 
 /// The pause after a failure. It does not grow: a restarted peer should be found at once, and a dead one is dialled
@@ -23,6 +23,8 @@ use crate::{CallError, Peer, Standing, lock};
 const REDIAL: Duration = Duration::from_millis(100);
 
 type Outcome = Result<Bytes, CallError>;
+
+pub(crate) type Links = Mutex<HashMap<Peer, Arc<Link>>>;
 
 /// Everything bound for one peer. It outlives a connection for as long as there is more to send.
 #[derive(Default)]
@@ -72,7 +74,7 @@ impl Link {
     }
 
     /// Connects, again if need be, until there is nothing left to send.
-    pub async fn run(self: Arc<Self>, shared: Arc<Shared>, peer: Peer) {
+    pub async fn run(self: Arc<Self>, shared: Arc<Shared>, links: Arc<Links>, peer: Peer) {
         loop {
             if let Err(error) = self.connection(&shared, peer).await {
                 tracing::debug!(peer = ?peer.key, address = %peer.address, %error, "link lost");
@@ -80,7 +82,7 @@ impl Link {
                 shared.host.lost(&peer.key);
                 sleep(REDIAL).await;
             }
-            let mut links = lock(&shared.links);
+            let mut links = lock(&links);
             if self.outbox.is_empty() {
                 links.remove(&peer);
                 return;

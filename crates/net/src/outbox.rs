@@ -10,10 +10,10 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::endpoint::Shared;
 use crate::frame::{CHUNK, Header, Kind, LANES};
 use crate::lock;
 use crate::quota::Claim;
+use crate::shared::Shared;
 
 /// A frame, or what is left of it to send.
 pub(crate) struct Outgoing {

@@ -8,10 +8,10 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, timeout};
 
 use crate::Standing;
-use crate::endpoint::Shared;
 use crate::frame::{CHUNK, Header, Kind, LANES};
 use crate::party::Party;
 use crate::quota::Claim;
+use crate::shared::Shared;
 
 /// The room that a header alone earns. After that, a frame's buffer doubles each time that it is full.
 const FIRST_ROOM: usize = 4 << 10;

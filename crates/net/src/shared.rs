@@ -1,0 +1,76 @@
+//! What an endpoint's tasks have in common.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use ledgerline_committee::{PublicKey, SigningKey};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use crate::pace::Pace;
+use crate::quota::Quota;
+use crate::tls::{Tls, VERSION};
+use crate::turnstile::Turnstile;
+use crate::{Config, Host};
+
+pub(crate) struct Shared {
+    pub config: Config,
+    pub host: Arc<dyn Host>,
+    pub tls: Tls,
+    pub pace: Option<Pace>,
+    /// Memory of frames received.
+    pub incoming: Arc<Quota>,
+    /// Memory of replies not yet sent.
+    pub replies: Arc<Quota>,
+    pub requests: Arc<Quota>,
+    /// By standing.
+    pub turnstiles: [Turnstile; 3],
+    pub sent: AtomicU64,
+    pub received: AtomicU64,
+    pub dropped: AtomicU64,
+    pub key: PublicKey,
+    runtime: Handle,
+    closed: watch::Sender<bool>,
+}
+
+impl Shared {
+    pub fn new(key: &SigningKey, config: Config, host: Arc<dyn Host>) -> Self {
+        Self {
+            pace: config.upload.map(Pace::new),
+            turnstiles: [config.node, config.client, config.stranger].map(|limits| Turnstile::new(limits.rate)),
+            config,
+            host,
+            tls: Tls::new(key, VERSION),
+            incoming: Arc::default(),
+            replies: Arc::default(),
+            requests: Arc::default(),
+            sent: AtomicU64::new(0),
+            received: AtomicU64::new(0),
+            dropped: AtomicU64::new(0),
+            key: key.public(),
+            runtime: Handle::current(),
+            closed: watch::Sender::new(false),
+        }
+    }
+
+    /// Runs `work` until the endpoint closes.
+    pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        let closed = self.closed();
+        self.runtime.spawn(async move {
+            tokio::select! {
+                biased;
+                () = closed => {}
+                () = work => {}
+            }
+        });
+    }
+
+    pub fn close(&self) {
+        self.closed.send_replace(true);
+    }
+
+    pub fn closed(&self) -> impl Future<Output = ()> + use<> {
+        let mut closed = self.closed.subscribe();
+        async move { drop(closed.wait_for(|&closed| closed).await) }
+    }
+}
