@@ -26,6 +26,7 @@ mod feed;
 mod founding;
 mod fuse;
 mod greeting;
+mod informant;
 mod inquiry;
 mod keys;
 mod mesh;
