@@ -17,8 +17,7 @@ use ledgerline_ledger::{Charter, CouncilSeat, Councillor, Network};
 use ledgerline_node::Folder;
 use serde_json::json;
 
-use crate::local::Plan;
-use crate::{Failure, Home, Output};
+use crate::{Blueprint, Failure, Home, Output};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -36,7 +35,7 @@ pub enum Command {
         #[arg(long = "founder", required = true, value_name = "CARD", conflicts_with = "council")]
         founders: Vec<Card>,
         #[command(flatten)]
-        plan: Plan,
+        plan: Blueprint,
     },
     /// Print what a charter or a draft says
     Show { file: PathBuf },
@@ -133,7 +132,12 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub fn new(plan: &Plan, groups: Vec<PublicKey>, enrolment: PublicKey, founders: &[Card]) -> Result<Self, Failure> {
+    pub fn new(
+        plan: &Blueprint,
+        groups: Vec<PublicKey>,
+        enrolment: PublicKey,
+        founders: &[Card],
+    ) -> Result<Self, Failure> {
         let charter = Charter {
             schema: plan.lists.schema()?,
             parameters: plan.parameters(),

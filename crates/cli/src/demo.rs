@@ -8,8 +8,8 @@ use ledgerline_trips::{Run, synthesize};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::analysis::Asking;
-use crate::local::{self, Plan};
-use crate::{Loaded, Loader, Options, Progress, web};
+use crate::local;
+use crate::{Blueprint, Loaded, Loader, Options, Progress, web};
 
 const MEDIANS: &str =
     "SELECT city, median(hourly_pay) AS cents_an_hour FROM trips GROUP BY city ORDER BY cents_an_hour DESC";
@@ -50,7 +50,7 @@ impl Command {
     async fn show(&self, options: &Options, folder: &Path) -> anyhow::Result<()> {
         let output = options.output();
         // With no gap between versions, a visitor's own trips count in the very next answer.
-        let plan = Plan { gateways: 2, version_gap: 0, ..Plan::of(self.nodes) };
+        let plan = Blueprint { gateways: 2, version_gap: 0, ..Blueprint::of(self.nodes) };
         let home = local::up(&std::env::current_exe()?, folder, &plan, output).await?;
 
         output.say("\nMade-up drivers now split their trips into shares, so that no node can read any of them.");

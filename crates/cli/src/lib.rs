@@ -1,6 +1,7 @@
 //! The `ledgerline` command: a module for each group of subcommands, and what they share.
 
 mod analysis;
+mod blueprint;
 mod charter;
 mod demo;
 mod exhibit;
@@ -31,6 +32,7 @@ use std::time::Duration;
 
 use clap::{Args, Parser, Subcommand};
 
+pub use crate::blueprint::Blueprint;
 pub use crate::failure::{Failure, report};
 pub use crate::home::Home;
 pub use crate::lists::Lists;

@@ -1,6 +1,6 @@
 //! `config.toml`: what a volunteer chooses.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,12 @@ impl Config {
     pub fn at(address: SocketAddr) -> Self {
         let council_ports = address.port().checked_add(2).map(|last| [last - 1, last]);
         Self { address, listen: None, council_ports, gateway: None, status: None, limits: Limits::default() }
+    }
+
+    /// The same for one that listens on every interface, since `address` may be a router's.
+    pub fn public(address: SocketAddr) -> Self {
+        let any: IpAddr = if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        Self { listen: Some(SocketAddr::new(any, address.port())), ..Self::at(address) }
     }
 
     /// Where it listens for nodes and clients.

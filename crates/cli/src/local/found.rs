@@ -3,14 +3,12 @@
 use std::path::Path;
 use std::process::Stdio;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use clap::Parser;
 use ledgerline_client::{Client, files};
 use ledgerline_committee::SigningKey;
 use ledgerline_council::GroupKey;
-use ledgerline_ledger::{Parameters, Position, Role, Signed, Snapshot, Vouch};
+use ledgerline_ledger::{Position, Role, Signed, Snapshot, Vouch};
 use ledgerline_net::Endpoint;
 use ledgerline_node::{Config, Folder};
 use serde_json::json;
@@ -21,46 +19,9 @@ use super::{Site, folder};
 use crate::charter::{Card, Draft};
 use crate::group::admit_analyst;
 use crate::home::{charter_path, create_keys_folder, key_path};
-use crate::{Failure, Home, Lists, Output};
+use crate::{Blueprint, Failure, Home, Output};
 
-/// What a network is to be.
-#[derive(Parser, Clone, Debug)]
-pub struct Plan {
-    /// How many nodes. The first committees are drawn when so many have joined
-    #[arg(long)]
-    pub nodes: u32,
-    /// The seats of a committee, which is 3t+1 to withstand t liars
-    #[arg(long, default_value_t = 13)]
-    pub committee: u32,
-    /// How many of the nodes order the log [default: a sixth, from 13 to 31, and at least a committee]
-    #[arg(long)]
-    pub council: Option<u32>,
-    /// How long an epoch lasts
-    #[arg(long, default_value = "4h", value_parser = crate::parse_duration)]
-    pub epoch: Duration,
-    /// How long a node may be away before it counts as absent [default: a third of an epoch, from 2s to 20s]
-    #[arg(long, value_parser = crate::parse_duration)]
-    pub grace: Option<Duration>,
-    /// Its cities and platforms.
-    #[command(flatten)]
-    pub lists: Lists,
-    /// How many distinct drivers must feed a published cell
-    #[arg(long, default_value_t = 10)]
-    pub min_drivers: u32,
-    /// How many distinct drivers must contribute between two versions; 0 lets a job run however little has changed
-    #[arg(long, default_value_t = 10)]
-    pub version_gap: u32,
-    /// How many of the nodes serve browsers
-    #[arg(long, default_value_t = 0)]
-    pub gateways: usize,
-}
-
-impl Plan {
-    /// So many nodes, and otherwise the defaults.
-    pub fn of(nodes: u32) -> Self {
-        Self::parse_from(["up", "--nodes", &nodes.to_string()])
-    }
-
+impl Blueprint {
     /// Checks all that can be wrong with founding this network in `dir`, before anything is written.
     pub fn check(&self, dir: &Path) -> Result<(), Failure> {
         self.parameters().check().map_err(Failure::bad_input)?;
@@ -77,33 +38,15 @@ impl Plan {
         Ok(())
     }
 
-    /// Every member costs CPU even when idle, and those beyond a 3f+1 let no more of them fail.
-    fn council_size(&self) -> u32 {
-        let wanted = (self.nodes / 6).clamp(13, 31).max(self.committee).min(self.nodes);
-        self.council.unwrap_or(wanted - (wanted - 1) % 3)
-    }
-
     /// The settings of a site's node. The first few are gateways.
     pub(super) fn config(&self, site: Site, index: usize) -> Config {
         if index < self.gateways { site.gateway(index) } else { site.config(index) }
-    }
-
-    pub(crate) fn parameters(&self) -> Parameters {
-        let usual_grace = (self.epoch / 3).clamp(Duration::from_secs(2), Duration::from_secs(20));
-        Parameters {
-            committee_size: self.committee,
-            epoch_ms: self.epoch.as_millis().try_into().unwrap_or(u64::MAX),
-            grace_ms: self.grace.unwrap_or(usual_grace).as_millis().try_into().unwrap_or(u64::MAX),
-            min_drivers: self.min_drivers,
-            version_gap: self.version_gap,
-            founding_nodes: self.nodes,
-        }
     }
 }
 
 /// Founds a network whose nodes run `program`, and returns when every one of them knows its committee. After a failure,
 /// nodes may be left to [stop](super::stop).
-pub async fn up(program: &Path, dir: &Path, plan: &Plan, output: Output) -> anyhow::Result<Home> {
+pub async fn up(program: &Path, dir: &Path, plan: &Blueprint, output: Output) -> anyhow::Result<Home> {
     plan.check(dir)?;
     let dir = &std::path::absolute(dir)?;
     let site = Site::find(plan.nodes as usize)?;
@@ -121,7 +64,12 @@ pub async fn up(program: &Path, dir: &Path, plan: &Plan, output: Output) -> anyh
 }
 
 /// Writes the charter and the keys in `dir`, and each node's folder. The first nodes are the council.
-pub(super) async fn write(program: &Path, dir: &Path, plan: &Plan, nodes: &[(Folder, Config)]) -> anyhow::Result<Home> {
+pub(super) async fn write(
+    program: &Path,
+    dir: &Path,
+    plan: &Blueprint,
+    nodes: &[(Folder, Config)],
+) -> anyhow::Result<Home> {
     nodes.iter().try_for_each(|(folder, _)| folder.create().map(drop))?;
     let council: Vec<_> = nodes[..plan.council_size() as usize].iter().map(|(folder, _)| folder.clone()).collect();
     // Wherever the founders are to run, they make their key on this machine.
@@ -187,7 +135,7 @@ pub(super) async fn make_council_key(
 }
 
 /// There are as many member groups as seats, so that each committee has one node of each.
-fn write_charter(dir: &Path, plan: &Plan, founders: &[Card], council_key: GroupKey) -> anyhow::Result<Home> {
+fn write_charter(dir: &Path, plan: &Blueprint, founders: &[Card], council_key: GroupKey) -> anyhow::Result<Home> {
     create_keys_folder(dir)?;
     let new_key = |name: &str| files::create_key(&key_path(dir, name)).map(|seed| SigningKey::new(&seed).public());
     new_key("drivers")?;

@@ -19,11 +19,11 @@ use ledgerline_net::Peer;
 use ledgerline_node::{Config, Folder};
 use serde_json::json;
 
-pub use self::found::{Plan, up};
+pub use self::found::up;
 pub use self::process::{is_running, spawn, start, stop};
 use self::site::Site;
 use crate::home::anonymous;
-use crate::{Failure, Home, Options, Output};
+use crate::{Blueprint, Failure, Home, Options, Output};
 
 /// Long enough for a thousand nodes on a busy machine.
 const PATIENCE: Duration = Duration::from_secs(600);
@@ -34,7 +34,7 @@ pub(crate) enum Command {
     Up {
         dir: PathBuf,
         #[command(flatten)]
-        plan: Plan,
+        plan: Blueprint,
     },
     /// List the nodes
     Nodes { dir: PathBuf },

@@ -67,7 +67,7 @@ impl Site {
     /// A node's settings.
     pub fn config(self, index: usize) -> Config {
         let address = self.port(PORTS * index);
-        Config { listen: self.public.then(|| crate::node::everywhere(address)), ..Config::at(address) }
+        if self.public { Config::public(address) } else { Config::at(address) }
     }
 
     fn port(self, offset: usize) -> SocketAddr {

@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use clap::Subcommand;
 use ledgerline_node::Folder;
 
-use super::{PATIENCE, Plan, Site, folder, found};
-use crate::{Failure, Home, Options};
+use super::{PATIENCE, Site, folder, found};
+use crate::{Blueprint, Failure, Home, Options};
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
@@ -22,7 +22,7 @@ pub(crate) enum Command {
         #[arg(long, required = true, value_delimiter = ',', value_parser = resolve)]
         hosts: Vec<SocketAddr>,
         #[command(flatten)]
-        plan: Plan,
+        plan: Blueprint,
     },
     /// Wait until all the nodes have started and committees are drawn, and let the folder's analyst in
     Open { dir: PathBuf },
@@ -52,7 +52,7 @@ impl Command {
 }
 
 /// The machines take the nodes in turn, which spreads the council too.
-async fn write(dir: PathBuf, hosts: &[SocketAddr], plan: &Plan) -> anyhow::Result<()> {
+async fn write(dir: PathBuf, hosts: &[SocketAddr], plan: &Blueprint) -> anyhow::Result<()> {
     plan.check(&dir)?;
     let sites: Vec<_> = hosts.iter().map(|&host| Site::public(host)).collect();
     if !sites.iter().all(|site| site.has_room((plan.nodes as usize).div_ceil(hosts.len()))) {

@@ -2,7 +2,7 @@
 
 mod doctor;
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -74,9 +74,9 @@ impl Command {
         log_to_stderr()?;
         match self {
             Self::Init { folder, address, listen, no_council, status } => {
-                let usual = Config::at(address);
+                let usual = Config::public(address);
                 let council_ports = usual.council_ports.filter(|_| !no_council);
-                let config = Config { listen: listen.or(Some(everywhere(address))), council_ports, status, ..usual };
+                let config = Config { listen: listen.or(usual.listen), council_ports, status, ..usual };
                 init(&Folder::new(folder), &config, output)?;
             }
             Self::Join { folder, charter, vouch } => join(&Folder::new(folder), &charter, &vouch, output)?,
@@ -103,12 +103,6 @@ impl Command {
         }
         Ok(())
     }
-}
-
-/// The port of `address`, on every interface of its family.
-pub(crate) fn everywhere(address: SocketAddr) -> SocketAddr {
-    let any: IpAddr = if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    SocketAddr::new(any, address.port())
 }
 
 fn init(folder: &Folder, config: &Config, output: Output) -> anyhow::Result<()> {

@@ -1,0 +1,65 @@
+//! The founders' choices, as `local up`, `trial write` and `charter draft` take them.
+
+use std::time::Duration;
+
+use clap::Parser;
+use ledgerline_ledger::Parameters;
+
+use crate::Lists;
+
+/// What a network is to be.
+#[derive(Parser, Clone, Debug)]
+pub struct Blueprint {
+    /// How many nodes. The first committees are drawn when so many have joined
+    #[arg(long)]
+    pub nodes: u32,
+    /// The seats of a committee, which is 3t+1 to withstand t liars
+    #[arg(long, default_value_t = 13)]
+    pub committee: u32,
+    /// How many of the nodes order the log [default: a sixth, from 13 to 31, and at least a committee]
+    #[arg(long)]
+    pub council: Option<u32>,
+    /// How long an epoch lasts
+    #[arg(long, default_value = "4h", value_parser = crate::parse_duration)]
+    pub epoch: Duration,
+    /// How long a node may be away before it counts as absent [default: a third of an epoch, from 2s to 20s]
+    #[arg(long, value_parser = crate::parse_duration)]
+    pub grace: Option<Duration>,
+    /// Its cities and platforms.
+    #[command(flatten)]
+    pub lists: Lists,
+    /// How many distinct drivers must feed a published cell
+    #[arg(long, default_value_t = 10)]
+    pub min_drivers: u32,
+    /// How many distinct drivers must contribute between two versions; 0 lets a job run however little has changed
+    #[arg(long, default_value_t = 10)]
+    pub version_gap: u32,
+    /// How many of the nodes serve browsers
+    #[arg(long, default_value_t = 0)]
+    pub gateways: usize,
+}
+
+impl Blueprint {
+    /// So many nodes, and otherwise the defaults.
+    pub fn of(nodes: u32) -> Self {
+        Self::parse_from(["up", "--nodes", &nodes.to_string()])
+    }
+
+    /// Every member costs CPU even when idle, and those beyond a 3f+1 let no more of them fail.
+    pub(crate) fn council_size(&self) -> u32 {
+        let wanted = (self.nodes / 6).clamp(13, 31).max(self.committee).min(self.nodes);
+        self.council.unwrap_or(wanted - (wanted - 1) % 3)
+    }
+
+    pub(crate) fn parameters(&self) -> Parameters {
+        let usual_grace = (self.epoch / 3).clamp(Duration::from_secs(2), Duration::from_secs(20));
+        Parameters {
+            committee_size: self.committee,
+            epoch_ms: self.epoch.as_millis().try_into().unwrap_or(u64::MAX),
+            grace_ms: self.grace.unwrap_or(usual_grace).as_millis().try_into().unwrap_or(u64::MAX),
+            min_drivers: self.min_drivers,
+            version_gap: self.version_gap,
+            founding_nodes: self.nodes,
+        }
+    }
+}
