@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod corrupt;
+mod counters;
 pub mod flood;
 pub mod fuzz;
 pub mod hostile;

@@ -7,9 +7,7 @@ use serde::Serialize;
 
 use super::mpyc::Mpyc;
 pub use super::work::Work;
-use super::work::{Chunk, Cost};
-
-pub(super) const COMMITTEE: usize = 13;
+use super::work::{COMMITTEE, Chunk, Cost};
 
 /// How to run the benchmark.
 #[derive(clap::Args)]

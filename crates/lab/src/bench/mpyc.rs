@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context as _, ensure};
 use ledgerline_sharing::Fp;
 
-use super::core::COMMITTEE;
+use super::work::COMMITTEE;
 use super::work::{COLUMNS, Cost, Work};
 
 const PACKAGES: [&str; 4] = ["mpyc==0.11", "numpy==2.4.6", "gmpy2==2.3.2", "uvloop==0.24.0"];

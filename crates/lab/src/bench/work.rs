@@ -11,6 +11,8 @@ use serde::Serialize;
 
 use crate::sim::{Cast, Script, Sim, TIMEOUT};
 
+/// The seats of the committee that is timed.
+pub(super) const COMMITTEE: usize = 13;
 /// The columns of a cross-product, and the terms of a gate.
 pub(super) const COLUMNS: usize = 8;
 /// The rows of a typical logbook.

@@ -136,7 +136,7 @@ impl Options {
         let mut report = std::mem::take(&mut *lock(&flood.report));
         report.entries = flood.client.replica().current().state.position().0 - start.0;
         for pid in flood.folders.iter().filter(|folder| folder.is_locked()).filter_map(Folder::last_pid) {
-            report.most_memory = report.most_memory.max(crate::bench::jobs::peak_memory(&pid.into())?);
+            report.most_memory = report.most_memory.max(crate::counters::peak_memory(&pid.into())?);
         }
         Ok(report)
     }

@@ -23,7 +23,6 @@ use ledgerline_sharing::{Prg, Seed};
 use ledgerline_trips::{cities, default_platforms, synthesize};
 use serde_json::Value;
 
-pub(crate) use self::network::peak_memory;
 use self::network::{Loss, Network, Usage};
 use self::pool::Pool;
 use self::questions::{Asked, Kind};

@@ -19,6 +19,7 @@ use serde_json::Value;
 use tokio::runtime::Runtime;
 
 use crate::corrupt::Kind;
+use crate::counters::{cpu_ticks, loopback_bytes, peak_memory};
 
 /// What the nodes used during some stretch of time.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -201,24 +202,4 @@ pub(super) fn run(
     let output = Command::new(program).arg("--network").arg(home).arg("--json").args(arguments).output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
     Ok(serde_json::Deserializer::from_slice(&output.stdout).into_iter().collect::<Result<_, _>>()?)
-}
-
-/// The most that a process has held at once, in bytes.
-pub(crate) fn peak_memory(pid: &u64) -> anyhow::Result<u64> {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).context("a node has died")?;
-    field(status.split_once("VmHWM:").map(|parts| parts.1), 0).map(|kilobytes| kilobytes << 10)
-}
-
-pub(super) fn cpu_ticks(pid: &u64) -> Option<u64> {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    let after_name = stat.rsplit_once(')').map(|parts| parts.1);
-    Some(field(after_name, 11).ok()? + field(after_name, 12).ok()?)
-}
-
-fn loopback_bytes() -> anyhow::Result<u64> {
-    field(fs::read_to_string("/proc/net/dev")?.split_once(" lo:").map(|parts| parts.1), 0)
-}
-
-fn field(text: Option<&str>, index: usize) -> anyhow::Result<u64> {
-    text.and_then(|text| text.split_whitespace().nth(index)?.parse().ok()).context("the benchmark needs Linux's /proc")
 }

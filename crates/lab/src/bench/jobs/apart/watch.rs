@@ -9,7 +9,7 @@ use ledgerline_ledger::{Partition, Snapshot};
 use ledgerline_sharing::Seed;
 
 use super::record::{Line, Seen, Used, now};
-use crate::bench::jobs::network::{cpu_ticks, peak_memory};
+use crate::counters::{cpu_ticks, peak_memory};
 
 #[derive(clap::Args)]
 pub struct Options {
