@@ -1,6 +1,6 @@
 //! The columns of a file, and how their text becomes a trip. Both formats come through here, so both allow the same.
 
-use ledgerline_query::{Attribute, Schema, Trip, TripError};
+use ledgerline_query::{Attribute, Schema, Service, Timestamp, Trip, TripError};
 
 use crate::{Place, Problem, ReadError};
 
@@ -58,23 +58,13 @@ pub(crate) trait Source: Send {
 impl Record<'_> {
     pub fn trip(&self, schema: &Schema) -> Result<Trip, ReadError> {
         let invalid = |error: TripError| self.error(error.column(), error.into());
-        let trip = Trip {
-            started_at: self.required("started_at")?.parse().map_err(invalid)?,
-            city: self.required("city")?.to_owned(),
-            platform: self.required("platform")?.to_owned(),
-            service: self.required("service")?.parse().map_err(invalid)?,
-            duration_s: self.number(Attribute::Duration)?,
-            wait_s: self.number(Attribute::Wait)?,
-            distance_m: self.number(Attribute::Distance)?,
-            base_pay_cents: self.number(Attribute::BasePay)?,
-            tip_cents: self.number(Attribute::Tip)?,
-            bonus_cents: self.number(Attribute::Bonus)?,
-            rider_fare_cents: match self.text("rider_fare_cents")? {
-                "" => None,
-                _ => Some(self.number(Attribute::RiderFare)?),
-            },
-            surge_pct: self.number(Attribute::Surge)?,
-        };
+        let others = (
+            self.required("started_at")?.parse().map_err(invalid)?,
+            self.required("city")?.to_owned(),
+            self.required("platform")?.to_owned(),
+            self.required("service")?.parse().map_err(invalid)?,
+        );
+        let trip = with_numbers(others, || Ok(!self.text("rider_fare_cents")?.is_empty()), |it| self.number(it))?;
         self.text("driver_id")?;
         schema.check(&trip).map_err(invalid)?;
         Ok(trip)
@@ -104,6 +94,28 @@ impl Record<'_> {
     fn error(&self, column: &'static str, problem: Problem) -> ReadError {
         ReadError::Value { place: self.place, column, problem }
     }
+}
+
+/// Makes a trip of its other fields and its numbers, which are read in the order of [`COLUMNS`].
+pub(crate) fn with_numbers<E>(
+    (started_at, city, platform, service): (Timestamp, String, String, Service),
+    has_fare: impl FnOnce() -> Result<bool, E>,
+    number: impl Fn(Attribute) -> Result<u32, E>,
+) -> Result<Trip, E> {
+    Ok(Trip {
+        started_at,
+        city,
+        platform,
+        service,
+        duration_s: number(Attribute::Duration)?,
+        wait_s: number(Attribute::Wait)?,
+        distance_m: number(Attribute::Distance)?,
+        base_pay_cents: number(Attribute::BasePay)?,
+        tip_cents: number(Attribute::Tip)?,
+        bonus_cents: number(Attribute::Bonus)?,
+        rider_fare_cents: has_fare()?.then(|| number(Attribute::RiderFare)).transpose()?,
+        surge_pct: number(Attribute::Surge)?,
+    })
 }
 
 /// A row to be written, in the order of [`COLUMNS`].

@@ -6,6 +6,7 @@ use ledgerline_query::{Attribute, Schema, Service, Timestamp, Trip};
 use super::amount::amount;
 use super::clock::{Hint, timestamp};
 use super::{Recipe, Source, Table};
+use crate::columns::with_numbers;
 
 pub struct Row<'a> {
     pub table: &'a Table,
@@ -25,23 +26,17 @@ impl Row<'_> {
             }
         }
         let services = Service::ALL.map(|service| service.name().to_owned());
-        Ok(Trip {
-            started_at: self.time()?,
-            city: schema.cities()[self.choice("city", schema.cities())?].clone(),
-            platform: schema.platforms()[self.choice("platform", schema.platforms())?].clone(),
-            service: Service::ALL[self.choice("service", &services)?],
-            duration_s: self.number(Attribute::Duration)?,
-            wait_s: self.number(Attribute::Wait)?,
-            distance_m: self.number(Attribute::Distance)?,
-            base_pay_cents: self.number(Attribute::BasePay)?,
-            tip_cents: self.number(Attribute::Tip)?,
-            bonus_cents: self.number(Attribute::Bonus)?,
-            rider_fare_cents: match self.text(&self.recipe.fields["rider_fare_cents"]) {
-                "" => None,
-                _ => Some(self.number(Attribute::RiderFare)?),
-            },
-            surge_pct: self.number(Attribute::Surge)?,
-        })
+        let others = (
+            self.time()?,
+            schema.cities()[self.choice("city", schema.cities())?].clone(),
+            schema.platforms()[self.choice("platform", schema.platforms())?].clone(),
+            Service::ALL[self.choice("service", &services)?],
+        );
+        with_numbers(
+            others,
+            || Ok(!self.text(&self.recipe.fields["rider_fare_cents"]).is_empty()),
+            |it| self.number(it),
+        )
     }
 
     fn cell(&self, column: Option<&String>) -> Option<&str> {
