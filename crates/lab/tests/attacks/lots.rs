@@ -4,46 +4,27 @@ use std::collections::BTreeSet;
 use std::sync::Mutex;
 
 use ledgerline_committee::note::Purpose;
-use ledgerline_committee::{Context, Halt, Input, Place, Plan, Program, Randoms, Voucher, one_of_each_and_extra};
+use ledgerline_committee::{Context, Halt, Place, Plan, Randoms, Voucher};
 use ledgerline_lab::sim::{Cast, TIMEOUT, calmly};
-use ledgerline_sharing::{Digest, Prg, Product, Shares};
+use ledgerline_sharing::{Prg, Product, Shares};
 
+use crate::spending::{LOT, Spending, VALUES, Work};
 use crate::stage::{SECRET, SEED, Stage, usual_roll};
 
-const FACTOR: Input = Input { slot: 0, name: Digest([1; 32]) };
-const LOT: Input = Input { slot: 1, name: Digest([2; 32]) };
-
 type PutAway = (Voucher, Vec<u8>);
+type Squaring = Spending<Square>;
 
-/// Squares the secret through kings, under a lot if the plan names one.
-struct Squaring {
-    factor: Shares,
-    /// An honest member has one copy of the lot at most.
-    copies: Mutex<Vec<PutAway>>,
-    conductor: Option<Place>,
-}
+/// Squares the secret through kings.
+struct Square(Shares);
 
-impl Program for Squaring {
-    type Output = Shares;
+impl Work for Square {
+    type Lot = PutAway;
 
-    fn holdings(&self) -> Vec<Input> {
-        [FACTOR].into_iter().chain(self.copies.lock().unwrap().first().map(|_| LOT)).collect()
-    }
-
-    fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
-        one_of_each_and_extra(1, offers, quorum)
-    }
-
-    fn sole_conductor(&self) -> Option<Place> {
-        self.conductor
-    }
-
-    async fn run(&self, cx: &mut Context) -> Result<Shares, Halt> {
-        if cx.inputs() == [FACTOR, LOT] {
-            let copy = self.copies.lock().unwrap().pop();
-            cx.supply(copy.and_then(|(voucher, bytes)| voucher.redeem(bytes)).ok_or(Halt::Abstained)?);
+    async fn run(&self, cx: &mut Context, lot: Option<PutAway>) -> Result<Shares, Halt> {
+        if let Some((voucher, bytes)) = lot {
+            cx.supply(voucher.redeem(bytes).ok_or(Halt::Abstained)?);
         }
-        Ok(cx.multiply_through_kings(&[Product::each(&self.factor, &self.factor)]).await?.remove(0))
+        Ok(cx.multiply_through_kings(&[Product::each(&self.0, &self.0)]).await?.remove(0))
     }
 }
 
@@ -61,7 +42,7 @@ fn stocked(
     Stage::of(cast, move |place| {
         let mut copies = std::mem::take(&mut racks.lock().unwrap()[place]);
         keep(place, &mut copies);
-        Squaring { factor: factors[place].clone(), copies: copies.into(), conductor }
+        Spending { work: Square(factors[place].clone()), copies: copies.into(), conductor }
     })
 }
 
@@ -91,7 +72,7 @@ fn a_lot_that_is_named_in_two_attempts_draws_honest_tributes_in_one_at_most() {
     let plans = [(100, [1, 2, 3, 4, ACCOMPLICE]), (101, [0, 1, 2, 3, ACCOMPLICE])].map(|(serial, roll)| {
         let plan = stage.convene_with(CONDUCTOR, serial, |plan| {
             plan.roll = roll.iter().chain(&[CONDUCTOR]).map(|&place| plan.roll[place]).collect();
-            plan.inputs = vec![FACTOR, LOT];
+            plan.inputs = vec![VALUES, LOT];
         });
         stage.sim.run_for(TIMEOUT * 10);
         plan
@@ -112,7 +93,7 @@ fn a_lot_that_its_disk_has_damaged_costs_an_attempt_and_names_nobody() {
         copies[0].1[0] ^= u8::from(place == unlucky);
     });
     assert!(stage.finishes_despite(&[]));
-    assert_eq!(stage.wire.plans()[0].inputs, [FACTOR, LOT]);
+    assert_eq!(stage.wire.plans()[0].inputs, [VALUES, LOT]);
     assert_eq!(stage.named(), [], "a member was named for its disk");
     assert_exact(&stage);
 }

@@ -15,6 +15,7 @@ mod lots;
 mod once;
 mod restarts;
 mod slow;
+mod spending;
 mod stage;
 mod stock;
 mod verdicts;

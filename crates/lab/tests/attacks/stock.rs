@@ -5,49 +5,28 @@ use std::sync::Mutex;
 
 use ledgerline_committee::gadget::{Masks, Stock, less_than};
 use ledgerline_committee::note::Purpose;
-use ledgerline_committee::{Context, Halt, Input, Place, Plan, Program, one_of_each_and_extra};
+use ledgerline_committee::{Context, Halt, Place, Plan};
 use ledgerline_lab::sim::{Cast, TIMEOUT, calmly};
-use ledgerline_sharing::{Digest, Fp, Prg, Shares};
+use ledgerline_sharing::{Fp, Prg, Shares};
 
+use crate::spending::{LOT, Spending, VALUES, Work};
 use crate::stage::{SEED, Stage, usual_roll};
 
 const BITS: u32 = 32;
 const TOP: u64 = (1 << BITS) - 1;
 const PAIRS: [(u64, u64); 7] = [(0, 0), (0, 1), (1, 0), (0, TOP), (TOP, 0), (TOP, TOP), (TOP - 1, TOP)];
-const VALUES: Input = Input { slot: 0, name: Digest([1; 32]) };
-const LOT: Input = Input { slot: 1, name: Digest([2; 32]) };
 
-/// Compares each pair, under a lot if the plan names one.
-struct Comparing {
-    sides: [Shares; 2],
-    /// An honest member has one copy of the lot at most.
-    copies: Mutex<Vec<Stock>>,
-    conductor: Option<Place>,
-}
+type Comparing = Spending<Compare>;
 
-impl Program for Comparing {
-    type Output = Shares;
+/// Compares each pair.
+struct Compare([Shares; 2]);
 
-    fn holdings(&self) -> Vec<Input> {
-        [VALUES].into_iter().chain(self.copies.lock().unwrap().first().map(|_| LOT)).collect()
-    }
+impl Work for Compare {
+    type Lot = Stock;
 
-    fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
-        one_of_each_and_extra(1, offers, quorum)
-    }
-
-    fn sole_conductor(&self) -> Option<Place> {
-        self.conductor
-    }
-
-    async fn run(&self, cx: &mut Context) -> Result<Shares, Halt> {
-        let lot = match cx.inputs() {
-            [VALUES] => None,
-            [VALUES, LOT] => Some(self.copies.lock().unwrap().pop().ok_or(Halt::Abstained)?),
-            _ => return Err(Halt::Abstained),
-        };
+    async fn run(&self, cx: &mut Context, lot: Option<Stock>) -> Result<Shares, Halt> {
         let mut masks = Masks::from_stock(cx, lot);
-        less_than(cx, &self.sides[0], &self.sides[1], BITS, &mut masks).await
+        less_than(cx, &self.0[0], &self.0[1], BITS, &mut masks).await
     }
 }
 
@@ -67,8 +46,8 @@ fn stocked(
         shelves.iter_mut().zip(lot).for_each(|(shelf, copy)| shelf.push(copy));
     }
     let shelves = Mutex::new(shelves);
-    Stage::of(cast, move |place| Comparing {
-        sides: sides.each_ref().map(|side| side[place].clone()),
+    Stage::of(cast, move |place| Spending {
+        work: Compare(sides.each_ref().map(|side| side[place].clone())),
         copies: Mutex::new(shelves.lock().unwrap()[place].drain(..).take(copies(place)).collect()),
         conductor,
     })
