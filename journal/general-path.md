@@ -18,7 +18,7 @@ summing by driver turns a chunk into another chunk, so the query around a subque
 | a quantile leads with its order of magnitude | descending all of its bits | pay of $20 an hour takes 4 rounds, where its 32-bit bound would take 11 |
 | a ratio of a driver's sums is bounded by one trip's | plain intervals | the quotient has 31 bits and not 51, which saves two masks |
 | a slot for each logbook, merged in secret | a slot for each city | most drivers have one logbook, which then needs no merging at all |
-| whole drivers in a chunk | sums by run, and a second pass over drivers | no new kind of task or input; the price is a limit on one driver's rows |
+| whole drivers in a chunk | sums by run, and a second pass over drivers | no new kind of task or input; the price was a limit on one driver's rows, until [pieces](long-drivers.md) |
 
 ## Dividing
 

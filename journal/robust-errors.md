@@ -21,3 +21,4 @@ seed, which had four: a product with hourly pay on 67 trips, off in the sixth di
 
 A column longer than 2^40, such as `I(distance_m^2)` with a few very long trips, was refused once the first pass had run. The checker found
 that. Now its high digits get a second, finer coefficient, for one more mask, and no length or coefficient can refuse a job that has begun.
+With the split at 2^40, one of 177 random fits was off by 1.05 × 10^-5, since a rounded coefficient errs most on the trips with most leverage. It is at 2^32.

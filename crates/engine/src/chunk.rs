@@ -1,9 +1,11 @@
 //! The rows that one attempt works on.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_sharing::{Digest, Shares};
+
+use crate::Portion;
 
 /// Consecutive rows of one logbook. A logbook, and a driver, may have any number of runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -12,45 +14,6 @@ pub struct Run {
     pub rows: usize,
     /// A hash of the driver's pseudonym.
     pub driver: Digest,
-}
-
-/// How large a chunk may be, so that an attempt fits in some tens of megabytes, or about a hundred with masks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ChunkLimit {
-    /// The most rows.
-    pub rows: usize,
-    /// The most runs.
-    pub runs: usize,
-    /// The most drivers, if the job sums by driver. Then chunks must be [gathered](Self::gather). Otherwise a run may be
-    /// cut anywhere.
-    pub drivers: Option<usize>,
-}
-
-impl ChunkLimit {
-    /// Sorts all of a partition's runs into chunks of whole drivers, each driver's side by side, and gives their numbers.
-    /// Drivers go by their first run, which keeps reads close together. One who alone is over the limit gets a chunk.
-    pub fn gather(&self, runs: &[Run]) -> Vec<Vec<usize>> {
-        let (mut places, mut drivers) = (HashMap::new(), Vec::<Vec<usize>>::new());
-        for (at, run) in runs.iter().enumerate() {
-            let place = *places.entry(run.driver).or_insert(drivers.len());
-            drivers.resize(drivers.len().max(place + 1), Vec::new());
-            drivers[place].push(at);
-        }
-        let (most, mut used) = ([self.rows, self.runs, self.drivers.unwrap_or(usize::MAX)], [0; 3]);
-        let mut chunks = Vec::<Vec<usize>>::new();
-        for own in drivers {
-            let size = [own.iter().map(|&at| runs[at].rows).sum(), own.len(), 1];
-            match chunks.last_mut().filter(|_| (0..3).all(|i| used[i] + size[i] <= most[i])) {
-                Some(last) => last.extend(own),
-                None => {
-                    used = [0; 3];
-                    chunks.push(own);
-                }
-            }
-            (0..3).for_each(|i| used[i] += size[i]);
-        }
-        chunks
-    }
 }
 
 /// One member's shares of what a round reads from a chunk. [`Round::chunk`](crate::Round::chunk) loads it.
@@ -67,6 +30,9 @@ pub struct Chunk {
     pub(crate) cells: Vec<usize>,
     /// What the round before left, unless it is to be worked out again.
     pub(crate) left: Option<Left>,
+    pub(crate) portion: Portion,
+    /// In a closing chunk, the total of its pieces' subtotals.
+    pub(crate) subtotals: Shares,
 }
 
 /// One member's shares of what a round makes of a chunk.
@@ -83,9 +49,20 @@ pub(crate) struct Left {
     pub derived: Vec<Arc<Shares>>,
     /// Which rows are still in play.
     pub kept: Vec<Shares>,
+    /// In a piece, its part of its driver's sums. The closing chunk cannot do without these.
+    pub subtotals: Shares,
 }
 
 impl Chunk {
+    /// Says what it is of a long driver. A closing chunk needs what this round has made of each of the pieces.
+    #[must_use]
+    pub fn being<'a>(self, portion: Portion, pieces: impl IntoIterator<Item = &'a Summed>) -> Self {
+        let subtotals = pieces.into_iter().map(|piece| piece.left.subtotals.clone()).reduce(|a, b| a + &b);
+        // A closing chunk has no rows, so its driver takes the place of the last piece's last.
+        let first = self.first - usize::from(subtotals.is_some());
+        Self { portion, first, subtotals: subtotals.unwrap_or_default(), ..self }
+    }
+
     pub(crate) fn rows(&self) -> usize {
         self.runs.iter().map(|run| run.rows).sum()
     }

@@ -5,7 +5,7 @@ use std::ops::{Add, Mul};
 
 use crate::ChunkLimit;
 use crate::circuit::Circuit;
-use crate::pass::{MAX_CHUNK_ROWS, Pass};
+use crate::pass::Pass;
 use crate::rollup::Rollup;
 use crate::tally::{Axis, Tallies, Tally};
 
@@ -161,13 +161,14 @@ impl Pass {
 }
 
 impl Loads {
-    pub fn limit(self, by_driver: bool) -> ChunkLimit {
+    pub fn limit(self, by_driver: bool, cities: usize) -> ChunkLimit {
         let fit =
             |load: Load, budget| ((if load.masks > 0 { BUDGET_WITH_MASKS } else { budget }) / load.held.max(1)).max(1);
         ChunkLimit {
-            rows: fit(self.row, ROW_BUDGET).min(if by_driver { MAX_CHUNK_ROWS } else { usize::MAX }),
+            rows: fit(self.row, ROW_BUDGET),
             runs: fit(self.run, RUN_BUDGET),
             drivers: by_driver.then(|| fit(self.driver, RUN_BUDGET)),
+            cities,
         }
     }
 }

@@ -7,12 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::gadget::{Masks, Stock};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Analysis, Format, Outputs, Plan, Refusal, Scores};
-use ledgerline_sharing::{Digest, Field, Fp, Shares};
+use ledgerline_sharing::{Digest, Shares};
 
 use crate::chunk::Left;
 use crate::circuit::{MOST_GATES, Subject};
 use crate::cost::Loads;
-use crate::pass::{MAX_CHUNK_ROWS, Pass};
+use crate::pass::Pass;
 use crate::reading::Reading;
 use crate::regression::{RegressionRound, first_sums};
 use crate::table::{Query, TableRound};
@@ -27,8 +27,6 @@ const MAX_SUMS: usize = 1 << 20;
 const MAX_GATES: usize = 4096;
 /// The products for one driver, and those of the home's arithmetic on all its cells, must each fit in one attempt.
 const MAX_IN_ONE_PIECE: usize = 1 << 22;
-/// How many chunks' worth of rows one driver may have.
-const LONGEST_DRIVER: usize = 8;
 
 /// What the log fixes about a job, besides its question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,18 +173,17 @@ impl Job {
 
     /// How large a chunk may be. It is the same in all rounds, so that each can use what the last kept.
     pub fn limit(&self) -> ChunkLimit {
-        let limits = || self.plausible_rounds().map(|round| round.loads().limit(self.plan.sums_by_driver()));
+        let limits = || {
+            self.plausible_rounds()
+                .map(|round| round.loads().limit(self.plan.sums_by_driver(), self.format.schema().cities().len()))
+        };
         let least = |a: ChunkLimit, b: ChunkLimit| ChunkLimit {
             rows: a.rows.min(b.rows),
             runs: a.runs.min(b.runs),
             drivers: a.drivers.min(b.drivers),
+            ..a
         };
         *self.limit.get_or_init(|| limits().reduce(least).expect("every job has a first round"))
-    }
-
-    /// The most rows that a chunk can have. One driver may be well over the limit, but not so far that memory runs out.
-    fn most_rows(&self) -> usize {
-        if self.plan.sums_by_driver() { MAX_CHUNK_ROWS.min(LONGEST_DRIVER * self.limit().rows) } else { usize::MAX }
     }
 
     /// Counts the cost.
@@ -259,12 +256,7 @@ impl Round {
 
     /// How many sums each chunk gives.
     pub fn sums(&self) -> usize {
-        self.pass.len() + usize::from(self.counts_overlong())
-    }
-
-    /// Whether its last sum is the number of drivers who have too many rows to be summed in one piece.
-    fn counts_overlong(&self) -> bool {
-        self.progress.round == 0 && self.job.plan.sums_by_driver()
+        self.pass.len()
     }
 
     /// Whether it goes on from what the round before left.
@@ -291,9 +283,6 @@ impl Round {
     ) -> Result<Chunk, E> {
         let (rows, left) =
             (runs.iter().map(|run| run.rows).sum(), before.filter(|_| self.resumes()).map(|it| it.left.clone()));
-        if rows > self.job.most_rows() {
-            return Ok(Chunk { runs, ..Chunk::default() });
-        }
         let [columns, cities] = self.pass.reads(left.is_none().then(|| self.recap()));
         let load = |all: BTreeSet<usize>, read: &mut dyn FnMut(usize) -> Result<Shares, E>| {
             all.into_iter().map(|at| Ok((at, read(at)?))).collect::<Result<_, E>>()
@@ -301,10 +290,14 @@ impl Round {
         let chunk = Chunk {
             runs,
             first,
-            columns: load(columns, &mut column)?,
+            columns: if rows == 0 {
+                columns.into_iter().map(|at| (at, Shares::default())).collect()
+            } else {
+                load(columns, &mut column)?
+            },
             cities: load(cities, &mut city)?,
-            cells: Vec::new(),
             left,
+            ..Chunk::default()
         };
         assert!(chunk.columns.values().all(|column| column.len() == rows), "a column has an element for each row");
         assert!(chunk.cities.values().all(|city| city.len() == chunk.runs.len()), "a city has an element for each run");
@@ -313,14 +306,11 @@ impl Round {
 
     /// A partition's part. The round's total is the sum of this over every chunk of every partition.
     pub async fn sum_chunk(&self, cx: &mut Context, chunk: &Chunk) -> Result<Summed, Halt> {
-        let Summed { sums, left } = if (1..=self.job.most_rows()).contains(&chunk.rows()) {
-            cx.foresee(self.products(&chunk.runs)).await?;
-            self.pass.run(cx, self.job.terms.seed, chunk, if chunk.left.is_some() { &[] } else { self.recap() }).await?
-        } else {
-            Summed { sums: Shares::zeros(self.pass.len()), left: Left::default() }
-        };
-        let overlong = Vec::from_iter(self.counts_overlong().then(|| Fp::from(chunk.rows() > self.job.most_rows())));
-        Ok(Summed { sums: Shares::concat([&sums[..], &overlong]), left })
+        if chunk.runs.is_empty() {
+            return Ok(Summed { sums: Shares::zeros(self.sums()), left: Left::default() });
+        }
+        cx.foresee(self.products(&chunk.runs)).await?;
+        self.pass.run(cx, self.job.terms.seed, chunk, if chunk.left.is_some() { &[] } else { self.recap() }).await
     }
 
     /// The home's part. `kept` is what its last round left, and empty in the first. It abstains if that or the total has
@@ -335,8 +325,6 @@ impl Round {
         let masks = &mut Masks::from_stock(cx, stock);
         if total.len() != self.sums() {
             return Err(Halt::Abstained);
-        } else if self.counts_overlong() && cx.open(&total[self.pass.len()..]).await? != [Fp::ZERO] {
-            return Ok(Conclusion::Done(Outputs::Overlong));
         }
         match (&self.home, self.job.plan.analysis()) {
             (Home::Table(round), _) if kept.len() == round.kept() => round.conclude(cx, total, kept, masks).await,

@@ -19,6 +19,7 @@ mod enough;
 mod estimate;
 mod evaluate;
 mod exact;
+mod gather;
 mod groups;
 mod job;
 mod ladder;
@@ -37,7 +38,8 @@ mod tests;
 mod values;
 mod wire;
 
-pub use chunk::{Chunk, ChunkLimit, Run, Summed};
+pub use chunk::{Chunk, Run, Summed};
 pub use cost::Cost;
 pub use estimate::{Estimate, Pool};
+pub use gather::{ChunkLimit, Gathered, Portion};
 pub use job::{Conclusion, ForeignProgress, Job, MAX_ROWS, Progress, Round, Terms, masks_a_round};

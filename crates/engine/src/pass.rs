@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::MAX_DRIVER_ROWS;
 use ledgerline_sharing::{Digest, Shares};
 
 use crate::chunk::Left;
@@ -15,10 +14,7 @@ use crate::rollup::Rollup;
 use crate::tally::{Tallies, Tally};
 use crate::values::Rows;
 use crate::wire::{Source, Wire};
-use crate::{Chunk, Summed};
-
-/// For a job that sums by driver. It keeps each driver's sums within their bounds.
-pub(crate) const MAX_CHUNK_ROWS: usize = MAX_DRIVER_ROWS as usize;
+use crate::{Chunk, Portion, Summed};
 
 pub(crate) struct Pass {
     pub preparation: Arc<Preparation>,
@@ -95,6 +91,22 @@ impl Pass {
 
     /// `recap` has the earlier rounds' circuits, for a chunk that has lost what they left.
     pub async fn run(&self, cx: &mut Context, seed: Digest, trips: &Chunk, recap: &[Tallies]) -> Result<Summed, Halt> {
+        let nothing =
+            |subtotals| Summed { sums: Shares::zeros(self.len()), left: Left { subtotals, ..Left::default() } };
+        match (&self.preparation.rollup, trips.portion, &trips.left) {
+            // All else is done to the driver's sums, and so by the closing chunk.
+            (Some(_), Portion::Piece { .. }, Some(left)) => Ok(nothing(left.subtotals.clone())),
+            (Some(rollup), Portion::Piece { .. }, None) => Ok(nothing(rollup.subtotals(cx, trips.into()).await?)),
+            // The pieces have done all that is done to trips.
+            (None, Portion::Closing(_), _) => {
+                let sums = Shares::concat([Shares::zeros(self.tallies.len), self.count(cx, seed, trips.into()).await?]);
+                Ok(Summed { sums, left: Left::default() })
+            }
+            _ => self.sum(cx, seed, trips, recap).await,
+        }
+    }
+
+    async fn sum(&self, cx: &mut Context, seed: Digest, trips: &Chunk, recap: &[Tallies]) -> Result<Summed, Halt> {
         let (rolled, mut derived) = match &trips.left {
             Some(left) => (self.preparation.rollup.as_ref().map(|rollup| rollup.frame(trips)), left.derived.clone()),
             None => self.preparation.run(cx, trips).await?,
@@ -106,12 +118,21 @@ impl Pass {
             cx.prove().await?;
         }
         let kept = trips.left.as_ref().map_or(&recapped, |left| &left.kept);
-        let (mut sums, kept) = sum_rows(cx, &self.tallies, seed, Rows { kept, ..rows }).await?;
-        if let Some((rollup, tallies)) = &self.distinct {
-            let drivers = rollup.run(cx, rows).await?;
-            sums = Shares::concat([sums, sum_rows(cx, tallies, seed, (&drivers).into()).await?.0]);
-        }
+        let (sums, kept) = sum_rows(cx, &self.tallies, seed, Rows { kept, ..rows }).await?;
+        let (counts, subtotals) = match (&self.distinct, rows.chunk.portion) {
+            (Some((rollup, tallies)), Portion::Piece { .. }) => {
+                (Shares::zeros(tallies.len), rollup.subtotals(cx, rows).await?)
+            }
+            _ => (self.count(cx, seed, rows).await?, Shares::default()),
+        };
         derived.truncate(self.preparation.lasting);
-        Ok(Summed { sums, left: Left { derived, kept } })
+        Ok(Summed { sums: Shares::concat([sums, counts]), left: Left { derived, kept, subtotals } })
+    }
+
+    /// The sums that count distinct drivers, if there are any.
+    async fn count(&self, cx: &mut Context, seed: Digest, rows: Rows<'_>) -> Result<Shares, Halt> {
+        let Some((rollup, tallies)) = &self.distinct else { return Ok(Shares::default()) };
+        let drivers = rollup.run(cx, rows).await?;
+        Ok(sum_rows(cx, tallies, seed, (&drivers).into()).await?.0)
     }
 }

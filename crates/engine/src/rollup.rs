@@ -16,7 +16,7 @@ use ledgerline_sharing::{Field, Fp, Product, Runs, Shares, vector};
 use crate::circuit::{Circuit, Subject};
 use crate::values::{Rows, Values};
 use crate::wire::Wire;
-use crate::{Chunk, Run};
+use crate::{Chunk, Portion, Run};
 
 /// For each slot and each cell of a grouping, some sums over the driver's rows there.
 pub(crate) struct Rollup {
@@ -83,32 +83,48 @@ impl Rollup {
     }
 
     pub async fn run(&self, cx: &mut Context, rows: Rows<'_>) -> Result<Chunk, Halt> {
-        let values = Values::new(cx, &self.circuit, rows, &mut Masks::from_stock(cx, None)).await?;
-        let (chunk, drivers) = (rows.chunk, self.drivers(rows.chunk));
-        let rows = |runs: &[Run]| runs.iter().map(|run| run.rows).sum();
-        let lengths: Vec<usize> = if self.by_city {
-            chunk.runs.chunks(1).map(rows).collect()
-        } else {
-            drivers.iter().map(|(runs, _)| rows(&chunk.runs[runs.clone()])).collect()
-        };
-        let (lanes, sums) = (values.wires(&self.lanes), values.wires(&self.sums));
-        let by_run = if self.multiplies() {
-            let [lanes, sums] = [&lanes, &sums].map(|side| side.iter().map(AsRef::as_ref).collect());
-            cx.product(Product::new(lanes, sums, Runs::Ragged(&lengths))).await?
-        } else {
-            Shares::concat(sums.iter().map(|sum| Shares::from(vector::sum_runs(sum, &lengths))))
-        };
-        let mut columns = by_run.pieces(lanes.len() * sums.len());
-        if self.by_city {
+        let (chunk, drivers, sums) = (rows.chunk, self.drivers(rows.chunk), self.sums.len());
+        let is_closing = matches!(chunk.portion, Portion::Closing(_));
+        let mut columns = if is_closing { chunk.subtotals.clone() } else { self.by_run(cx, rows).await? }
+            .pieces(self.lanes.len() * sums);
+        // The pieces of a driver with more runs than cities have sorted their subtotals by city already.
+        if self.by_city && !(is_closing && chunk.runs.len() > columns[0].len()) {
             columns = merge(cx, chunk, &drivers, &columns).await?;
         }
         let mut result = self.frame(chunk);
-        for sum in 0..sums.len() {
-            let rows = (0..columns[0].len())
-                .flat_map(|slot| columns[sum..].iter().step_by(sums.len()).map(move |lane| lane[slot]));
+        for sum in 0..sums {
+            let rows =
+                (0..columns[0].len()).flat_map(|slot| columns[sum..].iter().step_by(sums).map(move |lane| lane[slot]));
             result.columns.insert(1 + sum, rows.collect());
         }
         Ok(result)
+    }
+
+    /// A piece's part of each sum of each lane, for each of its driver's slots.
+    pub async fn subtotals(&self, cx: &mut Context, rows: Rows<'_>) -> Result<Shares, Halt> {
+        let by_run = self.by_run(cx, rows).await?;
+        let (Portion::Piece { first, of }, true) = (rows.chunk.portion, self.by_city) else { return Ok(by_run) };
+        let (own, cities) = (rows.chunk.runs.len(), &rows.chunk.cities);
+        if of > cities.len() {
+            let cities = cities.values().map(AsRef::as_ref).collect();
+            return cx.product(Product::new(by_run.chunks(own).collect(), cities, Runs::Whole)).await;
+        }
+        let [earlier, later] = [first, of - first - own].map(Shares::zeros);
+        Ok(Shares::concat(by_run.chunks(own).flat_map(|column| [&earlier[..], column, &later[..]])))
+    }
+
+    /// Each sum of each lane: for each run if the city is a key, and otherwise for each driver.
+    async fn by_run(&self, cx: &mut Context, rows: Rows<'_>) -> Result<Shares, Halt> {
+        let (values, chunk) =
+            (Values::new(cx, &self.circuit, rows, &mut Masks::from_stock(cx, None)).await?, rows.chunk);
+        let together = chunk.runs.chunk_by(|a, b| !self.by_city && a.driver == b.driver);
+        let lengths = Vec::from_iter(together.map(|runs| runs.iter().map(|run| run.rows).sum()));
+        let (lanes, sums) = (values.wires(&self.lanes), values.wires(&self.sums));
+        if !self.multiplies() {
+            return Ok(Shares::concat(sums.iter().map(|sum| Shares::from(vector::sum_runs(sum, &lengths)))));
+        }
+        let [lanes, sums] = [&lanes, &sums].map(|side| side.iter().map(AsRef::as_ref).collect());
+        cx.product(Product::new(lanes, sums, Runs::Ragged(&lengths))).await
     }
 }
 

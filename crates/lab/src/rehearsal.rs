@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use ledgerline_committee::note::Purpose;
 use ledgerline_committee::{Conduct, Moment};
-use ledgerline_engine::{ChunkLimit, Conclusion, Job, Progress, Round, Run, Summed, Terms};
+use ledgerline_engine::{ChunkLimit, Conclusion, Gathered, Job, Portion, Progress, Round, Run, Summed, Terms};
 use ledgerline_query::{Answer, Format, Plan, Question, Refusal, Schema, Trip, TripError};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
@@ -33,6 +33,9 @@ pub struct Rehearsal {
 
 /// Each with its city.
 type Runs = Vec<(Run, usize)>;
+
+/// A chunk: the numbers of its rows, and its runs.
+type Cut = (Vec<usize>, Runs, Portion);
 
 /// What came of a job.
 #[derive(Debug)]
@@ -110,11 +113,13 @@ impl Rehearsal {
             let before = |chunk: usize| {
                 summed.get(chunk).filter(|_| !(1 + chunk + history.len()).is_multiple_of(self.forgetting))
             };
-            let sum = |(chunk, cut)| {
-                let first = cuts[..chunk].iter().map(|(rows, _)| rows.len()).sum();
-                self.sum_chunk(&mut stage, &round, (first, cut), before(chunk), &mut partition_bytes)
-            };
-            summed = cuts.iter().enumerate().map(sum).collect();
+            let mut made = Vec::new();
+            for (chunk, cut) in cuts.iter().enumerate() {
+                let first = cuts[..chunk].iter().map(|(rows, ..)| rows.len()).sum();
+                let inputs = (before(chunk), &made[cut.2.pieces(chunk)]);
+                made.push(self.sum_chunk(&mut stage, &round, (first, cut), inputs, &mut partition_bytes));
+            }
+            summed = made;
             let add = |total, chunk: &Summed| chunk.sums.clone() * Fp::new(self.copies) + &total;
             let total =
                 |member: usize| summed.iter().map(|chunk| &chunk[member]).fold(Shares::zeros(round.sums()), add);
@@ -147,8 +152,8 @@ impl Rehearsal {
         &self,
         stage: &mut Stage,
         round: &Arc<Round>,
-        (first, (rows, runs)): (usize, &(Vec<usize>, Runs)),
-        before: Option<&Vec<Summed>>,
+        (first, (rows, runs, portion)): (usize, &Cut),
+        (before, pieces): (Option<&Vec<Summed>>, &[Vec<Summed>]),
         bytes: &mut u64,
     ) -> Vec<Summed> {
         let cast = Cast::new(self.committee, &stage.coins.seed());
@@ -167,24 +172,26 @@ impl Rehearsal {
             };
             let before = before.map(|summed| &summed[member]);
             let Ok(chunk) = round.chunk((first, runs.iter().map(|run| run.0).collect()), before, column, city);
-            (round.clone(), Arc::new(chunk))
+            (round.clone(), Arc::new(chunk.being(*portion, pieces.iter().map(|piece| &piece[member]))))
         };
         let states = (0..self.committee).map(load).collect();
         stage.perform(states, |(round, chunk), cx| Box::pin(round.sum_chunk(cx, chunk)), bytes)
     }
 
-    /// Chunks of whole drivers, each with its rows.
-    fn gather(&self, limit: ChunkLimit) -> Vec<(Vec<usize>, Runs)> {
+    /// The chunks of a job that sums by driver.
+    fn gather(&self, limit: ChunkLimit) -> Vec<Cut> {
         let ends = self.runs.iter().scan(0, |end, (run, _)| Some(std::mem::replace(end, *end + run.rows)..*end));
         let (rows, runs) = (Vec::from_iter(ends), Vec::from_iter(self.runs.iter().map(|run| run.0)));
-        let chunk = |own: Vec<usize>| {
-            (own.iter().flat_map(|&run| rows[run].clone()).collect(), own.iter().map(|&run| self.runs[run]).collect())
+        let chunk = |(portion, own): Gathered| {
+            let rows = own.iter().flat_map(|(run, part)| rows[*run].clone().skip(part.start).take(part.len()));
+            let runs = own.iter().map(|(run, part)| (Run { rows: part.len(), ..runs[*run] }, self.runs[*run].1));
+            (rows.collect(), runs.collect(), portion)
         };
         ChunkLimit { rows: limit.rows.min(self.chunk_rows), ..limit }.gather(&runs).into_iter().map(chunk).collect()
     }
 
     /// Fills each chunk to the limit, cutting runs where they fall.
-    fn cut(&self, limit: ChunkLimit) -> Vec<(Vec<usize>, Runs)> {
+    fn cut(&self, limit: ChunkLimit) -> Vec<Cut> {
         if limit.drivers.is_some() {
             return self.gather(limit);
         }
@@ -193,7 +200,7 @@ impl Rehearsal {
         for &(Run { rows: mut left, driver }, city) in &self.runs {
             while left > 0 {
                 if rows.len() == most || runs.len() == limit.runs {
-                    chunks.push((rows.clone().collect(), std::mem::take(&mut runs)));
+                    chunks.push((rows.clone().collect(), std::mem::take(&mut runs), Portion::Whole));
                     rows.start = rows.end;
                 }
                 let taken = left.min(most - rows.len());
@@ -201,7 +208,7 @@ impl Rehearsal {
                 (rows.end, left) = (rows.end + taken, left - taken);
             }
         }
-        chunks.push((rows.collect(), runs));
+        chunks.push((rows.collect(), runs, Portion::Whole));
         chunks
     }
 }

@@ -19,8 +19,6 @@ pub enum Outputs {
     /// A regression was refused. The cells of its groupings, numbered through, that are neither empty nor have enough
     /// drivers; or cell 0 alone, if the whole selection has too few.
     Thin(Vec<u32>),
-    /// A statistic over drivers was refused: some driver has too many rows to be summed in one piece.
-    Overlong,
 }
 
 /// A finished job. As JSON it is the fields of the `done` event.

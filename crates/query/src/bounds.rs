@@ -4,7 +4,8 @@
 use crate::expr::is_too_large;
 use crate::{Expr, Filter, LOG_FRACTION_BITS, Op, Value};
 
-/// A statistic over drivers takes each driver's rows in one piece, and so at most this many, padding included.
+/// The most rows that one driver may ever save, padding included. It is decades of full-time work, uploaded daily, and it
+/// bounds each driver's sums.
 pub const MAX_DRIVER_ROWS: u64 = 1 << 18;
 
 /// The values that an expression can have.

@@ -61,7 +61,6 @@ impl Plan {
                 regression.finish(sums).map(Answer::Fit)
             }
             (Analysis::Regression(regression), Outputs::Thin(cells)) => Err(regression.refusal(cells)),
-            (_, Outputs::Overlong) => Err(Refusal::Overlong),
             _ => Err(Refusal::ForeignOutputs),
         }
     }

@@ -43,10 +43,6 @@ pub enum Refusal {
     )]
     Extreme(String),
     #[error(
-        "some driver has too many trips to be summed in one piece; fewer comparisons and divisions a trip leave more room"
-    )]
-    Overlong,
-    #[error(
         "{0} is not supported; a formula is `response ~ term + term`, where a term is a column, factor(key), I(SQL), \
          log(x), or a product of those with : or *, and `| key` at the end absorbs a factor"
     )]

@@ -111,6 +111,40 @@ fn a_job_goes_on_through_handoff_after_handoff_from_where_it_was() {
     assert!(network.run(&["verdicts"]).ok().is_empty());
 }
 
+/// Two drivers with the same trips, and a question so costly that each is cut into several pieces.
+fn with_long_drivers(options: &str) -> (Cooperative, &'static str, Value) {
+    let network = Cooperative::up(&format!("{UNGUARDED} --committee 4 {options}"));
+    let trips = Vec::from_iter(network.synthesize(8_000, 1).into_iter().map(|(_, trip)| trip));
+    let rows = ["ana", "bo"].map(|driver| Vec::from_iter(trips.iter().map(|trip| (driver.to_owned(), trip.clone()))));
+    network.load(&rows.concat()).ok();
+    let sql = "SELECT count(*), sum(speeds), median(speeds) FROM
+        (SELECT sum(distance_m // duration_s) AS speeds FROM trips GROUP BY driver_id)";
+    let speeds: u32 = trips.iter().map(|trip| trip.distance_m / trip.duration_s).sum();
+    (network, sql, json!([[2, 2 * speeds, speeds]]))
+}
+
+#[test]
+fn a_long_drivers_pieces_are_summed_again_by_a_committee_that_takes_over_among_them() {
+    let (network, sql, expected) = with_long_drivers("--nodes 6 --council 4 --epoch 10s --grace 10s");
+    eventually("a baton has ended inside a driver", || {
+        assert_eq!(network.run(&["query", sql, "--timeout", "600s"]).ok().last().unwrap()["rows"], expected);
+        let is_inside =
+            |it: &Value| !it["carried"].as_u64().unwrap().is_multiple_of(it["chunks"].as_u64().unwrap() / 2);
+        logged(&network, 0..6, "summing a round").iter().any(is_inside)
+    });
+}
+
+#[test]
+fn a_long_driver_is_closed_though_a_restarted_member_must_make_up_the_quorum() {
+    let (network, sql, expected) = with_long_drivers("--nodes 7 --council 7 --grace 10m");
+    let (onlooker, members) = (Onlooker::new(&network), network.members(0));
+    let job = network.run(&["query", sql, "--detach"]).ok()[0]["job"].as_str().unwrap().to_owned();
+    onlooker.await_milestones(1);
+    network.kill(&members[..2]);
+    network.local("start", &members[0].to_string()).ok();
+    assert_eq!(network.run(&["result", &job, "--timeout", "600s"]).ok().last().unwrap()["rows"], expected);
+}
+
 #[test]
 fn a_job_outlives_its_whole_home_and_the_other_partition_goes_on() {
     let ((network, rows), question) = (loaded("--nodes 10 --council 4 --grace 10m", 4_000), Quantiles(8));

@@ -8,14 +8,14 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ledgerline_committee::{PublicKey, Upload};
-use ledgerline_query::{Format, padded_rows};
+use ledgerline_query::{Format, MAX_DRIVER_ROWS, padded_rows};
 use ledgerline_sharing::Digest;
 
 /// The most rows in one upload, padding included. Each member has all of them in memory until they are saved.
 pub const MAX_ROWS: usize = 1 << 17;
 
-/// The most rows that one driver may ever save, padding included. It is some decades of trips, uploaded daily.
-pub const DRIVERS_ROWS: usize = 1 << 20;
+/// The most rows that one driver may ever save, padding included. Plans rely on it.
+pub const DRIVERS_ROWS: usize = MAX_DRIVER_ROWS as usize;
 
 /// Likewise for uploads, each of which stays in the log's history.
 pub const DRIVERS_UPLOADS: usize = 1 << 15;

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chrono::Datelike;
 use ledgerline_engine::MAX_ROWS;
-use ledgerline_query::{MAX_DRIVER_ROWS, Question, Refusal, Trip};
+use ledgerline_query::{MAX_DRIVER_ROWS, Question, Refusal, StandardErrors, Trip};
 use serde_json::json;
 
 use crate::oracle::{self, Dice, Trips, paying};
 use crate::pool;
-use crate::queries::{rows, run};
+use crate::queries::rows;
 
 fn pay(trip: &Trip) -> i64 {
     (trip.base_pay_cents + trip.tip_cents + trip.bonus_cents).into()
@@ -92,10 +92,35 @@ fn a_sum_beyond_the_field_is_exact_and_arithmetic_on_it_is_refused() {
 }
 
 #[test]
-fn a_driver_too_long_to_sum_in_one_piece_stops_statistics_over_drivers() {
-    let mut pool = pool(&oracle::schema(), &Trips::from([(0, paying(5, "oslo"))]), 1);
-    pool.pad("long", MAX_DRIVER_ROWS as usize + 4);
-    assert_eq!(run(&pool, "SELECT count(DISTINCT driver_id) FROM trips").answer, Err(Refusal::Overlong));
+fn a_driver_with_all_the_rows_that_one_may_save_stops_no_statistic_over_drivers() {
+    let mut pool = pool(&oracle::schema(), &Trips::from([(0, paying(5, "oslo")), (1, paying(7, "oslo"))]), 1);
+    pool.pad("1", MAX_DRIVER_ROWS as usize - 4);
+    pool.chunk_rows = usize::MAX;
+    let sql = "SELECT sum(pay), count(*) FROM (SELECT sum(base_pay_cents) AS pay FROM trips WHERE tip_cents < 9 GROUP BY driver_id)";
+    assert_eq!(json!(rows(&pool, sql).rows), json!([[12, 2]]));
+}
+
+/// Drivers have fewer logbooks than there are cities, and more, and pieces end inside logbooks and between them.
+#[test]
+fn cutting_drivers_into_pieces_changes_no_answer_whichever_rounds_forget() {
+    let mut trips = Dice::new(15).trips(5, 90);
+    trips.extend((0..30).map(|at| (9, paying(100 + at, "lima"))));
+    let (mut whole, mut cut) = (pool(&oracle::schema(), &trips, 1), pool(&oracle::schema(), &trips, 1));
+    (whole.chunk_rows, cut.chunk_rows) = (usize::MAX, 10);
+    let over = |keys: &str| {
+        format!(
+            "SELECT {keys}, median(pay), sum(pay), count(DISTINCT driver_id) FROM (SELECT driver_id, {keys},
+            sum(base_pay_cents) AS pay FROM trips WHERE service <> 'parcel' GROUP BY ALL) GROUP BY ALL"
+        )
+    };
+    let distinct = |key| format!("SELECT {key}, count(DISTINCT driver_id), median(duration_s) FROM trips GROUP BY 1");
+    let queries = [over("city"), over("platform"), over("city, platform"), distinct("city"), distinct("platform")];
+    let formula = "tip_cents ~ distance_m | city".to_owned();
+    let clustered = Question::Regression { formula, filter: None, errors: StandardErrors::Cluster };
+    for question in queries.map(Question::Sql).into_iter().chain([clustered]) {
+        let [whole, cut] = [&whole, &cut].map(|pool| pool.run(&pool.job(&question).unwrap()).answer.unwrap());
+        assert_eq!(cut, whole, "{question:?}");
+    }
 }
 
 #[test]

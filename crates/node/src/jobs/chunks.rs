@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use ledgerline_committee::{Context, Halt, Input, Program, one_of_each_and_extra};
-use ledgerline_engine::{Chunk, ChunkLimit, Round, Run, Summed};
+use ledgerline_engine::{Chunk, ChunkLimit, Gathered, Portion, Round, Run, Summed};
 use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error};
 
@@ -21,6 +21,7 @@ pub(super) struct Cut {
     rows: Scattered,
     headers: Scattered,
     pub runs: Vec<Run>,
+    pub portion: Portion,
     /// How many rows the earlier chunks have.
     first: usize,
 }
@@ -61,12 +62,19 @@ fn slice(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
     }
     let cut = |(batches, row, run, runs): (_, usize, usize, Vec<Run>)| {
         let [rows, headers] = [row..row + runs.iter().map(|run| run.rows).sum::<usize>(), run..run + runs.len()];
-        Cut { batches, rows: Scattered::new([rows]), headers: Scattered::new([headers]), runs, first: 0 }
+        Cut {
+            batches,
+            rows: Scattered::new([rows]),
+            headers: Scattered::new([headers]),
+            runs,
+            portion: Portion::Whole,
+            first: 0,
+        }
     };
     cuts.into_iter().map(cut).collect()
 }
 
-/// Chunks of whole drivers.
+/// Chunks of whole drivers, or of parts of one.
 fn gather(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
     // For each run its batch and its first row, and for each batch its first row and its first run.
     let (mut runs, mut places, mut starts, mut rows) = (Vec::new(), Vec::new(), Vec::new(), 0);
@@ -78,15 +86,16 @@ fn gather(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
             rows += length;
         }
     }
-    let cut = |own: Vec<usize>| {
-        let (first, last) = (places[own[0]].0, own.iter().map(|&run| places[run].0).max().unwrap_or(0));
+    let cut = |(portion, own): Gathered| {
+        let (first, last) = (places[own[0].0].0, own.iter().map(|(run, _)| places[*run].0).max().unwrap_or(0));
         let (row, header): (usize, usize) = starts[first];
         let stretch = |start: usize, length| -> Range<usize> { start..start + length };
         Cut {
             batches: version[first].number..=version[last].number,
-            rows: Scattered::new(own.iter().map(|&run| stretch(places[run].1 - row, runs[run].rows))),
-            headers: Scattered::new(own.iter().map(|&run| stretch(run - header, 1))),
-            runs: own.iter().map(|&run| runs[run]).collect(),
+            rows: Scattered::new(own.iter().map(|(run, part)| stretch(places[*run].1 + part.start - row, part.len()))),
+            headers: Scattered::new(own.iter().map(|(run, _)| stretch(run - header, 1))),
+            runs: own.iter().map(|(run, part)| Run { rows: part.len(), ..runs[*run] }).collect(),
+            portion,
             first: 0,
         }
     };
@@ -99,13 +108,14 @@ pub(super) fn name(cuts: &[Cut]) -> Digest {
     Digest::of("cut", &Vec::from_iter(cuts.iter().map(runs)))
 }
 
-/// The task of summing one chunk. Its first input is the sharings of the chunk's batches, named together. Its second is
-/// what the round before made of the chunk, and its third is some stock; each unless somebody lacks it.
+/// The task of summing one chunk. Its first input is the sharings of the chunk's batches, named together, and then come any
+/// pieces that it closes. Next is what the round before made of the chunk, and last some stock; each unless somebody lacks it.
 #[derive(Clone)]
 pub(super) struct SumChunk {
     pub seat: Arc<Seat>,
     pub round: Arc<Round>,
     pub cut: Arc<Cut>,
+    pub pieces: Vec<Arc<Slot<Summed>>>,
     pub before: Arc<Slot<Summed>>,
     pub lots: Arc<Reserved>,
 }
@@ -113,6 +123,11 @@ pub(super) struct SumChunk {
 impl SumChunk {
     pub fn has_rows(&self) -> bool {
         self.held().is_some()
+    }
+
+    /// How many inputs it cannot do without.
+    fn needed(&self) -> usize {
+        1 + self.pieces.len()
     }
 
     /// The sharings that the store has of the chunk's batches, if it has one of each.
@@ -137,11 +152,15 @@ impl Program for SumChunk {
     type Output = Summed;
 
     fn holdings(&self) -> Vec<Input> {
-        self.held().map(|held| held.0).into_iter().chain(self.before.offers(1)).chain(self.lots.offer(2)).collect()
+        let pieces = self.pieces.iter().zip(1..).flat_map(|(piece, slot)| piece.offers(slot));
+        let extras = self.before.offers(self.needed()).into_iter().chain(self.lots.offer(self.needed() + 1));
+        self.held().map(|held| held.0).into_iter().chain(pieces).chain(extras).collect()
     }
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
-        one_of_each_and_extra(1, offers, quorum)
+        // Of a piece that was summed again, the result that most hold is taken, so that whoever asked for it can join.
+        let widest = if self.pieces.is_empty() { quorum } else { offers.len() };
+        (quorum..=widest).rev().find_map(|quorum| one_of_each_and_extra(self.needed(), offers, quorum))
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Summed, Halt> {
@@ -150,17 +169,20 @@ impl Program for SumChunk {
         if inputs.first() != Some(&batches) || !inputs.is_sorted_by(|a, b| a.slot < b.slot) {
             return Err(Halt::Abstained);
         }
-        for extra in &inputs[1..] {
-            match extra.slot {
-                2 => self.lots.take(&extra.name).ok_or(Halt::Abstained)?.into_iter().for_each(|lot| cx.supply(lot)),
-                _ => before = Some(self.before.chosen(1, extra).ok_or(Halt::Abstained)?),
+        let piece = |(piece, slot): (&Arc<Slot<_>>, _)| piece.chosen(slot, inputs.get(slot)?);
+        let pieces: Vec<_> = self.pieces.iter().zip(1..).map(piece).collect::<Option<_>>().ok_or(Halt::Abstained)?;
+        for extra in &inputs[self.needed()..] {
+            match extra.slot - self.needed() {
+                1 => self.lots.take(&extra.name).ok_or(Halt::Abstained)?.into_iter().for_each(|lot| cx.supply(lot)),
+                _ => before = Some(self.before.chosen(self.needed(), extra).ok_or(Halt::Abstained)?),
             }
         }
         let chunk = self.load(&ids, before.as_deref()).inspect_err(|error| {
             tracing::warn!(%error, "cannot read a chunk");
             self.seat.doubt();
         });
-        self.round.sum_chunk(cx, &chunk.map_err(|_| Halt::Abstained)?).await
+        let chunk = chunk.map_err(|_| Halt::Abstained)?.being(self.cut.portion, pieces.iter().map(AsRef::as_ref));
+        self.round.sum_chunk(cx, &chunk).await
     }
 }
 
@@ -186,7 +208,7 @@ mod tests {
         let owners: Vec<_> = flat.iter().enumerate().flat_map(|(run, &rows)| vec![run; rows]).collect();
         for (rows, runs) in [(1, 1), (7, 3), (16, 100), (1000, 2), (1000, 100)] {
             let mut covered = Vec::new();
-            for cut in cut(&version, ChunkLimit { rows, runs, drivers: None }) {
+            for cut in cut(&version, ChunkLimit { rows, runs, drivers: None, cities: 1 }) {
                 let before = lengths[..*cut.batches.start() as usize].concat();
                 assert_eq!(before.iter().sum::<usize>() + cut.rows.windows[0].start, covered.len());
                 assert_eq!(cut.first, covered.len());

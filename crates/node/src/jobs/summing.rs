@@ -1,5 +1,6 @@
 //! One round at one partition: sum the chunks, add the totals of the partitions below, and send that on.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use futures::stream::{self, FuturesUnordered};
 use ledgerline_client::rounds::Order;
 use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::Shares;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -48,13 +49,15 @@ pub(super) struct Summing {
 
 impl Summing {
     pub fn new(post: Arc<Post>, rows: &Rows, leg: Arc<Leg>, pace: Pace) -> Self {
-        let chunk = |(cut, before): (Arc<Cut>, _)| {
+        let sums = post.sums(rows, leg.number);
+        let chunk = |(index, (cut, before)): (_, (Arc<Cut>, _))| {
+            let pieces = sums.chunks[cut.portion.pieces(index)].to_vec();
             let lots = post.stock.rack.reserve(leg.round.products(&cut.runs));
-            SumChunk { seat: rows.seat.clone(), round: leg.round.clone(), cut, before, lots }
+            SumChunk { seat: rows.seat.clone(), round: leg.round.clone(), cut, pieces, before, lots }
         };
         let before = post.results_before(rows, leg.number);
-        let chunks = rows.cuts.iter().cloned().zip(before.iter().cloned()).map(chunk).collect();
-        Self { sums: post.sums(rows, leg.number), post, leg, pace, chunks, front: Arc::default() }
+        let chunks = rows.cuts.iter().cloned().zip(before.iter().cloned()).enumerate().map(chunk).collect();
+        Self { sums, post, leg, pace, chunks, front: Arc::default() }
     }
 
     /// It never ends. `again` is told when too few members hold the same sums.
@@ -63,7 +66,7 @@ impl Summing {
         let (work, committee, leg) = (work.clone(), committee.clone(), self.leg.clone());
         let collector = Collector { work, tree: tree.clone(), committee, place: *place, leg, order, pace: self.pace };
         let children = collector.start(tree.children(*partition), &mut tasks);
-        self.open_chunks(&mut tasks);
+        let lacking = self.open_chunks(&mut tasks);
         let summing = async {
             if self.pace == Pace::Behind && !self.sums.gaps().is_empty() {
                 self.catch_up().await;
@@ -73,24 +76,33 @@ impl Summing {
             self.sum_all().await;
             tokio::join!(self.send(&tree, &children), self.mend(), self.repeat(&again, &children))
         };
-        tokio::join!(summing, baton::share(&self.post, &self.leg, &self.sums), supervise(&mut tasks));
+        tokio::join!(
+            summing,
+            self.renew_pieces(lacking),
+            baton::share(&self.post, &self.leg, &self.sums),
+            supervise(&mut tasks)
+        );
     }
 
-    /// Every chunk is open from the start, so that a member that misses one can still join the next.
-    fn open_chunks(&self, tasks: &mut JoinSet<()>) {
+    /// Every chunk is open from the start, so that a member that misses one can still join the next. Returns those for which
+    /// too few members hold the same inputs.
+    fn open_chunks(&self, tasks: &mut JoinSet<()>) -> mpsc::Receiver<usize> {
+        let (complain, lacking) = mpsc::channel(1);
         let Post { work, committee, place, partition, tenure, .. } = &*self.post;
         for (index, (chunk, slot)) in self.chunks.iter().zip(self.sums.chunks.iter().cloned()).enumerate() {
             let task =
                 work.task(&self.leg, Duty::Chunk { partition: *partition, tenure: *tenure, index }, committee, None);
             let (running, front) = (work.tasks.stand_by(task, *place, chunk.clone()), self.front.clone());
+            let complain = complain.clone();
             tasks.spawn(async move {
                 let advance = async {
                     slot.first().await;
                     front.send_modify(|front| *front = index.max(*front));
                 };
-                tokio::join!(slot.fill(running, Pace::InTurn, || ()), advance);
+                tokio::join!(slot.fill(running, Pace::InTurn, || _ = complain.try_send(index)), advance);
             });
         }
+        lacking
     }
 
     /// Goes through the chunks in order, as many at once as is this job's share.
@@ -110,7 +122,7 @@ impl Summing {
     async fn sum(&self, index: usize) {
         let mut front = self.front.subscribe();
         let work = async {
-            if self.has_rows(index).await {
+            if self.is_ready(index).await {
                 tokio::join!(self.sums.chunks[index].refill(), self.hurry_if_alone(index));
             }
         };
@@ -156,19 +168,45 @@ impl Summing {
     /// Makes all that goes into the total again, when asked to.
     async fn repeat(&self, again: &Notify, children: &[Arc<Slot<Shares>>]) {
         let mut backoff = Backoff::default();
+        loop {
+            again.notified().await;
+            if backoff.is_due() {
+                children.iter().for_each(|child| drop(child.refill()));
+                self.redo(0..self.chunks.len()).await;
+            }
+        }
+    }
+
+    /// Sums a long driver's pieces again, if that is why the closing chunk cannot be.
+    async fn renew_pieces(&self, mut lacking: mpsc::Receiver<usize>) {
+        while let Some(index) = lacking.recv().await {
+            tokio::select! {
+                biased;
+                () = self.sums.covers(index) => {}
+                () = self.redo(self.chunks[index].cut.portion.pieces(index)) => {}
+            }
+        }
+    }
+
+    async fn redo(&self, chunks: Range<usize>) {
         let redo = |index: usize| async move {
             let refilled = self.sums.chunks[index].refill();
             if self.has_rows(index).await {
                 refilled.await;
             }
         };
-        loop {
-            again.notified().await;
-            if backoff.is_due() {
-                children.iter().for_each(|child| drop(child.refill()));
-                stream::iter(0..self.chunks.len()).for_each_concurrent(REDONE_AT_ONCE, redo).await;
+        stream::iter(chunks).for_each_concurrent(REDONE_AT_ONCE, redo).await;
+    }
+
+    /// Whether it holds all that a chunk is made from. It goes for the pieces that it lacks, since no baton stands for those.
+    async fn is_ready(&self, index: usize) -> bool {
+        for piece in self.chunks[index].cut.portion.pieces(index) {
+            let slot = &self.sums.chunks[piece];
+            if slot.is_empty() && self.has_rows(piece).await && slot.is_empty() {
+                tokio::join!(slot.refill(), self.hurry_if_alone(piece));
             }
         }
+        self.chunks[index].pieces.iter().all(|piece| !piece.is_empty()) && self.has_rows(index).await
     }
 
     async fn has_rows(&self, index: usize) -> bool {

@@ -19,7 +19,9 @@ const ROOM: u32 = 60;
 /// A variable must be within 2^this of zero, so that it still has room once a mean is taken from it.
 pub(crate) const WIDEST: u32 = ROOM - 1;
 /// Rounding a coefficient moves the residuals by half its column's length. So a column longer than 2^this is taken in two parts.
-const LONGEST: i32 = 40;
+const LONGEST: i32 = 32;
+/// Nothing is scaled up by more than 2^this.
+const FINEST: i32 = 40;
 /// A column that has to be rounded is scaled to a length of about 2^this, which shares the room evenly.
 const COLUMN: i32 = 29;
 
@@ -48,7 +50,7 @@ fn two_to(exponent: i32) -> RBig {
 
 /// The least power of two that is above the root of a sum of squares, or 2^-40.
 fn length(squares: &RBig) -> i32 {
-    (-LONGEST..).find(|&bits| *squares < two_to(2 * bits)).expect("every number is below some power")
+    (-FINEST..).find(|&bits| *squares < two_to(2 * bits)).expect("every number is below some power")
 }
 
 /// A weight, rounded. Only sums of weighted terms are known to be small, so it may as well wrap as they do.
@@ -167,15 +169,17 @@ impl Regression {
 
     /// If a column is too long, what rounding its weight has lost: its high digits, times more of the weight's.
     fn rounded_off(&self, moments: &Moments, of: Variable, weight: &RBig) -> Option<Expr> {
-        let excess = Some(length(&moments.get(of, of)) - LONGEST).filter(|&excess| excess > 0)?;
-        let high = self.value(of).with(Op::Divide, Expr::integer(1 << excess));
-        Some(high.with(Op::Multiply, rounded(&(weight - RBig::from(weight.round())), excess)))
+        let whole = Some(length(&moments.get(of, of))).filter(|&bits| bits > LONGEST)?;
+        // Half of a usual value's digits, so that as little is lost by those as by the weight's.
+        let low = (whole - length(&moments.trips())) / 2;
+        let high = self.value(of).with(Op::Divide, Expr::integer(1 << low));
+        Some(high.with(Op::Multiply, rounded(&(weight - RBig::from(weight.round())), low)))
     }
 
     /// A column less its mean in each absorbed level, which leaves it this sum of squares.
     fn column(&self, moments: &Moments, of: Variable, absorbed: &[Variable], squares: &RBig) -> Scaled {
         let wanted = COLUMN - length(squares);
-        let bits = if absorbed.is_empty() { 0 } else { wanted.clamp(0, LONGEST) };
+        let bits = if absorbed.is_empty() { 0 } else { wanted.clamp(0, FINEST) };
         let means = absorbed.iter().map(|&level| (level, rounded(&-moments.mean(of, level), bits)));
         let means = self.combination(means);
         let (mut of, mut scale) =

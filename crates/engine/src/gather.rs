@@ -1,0 +1,114 @@
+//! Cutting a partition's rows into chunks, for a job that sums by driver.
+//!
+//! Nearly always a chunk is some whole drivers. One who alone is too much for an attempt is cut into *pieces*, each of which
+//! leaves its subtotals, still shared. A *closing* chunk, which has no rows, adds those up and does the rest.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use ledgerline_query::MAX_DRIVER_ROWS;
+
+use crate::Run;
+
+/// How large a chunk may be, so that an attempt fits in some tens of megabytes, or about a hundred with masks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChunkLimit {
+    /// The most rows.
+    pub rows: usize,
+    /// The most runs.
+    pub runs: usize,
+    /// The most drivers, if the job sums by driver. Then chunks must be [gathered](Self::gather). Otherwise a run may be
+    /// cut anywhere.
+    pub drivers: Option<usize>,
+    /// How many cities there are. One driver may have so many runs in a chunk, since pieces would not make them fewer.
+    pub cities: usize,
+}
+
+/// How much of its drivers a chunk has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Portion {
+    /// All that the job needs together.
+    #[default]
+    Whole,
+    /// Some rows of one driver.
+    Piece {
+        /// Which of the driver's runs it begins in.
+        first: usize,
+        /// How many runs the driver has.
+        of: usize,
+    },
+    /// The end of the driver whose pieces are so many chunks just before it. It has that driver's runs without their rows,
+    /// or as many of them as show that there are more than cities.
+    Closing(usize),
+}
+
+impl Portion {
+    /// The chunks whose results it needs, if it is chunk number `at`.
+    pub fn pieces(self, at: usize) -> Range<usize> {
+        if let Self::Closing(pieces) = self { at - pieces..at } else { at..at }
+    }
+}
+
+/// A chunk, as some rows of each of some runs, which are given by number.
+pub type Gathered = (Portion, Vec<(usize, Range<usize>)>);
+
+impl ChunkLimit {
+    /// Sorts all of a partition's runs into chunks, each driver's side by side. Drivers go by their first run, which keeps
+    /// reads close together.
+    ///
+    /// # Panics
+    /// If a driver has more rows than may be saved, and so sums that are beyond their bounds.
+    pub fn gather(&self, runs: &[Run]) -> Vec<Gathered> {
+        let (mut places, mut drivers) = (HashMap::new(), Vec::<Vec<_>>::new());
+        for (at, run) in runs.iter().enumerate() {
+            let place = *places.entry(run.driver).or_insert(drivers.len());
+            drivers.resize(drivers.len().max(place + 1), Vec::new());
+            drivers[place].push((at, 0..run.rows));
+        }
+        let (most, mut used) = ([self.rows, self.runs, self.drivers.unwrap_or(usize::MAX)], [0; 3]);
+        let (mut chunks, mut long) = (Vec::<Gathered>::new(), Vec::new());
+        for own in drivers {
+            let size = [own.iter().map(|(_, rows)| rows.len()).sum(), own.len(), 1];
+            assert!(size[0] as u64 <= MAX_DRIVER_ROWS, "no committee saves so many rows of one driver");
+            if size[0] > self.rows || size[1] > self.runs_of_one() {
+                long.extend(self.pieces(&own));
+                continue;
+            }
+            match chunks.last_mut().filter(|_| (0..3).all(|i| used[i] + size[i] <= most[i])) {
+                Some((_, last)) => last.extend(own),
+                None => {
+                    used = [0; 3];
+                    chunks.push((Portion::Whole, own));
+                }
+            }
+            (0..3).for_each(|i| used[i] += size[i]);
+        }
+        [long, chunks].concat()
+    }
+
+    fn runs_of_one(&self) -> usize {
+        self.runs.max(self.cities)
+    }
+
+    /// One driver's pieces, and then the closing chunk.
+    fn pieces(&self, own: &[(usize, Range<usize>)]) -> Vec<Gathered> {
+        let (mut pieces, mut room) = (Vec::<Gathered>::new(), 0);
+        for (first, (run, mut rows)) in own.iter().cloned().enumerate() {
+            loop {
+                if pieces.last().is_none_or(|(_, last)| room == 0 || last.len() == self.runs_of_one()) {
+                    pieces.push((Portion::Piece { first, of: own.len() }, Vec::new()));
+                    room = self.rows;
+                }
+                let taken = rows.len().min(room);
+                pieces.last_mut().expect("there is one by now").1.push((run, rows.start..rows.start + taken));
+                (rows.start, room) = (rows.start + taken, room - taken);
+                if rows.is_empty() {
+                    break;
+                }
+            }
+        }
+        let headers = own.iter().take(self.cities + 1).map(|(run, _)| (*run, 0..0));
+        pieces.push((Portion::Closing(pieces.len()), headers.collect()));
+        pieces
+    }
+}
