@@ -56,7 +56,7 @@ pub struct Options {
     /// The seconds between one job's answer and the next job. What the nodes use then is reported apart
     #[arg(long, default_value_t = 3)]
     pause: u64,
-    /// Lose one committee member during each job, and bring it back afterwards
+    /// Ask each question again, lose one committee member in the middle of that job, and bring it back afterwards
     #[arg(long, value_enum)]
     lose: Option<Loss>,
     /// Only these kinds of job
@@ -83,6 +83,8 @@ struct Sample {
     usage: Usage,
     /// In the pause that followed.
     after: Usage,
+    /// The answer and the wait when it was asked again, and a member was lost.
+    bereft: Option<(Value, f64)>,
 }
 
 impl Report {
@@ -110,7 +112,10 @@ impl Report {
             (measured, drivers.join().expect("contributing does not panic"))
         });
         let (calm, samples) = measured?;
-        samples.iter().try_for_each(|sample| sample.asked.check_against(&pool, &sample.done))?;
+        for Sample { asked, done, bereft, .. } in &samples {
+            let mut answers = bereft.iter().map(|again| &again.0).chain([done]);
+            answers.try_for_each(|done| asked.check_against(&pool, done))?;
+        }
         Ok(Self::new(options, idle, loading, calm, &acknowledged?, &samples, network.most_memory()?))
     }
 }
@@ -120,18 +125,31 @@ fn run_jobs(options: &Options, network: &Network, schema: &Schema) -> anyhow::Re
     let calm = network.watch(|| std::thread::sleep(CALM))?.1;
     let (mut coins, mut samples) = (Prg::new(&Seed([0; 32]).derive(&options.seed)), Vec::new());
     let mut dice = Prg::new(&Seed([1; 32]).derive(&options.seed));
+    let pause = || network.watch(|| std::thread::sleep(Duration::from_secs(options.pause)));
     for run in 1..=options.runs.get() {
         for kind in Kind::ALL.into_iter().filter(|kind| options.only.is_empty() || options.only.contains(kind)) {
             let asked = kind.ask(schema, &mut coins);
-            let (ask, victim) = (|| network.watch(|| network.run(&asked.arguments)), dice.below(u64::MAX) as usize);
-            let (lines, usage) = options.lose.map_or_else(ask, |loss| network.losing(loss, victim, ask)?)?;
-            let done = lines?.pop().filter(|line| line["event"] == "done").context("a job was not answered")?;
+            let ((done, usage), after) = (answer(network, &asked.arguments)?, pause()?.1);
             eprintln!("{kind}, run {run}: {:.2} s", usage.seconds);
-            let after = network.watch(|| std::thread::sleep(Duration::from_secs(options.pause)))?.1;
-            samples.push(Sample { asked, done, usage, after });
+            let mut bereft = None;
+            if let Some(loss) = options.lose {
+                // Early enough that a job which is somewhat quicker than the last is still running.
+                let at = Duration::from_secs_f64(usage.seconds * (10 + dice.below(60)) as f64 / 100.0);
+                let (done, usage) =
+                    network.losing(loss, dice.below(u64::MAX) as usize, at, || answer(network, &asked.arguments))??;
+                eprintln!("again, losing a member after {at:.2?}: {:.2} s", usage.seconds);
+                bereft = Some((done, usage.seconds));
+                pause()?;
+            }
+            samples.push(Sample { asked, done, usage, after, bereft });
         }
     }
     Ok((calm, samples))
+}
+
+fn answer(network: &Network, arguments: &[String]) -> anyhow::Result<(Value, Usage)> {
+    let (lines, usage) = network.watch(|| network.run(arguments))?;
+    Ok((lines?.pop().filter(|line| line["event"] == "done").context("a job was not answered")?, usage))
 }
 
 /// Contributes at a steady rate until it is `over`. Returns how long each second's drivers waited for their last receipt.

@@ -48,9 +48,6 @@ impl Loss {
     }
 }
 
-/// How far into a job a node is lost.
-const LOST_AFTER: Duration = Duration::from_millis(300);
-
 pub(super) struct Network {
     program: PathBuf,
     folder: PathBuf,
@@ -92,8 +89,14 @@ impl Network {
         self.find_nodes().map(drop)
     }
 
-    /// Does something, meanwhile losing the member that `victim` picks, and then brings that member back.
-    pub fn losing<T: Send>(&self, loss: Loss, victim: usize, work: impl FnOnce() -> T + Send) -> anyhow::Result<T> {
+    /// Does something, losing the member that `victim` picks `after` a while, and then brings that member back.
+    pub fn losing<T: Send>(
+        &self,
+        loss: Loss,
+        victim: usize,
+        after: Duration,
+        work: impl FnOnce() -> T + Send,
+    ) -> anyhow::Result<T> {
         let status = self.run(["status"])?.pop().context("there is no status")?;
         let partitions = status["partitions"].as_array().into_iter().flatten();
         let members: Vec<_> = partitions.filter_map(|partition| partition["members"].as_array()).flatten().collect();
@@ -102,7 +105,7 @@ impl Network {
             node.and_then(|node| Pid::from_raw(node["pid"].as_i64()? as i32)).context("a member is not running")?;
         let done = std::thread::scope(|scope| {
             let working = scope.spawn(work);
-            std::thread::sleep(LOST_AFTER);
+            std::thread::sleep(after);
             kill_process(pid, loss.signal())?;
             anyhow::Ok(working.join().expect("a job's command does not panic"))
         });

@@ -21,6 +21,8 @@ pub struct Report {
     /// How long a second's worth of those waited for the last receipt, the client's start included.
     acknowledgement_seconds: Option<Spread>,
     jobs: Vec<Line>,
+    /// How much longer a job that lost a member took than the same job just before.
+    loss_seconds: Option<Spread>,
     most_node_memory_bytes: u64,
 }
 
@@ -97,7 +99,18 @@ impl Report {
             std::thread::available_parallelism().map_or(1, usize::from),
         );
         let acknowledgement_seconds = Spread::of(acknowledged.iter().copied());
-        Self { options, cores, idle, loading, calm, acknowledgement_seconds, jobs, most_node_memory_bytes }
+        let loss_seconds = Spread::of(samples.iter().filter_map(|it| Some(it.bereft.as_ref()?.1 - it.usage.seconds)));
+        Self {
+            options,
+            cores,
+            idle,
+            loading,
+            calm,
+            acknowledgement_seconds,
+            jobs,
+            loss_seconds,
+            most_node_memory_bytes,
+        }
     }
 }
 
@@ -121,6 +134,9 @@ impl fmt::Display for Report {
                 f,
                 "{contributions} contributions an hour went on, acknowledged in {median:.2} s (p95 {p95:.2} s)."
             )?;
+        }
+        if let Some(Spread { least, median, most, .. }) = self.loss_seconds {
+            writeln!(f, "A lost member added {median:.2} s to a job's wait (from {least:.2} to {most:.2} s).")?;
         }
         writeln!(
             f,
