@@ -10,7 +10,7 @@ from itertools import combinations, product
 
 import duckdb
 
-from . import least_squares, wide
+from . import least_squares, makeweights, wide
 from .questions import CALENDAR, CENSUS, NUMERIC, Query, Regression, written
 from .trips import RANGES, SERVICES, Trip
 
@@ -40,6 +40,10 @@ def printed(value):
     if isinstance(value, list):
         return ratio(Fraction(*value))
     return f"{value}/1" if isinstance(value, int) and not -(2**63) <= value < 2**64 else value
+
+
+def literal(values):
+    return f"({', '.join(map(repr, values))})"
 
 
 def in_duckdb(function, column, *rest):
@@ -102,6 +106,9 @@ class Reference:
             rank = f"(count(*) * {fraction.numerator} + {fraction.denominator - 1}) // {fraction.denominator}"
             drivers = f"if(least({rank} - 1, count(*) - {rank}) >= {(self.min_drivers - 1) // 2}, {drivers}, 0)"
         cells = f"{selection} GROUP BY ({', '.join(keys)})"
+        summed = [column for function, column, *_ in query.aggregates if function in ("sum", "avg")]
+        if padded := [cell for cell in self._padded(summed, query.where, keys, selection) if cell in outcome["withheld"]]:
+            drivers = f"if(({', '.join(['0', *keys])}) IN ({', '.join(literal([0, *cell]) for cell in padded)}), 0, {drivers})"
         counts = {tuple(cell): count for *cell, count in self._rows(f"SELECT {', '.join([*keys, drivers])} {cells}")}
 
         # An average is selected as its sum and count, so the order is taken from DuckDB's quotient.
@@ -121,6 +128,7 @@ class Reference:
         same("withheld", sorted(outcome["withheld"]), sorted(withheld))
         return {
             "queries with rows": rows,
+            "queries with a cell withheld for makeweights": padded,
             "empty selections": not any(counts.values()),
             "cells one driver short": self.min_drivers - 1 in counts.values(),
             "cells with just enough drivers": self.min_drivers in counts.values(),
@@ -147,7 +155,12 @@ class Reference:
         rows = self._rows(f"SELECT driver, {', '.join(terms)} {selection} AND {known}")
         values = {term: [row[at] for row in rows] for at, term in enumerate(["driver", *terms])}
 
-        if thin := self._thin([term for term in terms if term not in NUMERIC], values):
+        factors, numbers = [term for term in terms if term not in NUMERIC], [term for term in terms if term in NUMERIC]
+        if re.match("too few drivers .* variable", outcome.get("reason", "")):
+            levels = [[], *([factor] for factor in factors)]
+            if any(self._padded(numbers, regression.where, keys, f"{selection} AND {known}") for keys in levels):
+                return {"regressions refused for makeweights": True}
+        if thin := self._thin(factors, values):
             same("the outcome", outcome["event"], "refused")
             reason = outcome["reason"]
             if "too few drivers" not in reason or not any(all(is_named(name, reason) for name in cell) for cell in thin):
@@ -167,6 +180,14 @@ class Reference:
             close(f"se of {term}", outcome["se"].get(term), error, within=1e-5 if clusters else 1e-12)
         cases = {"fits": True, "fits with aliased terms": fit.aliased, "sums past 2^64": fit.greatest_sum >= 2**64}
         return cases | {"fits with robust errors": clusters}
+
+    def _padded(self, columns, where, keys, selection):
+        """The cells with enough drivers that may be withheld all the same for their makeweights."""
+        free = filter(None, (makeweights.free_rows(column, where) for column in columns))
+        few = " OR ".join(["false", *(f"count(DISTINCT driver) FILTER ({rows}) < {self.min_drivers}" for rows in free)])
+        having = f"count(DISTINCT driver) >= {self.min_drivers} AND ({few})"
+        cells = self._rows(f"SELECT {', '.join([*keys, 'count(*)'])} {selection} GROUP BY ({', '.join(keys)}) HAVING {having}")
+        return [cell for *cell, _ in cells]
 
     def _thin(self, factors, values):
         """The cells of a regression that have too few drivers, each as the names of its levels."""
