@@ -129,6 +129,11 @@ class Network(Remote):
         committees = [{index[member] for member in partition["members"]} for partition in status["partitions"]]
         return committees, {index[member] for member in status["council"]}
 
+    def incoming(self):
+        """The committees that have been drawn, and do not sit yet."""
+        status, index = self.status(), {node["id"]: node["index"] for node in self.local("nodes")}
+        return [{index[member] for member in it["incoming"]["members"]} for it in status["partitions"] if it["incoming"]]
+
     def data(self, index):
         return Path(self.nodes()[index]["data"])
 

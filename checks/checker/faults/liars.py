@@ -38,7 +38,8 @@ def lying(stage, kind):
     unnamed = [committee - named for committee in committees]
     # While epochs turn only t may lie in all, and they do most harm together.
     among = max(unnamed, key=len) if network.settings.epoch else set.union(*unnamed)
-    liars = stage.tolerable(among=council if kind in COUNCILLORS else among)
+    # Any number of a new committee may crash, but no more than t may lie.
+    liars = stage.tolerable(among=council if kind in COUNCILLORS else among, incoming=network.incoming())
     ids = [nodes[liar]["id"] for liar in liars]
     stage.record.add("liars", lie=kind, nodes=ids, offences=OFFENCES[kind], position=network.status()["position"])
     try:
