@@ -7,13 +7,14 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use clap::Subcommand;
 use ledgerline_client::{files, wire};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::GroupKey;
-use ledgerline_ledger::{Charter, CouncilSeat, Councillor, Network};
+use ledgerline_ledger::{Charter, CouncilSeat, Councillor, Network, Parameters};
 use ledgerline_node::Folder;
 use serde_json::json;
 
@@ -77,7 +78,8 @@ fn show(charter: &Charter, network: Option<String>, output: Output) {
         "network": network, "groups": groups, "enrolment": charter.enrolment.to_string(), "founders": founders,
         "cities": cities, "spare_cities": charter.schema.spare(), "platforms": platforms, "committee": parameters.committee_size,
     }));
-    output.say(format!("Network: {}\n{parameters:#?}", network.as_deref().unwrap_or("(a draft has no name yet)")));
+    output.say(format!("Network: {}", network.as_deref().unwrap_or("(a draft has no name yet)")));
+    output.say(rules(parameters));
     output.say(format!("Cities: {}\nPlatforms: {}", cities.join(" "), platforms.join(" ")));
     output.say(match charter.schema.spare() {
         0 => "No city can ever be added: `--spare-cities` keeps places for some.".into(),
@@ -86,6 +88,18 @@ fn show(charter: &Charter, network: Option<String>, output: Output) {
     output.say(format!("Enrolment: {}", charter.enrolment));
     groups.iter().for_each(|group| output.say(format!("Group: {group}")));
     founders.iter().for_each(|founder| output.say(format!("Founder: {founder}")));
+}
+
+/// The parameters, for a founder to read before agreeing to them.
+fn rules(parameters: Parameters) -> String {
+    let Parameters { committee_size, epoch_ms, grace_ms, min_drivers, version_gap, founding_nodes } = parameters;
+    let [epoch, grace] = [epoch_ms, grace_ms].map(|ms| humantime::format_duration(Duration::from_millis(ms)));
+    let t = committee_size / 3;
+    format!(
+        "Committees have {committee_size} seats, of which {t} may lie. The first are drawn when {founding_nodes} nodes have joined.\n\
+         They are drawn again every {epoch}. A node may be away for {grace} before it counts as absent.\n\
+         A published figure needs {min_drivers} drivers, and {version_gap} must contribute between two versions."
+    )
 }
 
 /// All that a drafter needs to know of a founder: `ID@ADDRESS/PORT`, the last being its first council port.

@@ -42,9 +42,9 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
     }));
     lines.iter().for_each(|line| output.say(line));
     output.say(format!(
-        "It makes {} passes over {} rows, with about {} products and {} of traffic. It uses a random sharing for each \
+        "It makes {} over {} rows, with about {} products and {} of traffic. It uses a random sharing for each \
          product, and {} masks; what the stock lacks is made on the way.",
-        cost.rounds,
+        if cost.rounds == 1 { "one pass".into() } else { format!("{} passes", cost.rounds) },
         HumanCount(extent.rows),
         HumanCount(products),
         DecimalBytes(bytes),

@@ -103,7 +103,11 @@ async fn revoke(client: &Client, own: &SigningKey, subject: PublicKey) -> Result
 /// The resolution that adds some cities. The first signer learns of a mistake, and not the last.
 async fn adding(client: &Client, cities: &str) -> Result<Resolution, Failure> {
     let cities = Vec::from_iter(cities.split(',').map(String::from));
-    client.format(None).await.schema().clone().with_cities(cities.clone()).map_err(Failure::bad_input)?;
+    let schema = client.format(None).await.schema().clone();
+    if let Some(known) = cities.iter().find(|city| schema.city(city).is_ok()) {
+        return Err(Failure::BadInput(format!("{known} is one of the cooperative's cities already")));
+    }
+    schema.with_cities(cities.clone()).map_err(Failure::bad_input)?;
     Ok(Resolution::AddCities(cities))
 }
 
@@ -133,7 +137,7 @@ async fn sign(
     }
     output.record(&json!({"signatures": signatures, "needed": needed}));
     let next = if signatures >= needed { "It is carried out." } else { "Pass the file on." };
-    Ok(format!("{signatures} member groups have signed, and {needed} must. {next}"))
+    Ok(format!("Signatures: {signatures}, of the {needed} that are needed. {next}"))
 }
 
 pub async fn admit_analyst(client: &Client, group: &SigningKey, key: PublicKey) -> Result<(), Failure> {

@@ -42,7 +42,7 @@ fn a_city_that_a_majority_adds_takes_trips_through_a_handoff_and_changes_no_earl
     network.load(&early).ok();
     let before = ask(&network, &["query", BY_CITY]);
 
-    sign(&network, 0, "chicago").fails(2, "listed twice");
+    sign(&network, 0, "chicago").fails(2, "cities already");
     sign(&network, 0, "a,b,c,d").fails(2, "room for 3 more");
     assert_eq!([0, 1].map(|group| sign(&network, group, "aberdeen,tulsa").ok()[0]["signatures"].clone()), [1, 2]);
     network.load(&late[1..2]).fails(2, "aberdeen");
