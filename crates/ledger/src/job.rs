@@ -1,15 +1,14 @@
 //! Jobs: their admission, their versions and their outcomes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::fmt;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
-use ledgerline_query::Question;
-use ledgerline_sharing::Digest;
 
-use crate::{Accounts, Batch, Extent, Lane, Moment, Network, PartitionId, Position, Rejection, Signed, Statement};
+use crate::{
+    Accounts, Batch, Extent, JobId, JobRequest, Lane, Milestone, Moment, PartitionId, Position, Rejection, Signed,
+};
 
 /// How far a request's time may be from the log's. A job is remembered for as long, and so cannot be replayed.
 const REQUEST_LIFE_MS: u64 = 3_600_000;
@@ -21,43 +20,6 @@ const MAX_OPEN_JOBS_OF_AN_ANALYST: usize = 256;
 const MAX_QUESTION_BYTES: usize = 16 << 10;
 /// Of one job's milestones together. A job that opens more on its way repeats those rounds under a new home.
 const MAX_MILESTONE_BYTES: usize = 1 << 20;
-
-/// What an analyst signs.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct JobRequest {
-    /// In the analyst's own words. Each member plans it for itself.
-    pub question: Question,
-    /// An earlier job's version, or `None` for all that has been acknowledged.
-    pub version: Option<Position>,
-    /// When it was made, in Unix time.
-    pub made_ms: u64,
-    /// Tells apart requests that are otherwise equal.
-    pub nonce: u64,
-    /// What it costs for each row, in products. The log cannot plan a question, so it queues and charges the job by this,
-    /// and the home refuses a job that is heavier.
-    pub weight: u32,
-}
-
-impl Statement for JobRequest {
-    const DOMAIN: &'static str = "job request";
-}
-
-/// Names a job. Its analyst knows it before the log does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub struct JobId(pub Digest);
-
-impl fmt::Display for JobId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
-
-impl Signed<JobRequest> {
-    /// The name of the job that this asks for.
-    pub fn id(&self, network: &Network) -> JobId {
-        JobId(Digest::of("job", &(self.signer, self.statement.digest(network))))
-    }
-}
 
 /// A state of the data: exactly the batches whose position is at most this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -117,53 +79,6 @@ impl Job {
     pub fn lane(&self) -> Lane {
         Lane::of(self.request.weight)
     }
-}
-
-/// All that a job has opened so far, which is part of its answer. In the log, it outlives the home that opened it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Milestone {
-    /// The job.
-    pub job: JobId,
-    /// The round that led to it, from 0.
-    pub round: u32,
-    /// The engine's progress, encoded.
-    pub progress: Vec<u8>,
-}
-
-impl Statement for Milestone {
-    const DOMAIN: &'static str = "milestone";
-}
-
-/// An analyst's word that it no longer wants one of its jobs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Cancellation(pub JobId);
-
-impl Statement for Cancellation {
-    const DOMAIN: &'static str = "cancellation";
-}
-
-/// What became of a job.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Answer {
-    /// The outputs that its plan publishes, encoded.
-    Published(Vec<u8>),
-    /// Why there are none, for the analyst to read.
-    Refused(String),
-}
-
-/// What a home committee signs. t+1 signatures are enough, since one of them is honest.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Outcome {
-    /// The job.
-    pub job: JobId,
-    /// The version that it ran on.
-    pub version: Position,
-    /// What came out.
-    pub answer: Answer,
-}
-
-impl Statement for Outcome {
-    const DOMAIN: &'static str = "outcome";
 }
 
 /// A job that has its outcome, or was cancelled.

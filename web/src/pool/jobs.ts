@@ -1,4 +1,4 @@
-// Questions and their answers: crates/ledger/src/job.rs, and crates/node/src/witness.rs.
+// Questions and their answers: crates/ledger/src/request.rs, and crates/node/src/witness.rs.
 
 import { randomBytes } from "@noble/hashes/utils.js";
 import { type Bytes, hex, join, option, text, u8, u32, u64, unhex } from "../sharing/borsh.ts";

@@ -1,0 +1,155 @@
+//! Following the log through nodes that nobody trusts, and writing to it through them.
+//!
+//! A follower listens to two *upstreams* at once, and takes each block from whichever is first. So an upstream that dies,
+//! stalls or withholds costs no time at all, and is replaced in the background. Entries travel the same links the other
+//! way, since those are known to be alive.
+
+mod posting;
+mod records;
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::Snapshot;
+use ledgerline_net::{Endpoint, Peer};
+use ledgerline_sharing::{Prg, Seed};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::wire::{self, Follow, NoReply, Update};
+use crate::{BadUpdate, Replica, is_fresh};
+
+/// How long an answer may take beyond [`Follow::WAIT`]. It doubles after each late one, for the sake of slow links.
+const PATIENCE: Duration = Duration::from_secs(1);
+const MAX_PATIENCE: Duration = Duration::from_secs(30);
+
+/// The pause after a failure. It doubles while failures last.
+const PAUSE: Duration = Duration::from_millis(2);
+const MAX_PAUSE: Duration = Duration::from_millis(500);
+
+/// Upstreams are picked afresh after one to two times this long. Else the first nodes would stay on the council for ever,
+/// since there were no relays yet when they picked.
+const TENURE_MS: u64 = 60_000;
+
+/// A [`Replica`], and the links that feed it.
+pub struct Follower {
+    replica: Replica,
+    endpoint: Endpoint,
+    /// Nodes to try while the state is old, since all that it names may be gone.
+    hints: Vec<Peer>,
+    /// The nodes whose last answers were good.
+    upstreams: watch::Sender<[Option<Peer>; 2]>,
+    /// Whether any answer has been good.
+    heard: watch::Sender<bool>,
+}
+
+impl Follower {
+    /// A follower that hears nothing until it is [run](Self::run).
+    pub fn new(replica: Replica, endpoint: Endpoint, hints: Vec<Peer>) -> Self {
+        Self { replica, endpoint, hints, upstreams: watch::Sender::default(), heard: watch::Sender::default() }
+    }
+
+    /// The state.
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    /// The links.
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    /// The sitting council's members.
+    pub fn council(&self) -> Vec<Peer> {
+        let network = self.replica.network();
+        let founder = |id| network.charter().council.iter().find(|seat| seat.id == id);
+        let find = |id| self.peer(&id).or_else(|| founder(id).map(|seat| Peer { key: id, address: seat.address }));
+        self.replica.current().state.council().members(network).into_iter().filter_map(find).collect()
+    }
+
+    /// Every node that has been heard of: the council, the rest of the roster, and the hints.
+    pub fn everybody(&self) -> Vec<Peer> {
+        let current = self.replica.current();
+        let roster = current.state.roster().nodes().map(|node| Peer { key: node.id, address: node.contact.address });
+        let hints = self.hints.iter().copied().filter(|_| !is_fresh(current.tip));
+        self.council().into_iter().chain(roster).chain(hints).collect::<HashSet<_>>().into_iter().collect()
+    }
+
+    /// Where a node on the roster is to be found.
+    pub fn peer(&self, id: &PublicKey) -> Option<Peer> {
+        self.replica.current().state.roster().node(id).map(|node| Peer { key: node.id, address: node.contact.address })
+    }
+
+    /// Follows for ever, through upstreams picked from `candidates`. `take` verifies and applies what they send.
+    pub async fn run<F: Future<Output = Result<(), BadUpdate>>>(
+        &self,
+        candidates: impl Fn(&Snapshot) -> Vec<Peer>,
+        take: impl Fn(Update) -> F,
+        starting: bool,
+    ) {
+        let _leaves_no_upstreams = Unfollow(&self.upstreams);
+        tokio::join!(self.listen(0, &candidates, &take, starting), self.listen(1, &candidates, &take, starting));
+    }
+
+    async fn listen<F: Future<Output = Result<(), BadUpdate>>>(
+        &self,
+        slot: usize,
+        candidates: &impl Fn(&Snapshot) -> Vec<Peer>,
+        take: &impl Fn(Update) -> F,
+        mut starting: bool,
+    ) {
+        let (mut patience, mut pause) = (PATIENCE, PAUSE);
+        loop {
+            let tenure = Duration::from_millis(TENURE_MS + Prg::new(&Seed::fresh()).below(TENURE_MS));
+            let began = Instant::now();
+            let in_tenure = || began.elapsed() < tenure;
+            for peer in shuffled(candidates(&self.replica.current())).into_iter().take_while(|_| in_tenure()) {
+                while in_tenure() && self.upstreams.borrow()[1 - slot] != Some(peer) {
+                    let follow = Follow { after: self.replica.current().tip.height, starting };
+                    let reply = wire::call(&self.endpoint, peer, follow, Follow::WAIT + patience).await;
+                    let late = matches!(reply, Err(NoReply::Late));
+                    patience = if late { MAX_PATIENCE.min(patience * 2) } else { PATIENCE };
+                    let Some(update) = reply.ok().filter(|update| update.height >= follow.after) else { break };
+                    if let Err(error) = take(update).await {
+                        tracing::warn!(upstream = %peer.key, %error, "an upstream sent what the council never signed");
+                        break;
+                    }
+                    self.upstreams.send_modify(|upstreams| upstreams[slot] = Some(peer));
+                    self.heard.send_replace(true);
+                    let tip = self.replica.current().tip;
+                    if tip.height > follow.after {
+                        pause = PAUSE;
+                    }
+                    // One that drips old blocks is left as surely as one that sends none.
+                    if !is_fresh(tip) || (tip.height == follow.after && !starting) {
+                        break;
+                    }
+                    starting = false;
+                }
+                self.upstreams.send_modify(|upstreams| upstreams[slot] = None);
+                sleep(pause).await;
+                pause = MAX_PAUSE.min(pause * 2);
+            }
+        }
+    }
+
+    /// Waits until some node has answered that was not behind this follower.
+    pub async fn heard(&self) {
+        _ = self.heard.subscribe().wait_for(|&heard| heard).await;
+    }
+}
+
+struct Unfollow<'a>(&'a watch::Sender<[Option<Peer>; 2]>);
+
+impl Drop for Unfollow<'_> {
+    fn drop(&mut self) {
+        self.0.send_replace([None; 2]);
+    }
+}
+
+fn shuffled(mut peers: Vec<Peer>) -> Vec<Peer> {
+    let mut coins = Prg::new(&Seed::fresh());
+    peers.sort_by_cached_key(|_| coins.bytes::<8>());
+    peers
+}

@@ -1,0 +1,87 @@
+//! Getting an entry into the log, and learning what became of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_council::MAX_ENTRY_BYTES;
+use ledgerline_ledger::{Accepted, Entry, Rejection};
+use ledgerline_sharing::Digest;
+use tokio::sync::broadcast::Receiver;
+use tokio::sync::broadcast::error::{RecvError, TryRecvError};
+use tokio::time::timeout;
+
+use super::{Follower, shuffled};
+use crate::wire::{self, Message};
+use crate::{Applied, Step, is_fresh};
+
+/// How long an entry may stay out of the log before it is posted again.
+const REPOST: Duration = Duration::from_secs(1);
+
+impl Follower {
+    /// Sends an entry towards the council, once. When `widely`, or without upstreams, it also goes straight to some
+    /// council member, in case the upstreams are dropping it.
+    pub fn post(&self, entry: &Entry, widely: bool) {
+        let mut peers: Vec<_> = self.upstreams.borrow().iter().flatten().copied().collect();
+        if widely || peers.is_empty() {
+            peers.extend(shuffled(self.council()).into_iter().take(2));
+        }
+        let message = wire::encode(&Message::Post(entry.clone()));
+        peers.into_iter().for_each(|peer| self.endpoint.send(peer, message.clone()));
+    }
+
+    /// Calls `post` again and again until the log has the entry, or until the state shows that it cannot count.
+    /// [`Rejection::Repeated`] means that it did count, before this call or in blocks that a snapshot stood in for.
+    pub async fn settle(&self, entry: &Entry, post: impl Fn(bool)) -> Result<Accepted, Rejection> {
+        if !borsh::object_length(entry).is_ok_and(|length| length < MAX_ENTRY_BYTES) {
+            return Err(Rejection::TooLarge);
+        }
+        let name = Applied::name(entry);
+        let mut steps = self.replica.subscribe();
+        let (first_height, mut again) = (self.replica.current().tip.height, false);
+        loop {
+            let (tip, term) = (self.replica.current().tip, self.replica.current().state.council().term());
+            match self.replica.rehearse(entry) {
+                Ok(()) => post(std::mem::replace(&mut again, true)),
+                Err(rejection) if rejection.may_pass() && (tip.height == first_height || !is_fresh(tip)) => {}
+                Err(rejection) => return outcome_so_far(&mut steps, name).unwrap_or(Err(rejection)),
+            }
+            // A council that ends takes with it what was waiting at the members who leave.
+            let replaced = self.replica.until(|current| (current.state.council().term() != term).then_some(None));
+            let news = async {
+                tokio::select! {
+                    biased;
+                    outcome = next_outcome(&mut steps, name) => outcome,
+                    nothing = replaced => nothing,
+                }
+            };
+            if let Ok(Some((height, outcome))) = timeout(REPOST, news).await {
+                self.replica.until(|current| (current.tip.height >= height).then_some(())).await;
+                return outcome;
+            }
+        }
+    }
+}
+
+type Outcome = Result<Accepted, Rejection>;
+
+fn outcome_in(step: &Step, entry: Digest) -> Option<Outcome> {
+    step.applied.iter().find(|applied| applied.entry == entry).map(|applied| applied.outcome.clone())
+}
+
+fn outcome_so_far(steps: &mut Receiver<Arc<Step>>, entry: Digest) -> Option<Outcome> {
+    loop {
+        match steps.try_recv().map(|step| outcome_in(&step, entry)) {
+            Ok(None) | Err(TryRecvError::Lagged(_)) => {}
+            found => return found.ok().flatten(),
+        }
+    }
+}
+
+async fn next_outcome(steps: &mut Receiver<Arc<Step>>, entry: Digest) -> Option<(u64, Outcome)> {
+    loop {
+        match steps.recv().await.map(|step| Some((step.reached.tip.height, outcome_in(&step, entry)?))) {
+            Ok(None) | Err(RecvError::Lagged(_)) => {}
+            found => return found.ok().flatten(),
+        }
+    }
+}

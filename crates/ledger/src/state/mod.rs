@@ -1,0 +1,171 @@
+//! The state, and what can be read from it.
+
+mod apply;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::PublicKey;
+
+pub use self::apply::Accepted;
+use crate::muster::Musters;
+use crate::redraw::depleted;
+use crate::split::Growth;
+use crate::{
+    Accumulator, Attested, Chime, Cities, Council, Custody, Draw, Extent, History, JobId, Jobs, Moment, Named, Network,
+    Partition, PartitionId, Position, Rejection, Roster, Span, Statement, Volumes,
+};
+
+/// What the log adds up to. A clone shares the large parts, and a change copies only the part that it touches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct State {
+    position: Position,
+    changed_ms: u64,
+    musters: Musters,
+    roster: Arc<Roster>,
+    cities: Arc<Cities>,
+    council: Arc<Council>,
+    partitions: Vec<Arc<Partition>>,
+    growth: Growth,
+    jobs: Arc<Jobs>,
+    verdicts: Arc<Vec<Named>>,
+    public: Arc<Volumes>,
+}
+
+impl State {
+    /// The position of the last entry that counted.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// When the state last changed.
+    pub fn changed_ms(&self) -> u64 {
+        self.changed_ms
+    }
+
+    /// How many epochs have begun.
+    pub fn epoch(&self) -> u64 {
+        self.musters.epoch
+    }
+
+    /// The number of the latest muster.
+    pub fn muster(&self) -> u64 {
+        self.musters.number
+    }
+
+    /// The entry that the clock calls for, if any.
+    pub fn chime(&self, network: &Network, now: Moment) -> Option<Chime> {
+        self.musters.chime(network.parameters(), now, || {
+            !depleted(&self.partitions, &self.roster, |id| self.roster.is_candidate(id)).is_empty()
+                && self.roster.candidates().count() >= network.parameters().committee_size as usize
+        })
+    }
+
+    /// Whether a member may raise an [`Alarm`].
+    pub fn may_alarm(&self, network: &Network, member: &PublicKey, now: Moment) -> bool {
+        self.custodies_of(*member).any(|(_, custody, seat)| self.roster.serving(&custody.committee).contains(seat))
+            && self.musters.may_alarm(network.parameters(), member, now)
+    }
+
+    /// Where the draw stands.
+    pub fn draw(&self) -> Draw {
+        self.musters.draw
+    }
+
+    /// The nodes and analysts.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// The cities that have been added.
+    pub fn cities(&self) -> &Cities {
+        &self.cities
+    }
+
+    /// Who orders the log.
+    pub fn council(&self) -> &Council {
+        &self.council
+    }
+
+    /// The partitions, of which there are none before the first draw.
+    pub fn partitions(&self) -> impl ExactSizeIterator<Item = &Partition> {
+        self.partitions.iter().map(Arc::as_ref)
+    }
+
+    /// One partition.
+    pub fn partition(&self, id: PartitionId) -> Result<&Partition, Rejection> {
+        self.partitions.get(id.0 as usize).map(Arc::as_ref).ok_or(Rejection::UnknownPartition(id))
+    }
+
+    /// The partition that holds a driver's rows.
+    pub fn partition_of(&self, driver: &PublicKey) -> Result<&Partition, Rejection> {
+        let place = Span::locate(driver);
+        self.partitions().find(|partition| partition.range.contains(place)).ok_or(Rejection::NoCommittees)
+    }
+
+    /// Every committee of a node that is not yet released, each with its partition and the node's seat.
+    pub fn custodies_of(&self, node: PublicKey) -> impl Iterator<Item = (&Partition, &Custody, usize)> {
+        self.partitions().flat_map(move |partition| {
+            partition.custodies().filter_map(move |it| Some((partition, it, it.committee.seat_of(&node)?)))
+        })
+    }
+
+    /// Whether a node has asked to leave, holds nothing, and is in no draw that is yet to be made.
+    pub fn has_let_go(&self, node: &PublicKey) -> bool {
+        let is_drawing = matches!(self.musters.draw, Draw::Due { .. });
+        self.roster.is_leaving(node) && !is_drawing && self.custodies_of(*node).next().is_none()
+    }
+
+    /// The partitions on whose sitting committees a node is, each with its seat.
+    pub fn seats_of(&self, node: PublicKey) -> impl Iterator<Item = (&Partition, usize)> {
+        self.partitions().filter_map(move |partition| Some((partition, partition.committee.seat_of(&node)?)))
+    }
+
+    /// The jobs and versions.
+    pub fn jobs(&self) -> &Jobs {
+        &self.jobs
+    }
+
+    /// The nodes that have been named, earliest first.
+    pub fn verdicts(&self) -> &[Named] {
+        &self.verdicts
+    }
+
+    /// How much the network holds.
+    pub fn extent(&self) -> Extent {
+        self.partitions().fold(Extent::default(), |sum, partition| sum + partition.extent)
+    }
+
+    /// The public history.
+    pub fn public(&self) -> &Volumes {
+        &self.public
+    }
+
+    /// The partition whose committees keep a volume of it, once that is old.
+    pub fn keeper_of(&self, volume: u64) -> Option<&Partition> {
+        self.partitions().find(|partition| partition.range.contains(Volumes::place(volume)))
+    }
+
+    /// The commitment to a history.
+    pub fn history(&self, history: History) -> Result<&Accumulator, Rejection> {
+        match history {
+            History::Public(volume) => self.public.get(volume).ok_or(Rejection::Premature),
+            History::Partition(id) => Ok(&self.partition(id)?.history),
+            History::Custody(id, tenure) => {
+                Ok(&self.partition(id)?.custody(tenure).ok_or(Rejection::Outdated)?.resharings)
+            }
+        }
+    }
+
+    /// Checks that t+1 members of a running job's home have signed something. Returns the job's version.
+    pub fn check_at_home(
+        &self,
+        network: &Network,
+        job: &JobId,
+        attested: &Attested<impl Statement>,
+    ) -> Result<Position, Rejection> {
+        let (version, home) = self.jobs.running(job)?;
+        let home = &self.partition(home)?.committee;
+        attested.verify(network, home, home.t() + 1).map(|_| version)
+    }
+}
