@@ -70,11 +70,6 @@ impl Weather {
         up_to(self.heals_at, coins)
     }
 
-    /// When the last straggler from before the healing has arrived.
-    pub fn settled_at(&self) -> Duration {
-        self.heals_at + TIMEOUT * 8
-    }
-
     /// How long each copy of a message takes.
     pub(super) fn delays(&self, now: Duration, from: Place, to: Place, coins: &mut Prg) -> Vec<Duration> {
         if self.rushing.contains(&from) || self.rushing.contains(&to) {
