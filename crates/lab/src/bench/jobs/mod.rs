@@ -83,8 +83,8 @@ struct Sample {
     usage: Usage,
     /// In the pause that followed.
     after: Usage,
-    /// The answer and the wait when it was asked again, and a member was lost.
-    bereft: Option<(Value, f64)>,
+    /// The answer when it was asked again and a member was lost, and the wait unless the job was over before that.
+    bereft: Option<(Value, Option<f64>)>,
 }
 
 impl Report {
@@ -129,16 +129,16 @@ fn run_jobs(options: &Options, network: &Network, schema: &Schema) -> anyhow::Re
     for run in 1..=options.runs.get() {
         for kind in Kind::ALL.into_iter().filter(|kind| options.only.is_empty() || options.only.contains(kind)) {
             let asked = kind.ask(schema, &mut coins);
-            let ((done, usage), after) = (answer(network, &asked.arguments)?, pause()?.1);
+            let (done, usage) = answer(network, &asked.arguments)?;
             eprintln!("{kind}, run {run}: {:.2} s", usage.seconds);
-            let mut bereft = None;
+            let (after, mut bereft) = (pause()?.1, None);
             if let Some(loss) = options.lose {
-                // Early enough that a job which is somewhat quicker than the last is still running.
                 let at = Duration::from_secs_f64(usage.seconds * (10 + dice.below(60)) as f64 / 100.0);
-                let (done, usage) =
-                    network.losing(loss, dice.below(u64::MAX) as usize, at, || answer(network, &asked.arguments))??;
-                eprintln!("again, losing a member after {at:.2?}: {:.2} s", usage.seconds);
-                bereft = Some((done, usage.seconds));
+                let again = || answer(network, &asked.arguments);
+                let (done, Usage { seconds, .. }) =
+                    network.losing(loss, dice.below(u64::MAX) as usize, at, again)??;
+                eprintln!("again, losing a member after {at:.2?}: {seconds:.2} s");
+                bereft = Some((done, Some(seconds).filter(|&seconds| seconds > at.as_secs_f64())));
                 pause()?;
             }
             samples.push(Sample { asked, done, usage, after, bereft });

@@ -99,7 +99,7 @@ impl Report {
             std::thread::available_parallelism().map_or(1, usize::from),
         );
         let acknowledgement_seconds = Spread::of(acknowledged.iter().copied());
-        let loss_seconds = Spread::of(samples.iter().filter_map(|it| Some(it.bereft.as_ref()?.1 - it.usage.seconds)));
+        let loss_seconds = Spread::of(samples.iter().filter_map(|it| Some(it.bereft.as_ref()?.1? - it.usage.seconds)));
         Self {
             options,
             cores,
@@ -135,8 +135,11 @@ impl fmt::Display for Report {
                 "{contributions} contributions an hour went on, acknowledged in {median:.2} s (p95 {p95:.2} s)."
             )?;
         }
-        if let Some(Spread { least, median, most, .. }) = self.loss_seconds {
-            writeln!(f, "A lost member added {median:.2} s to a job's wait (from {least:.2} to {most:.2} s).")?;
+        if let Some(Spread { samples, least, median, most, .. }) = self.loss_seconds {
+            writeln!(
+                f,
+                "A lost member added {median:.2} s to the wait ({least:.2} to {most:.2} s in {samples} jobs)."
+            )?;
         }
         writeln!(
             f,
