@@ -57,7 +57,9 @@ failed before.
 - `GROUP BY (city)` took an alias of that name, where `GROUP BY city` took the column.
 - `sum(x) ISNULL` was the sum, under the name `ISNULL`. It is refused.
 
-Some 5% were answered though DuckDB refuses them. Nothing checks what those mean.
+Wider columns in the random formulas found an eighteenth, in [robust errors](robust-errors.md).
+
+Some 5% of the careless queries were answered though DuckDB refuses them. Nothing checks what those mean.
 
 ## Leaks in one answer
 

@@ -22,3 +22,7 @@ seed, which had four: a product with hourly pay on 67 trips, off in the sixth di
 A column longer than 2^40, such as `I(distance_m^2)` with a few very long trips, was refused once the first pass had run. The checker found
 that. Now its high digits get a second, finer coefficient, for one more mask, and no length or coefficient can refuse a job that has begun.
 With the split at 2^40, one of 177 random fits was off by 1.05 × 10^-5, since a rounded coefficient errs most on the trips with most leverage. It is at 2^32.
+
+Rounding a column is harmless only if the others do not nearly explain it. A random fit with a column of 10^10 less the wait was far off,
+and `year + I(year^2)` on a large pool would have been. So a rounded column whose variance is inflated more than 4,096 times is first
+replaced by its own residual on the others, for a mask a trip. The weights are exact, and the last step undoes them.

@@ -3,10 +3,12 @@
 
 use std::collections::BTreeSet;
 
+use ledgerline_committee::WORTH_SUPPLIES;
+
 use crate::circuit::Circuit;
 use crate::cost::Loads;
 use crate::tally::Tally;
-use crate::{Job, Round};
+use crate::{CHUNKS_OF_A_JOB, Job, Round};
 
 /// Seconds of CPU, over a whole committee of 13: for an element that is worked on, for a product, for what a mask takes
 /// besides its products, and for the signatures of a step.
@@ -24,10 +26,6 @@ const MASKING_STEPS: usize = 24;
 /// The products of a comparison at the home, with its mask's; and the steps of a round of them.
 const COMPARISON: usize = 64 + 50;
 const SEARCH_STEPS: usize = 60;
-/// How many chunks a committee works on at once.
-const CHUNKS_AT_ONCE: f64 = 2.0;
-/// From this many products in a chunk, they go through kings.
-const THROUGH_KINGS: f64 = 32_768.0;
 
 /// The size of a version, and of the network that holds it.
 #[derive(Clone, Copy, Debug)]
@@ -79,7 +77,8 @@ impl Effort {
     fn add_to(self, estimate: &mut Estimate, committee: usize, attempts: f64, cores: f64) {
         let (n, t) = (committee as f64, (committee / 3) as f64);
         let (dealt, opened) = ((2.0 * t + 1.0) * 2.0 * t, n * (n - 1.0));
-        let a_product = if self.products < THROUGH_KINGS * attempts { dealt } else { 5.0 * t + dealt / (t + 1.0) };
+        let a_product =
+            if self.products < WORTH_SUPPLIES as f64 * attempts { dealt } else { 5.0 * t + dealt / (t + 1.0) };
         let elements = self.products * a_product + self.masks * 2.0 * opened;
         estimate.bytes += 8.0 * elements + self.steps * (2.0 * t + 1.0) * (n - 1.0) * (300.0 + 20.0 * n);
         let each_member = self.elements * AN_ELEMENT + self.products * A_PRODUCT + self.masks * A_MASK;
@@ -107,10 +106,10 @@ impl Job {
                 products: in_all(row.products, run.products) + sums * (chunks + partitions),
                 masks: in_all(row.masks, run.masks),
                 steps: steps * chunks + ATTEMPT_STEPS as f64 * partitions,
-                depth: steps * (each / CHUNKS_AT_ONCE).ceil() + ATTEMPT_STEPS as f64,
+                depth: steps * (each / CHUNKS_OF_A_JOB as f64).ceil() + ATTEMPT_STEPS as f64,
             };
             // A node computes on one core for each chunk.
-            let busy = members * partitions * each.clamp(1.0, CHUNKS_AT_ONCE);
+            let busy = members * partitions * each.clamp(1.0, CHUNKS_OF_A_JOB as f64);
             partitions_part.add_to(&mut estimate, pool.committee, chunks, busy.min(pool.cores as f64) * 0.7);
             round.at_home().add_to(&mut estimate, pool.committee, 1.0, members.min(pool.cores as f64) * 0.7);
             estimate.seconds += LOG_DELAY;

@@ -10,6 +10,9 @@ use ledgerline_query::MAX_DRIVER_ROWS;
 
 use crate::Run;
 
+/// How many chunks one job works towards at once. Some compute while the others wait for the network.
+pub const CHUNKS_OF_A_JOB: usize = 3;
+
 /// How large a chunk may be, so that an attempt fits in some tens of megabytes, or about a hundred with masks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ChunkLimit {

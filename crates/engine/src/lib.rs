@@ -41,5 +41,5 @@ mod wire;
 pub use chunk::{Chunk, Run, Summed};
 pub use cost::Cost;
 pub use estimate::{Estimate, Pool};
-pub use gather::{ChunkLimit, Gathered, Portion};
+pub use gather::{CHUNKS_OF_A_JOB, ChunkLimit, Gathered, Portion};
 pub use job::{Conclusion, ForeignProgress, Job, MAX_ROWS, Progress, Round, Terms, masks_a_round};

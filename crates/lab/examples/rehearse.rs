@@ -60,6 +60,9 @@ fn report(pool: &Rehearsal, question: &Question, only_explain: bool) -> Result<V
     } else {
         let outcome = pool.run(&job);
         report["bytes"] = json!({"partitions": outcome.partition_bytes, "home": outcome.home_bytes});
+        let estimate = pool.estimate(&job);
+        report["products"] = json!(outcome.products);
+        report["estimate"] = json!({"products": estimate.products, "bytes": estimate.bytes, "masks": estimate.masks});
         report["rounds"] = json!(outcome.progress.len() + 1);
         match outcome.answer {
             Ok(answer) => report["answer"] = json!(answer),

@@ -3,11 +3,14 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use ledgerline_committee::note::Purpose;
 use ledgerline_committee::{Conduct, Moment};
-use ledgerline_engine::{ChunkLimit, Conclusion, Gathered, Job, Portion, Progress, Round, Run, Summed, Terms};
+use ledgerline_engine::{
+    ChunkLimit, Conclusion, Estimate, Gathered, Job, Pool, Portion, Progress, Round, Run, Summed, Terms,
+};
 use ledgerline_query::{Answer, Format, Plan, Question, Refusal, Schema, Trip, TripError};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
@@ -50,6 +53,8 @@ pub struct Outcome {
     pub partition_bytes: u64,
     /// The bytes that the home's members did.
     pub home_bytes: u64,
+    /// The outputs of products that needed traffic.
+    pub products: usize,
 }
 
 impl Rehearsal {
@@ -94,6 +99,11 @@ impl Rehearsal {
         self.columns[0].len()
     }
 
+    /// What `--explain` would say of a job, if all the trips were in one partition.
+    pub fn estimate(&self, job: &Job) -> Estimate {
+        job.estimate(Pool { logbooks: self.runs.len() as u64, partitions: 1, committee: self.committee, cores: 1 })
+    }
+
     /// Admits a question.
     pub fn job(&self, question: &Question) -> Result<Job, Refusal> {
         let (rows, seed) = (self.rows() as u64 * self.copies, Digest::of("job", question));
@@ -103,7 +113,8 @@ impl Rehearsal {
 
     /// Runs a job to its end.
     pub fn run(&self, job: &Job) -> Outcome {
-        let mut stage = Stage { committee: self.committee, coins: Prg::new(&Seed([1; 32])), opened: Vec::new() };
+        let mut stage =
+            Stage { committee: self.committee, coins: Prg::new(&Seed([1; 32])), opened: Vec::new(), products: 0 };
         let (mut history, mut partition_bytes, mut home_bytes) = (Vec::new(), 0, 0);
         let mut kept = vec![Shares::default(); self.committee];
         let (cuts, mut summed) = (self.cut(job.limit()), Vec::new());
@@ -135,8 +146,8 @@ impl Rehearsal {
                 match conclusion {
                     Conclusion::Done(outputs) => {
                         let answer = job.plan().finish(&outputs);
-                        let opened = stage.opened;
-                        return Outcome { answer, progress: history, opened, partition_bytes, home_bytes };
+                        let Stage { opened, products, .. } = stage;
+                        return Outcome { answer, progress: history, opened, partition_bytes, home_bytes, products };
                     }
                     Conclusion::Next { progress, kept: own } => {
                         history.extend(kept.is_empty().then_some(progress));
@@ -217,16 +228,19 @@ struct Stage {
     committee: usize,
     coins: Prg,
     opened: Vec<Fp>,
+    products: usize,
 }
 
-/// An honest member that remembers its shares of what is opened.
+/// An honest member that remembers its shares of what is opened, and counts its products.
 #[derive(Default)]
-struct Openings(Mutex<Vec<Fp>>);
+struct Openings(Mutex<Vec<Fp>>, AtomicUsize);
 
 impl Conduct for Openings {
     fn uttering(&self, at: Moment, shares: &mut [Fp]) {
         if at.purpose == Purpose::Values {
             self.0.lock().expect("no member panicked").extend_from_slice(shares);
+        } else if matches!(at.purpose, Purpose::Products | Purpose::Tributes) {
+            self.1.fetch_add(shares.len(), Relaxed);
         }
     }
 }
@@ -246,6 +260,7 @@ impl Stage {
         members.iter().for_each(|&place| sim.set_conduct(place, openings[place].clone()));
         assert!(sim.finish(&members, TIMEOUT * 10_000), "honest members on a calm network finish");
         *bytes += sim.record.bytes;
+        self.products += openings.iter().map(|member| member.1.load(Relaxed)).max().unwrap_or(0);
         let shares = openings.iter().map(|member| member.0.lock().expect("no member panicked").clone()).enumerate();
         self.opened.extend(sim.cast.reconstruct(&Vec::from_iter(shares)).expect("honest members' shares agree"));
         sim.record.results.into_iter().map(|mut results| results.remove(0).1).collect()

@@ -10,8 +10,8 @@ use crate::{Context, Halt};
 
 /// Below this many outputs, the kings' second step costs more than they save.
 const WORTH_A_STEP: usize = 1 << 12;
-/// From this many, it pays even to make their supplies on the spot.
-const WORTH_SUPPLIES: usize = 1 << 15;
+/// From this many outputs, kings are worth even making their supplies on the spot.
+pub const WORTH_SUPPLIES: usize = 1 << 15;
 
 impl Context {
     /// Makes a batch of products in whichever way is cheaper, and returns each one's outputs.

@@ -32,6 +32,7 @@ def numeric(name):
         (f"I({name} // 7)", f"{name} // 7", same),
     ] + [(f"I({name}^2)", f"{name} * {name}", same)] * (name != "hourly_pay") + [
         (f"I({name} * 9000000 - wait_s)", f"{name} * 9000000 - wait_s", same),
+        (f"I({name} + 9000000000)", f"{name} + 9000000000", same),
     ])
 
 

@@ -117,22 +117,23 @@ fn sums_of_products_are_exact_past_two_to_the_64() {
     }
 }
 
+fn errors(pool: &Rehearsal, formula: &str) -> Vec<f64> {
+    let question = Question::Regression { formula: formula.into(), filter: None, errors: StandardErrors::Cluster };
+    let answer = pool.run(&pool.job(&question).unwrap()).answer;
+    let Ok(Answer::Fit(fit)) = answer else { panic!("{formula} gave {answer:?}") };
+    Vec::from_iter(fit.se.into_iter().map(|(_, error)| error.unwrap()))
+}
+
 /// Scaling a column by a constant scales its error, and leaves the others as they were.
 #[test]
 fn robust_errors_hold_for_a_column_or_a_response_of_any_length() {
     let pool = pool(&oracle::schema(), &Dice::new(3).trips(12, 60), 1);
-    let errors = |formula: &str| {
-        let question = Question::Regression { formula: formula.into(), filter: None, errors: StandardErrors::Cluster };
-        let answer = pool.run(&pool.job(&question).unwrap()).answer;
-        let Ok(Answer::Fit(fit)) = answer else { panic!("{formula} gave {answer:?}") };
-        Vec::from_iter(fit.se.into_iter().map(|(_, error)| error.unwrap()))
-    };
-    let plain = errors("tip_cents ~ distance_m");
+    let plain = errors(&pool, "tip_cents ~ distance_m");
     for (formula, scales) in [
         ("tip_cents ~ I(distance_m * 10000000000)", [1.0, 1e-10]),
         ("I(tip_cents * 100000000000) ~ distance_m", [1e11, 1e11]),
     ] {
-        let found = errors(formula);
+        let found = errors(&pool, formula);
         assert!((0..2).all(|at| (found[at] / scales[at] / plain[at] - 1.0).abs() < 1e-6), "{found:?} and {plain:?}");
     }
 }
@@ -148,6 +149,19 @@ fn a_version_of_many_rows_costs_its_partitions_little_more_than_a_small_one() {
         pool.run(&pool.job(&question).unwrap()).partition_bytes
     });
     assert!(many < few * 5 / 4, "{many} bytes against {few}");
+}
+
+/// Moving a column's origin changes no slope's error, and nor does adding one column to another change the other's.
+#[test]
+fn robust_errors_hold_for_columns_that_are_nearly_collinear() {
+    let pool = pool(&oracle::schema(), &Dice::new(3).trips(12, 60), 1);
+    for (plain, entangled) in [
+        ("wait_s", "I(wait_s + 1000000000000)"),
+        ("distance_m + wait_s | city", "distance_m + I(wait_s + 1000000 * distance_m) | city"),
+    ] {
+        let [plain, found] = [plain, entangled].map(|terms| errors(&pool, &format!("tip_cents ~ {terms}"))[1]);
+        assert!((found / plain - 1.0).abs() < 1e-6, "{entangled}: {found} and {plain}");
+    }
 }
 
 #[test]

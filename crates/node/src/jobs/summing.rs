@@ -8,6 +8,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered};
 use ledgerline_client::rounds::Order;
+use ledgerline_engine::CHUNKS_OF_A_JOB;
 use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::Shares;
 use tokio::sync::{Notify, mpsc, watch};
@@ -25,8 +26,6 @@ use super::{baton, running};
 use crate::blocking;
 use crate::tasks::Pace;
 
-/// How many chunks one job works towards at once. Some compute while the others wait for the network.
-const CHUNKS_OF_A_JOB: usize = 3;
 /// How many all jobs share, though each gets one. This is what bounds a node's memory.
 const CHUNKS_OF_A_NODE: usize = 4;
 /// Fewer when they are summed again, since then every member conducts at once.

@@ -24,6 +24,8 @@ const LONGEST: i32 = 32;
 const FINEST: i32 = 40;
 /// A column that has to be rounded is scaled to a length of about 2^this, which shares the room evenly.
 const COLUMN: i32 = 29;
+/// A column's rounding is magnified by the root of its variance inflation. Beyond this much of that, it is *entangled*.
+const MOST_INFLATION: f64 = 4096.0;
 
 /// A second pass. It opens the sum of `numbers[i] * numbers[j]`, modulo 2^128, for each `i` and each `j` from `i` on.
 pub struct Scores {
@@ -42,6 +44,8 @@ pub(super) struct Sandwich {
     gram: Vec<Vec<RBig>>,
     /// For each score, the power of two.
     scales: Vec<i32>,
+    /// For each entangled column in turn, the multiples of the others that were taken from it.
+    taken: Vec<(usize, Vec<(usize, RBig)>)>,
 }
 
 fn two_to(exponent: i32) -> RBig {
@@ -149,22 +153,55 @@ impl Regression {
                 .fold(moments.get(a, b), |rest, &level| rest - moments.mean(a, level) * moments.get(b, level))
         };
         let gram = Vec::from_iter(reported.iter().map(|&a| Vec::from_iter(reported.iter().map(|&b| centred(a, b)))));
-        let columns =
-            reported.iter().enumerate().map(|(at, &of)| self.column(&solved.moments, of, &absorbed, &gram[at][at]));
-        let columns: Vec<_> = columns.collect();
+        let column = |(at, &of): (usize, _)| self.column(&solved.moments, of, &absorbed, &gram[at][at]);
+        let (mut columns, mut taken) = (Vec::from_iter(reported.iter().enumerate().map(column)), Vec::new());
 
-        // Half of the room is left for rounding, which adds less than 2^50 here and 2^16 once bits are dropped.
-        let bits = (ROOM as i32 - 1 - length(&solved.residual)).min(70);
-        let dropped = columns.iter().map(|column| column.length).fold(1, i32::max) + 1;
+        // An entangled column gives way to what the others do not explain of it, which can be rounded safely.
+        let estimates = Vec::from_iter(solved.estimated().filter(|it| it.0.name.is_some()).map(|it| it.1));
+        let inflation = |at: usize| gram[at][at].to_f64().value() * estimates[at].unit_variance;
+        let (entangled, mut others): (Vec<_>, Vec<_>) =
+            (0..columns.len()).partition(|&at| columns[at].is_rounded && inflation(at) > MOST_INFLATION);
+        for at in entangled {
+            let (weights, squares) = explain(&gram, at, &others);
+            let terms = weights.iter().map(|(other, weight)| (reported[*other], -weight));
+            let terms = terms.chain([(reported[at], RBig::ONE)]).collect();
+            columns[at] = self.remainder(&solved.moments, terms, &absorbed, &squares);
+            taken.push((at, weights));
+            others.push(at);
+        }
+
         let terms = solved.estimated().map(|(column, it)| (column.variable, -&it.coefficient));
-        let terms =
-            Vec::from_iter(terms.chain([(RESPONSE, RBig::ONE)]).map(|(of, weight)| (of, weight * two_to(bits))));
-        let whole = self.combination(terms.iter().map(|(of, weight)| (*of, rounded(weight, 0))));
-        let rest = terms.iter().filter_map(|(of, weight)| self.rounded_off(&solved.moments, *of, weight));
-        let residual = self.coarse(rest.fold(whole, |sum, term| sum.with(Op::Add, term)), dropped as u32);
+        let (residual, bits) =
+            self.finely(&solved.moments, terms.chain([(RESPONSE, RBig::ONE)]).collect(), &solved.residual);
+        let dropped = columns.iter().map(|column| column.length).fold(1, i32::max) + 1;
         let (columns, scales) =
             columns.into_iter().map(|column| (column.of, column.scale + bits + 1 - dropped)).unzip();
-        Some(Sandwich { scores: self.pass(residual, columns), gram, scales })
+        Some(Sandwich { scores: self.pass(self.coarse(residual, dropped as u32), columns), gram, scales, taken })
+    }
+
+    /// A weighted sum whose sum of squares is known, times as large a power of two as it has room for; and that exponent.
+    fn finely(&self, moments: &Moments, mut terms: Vec<(Variable, RBig)>, squares: &RBig) -> (Expr, i32) {
+        // Half of the room is left for rounding, which adds less than 2^53 here and 2^16 once bits are dropped.
+        let bits = ROOM as i32 - 1 - length(squares);
+        terms.iter_mut().for_each(|(_, weight)| *weight *= two_to(bits));
+        let whole = self.combination(terms.iter().map(|(of, weight)| (*of, rounded(weight, 0))));
+        let rest = terms.iter().filter_map(|(of, weight)| self.rounded_off(moments, *of, weight));
+        (rest.fold(whole, |sum, term| sum.with(Op::Add, term)), bits)
+    }
+
+    /// As a [column](Self::column), but of a weighted sum.
+    fn remainder(
+        &self,
+        moments: &Moments,
+        terms: Vec<(Variable, RBig)>,
+        absorbed: &[Variable],
+        squares: &RBig,
+    ) -> Scaled {
+        let mean = |level| terms.iter().fold(RBig::ZERO, |sum, (of, weight)| sum + weight * moments.mean(*of, level));
+        let means = Vec::from_iter(absorbed.iter().map(|&level| (level, -mean(level))));
+        let ((of, bits), dropped) = (self.finely(moments, [terms, means].concat(), squares), ROOM as i32 - COLUMN);
+        // What the weights' rounding adds is under 2^-6 of the room.
+        Scaled { of: self.coarse(of, dropped as u32), scale: bits + 1 - dropped, length: COLUMN + 1, is_rounded: true }
     }
 
     /// If a column is too long, what rounding its weight has lost: its high digits, times more of the weight's.
@@ -189,7 +226,7 @@ impl Regression {
         }
         // Rounding moves no trip's value by more than 2, and (a + b)² is at most 5/4 a² + 5 b².
         let most = squares * two_to(2 * scale) * RBig::from(5) / RBig::from(4) + moments.trips() * RBig::from(20);
-        Scaled { of, scale, length: length(&most) }
+        Scaled { of, scale, length: length(&most), is_rounded: !absorbed.is_empty() || wanted < -2 }
     }
 }
 
@@ -198,6 +235,15 @@ struct Scaled {
     of: Expr,
     scale: i32,
     length: i32,
+    is_rounded: bool,
+}
+
+/// The least squares of one column on some others: their weights, and the sum of the squares that is left.
+fn explain(gram: &[Vec<RBig>], column: usize, others: &[usize]) -> (Vec<(usize, RBig)>, RBig) {
+    let with = |at: usize| Vec::from_iter(others.iter().map(|&other| gram[at][other].clone()));
+    let fit = least_squares::solve(&Vec::from_iter(others.iter().copied().map(with)), &with(column));
+    let weights = others.iter().zip(fit.estimates).filter_map(|(&other, it)| Some((other, it?.coefficient)));
+    (weights.collect(), &gram[column][column] - fit.explained)
 }
 
 impl Sandwich {
@@ -218,7 +264,11 @@ impl Sandwich {
         };
         let meat = Vec::from_iter((0..size - 1).map(|a| Vec::from_iter((0..size - 1).map(|b| meat(a, b)))));
         let dot = |a: &[RBig], b: &[RBig]| a.iter().zip(b).fold(RBig::ZERO, |sum, (a, b)| sum + a * b);
-        let variance = |bread: Vec<RBig>| {
+        let variance = |mut bread: Vec<RBig>| {
+            for (column, weights) in self.taken.iter().rev() {
+                let own = bread[*column].clone();
+                weights.iter().for_each(|(other, weight)| bread[*other] += &own * weight);
+            }
             let spread = dot(&bread, &Vec::from_iter(meat.iter().map(|row| dot(row, &bread))));
             Some((spread * correction.as_ref()? / solved.freedom()).to_f64().value())
         };
