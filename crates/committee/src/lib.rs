@@ -36,4 +36,4 @@ pub use protocol::{Randoms, SealKey, SealedTable, Voucher, WORTH_SUPPLIES, rescu
 pub use task::{Input, Place, Plan, Program, Task, Ticket, one_of_each, one_of_each_and_extra};
 pub use upload::{Upload, UploadError};
 pub use verdict::{Evidence, Offence, Verdict};
-pub use worker::{Bench, Event, Host, WaitingRoom, Worker};
+pub use worker::{Bench, Event, Floor, Host, WaitingRoom, Worker};

@@ -110,6 +110,8 @@ pub enum Message {
     },
     /// A member tells the conductor not to wait for it in this attempt, since it lacks what the plan names.
     Abstention(Digest),
+    /// To a member that was left out: "I have a result, and you need not."
+    Excused,
 }
 
 /// What is said about one step of an attempt.

@@ -95,6 +95,11 @@ pub trait Program: Send + Sync + 'static {
         source.quorum()
     }
 
+    /// Whether to call on no more senders than that, though one liar among them then makes the attempt inconclusive.
+    fn is_thrifty(&self) -> bool {
+        false
+    }
+
     /// Whether it costs more to leave a member out than to wait a few timeouts for it at the roll call.
     fn wants_everybody(&self) -> bool {
         false
@@ -103,6 +108,16 @@ pub trait Program: Send + Sync + 'static {
     /// The one member that may conduct, if they do not take turns. The task's `work` must commit to it.
     fn sole_conductor(&self) -> Option<Place> {
         None
+    }
+
+    /// Whether an attempt holds tens of megabytes, so that a node has [room](crate::Floor) for only a few.
+    fn is_bulky(&self) -> bool {
+        false
+    }
+
+    /// Whether to tell the members who were left out of an attempt that has succeeded that they can do without a result.
+    fn excuses(&self, _left_out: &[Place]) -> bool {
+        false
     }
 
     /// How many times as long as usual its messages are waited for, if they are bulky and nobody waits for the result.

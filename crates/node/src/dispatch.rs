@@ -48,6 +48,7 @@ impl Parts {
 
     /// The sender's link is not read until this returns. The sender's key is proved, but it may be anybody's.
     async fn message(&self, from: PublicKey, message: Message, frame: Bytes) {
+        self.tasks.hear(&from);
         self.tasks.bench().hear(&from);
         match message {
             Message::Post(entry) => self.relay.pass(self.standing(&from), entry).await,
@@ -61,6 +62,7 @@ impl Parts {
 
     /// Runs in a task of its own, which is dropped if the caller gives up.
     async fn request(&self, from: PublicKey, request: Request) -> Bytes {
+        self.tasks.hear(&from);
         match request {
             Request::Follow(call) => answer(call, |call| log::serve_update(&self.node, call)).await,
             Request::Records(call) => answer(call, |call| log::serve_records(self.node.clone(), call)).await,

@@ -21,6 +21,7 @@ mod relay;
 mod run;
 pub mod seat;
 mod status;
+mod strain;
 mod tap;
 mod tasks;
 mod witness;

@@ -9,7 +9,7 @@ use ledgerline_client::age;
 use ledgerline_client::wire::Message;
 use ledgerline_committee::message::{Envelope, Pouch};
 use ledgerline_committee::{
-    Bench, Committee, Conduct, Event, Host, Place, Program, PublicKey, Task, WaitingRoom, Worker,
+    Bench, Committee, Conduct, Event, Floor, Host, Place, Program, PublicKey, Task, WaitingRoom, Worker,
 };
 use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::{Digest, Seed};
@@ -17,6 +17,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::court::Court;
+use crate::strain::Strain;
 use crate::{Node, NodeError, blocking, lock, memory};
 
 /// A few slow round trips. It decides only how soon a silent member is worked around.
@@ -40,8 +41,12 @@ pub(crate) struct Tasks {
     node: Arc<Node>,
     bench: Bench,
     room: WaitingRoom,
+    floor: Floor,
+    strain: Strain,
     conduct: Arc<dyn Conduct>,
     routes: Mutex<HashMap<(Digest, Place), Arc<Route>>>,
+    /// Those that have sent nothing since somebody [listened](Self::listen) for them.
+    quiet: Mutex<HashSet<PublicKey>>,
     /// Told whenever a worker has computed.
     worked: Notify,
 }
@@ -70,6 +75,7 @@ pub(crate) enum Report<O> {
     Done { name: Digest, conductor: Place, output: O },
     Lacking,
     Inconclusive,
+    Excused,
 }
 
 /// When a member begins to conduct.
@@ -127,6 +133,9 @@ impl Tasks {
             node,
             bench,
             room: WaitingRoom::default(),
+            floor: Floor::default(),
+            strain: Strain::default(),
+            quiet: Mutex::default(),
             conduct,
             routes: Mutex::default(),
             worked: Notify::new(),
@@ -136,6 +145,16 @@ impl Tasks {
     /// The node's opinion of the others.
     pub fn bench(&self) -> &Bench {
         &self.bench
+    }
+
+    /// Notes that a node has sent something.
+    pub fn hear(&self, node: &PublicKey) {
+        lock(&self.quiet).remove(node);
+    }
+
+    /// Whether a node has sent nothing since the last time that this was asked.
+    pub fn listen(&self, node: PublicKey) -> bool {
+        !lock(&self.quiet).insert(node)
     }
 
     /// How many members that seem to be alive come before this one, in an order that `occasion` picks. When one member
@@ -165,12 +184,14 @@ impl Tasks {
         let Some(keys) = task.member(place).and_then(|me| self.node.keys().behind(&me.epoch_key)) else {
             return running;
         };
+        let timeout = TIMEOUT * program.leisure();
         let host = Host {
             keys,
             bench: self.bench.clone(),
             room: self.room.clone(),
+            floor: self.floor.clone(),
             conduct: self.conduct.clone(),
-            timeout: TIMEOUT * program.leisure(),
+            timeout,
         };
         lock(&self.routes).insert(address, route.clone());
 
@@ -179,8 +200,14 @@ impl Tasks {
             tasks.node.tap.joined(&task, place, &host.keys);
             let mut worker = blocking(move || Worker::new(task, place, program, host, &Seed::fresh())).await;
             worker.stand_by();
-            let driver =
-                Driver { tasks: tasks.clone(), task: route.task.clone(), worker, reporter, origin: Instant::now() };
+            let driver = Driver {
+                tasks: tasks.clone(),
+                task: route.task.clone(),
+                worker,
+                reporter,
+                timeout,
+                origin: Instant::now(),
+            };
             driver.run(deliveries, orders, &news).await;
             let mut routes = lock(&tasks.routes);
             if routes.get(&address).is_some_and(|current| Arc::ptr_eq(current, &route)) {
@@ -269,6 +296,8 @@ struct Driver<P: Program> {
     task: Arc<Task>,
     worker: Worker<P>,
     reporter: mpsc::Sender<Report<P::Output>>,
+    /// On a machine that is not busy.
+    timeout: Duration,
     origin: Instant,
 }
 
@@ -303,7 +332,9 @@ impl<P: Program> Driver<P> {
                 () = sleep_until(end.map_or(due, |end| due.min(end))) => None,
             };
             (self, deliveries, due) = blocking(move || {
-                let due = self.work(first, &mut deliveries);
+                let tasks = self.tasks.clone();
+                self.worker.set_timeout(tasks.strain.stretch(self.timeout));
+                let due = tasks.strain.measure(|| self.work(first, &mut deliveries));
                 (self, deliveries, due)
             })
             .await;
@@ -348,6 +379,7 @@ impl<P: Program> Driver<P> {
                 Event::Done { name, conductor, output } => {
                     _ = self.reporter.try_send(Report::Done { name, conductor, output })
                 }
+                Event::Excused => _ = self.reporter.try_send(Report::Excused),
                 Event::Lacking => _ = self.reporter.try_send(Report::Lacking),
                 Event::Inconclusive => _ = self.reporter.try_send(Report::Inconclusive),
             }

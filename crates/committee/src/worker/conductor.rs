@@ -18,8 +18,10 @@ pub(super) struct Conducting {
     pub has_had_turn: BTreeSet<Place>,
     /// Those whose turn this member has taken. Each can pass it once.
     passers: BTreeSet<Place>,
-    /// Those whose result this member has taken in place of its own. Each can give it one.
+    /// Those whose result this member has taken. Each other can give it one.
     stand_ins: BTreeSet<Place>,
+    /// Those for whom it has given up a roll call since it last had a result.
+    given_way: BTreeSet<Place>,
     /// The inputs that it last chose, if some who answered lacked them.
     partly_held: Option<Vec<Input>>,
     doubts: Doubts,
@@ -47,7 +49,7 @@ struct RollCall {
 
 impl Conducting {
     pub fn new(may_conduct: bool) -> Self {
-        let (has_had_turn, passers, stand_ins, partly_held, doubts) = Default::default();
+        let (has_had_turn, passers, stand_ins, given_way, partly_held, doubts) = Default::default();
         let mut conducting = Self {
             state: State::Stopped,
             serial: 0,
@@ -55,6 +57,7 @@ impl Conducting {
             has_had_turn,
             passers,
             stand_ins,
+            given_way,
             partly_held,
             doubts,
         };
@@ -70,10 +73,10 @@ impl Conducting {
         matches!(self.state, State::Stopped)
     }
 
-    /// Stops because of another conductor's result, but only once for each. A liar could else meet every wish for
+    /// Stops because of a result, but only once for each other conductor. A liar could else meet every wish for
     /// another result with one that too few honest members hold.
-    pub fn make_do(&mut self, conductor: Place) {
-        if !self.is_stopped() && self.stand_ins.insert(conductor) {
+    pub fn make_do(&mut self, conductor: Place, is_own: bool) {
+        if !self.is_stopped() && (self.stand_ins.insert(conductor) || is_own) {
             self.stop();
         }
     }
@@ -81,6 +84,7 @@ impl Conducting {
     pub fn restart(&mut self, may_conduct: bool) {
         if may_conduct && self.is_stopped() {
             (self.state, self.held_until) = (State::Waiting { pause: None, since: None }, None);
+            self.given_way.clear();
         }
     }
 
@@ -143,6 +147,20 @@ impl<P: Program> Worker<P> {
                 self.call_roll(now)
             }
             State::Calling(_) => self.call_roll(now),
+        }
+    }
+
+    /// Members who want a bulky task done again all call the roll at once. All go back to waiting but the earliest in turn
+    /// whose result they would make do with.
+    pub(super) fn give_way(&mut self, caller: Place) {
+        let is_eager = matches!(self.conducting.state, State::Calling(_) | State::Waiting { pause: Some(_), .. });
+        let is_ahead = || {
+            let mut turns = self.turns();
+            turns.sort_by_key(|seat| self.conducting.stand_ins.contains(seat));
+            turns.into_iter().take_while(|&seat| seat != self.me).any(|seat| seat == caller)
+        };
+        if self.program.is_bulky() && is_eager && is_ahead() && self.conducting.given_way.insert(caller) {
+            self.conducting.hold_back(self.now);
         }
     }
 
@@ -235,7 +253,8 @@ impl<P: Program> Worker<P> {
         if task.senders.is_some() {
             // Every sender in a plan is waited for, so the benched come in only to make up the number.
             let in_good_standing = |&&place: &&Place| self.distrust(place) == Default::default();
-            holders.truncate(holders.iter().filter(in_good_standing).count().max(fewest));
+            let wanted = holders.iter().filter(in_good_standing).count();
+            holders.truncate(if self.program.is_thrifty() { fewest } else { wanted.max(fewest) });
         }
         roll.extend(holders);
         self.conducting.partly_held = some_lacked.then(|| inputs.clone());
@@ -281,6 +300,24 @@ impl<P: Program> Worker<P> {
         let excused = if why == Halt::Spoilt { self.allowance() } else { 0 };
         let pause = self.host.timeout * self.conducting.serial.saturating_sub(excused).min(64);
         self.conducting.state = State::Waiting { pause: Some(pause), since: None };
+    }
+
+    /// Tells those whom a successful plan left out that they need not conduct, if the program agrees.
+    pub(super) fn excuse(&mut self, plan: &Plan) {
+        let members = plan.members(&self.task);
+        let left_out = Vec::from_iter((0..self.task.committee.n()).filter(|place| !members.contains(place)));
+        if !left_out.is_empty() && self.program.excuses(&left_out) {
+            left_out.into_iter().for_each(|place| self.send(place, Message::Excused));
+        }
+    }
+
+    /// It takes t+1 members, so that liars cannot call a task off, and it works once.
+    pub(super) fn take_excuse(&mut self, from: Place) {
+        if self.task.computes(from) && self.excusers.insert(from) && self.excusers.len() == self.task.committee.t() + 1
+        {
+            self.conducting.stop();
+            self.events.push_back(Event::Excused);
+        }
     }
 
     /// Orders equals. It differs by task, which spreads the dealing over all the members and senders.

@@ -29,7 +29,7 @@ impl<P: Program> Worker<P> {
     }
 
     /// Learns that a member takes no further part in an attempt of this one's.
-    pub(super) fn excuse(&mut self, member: Place, attempt: &Digest) {
+    pub(super) fn take_abstention(&mut self, member: Place, attempt: &Digest) {
         let own = self.following.get_mut(&self.me).and_then(|following| following.run.as_mut());
         if let Some(run) = own.filter(|run| run.attempt.setting.id == *attempt && !run.lost.contains(&member)) {
             run.lost.push(member);

@@ -7,6 +7,7 @@ mod backlog;
 mod bench;
 mod conductor;
 mod doubts;
+mod floor;
 mod loss;
 mod marks;
 mod ration;
@@ -22,6 +23,8 @@ pub use self::backlog::WaitingRoom;
 use self::backlog::{Backlog, Early};
 pub use self::bench::Bench;
 use self::conductor::Conducting;
+pub use self::floor::Floor;
+use self::floor::Footing;
 use self::ration::Ration;
 use self::standing::Vigil;
 use crate::attempt::{Attempt, Setting};
@@ -37,6 +40,8 @@ pub struct Host {
     pub bench: Bench,
     /// Its memory for words that come early.
     pub room: WaitingRoom,
+    /// Its memory for attempts.
+    pub floor: Floor,
     /// How it behaves.
     pub conduct: Arc<dyn Conduct>,
     /// How long a message is waited for before complaining: a few slow round trips. It grows with each failed attempt.
@@ -62,6 +67,8 @@ pub enum Event<O> {
     Lacking,
     /// The senders who answer include too few honest ones. The worker goes on trying, in case more return.
     Inconclusive,
+    /// An honest member has a result and [excuses](Program::excuses) this one, which has stopped conducting.
+    Excused,
 }
 
 /// An attempt with no progress for this many timeouts has stalled: one to complain, two for the witness, one to spare.
@@ -72,6 +79,8 @@ const DEFERRED: u32 = 2;
 /// What a member keeps for each conductor.
 struct Following<O> {
     ticket: Option<(u32, Ticket)>,
+    /// A call that there was no room for, and when it first came.
+    put_off: Option<(u32, Duration)>,
     joined: u32,
     ration: Ration,
     run: Option<Run<O>>,
@@ -79,6 +88,8 @@ struct Following<O> {
 
 struct Run<O> {
     attempt: Attempt<O>,
+    /// While it is running, if it is bulky.
+    footing: Option<Footing>,
     timeout: Duration,
     /// When the wait began, or `None` if there has been progress since the last tick.
     since: Option<Duration>,
@@ -107,6 +118,8 @@ pub struct Worker<P: Program> {
     resting: bool,
     /// Those who have sent a false verdict. Checking one can cost far more than sending it, so they get one try.
     slanderers: BTreeSet<Place>,
+    /// Those who have excused this member.
+    excusers: BTreeSet<Place>,
     backlog: Backlog,
     to_self: VecDeque<Message>,
     events: VecDeque<Event<P::Output>>,
@@ -131,6 +144,7 @@ impl<P: Program> Worker<P> {
             following: BTreeMap::new(),
             resting: false,
             slanderers: BTreeSet::new(),
+            excusers: BTreeSet::new(),
             backlog: Backlog::default(),
             to_self: VecDeque::new(),
             events: VecDeque::new(),
@@ -166,6 +180,7 @@ impl<P: Program> Worker<P> {
             next = next.min(self.watch(conductor, now, start).unwrap_or(next));
             next = next.min(self.mark_late(conductor, busy_since, now).unwrap_or(next));
             self.lose_patience(conductor, now);
+            next = next.min(self.reconsider(conductor).unwrap_or(next));
         }
         next = next.min(self.conduct(now).unwrap_or(next));
         // What this member says to itself waits until here, so that the host can first send what it says to others.
@@ -177,6 +192,13 @@ impl<P: Program> Worker<P> {
             self.handle(self.me, message, 0);
         }
         now
+    }
+
+    /// Takes another [timeout](Host::timeout). Attempts that have begun never get less than they had.
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        self.host.timeout = timeout;
+        let runs = self.following.values_mut().filter_map(|following| following.run.as_mut());
+        runs.filter(|run| run.attempt.is_running()).for_each(|run| run.timeout = run.timeout.max(timeout));
     }
 
     /// The next thing to do or to know.
@@ -226,13 +248,15 @@ impl<P: Program> Worker<P> {
         match message {
             Message::Call { serial } => {
                 self.conducting.has_had_turn.insert(from);
+                self.give_way(from);
                 self.answer_call(from, serial);
             }
             Message::Present { serial, ticket, holdings } => self.count_present(from, serial, ticket, holdings),
             Message::YourTurn => self.conducting.take_turn(Some(from)),
+            Message::Excused => self.take_excuse(from),
             Message::Plan(plan) => self.join(from, plan),
             Message::Verdict(verdict) => self.learn(from, *verdict),
-            Message::Abstention(attempt) => self.excuse(from, &attempt),
+            Message::Abstention(attempt) => self.take_abstention(from, &attempt),
             Message::Step { attempt, step, word } => {
                 let early = Early { attempt, step, word, size };
                 let found = self.following.iter_mut().find_map(|(&conductor, following)| {
@@ -258,12 +282,23 @@ impl<P: Program> Worker<P> {
     }
 
     fn answer_call(&mut self, conductor: Place, serial: u32) {
+        let put_off = self.following.get_mut(&conductor).and_then(|following| following.put_off.take());
+        self.answer_call_since(conductor, serial, put_off.map_or(self.now, |(_, since)| since));
+    }
+
+    fn answer_call_since(&mut self, conductor: Place, serial: u32, since: Duration) {
         if self.resting || !self.may_conduct(conductor) || self.is_deferring(conductor) {
             return;
         }
-        let fresh = Following { ticket: None, joined: 0, ration: Ration::default(), run: None };
+        let has_room = self.has_room(conductor, since);
+        let fresh = Following { ticket: None, put_off: None, joined: 0, ration: Ration::default(), run: None };
         let following = self.following.entry(conductor).or_insert(fresh);
         if !following.ration.is_open(self.now) {
+            return;
+        }
+        // An attempt that it is in would make way for the next.
+        if !has_room && following.run.as_ref().is_none_or(|run| run.footing.is_none()) {
+            following.put_off = Some((serial, since));
             return;
         }
         let outstanding = following.ticket.filter(|ticket| ticket.0 == serial);
@@ -294,6 +329,10 @@ impl<P: Program> Worker<P> {
         if let Some(old) = following.run.take() {
             self.backlog.forget(&old.attempt.setting.id);
         }
+        let footing = self.program.is_bulky().then(|| self.host.floor.enter(self.task.committee.members[conductor].id));
+        if let Some(None) = footing {
+            return self.drop_out(conductor, plan.attempt(&self.task), Halt::Abstained);
+        }
         let timeout = patience(self.host.timeout, plan.serial.min(following.joined));
         let Host { keys, conduct, .. } = self.host.clone();
         let setting =
@@ -302,6 +341,7 @@ impl<P: Program> Worker<P> {
         following.joined = following.joined.saturating_add(1);
         following.run = Some(Run {
             attempt,
+            footing: footing.flatten(),
             timeout,
             since: None,
             waited: 0,
@@ -322,6 +362,7 @@ impl<P: Program> Worker<P> {
             attempt.receive(from, early.step, *early.word);
         }
         let (effects, setting) = (std::mem::take(&mut attempt.effects), attempt.setting.clone());
+        run.footing.take_if(|_| effects.ending.is_some());
         if effects.progress {
             (run.since, run.waited) = (None, 0);
         }
@@ -338,18 +379,22 @@ impl<P: Program> Worker<P> {
         }
         match effects.ending {
             Some(Ok((name, output))) => {
-                if conductor == self.me {
-                    self.conducting.stop()
-                } else {
-                    self.conducting.make_do(conductor)
-                }
+                self.conducting.make_do(conductor, conductor == self.me);
                 self.credit(&setting.plan);
+                self.excuse(&setting.plan);
                 self.following.entry(conductor).and_modify(|it| it.ration.spend(self.now, self.host.timeout));
                 self.events.push_back(Event::Done { name, conductor, output });
             }
-            Some(Err(why)) if conductor == self.me => self.own_attempt_failed(why),
-            Some(Err(Halt::Abstained)) => self.send(conductor, Message::Abstention(setting.id)),
-            Some(Err(_)) | None => {}
+            Some(Err(why)) => self.drop_out(conductor, setting.id, why),
+            None => {}
+        }
+    }
+
+    fn drop_out(&mut self, conductor: Place, attempt: Digest, why: Halt) {
+        if conductor == self.me {
+            self.own_attempt_failed(why);
+        } else if why == Halt::Abstained {
+            self.send(conductor, Message::Abstention(attempt));
         }
     }
 
@@ -403,9 +448,12 @@ impl<P: Program> Worker<P> {
         let due = *run.since.get_or_insert(start) + run.timeout * (run.waited + 1);
         if run.waited >= STALL {
             // Liars can drag an attempt out for many timeouts, and then complain of a dealer that has let it go. They can
-            // do so only for a bounded number, so each further attempt is kept twice as long.
+            // do so only for a bounded number, so each further attempt is kept twice as long. Then it goes, even if it is
+            // still running: a conductor that has given it up does not say so.
             let end = due + run.timeout * STALL * (1 << following.joined.min(16));
-            following.run.take_if(|run| now >= end && !run.attempt.is_running());
+            if let Some(run) = following.run.take_if(|_| now >= end) {
+                self.backlog.forget(&run.attempt.setting.id);
+            }
             return (now < end).then_some(end);
         } else if now < due {
             return Some(due);

@@ -247,6 +247,7 @@ impl<P: Program> Sim<P> {
                     conduct,
                     bench: node.bench.clone().unwrap_or_default(),
                     room: Default::default(),
+                    floor: Default::default(),
                     timeout: TIMEOUT,
                 };
                 let seed = node.salt.iter().fold(self.coins.seed(), |seed, salt| seed.derive(salt));
@@ -276,6 +277,7 @@ impl<P: Program> Sim<P> {
                 (Event::Verdict(verdict), _) => self.record.verdicts.push((place, *verdict)),
                 (Event::Lacking, _) => self.record.lacking.push(place),
                 (Event::Inconclusive, _) => self.record.inconclusive.push(place),
+                (Event::Excused, _) => {}
             }
         }
         if node.next_tick.is_none_or(|scheduled| next_tick < scheduled) {

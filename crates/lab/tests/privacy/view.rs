@@ -115,7 +115,8 @@ impl Wiretap {
             | Message::Call { .. }
             | Message::Present { .. }
             | Message::YourTurn
-            | Message::Abstention(_) => {}
+            | Message::Abstention(_)
+            | Message::Excused => {}
             Message::Verdict(verdict) => match &verdict.evidence {
                 Evidence::BadParcel { note, parcel, .. } | Evidence::FalseComplaint { note, parcel, .. } => {
                     self.record(note, Some(parcel.clone()), true);

@@ -3,15 +3,17 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use ledgerline_committee::{Context, Halt, Input, Program, one_of_each_and_extra};
+use ledgerline_committee::{Context, Halt, Input, Place, Program, one_of_each_and_extra};
 use ledgerline_engine::{Chunk, ChunkLimit, Gathered, Portion, Round, Run, Summed};
+use ledgerline_ledger::{Ranges, Snapshot};
 use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error};
 
+use super::excuses::Excuses;
 use super::scattered::Scattered;
 use super::slot::Slot;
 use super::stock::Reserved;
-use crate::seat::{LOGBOOKS, Saved, Seat, TRIPS};
+use crate::seat::{LOGBOOKS, Saved, Seat, TRIPS, Tenure};
 
 /// Where a chunk lies. It may begin and end anywhere, even inside a run, or be some drivers' runs from all over.
 #[derive(Debug, PartialEq, Eq)]
@@ -118,9 +120,22 @@ pub(super) struct SumChunk {
     pub pieces: Vec<Arc<Slot<Summed>>>,
     pub before: Arc<Slot<Summed>>,
     pub lots: Arc<Reserved>,
+    pub excuses: Arc<Excuses>,
 }
 
 impl SumChunk {
+    /// Waits until the log says that the committee has been given the chunk's batches. A round that went on without them would
+    /// be found lacking again and again, and each time have all the rest summed anew.
+    pub async fn handed_over(&self) {
+        let (Tenure { partition, number }, batches) = (self.seat.tenure, &self.cut.batches);
+        let batches = Ranges::from(*batches.start()..batches.end() + 1);
+        let has_them = |current: &Arc<Snapshot>| {
+            let custody = current.state.partition(partition).ok()?.custody(number)?;
+            (!custody.unshared().meets(&batches)).then(|| current.clone())
+        };
+        self.seat.reach(&*self.seat.node.replica().until(has_them).await).await;
+    }
+
     pub fn has_rows(&self) -> bool {
         self.held().is_some()
     }
@@ -158,9 +173,19 @@ impl Program for SumChunk {
     }
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
+        let enough = self.excuses.enough(offers.len(), quorum);
         // Of a piece that was summed again, the result that most hold is taken, so that whoever asked for it can join.
         let widest = if self.pieces.is_empty() { quorum } else { offers.len() };
-        (quorum..=widest).rev().find_map(|quorum| one_of_each_and_extra(self.needed(), offers, quorum))
+        let without_before = || (quorum..=widest).rev().find_map(|it| one_of_each_and_extra(self.needed(), offers, it));
+        one_of_each_and_extra(self.needed() + 1, offers, enough).or_else(without_before)
+    }
+
+    fn excuses(&self, left_out: &[Place]) -> bool {
+        !matches!(self.cut.portion, Portion::Piece { .. }) && self.excuses.grant(left_out)
+    }
+
+    fn is_bulky(&self) -> bool {
+        true
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Summed, Halt> {
@@ -177,6 +202,8 @@ impl Program for SumChunk {
                 _ => before = Some(self.before.chosen(self.needed(), extra).ok_or(Halt::Abstained)?),
             }
         }
+        let (members, extras) = (cx.members().len(), Vec::from_iter(inputs[1..].iter().map(|extra| extra.slot)));
+        tracing::debug!(batches = ?self.cut.batches, members, ?extras, "summing a chunk");
         let chunk = self.load(&ids, before.as_deref()).inspect_err(|error| {
             tracing::warn!(%error, "cannot read a chunk");
             self.seat.doubt();

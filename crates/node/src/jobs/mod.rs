@@ -12,6 +12,7 @@ mod baton;
 mod chunks;
 mod collector;
 mod cover;
+mod excuses;
 mod home;
 mod masks;
 mod partition;

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 
 use super::chunks::{self, Cut};
 use super::cover::{Baton, Sums};
+use super::excuses::Excuses;
 use super::slot::Slot;
 use super::stock::Stock;
 use super::summing::Summing;
@@ -36,6 +37,7 @@ pub(super) struct Post {
     pub committee: Committee,
     pub place: Place,
     pub stock: Arc<Stock>,
+    pub excuses: Arc<Excuses>,
     /// Whether the job was running before the committee sat, so that another may have summed some of it.
     pub is_heir: bool,
     rows: watch::Sender<Option<Arc<Rows>>>,
@@ -63,6 +65,7 @@ impl Post {
             work,
             partition: partition.id,
             tenure,
+            excuses: Excuses::new(&committee).into(),
             committee,
             place,
             stock,

@@ -3,6 +3,8 @@
 //! An attempt cannot tell a silent member from one that computes for long, so it waits four timeouts, and every conductor
 //! learns for itself. But a node that is computing still answers a probe at once. One that does not is treated as if its
 //! link had broken. Like the bench, this decides whom to wait for, never what is true.
+//!
+//! Any message is as good as an answer, so only the silent are probed. Probes were else most of a job's packets.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,9 +23,9 @@ use crate::tasks::Tasks;
 
 /// Time is counted in these, so that a pause of this node's own counts for little.
 const TICK: Duration = Duration::from_millis(100);
-/// How many ticks apart fellow members are probed. The committees above and below have many more, and matter less often.
-const FELLOWS: u32 = 3;
-const NEIGHBOURS: u32 = 10;
+/// For how many ticks a fellow member may be silent. The committees above and below have many more, and matter less often.
+const FELLOWS: u32 = 4;
+const NEIGHBOURS: u32 = 40;
 /// An answer may take thrice as long as of late, and at least this long.
 const LEAST_PATIENCE: Duration = Duration::from_millis(800);
 /// When a probe is sent anew. A node that takes longer is as good as gone.
@@ -46,7 +48,7 @@ pub(super) async fn keep(node: Arc<Node>, tasks: Arc<Tasks>) {
 struct Pulse {
     node: Arc<Node>,
     tasks: Arc<Tasks>,
-    /// For how many ticks each probe has gone unanswered.
+    /// For how many ticks each node has been silent since it was probed.
     waiting: BTreeMap<PublicKey, u32>,
     probes: JoinSet<(PublicKey, Option<Duration>)>,
     /// How long answers have taken of late, the slowest of each tick aside: one node must not make all seem slow.
@@ -58,7 +60,7 @@ struct Pulse {
 impl Pulse {
     fn beat(&mut self, tick: u32) {
         self.take_answers();
-        self.waiting.values_mut().for_each(|ticks| *ticks += 1);
+        self.waiting.iter_mut().for_each(|(&id, ticks)| *ticks = if self.tasks.listen(id) { *ticks + 1 } else { 0 });
         for (&id, &ticks) in self.waiting.iter().filter(|&(id, &ticks)| self.is_overdue(id, ticks)) {
             // It is said again now and then, since a last message may have been on its way.
             if !self.is_overdue(&id, ticks - 1) || ticks.is_multiple_of(FELLOWS) {
@@ -76,6 +78,7 @@ impl Pulse {
         let mut times = Vec::new();
         while let Some(Ok((id, took))) = self.probes.try_join_next() {
             let (Some(ticks), Some(took)) = (self.waiting.remove(&id), took) else { continue };
+            self.tasks.hear(&id);
             // One that is absent for any other reason may well answer probes, and still not be worth waiting for.
             if self.is_overdue(&id, ticks) {
                 tracing::info!(node = ?id, ?took, "a node that was given up on has answered");
@@ -102,7 +105,11 @@ impl Pulse {
             }
         }
         let members = due.into_iter().flat_map(|id| current.state.partition(id)).flat_map(|it| &it.committee.members);
-        members.map(|member| member.id).filter(|id| *id != self.node.id() && !self.waiting.contains_key(id)).collect()
+        let mut due = BTreeSet::from_iter(members.map(|member| member.id));
+        due.retain(|id| {
+            *id != self.node.id() && !self.waiting.contains_key(id) && (self.tasks.listen(*id) || tick == 0)
+        });
+        due
     }
 
     fn probe(&mut self, id: PublicKey) {

@@ -19,11 +19,14 @@ pub(super) struct Slot<O> {
     results: watch::Sender<VecDeque<(Digest, Arc<O>, Place)>>,
     wanted: Notify,
     hurried: Notify,
+    /// Whether the others have a result, and this member is [excused](super::excuses).
+    excused: watch::Sender<bool>,
 }
 
 impl<O> Slot<O> {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { results: watch::Sender::default(), wanted: Notify::new(), hurried: Notify::new() })
+        let (results, wanted, hurried, excused) = Default::default();
+        Arc::new(Self { results, wanted, hurried, excused })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -67,6 +70,14 @@ impl<O> Slot<O> {
         found.expect("the slot holds the sender")
     }
 
+    pub fn is_excused(&self) -> bool {
+        *self.excused.borrow()
+    }
+
+    pub async fn excused(&self) {
+        _ = self.excused.subscribe().wait_for(|&excused| excused).await;
+    }
+
     /// Has the task's worker go for a result without waiting for its turn.
     pub fn hurry(&self) {
         self.hurried.notify_one();
@@ -98,6 +109,7 @@ impl<O> Slot<O> {
                 () = self.hurried.notified() => running.conduct_at(Pace::Behind),
                 report = running.next() => match report {
                     Report::Done { name, conductor, output } => self.keep(name, conductor, output),
+                    Report::Excused => _ = self.excused.send_replace(true),
                     Report::Lacking | Report::Inconclusive if backoff.is_due() => lacking(),
                     Report::Lacking | Report::Inconclusive => {}
                 },

@@ -26,7 +26,7 @@ use super::{baton, running};
 use crate::blocking;
 use crate::tasks::Pace;
 
-/// How many all jobs share, though each gets one. This is what bounds a node's memory.
+/// How many all jobs share, though each gets one. A node has [room](ledgerline_committee::Floor) for about that many.
 const CHUNKS_OF_A_NODE: usize = 4;
 /// Fewer when they are summed again, since then every member conducts at once.
 const REDONE_AT_ONCE: usize = 2;
@@ -52,7 +52,8 @@ impl Summing {
         let chunk = |(index, (cut, before)): (_, (Arc<Cut>, _))| {
             let pieces = sums.chunks[cut.portion.pieces(index)].to_vec();
             let lots = post.stock.rack.reserve(leg.round.products(&cut.runs));
-            SumChunk { seat: rows.seat.clone(), round: leg.round.clone(), cut, pieces, before, lots }
+            let (seat, round, excuses) = (rows.seat.clone(), leg.round.clone(), post.excuses.clone());
+            SumChunk { seat, round, cut, pieces, before, lots, excuses }
         };
         let before = post.results_before(rows, leg.number);
         let chunks = rows.cuts.iter().cloned().zip(before.iter().cloned()).enumerate().map(chunk).collect();
@@ -121,6 +122,9 @@ impl Summing {
     async fn sum(&self, index: usize) {
         let mut front = self.front.subscribe();
         let work = async {
+            if !self.has_rows(index).await {
+                self.chunks[index].handed_over().await;
+            }
             if self.is_ready(index).await {
                 tokio::join!(self.sums.chunks[index].refill(), self.hurry_if_alone(index));
             }
@@ -128,6 +132,7 @@ impl Summing {
         tokio::select! {
             biased;
             () = self.sums.covers(index) => {}
+            () = self.sums.chunks[index].excused() => {}
             _ = front.wait_for(|&front| front >= index + OVERTAKEN) => {}
             () = work => {}
         }
@@ -147,10 +152,21 @@ impl Summing {
 
     /// Gets the chunks that this member was left out of, in case too few others have them all.
     async fn mend(&self) {
-        if self.sums.gaps().len() > 1 {
+        let unexcused = |index: &usize| !self.sums.chunks[*index].is_excused();
+        tokio::select! {
+            biased;
+            () = self.post.excuses.withdrawn() => {}
+            () = self.fill_gaps(unexcused) => self.post.excuses.withdrawn().await,
+        }
+        self.fill_gaps(|_| true).await;
+    }
+
+    async fn fill_gaps(&self, is_wanted: impl Fn(&usize) -> bool) {
+        let gaps = || Vec::from_iter(self.sums.gaps().into_iter().filter(&is_wanted));
+        if gaps().len() > 1 {
             self.catch_up().await;
         }
-        for index in self.sums.gaps() {
+        for index in gaps() {
             if timeout(self.post.turn(&self.post.work.id.0), self.sums.covers(index)).await.is_err()
                 && self.has_rows(index).await
             {
@@ -169,6 +185,7 @@ impl Summing {
         let mut backoff = Backoff::default();
         loop {
             again.notified().await;
+            self.post.excuses.withdraw();
             if backoff.is_due() {
                 children.iter().for_each(|child| drop(child.refill()));
                 self.redo(0..self.chunks.len()).await;

@@ -163,6 +163,8 @@ pub struct Carry {
     pub method: Method,
     /// The only conductor. What a leader learns of who takes part is worth nothing if another chose the plan.
     pub leader: Place,
+    /// Whether the leader has had no cause to doubt any sender.
+    pub is_hopeful: bool,
     /// A sender's shares, with the hash of their sharings' names.
     pub held: Option<(Digest, Shares)>,
 }
@@ -180,6 +182,11 @@ impl Program for Carry {
 
     fn fewest_holders(&self, source: &Committee) -> usize {
         fewest_senders(source, matches!(self.method, Method::Rescue(_)))
+    }
+
+    /// Every sender of a rescue deals all that it has, and the seal shows whether the fewest have sufficed.
+    fn is_thrifty(&self) -> bool {
+        self.is_hopeful && matches!(self.method, Method::Rescue(_))
     }
 
     fn sole_conductor(&self) -> Option<Place> {

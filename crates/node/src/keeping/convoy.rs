@@ -124,9 +124,10 @@ impl<'a> Convoy<'a> {
         let yields_to_intake = errand.from == errand.to && now.head != then.head;
         // A standing queue of jobs must not stretch a tenure over many epochs.
         let half_an_epoch = Duration::from_millis(seat.node.network().parameters().epoch_ms / 2);
-        let is_overdue = errand.to != now.tenure && self.keeper.since.elapsed() > half_an_epoch;
-        let deference = if is_overdue { 0 } else { Urgency::of(now, errand.to, &current).deference(&current) };
-        lock(&self.pace).note(took, deference.max(yields_to_intake.into()))
+        let age = if errand.to == now.tenure { Duration::ZERO } else { self.keeper.since.elapsed() };
+        let urgency = Urgency::of(now, errand.to, &current);
+        let deference = if age > half_an_epoch { 0 } else { urgency.deference(age, &current) };
+        lock(&self.pace).note(took, urgency, deference.max(yields_to_intake.into()))
     }
 
     /// Has senders and receivers take their places. Returns the receivers that did.
@@ -153,7 +154,10 @@ impl<'a> Convoy<'a> {
         let mut berth = self.keeper.serving.berth(self.keeper.seat.place, errand)?.lock().await;
         let receiving = berth.as_mut()?;
         receiving.running.conduct();
-        let Report::Done { name, output, .. } = receiving.running.next().await else { return None };
+        let Report::Done { name, output, .. } = receiving.running.next().await else {
+            lock(&self.keeper.leading).doubts_senders = true;
+            return None;
+        };
         receiving.result = Some((name, output));
         Some(name)
     }

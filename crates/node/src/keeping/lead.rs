@@ -34,6 +34,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 pub struct Leading {
     /// Who answered probes and yet did not sign for the last one that it led, and when they last had a fair wait.
     idlers: Option<(Seats, Instant)>,
+    /// Whether the senders of any have disagreed.
+    pub doubts_senders: bool,
     /// What it would not sign, because a holder that seems alive was passed over.
     pub plea: Option<Resharing>,
 }

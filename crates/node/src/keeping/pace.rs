@@ -15,6 +15,10 @@ const BRISK: Duration = Duration::from_millis(400);
 const SLUGGISH: Duration = Duration::from_millis(800);
 /// Fellows take a leader that is silent for much longer to have given up.
 const LONGEST_REST: Duration = Duration::from_secs(3);
+/// For how long a repair gives way to jobs. A small one is over by then, and a large one would take twice as long.
+const REPAIR_YIELDS: Duration = Duration::from_secs(120);
+/// All jobs may be waiting for a partition in peril, and one lane spends most of its time on round trips.
+const LANES_IN_PERIL: usize = 3;
 
 /// How soon a partition needs its errands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,11 +43,13 @@ impl Urgency {
         }
     }
 
-    /// How many times as long as it works a leader should now rest. It never stops, so nothing starves.
-    pub fn deference(self, current: &Snapshot) -> u32 {
+    /// How many times as long as it works a leader should now rest, in a handoff of some `age`. It never stops, so nothing
+    /// starves.
+    pub fn deference(self, age: Duration, current: &Snapshot) -> u32 {
         let state = &current.state;
         let is_saving_itself = |it: &Partition| it.custodies().nth(1).is_some() && is_in_peril(it, state.roster());
-        let is_outranked = running(current).next().is_some() || state.partitions().any(is_saving_itself);
+        let yields_to_jobs = running(current).next().is_some() && (self == Self::Routine || age < REPAIR_YIELDS);
+        let is_outranked = yields_to_jobs || state.partitions().any(is_saving_itself);
         match self {
             Self::Routine if is_outranked => 3,
             Self::Repair if is_outranked => 1,
@@ -75,12 +81,15 @@ impl Pace {
     }
 
     /// Notes how long a part took. Returns how long its lane is to rest.
-    pub fn note(&mut self, took: Duration, deference: u32) -> Duration {
+    pub fn note(&mut self, took: Duration, urgency: Urgency, deference: u32) -> Duration {
         self.deference = deference;
         if took > SLUGGISH || deference > 0 {
             self.lanes = self.lanes.div_ceil(2);
         } else if took < BRISK {
             self.lanes = Errand::LANES.min(self.lanes + 1);
+        }
+        if urgency == Urgency::Peril {
+            self.lanes = self.lanes.max(LANES_IN_PERIL);
         }
         LONGEST_REST.min(took * deference)
     }
@@ -94,7 +103,7 @@ mod tests {
     fn errands_multiply_while_they_are_brisk_and_give_way_when_sluggish_or_outranked() {
         let (mut pace, brisk) = (Pace::default(), BRISK / 2);
         let mut after = |parts, took, deference| {
-            let rests = Vec::from_iter((0..parts).map(|_| pace.note(took, deference)));
+            let rests = Vec::from_iter((0..parts).map(|_| pace.note(took, Urgency::Repair, deference)));
             (pace.lanes(), rests[parts - 1])
         };
         assert_eq!(after(10, brisk, 0), (Errand::LANES, Duration::ZERO));
@@ -102,5 +111,7 @@ mod tests {
         assert_eq!(after(10, 2 * SLUGGISH, 0), (1, Duration::ZERO));
         assert_eq!(after(10, brisk, 0).0, Errand::LANES);
         assert_eq!(after(1, brisk, 3), (1, 3 * brisk));
+        pace.note(2 * SLUGGISH, Urgency::Peril, 0);
+        assert_eq!(pace.lanes(), LANES_IN_PERIL);
     }
 }

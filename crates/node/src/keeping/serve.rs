@@ -107,7 +107,8 @@ impl Keeper {
         if !sending && seat != self.seat.place {
             lock(&self.rivals).hear(leader, errand.previous, Instant::now());
         }
-        let carry = Carry { method: cargo.method(part), leader: seat, held: None };
+        let is_hopeful = !lock(&self.leading).doubts_senders;
+        let carry = Carry { method: cargo.method(part), leader: seat, is_hopeful, held: None };
         let task = Arc::new(Task {
             network: self.seat.node.network().id(),
             work: Digest::of("errand", &(leader, &errand, part as u64)),

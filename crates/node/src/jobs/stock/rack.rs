@@ -80,7 +80,7 @@ impl Rack {
     pub fn reserve(&self, products: usize) -> Arc<Reserved> {
         let (mut forecast, mut lots) = (lock(&self.forecast), Vec::new());
         let first = forecast.asked;
-        forecast.asked += if products < LOT / 2 { 0 } else { products.div_ceil(LOT) };
+        forecast.asked += if products < LOT / 4 { 0 } else { products.div_ceil(LOT) };
         self.bays.send_modify(|bays| {
             lots.extend((first..forecast.asked).filter_map(|lot| bays.get_mut(&(lot / LOTS_A_CRATE))?.pop()));
         });

@@ -1,0 +1,77 @@
+//! How many [bulky](crate::Program::is_bulky) attempts a node is in at once, over all its tasks.
+//!
+//! Nobody waits for a member outside the crew, so a slow one would join attempts faster than it ends them. With its floor
+//! full, it puts off its answer to a roll call. The conductor waits a little, and then goes on without it if it can.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use super::Worker;
+use crate::{Place, Program, PublicKey};
+
+/// So many fit.
+const ROOM: usize = 4;
+/// The most of one conductor's that a node is ever in, however many consents that has saved up.
+const MOST_OF_ONE: usize = 6;
+/// For how many timeouts a call waits, for each attempt beyond the room.
+const PATIENCE: usize = 3;
+/// How often in a timeout a member looks whether there is room by now.
+const LOOKS: u32 = 32;
+
+/// By conductor. Clones share it.
+#[derive(Clone, Default)]
+pub struct Floor(Arc<Mutex<BTreeMap<PublicKey, usize>>>);
+
+/// One attempt's place on it, which is free again once dropped.
+pub(super) struct Footing(Floor, PublicKey);
+
+impl Floor {
+    pub(super) fn enter(&self, conductor: PublicKey) -> Option<Footing> {
+        let mut counts = self.counts();
+        let own = Some(counts.entry(conductor).or_default()).filter(|own| **own < MOST_OF_ONE)?;
+        *own += 1;
+        Some(Footing(self.clone(), conductor))
+    }
+
+    /// Whether to answer a call that has waited for so many timeouts. Liars must not keep the floor to themselves. So those
+    /// who `waste` it crowd out only their own, and in time one more is let in, of a conductor that has none.
+    fn admits(&self, conductor: &PublicKey, waited: usize, waste: impl Fn(&PublicKey) -> bool) -> bool {
+        let counts = self.counts().clone();
+        let crowd: usize = counts.iter().filter(|(other, _)| !waste(other)).map(|(_, count)| count).sum();
+        if counts.contains_key(conductor) {
+            crowd < ROOM && !waste(conductor)
+        } else {
+            crowd < ROOM + waited / PATIENCE
+        }
+    }
+
+    fn counts(&self) -> MutexGuard<'_, BTreeMap<PublicKey, usize>> {
+        self.0.lock().expect("nothing panics while it holds the floor")
+    }
+}
+
+impl Drop for Footing {
+    fn drop(&mut self) {
+        let mut counts = self.0.counts();
+        if let Some(own) = counts.remove(&self.1).filter(|&own| own > 1) {
+            counts.insert(self.1, own - 1);
+        }
+    }
+}
+
+impl<P: Program> Worker<P> {
+    /// Whether there is room for an attempt of a conductor that has called `since` then.
+    pub(super) fn has_room(&self, conductor: Place, since: Duration) -> bool {
+        let waited = self.now.saturating_sub(since).div_duration_f32(self.host.timeout) as usize;
+        let wastes = |node: &PublicKey| self.task.committee.seat_of(node).is_some_and(|seat| self.conducts_badly(seat));
+        !self.program.is_bulky() || self.host.floor.admits(&self.node(conductor), waited, wastes)
+    }
+
+    /// Answers a call that was put off, if there is room by now. Returns when to look again.
+    pub(super) fn reconsider(&mut self, conductor: Place) -> Option<Duration> {
+        let (serial, since) = self.following.get_mut(&conductor)?.put_off.take()?;
+        self.answer_call_since(conductor, serial, since);
+        self.following[&conductor].put_off.map(|_| self.now + self.host.timeout / LOOKS)
+    }
+}

@@ -1,0 +1,165 @@
+//! What keeps a slow or crowded member from running out of memory, and from having the others do everything twice.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_committee::message::{Envelope, Message};
+use ledgerline_committee::{Context, Event, Floor, Halt, Honest, Host, Place, Plan, Program, Task, Ticket, Worker};
+use ledgerline_lab::sim::{Cast, Sim, TIMEOUT};
+use ledgerline_sharing::{Digest, Seed};
+
+const SEED: Seed = Seed([7; 32]);
+const N: usize = 13;
+const ME: Place = 0;
+
+/// Each running attempt holds a clone of `bulk`.
+#[derive(Clone, Default)]
+struct Bulky {
+    bulk: Arc<()>,
+    excuses: bool,
+}
+
+impl Program for Bulky {
+    type Output = ();
+
+    fn is_bulky(&self) -> bool {
+        true
+    }
+
+    fn excuses(&self, _: &[Place]) -> bool {
+        self.excuses
+    }
+
+    async fn run(&self, cx: &mut Context) -> Result<(), Halt> {
+        let _held = self.bulk.clone();
+        cx.random(1).await.map(drop)
+    }
+}
+
+/// One node's workers in many tasks. Conductors call and send plans, and then nobody says any more.
+struct Crowded {
+    cast: Cast,
+    workers: Vec<(Arc<Task>, Worker<Bulky>)>,
+    program: Bulky,
+    now: Duration,
+}
+
+impl Crowded {
+    fn new(tasks: u8) -> Self {
+        let (cast, program) = (Cast::new(N, &SEED), Bulky::default());
+        let (bench, room, floor) = (Default::default(), Default::default(), Floor::default());
+        let host =
+            Host { keys: cast.keys[ME].clone(), bench, room, floor, conduct: Arc::new(Honest), timeout: TIMEOUT };
+        let worker = |index| {
+            let task = Arc::new(Task { work: Digest([index; 32]), ..Task::clone(&cast.task) });
+            let mut worker = Worker::new(task.clone(), ME, program.clone(), host.clone(), &Seed([index; 32]));
+            worker.stand_by();
+            while worker.next_event().is_some() {}
+            (task, worker)
+        };
+        Self { workers: (0..tasks).map(worker).collect(), cast, program, now: Duration::ZERO }
+    }
+
+    fn running(&self) -> usize {
+        Arc::strong_count(&self.program.bulk) - 1 - self.workers.len()
+    }
+
+    fn say(&mut self, task: usize, from: Place, message: Message) {
+        let (task, worker) = &mut self.workers[task];
+        let envelope = Envelope { task: task.id(), from, to: ME, message };
+        worker.receive(self.now, &self.cast.keys[from].signing.public(), envelope);
+    }
+
+    fn call(&mut self, task: usize, conductor: Place) -> Option<Ticket> {
+        self.say(task, conductor, Message::Call { serial: 0 });
+        self.answer(task)
+    }
+
+    fn answer(&mut self, task: usize) -> Option<Ticket> {
+        std::iter::from_fn(|| self.workers[task].1.next_event()).find_map(|event| match event {
+            Event::Send(_, Envelope { message: Message::Present { ticket, .. }, .. }) => Some(ticket),
+            _ => None,
+        })
+    }
+
+    fn plan(&mut self, task: usize, conductor: Place, ticket: Ticket) {
+        let roll = (0..N).rev().map(|place| (place, ticket)).collect();
+        self.say(task, conductor, Message::Plan(Plan { conductor, serial: 0, roll, inputs: Vec::new() }));
+    }
+
+    fn wait(&mut self, timeouts: u32) {
+        for _ in 0..8 * timeouts {
+            self.now += TIMEOUT / 8;
+            self.workers.iter_mut().for_each(|(_, worker)| _ = worker.tick(self.now));
+        }
+    }
+}
+
+#[test]
+fn an_attempt_that_its_conductor_has_given_up_is_let_go() {
+    let mut node = Crowded::new(1);
+    let ticket = node.call(0, 1).unwrap();
+    node.plan(0, 1, ticket);
+    node.wait(8);
+    assert_eq!(node.running(), 1);
+    node.wait(8);
+    assert_eq!(node.running(), 0);
+}
+
+#[test]
+fn a_member_that_ends_no_attempt_joins_few_and_yet_no_conductor_is_shut_out_for_long() {
+    let mut node = Crowded::new(12);
+    for task in 0..12 {
+        node.call(task, task + 1).into_iter().for_each(|ticket| node.plan(task, task + 1, ticket));
+    }
+    assert_eq!((node.running(), node.answer(11)), (4, None));
+    node.wait(3);
+    assert!(node.answer(11).is_some());
+}
+
+#[test]
+fn a_conductor_that_saves_up_consents_cannot_spend_them_all_at_once() {
+    let mut node = Crowded::new(40);
+    let tickets = Vec::from_iter((0..40).map(|task| node.call(task, 1).unwrap()));
+    tickets.into_iter().enumerate().for_each(|(task, ticket)| node.plan(task, 1, ticket));
+    assert_eq!(node.running(), 6);
+}
+
+#[test]
+fn it_takes_an_honest_member_to_excuse_one() {
+    let mut node = Crowded::new(1);
+    let mut excuse = |from| {
+        node.say(0, from, Message::Excused);
+        matches!(node.workers[0].1.next_event(), Some(Event::Excused))
+    };
+    assert_eq!([1, 2, 3, 4, 4, 5, 6].map(&mut excuse), [false, false, false, false, false, true, false]);
+}
+
+#[test]
+fn a_member_that_is_too_slow_for_the_roll_call_has_nothing_done_again_if_it_is_excused() {
+    let results = |excuses, slow: Place| {
+        let mut sim = Sim::new(Cast::new(N, &SEED), &SEED, move |_| Bulky { excuses, ..Bulky::default() });
+        sim.set_delay(slow, TIMEOUT * 3 / 4);
+        sim.run_for(TIMEOUT * 100);
+        (sim.record.results[slow].len(), sim.record.results[(slow + 1) % N].len())
+    };
+    // One that is first in turn conducts, and so is not left out.
+    let left_out = Vec::from_iter((0..3).filter(|&slow| results(false, slow) == (1, 2)));
+    assert!(left_out.len() >= 2 && left_out.into_iter().all(|slow| results(true, slow) == (0, 1)));
+}
+
+/// A call can be answered by all before an earlier one in turn has come, so there may be a few.
+#[test]
+fn members_who_all_want_another_result_at_once_do_not_each_make_one() {
+    let mut sim = Sim::new(Cast::new(N, &SEED), &SEED, |_| Bulky::default());
+    sim.run_for(TIMEOUT * 100);
+    for place in 0..N {
+        sim.worker_mut(place).unwrap().catch_up();
+        // Any message has the worker look at its clock.
+        let nudge = Envelope { task: sim.cast.task.id(), from: place, to: place, message: Message::YourTurn };
+        sim.inject(sim.now(), place, place, nudge.encode());
+    }
+    sim.run_for(TIMEOUT * 100);
+    let results = Vec::from_iter(sim.record.results.iter().map(Vec::len));
+    assert!(results.iter().all(|count| (2..=4).contains(count)), "{results:?}");
+}
