@@ -15,6 +15,8 @@ use crate::shared::Shared;
 
 /// The room that a header alone earns. After that, a frame's buffer doubles each time that it is full.
 const FIRST_ROOM: usize = 4 << 10;
+/// A node's frame of up to this length gets all its room at once. Most of a job's are such, and growing them copied each twice.
+const ROOM_OF_A_NODE: usize = 512 << 10;
 /// A whole frame may take this many times as long as one chunk, so that a trickle cannot hold memory for ever.
 const STALLS_PER_FRAME: u32 = 20;
 
@@ -122,7 +124,9 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
         while chunk.limit() > 0 {
             let read = match &mut frame.body {
                 Ok(Body { bytes, memory }) if bytes.len() == bytes.capacity() => {
-                    let more = bytes.len().max(FIRST_ROOM).min(frame.header.length as usize - bytes.len());
+                    let whole = frame.header.length as usize;
+                    let is_modest = frame.standing == Standing::Node && whole <= ROOM_OF_A_NODE;
+                    let more = if is_modest { whole } else { bytes.len().max(FIRST_ROOM).min(whole - bytes.len()) };
                     if memory.grow(more, self.shared.config.patience).await {
                         bytes.reserve_exact(more);
                     } else {
