@@ -18,11 +18,28 @@ The last is built. Only hourly pay is stored in two limbs. For each pair of numb
 
 1. If the bound on the whole sum is below p, it is one element, and is opened as it is.
 2. Otherwise it travels in places of 16 bits, and the home carries before opening.
-3. If one place could pass 2^60, each chunk splits it first, and sends the high part on to the next place. A chunk has at
-   most 2^18 rows, so its own sum is always small enough to split.
+3. If one place could pass 2^60, it travels in *stripes*: the rows are shared out evenly among so many sums that none can
+   pass 2^62. The home splits each, and sends the high part on to the next place.
 
 Squared distance reaches the third case at about 2^24 rows, and products of two amounts of pay at about 2^30. The number of
 rows is therefore something that exactness rests on: the host must never understate it.
+
+## Who splits
+
+At first each chunk split its own sum. That is a mask and dozens of steps, which no benchmark below 2^24 rows could show, and
+which at full size were most of a regression's packets.
+
+| option | cost |
+| --- | --- |
+| each chunk splits | 127 kB a small chunk in a committee of four, against 26 kB without |
+| each partition splits once | the same steps once more on the way to the home, a new task, and a bound on a partition's rows |
+| a second limb for the distance | the 129th element; and at 2^27 rows the distance times a pay needs it all again |
+| each chunk adds to one of several sums, picked by lot | some 600 sums at full size, to make an overflow unlikely enough |
+| **each chunk gives every one of several sums its share of rows** | 27 kB for that chunk; 32 sums and 32 masks at full size, and 2,048 for that square at 2^32 rows |
+
+A chunk knows how many rows its partition's earlier chunks have, and shares its own out as if the stripes took one each in turn.
+So a stripe gets at most one row too many from each partition, however they are cut, and nobody needs to know another's size. The
+stripes are a second product, of only the limbs that need them: one more term a row in the proof, and no step.
 
 ## Measured
 
@@ -37,9 +54,8 @@ out TLS, the log, and the transfers to the home.
 Each took 9 to 10 µs of one core a trip, on a shared and busy Xeon, with the rehearsal's own dealing of the columns.
 
 **A filter ends that.** A filtered sum of products has three secret factors, so each limb must first be multiplied by the
-filter, at one product a row. With `service = 'ride'` the first model has 5 a row: about 3,200 bytes a trip (calculated),
-against a target of 100. A nullable term is a filter too. Indicators need no such product, since they stay on the other
-side of the matrix.
+filter, at one product a row. A nullable term is a filter too. Indicators need no such product, since they stay on the other
+side of the matrix. [What else we considered](regression-speed.md#a-filter).
 
 ## Solving
 
@@ -64,7 +80,7 @@ Each of these faults was planted in the engine once, and `crates/lab/tests/jobs`
 | fault | caught by |
 | --- | --- |
 | opening without carrying | `a_regression_shows_no_subtotal_of_a_limb` alone: the answer stays right |
-| no split at the partitions; no places at all | `sums_of_products_are_exact_past_two_to_the_64` |
+| too few stripes; no places at all | `sums_of_products_are_exact_past_two_to_the_64` |
 | comparisons of 32 bits at most | `four_billion_rows_wrap_nothing` |
 | the upper median | four tests |
 | opening the cells' counts | `a_withheld_cell_shows_nothing`, and the test for medians |
@@ -72,3 +88,4 @@ Each of these faults was planted in the engine once, and `crates/lab/tests/jobs`
 | counting drivers whose fares are all NULL | one test of random queries |
 
 The tests for billions of rows count each chunk millions of times. They reach the sums of such a version, not its running time.
+Copies fill the stripes evenly only if the stripes divide the rows, so that test pads its rows to 2,048.

@@ -16,7 +16,7 @@ With 16 platforms. Each platform fewer saves one element. A digit of radix r tak
 | platform, service | 16; 4 | 18 |
 | year, month, day, hour | 2·4·4; 4·3; 2·4·4; 4·6 | 27 |
 | second of the hour, weekday | 12 bits; 3 bits | 15 |
-| `duration_s` | 16 bits, from which the value is a sum | 16 |
+| `duration_s` | 15 bits and the value, [which imply the last](regression-speed.md) | 16 |
 | seven other numbers, and "the fare is known" | | 8 |
 | `hourly_pay` | a leading digit of 10; 31 shared elements; the value and its high limb | 42 |
 

@@ -40,8 +40,7 @@ the kernel killed them. Whatever grows was not found. Next time, run the nodes u
 will, and profile the heap of one member of a committee that is handing over while jobs are open.
 
 **A regression's chunks split their sums only at full size.** From 2^24 rows the square of a distance could wrap, so each chunk makes
-a mask and splits that one sum, in dozens of further steps. No smaller benchmark showed it. Such chunks now get 128 MB, which by
-count makes four a partition where there were eleven; that has not been measured. Splitting once a partition would be better.
+a mask and splits that one sum, in dozens of further steps. No smaller benchmark showed it. Now [only the home splits](exact-sums.md#who-splits).
 
 **One lead on the memory, not tested.** The probes that find silent members gave up on live ones 47,580 times in that run, some hundreds
 a minute under one job and over two thousand in the storm. Each can end an attempt, and a member keeps each further attempt of a

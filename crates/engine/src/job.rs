@@ -268,9 +268,10 @@ impl Round {
         *self.loads.get_or_init(|| self.pass.loads(!self.resumes()))
     }
 
-    /// Loads what this round reads of a chunk, which follows `first` rows in the partition's earlier ones. `column` gives a stored column of its trips, and `city` one of the
+    /// Loads what this round reads of a chunk: `column` gives a stored column of its trips, and `city` one of the
     /// headers, with an element for each run. `before` is what the last round made of the same chunk; without it, the rows
-    /// in play are worked out from the start.
+    /// in play are worked out from the start. `first` is how many rows the partition's earlier chunks have, and
+    /// exactness rests on it.
     ///
     /// # Panics
     /// If a column has the wrong length.
