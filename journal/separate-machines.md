@@ -36,12 +36,9 @@ data across, but put off their Seat for as long as jobs were open.
 
 **The rehearsal was too small to show the worst.** At a seventh of the size, memory stayed under 360 MB and the storm was mostly
 mended in three minutes, so we expected twenty at full size. Instead nodes grew to gigabytes, most of all in a few committees, and
-the kernel killed them. Whatever grows was not found. Next time, run the nodes under something that restarts them, as volunteers
-will, and profile the heap of one member of a committee that is handing over while jobs are open.
+the kernel killed them. A rehearsal should have fewer partitions, not smaller ones.
 
 **A regression's chunks split their sums only at full size.** From 2^24 rows the square of a distance could wrap, so each chunk makes
 a mask and splits that one sum, in dozens of further steps. No smaller benchmark showed it. Now [only the home splits](exact-sums.md#who-splits).
 
-**One lead on the memory, not tested.** The probes that find silent members gave up on live ones 47,580 times in that run, some hundreds
-a minute under one job and over two thousand in the storm. Each can end an attempt, and a member keeps each further attempt of a
-conductor twice as long, with all that it dealt. That would feed itself on a saturated committee.
+**The memory was found later,** on an eighth of the machines with full-sized partitions: see [saturation](saturation.md).
