@@ -184,7 +184,10 @@ impl Gauge {
     }
 
     pub fn thousandths(&self) -> u16 {
-        self.done.load(Relaxed).checked_div(self.rounds.load(Relaxed)).unwrap_or(0).min(1000) as u16
+        let (done, expected) = (self.done.load(Relaxed), self.rounds.load(Relaxed));
+        // A quantile outside the usual range takes more rounds than were expected, and as a rule several more.
+        let rounds = if expected > 0 && done >= 1000 * expected { done / 1000 + 2 } else { expected };
+        done.checked_div(rounds).unwrap_or(0) as u16
     }
 }
 
