@@ -40,4 +40,5 @@ Of 3,000 questions from the checker's generator, on 60 drivers in cells near the
 
 **What I guessed wrong.** At first a piece counted though the question shut it out, as in `duration_s <> 1`, and four questions lost cells. And
 quantiles were tested too, which withheld a harmless median of the random tests. Wide ranges steer a quantile as well as narrow ones, so
-that bought nothing.
+that bought nothing. Attacking the rule once it was built found that Ana and the makeweights could be two keys of a subquery, with the `OR`
+outside. That is closed too.

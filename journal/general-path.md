@@ -57,6 +57,15 @@ trip's fixed costs count for less. In the last run a node held 866 MB, far more 
 1.8 and 2.0 times what was sent, since it counts making the stock. Its waits were from 0.45 to 2 times the real ones, after the price of a mask had
 been doubled to fit an earlier run of the same jobs. It has not been tried on an idle machine, or across machines.
 
+It had copied two constants, of which one had drifted, and now reads them. Nine jobs over 60,000 trips then gave these ratios of estimate to truth.
+
+| | Ratio | Against |
+| --- | --- | --- |
+| bytes | 0.64 to 1.8 | what 15 real nodes sent, until the stock was full again |
+| products | 0.86 to 1.26 | the simulator's count, to which `tests/jobs/estimates.rs` holds six jobs |
+| masks | 0.90 to 1.17 | the simulator's count, for five of them |
+| wait | 0.16 to 6 | the same nodes, under a load of 100 on 32 cores, so it shows nothing |
+
 `against_duckdb` asked 2,000 random questions in the simulator (seeds 31 to 38) and 60 on real nodes. Every row and coefficient agreed, and 38 were
 refused as too large. One clustered error was off by 1.07 × 10^-6; the script's bar was 10^-6, and is now the 10^-5 that the docs give.
 

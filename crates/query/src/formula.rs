@@ -208,7 +208,11 @@ impl Model {
         for number in numbers {
             marks.sums(&number.value.above, self.marks.sets.iter().flatten().chain([&Filter::EVERYTHING]));
         }
-        marks.unfixed(&Selection { filter, keys: factors.iter().map(|factor| factor.value.above.clone()).collect() })
+        marks.unfixed(&Selection {
+            filter,
+            telling: &[],
+            keys: factors.iter().map(|factor| factor.value.above.clone()).collect(),
+        })
     }
 }
 

@@ -5,7 +5,7 @@
 
 mod makeweights;
 
-pub(crate) use self::makeweights::Selection;
+pub(crate) use self::makeweights::{Selection, telling};
 use crate::{Expr, Filter, MAX_DRIVER_ROWS, Op, Refusal};
 
 /// Each pair of sets is a guard.

@@ -113,6 +113,8 @@ fn trips_whose_values_the_question_fixes_do_not_make_up_the_numbers() {
         "SELECT sum(tips) FROM (SELECT sum(tip_cents) AS tips FROM trips WHERE MADE_UP GROUP BY driver_id)",
         "SELECT sum(tips) FROM (SELECT sum(tip_cents) AS tips, sum(distance_m) AS distance_m FROM trips GROUP BY driver_id)
             WHERE FAR OR tips = 500",
+        "SELECT sum(tips) FROM (SELECT FAR AS a, tip_cents = 500 AS b, sum(tip_cents) AS tips FROM trips GROUP BY driver_id, a, b)
+            WHERE a OR b",
         "SELECT sum(tips) FILTER (WHERE platform = 'uber') FROM (SELECT platform,
             sum(CASE WHEN FAR OR platform = 'lyft' THEN tip_cents ELSE 0 END) AS tips FROM trips GROUP BY driver_id, 1)",
     ];

@@ -4,6 +4,7 @@
 //! To let in both Ana and the makeweights, a condition must be *mixed*: it must have alternatives about different things, and
 //! one of those must be about what is summed. No other question gets a guard here, so a rare bonus can still be summed.
 
+use crate::expr::Part;
 use crate::{Attribute, Expr, Filter, MAX_DRIVER_ROWS, Op, Ranges, Scale};
 
 use super::{FEW_VALUES, note};
@@ -15,6 +16,16 @@ const PAY: [Attribute; 4] = [Attribute::HourlyPay, Attribute::BasePay, Attribute
 pub(crate) struct Selection<'a> {
     pub filter: &'a Filter,
     pub keys: Vec<Expr>,
+    /// If the rows are a subquery's, those of its keys that are [telling].
+    pub telling: &'a [usize],
+}
+
+/// The keys of a subquery that read what it sums. Choosing a level of one may fix those sums.
+pub(crate) fn telling(keys: &[Expr], sums: &[Expr]) -> Vec<usize> {
+    let summed = Vec::from_iter(sums.iter().flat_map(Input::all));
+    let is_summed =
+        |part: Part| matches!(part, Part::Expr(Expr::Column(it, _)) if summed.contains(&Input::Column(*it)));
+    (0..keys.len()).filter(|&key| !keys[key].visit(&mut |part| !is_summed(part))).collect()
 }
 
 impl Selection<'_> {
@@ -27,7 +38,9 @@ impl Selection<'_> {
         };
         let conditions = conjuncts.iter().map(Condition::of_filter).chain(self.keys.iter().map(Condition::of_key));
         let (conditions, inputs) = (Vec::from_iter(conditions), Input::all(of));
-        let is_ours = |others: &[Input]| others.iter().any(|other| inputs.contains(other));
+        let tells =
+            |other: &Input| !inputs.is_empty() && matches!(other, Input::Key(key) if self.telling.contains(key));
+        let is_ours = |others: &[Input]| others.iter().any(|other| inputs.contains(other) || tells(other));
         let is_kin = |others: &[Input]| others.iter().any(|other| inputs.iter().any(|own| own.is_kin(*other)));
 
         let (mut may_be_zero, mut fixed) = (false, Vec::new());
@@ -77,6 +90,8 @@ fn narrow_stretches(number: &Expr, conditions: &[Condition]) -> Vec<Filter> {
 enum Input {
     Column(Attribute),
     Total(usize),
+    /// Of a subquery.
+    Key(usize),
 }
 
 impl Input {
@@ -116,7 +131,7 @@ struct Condition {
     topics: Vec<Topic>,
     /// Each number that it compares with constants, and the values that it lets in.
     compared: Vec<(Expr, Ranges)>,
-    /// Other sets of rows on which it may fix some inputs: arms of a choice, and values of a part of the calendar.
+    /// Other sets of rows on which it may fix some inputs: arms of a choice, and levels of a calendar part or of a key.
     branches: Vec<(Vec<Input>, Filter)>,
 }
 
@@ -137,8 +152,10 @@ impl Condition {
         match filter {
             Filter::All(parts) | Filter::Any(parts) => parts.iter().for_each(|part| self.filter(part)),
             Filter::Within(scale, _) => {
-                if let Scale::Attribute(part) = scale {
-                    self.branches.push((vec![Input::Column(*part)], filter.clone()));
+                match *scale {
+                    Scale::Attribute(part) => self.branches.push((vec![Input::Column(part)], filter.clone())),
+                    Scale::Level(key) => self.branches.push((vec![Input::Key(key)], filter.clone())),
+                    Scale::City | Scale::Clock => {}
                 }
                 note(&mut self.topics, Topic::Scale(*scale));
             }

@@ -46,8 +46,8 @@ impl Cells<'_> {
     }
 
     /// With a WHERE, all that puts a row in a cell.
-    pub fn selection<'f>(&self, filter: &'f Filter) -> Selection<'f> {
-        Selection { filter, keys: self.keys.iter().map(|(key, _)| key.above.clone()).collect() }
+    pub fn selection<'f>(&self, filter: &'f Filter, telling: &'f [usize]) -> Selection<'f> {
+        Selection { filter, telling, keys: self.keys.iter().map(|(key, _)| key.above.clone()).collect() }
     }
 
     fn count(&mut self, rows: Filter) -> Expr {

@@ -18,10 +18,11 @@ const MAX_TESTS: usize = 16_384;
 
 pub(super) fn plan(schema: &Schema, query: &Query) -> Result<Table, Refusal> {
     let Clauses { select, items, subquery, alias } = Clauses::new(query)?;
-    let (subquery, columns, is_there, marked) = match subquery.map(|inner| subquery::plan(schema, inner)).transpose()? {
-        Some(inner) => (Some(inner.subquery), Some(inner.columns), inner.filter, inner.marked),
-        None => (None, None, Filter::EVERYTHING, Vec::new()),
-    };
+    let (subquery, columns, is_there, marked, telling) =
+        match subquery.map(|inner| subquery::plan(schema, inner)).transpose()? {
+            Some(inner) => (Some(inner.subquery), Some(inner.columns), inner.filter, inner.marked, inner.telling),
+            None => (None, None, Filter::EVERYTHING, Vec::new(), Vec::new()),
+        };
     let mut scope = Scope { from: From { alias, columns, ..From::default() }, ..Scope::of_trips(schema) };
     let filter = Filter::all([is_there, scope.filter(select.selection.as_ref())?]);
     let keys = keys(listed(&scope, &select.group_by, &items)?, &mut scope)?;
@@ -45,7 +46,7 @@ pub(super) fn plan(schema: &Schema, query: &Query) -> Result<Table, Refusal> {
     if cells.measures.is_empty() && cells.keys.iter().all(|(key, _)| matches!(key.above, Expr::Constant(_))) {
         return Err(Refusal::SinglesOut("a SELECT with no aggregate".to_owned()));
     }
-    let guards = cells.marks.guards(&cells.selection(&filter), &marked)?;
+    let guards = cells.marks.guards(&cells.selection(&filter, &telling), &marked)?;
     Refusal::at_most(MAX_TESTS, grouping.cells() * guards.len(), "tests for enough drivers, over all cells")?;
     let mut opening = Opening::new(cells, &columns);
     let columns = columns.into_iter().map(|(name, column)| Ok((name.clone(), opening.column(column, &name)?)));

@@ -7,7 +7,7 @@ use super::aggregate::Cells;
 use super::clauses::Clauses;
 use super::select::{keys, listed};
 use super::value::From;
-use crate::guard::Marks;
+use crate::guard::{Marks, telling};
 use crate::key::column;
 use crate::ratio::Ratio;
 use crate::{Expr, Filter, Grouping, Measure, Refusal, Schema, Subquery};
@@ -21,6 +21,8 @@ pub(super) struct Inner {
     pub filter: Filter,
     /// The totals of the weights that its aggregates mark out. The guards of the query around it must test them.
     pub marked: Vec<Expr>,
+    /// Its keys that read what it sums.
+    pub telling: Vec<usize>,
 }
 
 pub(super) fn plan(schema: &Schema, query: &Query) -> Result<Inner, Refusal> {
@@ -46,6 +48,7 @@ pub(super) fn plan(schema: &Schema, query: &Query) -> Result<Inner, Refusal> {
         keys(others, &mut scope)?.into_iter().partition(|key| Some(&key.0) == city.as_ref());
     let of_cells = others.iter().enumerate().map(|(at, (value, key))| (value.clone(), key.of_cells(at)));
     let keys = of_cells.chain(cities.iter().map(|(city, _)| (city.clone(), city.above.clone()))).collect();
+    let values = Vec::from_iter(others.iter().map(|(value, _)| value.above.clone()));
     let grouping = Grouping::new(others.into_iter().map(|(_, key)| key).collect())?;
     let mut cells = Cells { keys, items: &items, measures: Vec::new(), marks: Marks::default(), is_subquery: true };
     let has_trips = cells.total(Measure::Sum(Expr::ONE)).positive();
@@ -58,10 +61,11 @@ pub(super) fn plan(schema: &Schema, query: &Query) -> Result<Inner, Refusal> {
     }
     let having = scope.having(select.having.as_ref(), &items)?;
     let mut cells = scope.cells.expect("it was just set");
-    let weights = cells.marks.weights(&cells.selection(&filter))?;
+    let weights = cells.marks.weights(&cells.selection(&filter, &[]))?;
     let marked = weights.into_iter().map(|weight| cells.total(Measure::Sum(weight))).collect();
-    let sums =
+    let sums: Vec<_> =
         cells.measures.into_iter().filter_map(|it| if let Measure::Sum(of) = it { Some(of) } else { None }).collect();
+    let telling = telling(&values, &sums);
     let subquery = Subquery { filter, by_city: !cities.is_empty(), grouping, sums };
-    Ok(Inner { subquery, columns, filter: Filter::all([has_trips, having]), marked })
+    Ok(Inner { subquery, columns, filter: Filter::all([has_trips, having]), marked, telling })
 }
