@@ -125,6 +125,23 @@ fn a_conductor_that_saves_up_consents_cannot_spend_them_all_at_once() {
     assert_eq!(node.running(), 6);
 }
 
+/// Each further attempt has longer timeouts and is kept for longer, so theirs would stay for days.
+#[test]
+fn liars_who_park_attempts_on_the_floor_do_not_keep_the_honest_off_it() {
+    let (mut node, honest) = (Crowded::new(25), 24);
+    let mut tickets = Vec::from_iter((0..24).map(|task| node.call(task, 1 + task % 4)));
+    for serial in 0..40 {
+        for (task, ticket) in tickets.iter_mut().enumerate() {
+            let (conductor, roll) = (1 + task % 4, (0..N).map(|place| (place, ticket.unwrap())).collect());
+            node.say(task, conductor, Message::Plan(Plan { conductor, serial, roll, inputs: Vec::new() }));
+            *ticket = node.call(task, conductor);
+        }
+    }
+    assert_eq!((node.running(), node.call(honest, 5)), (24, None));
+    node.wait(5);
+    assert!(node.answer(honest).is_some());
+}
+
 #[test]
 fn it_takes_an_honest_member_to_excuse_one() {
     let mut node = Crowded::new(1);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use super::Worker;
+use super::{DEFERRED, STALL, Worker};
 use crate::{Place, Program, PublicKey};
 
 /// So many fit.
@@ -24,14 +24,19 @@ const LOOKS: u32 = 32;
 pub struct Floor(Arc<Mutex<BTreeMap<PublicKey, usize>>>);
 
 /// One attempt's place on it, which is free again once dropped.
-pub(super) struct Footing(Floor, PublicKey);
+pub(super) struct Footing {
+    floor: Floor,
+    conductor: PublicKey,
+    /// When its conductor was last charged for it.
+    charged: Duration,
+}
 
 impl Floor {
     pub(super) fn enter(&self, conductor: PublicKey) -> Option<Footing> {
         let mut counts = self.counts();
         let own = Some(counts.entry(conductor).or_default()).filter(|own| **own < MOST_OF_ONE)?;
         *own += 1;
-        Some(Footing(self.clone(), conductor))
+        Some(Footing { floor: self.clone(), conductor, charged: Duration::ZERO })
     }
 
     /// Whether to answer a call that has waited for so many timeouts. Liars must not keep the floor to themselves. So those
@@ -53,9 +58,9 @@ impl Floor {
 
 impl Drop for Footing {
     fn drop(&mut self) {
-        let mut counts = self.0.counts();
-        if let Some(own) = counts.remove(&self.1).filter(|&own| own > 1) {
-            counts.insert(self.1, own - 1);
+        let mut counts = self.floor.counts();
+        if let Some(own) = counts.remove(&self.conductor).filter(|&own| own > 1) {
+            counts.insert(self.conductor, own - 1);
         }
     }
 }
@@ -66,6 +71,19 @@ impl<P: Program> Worker<P> {
         let waited = self.now.saturating_sub(since).div_duration_f32(self.host.timeout) as usize;
         let wastes = |node: &PublicKey| self.task.committee.seat_of(node).is_some_and(|seat| self.conducts_badly(seat));
         !self.program.is_bulky() || self.host.floor.admits(&self.node(conductor), waited, wastes)
+    }
+
+    /// Counts the time that a conductor's later attempts stand idle on the floor as wasted. Returns when to look again.
+    ///
+    /// Those have long timeouts and are kept long, so by planning again and again liars could hold the floor unmarked.
+    pub(super) fn charge_rent(&mut self, conductor: Place) -> Option<Duration> {
+        let run = self.following.get_mut(&conductor).filter(|following| following.joined > DEFERRED)?.run.as_mut()?;
+        let (since, footing, period) = (run.since?, run.footing.as_mut()?, self.host.timeout * STALL);
+        if self.now >= since.max(footing.charged) + period {
+            self.host.bench.mark_conductor(footing.conductor, STALL as f32);
+            footing.charged = self.now;
+        }
+        Some(since.max(footing.charged) + period)
     }
 
     /// Answers a call that was put off, if there is room by now. Returns when to look again.

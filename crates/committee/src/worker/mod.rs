@@ -180,6 +180,7 @@ impl<P: Program> Worker<P> {
             next = next.min(self.watch(conductor, now, start).unwrap_or(next));
             next = next.min(self.mark_late(conductor, busy_since, now).unwrap_or(next));
             self.lose_patience(conductor, now);
+            next = next.min(self.charge_rent(conductor).unwrap_or(next));
             next = next.min(self.reconsider(conductor).unwrap_or(next));
         }
         next = next.min(self.conduct(now).unwrap_or(next));
