@@ -4,9 +4,11 @@ use std::fmt;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ed25519_dalek::Signer;
+use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
+use ed25519_dalek::{Sha512, Signer, VerifyingKey};
 use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
 use ledgerline_sharing::{Digest, Prg, Seed};
+use zeroize::Zeroizing;
 
 use crate::Member;
 
@@ -61,7 +63,7 @@ impl PublicKey {
 
     fn signed_bytes(&self, message: &[u8], signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        ed25519_dalek::VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.verify_strict(message, &signature).is_ok())
+        VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.verify_strict(message, &signature).is_ok())
     }
 }
 
@@ -109,6 +111,14 @@ pub struct EpochKey(pub [u8; 32]);
 #[derive(Clone)]
 pub struct EpochSecret(<Kem as hpke::Kem>::PrivateKey);
 
+/// An Ed25519 signature by an [`EpochSecret`], which shows that the signer has not come by its seat since that was erased.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochSignature {
+    /// The epoch key as a point of Ed25519's curve. It has two such forms, and one secret behind both.
+    key: PublicKey,
+    signature: Signature,
+}
+
 impl EpochKey {
     /// How much longer a ciphertext is than its plaintext: an ephemeral key and a tag.
     pub(crate) const OVERHEAD: usize = 32 + 16;
@@ -123,6 +133,12 @@ impl EpochKey {
                 .ok()?;
         Some([ephemeral.to_bytes().as_slice(), &ciphertext].concat())
     }
+
+    /// Whether its secret signed `digest`.
+    pub fn signed(&self, digest: &Digest, EpochSignature { key, signature }: &EpochSignature) -> bool {
+        VerifyingKey::from_bytes(&key.0).is_ok_and(|key| key.to_montgomery().0 == self.0)
+            && key.signed(digest, signature)
+    }
 }
 
 impl EpochSecret {
@@ -134,6 +150,18 @@ impl EpochSecret {
     /// The public half.
     pub fn public(&self) -> EpochKey {
         EpochKey(Kem::sk_to_pk(&self.0).to_bytes().into())
+    }
+
+    /// Signs with the scalar that decrypts, as XEdDSA does.
+    pub fn sign(&self, digest: &Digest) -> EpochSignature {
+        let (mut scalar, mut bytes) = (Seed([0; 32]), Zeroizing::new([0; 64]));
+        self.0.write_exact(&mut scalar.0);
+        bytes[..32].copy_from_slice(&scalar.0);
+        bytes[32..].copy_from_slice(&scalar.derive(&"nonces of an epoch key").0);
+        let secret = ExpandedSecretKey::from_bytes(&bytes);
+        let key = VerifyingKey::from(&secret);
+        let signature = Signature(raw_sign::<Sha512>(&secret, &digest.0, &key).to_bytes());
+        EpochSignature { key: PublicKey(key.to_bytes()), signature }
     }
 
     /// Decrypts what was encrypted to this key in `context`.

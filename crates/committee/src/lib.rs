@@ -30,7 +30,7 @@ mod worker;
 
 pub use conduct::{Conduct, Honest, Moment};
 pub use context::{Context, Halt};
-pub use keys::{EpochKey, EpochSecret, Keys, PublicKey, Signature, SigningKey};
+pub use keys::{EpochKey, EpochSecret, EpochSignature, Keys, PublicKey, Signature, SigningKey};
 pub use parties::{Committee, Member};
 pub use protocol::{Randoms, SealKey, SealedTable, Voucher, WORTH_SUPPLIES, rescue, transfer};
 pub use task::{Input, Place, Plan, Program, Task, Ticket, one_of_each, one_of_each_and_extra};

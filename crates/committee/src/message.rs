@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ledgerline_sharing::{Digest, Seed};
 
-use crate::note::{Note, Rejection, Signed, Waybill};
+use crate::note::{Note, Protest, Signed, Waybill};
 use crate::{EpochSecret, Input, Place, Plan, Task, Ticket, Verdict};
 
 /// A message and its address.
@@ -138,7 +138,7 @@ pub enum Word {
         ciphertext: Bytes,
     },
     /// From the member, through a witness, to the dealer.
-    Rejected(Rejection),
+    Rejected(Protest),
     /// "Somebody's view differs from mine, and these headers made mine."
     Differs(Vec<Signed>),
 }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use ledgerline_sharing::dealing::{self, Commitment};
 use ledgerline_sharing::{Digest, Fp};
 
-use crate::{Place, Signature, SigningKey, Task};
+use crate::{EpochSignature, Keys, Member, Place, Signature, SigningKey, Task};
 
 /// What a step is for. It is signed, so that a stranger to the attempt can judge evidence from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -242,5 +242,27 @@ impl Rejection {
     pub(crate) fn is_genuine(&self, task: &Task) -> bool {
         let Self { waybill, signature } = self;
         waybill.is_genuine(task) && signed_by(task, waybill.member, &waybill.digest("rejection"), signature)
+    }
+}
+
+/// A rejection as a witness or a dealer takes it. The dealer's answer publishes the parcel, so only somebody who could
+/// decrypt that anyway may ask for one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Protest {
+    /// What becomes evidence, if it is false.
+    pub rejection: Rejection,
+    signature: EpochSignature,
+}
+
+impl Protest {
+    /// Rejects a waybill with both of a member's keys.
+    pub fn new(waybill: Waybill, keys: &Keys) -> Self {
+        Self { rejection: waybill.reject(&keys.signing), signature: keys.epoch.sign(&waybill.digest("protest")) }
+    }
+
+    pub(crate) fn is_genuine(&self, task: &Task) -> bool {
+        let Self { rejection: rejection @ Rejection { waybill, .. }, signature } = self;
+        let has_key = |member: &Member| member.epoch_key.signed(&waybill.digest("protest"), signature);
+        rejection.is_genuine(task) && task.member(waybill.member).is_some_and(has_key)
     }
 }

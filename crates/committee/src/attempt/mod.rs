@@ -107,7 +107,7 @@ impl<O: Send> Attempt<O> {
             Word::Missing(speakers) => self.hear_complaint(step, from, &speakers),
             Word::Demand(member) => self.hand_over(step, from, member),
             Word::Handover { note, waybill, ciphertext } => self.take_handover(step, from, note, waybill, ciphertext),
-            Word::Rejected(rejection) => self.hear_rejection(step, rejection),
+            Word::Rejected(protest) => self.hear_rejection(step, protest),
             Word::Differs(headers) => headers.iter().take(MOST_SHOWN).for_each(|theirs| self.compare(theirs)),
         }
         while self.is_running() && self.finish_step() {

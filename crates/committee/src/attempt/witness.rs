@@ -12,7 +12,7 @@ use ledgerline_sharing::{Digest, Seed, dealing};
 use super::Attempt;
 use crate::context::Round;
 use crate::message::Word;
-use crate::note::{Note, Rejection, Waybill};
+use crate::note::{Note, Protest, Waybill};
 use crate::{EpochKey, Evidence, Place};
 
 /// The complaints about one step.
@@ -37,7 +37,7 @@ enum Case {
     Demanded,
     Served,
     /// The dealer owes a proof that the rejection is false.
-    Disputed(Box<Rejection>),
+    Disputed(Box<Protest>),
 }
 
 impl<O: Send> Attempt<O> {
@@ -149,7 +149,7 @@ impl<O: Send> Attempt<O> {
                 self.send(member, index, Word::Note { note, parcel: None });
             }
             (Case::Demanded, _) => self.send(speaker, index, Word::Demand(member)),
-            (Case::Disputed(rejection), _) => self.send(speaker, index, Word::Rejected(*rejection)),
+            (Case::Disputed(protest), _) => self.send(speaker, index, Word::Rejected(*protest)),
             (Case::Wanted | Case::Served, _) => {}
         }
     }
@@ -208,17 +208,18 @@ impl<O: Send> Attempt<O> {
         let has_key = setting.task.member(setting.me) == Some(&setting.keys.member());
         // Every handover gets its answer: a witness that heard none would take the debt for paid.
         if has_key && !self.steps[index].heard.contains(&dealer) && !self.accused.contains(&dealer) {
-            self.send(witness, index, Word::Rejected(waybill.reject(&setting.keys.signing)));
+            self.send(witness, index, Word::Rejected(Protest::new(waybill, &setting.keys)));
         }
     }
 
     /// As the dealer, refutes a rejection; as a witness, asks the dealer to.
-    pub(super) fn hear_rejection(&mut self, index: usize, rejection: Rejection) {
+    pub(super) fn hear_rejection(&mut self, index: usize, protest: Protest) {
+        let rejection = protest.rejection;
         let (Waybill { dealing, member, .. }, step) = (rejection.waybill, &mut self.steps[index]);
         let Some(note) = step.notes.get(&dealing.speaker).filter(|note| *note.header() == dealing).cloned() else {
             return;
         };
-        if !rejection.is_genuine(&self.setting.task) {
+        if !protest.is_genuine(&self.setting.task) {
             return;
         }
         if dealing.speaker == self.setting.me {
@@ -230,7 +231,7 @@ impl<O: Send> Attempt<O> {
         } else if let Some(case @ (Case::Demanded | Case::Served)) =
             step.witnessed.cases.get_mut(&(member, dealing.speaker))
         {
-            *case = Case::Disputed(Box::new(rejection));
+            *case = Case::Disputed(Box::new(protest));
             self.case_moved();
             self.press(index, member, dealing.speaker);
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Message, Word};
-use ledgerline_committee::note::{Header, Note, Waybill};
+use ledgerline_committee::note::{Header, Note, Protest, Waybill};
 use ledgerline_committee::{Input, Keys, Moment, Place, Plan, Task, Ticket};
 use ledgerline_sharing::{Digest, Fp, Prg};
 
@@ -104,7 +104,7 @@ impl LyingTap {
                 if waybill.member == self.me && !self.accomplices.contains(&waybill.dealing.speaker) =>
             {
                 self.liar.confess(moment(&waybill.dealing));
-                Word::Rejected(waybill.reject(&self.keys.signing))
+                Word::Rejected(Protest::new(*waybill, &self.keys))
             }
             _ => return Vec::new(),
         };

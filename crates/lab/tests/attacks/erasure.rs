@@ -1,7 +1,8 @@
 //! Rule 8, as far as it lies within a committee: what is stolen later adds nothing to what was stolen before.
 
 use ledgerline_committee::message::{Message, Pouch, Word};
-use ledgerline_committee::{EpochSecret, SigningKey, Upload, transfer};
+use ledgerline_committee::note::Protest;
+use ledgerline_committee::{EpochSecret, Keys, SigningKey, Upload, transfer};
 use ledgerline_lab::sim::{Cast, calmly};
 use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::{Digest, Prg, Seed, dealing};
@@ -53,6 +54,25 @@ fn what_a_sender_deals_is_useless_to_whoever_takes_a_seat_once_its_epoch_key_is_
         dealt += 1;
     }
     assert_eq!(dealt, 4 * 4);
+}
+
+/// A dealer refutes a rejection by publishing the parcel, and one parcel more than their own t is all that liars need.
+#[test]
+fn whoever_takes_a_seat_once_its_epoch_key_is_erased_cannot_have_its_parcel_published_by_rejecting_it() {
+    let cast = Cast::repairing(4, &SEED);
+    let mut stage = Stage::new(&cast, &[SECRET], |held, cx| Box::pin(transfer(cx, 1, Some(held))));
+    let plan = stage.begin();
+    let (liar, taken, sender) = (plan.conductor, plan.members(&cast.task)[3], plan.senders(&cast.task)[0]);
+    let (note, parcels) = stage.wire.speech(&plan, 0, sender);
+    stage.say(liar, sender, note.header(), Word::Demand(taken));
+    let Some((_, Word::Handover { waybill, .. })) = stage.wire.words().pop() else { panic!("no handover") };
+
+    let published = [liar, taken].map(|owner| {
+        let keys = Keys { signing: stage.key(taken), epoch: cast.keys[owner].epoch.clone() };
+        stage.say(liar, sender, note.header(), Word::Rejected(Protest::new(waybill, &keys)));
+        stage.wire.exposed(taken, &parcels[&taken])
+    });
+    assert_eq!(published, [false, true], "whether the parcel was published without its epoch key, and with it");
 }
 
 /// These read the process's own memory, as a thief would.

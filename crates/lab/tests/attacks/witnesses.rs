@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_committee::message::{Message, Word};
-use ledgerline_committee::note::{Note, Waybill};
+use ledgerline_committee::note::{Note, Protest, Waybill};
 use ledgerline_committee::{EpochSecret, Keys, Offence, Place};
 use ledgerline_lab::sim::{Cast, TIMEOUT, Tap};
 use ledgerline_sharing::Seed;
@@ -22,7 +22,7 @@ fn a_false_accuser_is_named_and_the_dealer_keeps_its_place() {
     let about = *stage.wire.speech(&plan, 0, *victim).0.header();
     stage.say(*liar, *conductor, &about, Word::Missing(vec![*victim]));
     let Some((_, Word::Handover { waybill, .. })) = stage.wire.words().pop() else { panic!("no handover") };
-    stage.say(*liar, *conductor, &about, Word::Rejected(waybill.reject(&stage.key(*liar))));
+    stage.say(*liar, *conductor, &about, Word::Rejected(Protest::new(waybill, &stage.sim.cast.keys[*liar])));
     assert_eq!(stage.named(), [(*liar, Offence::FalseComplaint)]);
     dispute.costs_the_liar_its_place(&plan);
 }
@@ -61,7 +61,12 @@ impl Tap for Untapped {}
 fn a_witness_cannot_reject_a_parcel_in_its_members_name() {
     meddle(
         |_| {},
-        |dispute, _, waybill, _| (dispute.conductor, Word::Rejected(waybill.reject(&dispute.stage.key(dispute.liar)))),
+        |dispute, _, waybill, _| {
+            // Even with the member's epoch key, so that it is the other signature that fails.
+            let epoch = dispute.stage.sim.cast.keys[dispute.victim].epoch.clone();
+            let keys = Keys { signing: dispute.stage.key(dispute.liar), epoch };
+            (dispute.conductor, Word::Rejected(Protest::new(waybill, &keys)))
+        },
     );
 }
 

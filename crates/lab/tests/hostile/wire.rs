@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Message, Word};
-use ledgerline_committee::note::{Header, Note, Purpose, Waybill};
+use ledgerline_committee::note::{Header, Note, Protest, Purpose, Waybill};
 use ledgerline_committee::{Evidence, Input, Plan, Task, Ticket, Upload, Verdict};
 use ledgerline_lab::sim::Cast;
 use ledgerline_sharing::dealing::Dealing;
@@ -52,7 +52,7 @@ fn words_and_evidence(cast: &Cast) -> Vec<(&'static str, Vec<u8>)> {
         ("word: note", encoded(&Word::Note { note: note(), parcel: Some(parcel()) })),
         ("word: missing", encoded(&Word::Missing(vec![0, 3]))),
         ("word: handover", encoded(&Word::Handover { note: note(), waybill, ciphertext: parcel() })),
-        ("word: rejected", encoded(&Word::Rejected(rejection))),
+        ("word: rejected", encoded(&Word::Rejected(Protest::new(waybill, &cast.keys[2])))),
         ("word: differs", encoded(&Word::Differs(vec![note().signed]))),
         ("evidence: bad parcel", encoded(&Evidence::BadParcel { note: note(), member: 2, parcel: parcel() })),
         ("evidence: false complaint", encoded(&complaint)),

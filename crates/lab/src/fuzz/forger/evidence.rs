@@ -39,7 +39,12 @@ impl Forger {
         let evidence = match self.dice.below(5) {
             0 => Evidence::TwoVersions([note.signed; 2]),
             1 => Evidence::BadParcel { note, member, parcel },
-            2 => Evidence::FalseComplaint { rejection: self.rejection(&note), note, parcel, randomness: Seed([0; 32]) },
+            2 => Evidence::FalseComplaint {
+                rejection: self.protest(&note).rejection,
+                note,
+                parcel,
+                randomness: Seed([0; 32]),
+            },
             3 => Evidence::WrongOpening {
                 block: 0,
                 agreeing: notes.iter().map(|note| note.excerpt(0)).collect(),

@@ -4,8 +4,8 @@ mod evidence;
 
 use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Message, Word};
-use ledgerline_committee::note::{Header, Note, Purpose, Rejection, Signed, Waybill};
-use ledgerline_committee::{Input, Place, Plan, SigningKey, Ticket, Verdict};
+use ledgerline_committee::note::{Header, Note, Protest, Purpose, Signed, Waybill};
+use ledgerline_committee::{Input, Keys, Place, Plan, SigningKey, Ticket, Verdict};
 use ledgerline_sharing::dealing::{self, Dealing};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
@@ -105,7 +105,7 @@ impl Forger {
                 let (waybill, ciphertext) = self.waybill(&note, member, &parcel.unwrap_or_default());
                 Word::Handover { note, waybill, ciphertext }
             }
-            6 => Word::Rejected(self.rejection(&model)),
+            6 => Word::Rejected(self.protest(&model)),
             _ => Word::Differs(vec![
                 model.signed,
                 self.signed(*model.header(), from),
@@ -182,10 +182,10 @@ impl Forger {
         (Waybill::new(*note.header(), member, &ciphertext, self.key(note.header().speaker)), ciphertext)
     }
 
-    fn rejection(&mut self, note: &Note) -> Rejection {
+    fn protest(&mut self, note: &Note) -> Protest {
         let (real, member) = (self.dice.recent(&self.waybills), self.place());
         let waybill = real.filter(|_| !self.dice.one_in(3)).unwrap_or_else(|| self.waybill(note, member, &[]).0);
-        waybill.reject(self.key(waybill.member))
+        Protest::new(waybill, self.keys(waybill.member))
     }
 
     /// Usually the same bytes. Else they are changed, cut or lengthened, past the first `spared`.
@@ -218,6 +218,10 @@ impl Forger {
 
     /// The place's key if it is ours, and else a wrong one.
     fn key(&self, place: Place) -> &SigningKey {
-        &self.cast.keys[if self.ours.contains(&place) { place } else { self.ours[0] }].signing
+        &self.keys(place).signing
+    }
+
+    fn keys(&self, place: Place) -> &Keys {
+        &self.cast.keys[if self.ours.contains(&place) { place } else { self.ours[0] }]
     }
 }
