@@ -2,11 +2,12 @@
 
 import shutil
 import signal
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from .. import questions
 from ..clients import WAIT
 from ..network import send
+from ..stage import Stuck
 from . import disks
 from .crashes import killed
 
@@ -40,7 +41,9 @@ def wipe(stage):
 
 def pull_the_plug(stage):
     """Every node dies the moment that receipts arrive, and t of each committee lose their disks. t+1 must have the rest."""
-    stage.demand_holders()
+    # Members who sign before they write are always behind. That is recorded as a violation, and the strike shows its cause.
+    with suppress(Stuck):
+        stage.demand_holders()
     victims, pids = losers(stage), stage.network.pids(everybody := stage.alive())
     stage.clients.load(stage.contributions(12))
     send(pids, signal.SIGKILL)
