@@ -241,4 +241,30 @@ mod tests {
             }
         }
     }
+
+    /// Follows the largest numbers, in integers, through what the home is sent and what it then splits.
+    #[test]
+    fn the_largest_values_in_very_many_partitions_stay_within_what_a_split_takes() {
+        let (widest, partitions) = ((1 << 21) - 1, 1 << 17);
+        let numbers = [vec![1], vec![widest], vec![widest, widest], vec![widest, 65_535, 65_535, 8191]];
+        let limbs = numbers.concat();
+        let of_a_row = |place: &Place| place.pairs.iter().map(|&[a, b]| u128::from(limbs[a] * limbs[b])).sum::<u128>();
+        for rows in (0..=32).flat_map(|bits| [(1 << bits) - 1, 1 << bits, (3 << bits) / 4]) {
+            let shape = CrossProducts::new(&numbers, rows);
+            for entry in shape.entries.iter().filter(|entry| entry.is_wide) {
+                let mut sums = vec![0; shape.places];
+                for (at, place) in entry.places.iter().enumerate() {
+                    let whole = of_a_row(place) * u128::from(rows);
+                    let Some(stripes) = place.stripes.map(|stripes| stripes as u128) else {
+                        sums[at] += whole;
+                        continue;
+                    };
+                    assert!(of_a_row(place) * (u128::from(rows) / stripes + partitions) < 1 << 62);
+                    sums[at] += stripes << LIMB_BITS;
+                    sums[at + 1] += whole >> LIMB_BITS;
+                }
+                assert!(sums.iter().all(|&sum| sum < 1 << 61), "{rows} rows: {sums:?}");
+            }
+        }
+    }
 }
