@@ -62,3 +62,15 @@ machines 40% idle. Any part over 0.8 s had halved its lanes to one. Three of fiv
 - That the disk cache was the gap between one machine and many. Dropping it cost a tenth.
 - That with the waste gone the wait would follow. The machines were then 70 to 85% busy, and the nodes' own CPU was only three
   fifths of that. The rest is tunnels and the hypervisor, which go by packets and bytes.
+
+## Attacked
+
+By somebody who did not write it. **The floor could be held.** Each further attempt of a conductor has longer timeouts and is kept
+longer, and it was marked only once three of those had passed. So four liars who planned 40 times over sat on 24 places unmarked, and
+by the rule an honest call would have waited 63 timeouts. Idle time in a conductor's third and later attempts now counts against it;
+`crowding.rs` mounts the attack. These were found by reading, cost only time, and are left:
+
+- A lying conductor can leave t/2 honest members out, have them excused, and stall the total. That costs a job a failed transfer or
+  two, and those chunks again.
+- A liar earlier in turn can call and never plan, and so put off another member's redoing of a chunk once, unmarked.
+- Marks shrink by an eighth at each success, so a liar that conducts a dozen honest attempts between attacks is waited for again.

@@ -85,13 +85,54 @@ was right.
 | `dawdler` | **4.85**, 1.58, **4.54**, 2.36, 2.45, 2.27, 2.19 | **3.5** | 1.8 | **3.7** |
 
 The typical job meets the target, and three of the fourteen miss it. The stallers' seventh job is a surprise, since it came
-after six that had gone well. Its logs were not kept, and we do not know the cause.
+after six that had gone well. Its logs were not kept. The cause was found later.
+
+## The slow job that came late
+
+On a busy machine the same command had 13 slow jobs in 30, which made it easy. We had guessed that the stallers' marks were wearing
+off. With each conductor printing its plans and opinions, they stood at 30 to 120, against 11 at most for the honest. What happened:
+
+1. A staller called the roll for a home's conclusion at the same moment as an honest member. Two honest members said nothing in the
+   honest attempt. By the code, they had got the staller's plan first and given it their lot of masks, and so abstained.
+2. Five seconds later that conductor struck them. It had never struck a staller, having never put one in a crew.
+3. A strike outweighed any marks, so each of its next crews had stallers. It gave up on those after a timeout, and struck nobody, so it
+   learnt nothing. That cost about ten seconds more, in this task and in later ones that it conducted.
+
+So a member that abstains now says so, and in a conductor's first two attempts laggards come last, whatever the strikes. After that
+strikes decide, so crews still become honest when liars have had the honest marked. In the simulator, with four stallers and one
+honest abstention in every fourth task, the second to sixth jobs take:
+
+| Rules | Times the honest job |
+| --- | --- |
+| before | 7.9 to 38 |
+| abstainers say so | 6.4 to 43 |
+| laggards come last at first | 5.4 to 7.9 |
+| both | 1.2 to 1.7 |
+
+On real processes, with the command above and `--runs 20` or 30, one network after another on a shared machine of 32 cores. Its load
+moved the honest job fourfold, so only lines of like load compare. Every answer was right.
+
+| Four of 13 are | Code | Load | Jobs | First | Least | Median | Slowest |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `staller` | before, `2c3ad8b` | 110 to 230 | 30 | 4.3 s | 2.6 s | 5.6 s | **38.1 s** |
+| `staller` | `bce0559` | about 140 | 30 | 4.1 s | 1.9 s | 2.9 s | 4.1 s |
+| `dawdler` | `bce0559` | about 140 | 20 | 6.5 s | 2.1 s | 2.9 s | 6.5 s |
+| honest | `bce0559` | about 140 | 10 | 2.4 s | 1.5 s | 2.0 s | 3.6 s |
+| `staller` | `26296a5` | 130 to 200 | 20 | 3.8 s | 3.2 s | 3.6 s | 4.6 s |
+| honest | `26296a5` | 90 to 145 | 20 | 3.6 s | 1.5 s | 2.3 s | 3.6 s |
+| `staller` | `26296a5` | 255 to 345 | 20 | 4.7 s | 2.5 s | 3.8 s | 5.0 s |
+| honest | `26296a5` | 275 to 355 | 20 | 5.6 s | 2.7 s | 3.6 s | 7.1 s |
+| `dawdler` | `26296a5` | 40 to 60 | 20 | **11.3 s** | 0.9 s | 1.3 s | **11.3 s**; then 1.8 s |
+
+None of the 70 jobs with stallers took over 2.1 times the honest median beside it. None was on a quiet machine, where a lost second
+counts for more. The dawdlers' first job still misses the target: it took 3.3 times the honest median in one run, and 8 times
+its own network's in the other.
 
 ## Where the target is missed
 
 - The first job after liars begin loses 7 to 64 timeouts while members learn, which is over three times a short job for all but
   plain stallers and shirkers. A node forgets at a restart, and learns nothing of a new fellow beforehand.
-- A later job can be slow too, as the 19 s above shows.
+- A liar that races the honest conductor can still spend each lot of masks. The job then makes its own.
 - Not mounted, and by our reading never learnt: a liar that answers each roll call just under half a timeout late (three
   timeouts, for a large batch) and is prompt otherwise, and one that calls the roll in its turn and never sends a plan. They
   cost up to half a timeout a task, and two timeouts a turn. Only the conductor sees the first, and benching for it would
