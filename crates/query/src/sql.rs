@@ -6,10 +6,13 @@
 mod aggregate;
 mod calendar;
 mod call;
+mod cells;
 mod clauses;
 mod condition;
 mod constant;
+mod grouping;
 mod opening;
+mod scope;
 mod select;
 mod subquery;
 mod value;
@@ -20,7 +23,7 @@ use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, Tokenizer};
 
 pub(crate) use self::call::Call;
-pub(crate) use self::value::Scope;
+pub(crate) use self::scope::Scope;
 use crate::{Refusal, Schema, Table};
 
 pub(crate) fn plan(schema: &Schema, text: &str) -> Result<Table, Refusal> {
@@ -80,6 +83,17 @@ fn bare(mut expr: &Expr) -> &Expr {
         expr = inner;
     }
     expr
+}
+
+/// The table and the column that an expression names, in lower case.
+fn column_name(expr: &Expr) -> Option<(Option<String>, String)> {
+    match bare(expr) {
+        Expr::Identifier(name) => Some((None, name.value.to_lowercase())),
+        Expr::CompoundIdentifier(names) if names.len() == 2 => {
+            Some((Some(names[0].value.to_lowercase()), names[1].value.to_lowercase()))
+        }
+        _ => None,
+    }
 }
 
 fn commas(items: impl IntoIterator<Item = impl ToString>) -> String {

@@ -6,8 +6,7 @@ use chrono::{NaiveTime, TimeDelta, Timelike};
 use sqlparser::ast::{self, DataType};
 
 use super::constant::{self, clock_position};
-use super::value::column_name;
-use super::{Call, bare};
+use super::{Call, bare, column_name};
 use crate::key::labelled;
 use crate::{Attribute, Expr, Filter, Op, Ranges, Refusal, Scale, Schema, Value};
 

@@ -2,8 +2,7 @@
 
 use sqlparser::ast::{Expr, GroupByExpr, LimitClause, Query, Select, SelectItem, SetExpr, TableFactor};
 
-use super::value::column_name;
-use super::{Call, bare, commas, constant};
+use super::{Call, bare, column_name, commas, constant};
 use crate::Refusal;
 
 pub(super) const MAX_COLUMNS: usize = 32;

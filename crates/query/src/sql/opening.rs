@@ -3,7 +3,7 @@
 
 use sqlparser::ast;
 
-use super::aggregate::Cells;
+use super::cells::Cells;
 use crate::ratio::Ratio;
 use crate::{Expr, Filter, Measure, Op, Ranges, Refusal, Value};
 

@@ -1,17 +1,17 @@
 //! A query's plan.
 
-use sqlparser::ast::{self, GroupByExpr, OrderByKind, OrderBySort, Query};
+use sqlparser::ast::{OrderByKind, OrderBySort, Query};
 
-use super::aggregate::{Cells, has_aggregate};
+use super::cells::Cells;
 use super::clauses::{Clauses, Item, MAX_COLUMNS, resolve, window};
+use super::grouping::{keys, listed};
 use super::opening::Opening;
-use super::value::From;
-use super::{Scope, bare, subquery};
+use super::scope::From;
+use super::{Scope, subquery};
 use crate::guard::Marks;
 use crate::key::MAX_CELLS;
-use crate::ratio::Ratio;
 use crate::table::Sort;
-use crate::{Expr, Filter, Grouping, Key, Refusal, Schema, Table};
+use crate::{Expr, Filter, Grouping, Refusal, Schema, Table};
 
 /// Each takes the home some 200 products, in one attempt.
 const MAX_TESTS: usize = 16_384;
@@ -57,38 +57,6 @@ pub(super) fn plan(schema: &Schema, query: &Query) -> Result<Table, Refusal> {
     let (measures, opened) = opening.finish();
     Refusal::at_most(4 * MAX_CELLS, grouping.cells() * measures.len(), "aggregates over all cells")?;
     Ok(Table { subquery, filter, grouping, measures, opened, guards, columns, having, order, offset, limit })
-}
-
-/// What GROUP BY lists, with aliases and positions resolved.
-pub(super) fn listed<'a>(
-    rows: &Scope,
-    group_by: &'a GroupByExpr,
-    items: &[Item<'a>],
-) -> Result<Vec<&'a ast::Expr>, Refusal> {
-    let GroupByExpr::Expressions(exprs, _) = group_by else {
-        return Ok(items.iter().map(|item| item.expr).filter(|expr| !has_aggregate(rows, expr)).collect());
-    };
-    // Here a column hides an alias of its name. In ORDER BY it is the other way round.
-    let is_column = |expr: &ast::Expr| {
-        matches!(bare(expr), ast::Expr::Identifier(_))
-            && !matches!(rows.of_rows().value(expr), Err(Refusal::UnknownColumn { .. }))
-    };
-    exprs.iter().map(|expr| if is_column(expr) { Ok(expr) } else { resolve(expr, items) }).collect()
-}
-
-/// Each key once, with its value on a row.
-pub(super) fn keys(listed: Vec<&ast::Expr>, rows: &mut Scope) -> Result<Vec<(Ratio, Key)>, Refusal> {
-    let mut keys = Vec::<(Ratio, Key)>::new();
-    for expr in listed {
-        let value = rows.value(expr)?;
-        if value.below.is_some() {
-            return Err(Refusal::Key(expr.to_string()));
-        } else if keys.iter().all(|(earlier, _)| *earlier != value) {
-            let key = Key::new(expr.to_string(), &value.above)?;
-            keys.push((value, key));
-        }
-    }
-    Ok(keys)
 }
 
 /// Each column of ORDER BY, with its text.

@@ -3,10 +3,10 @@
 use sqlparser::ast::Query;
 
 use super::Scope;
-use super::aggregate::Cells;
+use super::cells::Cells;
 use super::clauses::Clauses;
-use super::select::{keys, listed};
-use super::value::From;
+use super::grouping::{keys, listed};
+use super::scope::From;
 use crate::guard::{Marks, telling};
 use crate::key::column;
 use crate::ratio::Ratio;

@@ -4,81 +4,18 @@ use std::cmp::Ordering;
 
 use sqlparser::ast::{self, BinaryOperator, CaseWhen, CastKind, DataType, UnaryOperator};
 
-use super::aggregate::Cells;
 use super::condition::{Truth, compare, is_condition};
-use super::{Call, bare, calendar, commas, constant};
+use super::{Call, Scope, bare, calendar, column_name, commas, constant};
 use crate::key::column;
 use crate::ratio::Ratio;
-use crate::{Attribute, Expr, Filter, LOG_FRACTION_BITS, Op, Refusal, Schema, Value};
+use crate::{Attribute, Expr, Filter, LOG_FRACTION_BITS, Op, Refusal, Value};
 
-/// How deep expressions may nest, and how many parts one may have once its functions are spelt out.
-const MAX_DEPTH: usize = 48;
+/// How many parts an expression may have once its functions are spelt out.
 const MAX_PARTS: usize = 1 << 13;
 
-/// The table that a query reads.
-#[derive(Clone, Default)]
-pub(crate) struct From {
-    pub alias: Option<String>,
-    /// Those of a subquery, where `None` is the driver. Without them it is `trips`.
-    pub columns: Option<Vec<(String, Option<Ratio>)>>,
-    /// In HAVING, the aliases of other things. A column of such a name is ambiguous outside an aggregate.
-    pub shadowed: Vec<String>,
-}
-
-/// What the names in an expression mean.
-pub(crate) struct Scope<'a> {
-    pub(super) schema: &'a Schema,
-    pub(super) from: From,
-    /// Set in the clauses that come after grouping.
-    pub(super) cells: Option<Cells<'a>>,
-    pub(super) depth: usize,
-    /// Whether logarithms are allowed. They are rounded, and SQL's are not.
-    pub(super) is_formula: bool,
-}
-
-/// The table and the column that an expression names, in lower case.
-pub(super) fn column_name(expr: &ast::Expr) -> Option<(Option<String>, String)> {
-    match bare(expr) {
-        ast::Expr::Identifier(name) => Some((None, name.value.to_lowercase())),
-        ast::Expr::CompoundIdentifier(names) if names.len() == 2 => {
-            Some((Some(names[0].value.to_lowercase()), names[1].value.to_lowercase()))
-        }
-        _ => None,
-    }
-}
-
-impl<'a> Scope<'a> {
-    /// That of an expression about one trip.
-    pub fn of_trips(schema: &'a Schema) -> Self {
-        Self { schema, from: From::default(), cells: None, depth: 0, is_formula: false }
-    }
-
-    /// That of a term of a formula.
-    pub fn of_terms(schema: &'a Schema) -> Self {
-        Self { is_formula: true, ..Self::of_trips(schema) }
-    }
-
-    /// That of an expression about one row of the table.
-    pub(super) fn of_rows(&self) -> Self {
-        Self { from: self.from.clone(), cells: None, ..*self }
-    }
-
-    /// Whether expressions here are about one trip.
-    pub(super) fn sees_trips(&self) -> bool {
-        self.from.columns.is_none() && self.cells.is_none()
-    }
-
+impl Scope<'_> {
     pub(super) fn is_driver(&self, expr: &ast::Expr) -> bool {
         column_name(expr).is_some_and(|(table, name)| matches!(self.column(table, &name), Ok(None)))
-    }
-
-    /// Reads something one level further in.
-    pub(super) fn nested<T>(&mut self, read: impl FnOnce(&mut Self) -> Result<T, Refusal>) -> Result<T, Refusal> {
-        Refusal::at_most(MAX_DEPTH, self.depth + 1, "levels of nesting")?;
-        self.depth += 1;
-        let result = read(self);
-        self.depth -= 1;
-        result
     }
 
     pub fn value(&mut self, expr: &ast::Expr) -> Result<Ratio, Refusal> {
