@@ -17,6 +17,7 @@
 mod attempt;
 mod conduct;
 mod context;
+mod exchange;
 pub mod gadget;
 mod keys;
 pub mod message;
@@ -27,6 +28,7 @@ mod task;
 mod upload;
 mod verdict;
 mod worker;
+mod workings;
 
 pub use conduct::{Conduct, Honest, Moment};
 pub use context::{Context, Halt};

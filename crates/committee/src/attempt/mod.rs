@@ -17,20 +17,10 @@ use ledgerline_sharing::dealing::{Dealing, ParcelError, longest_parcel};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
 use self::step::Step;
-use crate::context::{Reply, Round, Slot, Speech};
+use crate::exchange::{Reply, Round, Setting, Slot, Speech};
 use crate::message::{Message, Word};
 use crate::note::{Header, Note, Purpose, Signed, dealing_context};
-use crate::{Conduct, Context, Evidence, Halt, Keys, Moment, Place, Plan, Program, Task, Verdict};
-
-/// What stays fixed through an attempt.
-pub(crate) struct Setting {
-    pub id: Digest,
-    pub task: Arc<Task>,
-    pub plan: Plan,
-    pub me: Place,
-    pub keys: Arc<Keys>,
-    pub conduct: Arc<dyn Conduct>,
-}
+use crate::{Context, Evidence, Halt, Moment, Place, Program, Task, Verdict};
 
 /// The result's name, and the result.
 type Ending<O> = Result<(Digest, O), Halt>;

@@ -7,7 +7,7 @@ use ledgerline_sharing::{Digest, Shares};
 use super::opening::Tally;
 use super::witness::Witnessed;
 use crate::Place;
-use crate::context::Round;
+use crate::exchange::Round;
 use crate::note::Note;
 
 pub(super) struct Step {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use ledgerline_sharing::{Digest, Seed, dealing};
 
 use super::Attempt;
-use crate::context::Round;
+use crate::exchange::Round;
 use crate::message::Word;
 use crate::note::{Note, Protest, Waybill};
 use crate::{EpochKey, Evidence, Place};

@@ -8,9 +8,10 @@ use ledgerline_sharing::vector::ExtVec;
 use ledgerline_sharing::{Ext, Field, Fp, Shares};
 
 use super::Judgement;
-use super::kings::{Batch, SEED, veil};
-use crate::context::Round;
+use super::kings::{SEED, veil};
+use crate::exchange::Round;
 use crate::note::Purpose;
+use crate::workings::Batch;
 use crate::{Context, Halt, Place};
 
 /// Why an inquest stops early.

@@ -8,80 +8,17 @@
 //! Nothing is checked until the next proof. There each of the crew deals the fold of its products and its shares of r, and
 //! proves that. If the proved folds do not add up to the fold of the sums, there is an [inquest](super::inquest).
 
-use ledgerline_sharing::vector::{self, ExtVec};
+use ledgerline_sharing::vector;
 use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg, Product, Shares};
 
 use super::Randoms;
 use super::multiply::{evaluate, outputs};
-use crate::context::Scattered;
 use crate::note::Purpose;
+use crate::workings::{Batch, Veils};
 use crate::{Context, Halt};
 
 /// The elements of a veil's seed.
 pub(super) const SEED: usize = 4;
-
-/// What an attempt has in hand for its kings.
-#[derive(Default)]
-pub(crate) struct Supplies {
-    /// Each is removed when it is used.
-    randoms: Vec<Shares>,
-    pub(super) veils: Option<Veils>,
-}
-
-/// Of each pair of the crew, the one that comes first picks the seed, and adds the veil. The other subtracts it.
-pub(super) struct Veils {
-    /// By the other's rank, if this member is in the crew.
-    pub seeds: Vec<Shares>,
-    pub scattered: Scattered,
-}
-
-/// The batches that have gone through kings since the last proof.
-#[derive(Default)]
-pub(super) struct Reign {
-    pub batches: Vec<Batch>,
-    /// The fold of the sums that the kings stated.
-    pub stated: Ext,
-    /// This member's share of the fold of the r.
-    pub randoms: Ext,
-    /// The fold of this member's own products and shares of r, if it is in the crew.
-    pub own: Ext,
-}
-
-/// What an inquest would need of one batch.
-pub(super) struct Batch {
-    /// Labels its veils. It is drawn from the view, so members with different views have none in common.
-    pub name: Digest,
-    pub tributes: Scattered,
-    pub own_tribute: Option<Vec<Fp>>,
-    pub sums: Vec<Shares>,
-    /// The weights of the fold, for each product.
-    pub by_output: Vec<ExtVec>,
-}
-
-impl Supplies {
-    /// How many outputs they suffice for.
-    pub fn len(&self) -> usize {
-        self.randoms.iter().map(|lot| lot.len()).sum()
-    }
-
-    fn take(&mut self, count: usize) -> Shares {
-        let mut taken = Vec::with_capacity(count);
-        while taken.len() < count {
-            let mut lot = self.randoms.pop().expect("supplies were topped up");
-            lot.drain_into(count - taken.len(), &mut taken);
-            self.randoms.extend((!lot.is_empty()).then_some(lot));
-        }
-        taken.into()
-    }
-}
-
-impl Batch {
-    /// Folds a vector with an element for each output.
-    pub fn fold(&self, mut vector: &[Fp]) -> Ext {
-        let fold = |weights: &ExtVec| weights.dot(vector.split_off(..weights.len()).expect("it is long enough"));
-        self.by_output.iter().map(fold).sum()
-    }
-}
 
 /// The stream that hides one pair's tributes in one batch.
 pub(super) fn veil(seed: &[Fp], batch: &Digest) -> Prg {
@@ -91,14 +28,14 @@ pub(super) fn veil(seed: &[Fp], batch: &Digest) -> Prg {
 impl Context {
     /// Adds random sharings from the stock to the supplies. The attempt's inputs must name the lot.
     pub fn supply(&mut self, lot: Randoms) {
-        self.supplies.randoms.push(lot.into_shares());
+        self.supplies.add(lot.into_shares());
     }
 
     /// Makes what the supplies lack for so many outputs.
     pub(super) async fn top_up(&mut self, outputs: usize) -> Result<(), Halt> {
         if self.supplies.len() < outputs {
             let more = self.random(outputs - self.supplies.len()).await?;
-            self.supplies.randoms.push(more);
+            self.supplies.add(more);
         }
         Ok(())
     }

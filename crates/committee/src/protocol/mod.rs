@@ -10,9 +10,7 @@ mod transfer;
 
 use ledgerline_sharing::Fp;
 
-pub(crate) use self::kings::Supplies;
 pub use self::multiply::WORTH_SUPPLIES;
-pub(crate) use self::proof::Unproved;
 pub use self::random::{Randoms, Voucher};
 pub use self::seal::{SealKey, SealedTable, rescue};
 pub use self::transfer::transfer;

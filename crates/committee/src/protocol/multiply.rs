@@ -4,7 +4,7 @@
 use ledgerline_sharing::polynomial::{Point, lagrange};
 use ledgerline_sharing::{Fp, Product, Shares};
 
-use crate::context::Round;
+use crate::exchange::Round;
 use crate::note::Purpose;
 use crate::{Context, Halt};
 

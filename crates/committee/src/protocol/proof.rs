@@ -13,8 +13,8 @@ use ledgerline_sharing::sumcheck::{Claimed, Statement, blinded_claim, halved_cla
 use ledgerline_sharing::{Ext, Field, Fp};
 
 use super::Judgement;
-use super::kings::Reign;
 use crate::note::Purpose;
+use crate::workings::{Dealer, Unproved};
 use crate::{Context, Halt, Place};
 
 /// Vectors of up to 2^this elements are finished by each dealer alone: then a step costs more than halving 2t+1 times.
@@ -23,24 +23,6 @@ const SOLO_HALVINGS: usize = 13;
 const MOST_ROUNDS: usize = 32;
 /// The base elements in a statement, a pad for one, or a pair of blinds.
 const PAIR: usize = 4;
-
-/// Every product since the last proof, folded into one inner product for each dealer.
-#[derive(Default)]
-pub(crate) struct Unproved {
-    pub(super) claimed: Claimed,
-    pub(super) reign: Option<Reign>,
-    /// Empty until they have dealt their kits.
-    dealers: Vec<Dealer>,
-    /// The pads themselves, if this member is in the crew.
-    own_pads: Option<Vec<Statement>>,
-}
-
-/// This member's shares of what belongs to one dealer's proof.
-struct Dealer {
-    claim: Ext,
-    pads: Vec<Statement>,
-    blinds: [Ext; 2],
-}
 
 impl Unproved {
     /// How many random elements each dealer has yet to deal for the proof: its own pads, then its part of everybody's blinds.

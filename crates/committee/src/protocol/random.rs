@@ -4,7 +4,7 @@ use ledgerline_sharing::polynomial::Point;
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 use zeroize::Zeroizing;
 
-use crate::context::Round;
+use crate::exchange::Round;
 use crate::note::Purpose;
 use crate::{Context, Halt};
 

@@ -8,7 +8,7 @@ use ledgerline_sharing::vector::{ExtVec, Fingerprint, dot};
 use ledgerline_sharing::{Field, Fp, Prg, Product, Runs, Shares};
 
 use super::transfer::{holding, seats};
-use crate::context::Round;
+use crate::exchange::Round;
 use crate::note::Purpose;
 use crate::{Context, Halt};
 

@@ -5,7 +5,7 @@ use ledgerline_sharing::vector::Fingerprint;
 use ledgerline_sharing::{Ext, Field, Fp, Shares, decode};
 
 use super::Judgement;
-use crate::context::Round;
+use crate::exchange::Round;
 use crate::note::Purpose;
 use crate::{Context, Halt, Place, Task};
 

@@ -27,7 +27,8 @@ pub use self::floor::Floor;
 use self::floor::Footing;
 use self::ration::Ration;
 use self::standing::Vigil;
-use crate::attempt::{Attempt, Setting};
+use crate::attempt::Attempt;
+use crate::exchange::Setting;
 use crate::message::{Envelope, Message};
 use crate::{Conduct, Evidence, Halt, Keys, Place, Plan, Program, PublicKey, Task, Ticket, Verdict};
 
