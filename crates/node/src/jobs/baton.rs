@@ -14,7 +14,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use super::cover::{Baton, ReceiveBaton, SendSums, Sums};
-use super::partition::Post;
+use super::post::Post;
 use super::work::{Duty, Leg, supervise};
 use crate::tasks::{Pace, Report, Running};
 

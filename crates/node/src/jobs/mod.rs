@@ -16,6 +16,7 @@ mod excuses;
 mod home;
 mod masks;
 mod partition;
+mod post;
 mod pulse;
 mod scattered;
 mod slot;
@@ -37,7 +38,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 
 use self::ballot::Ballot;
-use self::partition::Post;
+use self::post::Post;
 use self::stock::Stocks;
 use self::tree::has_rows;
 use self::work::Work;

@@ -2,80 +2,23 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::sync::Arc;
 
 use ledgerline_client::rounds::Order;
-use ledgerline_committee::{Committee, Place, PublicKey};
-use ledgerline_engine::{Job, Progress, Summed};
-use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot};
-use ledgerline_sharing::Digest;
-use tokio::sync::{Notify, mpsc, watch};
+use ledgerline_engine::Progress;
+use ledgerline_ledger::Snapshot;
+use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 
-use super::chunks::{self, Cut};
-use super::cover::{Baton, Sums};
-use super::excuses::Excuses;
-use super::slot::Slot;
-use super::stock::Stock;
+use super::baton;
+use super::post::Post;
 use super::summing::Summing;
 use super::tree::Tree;
 use super::work::{Work, supervise};
-use super::{REPEAT, baton};
-use crate::seat::{Seat, Seating};
+use crate::seat::Seating;
 use crate::tasks::Pace;
-use crate::{blocking, lock};
-
-/// How long each member leaves it to the one before it to conduct, where turns are not left to the workers.
-const TURN: Duration = Duration::from_millis(250);
-
-/// A member's post in one job, on one of a partition's committees, from its draw to its release.
-pub(super) struct Post {
-    pub work: Arc<Work>,
-    pub partition: PartitionId,
-    pub tenure: u64,
-    pub committee: Committee,
-    pub place: Place,
-    pub stock: Arc<Stock>,
-    pub excuses: Arc<Excuses>,
-    /// Whether the job was running before the committee sat, so that another may have summed some of it.
-    pub is_heir: bool,
-    rows: watch::Sender<Option<Arc<Rows>>>,
-    /// By round.
-    batons: Mutex<BTreeMap<u32, Arc<Slot<Baton>>>>,
-    /// By the round that follows, which takes what they kept.
-    results: Mutex<BTreeMap<u32, Results>>,
-}
-
-type Results = Arc<[Arc<Slot<Summed>>]>;
-
-/// The partition's rows in the job's version, once the committee sits.
-pub(super) struct Rows {
-    pub seat: Arc<Seat>,
-    pub cuts: Vec<Arc<Cut>>,
-    name: Digest,
-}
 
 impl Post {
-    pub fn new(work: Arc<Work>, partition: &Partition, custody: &Custody, stock: Arc<Stock>) -> Arc<Self> {
-        let (committee, tenure) = (custody.committee.clone(), custody.tenure);
-        let place = committee.seat_of(&work.node.id()).expect("the log gave the node this seat");
-        let ((rows, batons, results), is_heir) = (Default::default(), tenure != partition.tenure);
-        Arc::new(Self {
-            work,
-            partition: partition.id,
-            tenure,
-            excuses: Excuses::new(&committee).into(),
-            committee,
-            place,
-            stock,
-            is_heir,
-            rows,
-            batons,
-            results,
-        })
-    }
-
     pub async fn play(self: Arc<Self>, seating: Arc<Seating>, orders: mpsc::Receiver<Order>, pace: Pace) {
         let Ok(job) = self.work.plan().await else { return };
         let (post, seating, orders) = (&self, &seating, &tokio::sync::Mutex::new(orders));
@@ -87,55 +30,6 @@ impl Post {
         };
         let tree = |current: &Snapshot| self.sits(current).then(|| self.work.tree(current));
         tokio::join!(self.work.whenever(tree, sit), baton::relay(&self));
-    }
-
-    pub fn sits(&self, current: &Snapshot) -> bool {
-        current.state.partition(self.partition).is_ok_and(|partition| partition.tenure == self.tenure)
-    }
-
-    /// How long this member leaves it to others to ask for what they may all lack, on some occasion.
-    pub fn turn(&self, occasion: &Digest) -> Duration {
-        TURN * self.work.tasks.turn(&self.committee, occasion)
-    }
-
-    /// Whether a node sits on the committee that this one sends to.
-    pub fn obeys(&self, node: &PublicKey) -> bool {
-        let current = self.work.node.replica().current();
-        Work::committee(&current, self.work.tree(&current).parent(self.partition)).seat_of(node).is_some()
-    }
-
-    /// Waits until the committee has sat, and has cut its rows.
-    pub async fn rows(&self) -> Arc<Rows> {
-        let rows = self.rows.subscribe().wait_for(Option::is_some).await.ok().and_then(|rows| rows.clone());
-        rows.expect("the post holds the sender")
-    }
-
-    pub fn batons(&self, round: u32) -> Arc<Slot<Baton>> {
-        lock(&self.batons).entry(round).or_insert_with(Slot::new).clone()
-    }
-
-    /// What the round before this one has made of each chunk.
-    pub fn results_before(&self, rows: &Rows, round: u32) -> Results {
-        lock(&self.results).entry(round).or_insert_with(|| rows.cuts.iter().map(|_| Slot::new()).collect()).clone()
-    }
-
-    pub fn sums(&self, rows: &Rows, round: u32) -> Sums {
-        Sums { cut: rows.name, chunks: self.results_before(rows, round + 1), batons: self.batons(round) }
-    }
-
-    async fn cut(&self, job: &Job, seating: &Seating) {
-        while self.rows.borrow().is_none() {
-            let Some(seat) = seating.get(self.partition).await.filter(|seat| seat.tenure.number == self.tenure) else {
-                tokio::time::sleep(REPEAT).await;
-                continue;
-            };
-            let (version, job) = (seat.version(self.work.version.position).await, job.clone());
-            let rows = blocking(move || {
-                let cuts = chunks::cut(&version, job.limit());
-                Rows { seat, name: chunks::name(&cuts), cuts: cuts.into_iter().map(Arc::new).collect() }
-            });
-            self.rows.send_replace(Some(rows.await.into()));
-        }
     }
 
     /// Sums the log's last round, and any other that it is ordered to.

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::chunks::{Cut, SumChunk};
 use super::collector::Collector;
 use super::cover::{SendSums, Sums};
-use super::partition::{Post, Rows};
+use super::post::{Post, Rows};
 use super::slot::{Backoff, Slot};
 use super::tree::Tree;
 use super::work::{Duty, Leg, Work, supervise};
