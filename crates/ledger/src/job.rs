@@ -121,7 +121,15 @@ impl Jobs {
         &self.open
     }
 
-    /// One of them.
+    /// Those that are running, each with its version and its home.
+    pub fn under_way(&self) -> impl Iterator<Item = (&Job, Version, PartitionId)> {
+        self.open.iter().filter_map(|job| match job.stage {
+            Stage::Running { version, home } => Some((job, version, home)),
+            Stage::Waiting | Stage::Queued(_) => None,
+        })
+    }
+
+    /// One open job.
     pub fn get(&self, id: &JobId) -> Option<&Job> {
         self.open.iter().find(|job| job.id == *id)
     }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use ledgerline_client::wire::{self, Health, Message};
 use ledgerline_client::{Follower, Replica, is_fresh};
-use ledgerline_committee::PublicKey;
+use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{
     Accepted, CertifiedSnapshot, Entry, History, Item, Network, Record, Rejection, Snapshot, State,
 };
@@ -96,6 +96,12 @@ impl Node {
         if let Some(peer) = self.follower.peer(to).filter(|_| self.tap.lets_out(to, message)) {
             self.follower.endpoint().send(peer, wire::encode(message));
         }
+    }
+
+    /// The same to the other members of a committee.
+    pub(crate) fn tell_fellows(&self, committee: &Committee, message: &Message) {
+        let fellows = committee.members.iter().filter(|member| member.id != self.id());
+        fellows.for_each(|member| self.send(&member.id, message));
     }
 
     /// Puts an entry in the log, and says what became of it. See [`Follower::settle`].

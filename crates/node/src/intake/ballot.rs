@@ -63,8 +63,7 @@ impl Ballot {
     pub fn announce(&self, seat: &Seat) {
         let (partition, signature) = (self.batch.partition, self.signatures[&seat.place]);
         let message = Message::Signed(BatchSignature { partition, batch: self.digest, signature });
-        let others = seat.committee.members.iter().filter(|member| member.id != seat.node.id());
-        others.for_each(|member| seat.node.send(&member.id, &message));
+        seat.node.tell_fellows(&seat.committee, &message);
     }
 
     /// Counts the genuine ones among some signatures.

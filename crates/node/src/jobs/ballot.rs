@@ -60,8 +60,7 @@ impl Ballot {
         let mut gathering = std::pin::pin!(self.gather(round, digest));
         loop {
             let vote = Message::Vote(Vote { job: self.job, round, signature, asking: true });
-            let others = self.committee.members.iter().filter(|member| member.id != self.node.id());
-            others.for_each(|member| self.node.send(&member.id, &vote));
+            self.node.tell_fellows(&self.committee, &vote);
             if let Ok(signatures) = timeout(REPEAT, &mut gathering).await {
                 return Attested { statement, signatures };
             }

@@ -32,7 +32,7 @@ use std::time::Duration;
 use ledgerline_client::rounds::{News, Order, Vote, Watch};
 use ledgerline_client::wire::{Inventory, Stocked};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{self as ledger, Custody, JobId, Partition, PartitionId, Snapshot, Stage, Version};
+use ledgerline_ledger::{Custody, JobId, Partition, PartitionId, Snapshot};
 use tokio::sync::{mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
@@ -152,7 +152,7 @@ impl Jobs {
     fn cast(&self, current: &Snapshot, pace: Pace, playing: &mut JoinSet<()>) {
         let mut roles = lock(&self.roles);
         let (mut old, mut works) = (std::mem::take(&mut *roles), BTreeMap::new());
-        for (job, version, home) in running(current) {
+        for (job, version, home) in current.state.jobs().under_way() {
             let known = self.works.borrow().get(&job.id).cloned();
             let work = known.unwrap_or_else(|| Work::new(self, job, version, home));
             for (partition, custody, _) in current.state.custodies_of(self.node.id()) {
@@ -195,12 +195,4 @@ impl Jobs {
             }
         }
     }
-}
-
-/// The jobs that are to be worked on now, oldest first.
-fn running(current: &Snapshot) -> impl Iterator<Item = (&ledger::Job, Version, PartitionId)> {
-    current.state.jobs().open().iter().filter_map(|job| match job.stage {
-        Stage::Running { version, home } => Some((job, version, home)),
-        Stage::Waiting | Stage::Queued(_) => None,
-    })
 }

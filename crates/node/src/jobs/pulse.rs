@@ -16,7 +16,6 @@ use ledgerline_ledger::{PartitionId, Snapshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use super::running;
 use super::tree::Tree;
 use crate::Node;
 use crate::tasks::Tasks;
@@ -33,7 +32,8 @@ const EXPIRY: Duration = Duration::from_secs(64);
 
 /// Probes, whenever the node has a part in a running job.
 pub(super) async fn keep(node: Arc<Node>, tasks: Arc<Tasks>) {
-    let has_part = |current: &Snapshot| running(current).count() * current.state.seats_of(node.id()).count() > 0;
+    let has_part =
+        |current: &Snapshot| current.state.jobs().under_way().count() * current.state.seats_of(node.id()).count() > 0;
     let (waiting, probes, usual, slow) = Default::default();
     let mut pulse = Pulse { node: node.clone(), tasks, waiting, probes, usual, slow };
     loop {
@@ -97,7 +97,7 @@ impl Pulse {
         let (current, mut due) = (self.node.replica().current(), Vec::<PartitionId>::new());
         for (own, _) in current.state.seats_of(self.node.id()) {
             due.extend(tick.is_multiple_of(FELLOWS).then_some(own.id));
-            for (_, version, home) in running(&current).filter(|_| tick.is_multiple_of(NEIGHBOURS)) {
+            for (_, version, home) in current.state.jobs().under_way().filter(|_| tick.is_multiple_of(NEIGHBOURS)) {
                 let tree = Tree::new(&current.state, version, home);
                 let branches = if own.id == home { tree.branches() } else { Vec::new() };
                 due.extend(tree.children(own.id).into_iter().chain(branches).filter(|_| tick > 0));

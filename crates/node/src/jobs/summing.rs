@@ -15,6 +15,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::baton;
 use super::chunks::{Cut, SumChunk};
 use super::collector::Collector;
 use super::cover::{SendSums, Sums};
@@ -22,7 +23,6 @@ use super::post::{Post, Rows};
 use super::slot::{Backoff, Slot};
 use super::tree::Tree;
 use super::work::{Duty, Leg, Work, supervise};
-use super::{baton, running};
 use crate::blocking;
 use crate::tasks::Pace;
 
@@ -107,7 +107,7 @@ impl Summing {
 
     /// Goes through the chunks in order, as many at once as is this job's share.
     async fn sum_all(&self) {
-        let jobs = || running(&self.post.work.node.replica().current()).count().max(1);
+        let jobs = || self.post.work.node.replica().current().state.jobs().under_way().count().max(1);
         let mut under_way = FuturesUnordered::new();
         for index in 0..self.chunks.len() {
             while under_way.len() >= (CHUNKS_OF_A_NODE / jobs()).clamp(1, CHUNKS_OF_A_JOB) {

@@ -13,8 +13,8 @@ use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use super::Jobs;
 use super::tree::Tree;
-use super::{Jobs, running};
 use crate::tasks::Tasks;
 use crate::{Node, blocking, lock};
 
@@ -119,7 +119,14 @@ impl Work {
 
     /// Whether no older job is running at this one's home. Only then may it use the stock, so that two never want one lot.
     pub fn is_first_at_home(&self) -> bool {
-        running(&self.node.replica().current()).find(|job| job.2 == self.home).is_some_and(|job| job.0.id == self.id)
+        self.node
+            .replica()
+            .current()
+            .state
+            .jobs()
+            .under_way()
+            .find(|job| job.2 == self.home)
+            .is_some_and(|job| job.0.id == self.id)
     }
 
     /// A partition's sitting committee.

@@ -14,15 +14,11 @@ use super::convoy::{Convoy, Setback};
 use super::rivals::COURTESY;
 use super::route::Route;
 use super::serve::ABANDONED;
-use super::{Keeper, custody_of};
+use super::{ATTEMPTS, Keeper, TURN, custody_of};
 use crate::lock;
 
 /// A member that did not sign a batch may be about to have it. It waits this long, which also gathers small batches.
 const SETTLING: Duration = Duration::from_millis(2500);
-/// How long each member waits for each one ahead of it in turn.
-pub const TURN: Duration = Duration::from_secs(1);
-/// How long one part may take at first. Each failure adds as much again.
-pub const ATTEMPTS: Duration = Duration::from_secs(30);
 /// How long a member remembers who took no part in its errands.
 const MEMORY: Duration = Duration::from_secs(120);
 /// For how long after a failed transfer it leads rescues, which cost twice as much. Each further failure doubles this.

@@ -39,6 +39,10 @@ use crate::{Node, NodeError};
 
 /// How long a member may take to reach the state that a request rests on, and to read or fetch what it needs.
 const READYING: Duration = Duration::from_secs(5);
+/// How long each member waits for each one ahead of it in turn.
+const TURN: Duration = Duration::from_secs(1);
+/// How long one part may take at first. Each failure adds as much again.
+const ATTEMPTS: Duration = Duration::from_secs(30);
 
 /// The keepers of a node's seats.
 pub(crate) struct Keeping {

@@ -5,9 +5,7 @@
 use std::time::Duration;
 
 use ledgerline_client::errands::Errand;
-use ledgerline_ledger::{Partition, Roster, Snapshot};
-
-use super::succession::{is_routine, running};
+use ledgerline_ledger::{Partition, Roster, Snapshot, Stride, vacancies_to_repair};
 
 /// A part that takes less than this has met no queue, on a link or at a processor.
 const BRISK: Duration = Duration::from_millis(400);
@@ -48,7 +46,8 @@ impl Urgency {
     pub fn deference(self, age: Duration, current: &Snapshot) -> u32 {
         let state = &current.state;
         let is_saving_itself = |it: &Partition| it.custodies().nth(1).is_some() && is_in_peril(it, state.roster());
-        let yields_to_jobs = running(current).next().is_some() && (self == Self::Routine || age < REPAIR_YIELDS);
+        let yields_to_jobs =
+            current.state.jobs().under_way().next().is_some() && (self == Self::Routine || age < REPAIR_YIELDS);
         let is_outranked = yields_to_jobs || state.partitions().any(is_saving_itself);
         match self {
             Self::Routine if is_outranked => 3,
@@ -93,6 +92,13 @@ impl Pace {
         }
         LONGEST_REST.min(took * deference)
     }
+}
+
+/// Whether a partition's handoff can wait, because its sitting committee is whole or nearly so.
+pub fn is_routine(partition: &Partition, current: &Snapshot) -> bool {
+    let (committee, roster) = (&partition.committee, current.state.roster());
+    committee.n() - roster.serving(committee).count() < vacancies_to_repair(committee)
+        && partition.demands(Stride::Seat, roster).is_some_and(|(_, bulk)| !bulk.is_empty())
 }
 
 #[cfg(test)]

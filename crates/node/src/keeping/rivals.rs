@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::serve::ABANDONED;
 
 /// How long a part may take to arrive, from the call to join it.
-pub const COURTESY: Duration = super::lead::ATTEMPTS.saturating_add(super::READYING);
+pub const COURTESY: Duration = super::ATTEMPTS.saturating_add(super::READYING);
 
 /// The fellows whose errands one member has joined.
 pub struct Rivals {

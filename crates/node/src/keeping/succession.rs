@@ -5,15 +5,13 @@ use std::time::Duration;
 
 use ledgerline_client::errands::Approve;
 use ledgerline_committee::{PublicKey, Signature};
-use ledgerline_ledger::{
-    Alarm, Entry, Handover, JobId, Partition, Seats, Signed, Snapshot, Stage, Statement, Stride, vacancies_to_repair,
-};
+use ledgerline_ledger::{Alarm, Entry, Handover, Seats, Signed, Snapshot, Statement, Stride, vacancies_to_repair};
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::audit::{Depth, lacking};
-use super::lead::TURN;
-use super::{Keeper, custody_of};
+use super::pace::is_routine;
+use super::{Keeper, TURN, custody_of};
 
 /// Jobs wait for what is left to move after Seat. So Seat waits, for a while, until that is no more batches than this.
 const TAIL: usize = 4;
@@ -21,18 +19,6 @@ const TAIL: usize = 4;
 /// A job goes on under a new committee, but without its rows in play. So a routine Seat waits for the jobs that are running,
 /// for an eighth of an epoch and at most this long.
 const FOR_JOBS: Duration = Duration::from_secs(60);
-
-/// Whether a partition's handoff can wait, because its sitting committee is whole or nearly so.
-pub fn is_routine(partition: &Partition, current: &Snapshot) -> bool {
-    let (committee, roster) = (&partition.committee, current.state.roster());
-    committee.n() - roster.serving(committee).count() < vacancies_to_repair(committee)
-        && partition.demands(Stride::Seat, roster).is_some_and(|(_, bulk)| !bulk.is_empty())
-}
-
-/// The jobs that are being worked on.
-pub fn running(current: &Snapshot) -> impl Iterator<Item = JobId> {
-    current.state.jobs().open().iter().filter(|job| matches!(job.stage, Stage::Running { .. })).map(|job| job.id)
-}
 
 impl Keeper {
     /// Raises the alarm when so many fellows are silent that the log would replace them.
@@ -105,10 +91,14 @@ impl Keeper {
 
     /// Waits for the moment at which Seat costs jobs least, unless the handoff cannot wait.
     async fn await_lull(&self) {
-        let (node, jobs) = (&self.seat.node, Vec::from_iter(running(&self.seat.node.replica().current())));
+        let (node, jobs) = (
+            &self.seat.node,
+            Vec::from_iter(self.seat.node.replica().current().state.jobs().under_way().map(|it| it.0.id)),
+        );
         let are_over = |current: &Arc<Snapshot>| {
             let (partition, _) = custody_of(&self.seat, current)?;
-            (!is_routine(partition, current) || running(current).all(|job| !jobs.contains(&job))).then_some(())
+            (!is_routine(partition, current) || current.state.jobs().under_way().all(|it| !jobs.contains(&it.0.id)))
+                .then_some(())
         };
         let patience = FOR_JOBS.min(Duration::from_millis(node.network().parameters().epoch_ms / 8));
         _ = timeout(patience, node.replica().until(are_over)).await;

@@ -20,7 +20,6 @@ use ledgerline_sharing::Digest;
 pub(super) use self::rack::Reserved;
 use self::rack::{MakeCrate, Rack};
 pub(super) use self::shelf::{MakeLot, Shelf};
-use super::running;
 use crate::lock;
 use crate::seat::Seat;
 use crate::tasks::{Report, Tasks};
@@ -85,7 +84,7 @@ fn idle_spell(current: &Snapshot, seat: &Seat) -> Option<Spell> {
     let is_settled = partition.outgoing().next().is_none() && seat.forebear.is_none();
     let name = state.public().count();
     let spell = Spell { name, crates: rack::crates_for(partition.extent.rows) };
-    (is_wanted && is_settled && running(current).next().is_none()).then_some(spell)
+    (is_wanted && is_settled && current.state.jobs().under_way().next().is_none()).then_some(spell)
 }
 
 impl Stock {
