@@ -1,6 +1,7 @@
-//! Cutting a partition's rows into chunks, for a job that sums by driver.
+//! Cutting a partition's rows into chunks.
 //!
-//! Nearly always a chunk is some whole drivers. One who alone is too much for an attempt is cut into *pieces*, each of which
+//! For most jobs a chunk is any consecutive rows. For one that sums by driver it is nearly always some whole drivers.
+//! One who alone is too much for an attempt is cut into *pieces*, each of which
 //! leaves its subtotals, still shared. A *closing* chunk, which has no rows, adds those up and does the rest.
 
 use std::collections::HashMap;
@@ -20,8 +21,7 @@ pub struct ChunkLimit {
     pub rows: usize,
     /// The most runs.
     pub runs: usize,
-    /// The most drivers, if the job sums by driver. Then chunks must be [gathered](Self::gather). Otherwise a run may be
-    /// cut anywhere.
+    /// The most drivers, if the job sums by driver. Otherwise a run may be cut anywhere.
     pub drivers: Option<usize>,
     /// How many cities there are. One driver may have so many runs in a chunk, since pieces would not make them fewer.
     pub cities: usize,
@@ -56,12 +56,24 @@ impl Portion {
 pub type Gathered = (Portion, Vec<(usize, Range<usize>)>);
 
 impl ChunkLimit {
-    /// Sorts all of a partition's runs into chunks, each driver's side by side. Drivers go by their first run, which keeps
-    /// reads close together.
+    /// Cuts all of a partition's runs into chunks.
     ///
     /// # Panics
-    /// If a driver has more rows than may be saved, and so sums that are beyond their bounds.
-    pub fn gather(&self, runs: &[Run]) -> Vec<Gathered> {
+    /// If the job sums by driver and one has more rows than may be saved, and so sums that are beyond their bounds.
+    pub fn cut(&self, runs: &[Run]) -> Vec<Gathered> {
+        if self.drivers.is_some() { self.gather(runs) } else { self.slice(runs) }
+    }
+
+    /// Chunks of consecutive rows, and of about one size, so that none is left to the end alone.
+    fn slice(&self, runs: &[Run]) -> Vec<Gathered> {
+        let rows = runs.iter().map(|run| run.rows).sum::<usize>();
+        let most_rows = rows.div_ceil(rows.div_ceil(self.rows).max(runs.len().div_ceil(self.runs)).max(1));
+        let parts = fill(runs.iter().map(|run| 0..run.rows).enumerate(), most_rows, self.runs);
+        parts.into_iter().map(|part| (Portion::Whole, part)).collect()
+    }
+
+    /// Puts each driver's runs side by side. Drivers go by their first run, which keeps reads close together.
+    fn gather(&self, runs: &[Run]) -> Vec<Gathered> {
         let (mut places, mut drivers) = (HashMap::new(), Vec::<Vec<_>>::new());
         for (at, run) in runs.iter().enumerate() {
             let place = *places.entry(run.driver).or_insert(drivers.len());
@@ -95,23 +107,39 @@ impl ChunkLimit {
 
     /// One driver's pieces, and then the closing chunk.
     fn pieces(&self, own: &[(usize, Range<usize>)]) -> Vec<Gathered> {
-        let (mut pieces, mut room) = (Vec::<Gathered>::new(), 0);
-        for (first, (run, mut rows)) in own.iter().cloned().enumerate() {
-            loop {
-                if pieces.last().is_none_or(|(_, last)| room == 0 || last.len() == self.runs_of_one()) {
-                    pieces.push((Portion::Piece { first, of: own.len() }, Vec::new()));
-                    room = self.rows;
-                }
-                let taken = rows.len().min(room);
-                pieces.last_mut().expect("there is one by now").1.push((run, rows.start..rows.start + taken));
-                (rows.start, room) = (rows.start + taken, room - taken);
-                if rows.is_empty() {
-                    break;
-                }
-            }
-        }
+        let piece = |part: Vec<(usize, _)>| {
+            let first = own.partition_point(|(run, _)| *run < part[0].0);
+            (Portion::Piece { first, of: own.len() }, part)
+        };
+        let mut pieces =
+            Vec::from_iter(fill(own.iter().cloned(), self.rows, self.runs_of_one()).into_iter().map(piece));
         let headers = own.iter().take(self.cities + 1).map(|(run, _)| (*run, 0..0));
         pieces.push((Portion::Closing(pieces.len()), headers.collect()));
         pieces
     }
+}
+
+/// Fills one part after another with some rows of numbered runs, cutting a run where it falls. A run of no rows is listed
+/// too, since it has a header.
+fn fill(
+    runs: impl Iterator<Item = (usize, Range<usize>)>,
+    most_rows: usize,
+    most_runs: usize,
+) -> Vec<Vec<(usize, Range<usize>)>> {
+    let (mut parts, mut room) = (Vec::<Vec<_>>::new(), 0);
+    for (run, mut rows) in runs {
+        loop {
+            if parts.last().is_none_or(|last| room == 0 || last.len() == most_runs) {
+                parts.push(Vec::new());
+                room = most_rows;
+            }
+            let taken = rows.len().min(room);
+            parts.last_mut().expect("there is one by now").push((run, rows.start..rows.start + taken));
+            (rows.start, room) = (rows.start + taken, room - taken);
+            if rows.is_empty() {
+                break;
+            }
+        }
+    }
+    parts
 }

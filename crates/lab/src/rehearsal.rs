@@ -189,8 +189,8 @@ impl Rehearsal {
         stage.perform(states, |(round, chunk), cx| Box::pin(round.sum_chunk(cx, chunk)), bytes)
     }
 
-    /// The chunks of a job that sums by driver.
-    fn gather(&self, limit: ChunkLimit) -> Vec<Cut> {
+    /// The chunks that a node would make.
+    fn cut(&self, limit: ChunkLimit) -> Vec<Cut> {
         let ends = self.runs.iter().scan(0, |end, (run, _)| Some(std::mem::replace(end, *end + run.rows)..*end));
         let (rows, runs) = (Vec::from_iter(ends), Vec::from_iter(self.runs.iter().map(|run| run.0)));
         let chunk = |(portion, own): Gathered| {
@@ -198,29 +198,7 @@ impl Rehearsal {
             let runs = own.iter().map(|(run, part)| (Run { rows: part.len(), ..runs[*run] }, self.runs[*run].1));
             (rows.collect(), runs.collect(), portion)
         };
-        ChunkLimit { rows: limit.rows.min(self.chunk_rows), ..limit }.gather(&runs).into_iter().map(chunk).collect()
-    }
-
-    /// Fills each chunk to the limit, cutting runs where they fall.
-    fn cut(&self, limit: ChunkLimit) -> Vec<Cut> {
-        if limit.drivers.is_some() {
-            return self.gather(limit);
-        }
-        let (most, mut chunks) = (limit.rows.min(self.chunk_rows), Vec::new());
-        let (mut rows, mut runs) = (0..0, Vec::new());
-        for &(Run { rows: mut left, driver }, city) in &self.runs {
-            while left > 0 {
-                if rows.len() == most || runs.len() == limit.runs {
-                    chunks.push((rows.clone().collect(), std::mem::take(&mut runs), Portion::Whole));
-                    rows.start = rows.end;
-                }
-                let taken = left.min(most - rows.len());
-                runs.push((Run { rows: taken, driver }, city));
-                (rows.end, left) = (rows.end + taken, left - taken);
-            }
-        }
-        chunks.push((rows.collect(), runs, Portion::Whole));
-        chunks
+        ChunkLimit { rows: limit.rows.min(self.chunk_rows), ..limit }.cut(&runs).into_iter().map(chunk).collect()
     }
 }
 

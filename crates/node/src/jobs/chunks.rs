@@ -28,56 +28,8 @@ pub(super) struct Cut {
     first: usize,
 }
 
-/// Cuts batches into chunks within `limit`, and of about one size, so that none is left to the end alone.
+/// Cuts batches into chunks within `limit`.
 pub(super) fn cut(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
-    let mut cuts = if limit.drivers.is_some() { gather(version, limit) } else { slice(version, limit) };
-    for at in 1..cuts.len() {
-        cuts[at].first = cuts[at - 1].first + cuts[at - 1].runs.iter().map(|run| run.rows).sum::<usize>();
-    }
-    cuts
-}
-
-/// Chunks of consecutive rows.
-fn slice(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
-    let all_runs = || version.iter().flat_map(|saved| saved.runs.iter());
-    let (rows, runs) = (all_runs().map(|run| run.1).sum::<usize>(), all_runs().count());
-    let most_rows = rows.div_ceil(rows.div_ceil(limit.rows).max(runs.div_ceil(limit.runs)).max(1));
-    let (mut cuts, mut room) = (Vec::<(RangeInclusive<u64>, usize, usize, Vec<Run>)>::new(), 0);
-    for saved in version {
-        let mut skipped_rows = 0;
-        for (skipped_runs, &(driver, mut left)) in saved.runs.iter().enumerate() {
-            // A run of no rows is listed too, since it has a header.
-            loop {
-                if cuts.last().is_none_or(|last| room == 0 || last.3.len() == limit.runs) {
-                    cuts.push((saved.number..=saved.number, skipped_rows, skipped_runs, Vec::new()));
-                    room = most_rows;
-                }
-                let ((batches, .., runs), rows) = (cuts.last_mut().expect("there is one by now"), left.min(room));
-                *batches = *batches.start()..=saved.number;
-                runs.push(Run { rows, driver: Digest(driver.0) });
-                (skipped_rows, room, left) = (skipped_rows + rows, room - rows, left - rows);
-                if left == 0 {
-                    break;
-                }
-            }
-        }
-    }
-    let cut = |(batches, row, run, runs): (_, usize, usize, Vec<Run>)| {
-        let [rows, headers] = [row..row + runs.iter().map(|run| run.rows).sum::<usize>(), run..run + runs.len()];
-        Cut {
-            batches,
-            rows: Scattered::new([rows]),
-            headers: Scattered::new([headers]),
-            runs,
-            portion: Portion::Whole,
-            first: 0,
-        }
-    };
-    cuts.into_iter().map(cut).collect()
-}
-
-/// Chunks of whole drivers, or of parts of one.
-fn gather(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
     // For each run its batch and its first row, and for each batch its first row and its first run.
     let (mut runs, mut places, mut starts, mut rows) = (Vec::new(), Vec::new(), Vec::new(), 0);
     for (batch, saved) in version.iter().enumerate() {
@@ -88,7 +40,10 @@ fn gather(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
             rows += length;
         }
     }
+    let mut earlier = 0;
     let cut = |(portion, own): Gathered| {
+        let length: usize = own.iter().map(|(_, part)| part.len()).sum();
+        earlier += length;
         let (first, last) = (places[own[0].0].0, own.iter().map(|(run, _)| places[*run].0).max().unwrap_or(0));
         let (row, header): (usize, usize) = starts[first];
         let stretch = |start: usize, length| -> Range<usize> { start..start + length };
@@ -98,10 +53,10 @@ fn gather(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
             headers: Scattered::new(own.iter().map(|(run, _)| stretch(run - header, 1))),
             runs: own.iter().map(|(run, part)| Run { rows: part.len(), ..runs[*run] }).collect(),
             portion,
-            first: 0,
+            first: earlier - length,
         }
     };
-    limit.gather(&runs).into_iter().map(cut).collect()
+    limit.cut(&runs).into_iter().map(cut).collect()
 }
 
 /// Commits to the runs of each chunk.
