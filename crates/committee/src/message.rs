@@ -108,10 +108,14 @@ pub enum Message {
         /// What is said of it.
         word: Box<Word>,
     },
-    /// A member tells the conductor not to wait for it in this attempt, since it lacks what the plan names.
+    /// A member tells the conductor not to wait for it in this attempt, since it lacks what the plan names. Or a conductor
+    /// tells the members that it has given up a bulky one.
     Abstention(Digest),
-    /// To a member that was left out: "I have a result, and you need not."
-    Excused,
+    /// To a member that was left out of a bulky attempt: "I have a result."
+    LeftOut {
+        /// Whether it need not get one.
+        excused: bool,
+    },
 }
 
 /// What is said about one step of an attempt.

@@ -115,8 +115,8 @@ pub trait Program: Send + Sync + 'static {
         false
     }
 
-    /// Whether to tell the members who were left out of an attempt that has succeeded that they can do without a result.
-    fn excuses(&self, _left_out: &[Place]) -> bool {
+    /// Whether a member that was left out of such an attempt can do without its result.
+    fn excuses(&self, _left_out: Place) -> bool {
         false
     }
 

@@ -26,7 +26,7 @@ impl Program for Bulky {
         true
     }
 
-    fn excuses(&self, _: &[Place]) -> bool {
+    fn excuses(&self, _: Place) -> bool {
         self.excuses
     }
 
@@ -146,7 +146,7 @@ fn liars_who_park_attempts_on_the_floor_do_not_keep_the_honest_off_it() {
 fn it_takes_an_honest_member_to_excuse_one() {
     let mut node = Crowded::new(1);
     let mut excuse = |from| {
-        node.say(0, from, Message::Excused);
+        node.say(0, from, Message::LeftOut { excused: true });
         matches!(node.workers[0].1.next_event(), Some(Event::Excused))
     };
     assert_eq!([1, 2, 3, 4, 4, 5, 6].map(&mut excuse), [false, false, false, false, false, true, false]);
@@ -179,4 +179,31 @@ fn members_who_all_want_another_result_at_once_do_not_each_make_one() {
     sim.run_for(TIMEOUT * 100);
     let results = Vec::from_iter(sim.record.results.iter().map(Vec::len));
     assert!(results.iter().all(|count| (2..=4).contains(count)), "{results:?}");
+}
+
+#[test]
+fn an_attempt_is_let_go_at_once_if_its_own_conductor_says_so() {
+    let mut node = Crowded::new(1);
+    let ticket = node.call(0, 1).unwrap();
+    node.plan(0, 1, ticket);
+    let roll = (0..N).rev().map(|place| (place, ticket)).collect();
+    let attempt = Plan { conductor: 1, serial: 0, roll, inputs: Vec::new() }.attempt(&node.workers[0].0);
+    let mut after = |from| {
+        node.say(0, from, Message::Abstention(attempt));
+        node.running()
+    };
+    assert_eq!([after(2), after(1)], [1, 0]);
+}
+
+#[test]
+fn a_member_that_was_left_out_and_is_not_excused_does_not_wait_for_its_turn() {
+    let mut node = Crowded::new(8);
+    for task in 0..8 {
+        (1..=5).for_each(|from| node.say(task, from, Message::LeftOut { excused: false }));
+        let worker = &mut node.workers[task].1;
+        worker.again();
+        worker.tick(Duration::ZERO);
+        let is_call = |event| matches!(event, Event::Send(_, Envelope { message: Message::Call { .. }, .. }));
+        assert!(std::iter::from_fn(|| worker.next_event()).any(is_call));
+    }
 }

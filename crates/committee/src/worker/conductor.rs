@@ -116,17 +116,18 @@ impl Conducting {
 }
 
 impl<P: Program> Worker<P> {
-    /// The members that this one expects to conduct, in turn. Each task starts at another seat.
+    /// The members that this one expects to conduct, in turn.
     pub(super) fn turns(&self) -> Vec<Place> {
         if let Some(sole) = self.program.sole_conductor() {
             return vec![sole];
         }
-        let n = self.task.committee.n();
-        let first = usize::from(u16::from_le_bytes([self.id.0[0], self.id.0[1]]));
-        (first..first + n)
-            .map(|seat| seat % n)
-            .filter(|&seat| self.is_reliable(seat) && !self.conducts_badly(seat))
-            .collect()
+        self.order().filter(|&seat| self.is_reliable(seat) && !self.conducts_badly(seat)).collect()
+    }
+
+    /// Every seat, in an order that all members share. Each task starts at another.
+    fn order(&self) -> impl Iterator<Item = Place> + use<P> {
+        let (n, first) = (self.task.committee.n(), usize::from(u16::from_le_bytes([self.id.0[0], self.id.0[1]])));
+        (first..first + n).map(move |seat| seat % n)
     }
 
     /// Moves the conducting on. Returns its next deadline.
@@ -150,17 +151,14 @@ impl<P: Program> Worker<P> {
         }
     }
 
-    /// Members who want a bulky task done again all call the roll at once. All go back to waiting but the earliest in turn
-    /// whose result they would make do with.
+    /// Several members call the roll at once if they want a bulky task done again, or if one passes over another as a laggard.
+    /// All pause but the latest in the task's order, unless its result has been had before.
     pub(super) fn give_way(&mut self, caller: Place) {
         let is_eager = matches!(self.conducting.state, State::Calling(_) | State::Waiting { pause: Some(_), .. });
-        let is_ahead = || {
-            let mut turns = self.turns();
-            turns.sort_by_key(|seat| self.conducting.stand_ins.contains(seat));
-            turns.into_iter().take_while(|&seat| seat != self.me).any(|seat| seat == caller)
-        };
-        if self.program.is_bulky() && is_eager && is_ahead() && self.conducting.given_way.insert(caller) {
-            self.conducting.hold_back(self.now);
+        let rank = |place| (!self.conducting.stand_ins.contains(&place), self.order().position(|seat| seat == place));
+        let outranks = || self.may_conduct(caller) && !self.conducts_badly(caller) && rank(caller) > rank(self.me);
+        if self.program.is_bulky() && is_eager && outranks() && self.conducting.given_way.insert(caller) {
+            self.conducting.hold_back(self.now + self.host.timeout);
         }
     }
 
@@ -300,24 +298,6 @@ impl<P: Program> Worker<P> {
         let excused = if why == Halt::Spoilt { self.allowance() } else { 0 };
         let pause = self.host.timeout * self.conducting.serial.saturating_sub(excused).min(64);
         self.conducting.state = State::Waiting { pause: Some(pause), since: None };
-    }
-
-    /// Tells those whom a successful plan left out that they need not conduct, if the program agrees.
-    pub(super) fn excuse(&mut self, plan: &Plan) {
-        let members = plan.members(&self.task);
-        let left_out = Vec::from_iter((0..self.task.committee.n()).filter(|place| !members.contains(place)));
-        if !left_out.is_empty() && self.program.excuses(&left_out) {
-            left_out.into_iter().for_each(|place| self.send(place, Message::Excused));
-        }
-    }
-
-    /// It takes t+1 members, so that liars cannot call a task off, and it works once.
-    pub(super) fn take_excuse(&mut self, from: Place) {
-        if self.task.computes(from) && self.excusers.insert(from) && self.excusers.len() == self.task.committee.t() + 1
-        {
-            self.conducting.stop();
-            self.events.push_back(Event::Excused);
-        }
     }
 
     /// Orders equals. It differs by task, which spreads the dealing over all the members and senders.

@@ -8,6 +8,10 @@ use ledgerline_sharing::Digest;
 use super::{Run, STALL, Worker};
 use crate::{Halt, Place, Program, PublicKey};
 
+/// The timeouts that a conductor is taken to waste by giving an attempt up. The honest do so now and then, and a liar must not
+/// escape the marks for a stalled one.
+const GIVING_UP: f32 = 1.0;
+
 impl<P: Program> Worker<P> {
     /// Learns that the link to a node has broken.
     pub fn lose(&mut self, node: &PublicKey) {
@@ -28,8 +32,14 @@ impl<P: Program> Worker<P> {
         }
     }
 
-    /// Learns that a member takes no further part in an attempt of this one's.
+    /// Learns that a member takes no further part in an attempt of its own, or of this one's.
     pub(super) fn take_abstention(&mut self, member: Place, attempt: &Digest) {
+        let theirs = self.following.get_mut(&member).and_then(|following| following.run.as_mut());
+        if let Some(run) = theirs.filter(|run| run.attempt.setting.id == *attempt && run.attempt.is_running()) {
+            run.attempt.halt(Halt::Spoilt);
+            self.host.bench.mark_conductor(self.node(member), GIVING_UP);
+            return self.follow_up(member);
+        }
         let own = self.following.get_mut(&self.me).and_then(|following| following.run.as_mut());
         if let Some(run) = own.filter(|run| run.attempt.setting.id == *attempt && !run.lost.contains(&member)) {
             run.lost.push(member);

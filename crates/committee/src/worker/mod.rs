@@ -8,6 +8,7 @@ mod bench;
 mod conductor;
 mod doubts;
 mod floor;
+mod left_out;
 mod loss;
 mod marks;
 mod ration;
@@ -25,6 +26,7 @@ pub use self::bench::Bench;
 use self::conductor::Conducting;
 pub use self::floor::Floor;
 use self::floor::Footing;
+use self::left_out::Notices;
 use self::ration::Ration;
 use self::standing::Vigil;
 use crate::attempt::Attempt;
@@ -119,8 +121,7 @@ pub struct Worker<P: Program> {
     resting: bool,
     /// Those who have sent a false verdict. Checking one can cost far more than sending it, so they get one try.
     slanderers: BTreeSet<Place>,
-    /// Those who have excused this member.
-    excusers: BTreeSet<Place>,
+    notices: Notices,
     backlog: Backlog,
     to_self: VecDeque<Message>,
     events: VecDeque<Event<P::Output>>,
@@ -145,7 +146,7 @@ impl<P: Program> Worker<P> {
             following: BTreeMap::new(),
             resting: false,
             slanderers: BTreeSet::new(),
-            excusers: BTreeSet::new(),
+            notices: Notices::default(),
             backlog: Backlog::default(),
             to_self: VecDeque::new(),
             events: VecDeque::new(),
@@ -227,6 +228,9 @@ impl<P: Program> Worker<P> {
             self.doubt_inputs();
         }
         self.conducting.restart(self.task.computes(self.me));
+        if self.is_excused() == Some(false) {
+            self.conducting.take_turn(None);
+        }
     }
 
     /// Works [again](Self::again) without waiting for its turn, because the others have their results and will not conduct.
@@ -255,7 +259,7 @@ impl<P: Program> Worker<P> {
             }
             Message::Present { serial, ticket, holdings } => self.count_present(from, serial, ticket, holdings),
             Message::YourTurn => self.conducting.take_turn(Some(from)),
-            Message::Excused => self.take_excuse(from),
+            Message::LeftOut { excused } => self.take_notice(from, excused),
             Message::Plan(plan) => self.join(from, plan),
             Message::Verdict(verdict) => self.learn(from, *verdict),
             Message::Abstention(attempt) => self.take_abstention(from, &attempt),
@@ -383,7 +387,7 @@ impl<P: Program> Worker<P> {
             Some(Ok((name, output))) => {
                 self.conducting.make_do(conductor, conductor == self.me);
                 self.credit(&setting.plan);
-                self.excuse(&setting.plan);
+                self.notify_left_out(&setting.plan);
                 self.following.entry(conductor).and_modify(|it| it.ration.spend(self.now, self.host.timeout));
                 self.events.push_back(Event::Done { name, conductor, output });
             }
@@ -394,6 +398,9 @@ impl<P: Program> Worker<P> {
 
     fn drop_out(&mut self, conductor: Place, attempt: Digest, why: Halt) {
         if conductor == self.me {
+            // They would else keep its memory, and defer to it, until it had stalled.
+            let told = 0..if self.program.is_bulky() { self.task.committee.n() } else { 0 };
+            told.filter(|&place| place != conductor).for_each(|place| self.send(place, Message::Abstention(attempt)));
             self.own_attempt_failed(why);
         } else if why == Halt::Abstained {
             self.send(conductor, Message::Abstention(attempt));

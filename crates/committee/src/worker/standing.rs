@@ -73,6 +73,8 @@ impl<P: Program> Worker<P> {
             (true, true) => timeout * (STALL + 1),
             (true, false) if wants_everybody => timeout * 3,
             (true, false) | (false, true) => timeout / 2,
+            (false, false) if wants_everybody => timeout / 2,
+            (false, false) if self.program.is_bulky() => timeout / 8,
             (false, false) => timeout / 64,
         };
         unheard.iter().map(grace).max().unwrap_or_default()

@@ -32,7 +32,7 @@ fn messages(cast: &Cast) -> Vec<(&'static str, Vec<u8>)> {
         ("verdict: two versions", envelope(Message::Verdict(Box::new(verdict)))),
         ("step: demand", envelope(step)),
         ("abstention", envelope(Message::Abstention(Digest([0xaa; 32])))),
-        ("excused", envelope(Message::Excused)),
+        ("left out", envelope(Message::LeftOut { excused: true })),
     ]
 }
 

@@ -116,7 +116,7 @@ impl Wiretap {
             | Message::Present { .. }
             | Message::YourTurn
             | Message::Abstention(_)
-            | Message::Excused => {}
+            | Message::LeftOut { .. } => {}
             Message::Verdict(verdict) => match &verdict.evidence {
                 Evidence::BadParcel { note, parcel, .. } | Evidence::FalseComplaint { note, parcel, .. } => {
                     self.record(note, Some(parcel.clone()), true);

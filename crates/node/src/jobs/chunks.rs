@@ -128,14 +128,16 @@ impl Program for SumChunk {
     }
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
-        let enough = self.excuses.enough(offers.len(), quorum);
+        // A conductor that lacks what the round before made, and was not excused from it, must not leave itself out.
+        let may_spare = !self.before.is_empty() || self.before.is_excused();
+        let enough = if may_spare { self.excuses.enough(offers.len(), quorum) } else { offers.len() };
         // Of a piece that was summed again, the result that most hold is taken, so that whoever asked for it can join.
         let widest = if self.pieces.is_empty() { quorum } else { offers.len() };
         let without_before = || (quorum..=widest).rev().find_map(|it| one_of_each_and_extra(self.needed(), offers, it));
         one_of_each_and_extra(self.needed() + 1, offers, enough).or_else(without_before)
     }
 
-    fn excuses(&self, left_out: &[Place]) -> bool {
+    fn excuses(&self, left_out: Place) -> bool {
         !matches!(self.cut.portion, Portion::Piece { .. }) && self.excuses.grant(left_out)
     }
 

@@ -13,7 +13,7 @@ use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::Shares;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::baton;
 use super::chunks::{Cut, SumChunk};
@@ -73,7 +73,10 @@ impl Summing {
             }
             let (job, round, chunks) = (self.post.work.id.0, self.leg.number, self.chunks.len());
             tracing::info!(?job, round, chunks, carried = self.sums.carried(), "summing a round");
+            let began = Instant::now();
             self.sum_all().await;
+            let (partition, took, gaps) = (self.post.partition.0, began.elapsed(), self.sums.gaps().len());
+            tracing::info!(?job, round, partition, ?took, gaps, "summed a round");
             tokio::join!(self.send(&tree, &children), self.mend(), self.repeat(&again, &children))
         };
         tokio::join!(

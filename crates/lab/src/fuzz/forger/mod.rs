@@ -64,7 +64,7 @@ impl Forger {
                 Word::Handover { waybill, .. } => self.waybills.push(waybill),
                 _ => {}
             },
-            Message::YourTurn | Message::Abstention(_) | Message::Excused => {}
+            Message::YourTurn | Message::Abstention(_) | Message::LeftOut { .. } => {}
         }
     }
 

@@ -157,6 +157,11 @@ pub(super) struct MakeCrate;
 impl Program for MakeCrate {
     type Output = Vec<Randoms>;
 
+    /// A member that lacks a crate, or has another, keeps all the rest from using theirs.
+    fn wants_everybody(&self) -> bool {
+        true
+    }
+
     async fn run(&self, cx: &mut Context) -> Result<Vec<Randoms>, Halt> {
         Randoms::lots(cx, LOTS_A_CRATE, LOT).await
     }

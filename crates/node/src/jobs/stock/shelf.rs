@@ -50,6 +50,10 @@ pub(in crate::jobs) struct MakeLot(pub usize);
 impl Program for MakeLot {
     type Output = Stock;
 
+    fn wants_everybody(&self) -> bool {
+        true
+    }
+
     async fn run(&self, cx: &mut Context) -> Result<Stock, Halt> {
         Stock::new(cx, self.0).await
     }
