@@ -129,10 +129,10 @@ class Network(Remote):
         committees = [{index[member] for member in partition["members"]} for partition in status["partitions"]]
         return committees, {index[member] for member in status["council"]}
 
-    def incoming(self):
-        """The committees that have been drawn, and do not sit yet."""
+    def drawn(self):
+        """Each partition's newest committee, whether or not it sits yet."""
         status, index = self.status(), {node["id"]: node["index"] for node in self.local("nodes")}
-        return [{index[member] for member in it["incoming"]["members"]} for it in status["partitions"] if it["incoming"]]
+        return [{index[member] for member in (it["incoming"] or it)["members"]} for it in status["partitions"]]
 
     def data(self, index):
         return Path(self.nodes()[index]["data"])

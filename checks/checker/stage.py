@@ -28,10 +28,10 @@ class Stage:
     def alive(self):
         return set(self.network.nodes()) - self.network.down
 
-    def tolerable(self, among=None, ailing=frozenset(), across_draws=True, incoming=()):
+    def tolerable(self, among=None, ailing=frozenset(), across_draws=True, drawn=()):
         """Up to t of each committee, such that with them and the `ailing` gone the council keeps its quorum."""
         committees, council = self.network.seats()
-        limits = [(committee, self.network.t, self.network.down) for committee in [*committees, *incoming]]
+        limits = [(committee, self.network.t, self.network.down) for committee in [*committees, *drawn]]
         limits.append((council, (len(council) - 1) // 3, self.network.down | ailing))
         if self.network.settings.epoch and across_draws:  # The next draw may seat all of the victims together.
             limits.append((set(self.network.nodes()), self.network.t, set()))

@@ -5,7 +5,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-from ..stage import Stuck
+from ..network import GRACE, eventually
 from .crashes import kill_while_recovering, killed
 
 # These lie only on the council.
@@ -34,12 +34,16 @@ OFFENCES = {
 def lying(stage, kind):
     """t of each committee lie, and then come back honest. Those named before are seldom given work."""
     network = stage.network
-    named, nodes, (committees, council) = stage.named(), network.nodes(), network.seats()
+    named = stage.named()
+    if not network.settings.epoch:
+        # The draw that replaces the named could seat t+1 liars together, so let it come first. If nodes are short, none does.
+        eventually(lambda: not named & set.union(*network.drawn()), patience=1.5 * GRACE)
+    nodes, (committees, council) = network.nodes(), network.seats()
     unnamed = [committee - named for committee in committees]
     # While epochs turn only t may lie in all, and they do most harm together.
     among = max(unnamed, key=len) if network.settings.epoch else set.union(*unnamed)
     # Any number of a new committee may crash, but no more than t may lie.
-    liars = stage.tolerable(among=council if kind in COUNCILLORS else among, incoming=network.incoming())
+    liars = stage.tolerable(among=council if kind in COUNCILLORS else among, drawn=network.drawn())
     ids = [nodes[liar]["id"] for liar in liars]
     stage.record.add("liars", lie=kind, nodes=ids, offences=OFFENCES[kind], position=network.status()["position"])
     try:
