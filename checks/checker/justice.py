@@ -14,7 +14,12 @@ def judge(entries, report):
 def innocence(entries, counts):
     def lied(node, offence, position=math.inf, when=math.inf):
         strikes = (liars for liars in entries["liars"] if liars["position"] < position and liars["at"] < when)
-        return any(node in liars["nodes"] and offence in liars["offences"] for liars in strikes)
+        return any(node in liars["nodes"] and offence in guilt(node, liars) for liars in strikes)
+
+    def guilt(node, liars):
+        """What a lie brings with it counts only if the lie itself was caught too."""
+        is_caught = any(catch["node"] == node and catch["offence"] in liars["offences"] for catch in honest_catches(entries))
+        return liars["offences"] + liars.get("besides", []) * is_caught
 
     for entry in entries["verdicts"]:
         for verdict in entry["found"]:

@@ -221,6 +221,14 @@ def test_a_node_that_is_caught_before_it_lies(story, trial):
     assert story.broken() == {"innocence"}
 
 
+def test_a_liar_that_is_named_for_a_side_of_its_lie_while_the_lie_goes_unseen(story, trial):
+    trial["liars"]["besides"] = ["wrong-transfer"]
+    trial["verdicts"]["found"][0]["offence"] = trial["recheck"]["said"]["offence"] = "wrong-transfer"
+    assert story.broken() == set()
+    trial["caught"]["offence"] = "wrong-transfer"
+    assert story.broken() == {"innocence"}
+
+
 def test_logs_from_which_no_catch_can_be_read(story, trial):
     story.entries.remove(trial["caught"])
     assert story.broken() == {"coverage"}

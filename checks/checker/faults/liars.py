@@ -28,6 +28,8 @@ OFFENCES = {
     **dict.fromkeys(["forgetful", "braggart", "staller", "dawdler", "mute", "tyrant", "babbler", "loaded-dice"], []),
     **dict.fromkeys(["grudging", "withholder", "garbler", "forger", "stale-gateway", "false-home", "twin"], []),
 }
+# This one spoils a dealing of made-up values. If its victim's complaint comes late, the others find those values wrong.
+BESIDES = {"bad-parcel": ["wrong-transfer", "wrong-product"]}
 
 
 @contextmanager
@@ -45,7 +47,8 @@ def lying(stage, kind):
     # Any number of a new committee may crash, but no more than t may lie.
     liars = stage.tolerable(among=council if kind in COUNCILLORS else among, drawn=network.drawn())
     ids = [nodes[liar]["id"] for liar in liars]
-    stage.record.add("liars", lie=kind, nodes=ids, offences=OFFENCES[kind], position=network.status()["position"])
+    guilt = {"offences": OFFENCES[kind], "besides": BESIDES.get(kind, [])}
+    stage.record.add("liars", lie=kind, nodes=ids, **guilt, position=network.status()["position"])
     try:
         network.corrupt(liars, kind, *OPTIONS.get(kind, []))
         yield liars
