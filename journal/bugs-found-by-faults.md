@@ -53,6 +53,15 @@ no client noticed. They break "nothing panics" all the same, and the check was l
 | `staller` | One job in five to one in two took 10 to 38 s, where the rest took 1 to 6. | An honest member abstained in silence, was struck for it, and so ranked below the stallers. | Fixed: see [stallers](stallers.md#the-slow-job-that-came-late). |
 | a storm at full size | 60 refusals, most of which said that no member of partition 0 was left. It had 10. | Each of 60 clients on one machine dialled all 800 nodes at once, gave them 2 s, and named the first partition that seemed short. Another really was. A busy client could so have cancelled a sound job at its `--timeout`. This is our reading of the logs; the test has slow members. | Fixed: it probes the partition that the log finds short, or four at a time, for 5 s. |
 
+## Found by running every part again
+
+| Fault | What happened | State |
+| --- | --- | --- |
+| `rot-council`, n = 13 | The BFT library panicked a second after the start, on a block of its archive with a flipped bit. The node lived. | Fixed: every archived value is read before the engine starts. |
+| any that gets a job cancelled | `jobs` listed it without its version. Nothing had looked at that list before. | Fixed. |
+| none: a wide question | A regression with a squared distance and clustered errors was admitted, and then refused as too large. | Fixed: such columns work, and longer ones are refused before admission. |
+| `history` | Two medians in 768 cells took over 180 s, queue included. Its rounds took 3 to 17 s, and three handoffs cost some 20 s each. | **Open.** The check was left as it is. |
+
 ## Tests that were changed after a failure
 
 When a fault test fails, the system is fixed and the test stays. A test that is itself wrong gets a replacement as strict.
@@ -90,6 +99,17 @@ The checker's own later changes were read by somebody else again:
 | The restored check of **naming** | For verdicts, yes. But an honest node's *catch* of another passed even if it came before the lie, and all checks of catches would have passed unseen had that line of the log been reworded. **Both now fail.** |
 | While epochs turn, the t **liars are placed** in one committee, where they were scattered over all. | Yes. There are as many, they are all where the bound is tight, and the next draw scatters them anyway. |
 | The check of **exhibits** | It replaced nothing, but held less than it said. It ran with the nodes up and the client's keys at hand, never compared the question, and changed one bit of a file that is mostly signatures. **All three are mended.** |
+
+These were each read by somebody who had not made the change:
+
+| The change | Was the test wrong? | Is it as strict? |
+| --- | --- | --- |
+| **Placing liars** counts incoming committees, and without epochs first waits up to 30 s for the draw that replaces the named. | Yes, twice: it put t+1 liars in one committee, by a draw just before the strike and by one just after. The shirkers' failure was fixed in the system first, and passed unchanged. | Yes. The liars, demands and limits are the same, and crashes are placed as harshly as before. |
+| A **`bad-parcel`** liar may also be named for a wrong transfer or product. | Yes. It deals made-up values before it spoils a parcel. When its victim was a liar too, the others went on and found the values wrong. | Yes: that passes only if an honest node caught its parcel as well. |
+| **`pull-the-plug`** goes on when holders are short beforehand. | In part. The planted early receipt kept them short, so the run failed before it could show why. | Yes. The violation stays, and more demands follow. |
+| The reference allows for **makeweights**. | No: the promise narrowed, for privacy. | It excuses a little more than the rule can withhold, but only in cells with too few drivers clear of the question's constants. |
+| The tests of liars, laggards and lots share their set-up; those of the log name its volumes; the rehearsal cuts chunks as nodes do; the planted short version has moved with its code. | No: the code moved. | Yes. No assertion, limit or seed changed. |
+| The test that a **long driver** gets a job refused now wants the exact answer. | No: that refusal is gone. | Yes, and new tests cut drivers into pieces across restarts and handoffs. |
 
 The test of 50 elements a handoff failed at 50.3. Its limit stayed, and the system changed: stock is no longer made during a
 handoff. No other loosening was found in the history of the tests since topping up was added. Changes made before a test's
