@@ -84,8 +84,21 @@ every answer was right.
 
 The nodes used 23 cores in the calm and 25 in the storm. The most memory that any had held rose from 147 to 225 MB.
 
-This meets the target, in one run (seed 3935882098) with few jobs. A second ran out of the time we had before its storm struck.
+That met the target, in one run (seed 3935882098) with few jobs. A second ran out of the time we had before its storm struck.
 [Runs on a busy machine](convoys.md) did worse, and these partitions are small: it says little about the full size.
+
+**At `5bb9f3e` the receipts missed it.** This is one run of the same command on the same kind of machine, with seed 990930278. Committees
+lost 0 to 4 members, and none its quorum. All had 13 holders again after 70 s, and every answer was right.
+
+| Wait | Calm (samples) | Storm (samples) | Ratio; the target is 3 |
+| --- | --- | --- | --- |
+| a receipt, p99 | 1.10 s (1,214) | 3.85 s (989) | **3.5** |
+| the slowest median | 5.73 s (9) | 9.89 s (6) | 1.7 |
+| the slowest regression | 0.92 s (9) | 1.53 s (6) | 1.7 |
+
+A receipt's median went from 0.45 to 0.59 s, its p95 from 0.91 to 2.21, and the slowest took 5.45. The nodes used 23 and 24 cores, and the
+most memory rose from 144 to 319 MB. We did not trace the miss. Two committees were left with exactly nine members, so that a receipt
+needed every one, where the first run left at least ten. With one run of each we cannot tell a harder draw from slower code.
 
 ## What failed
 

@@ -87,6 +87,17 @@ was right.
 The typical job meets the target, and three of the fourteen miss it. The stallers' seventh job is a surprise, since it came
 after six that had gone well. Its logs were not kept. The cause was found later.
 
+After the fix below, at `5bb9f3e`, the same command with `--runs 8` on the same kind of machine gave these. Every answer was right.
+
+| Four of 13 are | The eight jobs in order, seconds | First, against none | Median | Slowest, against the honest median |
+| --- | --- | --- | --- | --- |
+| honest | 1.37, 1.25, 1.30, 1.38, 1.29, 1.28, 1.31, 1.30 | | | 1.1 |
+| `staller` | 1.76, 1.77, 3.77, 2.76, 1.26, 1.40, 1.31, 2.70 | 1.3 | 1.4 | 2.9 |
+| `dawdler` | **10.21**, 2.05, 1.90, 1.96, 1.86, 1.96, 1.90, 1.87 | **7.5** | 1.5 | **7.9** |
+
+The stallers meet the target with little to spare: its limit here is 3.9 s. The dawdlers' first job misses it, and took twice as long
+as at `20bfc9b`, which we did not trace. With dawdlers a receipt took 1.91 s at the median, against 0.11.
+
 ## The slow job that came late
 
 On a busy machine the same command had 13 slow jobs in 30, which made it easy. We had guessed that the stallers' marks were wearing
@@ -124,7 +135,7 @@ moved the honest job fourfold, so only lines of like load compare. Every answer 
 | honest | `26296a5` | 275 to 355 | 20 | 5.6 s | 2.7 s | 3.6 s | 7.1 s |
 | `dawdler` | `26296a5` | 40 to 60 | 20 | **11.3 s** | 0.9 s | 1.3 s | **11.3 s**; then 1.8 s |
 
-None of the 70 jobs with stallers took over 2.1 times the honest median beside it. None was on a quiet machine, where a lost second
+None of the 70 jobs with stallers took over 2.1 times the honest median beside it. None was on a [quiet machine](#on-a-quiet-machine), where a lost second
 counts for more. The dawdlers' first job still misses the target: it took 3.3 times the honest median in one run, and 8 times
 its own network's in the other.
 
