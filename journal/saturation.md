@@ -31,12 +31,34 @@ wait.** The others remove repeated work, which is what fed on itself in the stor
    chunk themselves. Now timeouts grow with how far a node's own work is crowded out (`strain.rs`). We did not use the length of
    recent attempts, since liars choose that.
 5. **One member that missed one chunk cost everybody twice.** It had the chunk summed again, and if it still lacked the rows in
-   play, all recomputed the earlier rounds for its sake. Now the first t/2 are excused (`jobs/excuses.rs`). It takes the word of
+   play, all recomputed the earlier rounds for its sake. Now the first few are excused (`jobs/excuses.rs`). It takes the word of
    t+1 who have the result, or one liar could call every chunk off. The first complaint of a thin total ends all excuses.
 6. **A committee that was still being rescued went on with its rounds.** Its total was found lacking, for which the remedy is to
    sum everything again, and every member conducted that at once. With all of the above in place, this took its 13 members, and
    only them, to 1.4 GB, and jobs resumed 90 s after the rescue had ended. Now a chunk waits until the log says that its batches
    have come, and of members who call at once all but one give way.
+
+## The tail of a round
+
+At full size those changes left a median at 67 to 93 s, on machines that were half idle. A trace of their CPU showed each round
+as about 8 s of work and then up to 18 s of nothing: 54 partitions were waiting for one. Seven partitions had hidden that. We
+logged each member's end of each round, and then every call, plan and failure, and read the slowest chunks.
+
+| Change, each on top of the last | Medians, 800 nodes and 40 million trips |
+| --- | --- |
+| the above | 84, 67, 93 and 80 s |
+| tell whoever was left out; excuse t-1; wait longer for laggards; make stock with everybody | 55 and 83 s |
+| a conductor says when it gives up; the later of two callers goes first | 51, 42, 42 and 46 s |
+
+- **A member that was left out and not excused waited for its turn,** up to half a minute, though nobody ahead of it would
+  conduct. Meanwhile it offered no total. Now t+1 notices have it conduct at once (`worker/left_out.rs`).
+- **Much of the stock went unused.** Laggards got 15 ms to answer a roll call, so each committee's slowest held no crate or
+  another one, and a chunk takes stock only if all its members hold it. Crates now wait for everybody.
+- **A laggard does not know that it is one.** It called the roll in its turn while the next member, who had passed it over, did
+  too. Each got some members' lots, and both failed. Nobody was told, so members deferred to each dead attempt against the other's
+  retry, and kept its place on the floor, until it had stalled. That was the 5 to 14 s. We had guessed at lost messages and slow disks.
+- Giving way had gone by each member's own order of turns, which is just what they disagreed on. The earlier in the public order
+  now gives way. The other way round, every staller would win its turn back.
 
 ## Rescue and repair
 
@@ -65,12 +87,12 @@ machines 40% idle. Any part over 0.8 s had halved its lanes to one. Three of fiv
 
 ## Attacked
 
-By somebody who did not write it. **The floor could be held.** Each further attempt of a conductor has longer timeouts and is kept
+By somebody who did not write it, before the work on the tail, which has not been attacked. **The floor could be held.** Each further attempt of a conductor has longer timeouts and is kept
 longer, and it was marked only once three of those had passed. So four liars who planned 40 times over sat on 24 places unmarked, and
 by the rule an honest call would have waited 63 timeouts. Idle time in a conductor's third and later attempts now counts against it;
 `crowding.rs` mounts the attack. These were found by reading, cost only time, and are left:
 
-- A lying conductor can leave t/2 honest members out, have them excused, and stall the total. That costs a job a failed transfer or
+- A lying conductor can leave up to t-1 honest members out, have them excused, and stall the total. That costs a job a failed transfer or
   two, and those chunks again.
-- A liar earlier in turn can call and never plan, and so put off another member's redoing of a chunk once, unmarked.
+- A liar can call and never plan, and so put off another member's redoing of a chunk once, unmarked.
 - Marks shrink by an eighth at each success, so a liar that conducts a dozen honest attempts between attacks is waited for again.
