@@ -15,8 +15,8 @@ const SLUGGISH: Duration = Duration::from_millis(800);
 const LONGEST_REST: Duration = Duration::from_secs(3);
 /// For how long a repair gives way to jobs. A small one is over by then, and a large one would take twice as long.
 const REPAIR_YIELDS: Duration = Duration::from_secs(120);
-/// All jobs may be waiting for a partition in peril, and one lane spends most of its time on round trips.
-const LANES_IN_PERIL: usize = 3;
+/// All jobs wait for a partition without its quorum, and one lane spends most of its time on round trips.
+const LANES_OF_A_RESCUE: usize = 3;
 
 /// How soon a partition needs its errands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,14 +25,18 @@ pub enum Urgency {
     Routine,
     /// It has holders to spare.
     Repair,
-    /// It could run no job after one more loss, or cannot now.
+    /// It could run no job after one more loss.
     Peril,
+    /// It can run none now.
+    Rescue,
 }
 
 impl Urgency {
     /// Of the errands that go to one of a partition's committees.
     pub fn of(partition: &Partition, tenure: u64, current: &Snapshot) -> Self {
-        if is_in_peril(partition, current.state.roster()) {
+        if holders(partition, current.state.roster()) < partition.committee.quorum() {
+            Self::Rescue
+        } else if is_in_peril(partition, current.state.roster()) {
             Self::Peril
         } else if tenure != partition.tenure && is_routine(partition, current) {
             Self::Routine
@@ -58,7 +62,11 @@ impl Urgency {
 }
 
 fn is_in_peril(partition: &Partition, roster: &Roster) -> bool {
-    partition.holders().among(roster.serving(&partition.committee)).count() <= partition.committee.quorum()
+    holders(partition, roster) <= partition.committee.quorum()
+}
+
+fn holders(partition: &Partition, roster: &Roster) -> usize {
+    partition.holders().among(roster.serving(&partition.committee)).count()
 }
 
 /// How many errands a leader has under way. It grows while parts are brisk, and halves when one is sluggish, so errands
@@ -87,8 +95,8 @@ impl Pace {
         } else if took < BRISK {
             self.lanes = Errand::LANES.min(self.lanes + 1);
         }
-        if urgency == Urgency::Peril {
-            self.lanes = self.lanes.max(LANES_IN_PERIL);
+        if urgency == Urgency::Rescue {
+            self.lanes = self.lanes.max(LANES_OF_A_RESCUE);
         }
         LONGEST_REST.min(took * deference)
     }
@@ -117,7 +125,9 @@ mod tests {
         assert_eq!(after(10, 2 * SLUGGISH, 0), (1, Duration::ZERO));
         assert_eq!(after(10, brisk, 0).0, Errand::LANES);
         assert_eq!(after(1, brisk, 3), (1, 3 * brisk));
-        pace.note(2 * SLUGGISH, Urgency::Peril, 0);
-        assert_eq!(pace.lanes(), LANES_IN_PERIL);
+        for (urgency, lanes) in [(Urgency::Peril, 1), (Urgency::Rescue, LANES_OF_A_RESCUE)] {
+            pace.note(2 * SLUGGISH, urgency, 0);
+            assert_eq!(pace.lanes(), lanes);
+        }
     }
 }
