@@ -65,7 +65,8 @@ logged each member's end of each round, and then every call, plan and failure, a
 In that storm (14 of 104 nodes killed, five of one committee) the rescue took seven minutes, with every job waiting and the
 machines 40% idle. Any part over 0.8 s had halved its lanes to one. Three of five repairs had their data across in 17 minutes.
 
-- A partition in peril now keeps three lanes.
+- A partition without its quorum now keeps three lanes. At first so did one with a bare quorum, as in the run at full size. But on
+  200 nodes receipts then took 3.5 times as long in a storm, where 3 is allowed.
 - Only t+1 senders deal in a rescue, until one is inconclusive: five where it was up to eight. The seal never needed more.
 - A repair gives way to jobs for two minutes only. That costs jobs in a long storm, and we chose the data.
 
