@@ -100,6 +100,11 @@ A receipt's median went from 0.45 to 0.59 s, its p95 from 0.91 to 2.21, and the 
 most memory rose from 144 to 319 MB. We did not trace the miss. Two committees were left with exactly nine members, so that a receipt
 needed every one, where the first run left at least ten. With one run of each we cannot tell a harder draw from slower code.
 
+We suspected the three lanes that a committee of exactly nine had just been given, and `b1a2b0b` keeps them for one without its quorum. Two runs
+of that, with the same seed, lost nothing and were whole after 89 and 77 s. Receipts took 1.8 and 2.5 times as long, medians 1.6 and 1.7, and
+regressions 1.9 and 2.5. The seed does not fix the draw: one committee was left with nine in the first, and none in the second. So the cause is
+likely, and not proved.
+
 ## What failed
 
 A driver whose members saw Seat a moment before it did was told that its upload was forged: the survivors checked it against
