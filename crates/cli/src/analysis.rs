@@ -186,7 +186,7 @@ fn refuse(why: Refused, output: Output) -> Failure {
             SinglesOut(_) | Extreme(_) | TooFewDrivers(_) | TooLarge { .. } | TooWide | ForeignOutputs,
         ) => Failure::Refused(why.to_string()),
         Refused::Planned(_) | Refused::Rejected(Rejection::UnknownVersion(_)) => Failure::BadInput(why.to_string()),
-        Refused::Rejected(_) | Refused::AtHome(_) | Refused::Cancelled | Refused::Stranded(_) => {
+        Refused::Rejected(_) | Refused::AtHome(_) | Refused::Cancelled | Refused::Aborted(_) | Refused::Stranded(_) => {
             Failure::Refused(why.to_string())
         }
     }

@@ -37,7 +37,7 @@ enum Act {
         /// The key that `ledgerline charter adopt` printed
         analyst: PublicKey,
     },
-    /// Withdraw this group's vouch for good. A node then hands over its shares; an analyst can ask no more
+    /// Withdraw this group's vouch for good. A node then hands over its shares; an analyst's jobs end
     Revoke {
         /// The node's id, or the analyst's key
         subject: PublicKey,

@@ -117,15 +117,16 @@ pub(crate) fn words(question: &Question) -> String {
     }
 }
 
-fn describe(standing: &Standing) -> (&'static str, Option<Position>, Option<&str>) {
+fn describe(standing: &Standing) -> (&'static str, Option<Position>, Option<String>) {
     match standing {
         Standing::Open(Stage::Waiting) => ("waiting", None, None),
         Standing::Open(Stage::Queued(version)) => ("queued", Some(version.position), None),
         Standing::Open(Stage::Running { version, .. }) => ("running", Some(version.position), None),
         Standing::Answered { version, answer: Answer::Published(_), .. } => ("done", Some(*version), None),
         Standing::Answered { version, answer: Answer::Refused(reason), .. } => {
-            ("refused", Some(*version), Some(reason))
+            ("refused", Some(*version), Some(reason.clone()))
         }
+        Standing::Aborted(version, why) => ("refused", *version, Some(why.to_string())),
         Standing::Cancelled(version) => ("cancelled", *version, None),
     }
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Accusation, Alarm, Attested, Batch, Cancellation, Chime, Contact, Endorsed, Handover, Holding, JobRequest,
+    Accusation, Alarm, Attested, Batch, Cancellation, Chime, Contact, Endorsed, Handover, Holding, JobId, JobRequest,
     Milestone, Motion, Outcome, PartitionId, Resharing, Resolved, Reveal, Signed, Vouch,
 };
 
@@ -77,6 +77,8 @@ pub enum Entry {
     Milestone(Attested<Milestone>),
     /// An analyst gives up one of its jobs.
     Cancel(Signed<Cancellation>),
+    /// It is time to refuse a job. The state checks that for itself, so anybody may post it.
+    Abort(JobId),
     /// Member groups admit or expel a group, withdraw a vouch, or add cities.
     Resolution(Resolved),
 }
@@ -109,7 +111,7 @@ pub enum Rejection {
     NoCommittees,
     #[error("no draw is due on that round of the beacon")]
     DrawNotDue,
-    #[error("it is not the time for that muster to open or close")]
+    #[error("it is not the time for that muster to open or close, or for that job to be refused")]
     NotDue,
     #[error("too few of the signers hold the batches that this step of a handoff calls for")]
     NotReady,

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::Digest;
 
 use crate::{
-    Accumulator, Accusation, Batch, JobId, JobRequest, Outcome, PartitionId, Position, Resharing, Seats, Signed,
+    Abort, Accumulator, Accusation, Batch, JobId, JobRequest, Outcome, PartitionId, Position, Resharing, Seats, Signed,
 };
 
 /// Names a list of [`Record`]s.
@@ -40,6 +40,7 @@ pub enum Event {
     Answered(Outcome),
     Named(Accusation),
     Cancelled { job: JobId, version: Option<Position> },
+    Aborted { job: JobId, version: Option<Position>, why: Abort },
 }
 
 /// An event, and when it happened.

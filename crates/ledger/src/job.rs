@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 
 use crate::{
-    Accounts, Batch, Extent, JobId, JobRequest, Lane, Milestone, Moment, PartitionId, Position, Rejection, Signed,
+    Abort, Accounts, Batch, Extent, JobId, JobRequest, Lane, Milestone, Moment, PartitionId, Position, Rejection,
+    Signed,
 };
 
 /// How far a request's time may be from the log's. A job is remembered for as long, and so cannot be replayed.
@@ -20,6 +21,10 @@ const MAX_OPEN_JOBS_OF_AN_ANALYST: usize = 256;
 const MAX_QUESTION_BYTES: usize = 16 << 10;
 /// Of one job's milestones together. A job that opens more on its way repeats those rounds under a new home.
 const MAX_MILESTONE_BYTES: usize = 1 << 20;
+
+/// A job may run for this long, and for twice its charge besides. It is there to free a lane that nothing else would, so it is
+/// far beyond what a job needs: a median over 730,000 trips a partition is charged for two minutes.
+const LEAST_RUN_MS: u64 = 4 * 3_600_000;
 
 /// A state of the data: exactly the batches whose position is at most this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -71,6 +76,10 @@ pub struct Job {
     pub stage: Stage,
     /// The [`Milestone::progress`] after each of its first rounds.
     pub milestones: Vec<Arc<Vec<u8>>>,
+    /// When the log will refuse it. The clock starts when it begins to run, so a queue costs it nothing.
+    pub deadline_ms: Option<u64>,
+    /// Why it can no longer have an outcome. Nobody works on it then, and it only waits for [`crate::Entry::Abort`].
+    pub(crate) aborted: Option<Abort>,
     pub(crate) charge_ms: u64,
 }
 
@@ -79,9 +88,14 @@ impl Job {
     pub fn lane(&self) -> Lane {
         Lane::of(self.request.weight)
     }
+
+    /// Why the log should refuse it now, if it should.
+    fn abort(&self, now: Moment) -> Option<Abort> {
+        self.aborted.or(self.deadline_ms.filter(|&deadline| now.time_ms >= deadline).map(|_| Abort::Overdue))
+    }
 }
 
-/// A job that has its outcome, or was cancelled.
+/// A job that has its outcome, or was cancelled or aborted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Finished {
     /// Its name.
@@ -113,6 +127,7 @@ pub(crate) struct Present {
     pub version: Version,
     pub partitions: usize,
     pub gap: usize,
+    pub time_ms: u64,
 }
 
 impl Jobs {
@@ -123,10 +138,16 @@ impl Jobs {
 
     /// Those that are running, each with its version and its home.
     pub fn under_way(&self) -> impl Iterator<Item = (&Job, Version, PartitionId)> {
-        self.open.iter().filter_map(|job| match job.stage {
+        self.open.iter().filter(|job| job.aborted.is_none()).filter_map(|job| match job.stage {
             Stage::Running { version, home } => Some((job, version, home)),
             Stage::Waiting | Stage::Queued(_) => None,
         })
+    }
+
+    /// The next job that the log should refuse. Those that hold a place in a lane come first.
+    pub fn to_abort(&self, now: Moment) -> Option<JobId> {
+        let due = self.open.iter().filter(|job| job.abort(now).is_some());
+        due.min_by_key(|job| !matches!(job.stage, Stage::Running { .. })).map(|job| job.id)
     }
 
     /// One open job.
@@ -188,7 +209,8 @@ impl Jobs {
         let charge_ms = Accounts::charge_ms(request.weight, rows, present.partitions);
         self.accounts.charge(analyst, charge_ms, now.time_ms)?;
         let (request, asked) = (request.clone(), present.version.position);
-        self.open.push(Job { id, analyst, request, asked, stage, milestones: Vec::new(), charge_ms });
+        let (milestones, deadline_ms, aborted) = Default::default();
+        self.open.push(Job { id, analyst, request, asked, stage, milestones, deadline_ms, aborted, charge_ms });
         self.admit_waiting(present);
         self.fill_places(present);
         Ok(())
@@ -210,7 +232,7 @@ impl Jobs {
             return;
         }
         for index in 0..self.open.len() {
-            if self.open[index].stage == Stage::Waiting {
+            if self.open[index].stage == Stage::Waiting && self.open[index].aborted.is_none() {
                 self.open[index].stage = Stage::Queued(present.version);
                 let alike = self.versions.last_key_value().filter(|(_, last)| last.extent == present.version.extent);
                 self.versions.insert(alike.map_or(present.version.position, |(&first, _)| first), present.version);
@@ -222,8 +244,9 @@ impl Jobs {
     /// Begins queued jobs while their lanes have room. Partitions take turns to be home.
     fn fill_places(&mut self, present: Present) {
         while let Some((index, turn)) = self.accounts.next_turn(&self.open) {
-            let (stage, home) = (&mut self.open[index].stage, PartitionId((turn % present.partitions as u64) as u32));
-            *stage = Stage::Running { version: stage.version().expect("a queued job is admitted"), home };
+            let (job, home) = (&mut self.open[index], PartitionId((turn % present.partitions as u64) as u32));
+            job.stage = Stage::Running { version: job.stage.version().expect("a queued job is admitted"), home };
+            job.deadline_ms = Some(present.time_ms.saturating_add(LEAST_RUN_MS + 2 * job.charge_ms));
         }
     }
 
@@ -234,9 +257,9 @@ impl Jobs {
 
     /// The version and the home of a running job.
     pub(crate) fn running(&self, id: &JobId) -> Result<(Position, PartitionId), Rejection> {
-        match self.named(id)?.stage {
-            Stage::Running { version, home } => Ok((version.position, home)),
-            Stage::Waiting | Stage::Queued(_) => Err(Rejection::NotRunning),
+        match self.named(id)? {
+            Job { stage: Stage::Running { version, home }, aborted: None, .. } => Ok((version.position, *home)),
+            _ => Err(Rejection::NotRunning),
         }
     }
 
@@ -263,6 +286,18 @@ impl Jobs {
             self.accounts.refund(analyst, job.charge_ms);
         }
         Ok(version)
+    }
+
+    /// Stops the open jobs for which there is a reason to.
+    pub(crate) fn stop(&mut self, why: impl Fn(&Job) -> Option<Abort>) {
+        self.open.iter_mut().for_each(|job| job.aborted = job.aborted.or_else(|| why(job)));
+    }
+
+    /// Checks that a job is to be refused, and treats it as if it were cancelled. Returns its version, and the reason.
+    pub(crate) fn abort(&mut self, id: &JobId, now: Moment) -> Result<(Option<Position>, Abort), Rejection> {
+        let job = self.named(id)?;
+        let why = job.abort(now).ok_or(Rejection::NotDue)?;
+        Ok((self.withdraw(id, job.analyst)?, why))
     }
 
     /// Closes a job, and gives its place to the next.

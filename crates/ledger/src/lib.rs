@@ -52,7 +52,7 @@ pub use muster::{Alarm, Chime, Draw};
 pub use partition::{Partition, PartitionId, Seats};
 pub use ranges::Ranges;
 pub use redraw::vacancies_to_repair;
-pub use request::{Answer, Cancellation, JobId, JobRequest, Milestone, Outcome};
+pub use request::{Abort, Answer, Cancellation, JobId, JobRequest, Milestone, Outcome};
 pub use resolution::{Groups, Resolution, Resolved};
 pub use roster::{Contact, Enrolment, Node, Role, Roster, Vouch};
 pub use schedule::{Accounts, Lane};

@@ -68,6 +68,16 @@ impl Statement for Cancellation {
     const DOMAIN: &'static str = "cancellation";
 }
 
+/// Why the log itself refuses a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum Abort {
+    #[error("it ran past its deadline")]
+    Overdue,
+    #[error("no member group vouches for its analyst any more")]
+    Revoked,
+}
+
 /// What became of a job.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Answer {

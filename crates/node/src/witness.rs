@@ -85,8 +85,10 @@ async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
     let is_recent = |finished: &&Finished| finished.record / Volumes::RECORDS >= current.state.public().recent().start;
     let Some(finished) = jobs.finished(&id).filter(is_recent) else { return Some(json!({"stage": "unknown"})) };
     let turn = TURN.acquire().await;
-    let Event::Answered(outcome) = recent(node, finished.record).await?.event else {
-        return Some(json!({"stage": "refused", "reason": "its analyst cancelled it"}));
+    let outcome = match recent(node, finished.record).await?.event {
+        Event::Answered(outcome) => outcome,
+        Event::Aborted { why, .. } => return Some(json!({"stage": "refused", "reason": why.to_string()})),
+        _ => return Some(json!({"stage": "refused", "reason": "its analyst cancelled it"})),
     };
     let (request, _) = asked_before(node, finished.record, 1, |it| it.id(node.network()) == id).await.pop()?;
     let (schema, version) = (current.state.cities().schema(node.network(), outcome.version), outcome.version.0);

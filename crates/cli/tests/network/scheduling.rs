@@ -55,3 +55,13 @@ async fn a_job_that_understates_its_weight_is_refused() {
     let answer = in_time("the job ends", client.answer(job, &question, drop)).await;
     assert!(matches!(answer, Err(Refused::AtHome(reason)) if reason.contains("weight")));
 }
+
+#[test]
+fn a_revoked_analysts_jobs_end_whether_running_or_queued() {
+    let (network, _) = loaded("--nodes 4", 4_000);
+    let jobs = [(); 3].map(|()| Quantiles(24).begin(&network));
+    let (group, analyst) = (network.dir().join("keys/group-0.key"), network.home().key("analyst").unwrap().public());
+    network.run(&["group", "--key", group.to_str().unwrap(), "revoke", &analyst.to_string()]).ok();
+    network.run(&["result", &jobs[2]]).fails(3, "no member group vouches");
+    eventually("all have ended", || states(&network, &["--open"]).is_empty());
+}

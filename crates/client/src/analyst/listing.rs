@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Answer, Event, JobId, Outcome, Position, Record, Stage};
+use ledgerline_ledger::{Abort, Answer, Event, JobId, Outcome, Position, Record, Stage};
 use ledgerline_query::Question;
 
 use super::backwards::Backwards;
@@ -40,6 +40,8 @@ pub enum Standing {
     },
     /// Its analyst gave it up, after its admission at this version or else before any.
     Cancelled(Option<Position>),
+    /// The log refused it, likewise.
+    Aborted(Option<Position>, Abort),
 }
 
 impl Client {
@@ -57,6 +59,7 @@ impl Client {
                     standings.insert(job, Standing::Answered { version, answer, at_ms: time_ms });
                 }
                 Event::Cancelled { job, version } => drop(standings.insert(job, Standing::Cancelled(version))),
+                Event::Aborted { job, version, why } => drop(standings.insert(job, Standing::Aborted(version, why))),
                 Event::Asked(request) => {
                     let (id, analyst) = (request.id(self.network()), request.signer);
                     let Some(standing) = standings.remove(&id) else { continue };

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use ledgerline_committee::SigningKey;
 use ledgerline_engine::{Cost, Job, Terms};
 use ledgerline_ledger::{
-    self as ledger, Cancellation, Entry, Event, JobId, JobRequest, Network, Position, Rejection, Signed, Snapshot,
+    self as ledger, Abort, Cancellation, Entry, Event, JobId, JobRequest, Network, Position, Rejection, Signed,
+    Snapshot,
 };
 use ledgerline_query::{Answer, Format, Plan, Question, Refusal};
 use ledgerline_sharing::{Digest, Prg, Seed};
@@ -42,6 +43,9 @@ pub enum Refused {
     /// Its analyst gave it up.
     #[error("its analyst cancelled it")]
     Cancelled,
+    /// The log ended it.
+    #[error(transparent)]
+    Aborted(Abort),
     /// Some of its trips are out of reach until more of their holders come back.
     #[error(transparent)]
     Stranded(Holdup),
@@ -97,7 +101,10 @@ impl Client {
             Some(open) => open.stage.version().map(|version| Some(version.position)),
             None => current.state.jobs().finished(&job).map(|finished| finished.version),
         };
-        self.replica().until(version).await.ok_or(Refused::Cancelled)
+        match self.replica().until(version).await {
+            Some(version) => Ok(version),
+            None => Err(self.logged_answer(job).await.err().unwrap_or(Refused::Cancelled)),
+        }
     }
 
     /// Waits for a job's outcome, and finishes it. `report` is told how far the job has come, about twice a second.
@@ -123,6 +130,7 @@ impl Client {
             self.replica().until(|current| current.state.jobs().finished(&job).map(|finished| finished.record)).await;
         match self.public_record(record).await.event {
             Event::Answered(outcome) if outcome.job == job => Ok(outcome.answer),
+            Event::Aborted { why, .. } => Err(Refused::Aborted(why)),
             _ => Err(Refused::Cancelled),
         }
     }

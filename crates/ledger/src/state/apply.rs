@@ -7,8 +7,8 @@ use crate::job::Present;
 use crate::redraw::redraw;
 use crate::split::split;
 use crate::{
-    Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Entry, Event, Filed, Handover,
-    History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network, Node, Outcome,
+    Abort, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Entry, Event, Filed,
+    Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network, Node, Outcome,
     Partition, PartitionId, Position, Record, Rejection, Resharing, Resolution, Resolved, Reveal, Role, Signed,
     Version, Volumes, Vouch, draw, partition_count,
 };
@@ -39,7 +39,7 @@ impl State {
             Entry::Node { vouch, contact } => self.add_node(network, now, vouch, contact),
             Entry::Analyst(vouch) => self.add_analyst(network, vouch),
             Entry::Draw(reveal) => self.seat_committees(network, beacon, now, reveal),
-            Entry::Batch(batch) => self.save(network, batch),
+            Entry::Batch(batch) => self.save(network, now, batch),
             Entry::Holding(claim) => self.claim(network, claim),
             Entry::Resharing(resharing) => self.reshare(network, now, resharing),
             Entry::Job(request) => self.ask(network, now, request),
@@ -51,6 +51,7 @@ impl State {
             Entry::Council(motion) => self.hear(network, motion),
             Entry::Milestone(milestone) => self.reach(network, milestone),
             Entry::Cancel(cancellation) => self.cancel(network, now, cancellation),
+            Entry::Abort(job) => self.abort(network, now, *job),
             Entry::Resolution(resolved) => self.resolve(network, resolved),
         }?;
         let position = self.next();
@@ -87,6 +88,7 @@ impl State {
             Resolution::AddCities(names) => Arc::make_mut(&mut self.cities).add(network, at, names)?,
             _ => Arc::make_mut(&mut self.roster).resolve(resolved),
         }
+        Arc::make_mut(&mut self.jobs).stop(|job| (!self.roster.is_analyst(&job.analyst)).then_some(Abort::Revoked));
         Ok(None)
     }
 
@@ -171,7 +173,7 @@ impl State {
         Ok(None)
     }
 
-    fn save(&mut self, network: &Network, attested: &Attested<Batch>) -> Result<Filing, Rejection> {
+    fn save(&mut self, network: &Network, now: Moment, attested: &Attested<Batch>) -> Result<Filing, Rejection> {
         let (batch, at) = (&attested.statement, self.next());
         let partition = self.partition_mut(batch.partition)?;
         if batch.tenure != partition.tenure {
@@ -179,7 +181,7 @@ impl State {
         }
         let signers = attested.verify(network, &partition.committee, partition.committee.quorum())?;
         partition.save(network, at, batch, signers)?;
-        let present = self.present(network);
+        let present = self.present(network, now);
         Arc::make_mut(&mut self.jobs).note_batch(batch, present);
         Ok(Some((History::Partition(batch.partition), Event::Saved { batch: batch.clone(), signers })))
     }
@@ -204,7 +206,7 @@ impl State {
             return Err(Rejection::NoCommittees);
         }
         request.verify(network)?;
-        let present = self.present(network);
+        let present = self.present(network, now);
         Arc::make_mut(&mut self.jobs).ask(request.id(network), request, now, present)?;
         Ok(self.publish(Event::Asked(request.clone())))
     }
@@ -229,8 +231,13 @@ impl State {
         Ok(self.close(network, now, job, Event::Cancelled { job, version }))
     }
 
+    fn abort(&mut self, network: &Network, now: Moment, job: JobId) -> Result<Filing, Rejection> {
+        let (version, why) = Arc::make_mut(&mut self.jobs).abort(&job, now)?;
+        Ok(self.close(network, now, job, Event::Aborted { job, version, why }))
+    }
+
     fn close(&mut self, network: &Network, now: Moment, job: JobId, end: Event) -> Filing {
-        let present = self.present(network);
+        let present = self.present(network, now);
         Arc::make_mut(&mut self.jobs).finish(job, self.public.count(), now, present);
         self.publish(end)
     }
@@ -255,9 +262,10 @@ impl State {
         Position(self.position.0 + 1)
     }
 
-    fn present(&self, network: &Network) -> Present {
+    fn present(&self, network: &Network, now: Moment) -> Present {
         let version = Version { position: self.next(), extent: self.extent() };
-        Present { version, partitions: self.partitions.len(), gap: network.parameters().version_gap as usize }
+        let gap = network.parameters().version_gap as usize;
+        Present { version, partitions: self.partitions.len(), gap, time_ms: now.time_ms }
     }
 
     fn file(&mut self, history: History, record: Record) -> Filed {

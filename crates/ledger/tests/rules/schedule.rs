@@ -2,8 +2,10 @@ use ledgerline_ledger::*;
 
 use crate::fixture::*;
 use crate::jobs::{outcome, weighing};
+use crate::resolutions::resolve;
 
 const HEAVY: u32 = 100;
+const HOUR_MS: u64 = 3_600_000;
 
 fn with_two_analysts() -> Log {
     let mut log = Log::founded(4, 0);
@@ -104,4 +106,48 @@ fn milestones_count_in_order_and_only_from_the_home() {
     assert_eq!(post(&[0, 1], 0, 2), Err(Rejection::Repeated));
     assert_eq!(post(&[0, 1], 1, 1 << 20), Err(Rejection::TooLarge));
     assert_eq!(*log.state.jobs().get(&job).unwrap().milestones[0], [7]);
+}
+
+/// Posts what the council would, and returns each job that it ends with the reason.
+pub fn abort_all(log: &mut Log) -> Vec<(JobId, Abort)> {
+    let abort = || {
+        log.apply(&Entry::Abort(log.state.jobs().to_abort(log.now)?)).unwrap();
+        let Event::Aborted { job, why, .. } = log.filed.last().unwrap().record.event else { panic!() };
+        Some((job, why))
+    };
+    std::iter::from_fn(abort).collect()
+}
+
+#[test]
+fn a_revoked_analysts_jobs_end_and_give_their_lanes_to_others() {
+    let mut log = with_two_analysts();
+    let [begun, queued, other] = [0, 0, 1].map(|analyst| ask(&mut log, analyst, HEAVY).unwrap());
+    let late = Entry::Outcome(log.attest(FIRST, &[0, 1], outcome(&log, begun)));
+    resolve(&mut log, Resolution::Withdraw(key("analyst", 0).public()), &[1]).unwrap();
+    assert_eq!(log.apply(&Entry::Abort(begun)), Err(Rejection::NotDue), "that group never vouched");
+
+    resolve(&mut log, Resolution::Withdraw(key("analyst", 0).public()), &[0]).unwrap();
+    assert_eq!((log.apply(&late), log.state.jobs().under_way().count()), (Err(Rejection::NotRunning), 0));
+    assert_eq!(abort_all(&mut log), [(begun, Abort::Revoked), (queued, Abort::Revoked)]);
+    assert_eq!(running(&log), [other]);
+}
+
+#[test]
+fn a_job_that_never_ends_is_refused_at_its_deadline_which_runs_from_when_it_began() {
+    let mut log = with_two_analysts();
+    let jobs = [0, 1, 0].map(|analyst| ask(&mut log, analyst, HEAVY).unwrap());
+    for job in jobs {
+        log.now.time_ms += 4 * HOUR_MS - 1;
+        assert_eq!((running(&log), log.apply(&Entry::Abort(job))), (vec![job], Err(Rejection::NotDue)));
+        log.now.time_ms += 1;
+        assert_eq!(abort_all(&mut log), [(job, Abort::Overdue)]);
+    }
+}
+
+#[test]
+fn a_dearer_job_has_longer() {
+    let mut log = with_two_analysts();
+    log.save(0..16, &[0, 1, 2]);
+    let job = ask(&mut log, 0, HOUR_MS as u32).unwrap();
+    assert_eq!(log.state.jobs().get(&job).unwrap().deadline_ms, Some(log.now.time_ms + 6 * HOUR_MS));
 }

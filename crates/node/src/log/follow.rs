@@ -74,7 +74,7 @@ pub async fn endorse_snapshots(node: &Node) -> Infallible {
     }
 }
 
-/// Its other duties: it keeps the time for musters, and reveals the beacon for a draw.
+/// Its other duties: it keeps the time for musters and jobs, and reveals the beacon for a draw.
 pub async fn prompt_draws(node: &Node) -> Infallible {
     let mut states = node.replica().watch();
     loop {
@@ -83,6 +83,9 @@ pub async fn prompt_draws(node: &Node) -> Infallible {
         let Some(seat) = node.chamber.seat().filter(|_| age(current.tip) < WORTH_ACTING_ON) else { continue };
         if let Some(chime) = current.state.chime(node.network(), current.tip.moment) {
             node.offer(Item::Entry(Entry::Chime(chime)));
+        }
+        if let Some(job) = current.state.jobs().to_abort(current.tip.moment) {
+            node.offer(Item::Entry(Entry::Abort(job)));
         }
         if let Some(round) = current.state.draw().awaited_round()
             && let Some(proof) = seat.beacon(round)
