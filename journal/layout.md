@@ -20,7 +20,7 @@ With 16 platforms. Each platform fewer saves one element. A digit of radix r tak
 | seven other numbers, and "the fare is known" | | 8 |
 | `hourly_pay` | a leading digit of 10; 31 shared elements; the value and its high limb | 42 |
 
-The upload form has 294 bits.
+The upload form had 294 bits, and has 366 with [its advice](valid-rows.md).
 
 ## Decisions
 
@@ -44,9 +44,8 @@ The upload form has 294 bits.
 
 ## What a hostile driver can still do
 
-Report trips that did not happen, as any driver can. That includes an hourly pay that does not follow from the pay and the
-duration, a weekday that does not follow from the date, a 30th of February, a duration of 65536, and an hourly pay of up to
-2^31 + 9899. The planner's bounds are those of what can be stored, so none of this wraps a sum or spoils another row.
+Report trips that did not happen, as any driver can. At first it could also make columns disagree, which
+[is now refused](valid-rows.md).
 
 ## The price
 

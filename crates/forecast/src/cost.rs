@@ -10,7 +10,7 @@ const ROW: f64 = 128.0;
 const HEADER: f64 = 517.0;
 const SEAL_KEY: f64 = 255.0;
 /// Elements as a driver deals them.
-const DEALT_ROW: f64 = 294.0;
+const DEALT_ROW: f64 = 366.0;
 const DEALT_HEADER: f64 = 513.0;
 /// Rows for each trip, on synthetic trips.
 const PADDING: f64 = 1.11;

@@ -159,13 +159,28 @@ fn each_invalid_upload_is_refused_and_its_neighbours_are_not() {
     let valid = computed(7, &elements(&uploads), |uploads, cx| {
         Box::pin(async move {
             let one_hot = vec![(1, Fp::ONE), (2, Fp::ONE), (3, Fp::ONE), (0, -Fp::ONE)];
-            let exclusions = vec![(vec![(4, Fp::ONE)], vec![(5, Fp::ONE)])];
-            let rules = Rules { width: 6, present: 0, zeros: vec![one_hot], exclusions };
+            let products = vec![[vec![(4, Fp::ONE)], vec![(5, Fp::ONE)], Vec::new()]];
+            let rules = Rules { width: 6, present: 0, zeros: vec![one_hot], products };
             let uploads: Vec<_> = uploads.chunks(12).map(|rows| vec![(&rules, rows)]).collect();
             Ok(flags(gadget::validate(cx, &uploads).await?))
         })
     });
     assert_eq!(valid, cases.map(|case| u64::from(case.1)));
+}
+
+#[test]
+fn each_row_must_have_its_own_product_right() {
+    let (right, over, under) = ([1, 1, 1, 1], [1, 1, 1, 0], [1, 1, 0, 1]);
+    let uploads = [[right, [1, 0, 1, 0]], [right, over], [under, right], [over, under]];
+    let valid = computed(4, &elements(&uploads.concat().concat()), |uploads, cx| {
+        Box::pin(async move {
+            let products = vec![[1, 2, 3].map(|at| vec![(at, Fp::ONE)])];
+            let rules = Rules { width: 4, products, ..Rules::default() };
+            let uploads: Vec<_> = uploads.chunks(8).map(|rows| vec![(&rules, rows)]).collect();
+            Ok(flags(gadget::validate(cx, &uploads).await?))
+        })
+    });
+    assert_eq!(valid, [1, 0, 0, 0]);
 }
 
 #[test]

@@ -51,12 +51,12 @@ impl Form {
 /// What makes an upload row valid, and what is stored of it.
 ///
 /// A row is valid when `present` is a bit, every other element is 0 or `present`, all of [`zeros`](Self::zeros) vanish,
-/// and so does the product of each of [`exclusions`](Self::exclusions). A row of zeros is valid: that is padding.
+/// and each of [`products`](Self::products) holds. A row of zeros is valid: that is padding.
 #[derive(Clone, Debug)]
 pub struct Encoding {
     pub(crate) width: usize,
     pub(crate) zeros: Vec<Form>,
-    pub(crate) exclusions: Vec<(Form, Form)>,
+    pub(crate) products: Vec<[Form; 3]>,
     /// Each stored element is a constant plus a form. Adding a constant to every share adds it to the secret.
     pub(crate) stored: Vec<(Fp, Form)>,
 }
@@ -77,9 +77,9 @@ impl Encoding {
         &self.zeros
     }
 
-    /// Pairs of forms of an upload row whose product must be zero.
-    pub fn exclusions(&self) -> &[(Form, Form)] {
-        &self.exclusions
+    /// Rank-one constraints on an upload row: the first form times the second must be the third.
+    pub fn products(&self) -> &[[Form; 3]] {
+        &self.products
     }
 
     /// The committee's test, in the clear.
@@ -87,7 +87,7 @@ impl Encoding {
         row.len() == self.width
             && row.iter().all(|&bit| bit == Fp::ZERO || (bit == Fp::ONE && row[PRESENT] == Fp::ONE))
             && self.zeros.iter().all(|form| form.apply(row) == Fp::ZERO)
-            && self.exclusions.iter().all(|(a, b)| a.apply(row) * b.apply(row) == Fp::ZERO)
+            && self.products.iter().all(|[a, b, c]| a.apply(row) * b.apply(row) == c.apply(row))
     }
 
     /// Turns upload rows, laid one after another, into stored columns. It works alike on values and on shares.

@@ -47,7 +47,7 @@ pub(crate) fn is_too_large(number: i128) -> bool {
 pub enum Expr {
     /// The same on every row.
     Constant(Value),
-    /// An attribute of a trip, with the most that a hostile driver can store in it.
+    /// An attribute of a trip, with the most that it can be.
     Column(Attribute, u64),
     /// A measure of a cell, by its number, with the least and the most that one row of the cell adds to it.
     Total(usize, [i128; 2]),

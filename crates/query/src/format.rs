@@ -6,13 +6,17 @@
 //! with a header. Nothing counts logbooks: drivers are counted by pseudonym. A trip has no city of its own, so it is in
 //! exactly one.
 
+mod advice;
 mod builder;
+#[cfg(test)]
+mod hostile;
 mod spelling;
 
 use chrono::{Datelike, Timelike};
 use ledgerline_sharing::{Field, Fp};
 use serde::Serialize;
 
+use self::advice::Advice;
 use self::builder::Builder;
 use self::spelling::Spelling;
 use crate::{Attribute, Encoding, Form, PRESENT, Schema, Tier, Trip, TripError, padded_rows};
@@ -63,6 +67,7 @@ pub struct Format {
     trips: Encoding,
     headers: Encoding,
     columns: Vec<(Column, Spelling)>,
+    advice: Vec<(Advice, Spelling)>,
 }
 
 impl Format {
@@ -72,7 +77,8 @@ impl Format {
         let platforms = schema.platforms().len();
         let entries = schema.layout().0.iter();
         let columns = entries.map(|(attribute, storage)| builder.column(*attribute, storage, platforms)).collect();
-        Self { schema: schema.clone(), trips: builder.finish(), headers: headers(schema.places()), columns }
+        let (trips, advice) = builder.finish();
+        Self { schema: schema.clone(), trips, headers: headers(schema.places()), columns, advice }
     }
 
     /// The schema that it came from.
@@ -101,12 +107,13 @@ impl Format {
         &self.columns[attribute as usize].0
     }
 
-    /// Where each attribute's bits lie in an upload row, for a client that is written in another language.
+    /// Where each attribute's bits lie in an upload row, and the advice's, for a client that is written in another language.
     pub fn row(&self) -> impl Serialize {
         #[derive(Serialize)]
         struct Row<'a> {
             width: usize,
             attributes: Vec<Spelt<'a>>,
+            advice: &'a [(Advice, Spelling)],
         }
         #[derive(Serialize)]
         struct Spelt<'a> {
@@ -119,7 +126,7 @@ impl Format {
             let (min, max) = attribute.range().into_inner();
             Spelt { name: *attribute, min, max, spelling }
         });
-        Row { width: self.trips.width, attributes: attributes.collect() }
+        Row { width: self.trips.width, attributes: attributes.collect(), advice: &self.advice }
     }
 
     /// The upload row that opens a logbook.
@@ -149,6 +156,7 @@ impl Format {
                 spelling.write(value - column.attribute.range().start(), &mut row);
             }
         }
+        self.advice.iter().for_each(|(advice, spelling)| spelling.write(advice.of(trip), &mut row));
         Ok(row)
     }
 }
@@ -185,5 +193,5 @@ fn headers(places: usize) -> Encoding {
     let zeros = vec![Form::sum(&one_hot).plus(-1, &present)];
     let mut stored: Vec<_> = one_hot.into_iter().map(|form| (Fp::ZERO, form)).collect();
     stored[0] = (Fp::ONE, Form::element(1).plus(-1, &present));
-    Encoding { width: 1 + places, zeros, exclusions: Vec::new(), stored }
+    Encoding { width: 1 + places, zeros, products: Vec::new(), stored }
 }

@@ -80,7 +80,7 @@ pub(crate) fn column(schema: &Schema, name: &str) -> Option<Expr> {
         "service" => {
             texts(Scale::Attribute(Attribute::Service), &Service::ALL.map(|service| service.name().to_owned()))
         }
-        _ => schema.layout().column(Attribute::NUMBERS.into_iter().find(|number| number.column() == name)?),
+        _ => Attribute::NUMBERS.into_iter().find(|number| number.column() == name)?.expr(),
     })
 }
 

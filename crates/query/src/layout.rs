@@ -100,6 +100,11 @@ impl Attribute {
         }
     }
 
+    /// It, as an expression.
+    pub(crate) fn expr(self) -> Expr {
+        Expr::Column(self, *self.range().end())
+    }
+
     /// How many values it has, under a charter that lists `platforms`.
     pub(crate) fn span(self, platforms: usize) -> u64 {
         if self == Self::Platform { platforms as u64 } else { self.range().end() - self.range().start() + 1 }
@@ -164,7 +169,7 @@ impl Storage {
         let capacity = tiers.iter().fold(0, |sum: u64, tier| sum.saturating_add(tier.capacity()));
         let lead: u64 = tiers.iter().map(|tier| u64::from(tier.buckets)).sum();
         let sound = |tier: &Tier| tier.buckets > 0 && tier.radices.iter().all(|radix| (2..=MAX_RADIX).contains(radix));
-        // Only a number may spell values past its range, and a comparison with NULL is not planned for.
+        // Only a number has tiers or a value of its own, and a comparison with NULL is not planned for.
         let shaped = (is_number || matches!(self, Self::Indexed(_)) && tiers.len() == 1) && !attribute.is_nullable();
         shaped && tiers.iter().all(sound) && lead <= MAX_RADIX.into() && (span..=MAX_CAPACITY).contains(&capacity)
     }
@@ -194,17 +199,6 @@ impl Layout {
             _ => Storage::Plain,
         };
         Self(Attribute::all().map(|attribute| (attribute, storage(attribute))).collect())
-    }
-
-    /// An attribute as an expression. A number's index may spell more than its range.
-    pub(crate) fn column(&self, attribute: Attribute) -> Expr {
-        let (least, most) = attribute.range().into_inner();
-        match self.0[attribute as usize].1.tiers() {
-            Some(tiers) if Attribute::NUMBERS.contains(&attribute) => {
-                Expr::Column(attribute, least + tiers.iter().map(Tier::capacity).sum::<u64>() - 1)
-            }
-            _ => Expr::Column(attribute, most),
-        }
     }
 
     pub(crate) fn check(&self, platforms: usize) -> Result<(), SchemaError> {

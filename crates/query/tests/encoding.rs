@@ -65,14 +65,14 @@ fn assert_coherent(format: &Format, row: &[Fp]) {
             }
             (bucket, first) = (bucket - u64::from(tier.buckets), first + tier.capacity());
         }
-        assert!(Attribute::NUMBERS.contains(attribute) || attribute.range().contains(&value), "{attribute:?}");
+        assert!(attribute.range().contains(&value), "{attribute:?}");
     }
 }
 
 #[test]
 fn a_trip_with_its_seal_fits_128_elements() {
     assert_eq!(format(16).trips().stored_width() + 1, 128);
-    assert_eq!(format(16).trips().upload_width(), 294);
+    assert_eq!(format(16).trips().upload_width(), 366);
 }
 
 #[test]

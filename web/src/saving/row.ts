@@ -1,6 +1,7 @@
 // A trip as the bits of an upload row. The charter says where each lies: crates/query/src/format/spelling.rs.
 
 import { type Trip, hourlyPay, SERVICES, wallClock } from "../trips/trip.ts";
+import { advice } from "./advice.ts";
 
 interface Bits {
   start: number;
@@ -19,6 +20,7 @@ type Spelling =
 export interface RowFormat {
   width: number;
   attributes: { name: string; min: number; max: number; spelling: Spelling }[];
+  advice: [name: string, spelling: Spelling][];
 }
 
 /** The public length of a run: a multiple of four with at most three significant bits. */
@@ -29,8 +31,9 @@ export function paddedRows(trips: number): number {
 
 /** The positions of the bits that are set. The first, `present`, always is. */
 export function setBits(format: RowFormat, platforms: string[], trip: Trip): number[] {
-  const values = attributes(trip, platforms);
-  const bits = format.attributes.flatMap(({ name, min, spelling }) => {
+  const values = { ...attributes(trip, platforms), ...advice(trip) };
+  const advised = format.advice.map(([name, spelling]) => ({ name, min: 0, spelling }));
+  const bits = [...format.attributes, ...advised].flatMap(({ name, min, spelling }) => {
     const value = values[name];
     if (value === undefined) throw new Error(`this page is too old to know a trip's ${name}`);
     return value === null ? [] : spell(spelling, value - min);

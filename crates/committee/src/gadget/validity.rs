@@ -17,8 +17,8 @@ pub struct Rules {
     pub present: usize,
     /// Forms that must be zero.
     pub zeros: Vec<Form>,
-    /// Pairs of forms whose product must be zero.
-    pub exclusions: Vec<(Form, Form)>,
+    /// Rank-one constraints: the first form times the second must be the third.
+    pub products: Vec<[Form; 3]>,
 }
 
 /// Opens whether each upload is valid. An upload is some tables, each a whole number of rows laid end to end, with the
@@ -41,7 +41,7 @@ pub async fn validate(cx: &mut Context, uploads: &[Vec<(&Rules, &[Fp])>]) -> Res
     Ok(sums[0].iter().zip(sums[1].iter()).map(|(&re, &im)| re == Fp::ZERO && im == Fp::ZERO).collect())
 }
 
-/// Pairs whose products must all be zero, the left one of each times a random weight.
+/// Pairs whose products must add up to zero. The left one of each is multiplied by its condition's random weight.
 #[derive(Default)]
 struct Terms {
     left: ExtVec,
@@ -51,16 +51,25 @@ struct Terms {
 impl Terms {
     fn add(&mut self, rules: &Rules, table: &[Fp], challenge: &mut Prg) {
         assert_eq!(table.len() % rules.width, 0);
+        let value = |form: &Form, row: &[Fp]| form.iter().map(|&(index, weight)| row[index] * weight).sum::<Fp>();
         let mut left = Vec::new();
         for row in table.chunks(rules.width) {
-            let value = |form: &Form| form.iter().map(|&(index, weight)| row[index] * weight).sum::<Fp>();
             left.extend_from_slice(row);
             let bound = |index| if index == rules.present { Fp::ONE } else { row[rules.present] };
             self.right.extend(row.iter().enumerate().map(|(index, &bit)| bit - bound(index)));
-            left.extend(rules.exclusions.iter().map(|pair| value(&pair.0)).chain(rules.zeros.iter().map(value)));
-            self.right
-                .extend(rules.exclusions.iter().map(|pair| value(&pair.1)).chain(rules.zeros.iter().map(|_| Fp::ONE)));
+            left.extend(rules.zeros.iter().map(|form| value(form, row)));
+            self.right.extend(rules.zeros.iter().map(|_| Fp::ONE));
         }
         self.left.append(ExtVec::random(left.len(), challenge).times(&left));
+
+        for forms in &rules.products {
+            let [a, b, c] =
+                forms.each_ref().map(|form| Vec::from_iter(table.chunks(rules.width).map(|row| value(form, row))));
+            let weights = ExtVec::random(a.len(), challenge);
+            self.left.append(weights.times(&a));
+            self.right.extend(b);
+            self.left.append(weights.times(&c));
+            self.right.extend(c.iter().map(|_| -Fp::ONE));
+        }
     }
 }

@@ -58,8 +58,8 @@ fn validating_an_upload_shows_nothing_of_it() {
     let scene = Scene::new(4, |rows, cx| {
         Box::pin(async move {
             let one_hot = vec![(1, Fp::ONE), (2, Fp::ONE), (0, -Fp::ONE)];
-            let exclusions = vec![(vec![(1, Fp::ONE)], vec![(3, Fp::ONE)])];
-            let rules = Rules { width: 4, present: 0, zeros: vec![one_hot], exclusions };
+            let products = vec![[vec![(1, Fp::ONE)], vec![(3, Fp::ONE)], Vec::new()]];
+            let rules = Rules { width: 4, present: 0, zeros: vec![one_hot], products };
             assert_eq!(gadget::validate(cx, &[vec![(&rules, rows)]]).await?, [true]);
             Ok(())
         })

@@ -155,6 +155,6 @@ fn rules(encoding: &Encoding, also_zero: Option<Form>) -> Rules {
         width: encoding.upload_width(),
         present: PRESENT,
         zeros: encoding.zeros().iter().chain(&also_zero).map(terms).collect(),
-        exclusions: encoding.exclusions().iter().map(|(left, right)| (terms(left), terms(right))).collect(),
+        products: encoding.products().iter().map(|forms| forms.each_ref().map(terms)).collect(),
     }
 }

@@ -4,6 +4,7 @@
 
 use ledgerline_sharing::{Field, Fp};
 
+use super::advice::{Advice, Variables};
 use super::spelling::{Bits, Place, Spelling};
 use super::{Column, Digit, Index, LIMB_BITS, Limb};
 use crate::{Attribute, Encoding, Form, PRESENT, Storage, Tier};
@@ -11,7 +12,11 @@ use crate::{Attribute, Encoding, Form, PRESENT, Storage, Tier};
 /// A number up to this is one limb. Products of two such limbs can be summed over 2^20 rows.
 const MAX_LIMB: u64 = (1 << 21) - 1;
 
-pub(super) struct Builder(Encoding);
+pub(super) struct Builder {
+    encoding: Encoding,
+    /// Each attribute so far, as it is read from an upload row.
+    spelt: Vec<Form>,
+}
 
 /// `present`, in an upload row and in a stored one alike.
 fn present() -> Form {
@@ -20,11 +25,28 @@ fn present() -> Form {
 
 impl Builder {
     pub fn new() -> Self {
-        Self(Encoding { width: 1, zeros: Vec::new(), exclusions: Vec::new(), stored: vec![(Fp::ZERO, present())] })
+        let stored = vec![(Fp::ZERO, present())];
+        Self { encoding: Encoding { width: 1, zeros: Vec::new(), products: Vec::new(), stored }, spelt: Vec::new() }
     }
 
-    pub fn finish(self) -> Encoding {
-        self.0
+    /// Ends the row with its advice, and adds the rules between attributes.
+    pub fn finish(mut self) -> (Encoding, Vec<(Advice, Spelling)>) {
+        let mut row = Variables { attributes: std::mem::take(&mut self.spelt), advice: Vec::new(), months: Vec::new() };
+        let spellings = Advice::ALL.map(|advice| {
+            let (value, spelling) = if advice == Advice::MonthFromMarch {
+                let (lead, tiers, index) = self.upload_index(&[Tier { buckets: 12, radices: Vec::new() }]);
+                row.months = lead.bits();
+                (index.value(0), Spelling::Indexed { lead, tiers, slack: None })
+            } else {
+                let bits = self.bits(advice.max());
+                (bits.value(), Spelling::Plain { known: None, bits })
+            };
+            row.advice.push(value);
+            (advice, spelling)
+        });
+        self.encoding.zeros.extend(row.zeros());
+        self.encoding.products.push(row.product());
+        (self.encoding, spellings.into())
     }
 
     pub fn column(&mut self, attribute: Attribute, storage: &Storage, platforms: usize) -> (Column, Spelling) {
@@ -39,16 +61,18 @@ impl Builder {
     fn plain(&mut self, attribute: Attribute, span: u64) -> (Column, Spelling) {
         let (min, max) = attribute.range().into_inner();
         let known_at = attribute.is_nullable().then(|| self.take(1));
-        let bits = self.bits(span - 1);
+        // Powers of two spell a number in one way only, so its limbs do not depend on the driver's choice.
+        let bits = self.bits(if Variables::bound(attribute) { span.next_power_of_two() } else { span } - 1);
         let (mut flag, mut known) = (present(), present());
         if let Some(at) = known_at {
             flag = Form::element(at);
             known = self.keep(flag.clone());
-            self.0.exclusions.push((bits.value(), present().plus(-1, &flag)));
+            self.encoding.products.push([bits.value(), present().plus(-1, &flag), Form::default()]);
         }
         let spelt = bits.value().plus(min as i64, &flag);
         let value = self.keep(spelt.clone());
         let limbs = self.limbs(&value, &spelt, max);
+        self.spelt.push(spelt);
         (Column { attribute, value, limbs, known, index: None }, Spelling::Plain { known: known_at, bits })
     }
 
@@ -57,10 +81,9 @@ impl Builder {
         let capacity: u64 = tiers.iter().map(Tier::capacity).sum();
         let (lead, places, uploaded) = self.upload_index(tiers);
         let spelt = uploaded.value(min);
-        // A number that overshoots only moves its bound. A seventh weekday would fall in no group.
-        let slack = (capacity > span && !Attribute::NUMBERS.contains(&attribute)).then(|| self.bits(span - 1));
+        let slack = (capacity > span && !Variables::bound(attribute)).then(|| self.bits(span - 1));
         if let Some(slack) = slack {
-            self.0.zeros.push(slack.value().plus(1, &spelt).plus(-((min + slack.max) as i64), &present()));
+            self.encoding.zeros.push(slack.value().plus(1, &spelt).plus(-((min + slack.max) as i64), &present()));
         }
         let mut index = match &uploaded.tiers[..] {
             [(tier, digits)] => {
@@ -74,7 +97,8 @@ impl Builder {
             [_] => index.value(min),
             _ => self.keep(spelt.clone()),
         };
-        let limbs = self.limbs(&value, &spelt, min + capacity - 1);
+        let limbs = self.limbs(&value, &spelt, min + span - 1);
+        self.spelt.push(spelt);
         let column = Column { attribute, value, limbs, known: present(), index: Some(index) };
         (column, Spelling::Indexed { lead, tiers: places, slack })
     }
@@ -90,7 +114,7 @@ impl Builder {
             let places: Vec<_> = tier.radices.iter().map(|&radix| self.place(radix, &in_use)).collect();
             let lone_bits: Vec<_> = places.iter().filter(|place| place.radix == 2).flat_map(|p| p.bits()).collect();
             if tiers.len() > 1 && !lone_bits.is_empty() {
-                self.0.exclusions.push((Form::sum(&lone_bits), present().plus(-1, &in_use)));
+                self.encoding.products.push([Form::sum(&lone_bits), present().plus(-1, &in_use), Form::default()]);
             }
             index.tiers.push((tier.clone(), places.iter().map(|place| place.one_hot(&in_use)).collect()));
             all_places.push((tier.clone(), places));
@@ -101,15 +125,15 @@ impl Builder {
     /// Stores the sum of all tiers' bits, of which one tier's at most are set. No one-hot entry is left implied here:
     /// on another tier's trip it would not be a bit.
     fn overlay(&mut self, tiers: &[(Tier, Vec<Place>)]) -> Vec<(Tier, Vec<Digit>)> {
-        let start = self.0.stored.len();
+        let start = self.encoding.stored.len();
         let mut keep_tier = |places: &[Place]| {
             let mut next = start;
             let keep_place = |place: &Place| {
                 let kept = Place { start: next, radix: place.radix };
                 for bit in place.bits() {
-                    match self.0.stored.get_mut(next) {
+                    match self.encoding.stored.get_mut(next) {
                         Some((_, shared)) => *shared = bit.plus(1, shared),
-                        None => self.0.stored.push((Fp::ZERO, bit)),
+                        None => self.encoding.stored.push((Fp::ZERO, bit)),
                     }
                     next += 1;
                 }
@@ -132,9 +156,9 @@ impl Builder {
     fn trade_for_value(&mut self, index: &mut Index, min: u64, spelt: &Form) -> Form {
         let by_digits = index.value(min);
         let last = index.tiers[0].1.last_mut().unwrap_or(&mut index.lead);
-        let (at, value) = (self.0.stored.len() + 1 - last.len(), last[1].clone());
+        let (at, value) = (self.encoding.stored.len() + 1 - last.len(), last[1].clone());
         let others = by_digits.plus(-1, &value);
-        self.0.stored[at].1 = spelt.clone();
+        self.encoding.stored[at].1 = spelt.clone();
         (last[0], last[1]) = (last[0].clone().plus(1, &others), value.clone().plus(-1, &others));
         value
     }
@@ -153,27 +177,27 @@ impl Builder {
     fn place(&mut self, radix: u32, in_use: &Form) -> Place {
         let place = Place { start: self.take(Place::count(radix)), radix };
         if radix != 2 {
-            self.0.zeros.push(Form::sum(&place.bits()).plus(-1, in_use));
+            self.encoding.zeros.push(Form::sum(&place.bits()).plus(-1, in_use));
         }
         place
     }
 
     fn bits(&mut self, max: u64) -> Bits {
-        let bits = Bits { start: self.0.width, max };
+        let bits = Bits { start: self.encoding.width, max };
         self.take(bits.count());
         bits
     }
 
     /// Adds bits to the upload form, and returns where they start.
     fn take(&mut self, count: usize) -> usize {
-        self.0.width += count;
-        self.0.width - count
+        self.encoding.width += count;
+        self.encoding.width - count
     }
 
     /// Adds an element to the stored form, and returns the form that reads it.
     fn keep(&mut self, uploaded: Form) -> Form {
-        self.0.stored.push((Fp::ZERO, uploaded));
-        Form::element(self.0.stored.len() - 1)
+        self.encoding.stored.push((Fp::ZERO, uploaded));
+        Form::element(self.encoding.stored.len() - 1)
     }
 }
 

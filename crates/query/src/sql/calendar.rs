@@ -8,14 +8,14 @@ use sqlparser::ast::{self, DataType};
 use super::constant::{self, clock_position};
 use super::{Call, bare, column_name};
 use crate::key::labelled;
-use crate::{Attribute, Expr, Filter, Op, Ranges, Refusal, Scale, Schema, Value};
+use crate::{Attribute, Expr, Filter, Op, Ranges, Refusal, Scale, Value};
 
 pub(super) fn is_moment(expr: &ast::Expr) -> bool {
     column_name(expr).is_some_and(|(_, name)| name == "started_at")
 }
 
 /// A part of `started_at`, or the period that it falls in.
-pub(super) fn part(schema: &Schema, expr: &ast::Expr) -> Option<Expr> {
+pub(super) fn part(expr: &ast::Expr) -> Option<Expr> {
     let name = match (bare(expr), Call::plain(expr)) {
         (ast::Expr::Extract { field, expr, .. }, _) if is_moment(expr) => field.to_string().replace('\'', ""),
         (_, Some((name, arguments))) => match (name.as_str(), &arguments[..]) {
@@ -26,7 +26,7 @@ pub(super) fn part(schema: &Schema, expr: &ast::Expr) -> Option<Expr> {
         },
         _ => return None,
     };
-    let column = |attribute| schema.layout().column(attribute);
+    let column = Attribute::expr;
     Some(match name.to_lowercase().as_str() {
         "year" => column(Attribute::Year),
         "quarter" => labelled(Scale::Attribute(Attribute::Month), 3, (1..=4).map(Value::Integer)),

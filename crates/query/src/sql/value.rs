@@ -47,7 +47,7 @@ impl Scope<'_> {
         let unsupported = || Refusal::Expression(expr.to_string());
         if let Some((table, name)) = column_name(expr) {
             return self.column(table, &name)?.ok_or(Refusal::SinglesOut(name));
-        } else if let Some(part) = self.sees_trips().then(|| calendar::part(self.schema, expr)).flatten() {
+        } else if let Some(part) = self.sees_trips().then(|| calendar::part(expr)).flatten() {
             return Ok(part.into());
         } else if is_condition(bare(expr)) {
             return Ok(self.truth(expr)?.into_value().into());
