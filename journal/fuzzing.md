@@ -17,6 +17,7 @@ allocator that counts; `fuzz/run.sh` runs the same ones under libFuzzer.
 | upload | a damaged commitment and parcel, as they are, and hashed, encrypted and signed by the driver | the same bound |
 | verdict | evidence forged with every key of a made-up committee | 2.2 MB; the forgeries reach all six offences |
 | live | t members of each committee forge, sign and send, from a random step on | the honest finish with the right answer; only forgers are named; 3 MB a member |
+| question | SQL and formulas, nested and repeated to be costly | within the [budget](planning-budget.md); 300 MB; at most 48 bytes a step; the same steps every time |
 | floods (seeded only) | one message over and over, or the largest of its kind | backlog, memory and answers stay within stated limits |
 
 The forger copies what it has seen and makes a few fields odd. Its choices are read from bytes, so libFuzzer can steer them.

@@ -179,11 +179,11 @@ async fn finish(
 }
 
 fn refuse(why: Refused, output: Output) -> Failure {
-    use Refusal::{Extreme, ForeignOutputs, SinglesOut, TooFewDrivers, TooLarge, TooWide};
+    use Refusal::{Extreme, ForeignOutputs, SinglesOut, TooFewDrivers, TooIntricate, TooLarge, TooWide};
     output.record(&json!({"event": "refused", "reason": why.to_string()}));
     match why {
         Refused::Planned(
-            SinglesOut(_) | Extreme(_) | TooFewDrivers(_) | TooLarge { .. } | TooWide | ForeignOutputs,
+            SinglesOut(_) | Extreme(_) | TooFewDrivers(_) | TooIntricate | TooLarge { .. } | TooWide | ForeignOutputs,
         ) => Failure::Refused(why.to_string()),
         Refused::Planned(_) | Refused::Rejected(Rejection::UnknownVersion(_)) => Failure::BadInput(why.to_string()),
         Refused::Rejected(_) | Refused::AtHome(_) | Refused::Cancelled | Refused::Aborted(_) | Refused::Stranded(_) => {

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use ledgerline_committee::gadget::MOST_DIGITS;
+use ledgerline_query::budget::{Memo, spend};
 use ledgerline_query::{Expr, Filter, Format, Grouping};
 use ledgerline_sharing::{Field, Fp};
 
@@ -56,8 +57,8 @@ pub(crate) struct Circuit {
     pub cell_sets: Vec<Vec<bool>>,
     /// Whether some number might not fit the field. Then the job must be refused.
     pub is_too_wide: bool,
-    pub filters: HashMap<Filter, Wire>,
-    pub numbers: HashMap<Expr, Number>,
+    pub filters: Memo<Filter, Wire>,
+    pub numbers: Memo<Expr, Number>,
     packed: HashMap<(Wire, u32), (usize, u32)>,
     known: HashMap<Vec<(Wire, Wire)>, usize>,
 }
@@ -105,6 +106,7 @@ impl Circuit {
             return packed;
         }
         let layer = self.layer_after([of].into_iter()) / PHASE * PHASE + PHASE - 1;
+        spend(self.packs.len());
         let has_room = |pack: &Pack| pack.layer == layer && pack.width + width <= MOST_DIGITS;
         let at = self.packs.iter().position(has_room).unwrap_or_else(|| {
             self.packs.push(Pack { of: Wire::ZERO, width: 0, layer });
@@ -130,6 +132,7 @@ impl Circuit {
         if cities.is_empty() {
             return Wire::ZERO;
         }
+        spend(self.city_sets.len() + cities.len());
         let set = self.city_sets.iter().position(|set| *set == cities).unwrap_or_else(|| {
             self.city_sets.push(cities);
             self.city_sets.len() - 1

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::gadget::{Masks, Stock};
 use ledgerline_committee::{Context, Halt};
+use ledgerline_query::budget::{FOR_CIRCUITS, metered};
 use ledgerline_query::{Analysis, Format, Outputs, Plan, Refusal, Scores};
 use ledgerline_sharing::{Digest, Shares};
 
@@ -86,6 +87,11 @@ pub struct Job {
 impl Job {
     /// The plan must have been made for the format's schema.
     pub fn new(format: Arc<Format>, plan: Plan, terms: Terms) -> Result<Self, Refusal> {
+        // Finding the limit works out every round, so none of them is left to take for ever later.
+        metered(FOR_CIRCUITS, || Self::checked(format, plan, terms).inspect(|job| _ = job.limit()))
+    }
+
+    fn checked(format: Arc<Format>, plan: Plan, terms: Terms) -> Result<Self, Refusal> {
         let too_large =
             |what, found, max| if found > max { Err(Refusal::TooLarge { what, found, max }) } else { Ok(()) };
         too_large("rows to read", terms.rows as usize, MAX_ROWS as usize)?;

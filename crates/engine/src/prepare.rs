@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ledgerline_committee::gadget::Masks;
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::Subquery;
+use ledgerline_query::budget::spend;
 use ledgerline_sharing::Shares;
 
 use crate::Chunk;
@@ -36,6 +37,7 @@ impl Preparation {
         if is_stored || wire.as_constant().is_some() {
             return wire.clone();
         }
+        spend(self.columns.len());
         let at = self.columns.iter().position(|column| column == wire).unwrap_or_else(|| {
             self.columns.push(wire.clone());
             self.columns.len() - 1

@@ -1,8 +1,8 @@
 //! How a query reads its rows: the wires of its filter, keys, guards and measures. All its rounds share this.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
+use ledgerline_query::budget::Memo;
 use ledgerline_query::{Bounds, Expr, Filter, Measure, Table};
 use ledgerline_sharing::Fp;
 
@@ -34,7 +34,7 @@ pub(crate) struct Reading {
     pub guards: Vec<(Wire, bool)>,
     pub measures: Vec<Read>,
     /// The keys' levels that are too costly to work out in each round.
-    levels: HashMap<Filter, Wire>,
+    levels: Memo<Filter, Wire>,
 }
 
 /// Whether every number within some bounds has an element of its own.

@@ -1,5 +1,6 @@
 //! Filters and keys as wires.
 
+use ledgerline_query::budget::spend;
 use ledgerline_query::{Attribute, Bounds, Digit, Expr, Filter, Format, Index, Key, Ranges, Scale};
 
 use crate::circuit::{Circuit, Number, Subject};
@@ -100,6 +101,7 @@ impl Circuit {
 
     /// 1 on the rows, padding too, of the logbooks whose city is in a set.
     pub fn logbooks_in(&mut self, set: &Ranges) -> Wire {
+        spend(self.subject.format.schema().cities().len());
         self.in_cities(
             (0..self.subject.format.schema().cities().len()).filter(|&city| set.contains(city as u64)).collect(),
         )

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use ledgerline_query::budget::spend;
+
 use crate::circuit::Circuit;
 use crate::exact::CrossProducts;
 use crate::wire::{Basis, Wire};
@@ -122,6 +124,8 @@ impl Tallies {
     }
 
     fn reserve(&mut self, entries: usize, width: usize) -> Block {
+        // Each entry's place is listed, and perhaps searched.
+        spend(8 * entries);
         self.len += entries * width;
         Block { start: self.len - entries * width, width }
     }

@@ -7,6 +7,7 @@ use std::iter::Sum;
 use std::ops::{Add, Mul, Sub};
 
 use ledgerline_committee::gadget::Place;
+use ledgerline_query::budget::spend;
 use ledgerline_query::{Form, PRESENT};
 use ledgerline_sharing::{Field, Fp, Shares};
 
@@ -50,8 +51,18 @@ impl Part {
 }
 
 /// A value on each row: a weighted sum of sources.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Wire(BTreeMap<Source, Fp>);
+
+/// The steps of making a wire, besides those of its terms. A tree's node has room for eleven.
+const A_WIRE: usize = 20;
+
+impl Clone for Wire {
+    fn clone(&self) -> Self {
+        spend(A_WIRE + 3 * self.0.len());
+        Self(self.0.clone())
+    }
+}
 
 impl Wire {
     pub const ZERO: Self = Self(BTreeMap::new());
@@ -65,6 +76,7 @@ impl Wire {
     }
 
     pub fn of(source: Source) -> Self {
+        spend(A_WIRE);
         Self([(source, Fp::ONE)].into())
     }
 
@@ -95,7 +107,7 @@ impl Wire {
     }
 
     pub fn terms(&self) -> impl Iterator<Item = (Source, Fp)> {
-        self.0.iter().map(|(&source, &weight)| (source, weight))
+        self.0.iter().inspect(|_| spend(1)).map(|(&source, &weight)| (source, weight))
     }
 
     /// Whether it is the same on all the rows of a logbook.
@@ -108,6 +120,7 @@ impl Wire {
     }
 
     pub fn plus(mut self, scale: Fp, other: &Self) -> Self {
+        spend(A_WIRE * usize::from(self.0.is_empty()) + self.0.len() / 2 + 2 * other.0.len());
         other.terms().for_each(|(source, weight)| *self.0.entry(source).or_default() += scale * weight);
         self.0.retain(|_, weight| *weight != Fp::ZERO);
         self
@@ -128,6 +141,7 @@ impl Basis {
         if !(1..=wanted.len()).contains(&sources.len()) {
             return Self { wires: wanted, weights: None };
         }
+        spend(wanted.len() * sources.len());
         let weights =
             |wire: &Wire| sources.iter().map(|source| wire.0.get(source).copied().unwrap_or_default()).collect();
         Self { weights: Some(wanted.iter().map(weights).collect()), wires: sources.into_iter().map(Wire::of).collect() }
@@ -149,6 +163,7 @@ pub(crate) fn element(value: i128) -> Fp {
 
 impl From<&Form> for Wire {
     fn from(form: &Form) -> Self {
+        spend(A_WIRE);
         Self(form.terms().map(|(column, weight)| (Source::Stored(column), weight)).collect())
     }
 }

@@ -17,6 +17,7 @@ fn main() -> anyhow::Result<()> {
         ("upload", fuzz::uploads()),
         ("verdict", choices(128)),
         ("live", choices(2048)),
+        ("question", choices(96)),
     ];
     for (target, inputs) in corpora {
         let folder = folder.join(target);

@@ -9,6 +9,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{
     Answer, Event, Finished, JobId, JobRequest, Record, Signed, Snapshot, Stage, Statement, Volumes,
 };
+use ledgerline_query::budget::metered;
 use ledgerline_query::{Plan, Question, Refusal, Schema};
 use ledgerline_sharing::Digest;
 use serde_json::{Value, json};
@@ -21,6 +22,9 @@ use crate::{Node, blocking};
 const LISTED: usize = 20;
 /// How far back in the public history one call looks.
 const SEARCHED: usize = 1024;
+
+/// The steps that a stranger may have spent on solving a regression, or on filling a table in.
+const FINISHING: u64 = 1 << 27;
 
 /// One caller at a time has a question planned, the history read or an answer finished, so strangers get one core.
 static TURN: Semaphore = Semaphore::const_new(1);
@@ -104,8 +108,15 @@ fn finish(schema: &Schema, question: &Question, answer: Answer) -> Result<Value,
         Answer::Published(outputs) => borsh::from_slice(&outputs).map_err(|_| Refusal::ForeignOutputs),
         Answer::Refused(reason) => return Err(reason),
     };
-    let answer = outputs.and_then(|outputs| Plan::new(schema, question)?.finish(&outputs));
-    serde_json::to_value(answer.map_err(|refusal| refusal.to_string())?)
+    let plan = Plan::new(schema, question).map_err(|refusal| refusal.to_string())?;
+    let answer =
+        outputs.and_then(|outputs| metered(FINISHING, || plan.finish(&outputs))).map_err(|refusal| match refusal {
+            Refusal::TooIntricate => {
+                "it takes too long to work out for a page; `ledgerline result` shows it".to_owned()
+            }
+            refusal => refusal.to_string(),
+        });
+    serde_json::to_value(answer?)
         .map_err(|_| "it has a number too long for a page; `ledgerline result` shows it".to_owned())
 }
 

@@ -1,6 +1,7 @@
 //! How large an expression can be, whatever any driver stores. Exactness rests on this: the engine gives each number as
 //! many digits as its bounds need, and refuses if the field has too few.
 
+use crate::budget::spend;
 use crate::expr::is_too_large;
 use crate::{Expr, Filter, LOG_FRACTION_BITS, Op, Value};
 
@@ -70,6 +71,7 @@ impl Expr {
 
     /// Its bounds on the rows that meet some filters. `None` if it is NULL on all of them.
     fn bounds_given(&self, rows: u64, met: &[&Filter]) -> Option<Bounds> {
+        spend(8 + met.len());
         let mut bounds = match self {
             Self::Constant(Value::Null) => return None,
             Self::Constant(_) => self.as_integer().map_or(Bounds::new(0, 0), |value| Bounds::new(value, value)),
@@ -115,6 +117,7 @@ impl Expr {
     /// The bounds of its value over its cell's number of rows, if it grows with them. So a driver's pay over a driver's
     /// hours is no larger than one trip's can be.
     pub(crate) fn rate(&self, rows: u64) -> Option<Bounds> {
+        spend(8);
         match self {
             Self::Total(_, [low, high]) => Some(Bounds::new(*low, *high)),
             Self::Binary(op, sides) => match (op, sides[0].rate(rows), sides[1].rate(rows)) {

@@ -4,12 +4,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use crate::budget::spend;
 use crate::{Attribute, Filter, Ranges, Scale, Value};
 
 /// The most values that an expression may have, to be listed.
 pub(crate) const MAX_CHOICES: usize = 2048;
 /// A logarithm is a whole number of 2^-this.
 pub const LOG_FRACTION_BITS: u32 = 16;
+
+/// The steps of making or copying one part of an expression or a filter.
+pub(crate) const COPY: usize = 8;
 
 /// Arithmetic on two integers. It is NULL if either is, or the divisor is zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -43,7 +47,8 @@ pub(crate) fn is_too_large(number: i128) -> bool {
 }
 
 /// A value on each row. It is cheap to clone.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Eq, Hash)]
+#[expect(clippy::derived_hash_with_manual_eq, reason = "equality only counts its steps besides")]
 pub enum Expr {
     /// The same on every row.
     Constant(Value),
@@ -59,6 +64,23 @@ pub enum Expr {
     Log(Arc<Expr>),
     /// A number that is known to lie from the one to the other, though its parts' bounds do not show it.
     Bounded(Arc<Expr>, [i128; 2]),
+}
+
+/// Parts are shared, so a comparison may walk far more than was ever made.
+impl PartialEq for Expr {
+    fn eq(&self, other: &Self) -> bool {
+        spend(1);
+        match (self, other) {
+            (Self::Constant(a), Self::Constant(b)) => a == b,
+            (Self::Column(a, most), Self::Column(b, same)) => (a, most) == (b, same),
+            (Self::Total(a, ends), Self::Total(b, same)) => (a, ends) == (b, same),
+            (Self::Binary(op, a), Self::Binary(same, b)) => op == same && **a == **b,
+            (Self::Case(a), Self::Case(b)) => **a == **b,
+            (Self::Log(a), Self::Log(b)) => **a == **b,
+            (Self::Bounded(a, ends), Self::Bounded(b, same)) => ends == same && **a == **b,
+            _ => false,
+        }
+    }
 }
 
 impl Expr {
@@ -80,6 +102,7 @@ impl Expr {
     /// Arithmetic, done now as far as it can be.
     #[must_use]
     pub fn with(self, op: Op, other: Self) -> Self {
+        spend(COPY);
         match (op, self.as_integer(), other.as_integer()) {
             _ if self == Self::NULL || other == Self::NULL => Self::NULL,
             (_, Some(a), Some(b)) if !op.apply(a, b).is_some_and(is_too_large) => {
@@ -95,6 +118,7 @@ impl Expr {
     /// A choice, given filters of which each row meets exactly one.
     pub(crate) fn case(arms: impl IntoIterator<Item = (Filter, Self)>) -> Self {
         let mut arms: Vec<_> = arms.into_iter().filter(|(filter, _)| *filter != Filter::NOTHING).collect();
+        spend(COPY * arms.len());
         if arms.iter().all(|(_, value)| *value == arms[0].1) {
             return arms.pop().map_or(Self::NULL, |(_, value)| value);
         }
@@ -142,6 +166,7 @@ impl Expr {
 
     /// Its values in order, each with the rows that have it, if they can be told without arithmetic on secrets.
     pub(crate) fn choices(&self) -> Option<Vec<(Value, Filter)>> {
+        spend(COPY);
         let mut found = BTreeMap::<Value, Vec<Filter>>::new();
         let mut add = |value, filters: [&Filter; 2]| {
             let filter = Filter::all(filters.map(Clone::clone));
@@ -175,6 +200,7 @@ impl Expr {
 
     /// Some value that it can have, other than NULL if there is one. It tells the type.
     pub(crate) fn sample(&self) -> Value {
+        spend(4);
         match self {
             Self::Constant(value) => value.clone(),
             Self::Case(arms) => arms.iter().map(|(_, arm)| arm.sample()).min().unwrap_or(Value::Null),
@@ -184,6 +210,7 @@ impl Expr {
 
     /// Shows it and everything in it to `visit`, filters included, for as long as that returns true.
     pub(crate) fn visit(&self, visit: &mut impl FnMut(Part) -> bool) -> bool {
+        spend(1);
         visit(Part::Expr(self))
             && match self {
                 Self::Binary(_, sides) => sides.iter().all(|side| side.visit(visit)),

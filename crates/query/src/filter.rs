@@ -1,6 +1,7 @@
 //! Conditions on rows, in a normal form: no negations, and all that one AND or OR says about one scale in one set.
 
-use crate::expr::Part;
+use crate::budget::spend;
+use crate::expr::{COPY, Part};
 use crate::{Attribute, Expr};
 
 /// A set of positions: the places, in rising order, at which membership flips.
@@ -46,11 +47,13 @@ impl Ranges {
     /// The part from `start` to `end`, counted from `start`. What it says past `end` is whatever is simplest.
     #[must_use]
     pub fn window(&self, start: u64, end: u64) -> Self {
+        spend(1 + self.0.len());
         let inside = self.0.iter().filter(|&&flip| start < flip && flip < end).map(|flip| flip - start);
         Self(self.contains(start).then_some(0).into_iter().chain(inside).collect())
     }
 
     pub(crate) fn combine(&self, other: &Self, rule: impl Fn(bool, bool) -> bool) -> Self {
+        spend(COPY + 4 * (self.0.len() + other.0.len()));
         let mut flips: Vec<_> = [0].iter().chain(&self.0).chain(&other.0).copied().collect();
         flips.sort_unstable();
         let mut inside = false;
@@ -88,7 +91,8 @@ pub enum Scale {
 }
 
 /// Which rows count. It is never NULL: SQL's third truth value is gone by now.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Debug, Eq, Hash)]
+#[expect(clippy::derived_hash_with_manual_eq, reason = "equality only counts its steps besides")]
 pub enum Filter {
     /// Those that meet every one of these. Of none, it is all rows.
     All(Vec<Filter>),
@@ -100,11 +104,40 @@ pub enum Filter {
     Among(Expr, Ranges, bool),
 }
 
+impl Clone for Filter {
+    fn clone(&self) -> Self {
+        spend(COPY + self.flips());
+        match self {
+            Self::All(parts) => Self::All(parts.clone()),
+            Self::Any(parts) => Self::Any(parts.clone()),
+            Self::Within(scale, set) => Self::Within(*scale, set.clone()),
+            Self::Among(of, set, inside) => Self::Among(of.clone(), set.clone(), *inside),
+        }
+    }
+}
+
+impl PartialEq for Filter {
+    fn eq(&self, other: &Self) -> bool {
+        spend(1 + self.flips() / 8);
+        match (self, other) {
+            (Self::All(a), Self::All(b)) | (Self::Any(a), Self::Any(b)) => a == b,
+            (Self::Within(scale, a), Self::Within(same, b)) => scale == same && a == b,
+            (Self::Among(of, a, inside), Self::Among(same, b, also)) => inside == also && a == b && of == same,
+            _ => false,
+        }
+    }
+}
+
 impl Filter {
     /// Every row.
     pub const EVERYTHING: Self = Self::All(Vec::new());
     /// No row.
     pub const NOTHING: Self = Self::Any(Vec::new());
+
+    /// The size of its own set, if it has one.
+    fn flips(&self) -> usize {
+        if let Self::Within(_, set) | Self::Among(_, set, _) = self { set.0.len() } else { 0 }
+    }
 
     pub(crate) fn constant(truth: bool) -> Self {
         if truth { Self::EVERYTHING } else { Self::NOTHING }
@@ -114,6 +147,7 @@ impl Filter {
     pub fn all(parts: impl IntoIterator<Item = Self>) -> Self {
         let mut merged = Vec::<Self>::new();
         for part in parts.into_iter().flat_map(|part| if let Self::All(inner) = part { inner } else { vec![part] }) {
+            spend(COPY);
             if !merged.iter_mut().any(|earlier| earlier.absorb(&part)) {
                 merged.push(part);
             }
@@ -157,6 +191,7 @@ impl Filter {
     }
 
     pub(crate) fn negated(self) -> Self {
+        spend(2);
         match self {
             Self::All(parts) => Self::Any(parts.into_iter().map(Self::negated).collect()),
             Self::Any(parts) => Self::All(parts.into_iter().map(Self::negated).collect()),
@@ -167,6 +202,7 @@ impl Filter {
 
     /// The least and the most that it lets an expression be.
     pub(crate) fn limits(&self, expr: &Expr) -> [i128; 2] {
+        spend(2);
         let (whole, empty) = ([i128::MIN, i128::MAX], [i128::MAX, i128::MIN]);
         let each = |parts: &[Self]| Vec::from_iter(parts.iter().map(|part| part.limits(expr))).into_iter();
         match self {
@@ -185,6 +221,7 @@ impl Filter {
 
     /// See [`Expr::visit`].
     pub(crate) fn visit(&self, visit: &mut impl FnMut(Part) -> bool) -> bool {
+        spend(1);
         visit(Part::Filter(self))
             && match self {
                 Self::All(parts) | Self::Any(parts) => parts.iter().all(|part| part.visit(visit)),

@@ -1,6 +1,7 @@
 //! What rows can be grouped by: any expression with few enough values.
 
-use crate::expr::MAX_CHOICES;
+use crate::budget::spend;
+use crate::expr::{COPY, MAX_CHOICES};
 use crate::{Attribute, Expr, Filter, MAX_DRIVER_ROWS, Ranges, Refusal, Scale, Schema, Service, Value};
 
 /// Every cell costs the home an enough-drivers test. This is 512 cities by 24 hours.
@@ -37,6 +38,7 @@ impl Key {
             }
             None => return Err(Refusal::Key(name)),
         };
+        spend(COPY * choices.len());
         Ok(Self { name, levels: choices.into_iter().map(|(label, rows)| Level { label, rows }).collect() })
     }
 
@@ -49,6 +51,7 @@ impl Key {
             },
             _ => None,
         };
+        spend(self.levels.len());
         self.levels.iter().map(position).collect()
     }
 
@@ -110,6 +113,7 @@ impl Grouping {
 
     /// A cell's level of each key.
     pub fn coordinates(&self, mut cell: usize) -> Vec<usize> {
+        spend(2 + self.0.len());
         let mut coordinates = vec![0; self.0.len()];
         for (coordinate, Key { levels, .. }) in coordinates.iter_mut().zip(&self.0).rev() {
             (*coordinate, cell) = (cell % levels.len(), cell / levels.len());

@@ -6,6 +6,8 @@
 
 use dashu_ratio::RBig;
 
+use crate::budget::spend;
+
 pub(crate) struct Solution {
     /// `None` for an aliased column.
     pub estimates: Vec<Option<Estimate>>,
@@ -61,6 +63,14 @@ pub(crate) fn inverse(gram: &[Vec<RBig>]) -> Vec<Vec<RBig>> {
     (0..gram.len()).map(column).collect()
 }
 
+/// A product, paid for with the sum that it goes into. Both are reduced, which takes the square of their length.
+pub(crate) fn times(a: &RBig, b: &RBig) -> RBig {
+    let bytes = |of: &RBig| size_of_val(of.numerator().as_sign_words().1) + size_of_val(of.denominator().as_words());
+    let words = (bytes(a) + bytes(b)) / 8;
+    spend(1 + words + words * words / 64);
+    a * b
+}
+
 /// `L D L^T` of some columns of a positive semidefinite matrix.
 struct Factors {
     size: usize,
@@ -85,7 +95,7 @@ impl Factors {
             let multipliers: Vec<_> = later.map(|&i| (i, &row[i] / &pivot)).collect();
             for (at, (i, multiplier)) in multipliers.iter().enumerate() {
                 for (j, _) in &multipliers[at..] {
-                    rest[*i][*j] -= multiplier * &row[*j];
+                    rest[*i][*j] -= times(multiplier, &row[*j]);
                 }
             }
             steps.push(Step { column, pivot, multipliers });
@@ -106,7 +116,7 @@ impl Factors {
         for step in &self.steps {
             let value = vector[step.column].clone();
             for (i, multiplier) in step.multipliers.iter().filter(|_| !value.is_zero()) {
-                vector[*i] -= multiplier * &value;
+                vector[*i] -= times(multiplier, &value);
             }
         }
         vector
@@ -115,7 +125,8 @@ impl Factors {
     /// Divides by the transpose of `L`.
     fn backward(&self, mut vector: Vec<RBig>) -> Vec<RBig> {
         for step in self.steps.iter().rev() {
-            let known = step.multipliers.iter().fold(RBig::ZERO, |sum, (i, multiplier)| sum + multiplier * &vector[*i]);
+            let known =
+                step.multipliers.iter().fold(RBig::ZERO, |sum, (i, multiplier)| sum + times(multiplier, &vector[*i]));
             vector[step.column] -= known;
         }
         vector
@@ -132,7 +143,7 @@ impl Factors {
                     break;
                 };
                 let ratio = &null[last] / &earlier[last];
-                null.iter_mut().zip(earlier).for_each(|(entry, earlier)| *entry -= &ratio * earlier);
+                null.iter_mut().zip(earlier).for_each(|(entry, earlier)| *entry -= times(&ratio, earlier));
             }
         }
         basis.into_iter().map(|(end, _)| end).collect()

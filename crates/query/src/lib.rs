@@ -6,6 +6,7 @@
 
 mod answer;
 mod bounds;
+pub mod budget;
 mod encoding;
 mod explain;
 mod expr;

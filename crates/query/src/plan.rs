@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use crate::budget::{FOR_A_PLAN, metered};
 use crate::{Answer, Measure, Outputs, Question, Refusal, Regression, Schema, StandardErrors, Table, formula, sql};
 
 /// Enough to list every city.
@@ -25,6 +26,10 @@ pub enum Analysis {
 impl Plan {
     /// Plans a question, or says why not.
     pub fn new(schema: &Schema, question: &Question) -> Result<Self, Refusal> {
+        metered(FOR_A_PLAN, || Self::unmetered(schema, question))
+    }
+
+    fn unmetered(schema: &Schema, question: &Question) -> Result<Self, Refusal> {
         let analysis = match question {
             Question::Sql(text) => {
                 Refusal::at_most(MAX_TEXT_BYTES, text.len(), "bytes")?;

@@ -49,6 +49,10 @@ pub enum Refusal {
     Term(String),
     #[error("the question has {found} {what}, and at most {max} are supported")]
     TooLarge { what: &'static str, found: usize, max: usize },
+    #[error(
+        "the question takes too many steps to plan; nest functions less deeply, list fewer values, or ask it in parts"
+    )]
+    TooIntricate,
     #[error("too few drivers have trips in {0}; filter those trips out, or widen the selection")]
     TooFewDrivers(String),
     #[error("the outputs are not those of this question")]

@@ -10,6 +10,7 @@ mod cells;
 mod clauses;
 mod condition;
 mod constant;
+mod dialect;
 mod grouping;
 mod opening;
 mod scope;
@@ -17,20 +18,36 @@ mod select;
 mod subquery;
 mod value;
 
-use sqlparser::ast::{Expr, Statement};
-use sqlparser::dialect::DuckDbDialect;
+use sqlparser::ast::Expr;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, Tokenizer};
 
 pub(crate) use self::call::Call;
+use self::dialect::Ours;
 pub(crate) use self::scope::Scope;
+use crate::budget::spend;
 use crate::{Refusal, Schema, Table};
 
+/// The parser copies tokens into its messages, and these are far longer than any name.
+const MAX_TOKEN_BYTES: usize = 256;
+
 pub(crate) fn plan(schema: &Schema, text: &str) -> Result<Table, Refusal> {
-    match &Parser::parse_sql(&DuckDbDialect {}, text).map_err(syntax)?[..] {
-        [Statement::Query(query)] => select::plan(schema, query),
-        _ => Err(Refusal::Clause("anything but one SELECT".to_owned())),
+    let mut parser = Parser::new(&Ours).with_tokens(tokens(text)?);
+    let query = parser.parse_query().map_err(syntax)?;
+    if !parser.consume_token(&Token::SemiColon) {
+        parser.expect_token(&Token::EOF).map_err(syntax)?;
+    } else if parser.peek_token_ref().token != Token::EOF {
+        return Err(Refusal::Clause("anything but one SELECT".to_owned()));
     }
+    select::plan(schema, &query)
+}
+
+/// Without spaces and comments, which the parser would step over again and again.
+fn tokens(text: &str) -> Result<Vec<Token>, Refusal> {
+    let mut tokens = Tokenizer::new(&Ours, text).tokenize().map_err(|error| syntax(error.into()))?;
+    tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
+    let longest = tokens.iter().map(|token| token.to_string().len()).max().unwrap_or(0);
+    Refusal::at_most(MAX_TOKEN_BYTES, longest, "bytes in one name or constant").map(|()| tokens)
 }
 
 pub(crate) fn expression(text: &str) -> Result<Expr, Refusal> {
@@ -43,8 +60,7 @@ pub(crate) fn variable(text: &str) -> Result<Expr, Refusal> {
 }
 
 fn parse(text: &str, rewrite: fn(Vec<Token>) -> Vec<Token>) -> Result<Expr, Refusal> {
-    let tokens = Tokenizer::new(&DuckDbDialect {}, text).tokenize().map_err(|error| syntax(error.into()))?;
-    let mut parser = Parser::new(&DuckDbDialect {}).with_tokens(rewrite(tokens));
+    let mut parser = Parser::new(&Ours).with_tokens(rewrite(tokens(text)?));
     let expr = parser.parse_expr().map_err(syntax)?;
     parser.expect_token(&Token::EOF).map_err(syntax)?;
     Ok(expr)
@@ -52,11 +68,11 @@ fn parse(text: &str, rewrite: fn(Vec<Token>) -> Vec<Token>) -> Result<Expr, Refu
 
 /// Turns `x^2` into `pow(x, 2)`. The parser would take the sign for XOR, which binds less than `+`.
 fn with_powers(tokens: Vec<Token>) -> Vec<Token> {
-    let (mut tokens, mut done) =
-        (tokens.into_iter().filter(|token| !matches!(token, Token::Whitespace(_))).peekable(), Vec::new());
+    let (mut tokens, mut done) = (tokens.into_iter().peekable(), Vec::new());
     while let Some(token) = tokens.next() {
         let mut depth = 0;
         let is_outermost = |token: &Token| {
+            spend(2);
             depth += i32::from(*token == Token::RParen) - i32::from(*token == Token::LParen);
             depth == 0
         };

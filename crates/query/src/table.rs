@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use dashu_ratio::RBig;
 
+use crate::budget::spend;
 use crate::expr::is_too_large;
 use crate::ratio::Ratio;
 use crate::{Expr, Filter, Fraction, Grouping, Guard, Ranges, Refusal, Rows, Scale, Value};
@@ -155,6 +156,7 @@ impl Cell<'_> {
     }
 
     fn value(&self, expr: &Expr) -> Result<Value, Refusal> {
+        spend(1);
         match expr {
             Expr::Constant(value) => Ok(value.clone()),
             Expr::Total(measure, _) => Ok(Value::Integer(self.measures[*measure])),
@@ -175,6 +177,7 @@ impl Cell<'_> {
     }
 
     fn meets(&self, filter: &Filter) -> Result<bool, Refusal> {
+        spend(1);
         match filter {
             Filter::All(parts) => parts.iter().try_fold(true, |all, part| Ok(all && self.meets(part)?)),
             Filter::Any(parts) => parts.iter().try_fold(false, |any, part| Ok(any || self.meets(part)?)),

@@ -47,6 +47,15 @@ fn spellings_of_one_condition_plan_alike() {
 }
 
 #[test]
+fn an_equals_sign_in_a_call_compares() {
+    for aggregate in ["count_if(platform = 'uber')", "sum(if(platform = 'uber', 1, 0))"] {
+        let plan = |aggregate: &str| sql(&format!("SELECT {aggregate} AS n FROM trips")).unwrap().analysis().clone();
+        assert_eq!(plan(aggregate), plan(&aggregate.replace("platform = 'uber'", "(platform = 'uber')")));
+    }
+    assert_eq!(fitted("tip_cents ~ I(city = 'oslo')").groupings[1].cells(), 2);
+}
+
+#[test]
 fn no_clause_is_silently_ignored() {
     for text in [
         "SELECT DISTINCT count(*) FROM trips",

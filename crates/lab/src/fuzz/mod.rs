@@ -3,6 +3,7 @@
 
 mod dice;
 mod forger;
+mod questions;
 mod vandal;
 
 use std::cell::RefCell;
@@ -18,6 +19,7 @@ use ledgerline_sharing::{Digest, Prg, Seed};
 
 pub use self::dice::Dice;
 pub use self::forger::Forger;
+pub use self::questions::{plan, question};
 pub use self::vandal::{Siege, Wreckage, vandalise};
 use crate::liar::Attack;
 use crate::sim::Cast;

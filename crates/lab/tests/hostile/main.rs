@@ -5,6 +5,7 @@
 mod decoders;
 mod floods;
 mod live;
+mod questions;
 mod wire;
 
 use ledgerline_sharing::{Digest, Prg};

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::Refusal;
+use crate::budget::spend;
 
 const MAX_TERMS: usize = 64;
 const MAX_BRACKETS: usize = 8;
@@ -88,6 +89,7 @@ impl<F: FnMut(&str) -> Result<usize, Refusal>> Expansion<F> {
 }
 
 fn crossed(left: &[Term], right: &[Term]) -> Result<Vec<Term>, Refusal> {
+    spend(left.iter().chain(right).map(|term| 16 + term.len()).max().unwrap_or(0) * left.len() * right.len());
     distinct(left.iter().flat_map(|a| right.iter().map(move |b| a | b)))
 }
 

@@ -10,6 +10,7 @@ use ledgerline_sharing::Fp;
 
 use super::moments::{Moments, Variable};
 use super::{RESPONSE, Solved};
+use crate::least_squares::times;
 use crate::{Expr, Filter, Grouping, Op, Regression, StandardErrors, Subquery, least_squares};
 
 /// Each costs a mask a trip, or a driver.
@@ -263,7 +264,7 @@ impl Sandwich {
             Some(_) => (drivers > RBig::ONE).then(|| (trips - RBig::ONE) * &drivers / (&drivers - RBig::ONE)),
         };
         let meat = Vec::from_iter((0..size - 1).map(|a| Vec::from_iter((0..size - 1).map(|b| meat(a, b)))));
-        let dot = |a: &[RBig], b: &[RBig]| a.iter().zip(b).fold(RBig::ZERO, |sum, (a, b)| sum + a * b);
+        let dot = |a: &[RBig], b: &[RBig]| a.iter().zip(b).fold(RBig::ZERO, |sum, (a, b)| sum + times(a, b));
         let variance = |mut bread: Vec<RBig>| {
             for (column, weights) in self.taken.iter().rev() {
                 let own = bread[*column].clone();

@@ -1,12 +1,14 @@
 //! Conditions. SQL's third truth value goes away here: a condition is the rows on which it is true, and those on which it
 //! is false.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 
 use chrono::NaiveDate;
 use sqlparser::ast::{self, BinaryOperator, InTarget, UnaryOperator};
 
 use super::{Scope, bare, calendar, constant};
+use crate::budget::spend;
 use crate::expr::MAX_CHOICES;
 use crate::ratio::Ratio;
 use crate::{Expr, Filter, Op, Ranges, Refusal, Value};
@@ -205,21 +207,36 @@ fn among(of: &Expr, relation: impl Fn(Ordering) -> bool, sets: [(Ordering, Range
 }
 
 fn compare_labels(a: &Expr, relation: Relation, b: &Expr) -> Option<Truth> {
-    let (left, right) = (a.choices()?, b.choices()?);
+    let (left, right) = (arms(a)?, arms(b)?);
     (left.len() * right.len() <= MAX_CHOICES).then_some(())?;
+    spend(left.len() * right.len());
     let mut ways = Vec::new();
     for ((a, first), (b, second)) in left.iter().flat_map(|a| right.iter().map(move |b| (a, b))) {
-        let order = match (a, b) {
+        let order = match (&**a, &**b) {
             (Value::Null, _) | (_, Value::Null) => continue,
             (Value::Date(date), Value::Text(text)) => date.cmp(&as_date(text)?),
             (Value::Text(text), Value::Date(date)) => as_date(text)?.cmp(date),
-            _ => a.goes_with(b).then(|| a.cmp(b))?,
+            (a, b) => a.goes_with(b).then(|| a.cmp(b))?,
         };
-        ways.push((order, Filter::all([first.clone(), second.clone()])));
+        ways.push((relation(order), [&**first, &**second]));
     }
+    let rows = |truth| {
+        Filter::any(ways.iter().filter(|way| way.0 == truth).map(|(_, both)| Filter::all(both.map(Filter::clone))))
+    };
     let is_total = ways.len() == left.len() * right.len();
-    let truth = Truth::by(relation, ways);
-    Some(if is_total { Truth::never_null(truth.yes) } else { truth })
+    Some(if is_total { Truth::never_null(rows(true)) } else { Truth { yes: rows(true), no: rows(false) } })
+}
+
+/// Its [choices](Expr::choices), which a column such as the city has ready.
+fn arms(of: &Expr) -> Option<Vec<(Cow<'_, Value>, Cow<'_, Filter>)>> {
+    let arms = if let Expr::Case(arms) = of { &arms[..] } else { &[] };
+    let ready = arms.iter().map(|(rows, arm)| match arm {
+        Expr::Constant(label) => Some((Cow::Borrowed(label), Cow::Borrowed(rows))),
+        _ => None,
+    });
+    let listed =
+        || Some(of.choices()?.into_iter().map(|(label, rows)| (Cow::Owned(label), Cow::Owned(rows))).collect());
+    ready.collect::<Option<Vec<_>>>().filter(|ready| !ready.is_empty()).or_else(listed)
 }
 
 fn as_date(text: &str) -> Option<String> {

@@ -52,6 +52,7 @@ impl<'a> Scope<'a> {
     /// Reads something one level further in.
     pub(super) fn nested<T>(&mut self, read: impl FnOnce(&mut Self) -> Result<T, Refusal>) -> Result<T, Refusal> {
         Refusal::at_most(MAX_DEPTH, self.depth + 1, "levels of nesting")?;
+        crate::budget::spend(32);
         self.depth += 1;
         let result = read(self);
         self.depth -= 1;

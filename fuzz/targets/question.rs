@@ -1,0 +1,9 @@
+//! Questions, planned and costed. libFuzzer's own limits on time and memory are the check.
+
+#![no_main]
+
+use ledgerline_lab::fuzz;
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    _ = fuzz::plan(&fuzz::question(bytes));
+});
