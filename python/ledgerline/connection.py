@@ -33,10 +33,20 @@ class Connection:
         self._session = session
 
     def query(
-        self, sql: str, *, version: int | None = None, timeout: float = ANSWER_PATIENCE, progress: Progress | None = None
+        self,
+        sql: str,
+        *,
+        version: int | None = None,
+        without_lost: bool = False,
+        timeout: float = ANSWER_PATIENCE,
+        progress: Progress | None = None,
     ) -> Table:
-        """Answers SQL on all that has been contributed, or on the `version` of an earlier result."""
-        return cast(Table, self.submit(sql, version=version).result(timeout=timeout, progress=progress))
+        """Answers SQL on all that has been contributed, or on the `version` of an earlier result.
+
+        Once the member groups have given up some trips as lost, only questions `without_lost` are answered.
+        """
+        job = self.submit(sql, version=version, without_lost=without_lost)
+        return cast(Table, job.result(timeout=timeout, progress=progress))
 
     def regress(
         self,
@@ -45,16 +55,17 @@ class Connection:
         where: str | None = None,
         se: Literal["classical", "hc1", "cluster"] = "classical",
         version: int | None = None,
+        without_lost: bool = False,
         timeout: float = ANSWER_PATIENCE,
         progress: Progress | None = None,
     ) -> Fit:
         """Fits a formula, written as in R, by least squares."""
-        job = self._ask({"regression": {"formula": formula, "filter": where, "errors": se}}, version)
+        job = self._ask({"regression": {"formula": formula, "filter": where, "errors": se}}, version, without_lost)
         return cast(Fit, job.result(timeout=timeout, progress=progress))
 
-    def submit(self, sql: str, *, version: int | None = None) -> Job:
+    def submit(self, sql: str, *, version: int | None = None, without_lost: bool = False) -> Job:
         """Starts a query, and does not wait for it."""
-        return self._ask({"sql": sql}, version)
+        return self._ask({"sql": sql}, version, without_lost)
 
     def cities(self, *, version: int | None = None) -> list[str]:
         """The cooperative's cities: now, or as they were in the `version` of an earlier result."""
@@ -65,8 +76,8 @@ class Connection:
         listed = self._session.jobs(limit, PATIENCE)
         return [Job(name, json.loads(question), is_open, self._session) for name, question, is_open in listed]
 
-    def _ask(self, question: dict[str, Any], version: int | None) -> Job:
-        return Job(self._session.ask(json.dumps(question), version, PATIENCE), question, True, self._session)
+    def _ask(self, question: dict[str, Any], version: int | None, without_lost: bool) -> Job:
+        return Job(self._session.ask(json.dumps(question), version, without_lost, PATIENCE), question, True, self._session)
 
 
 @dataclass(frozen=True)
@@ -82,9 +93,11 @@ class Job:
     def result(self, *, timeout: float = ANSWER_PATIENCE, progress: Progress | None = None) -> Table | Fit:
         """Waits for the answer. Raises `Refused` if there is none, and `TimeoutError` if it is late."""
         with _bar() as bar:
-            version, text = self._session.answer(self.id, progress or bar, timeout)
+            version, text, excluded = self._session.answer(self.id, progress or bar, timeout)
         kind = Table if "sql" in self.question else Fit
-        return kind(self.id, version, self.question, json.loads(text), lambda: self._session.exhibit(self.id, PATIENCE))
+        result = kind(self.id, version, self.question, json.loads(text), lambda: self._session.exhibit(self.id, PATIENCE))
+        result.excluded = json.loads(excluded)
+        return result
 
     def cancel(self) -> None:
         """Gives it up. Raises `Refused` if it has already ended."""

@@ -27,6 +27,8 @@ class Result:
         self.job = job
         #: Pass this to a later question to ask it of exactly the same trips.
         self.version = version
+        #: The uploads that the version leaves out: withdrawn, revoked or lost.
+        self.excluded: list[dict[str, Any]] = []
         self.question = question
         self._exhibit = exhibit
 

@@ -49,14 +49,27 @@ impl Session {
     }
 
     /// Puts a question in the log, and returns its job.
-    fn ask(&self, py: Python<'_>, question: &str, version: Option<u64>, seconds: f64) -> PyResult<String> {
-        let asking =
-            self.client.ask(&self.key, serde_json::from_str(question).map_err(bad_input)?, version.map(Position));
+    fn ask(
+        &self,
+        py: Python<'_>,
+        question: &str,
+        version: Option<u64>,
+        without_lost: bool,
+        seconds: f64,
+    ) -> PyResult<String> {
+        let scope = ledgerline_client::Scope { version: version.map(Position), without_lost };
+        let asking = self.client.ask(&self.key, serde_json::from_str(question).map_err(bad_input)?, scope);
         Ok(self.wait(py, seconds, asking, || Ok(()))?.map_err(refused)?.to_string())
     }
 
-    /// Waits for a job's version and answer. `report` is told the share that is done, and the seconds left if known.
-    fn answer(&self, py: Python<'_>, job: &str, report: Bound<'_, PyAny>, seconds: f64) -> PyResult<(u64, String)> {
+    /// Waits for a job's version, answer and exclusions. `report` is told the share that is done, and the seconds left if known.
+    fn answer(
+        &self,
+        py: Python<'_>,
+        job: &str,
+        report: Bound<'_, PyAny>,
+        seconds: f64,
+    ) -> PyResult<(u64, String, String)> {
         let (job, client, (tell, headway)) = (parse(job)?, &self.client, watch::channel((0.0, None)));
         let answering = async {
             let question: Question =
@@ -68,7 +81,11 @@ impl Session {
                 }
             };
             let answer = client.answer(job, &question, note).await.map_err(refused)?;
-            Ok((version.0, serde_json::to_string(&answer).map_err(bad_input)?))
+            let (answer, excluded) = (
+                serde_json::to_string(&answer),
+                ledgerline_client::excluded(&client.replica().current().state, version),
+            );
+            Ok((version.0, answer.map_err(bad_input)?, json!(excluded).to_string()))
         };
         let ended = async {
             tokio::select! {

@@ -65,7 +65,8 @@ test("a bulletin reads as it was written, under the checkpoint that the council 
 test("testimony and job requests are signed alike", () => {
   assert.equal(hex(sworn(terms.network, "{}")), vectors.testimony);
   for (const { question, version, signed } of vectors.jobs) {
-    const request = { question: question as Question, version, madeMs: 13, nonce: u64(14), weight: 16 };
+    const withoutLost = version !== null;
+    const request = { question: question as Question, version, madeMs: 13, nonce: u64(14), weight: 16, withoutLost };
     assert.equal(hex(signRequest(terms.network, filled(0x22), request).signed), signed);
   }
 });

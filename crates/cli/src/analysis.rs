@@ -1,10 +1,11 @@
 //! `ledgerline query`, `regress` and `result`
 
+use std::collections::HashSet;
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use clap::{Args, ValueEnum};
-use ledgerline_client::{Client, Holdup, Refused};
+use ledgerline_client::{Client, Holdup, Refused, Scope, excluded};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{JobId, Position, Rejection};
 use ledgerline_query::{Answer, Fit, Fraction, Plan, Question, Refusal, Rows, StandardErrors, Value};
@@ -62,6 +63,9 @@ pub(crate) struct Asking {
     /// Ask about the version of an earlier job, and not about all that has been contributed
     #[arg(long, value_name = "V")]
     version: Option<u64>,
+    /// Go on without trips that the member groups have given up as lost; the answer lists them
+    #[arg(long)]
+    without_lost: bool,
     /// Stop once the job is admitted; `ledgerline result JOB` gets its answer
     #[arg(long)]
     detach: bool,
@@ -111,7 +115,8 @@ impl Asking {
             if self.explain {
                 return explain(&client, &question, output).await.map_err(|refusal| refuse(refusal.into(), output));
             }
-            let job = client.ask(&key, question.clone(), version).await.map_err(|why| refuse(why, output))?;
+            let scope = Scope { version, without_lost: self.without_lost };
+            let job = client.ask(&key, question.clone(), scope).await.map_err(|why| refuse(why, output))?;
             _ = asked.set(job);
             follow(&client, job, (!self.detach).then_some(&question), output).await
         };
@@ -143,12 +148,14 @@ async fn follow(client: &Client, job: JobId, question: Option<&Question>, output
     let mut waiting = Waiting::new(output, job);
     let answer = client.answer(job, question, move |headway| waiting.show(headway)).await;
     let answer = answer.map_err(|why| refuse(why, output))?;
-    show(json!({"event": "done", "job": job.to_string(), "version": version.0}), &answer, output);
+    let excluded = excluded(&client.replica().current().state, version);
+    show(json!({"event": "done", "job": job.to_string(), "version": version.0}), &answer, &excluded, output);
     Ok(())
 }
 
-/// Prints an answer. As JSON, its fields join those of `record`.
-pub(crate) fn show(mut record: serde_json::Value, answer: &Answer, output: Output) {
+/// Prints an answer, and what it leaves out. As JSON, their fields join those of `record`.
+pub(crate) fn show(mut record: serde_json::Value, answer: &Answer, excluded: &[serde_json::Value], output: Output) {
+    record["excluded"] = excluded.into();
     if let (Some(record), serde_json::Value::Object(fields)) = (record.as_object_mut(), json!(answer)) {
         record.extend(fields);
     }
@@ -156,6 +163,13 @@ pub(crate) fn show(mut record: serde_json::Value, answer: &Answer, output: Outpu
     match answer {
         Answer::Rows(rows) => show_rows(rows, output),
         Answer::Fit(fit) => show_fit(fit, output),
+    }
+    let drivers = HashSet::<_>::from_iter(excluded.iter().filter_map(|it| it["pseudonym"].as_str())).len();
+    if drivers > 0 {
+        output.say(format!("\nDrivers with uploads that are excluded: {drivers}. --json lists them."));
+    }
+    if excluded.iter().any(|it| it["reason"] == "lost") {
+        output.say("\nBatches that were lost are excluded. --json lists them.");
     }
 }
 

@@ -60,8 +60,9 @@ impl Verify {
         };
         let (output, name) = (options.output(), self.file.display());
         let bytes = std::fs::read(&self.file).map_err(|error| Failure::BadInput(format!("{name}: {error}")))?;
-        let Shown { job, analyst, question, answered_ms, version, answer } = Exhibit::verify(&network, &bytes)
-            .map_err(|why| Failure::Refused(format!("{name} shows no answer: {}", plain(&why.to_string()))))?;
+        let Shown { job, analyst, question, answered_ms, version, excluded, answer } =
+            Exhibit::verify(&network, &bytes)
+                .map_err(|why| Failure::Refused(format!("{name} shows no answer: {}", plain(&why.to_string()))))?;
         let answered = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(answered_ms));
         output.say(format!("The council of network {} certifies this answer.\n", network.id()));
         output.say(format!("Job {job}, asked by {analyst:?}, was answered at {answered} on version {version}:"));
@@ -70,7 +71,7 @@ impl Verify {
             "event": "verified", "network": network.id().to_string(), "job": job.to_string(), "version": version.0,
             "analyst": analyst.to_string(), "question": question, "answered": answered.to_string(),
         });
-        show(record, &answer, output);
+        show(record, &answer, &excluded, output);
         Ok(())
     }
 }

@@ -3,13 +3,15 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use borsh::BorshDeserialize;
 use clap::{Args, Subcommand};
 use ledgerline_client::{Client, files, wire};
 use ledgerline_committee::{PublicKey, SigningKey};
-use ledgerline_ledger::{Entry, Rejection, Resolution, Resolved, Role, Signed, Vouch};
+use ledgerline_ledger::{Entry, PartitionId, Rejection, Resolution, Resolved, Role, Signed, Statement, Target, Vouch};
 
 use serde_json::json;
 
+use crate::withdraw::waiting;
 use crate::{Failure, Options, Output, key};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -57,6 +59,26 @@ enum Act {
         cities: String,
         petition: PathBuf,
     },
+    /// Sign for leaving uploads out of all later versions for good, likewise
+    Exclude {
+        #[command(flatten)]
+        uploads: Uploads,
+        /// With --lost, also those that up to 2t members claim to hold, if their rescue keeps failing
+        #[arg(long, requires = "lost")]
+        unrescued: bool,
+        petition: PathBuf,
+    },
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+struct Uploads {
+    /// All of this driver's, which also revokes its enrolment
+    #[arg(long, value_name = "PSEUDONYM")]
+    driver: Option<PublicKey>,
+    /// The batches of this partition that too few members hold to rescue
+    #[arg(long, value_name = "PARTITION")]
+    lost: Option<u32>,
 }
 
 impl Command {
@@ -82,6 +104,13 @@ impl Command {
                 }
                 Act::AddCities { cities, petition } => {
                     sign(&client, &own, adding(&client, &cities).await?, &petition, output).await
+                }
+                Act::Exclude { uploads, unrescued, petition } => {
+                    let target = uploads.target(&client, unrescued, &petition).await?;
+                    let signed = sign(&client, &own, target, &petition, output).await?;
+                    let (current, gap) = (client.replica().current(), home.network().parameters().version_gap);
+                    let waits = uploads.driver.is_some_and(|it| current.state.exclusions().pending().contains(&it));
+                    Ok(if waits { format!("{signed} {}", waiting(&current.state, gap)) } else { signed })
                 }
             }
         };
@@ -111,15 +140,39 @@ async fn adding(client: &Client, cities: &str) -> Result<Resolution, Failure> {
     Ok(Resolution::AddCities(cities))
 }
 
+impl Uploads {
+    /// Later signers sign for the batches that the first found lost, if they find them lost too.
+    async fn target(&self, client: &Client, unrescued: bool, petition: &Path) -> Result<Target, Failure> {
+        let Some(id) = self.lost.map(PartitionId) else {
+            return Ok(Target::Driver(self.driver.expect("one is required")));
+        };
+        let current = client.ready().await;
+        let partition = current.state.partition(id).map_err(Failure::bad_input)?;
+        let needed = if unrescued { partition.committee.quorum() } else { partition.committee.t() + 1 };
+        let lost = partition.scarce(needed, |committee| current.state.roster().serving(committee));
+        let batches = match files::read::<Resolved<Target>>(petition).map(|earlier| earlier.resolution) {
+            Ok(Target::Lost { partition, batches, .. }) if partition == id => batches,
+            _ => lost.clone(),
+        };
+        if batches.is_empty() || !batches.without(&lost).is_empty() {
+            return Err(Failure::Refused(format!("the log does not show those batches of partition {id} to be lost")));
+        }
+        Ok(Target::Lost { partition: id, handoffs: partition.handoffs, batches })
+    }
+}
+
 /// Adds a signature to a petition, and posts it if that makes a majority.
-async fn sign(
+async fn sign<T: Statement + BorshDeserialize + Clone + PartialEq>(
     client: &Client,
     own: &SigningKey,
-    resolution: Resolution,
+    resolution: T,
     path: &Path,
     output: Output,
-) -> Result<String, Failure> {
-    let earlier = path.exists().then(|| files::read::<Resolved>(path)).transpose().map_err(Failure::bad_input)?;
+) -> Result<String, Failure>
+where
+    Entry: From<Resolved<T>>,
+{
+    let earlier = path.exists().then(|| files::read::<Resolved<T>>(path)).transpose().map_err(Failure::bad_input)?;
     let mut resolved = earlier.unwrap_or_else(|| Resolved::new(resolution.clone())).signed_by(client.network(), own);
     let current = client.ready().await;
     let (groups, network) = (current.state.roster().groups(), client.network());
@@ -133,7 +186,7 @@ async fn sign(
     files::replace(path, &wire::encode(&resolved)).map_err(Failure::bad_input)?;
     let (signatures, needed) = (resolved.signatures.len(), groups.majority(network));
     if signatures >= needed {
-        post(client, &Entry::Resolution(resolved)).await?;
+        post(client, &resolved.into()).await?;
     }
     output.record(&json!({"signatures": signatures, "needed": needed}));
     let next = if signatures >= needed { "It is carried out." } else { "Pass the file on." };

@@ -25,6 +25,7 @@ mod recover;
 mod status;
 mod synth;
 mod web;
+mod withdraw;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -102,6 +103,8 @@ enum Command {
     Verify(exhibit::Verify),
     /// Contribute your own trips
     Contribute(load::Contribute),
+    /// Take back all the trips that you have contributed, and have their shares erased
+    Withdraw(withdraw::Command),
     /// Contribute the trips of many drivers, each under a key of their own
     Load(load::Load),
     /// Show the log's position, the committees, and who holds what
@@ -157,6 +160,7 @@ impl Command {
             Self::Export(command) => command.run(options).await,
             Self::Verify(command) => command.run(options),
             Self::Contribute(command) => command.run(options).await,
+            Self::Withdraw(command) => command.run(options).await,
             Self::Load(command) => command.run(options).await,
             Self::Status => status::status(options).await,
             Self::Verdicts => status::verdicts(options).await,

@@ -55,8 +55,7 @@ impl Load {
 impl Contribute {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
         let home = options.home()?;
-        let (secret, enrolment) = read_own_key(&self.key.unwrap_or_else(|| key_path(home.path(), "driver")))?;
-        let loader = Loader::for_one(&home, secret, enrolment)?;
+        let loader = own_loader(&home, self.key)?;
         let schema = home::schema(loader.client()).await;
         let Some(trips) = self.mapping.read(&self.file, &schema, options.output())? else {
             return send(options, &home, loader, &self.file, |path| Reader::own(path, &schema)).await;
@@ -69,6 +68,12 @@ impl Contribute {
         let (tally, holdup) = deliver(options, &home, &loader, rows, std::iter::once(run)).await;
         Ok(tally.conclude(holdup)?)
     }
+}
+
+/// Acts as the driver whose key is in a file, or else in the network's folder.
+pub(crate) fn own_loader(home: &Home, key: Option<PathBuf>) -> Result<Loader, Failure> {
+    let (secret, enrolment) = read_own_key(&key.unwrap_or_else(|| key_path(home.path(), "driver")))?;
+    Loader::for_one(home, secret, enrolment)
 }
 
 /// A key file from the driver's page has the enrolment on a second line.
@@ -174,12 +179,13 @@ impl Tally {
         Self { output, progress, rows, saved_rows: 0, new_trips: 0, saved: 0, failed: 0, failure: None }
     }
 
-    fn add(&mut self, Loaded { driver_id, first_row, rows, outcome }: Loaded) {
+    fn add(&mut self, Loaded { driver_id, pseudonym, first_row, rows, outcome }: Loaded) {
         let mut line = json!({"driver_id": driver_id, "first_row": first_row, "rows": rows});
         self.progress.advance(rows);
         match outcome {
             Ok(receipt) => {
                 line["position"] = receipt.position.0.into();
+                line["pseudonym"] = pseudonym.to_string().into();
                 self.saved += 1;
                 self.saved_rows += rows;
                 self.new_trips += receipt.new_trips as u64;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ledgerline_client::Client;
 use ledgerline_client::saving::{ContributeError, Courier, Driver, Receipt};
 use ledgerline_committee::{PublicKey, Signature, SigningKey};
-use ledgerline_ledger::Enrolment;
+use ledgerline_ledger::{Enrolment, Rejection};
 use ledgerline_sharing::Seed;
 use ledgerline_trips::{ReadError, Run};
 use tokio::sync::mpsc;
@@ -24,6 +24,8 @@ const LEAST_WEIGHT: u64 = 16;
 pub struct Loaded {
     /// Whose it is.
     pub driver_id: String,
+    /// What the log knows that driver by.
+    pub pseudonym: PublicKey,
     /// The index of its first row.
     pub first_row: u64,
     /// How many rows it has.
@@ -100,6 +102,13 @@ impl Loader {
         move |driver_id| SigningKey::new(&shared.keys.of(driver_id)).public()
     }
 
+    /// Withdraws all that a driver has saved, and says whether there was anything.
+    pub async fn withdraw(&self, driver_id: &str) -> Result<bool, Rejection> {
+        let Shared { courier, enrol, keys } = &*self.shared;
+        self.client.ready().await;
+        courier.withdraw(&mut Driver::new(&keys.of(driver_id), enrol)).await
+    }
+
     /// Contributes each run, and reports each as it is acknowledged or refused. `runs` is read on a thread of its own. This
     /// waits for as long as the network is out of reach, and may be dropped at any moment.
     pub async fn load(&self, runs: impl Iterator<Item = Run> + Send + 'static, mut report: impl FnMut(Loaded)) {
@@ -166,6 +175,7 @@ impl Shared {
         let Run { driver_id, first_row, rows, trips } = run;
         let mut driver = driver.unwrap_or_else(|| Driver::new(&self.keys.of(&driver_id), &self.enrol));
         let outcome = async { Ok(self.courier.contribute(&mut driver, trips?).await?) }.await;
-        (driver, Loaded { driver_id, first_row, rows, outcome })
+        let loaded = Loaded { driver_id, pseudonym: driver.pseudonym(), first_row, rows, outcome };
+        (driver, loaded)
     }
 }

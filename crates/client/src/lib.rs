@@ -16,7 +16,9 @@ mod survey;
 pub mod testimony;
 pub mod wire;
 
-pub use analyst::{BadExhibit, Exhibit, Headway, Holdup, Listed, Refused, Shown, Standing, Weighed, weigh};
+pub use analyst::{
+    BadExhibit, Exhibit, Headway, Holdup, Listed, Refused, Scope, Shown, Standing, Weighed, excluded, weigh,
+};
 pub use client::Client;
 pub use clock::{age, is_fresh, now_ms};
 pub use follower::Follower;

@@ -38,9 +38,9 @@ impl Custody {
     /// in the narrowest gaps too, until it says otherwise: a member that signs every other batch must not bloat the state.
     pub const MAX_MISSING_RANGES: usize = 64;
 
-    /// A committee that has none of the batches in the history so far.
-    pub(crate) fn new(tenure: u64, committee: Committee, drawn_after: Accumulator) -> Self {
-        let (unshared, resharings) = (Ranges::from(0..drawn_after.count()), Accumulator::default());
+    /// A committee that has none of the batches in the history so far, and lacks all but the `lost`.
+    pub(crate) fn new(tenure: u64, committee: Committee, drawn_after: Accumulator, lost: &Ranges) -> Self {
+        let (unshared, resharings) = (Ranges::from(0..drawn_after.count()).without(lost), Accumulator::default());
         let shelves = vec![Shelf { missing: unshared.clone(), claimed: Position(0) }; committee.n()];
         Self { tenure, committee, reshared: Position(0), resharings, drawn_after, forebear: None, unshared, shelves }
     }
@@ -115,6 +115,11 @@ impl Custody {
         self.reshared = at;
         self.set_holders(&batches, by);
         Ok(())
+    }
+
+    /// Nobody lacks a batch that has been given up.
+    pub(crate) fn give_up(&mut self, batches: &Ranges) {
+        self.set_holders(batches, (0..self.shelves.len()).collect());
     }
 
     /// Notes who holds new sharings. Nobody does, of a batch that another committee has saved.

@@ -5,8 +5,8 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Accusation, Alarm, Attested, Batch, Cancellation, Chime, Contact, Endorsed, Handover, Holding, JobId, JobRequest,
-    Milestone, Motion, Outcome, PartitionId, Resharing, Resolved, Reveal, Signed, Vouch,
+    Abort, Accusation, Alarm, Attested, Batch, Cancellation, Chime, Contact, Endorsed, Exclusion, Handover, Holding,
+    JobId, JobRequest, Milestone, Motion, Outcome, PartitionId, Resharing, Resolved, Reveal, Signed, Target, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -81,6 +81,20 @@ pub enum Entry {
     Abort(JobId),
     /// Member groups admit or expel a group, withdraw a vouch, or add cities.
     Resolution(Resolved),
+    /// A driver, or a majority of the groups, leaves some uploads out of later versions.
+    Exclusion(Exclusion),
+}
+
+impl From<Resolved> for Entry {
+    fn from(resolved: Resolved) -> Self {
+        Self::Resolution(resolved)
+    }
+}
+
+impl From<Resolved<Target>> for Entry {
+    fn from(resolved: Resolved<Target>) -> Self {
+        Self::Exclusion(Exclusion::ByGroups(resolved))
+    }
 }
 
 /// Why an entry changed nothing.
@@ -153,6 +167,10 @@ pub enum Rejection {
     Revoked,
     #[error("the charter has too few spare places left for those cities")]
     NoPlace,
+    #[error("enough members hold some of those batches, or have done since this was signed")]
+    NotLost,
+    #[error(transparent)]
+    Barred(Abort),
 }
 
 impl Rejection {

@@ -109,10 +109,11 @@ impl Partition {
     /// Draw.
     pub(crate) fn appoint(&mut self, committee: Committee) {
         let succession = &mut self.succession;
-        let drawn = Custody::new(succession.next_tenure(), committee, self.history.clone());
+        let drawn = Custody::new(succession.next_tenure(), committee, self.history.clone(), &self.lost);
         succession.bulk = self.extent.batches;
         let passed = succession.incoming.replace(drawn);
-        let has_shares = |custody: &Custody| *custody.unshared() != Ranges::from(0..self.extent.batches);
+        let has_shares =
+            |custody: &Custody| *custody.unshared() != Ranges::from(0..self.extent.batches).without(&self.lost);
         succession.outgoing.extend(passed.filter(has_shares).map(|custody| (custody, false)));
     }
 

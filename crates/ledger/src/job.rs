@@ -7,8 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 
 use crate::{
-    Abort, Accounts, Batch, Extent, JobId, JobRequest, Lane, Milestone, Moment, PartitionId, Position, Rejection,
-    Signed,
+    Abort, Accounts, Extent, JobId, JobRequest, Lane, Milestone, Moment, PartitionId, Position, Rejection, Signed,
 };
 
 /// How far a request's time may be from the log's. A job is remembered for as long, and so cannot be replayed.
@@ -26,7 +25,7 @@ const MAX_MILESTONE_BYTES: usize = 1 << 20;
 /// far beyond what a job needs: a median over 730,000 trips a partition is charged for two minutes.
 const LEAST_RUN_MS: u64 = 4 * 3_600_000;
 
-/// A state of the data: exactly the batches whose position is at most this one.
+/// A state of the data: exactly the batches whose position is at most this one, less what is [excluded](crate::Exclusions).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Version {
     /// The position at which it was made.
@@ -216,10 +215,10 @@ impl Jobs {
         Ok(())
     }
 
-    pub(crate) fn note_batch(&mut self, batch: &Batch, present: Present) {
-        for upload in &batch.uploads {
+    pub(crate) fn note_contributors(&mut self, drivers: &[PublicKey], present: Present) {
+        for &driver in drivers {
             if self.contributors.len() < present.gap {
-                self.contributors.insert(upload.driver);
+                self.contributors.insert(driver);
             }
         }
         self.admit_waiting(present);

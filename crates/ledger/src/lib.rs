@@ -4,7 +4,7 @@
 //! arrives at the same [`State`]. An entry that is invalid or repeated changes nothing and yields a [`Rejection`]; every
 //! other entry takes the next [`Position`].
 //!
-//! The state is what *everybody* keeps, so it does not grow with drivers, trips or batches. Whatever does grow goes into
+//! The state is what *everybody* keeps, so it grows with [`Exclusions`] and not with drivers, trips or batches. Those go into
 //! a [`History`], of which the state keeps only an [`Accumulator`]. The nodes that need a history keep it on disk, and
 //! can prove any [`Record`] of it to anybody who has the state.
 
@@ -16,9 +16,11 @@ mod council;
 mod custody;
 mod draw;
 mod entry;
+mod exclusion;
 mod handoff;
 mod history;
 mod job;
+mod loss;
 mod merkle;
 mod muster;
 mod partition;
@@ -44,6 +46,7 @@ pub use council::{Council, Councillor, Decree, Decreed, LastBlock, Motion, Readi
 pub use custody::Custody;
 pub use draw::{Beacon, Reveal, draw, partition_count, refill};
 pub use entry::{Entry, Item, Moment, Position, Rejection};
+pub use exclusion::{Excluded, Exclusion, Exclusions, Ground, Target, Withdrawal};
 pub use handoff::{Handover, Stride};
 pub use history::{Event, Filed, History, Proved, Record};
 pub use job::{Finished, Job, Jobs, Stage, Version};

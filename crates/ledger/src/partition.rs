@@ -9,8 +9,8 @@ use ledgerline_sharing::Digest;
 
 use crate::handoff::Succession;
 use crate::{
-    Accumulator, Attested, Batch, Custody, Extent, Holding, Moment, Network, Position, Rejection, Resharing, Span,
-    Statement,
+    Accumulator, Attested, Batch, Custody, Extent, Holding, Moment, Network, Position, Ranges, Rejection, Resharing,
+    Span, Statement,
 };
 
 /// Names a partition.
@@ -92,6 +92,10 @@ pub struct Partition {
     pub first_saved: Option<Position>,
     /// Its batches.
     pub history: Accumulator,
+    /// Those that the member groups have given up as lost.
+    pub lost: Ranges,
+    /// The history as it was when all of them last had been. Nobody keeps those records.
+    pub forgotten: Accumulator,
     pub(crate) sitting: Custody,
     pub(crate) succession: Succession,
 }
@@ -110,13 +114,15 @@ impl Partition {
         Self {
             id: PartitionId(index as u32),
             range: Span::part(index, count),
-            sitting: Custody::new(0, committee, Accumulator::default()),
+            sitting: Custody::new(0, committee, Accumulator::default(), &Ranges::default()),
             succession: Succession::default(),
             handoffs: 0,
             extent: Extent::default(),
             head: Digest::default(),
             first_saved: None,
             history: Accumulator::default(),
+            lost: Ranges::default(),
+            forgotten: Accumulator::default(),
         }
     }
 
@@ -147,7 +153,7 @@ impl Partition {
         self.sitting.tenure == tenure || self.incoming().is_some_and(|incoming| incoming.tenure == tenure)
     }
 
-    fn custodies_mut(&mut self) -> impl Iterator<Item = &mut Custody> {
+    pub(crate) fn custodies_mut(&mut self) -> impl Iterator<Item = &mut Custody> {
         let Succession { incoming, outgoing, .. } = &mut self.succession;
         outgoing.iter_mut().map(|(custody, _)| custody).chain([&mut self.sitting]).chain(incoming)
     }

@@ -22,6 +22,8 @@ pub struct JobRequest {
     /// What it costs for each row, in products. The log cannot plan a question, so it queues and charges the job by this,
     /// and the home refuses a job that is heavier.
     pub weight: u32,
+    /// Whether it may go on without batches that the member groups have given up as lost.
+    pub without_lost: bool,
 }
 
 impl Statement for JobRequest {
@@ -76,6 +78,12 @@ pub enum Abort {
     Overdue,
     #[error("no member group vouches for its analyst any more")]
     Revoked,
+    #[error("its version holds trips that their driver has since withdrawn, and that are erased; ask about a new one")]
+    Erased,
+    #[error("its version holds trips that have since been lost; ask about a new one, with --without-lost")]
+    Lost,
+    #[error("some trips have been lost; pass --without-lost for an answer that leaves them out, and says so")]
+    Incomplete,
 }
 
 /// What became of a job.

@@ -33,16 +33,16 @@ impl Statement for Resolution {
 
 /// A resolution with member groups' signatures.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Resolved {
+pub struct Resolved<T = Resolution> {
     /// What they decided.
-    pub resolution: Resolution,
+    pub resolution: T,
     /// By member group.
     pub signatures: BTreeMap<PublicKey, Signature>,
 }
 
-impl Resolved {
+impl<T: Statement> Resolved<T> {
     /// A resolution that nobody has signed.
-    pub fn new(resolution: Resolution) -> Self {
+    pub fn new(resolution: T) -> Self {
         Self { resolution, signatures: BTreeMap::new() }
     }
 
@@ -101,7 +101,7 @@ impl Groups {
         self.expelled.contains(&group) || self.withdrawn.contains(&(group, key))
     }
 
-    /// Checks that enough groups have signed a resolution. Signers that are not member groups spoil it.
+    /// Checks that enough groups have signed a resolution.
     pub(crate) fn check(&self, network: &Network, resolved: &Resolved) -> Result<(), Rejection> {
         let (members, signers) = (self.members(network), || resolved.signatures.keys().copied());
         let (needed, is_new) = match resolved.resolution {
@@ -112,12 +112,21 @@ impl Groups {
             Resolution::Withdraw(key) => (1, signers().any(|group| !self.has_revoked(group, key))),
             Resolution::AddCities(_) => (self.majority(network), true),
         };
-        let (given, digest) = (resolved.signatures.len(), resolved.resolution.digest(network));
-        if !is_new {
-            return Err(Rejection::Repeated);
-        } else if given < needed {
+        if is_new { self.check_signers(network, resolved, needed) } else { Err(Rejection::Repeated) }
+    }
+
+    /// Checks that so many of today's groups, and nobody else, have signed something.
+    pub(crate) fn check_signers(
+        &self,
+        network: &Network,
+        resolved: &Resolved<impl Statement>,
+        needed: usize,
+    ) -> Result<(), Rejection> {
+        let (members, given) = (self.members(network), resolved.signatures.len());
+        let digest = resolved.resolution.digest(network);
+        if given < needed {
             return Err(Rejection::TooFewSignatures { given, needed });
-        } else if !signers().all(|group| members.contains(&group)) {
+        } else if !resolved.signatures.keys().all(|group| members.contains(group)) {
             return Err(Rejection::UnknownGroup);
         } else if !resolved.signatures.iter().all(|(group, signature)| group.signed(&digest, signature)) {
             return Err(Rejection::BadSignature);

@@ -51,7 +51,7 @@ impl Relay {
     }
 }
 
-/// Who can make any number of such entries alone. The other kinds need an honest signature, or count only once.
+/// Who can make any number of such entries alone. The other kinds need an honest signature, or count only once or a few times.
 fn sole_signer(entry: &Entry) -> Option<PublicKey> {
     match entry {
         Entry::Node { contact, .. } => Some(contact.signer),

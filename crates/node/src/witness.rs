@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_client::saving::Recall;
 use ledgerline_client::testimony::{Account, Matter, Testify, Testimony};
-use ledgerline_client::{Weighed, weigh};
+use ledgerline_client::{Weighed, excluded, weigh};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{
     Answer, Event, Finished, JobId, JobRequest, Record, Signed, Snapshot, Stage, Statement, Volumes,
@@ -31,7 +31,7 @@ static TURN: Semaphore = Semaphore::const_new(1);
 
 pub async fn testify(node: &Arc<Node>, intake: &Intake, asked: Testify) -> Option<Testimony> {
     let found = match asked.matter.clone() {
-        Matter::Uploads { driver, from } => uploads(intake, PublicKey(driver), from).await?,
+        Matter::Uploads { driver, from } => uploads(node, intake, PublicKey(driver), from).await?,
         Matter::Cost { question } => cost(node.clone(), question).await,
         Matter::Questions => questions(node).await?,
         Matter::Job { job } => self::job(node, JobId(Digest(job))).await?,
@@ -40,13 +40,16 @@ pub async fn testify(node: &Arc<Node>, intake: &Intake, asked: Testify) -> Optio
     Some(Testimony { signature: node.keys.signing.sign(&account.digest(node.network())), account })
 }
 
-async fn uploads(intake: &Intake, driver: PublicKey, from: u64) -> Option<Value> {
+/// An upload that is withdrawn or lost has no tags, so that its trips can be sent again.
+async fn uploads(node: &Node, intake: &Intake, driver: PublicKey, from: u64) -> Option<Value> {
     let recalled = intake.recall(Recall { driver, from }).await?;
-    let positions = intake.positions(&driver)?;
-    let uploads = recalled.filings.iter().map(|filing| {
-        let (manifest, tags) = (&filing.papers.manifest, hex::encode(&filing.papers.tags));
-        let position = positions.get(manifest.sequence as usize)?;
-        Some(json!({"position": position.0, "nonce": hex::encode(manifest.nonce), "tags": tags}))
+    let (positions, current) = (intake.positions(&driver)?, node.replica().current());
+    let uploads = recalled.filings.iter().zip(from..).map(|(filing, sequence)| {
+        let position = *positions.get(sequence as usize)?;
+        let papers = filing.papers.as_ref().filter(|_| !current.state.exclusions().is_withdrawn(&driver, position));
+        let (nonce, tags) =
+            papers.map(|it| (hex::encode(it.manifest.nonce), hex::encode(&it.tags))).unwrap_or_default();
+        Some(json!({"position": position.0, "nonce": nonce, "tags": tags}))
     });
     Some(json!({"count": recalled.uploads, "uploads": uploads.collect::<Option<Vec<_>>>()?}))
 }
@@ -96,9 +99,10 @@ async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
     };
     let (request, _) = asked_before(node, finished.record, 1, |it| it.id(node.network()) == id).await.pop()?;
     let (schema, version) = (current.state.cities().schema(node.network(), outcome.version), outcome.version.0);
+    let excluded = excluded(&current.state, outcome.version);
     let finishing = move || (finish(&schema, &request.statement.question, outcome.answer), turn).0;
     Some(match blocking(finishing).await {
-        Ok(answer) => json!({"stage": "done", "version": version, "answer": answer}),
+        Ok(answer) => json!({"stage": "done", "version": version, "excluded": excluded, "answer": answer}),
         Err(reason) => json!({"stage": "refused", "reason": reason}),
     })
 }

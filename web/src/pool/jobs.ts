@@ -31,13 +31,18 @@ export interface Fit {
   aliased: string[];
 }
 
+/** Uploads that a version leaves out: crates/client/src/analyst/excluded.rs. */
+export type Excluded =
+  | { reason: "withdrawn" | "revoked" | "replacement"; pseudonym: string; from: number; through: number }
+  | { reason: "lost"; partition: number; batches: [number, number][] };
+
 export type Job =
   | { stage: "unknown" }
   | { stage: "waiting"; last_version: number | null }
   | { stage: "queued" }
   | { stage: "running"; version: number; rounds_done: number }
   | { stage: "refused"; reason: string }
-  | { stage: "done"; version: number; answer: Rows | Fit };
+  | { stage: "done"; version: number; excluded: Excluded[]; answer: Rows | Fit };
 
 export interface Listed {
   job: string;
@@ -61,11 +66,13 @@ export interface JobRequest {
   madeMs: number;
   nonce: Bytes;
   weight: number;
+  withoutLost: boolean;
 }
 
 /** The page encodes a request itself, so that it never signs what it has not read. */
-export function signRequest(network: string, key: Bytes, { question, version, madeMs, nonce, weight }: JobRequest) {
-  const request = join(encode(question), option(version, u64), u64(madeMs), nonce, u32(weight));
+export function signRequest(network: string, key: Bytes, asked: JobRequest) {
+  const { question, version, madeMs, nonce, weight, withoutLost } = asked;
+  const request = join(encode(question), option(version, u64), u64(madeMs), nonce, u32(weight), u8(+withoutLost));
   const statement = digest("job request", unhex(network), request);
   return {
     job: hex(digest("job", publicKey(key), statement)),
@@ -87,7 +94,7 @@ export const explain = (pool: Pool, watch: Watch, question: Question) =>
   });
 
 /** Puts a question in the log, and returns its job once a committee has seen it there. */
-export function ask(pool: Pool, watch: Watch, key: Bytes, asked: Pick<JobRequest, "question" | "version" | "weight">) {
+export function ask(pool: Pool, watch: Watch, key: Bytes, asked: Omit<JobRequest, "madeMs" | "nonce">) {
   const { job, signed } = signRequest(pool.charter.network, key, {
     ...asked,
     madeMs: Date.now(),

@@ -31,18 +31,24 @@ start("Researchers", ({ pool }: { pool: Pool }) => {
 function Asking({ pool }: { pool: Pool }) {
   const [[key, setKey], work, [terms]] = [useKey(), useWork(), useTerms(pool)];
   const [plan, setPlan] = useState<{ question: Question; cost: Cost; job?: string }>();
+  const [withoutLost, setWithoutLost] = useState(false);
   const submit = (question: Question, run: boolean, version: number | null = null) =>
     work.start(async (watch) => {
       setPlan(undefined);
       const cost = await explain(pool, watch, question);
       setPlan({ question, cost });
-      if (run && key)
-        setPlan({ question, cost, job: await ask(pool, watch, key, { question, version, weight: cost.weight }) });
+      const request = { question, version, weight: cost.weight, withoutLost };
+      if (run && key) setPlan({ question, cost, job: await ask(pool, watch, key, request) });
     });
   return (
     <>
       {!key && <KeyPicker onKey={setKey} />}
       <Editor charter={terms} mayRun={!!key} busy={work.busy} onSubmit={submit} />
+      <p class="faint">
+        <button class="quiet" aria-pressed={withoutLost} onClick={() => setWithoutLost(!withoutLost)}>
+          If some trips are lost: {withoutLost ? "go on without them" : "refuse"}
+        </button>
+      </p>
       <Doing work={work}>{plan ? "Putting your question in the log…" : "Planning it…"}</Doing>
       {plan?.job && (
         <section class="card" key={plan.job}>

@@ -1,7 +1,7 @@
 // What the pool has been asked, and what it found.
 
 import { useState } from "preact/hooks";
-import { type Job, type Listed, type Question, follow, latestQuestions } from "../pool/jobs.ts";
+import { type Excluded, type Job, type Listed, type Question, follow, latestQuestions } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
 import { Answer } from "./answer.tsx";
 import { counted, moment, short } from "./words.ts";
@@ -44,6 +44,25 @@ function Asked({ pool, listed, first }: { pool: Pool; listed: Listed; first: boo
   );
 }
 
+function Exclusions({ excluded }: { excluded: Excluded[] }) {
+  const describe = (it: Excluded) =>
+    it.reason === "lost"
+      ? `Batches ${it.batches.map((range) => range.join(" to ")).join(", ")} of partition ${it.partition}`
+      : `Uploads of ${it.pseudonym.slice(0, 8)} at positions ${it.from} to ${it.through}`;
+  return (
+    <details>
+      <summary>What is excluded</summary>
+      <ul class="faint">
+        {excluded.map((it) => (
+          <li>
+            {describe(it)}: {it.reason}.
+          </li>
+        ))}
+      </ul>
+    </details>
+  );
+}
+
 /** Follows a job to its answer. `onRevert` offers a waiting job's analyst the last version instead. */
 export function Outcome({ pool, job, onRevert }: { pool: Pool; job: string; onRevert?(version: number): void }) {
   const [state, setState] = useState<Job>();
@@ -62,9 +81,11 @@ export function Outcome({ pool, job, onRevert }: { pool: Pool; job: string; onRe
         <>
           <Answer answer={state.answer} />
           <p class="faint" role="status">
-            Answered on every trip saved up to position {state.version} of the log. This page has checked the
-            volunteers' signatures on it.
+            Answered on every trip saved up to position {state.version} of the log
+            {state.excluded.length > 0 && ", but for those listed below"}. This page has checked the volunteers'
+            signatures on it.
           </p>
+          {state.excluded.length > 0 && <Exclusions excluded={state.excluded} />}
         </>
       )}
     </>

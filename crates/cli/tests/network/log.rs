@@ -24,7 +24,11 @@ pub async fn connect(network: &Cooperative) -> Client {
 
 fn request(client: &Client, analyst: &SigningKey, nonce: u64) -> Signed<JobRequest> {
     let question = Question::Sql("SELECT count(*) FROM trips".into());
-    Signed::new(client.network(), analyst, JobRequest { question, version: None, made_ms: now_ms(), nonce, weight: 1 })
+    Signed::new(
+        client.network(),
+        analyst,
+        JobRequest { question, version: None, made_ms: now_ms(), nonce, weight: 1, without_lost: false },
+    )
 }
 
 /// Adds a record to the public history.

@@ -25,7 +25,7 @@ fn store_of(network: &Cooperative, index: usize) -> PathBuf {
 }
 
 /// What a thief with a copy of a node's store reads of the first batch.
-fn steal(network: &Cooperative, index: usize) -> Vec<Fp> {
+pub fn steal(network: &Cooperative, index: usize) -> Vec<Fp> {
     let (store, mut shares) = (store_of(network, index), None);
     eventually("the first batch is in the store", || {
         let loot = tempfile::tempdir().unwrap();

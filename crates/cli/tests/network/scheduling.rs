@@ -48,7 +48,14 @@ fn a_short_job_passes_long_ones_which_can_be_listed_cancelled_and_rejoined() {
 async fn a_job_that_understates_its_weight_is_refused() {
     let (network, _) = loaded("--nodes 4", 100);
     let (client, question) = (connect(&network).await, Question::Sql(Quantiles(1).sql()));
-    let request = JobRequest { question: question.clone(), version: None, made_ms: now_ms(), nonce: 0, weight: 1 };
+    let request = JobRequest {
+        question: question.clone(),
+        version: None,
+        made_ms: now_ms(),
+        nonce: 0,
+        weight: 1,
+        without_lost: false,
+    };
     let request = Signed::new(client.network(), &network.home().key("analyst").unwrap(), request);
     let job = request.id(client.network());
     in_time("the log has the request", client.submit(&Entry::Job(request))).await.unwrap();

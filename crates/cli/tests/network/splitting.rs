@@ -116,7 +116,7 @@ fn small_network() -> (Cooperative, Record) {
 }
 
 /// Adds nodes, and returns the first state that is seen to meet a condition.
-fn grow(network: &Cooperative, nodes: usize, until: impl Fn(&State) -> bool + Sync) -> State {
+pub fn grow(network: &Cooperative, nodes: usize, until: impl Fn(&State) -> bool + Sync) -> State {
     scope(|scope| {
         scope.spawn(|| network.local("add", &format!("{nodes} --no-council")).ok());
         tokio::runtime::Runtime::new().unwrap().block_on(async {
@@ -127,7 +127,7 @@ fn grow(network: &Cooperative, nodes: usize, until: impl Fn(&State) -> bool + Sy
 }
 
 /// Waits until the committee that held a partition at its split has been released by both halves, and has erased.
-fn await_division(network: &Cooperative, split: &State) {
+pub fn await_division(network: &Cooperative, split: &State) {
     let halves = split.partitions().map(|it| (it.id, it.tenure));
     let names = halves.flat_map(|(id, last)| (0..=last).map(move |it| format!("seats/partition-{id}-tenure-{it}")));
     let (names, nodes) = (Vec::from_iter(names), folders(network.dir()).unwrap());

@@ -32,7 +32,8 @@ fn each_has_its_own(network: &Cooperative, state: &State) -> bool {
 async fn ask_and_cancel(network: &Cooperative, client: &Client) {
     let key = network.home().key("analyst").unwrap();
     let once = async |_| {
-        let job = client.ask(&key, Question::Sql("SELECT count(*) FROM trips".into()), None).await.unwrap();
+        let job =
+            client.ask(&key, Question::Sql("SELECT count(*) FROM trips".into()), Default::default()).await.unwrap();
         client.cancel(&key, job).await.unwrap();
     };
     in_time("the log has them", futures::stream::iter(0..CANCELLED).for_each_concurrent(64, once)).await;

@@ -10,7 +10,7 @@ use ledgerline_ledger::{Event, JobId, Network, Position, Proved, Record, Snapsho
 use ledgerline_query::{Answer, Plan, Question};
 
 use super::backwards::Backwards;
-use super::finish;
+use super::{excluded, finish};
 use crate::client::take;
 use crate::wire::{self, Follow, Update};
 use crate::{BadUpdate, Client, Refused, Replica};
@@ -40,6 +40,8 @@ pub struct Shown {
     pub answered_ms: u64,
     /// What it ran on.
     pub version: Position,
+    /// What that leaves out, as [`excluded`] lists it.
+    pub excluded: Vec<serde_json::Value>,
     /// What came out, worked out afresh from the published outputs.
     pub answer: Answer,
 }
@@ -84,7 +86,8 @@ impl Exhibit {
         let (analyst, question) = (request.signer, request.statement.question);
         let schema = certified.state.cities().schema(network, outcome.version);
         let answer = finish(&Plan::new(&schema, &question).map_err(Refused::from)?, outcome.answer)?;
-        Ok(Shown { job: outcome.job, analyst, question, answered_ms: time_ms, version: outcome.version, answer })
+        let (version, excluded) = (outcome.version, excluded(&certified.state, outcome.version));
+        Ok(Shown { job: outcome.job, analyst, question, answered_ms: time_ms, version, excluded, answer })
     }
 }
 

@@ -42,7 +42,7 @@ pub enum Holdup {
     Holders { partition: PartitionId, holding: usize, needed: usize },
     #[error(
         "only {holding} members of partition {partition} that hold its trips are left, and it takes {needed} honest ones \
-         to rescue them; ask again when more are back"
+         to rescue them; ask again when more are back, or when the member groups have excluded them as lost"
     )]
     Stranded { partition: PartitionId, holding: usize, needed: usize },
     #[error("it is queued behind other jobs")]
@@ -141,39 +141,7 @@ impl Client {
 
 /// The batches of a partition that no committee has `needed` holders of, among those `present`.
 fn shortage(partition: &Partition, needed: usize, present: impl Fn(&Committee) -> Seats) -> Option<(Holdup, Ranges)> {
-    let all = Ranges::from(0..partition.extent.batches);
-    let mut short = vec![all.clone(); needed];
-    for custody in partition.custodies() {
-        let missing = present(&custody.committee).iter().filter_map(|seat| custody.missing(seat));
-        short
-            .iter_mut()
-            .zip(held_by_more_than(&all, missing, needed))
-            .for_each(|(short, held)| *short = short.without(&held));
-    }
-    let holding = short.iter().position(|batches| !batches.is_empty())?;
-    Some((Holdup::Stranded { partition: partition.id, holding, needed: partition.committee.t() + 1 }, short.pop()?))
-}
-
-/// For each number below `limit`, the batches that have more holders than that, given what each member is missing.
-fn held_by_more_than<'a>(all: &Ranges, members: impl Iterator<Item = &'a Ranges>, limit: usize) -> Vec<Ranges> {
-    let mut held = vec![Ranges::default(); limit];
-    for missing in members {
-        for count in (0..limit).rev() {
-            let gained = count.checked_sub(1).map_or(all, |fewer| &held[fewer]).without(missing);
-            held[count].add(&gained);
-        }
-    }
-    held
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn holders_are_counted_for_each_batch_and_not_for_all_together() {
-        let (all, missing) = (Ranges::from(0..4), [0..1, 1..2, 2..4, 3..4].map(Ranges::from));
-        let held = held_by_more_than(&all, missing.iter(), 4);
-        assert_eq!(held, [all.clone(), all, Ranges::from(0..3), Ranges::default()]);
-    }
+    let batches = Some(partition.scarce(needed, &present)).filter(|batches| !batches.is_empty())?;
+    let holding = (0..needed).find(|holding| !partition.scarce(holding + 1, &present).is_empty())?;
+    Some((Holdup::Stranded { partition: partition.id, holding, needed: partition.committee.t() + 1 }, batches))
 }

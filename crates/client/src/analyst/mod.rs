@@ -1,6 +1,7 @@
 //! Asking a question, following its job, and reading what others have asked.
 
 mod backwards;
+mod excluded;
 mod exhibit;
 mod headway;
 mod holdup;
@@ -17,6 +18,7 @@ use ledgerline_ledger::{
 use ledgerline_query::{Answer, Format, Plan, Question, Refusal};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
+pub use self::excluded::excluded;
 pub use self::exhibit::{BadExhibit, Exhibit, Shown};
 pub use self::headway::Headway;
 pub use self::holdup::Holdup;
@@ -51,6 +53,15 @@ pub enum Refused {
     Stranded(Holdup),
 }
 
+/// Which trips a question is about.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Scope {
+    /// An earlier job's version, or `None` for all that has been acknowledged.
+    pub version: Option<Position>,
+    /// Whether the job may go on without batches that the member groups have given up as lost.
+    pub without_lost: bool,
+}
+
 /// What a question costs, on any version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Weighed {
@@ -70,18 +81,18 @@ pub fn weigh(network: &Network, format: Arc<Format>, question: &Question) -> Res
 }
 
 impl Client {
-    /// Puts a question in the log, about an earlier job's `version` or else about all that has been acknowledged.
+    /// Puts a question in the log.
     pub async fn ask(
         &self,
         analyst: &SigningKey,
         question: Question,
-        version: Option<Position>,
+        Scope { version, without_lost }: Scope,
     ) -> Result<JobId, Refused> {
         let (network, format, asked) = (self.network().clone(), self.format(version).await, question.clone());
         let weight = blocking(move || weigh(&network, format, &asked)).await?.weight;
         self.ready().await;
         let nonce = u64::from_le_bytes(Prg::new(&Seed::fresh()).bytes());
-        let request = JobRequest { question, version, made_ms: now_ms(), nonce, weight };
+        let request = JobRequest { question, version, made_ms: now_ms(), nonce, weight, without_lost };
         let request = Signed::new(self.network(), analyst, request);
         let id = request.id(self.network());
         match self.submit(&Entry::Job(request)).await {

@@ -73,6 +73,8 @@ pub enum Refusal {
     DiskFailed,
     #[error("the driver has saved as much as one driver may: {DRIVERS_ROWS} rows, or {DRIVERS_UPLOADS} uploads")]
     OverQuota,
+    #[error("the driver's enrolment has been revoked")]
+    Revoked,
 }
 
 /// Asks for the papers of a driver's saved uploads.
@@ -98,8 +100,8 @@ pub struct Recalled {
 pub struct Filing {
     /// The index of its batch in the partition's history, against which the papers are to be checked.
     pub record: u64,
-    /// What its driver signed.
-    pub papers: Papers,
+    /// What its driver signed, unless that was lost with the batch.
+    pub papers: Option<Papers>,
 }
 
 /// Asks a fellow member for the papers of whole batches, as many as one errand may carry.

@@ -4,8 +4,10 @@ use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use ledgerline_committee::Committee;
-use ledgerline_ledger::{Enrolment, PartitionId, Position, Snapshot};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledgerline_committee::{Committee, PublicKey};
+use ledgerline_ledger::{Enrolment, Entry, Exclusion, PartitionId, Position, Rejection, Signed, Snapshot, Withdrawal};
 use ledgerline_query::{Trip, TripError};
 use ledgerline_sharing::Seed;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -18,7 +20,7 @@ use super::driver::Tag;
 use super::links::Links;
 use super::receipts::Receipts;
 use super::{Driver, Filing, MAX_ROWS, Recall, Refusal};
-use crate::{Client, lock};
+use crate::{Client, lock, now_ms};
 
 /// The trips that may be on their way to one committee: enough to fill its next batch while it works on the last.
 const WINDOW: usize = 12_288;
@@ -103,6 +105,39 @@ impl Courier {
         }
     }
 
+    /// Withdraws all that the driver has saved, and says whether there was anything. It may then send those trips again.
+    pub async fn withdraw(&self, driver: &mut Driver) -> Result<bool, Rejection> {
+        let (pseudonym, replica) = (driver.pseudonym(), self.client.replica());
+        let (partition, committee, uploads) = loop {
+            let partition = replica.until(|current| current.state.partition_of(&pseudonym).ok().cloned()).await;
+            match self.count_uploads(&partition.committee, pseudonym).await {
+                Some(uploads) => break (partition.id, partition.committee.clone(), uploads),
+                None => sleep(PAUSE).await,
+            }
+        };
+        self.recall(partition, &committee, driver, uploads).await;
+        driver.forget(replica.current().state.exclusions());
+        let Some(from) = driver.first_saved() else { return Ok(false) };
+        let withdrawal = Withdrawal { enrolment: driver.enrolment, from, made_ms: now_ms() };
+        let withdrawal = Signed::new(self.client.network(), &driver.key, withdrawal);
+        match self.client.submit(&Entry::Exclusion(Exclusion::ByDriver(withdrawal))).await {
+            Ok(_) | Err(Rejection::Repeated) => {}
+            Err(rejection) => return Err(rejection),
+        }
+        Ok(replica.until(|current| current.state.exclusions().is_withdrawn(&pseudonym, from).then_some(true)).await)
+    }
+
+    /// A count of a driver's uploads that lies between two honest members' counts. No upload follows a withdrawal to show
+    /// that one member hid the earlier ones.
+    async fn count_uploads(&self, committee: &Committee, driver: PublicKey) -> Option<u64> {
+        let recall = Recall { driver, from: u64::MAX };
+        let calls = committee.members.iter().map(|member| self.depot.links.call(member.id, recall, MAX_PATIENCE / 4));
+        let answers = FuturesUnordered::from_iter(calls).filter_map(async |answer| Some(answer??.uploads));
+        let mut counts: Vec<_> = answers.take(committee.quorum()).collect().await;
+        counts.sort();
+        (counts.len() == committee.quorum()).then(|| counts[committee.t()])
+    }
+
     /// Has one committee save the trips that it has not.
     async fn save(
         &self,
@@ -114,6 +149,11 @@ impl Courier {
         let mut new_trips = 0;
         self.recall(partition, committee, driver, 0).await;
         loop {
+            let current = self.client.replica().current();
+            if current.state.exclusions().is_revoked(&driver.pseudonym()) {
+                return Err(ContributeError::Refused(Refusal::Revoked));
+            }
+            driver.forget(current.state.exclusions());
             let new: Vec<_> = trips.iter().filter(|(tag, _)| driver.saved_at(tag).is_none()).collect();
             if new.is_empty() {
                 let position = trips.iter().filter_map(|(tag, _)| driver.saved_at(tag)).max();
@@ -169,8 +209,14 @@ impl Courier {
         for Filing { record, papers } in filings {
             let taken =
                 self.depot.receipts.check(partition, record, (driver.pseudonym(), driver.next_sequence())).await;
-            let Some(taken) = taken.filter(|taken| taken.digest == papers.digest()) else { return };
-            driver.learn(&papers, taken.position);
+            let current = self.client.replica().current();
+            match (taken, papers) {
+                (Some(_), _) if current.state.partition(partition).is_ok_and(|it| it.lost.contains(record)) => {
+                    driver.skip()
+                }
+                (Some(taken), Some(papers)) if taken.digest == papers.digest() => driver.learn(&papers, taken.position),
+                _ => return,
+            }
         }
     }
 }

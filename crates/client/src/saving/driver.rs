@@ -8,7 +8,7 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use ledgerline_committee::{PublicKey, SigningKey};
-use ledgerline_ledger::{Enrolment, Position};
+use ledgerline_ledger::{Enrolment, Exclusions, Position};
 use ledgerline_query::Trip;
 use ledgerline_sharing::{Digest, Prg, Seed};
 
@@ -63,6 +63,22 @@ impl Driver {
         let tags = self.cipher(papers.manifest.nonce, papers.tags.as_chunks().0.iter());
         self.saved.extend(tags.filter(|tag| *tag != PADDING).map(|tag| (tag, position)));
         self.uploads += 1;
+    }
+
+    /// Takes note that its next upload is lost.
+    pub(super) fn skip(&mut self) {
+        self.uploads += 1;
+    }
+
+    /// Forgets the trips that it has withdrawn, so that it can send them again.
+    pub(super) fn forget(&mut self, exclusions: &Exclusions) {
+        let pseudonym = self.pseudonym();
+        self.saved.retain(|_, position| !exclusions.is_withdrawn(&pseudonym, *position));
+    }
+
+    /// The first position that saved a trip of its own.
+    pub(super) fn first_saved(&self) -> Option<Position> {
+        self.saved.values().min().copied()
     }
 
     /// AES in counter mode, under a key for this upload alone. The log vouches for the ciphertext.

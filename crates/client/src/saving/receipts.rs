@@ -65,6 +65,8 @@ impl Receipts {
 
     /// Checks a member's word that a record gave a slot away. If the history has no such record, this waits for ever.
     pub async fn check(&self, partition: PartitionId, index: u64, slot: Slot) -> Option<Taken> {
+        let forgotten = self.client.replica().current().state.partition(partition).ok()?.forgotten.count();
+        (index >= forgotten).then_some(())?;
         let cell = self.cell((partition, index));
         let record = cell.get_or_init(|| self.client.record(History::Partition(partition), index)).await;
         let upload = uploads(record).iter().find(|upload| (upload.driver, upload.sequence) == slot)?;

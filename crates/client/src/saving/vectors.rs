@@ -111,7 +111,14 @@ fn bulletin(driver: &Driver) -> Value {
 }
 
 fn job(question: Question, version: Option<u64>) -> Value {
-    let request = JobRequest { question, version: version.map(Position), made_ms: 13, nonce: 14, weight: 16 };
+    let request = JobRequest {
+        question,
+        version: version.map(Position),
+        made_ms: 13,
+        nonce: 14,
+        weight: 16,
+        without_lost: version.is_some(),
+    };
     let key = SigningKey::new(&SECRET);
     let signed = Signed { signer: key.public(), signature: key.sign(&statement(&request)), statement: request };
     json!({"question": signed.statement.question, "version": version, "signed": hex::encode(encode(&signed))})

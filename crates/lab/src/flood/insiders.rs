@@ -92,7 +92,7 @@ impl Flood {
 
     async fn ask(self: Arc<Self>, analyst: SigningKey) -> String {
         let question = Question::Sql("SELECT city, median(hourly_pay) FROM trips GROUP BY city".into());
-        let Err(refusal) = self.client.ask(&analyst, question, None).await else { return "taken".into() };
+        let Err(refusal) = self.client.ask(&analyst, question, Default::default()).await else { return "taken".into() };
         tokio::time::sleep(BREATH * 100).await;
         refusal.to_string()
     }

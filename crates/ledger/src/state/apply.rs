@@ -38,7 +38,11 @@ impl State {
         let filing = match entry {
             Entry::Node { vouch, contact } => self.add_node(network, now, vouch, contact),
             Entry::Analyst(vouch) => self.add_analyst(network, vouch),
-            Entry::Draw(reveal) => self.seat_committees(network, beacon, now, reveal),
+            Entry::Draw(reveal) => {
+                let before = self.partitions.clone();
+                self.seat_committees(network, beacon, now, reveal)
+                    .inspect(|_| self.erase_withdrawn(network, now, &before))
+            }
             Entry::Batch(batch) => self.save(network, now, batch),
             Entry::Holding(claim) => self.claim(network, claim),
             Entry::Resharing(resharing) => self.reshare(network, now, resharing),
@@ -53,6 +57,7 @@ impl State {
             Entry::Cancel(cancellation) => self.cancel(network, now, cancellation),
             Entry::Abort(job) => self.abort(network, now, *job),
             Entry::Resolution(resolved) => self.resolve(network, resolved),
+            Entry::Exclusion(exclusion) => self.exclude(network, now, exclusion).map(|()| None),
         }?;
         let position = self.next();
         (self.position, self.changed_ms) = (position, now.time_ms);
@@ -182,7 +187,10 @@ impl State {
         let signers = attested.verify(network, &partition.committee, partition.committee.quorum())?;
         partition.save(network, at, batch, signers)?;
         let present = self.present(network, now);
-        Arc::make_mut(&mut self.jobs).note_batch(batch, present);
+        let drivers = batch.uploads.iter().map(|upload| upload.driver);
+        let (replacing, counted): (Vec<_>, _) = drivers.partition(|it| self.exclusions.pending().contains(it));
+        replacing.iter().for_each(|driver| Arc::make_mut(&mut self.exclusions).replace(at, driver));
+        Arc::make_mut(&mut self.jobs).note_contributors(&counted, present);
         Ok(Some((History::Partition(batch.partition), Event::Saved { batch: batch.clone(), signers })))
     }
 
@@ -206,6 +214,10 @@ impl State {
             return Err(Rejection::NoCommittees);
         }
         request.verify(network)?;
+        let JobRequest { version, without_lost, .. } = request.statement;
+        if let Some(why) = self.exclusions.bars(version.unwrap_or(self.next()), without_lost) {
+            return Err(Rejection::Barred(why));
+        }
         let present = self.present(network, now);
         Arc::make_mut(&mut self.jobs).ask(request.id(network), request, now, present)?;
         Ok(self.publish(Event::Asked(request.clone())))
@@ -258,7 +270,7 @@ impl State {
     }
 
     /// The position of the entry being applied, if it counts.
-    fn next(&self) -> Position {
+    pub(super) fn next(&self) -> Position {
         Position(self.position.0 + 1)
     }
 
@@ -282,7 +294,7 @@ impl State {
         Filed { history, index, record }
     }
 
-    fn partition_mut(&mut self, id: PartitionId) -> Result<&mut Partition, Rejection> {
+    pub(super) fn partition_mut(&mut self, id: PartitionId) -> Result<&mut Partition, Rejection> {
         self.partitions.get_mut(id.0 as usize).map(Arc::make_mut).ok_or(Rejection::UnknownPartition(id))
     }
 }

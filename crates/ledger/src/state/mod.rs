@@ -1,6 +1,7 @@
 //! The state, and what can be read from it.
 
 mod apply;
+mod exclude;
 
 use std::sync::Arc;
 
@@ -12,8 +13,8 @@ use crate::muster::Musters;
 use crate::redraw::depleted;
 use crate::split::Growth;
 use crate::{
-    Accumulator, Attested, Chime, Cities, Council, Custody, Draw, Extent, History, JobId, Jobs, Moment, Named, Network,
-    Partition, PartitionId, Position, Rejection, Roster, Span, Statement, Volumes,
+    Accumulator, Attested, Chime, Cities, Council, Custody, Draw, Exclusions, Extent, History, JobId, Jobs, Moment,
+    Named, Network, Partition, PartitionId, Position, Rejection, Roster, Span, Statement, Volumes,
 };
 
 /// What the log adds up to. A clone shares the large parts, and a change copies only the part that it touches.
@@ -28,6 +29,7 @@ pub struct State {
     partitions: Vec<Arc<Partition>>,
     growth: Growth,
     jobs: Arc<Jobs>,
+    exclusions: Arc<Exclusions>,
     verdicts: Arc<Vec<Named>>,
     public: Arc<Volumes>,
 }
@@ -124,6 +126,11 @@ impl State {
     /// The jobs and versions.
     pub fn jobs(&self) -> &Jobs {
         &self.jobs
+    }
+
+    /// What versions leave out.
+    pub fn exclusions(&self) -> &Exclusions {
+        &self.exclusions
     }
 
     /// The nodes that have been named, earliest first.

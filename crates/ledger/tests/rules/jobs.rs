@@ -11,7 +11,14 @@ fn request(log: &Log, analyst: u32, version: Option<Position>) -> Signed<JobRequ
 
 pub fn weighing(log: &Log, analyst: u32, version: Option<Position>, weight: u32) -> Signed<JobRequest> {
     let question = Question::Sql("SELECT count(*) FROM trips".into());
-    let request = JobRequest { question, version, made_ms: log.now.time_ms, nonce: log.state.position().0, weight };
+    let request = JobRequest {
+        question,
+        version,
+        made_ms: log.now.time_ms,
+        nonce: log.state.position().0,
+        weight,
+        without_lost: false,
+    };
     Signed::new(&log.network, &key("analyst", analyst), request)
 }
 

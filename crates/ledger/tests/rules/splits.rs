@@ -9,7 +9,7 @@ const SECOND: PartitionId = PartitionId(1);
 
 impl Log {
     /// Lets an epoch pass, and has these nodes answer its muster. Returns how many partitions there are then.
-    fn epoch(&mut self, nodes: Range<u32>) -> usize {
+    pub fn epoch(&mut self, nodes: Range<u32>) -> usize {
         self.wait(EPOCH_MS);
         nodes.clone().for_each(|index| _ = self.apply(&self.join(index, self.state.position().0)).unwrap());
         self.chime().unwrap();
@@ -29,7 +29,7 @@ impl Log {
     }
 
     /// The number of partitions after each of some epochs, with every handoff finished.
-    fn epochs(&mut self, rosters: impl IntoIterator<Item = Range<u32>>) -> Vec<usize> {
+    pub fn epochs(&mut self, rosters: impl IntoIterator<Item = Range<u32>>) -> Vec<usize> {
         rosters.into_iter().map(|nodes| (self.epoch(nodes), self.hand_all_over()).0).collect()
     }
 }

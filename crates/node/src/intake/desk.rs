@@ -79,10 +79,14 @@ impl Desk {
         };
         let (mut filings, mut bytes) = (Vec::new(), 0);
         for saved in batches {
+            if self.seat.lost().contains(saved.number) {
+                filings.push(Filing { record: saved.number, papers: None });
+                continue;
+            }
             let _turn = self.readers.acquire().await;
             let Some(batch) = self.seat.fetch_papers(&saved).await else { break };
             let Some(papers) = batch.iter().find(|papers| papers.manifest.driver == driver) else { break };
-            filings.push(Filing { record: saved.number, papers: papers.clone() });
+            filings.push(Filing { record: saved.number, papers: Some(papers.clone()) });
             bytes += papers.tags.len();
             if bytes > RECALL_BYTES {
                 break;
@@ -137,6 +141,8 @@ impl Desk {
         let (seat, network) = (&self.seat, self.seat.node.network());
         if enrolment.driver != manifest.driver || enrolment.verify(network).is_err() {
             return Err(Refusal::NotEnrolled);
+        } else if seat.node.replica().current().state.exclusions().is_revoked(&manifest.driver) {
+            return Err(Refusal::Revoked);
         } else if manifest.rows() > MAX_ROWS || manifest.elements(&seat.format) > LARGE_ROOM {
             return Err(Refusal::TooLarge);
         } else if (dealing.driver, dealing.manifest) != (manifest.driver, manifest.of_piece(piece)) {

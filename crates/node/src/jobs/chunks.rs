@@ -1,6 +1,6 @@
 //! Cutting a partition's version into chunks, and summing one.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_committee::{Context, Halt, Input, Place, Program, one_of_each_and_extra};
@@ -13,12 +13,12 @@ use super::excuses::Excuses;
 use super::scattered::Scattered;
 use super::slot::Slot;
 use super::stock::Reserved;
-use crate::seat::{LOGBOOKS, Saved, Seat, TRIPS, Tenure};
+use crate::seat::{LOGBOOKS, Seat, Selection, TRIPS, Tenure};
 
 /// Where a chunk lies. It may begin and end anywhere, even inside a run, or be some drivers' runs from all over.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Cut {
-    batches: RangeInclusive<u64>,
+    batches: Ranges,
     /// Its rows, and its runs' headers, counted from the start of its first batch.
     rows: Scattered,
     headers: Scattered,
@@ -28,16 +28,18 @@ pub(super) struct Cut {
     first: usize,
 }
 
-/// Cuts batches into chunks within `limit`.
-pub(super) fn cut(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
-    // For each run its batch and its first row, and for each batch its first row and its first run.
-    let (mut runs, mut places, mut starts, mut rows) = (Vec::new(), Vec::new(), Vec::new(), 0);
+/// Cuts the runs that a version counts into chunks within `limit`.
+pub(super) fn cut(Selection { batches: version, excluded }: &Selection, limit: ChunkLimit) -> Vec<Cut> {
+    // For each run its batch, its first row and its header, and for each batch its first row and its first header.
+    let (mut runs, mut places, mut starts, mut rows, mut headers) = (Vec::new(), Vec::new(), Vec::new(), 0, 0);
     for (batch, saved) in version.iter().enumerate() {
-        starts.push((rows, runs.len()));
+        starts.push((rows, headers));
         for &(driver, length) in saved.runs.iter() {
-            runs.push(Run { rows: length, driver: Digest(driver.0) });
-            places.push((batch, rows));
-            rows += length;
+            if !excluded.contains(&(saved.number, driver)) {
+                runs.push(Run { rows: length, driver: Digest(driver.0) });
+                places.push((batch, rows, headers));
+            }
+            (rows, headers) = (rows + length, headers + 1);
         }
     }
     let mut earlier = 0;
@@ -48,9 +50,9 @@ pub(super) fn cut(version: &[Saved], limit: ChunkLimit) -> Vec<Cut> {
         let (row, header): (usize, usize) = starts[first];
         let stretch = |start: usize, length| -> Range<usize> { start..start + length };
         Cut {
-            batches: version[first].number..=version[last].number,
+            batches: version[first..=last].iter().map(|saved| saved.number).collect(),
             rows: Scattered::new(own.iter().map(|(run, part)| stretch(places[*run].1 + part.start - row, part.len()))),
-            headers: Scattered::new(own.iter().map(|(run, _)| stretch(run - header, 1))),
+            headers: Scattered::new(own.iter().map(|(run, _)| stretch(places[*run].2 - header, 1))),
             runs: own.iter().map(|(run, part)| Run { rows: part.len(), ..runs[*run] }).collect(),
             portion,
             first: earlier - length,
@@ -83,10 +85,9 @@ impl SumChunk {
     /// be found lacking again and again, and each time have all the rest summed anew.
     pub async fn handed_over(&self) {
         let (Tenure { partition, number }, batches) = (self.seat.tenure, &self.cut.batches);
-        let batches = Ranges::from(*batches.start()..batches.end() + 1);
         let has_them = |current: &Arc<Snapshot>| {
             let custody = current.state.partition(partition).ok()?.custody(number)?;
-            (!custody.unshared().meets(&batches)).then(|| current.clone())
+            (!custody.unshared().meets(batches)).then(|| current.clone())
         };
         self.seat.reach(&*self.seat.node.replica().until(has_them).await).await;
     }
@@ -102,10 +103,12 @@ impl SumChunk {
 
     /// The sharings that the store has of the chunk's batches, if it has one of each.
     fn held(&self) -> Option<(Input, Vec<BatchId>)> {
-        let held = self.seat.store.batches(self.cut.batches.clone()).ok()?;
-        let ids: Vec<_> = held.into_iter().map(|held| held.id).collect();
+        let mut ids = Vec::new();
+        for range in self.cut.batches.as_slice() {
+            ids.extend(self.seat.store.batches(range.clone()).ok()?.into_iter().map(|held| held.id));
+        }
         let name = Digest::of("sharings of a chunk", &Vec::from_iter(ids.iter().map(|id| id.name)));
-        ids.iter().map(|id| id.sequence).eq(self.cut.batches.clone()).then_some((Input { slot: 0, name }, ids))
+        ids.iter().map(|id| id.sequence).eq(self.cut.batches.iter()).then_some((Input { slot: 0, name }, ids))
     }
 
     fn load(&self, ids: &[BatchId], before: Option<&Summed>) -> Result<Chunk, Error> {
@@ -176,6 +179,7 @@ mod tests {
     use ledgerline_ledger::Position;
 
     use super::*;
+    use crate::seat::Saved;
 
     #[test]
     fn chunks_cover_every_row_once_under_its_own_header_and_keep_to_the_limit() {
@@ -186,18 +190,19 @@ mod tests {
             sharing: Digest::default(),
             runs: runs.iter().map(|&rows| (PublicKey([0; 32]), rows)).collect(),
         };
-        let version: Vec<_> = lengths.iter().enumerate().map(batch).collect();
+        let version = Selection { batches: lengths.iter().enumerate().map(batch).collect(), excluded: [].into() };
         // Each row, as the number of its run in the whole version.
         let flat = lengths.concat();
         let owners: Vec<_> = flat.iter().enumerate().flat_map(|(run, &rows)| vec![run; rows]).collect();
         for (rows, runs) in [(1, 1), (7, 3), (16, 100), (1000, 2), (1000, 100)] {
             let mut covered = Vec::new();
             for cut in cut(&version, ChunkLimit { rows, runs, drivers: None, cities: 1 }) {
-                let before = lengths[..*cut.batches.start() as usize].concat();
+                let [Range { start, end }] = *cut.batches.as_slice() else { panic!("no batch is lost") };
+                let before = lengths[..start as usize].concat();
                 assert_eq!(before.iter().sum::<usize>() + cut.rows.windows[0].start, covered.len());
                 assert_eq!(cut.first, covered.len());
                 let first_run = before.len() + cut.headers.windows[0].start;
-                assert!(first_run + cut.runs.len() <= lengths[..=*cut.batches.end() as usize].concat().len());
+                assert!(first_run + cut.runs.len() <= lengths[..end as usize].concat().len());
                 assert!(cut.runs.len() <= runs && cut.runs.iter().map(|run| run.rows).sum::<usize>() <= rows);
                 covered.extend(cut.runs.iter().enumerate().flat_map(|(at, run)| vec![first_run + at; run.rows]));
             }

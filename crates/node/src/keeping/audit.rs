@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_ledger::{Custody, Entry, Holding, Ranges, Rejection, Signed};
+use ledgerline_ledger::{Custody, Entry, Holding, Ranges, Rejection, Signed, Snapshot};
 use ledgerline_store::Error;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -23,6 +23,7 @@ const WINDOW: u64 = 256;
 /// that the log takes this member to lack, since they may have been staged too late for its signature to count.
 pub async fn run(seat: &Arc<Seat>) {
     seat.inherited(u64::MAX).await;
+    while own_up_to_an_empty_disk(seat).await == Some(Rejection::Outdated) {}
     let mut next_scrub = Instant::now();
     loop {
         let lacks_some = |current: &Arc<_>| {
@@ -46,9 +47,23 @@ pub async fn run(seat: &Arc<Seat>) {
     }
 }
 
+/// This needs none of the partition's records. If those are gone with everybody's shares, no audit ever begins.
+async fn own_up_to_an_empty_disk(seat: &Arc<Seat>) -> Option<Rejection> {
+    let (current, store) = (seat.node.caught_up().await, seat.store.clone());
+    let is_empty =
+        blocking(move || Some(store.staged().ok()?.is_empty() && store.batches(..).ok()?.is_empty())).await?;
+    let (partition, custody) = custody_of(seat, &current)?;
+    let all = Ranges::from(0..partition.extent.batches).without(&partition.lost);
+    if !is_empty || all.without(custody.missing(seat.place)?).is_empty() {
+        return None;
+    }
+    tracing::warn!(tenure = ?seat.tenure, batches = all.count(), "the disk has lost batches");
+    claim(seat, &current, all).await
+}
+
 /// Looks at the batches in doubt and those that the log takes to be missing. Returns why the log refused to hear of it.
 async fn audit(seat: &Arc<Seat>, doubts: &Ranges) -> Option<Rejection> {
-    let (node, current) = (&seat.node, seat.node.caught_up().await);
+    let current = seat.node.caught_up().await;
     seat.reach(&current).await;
     let (partition, custody) = custody_of(seat, &current)?;
     let (listed, batches) = (custody.missing(seat.place)?, partition.extent.batches);
@@ -62,7 +77,12 @@ async fn audit(seat: &Arc<Seat>, doubts: &Ranges) -> Option<Rejection> {
     } else if !lost.is_empty() {
         tracing::warn!(tenure = ?seat.tenure, batches = lost.iter().count(), "the disk has lost batches");
     }
-    let as_of = current.state.position();
+    claim(seat, &current, missing).await
+}
+
+async fn claim(seat: &Seat, current: &Snapshot, missing: Ranges) -> Option<Rejection> {
+    let (node, (partition, custody)) = (&seat.node, custody_of(seat, current)?);
+    let (as_of, batches) = (current.state.position(), partition.extent.batches);
     let claim = Holding { partition: partition.id, tenure: custody.tenure, as_of, batches, missing };
     node.submit(&Entry::Holding(Signed::new(node.network(), &node.keys().signing, claim))).await.err()
 }
@@ -76,9 +96,9 @@ pub enum Depth {
     Scrub,
 }
 
-/// Those of some saved batches whose current sharing is not on disk. `None` if the disk will not say.
+/// Those of some saved batches whose current sharing is not on disk, unless they are given up. `None` if the disk will not say.
 pub async fn lacking(seat: &Arc<Seat>, batches: Ranges, depth: Depth) -> Option<Ranges> {
-    let seat = seat.clone();
+    let (seat, batches) = (seat.clone(), batches.without(&seat.lost()));
     let examine = move || -> Result<Ranges, Error> {
         let mut lacking = batches.clone();
         for range in batches.as_slice() {

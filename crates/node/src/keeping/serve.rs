@@ -146,7 +146,7 @@ impl Keeper {
         });
         let (held, piece) = blocking(move || {
             let names = Digest::of("sharings", &Vec::from_iter(batches.iter().map(|saved| saved.sharing)));
-            let read = || Some(Arc::new((names, seat.elements(&batches).ok()?)));
+            let read = || Some(Arc::new((names, seat.elements_for(key.0, &batches).ok()?)));
             earlier.or_else(read).map(|held| (held.clone(), (held.0, cargo.cut(part, &held.1)))).unzip()
         })
         .await;

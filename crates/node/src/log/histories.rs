@@ -116,12 +116,13 @@ impl Histories {
         held == Some(true)
     }
 
-    /// Has a book begin where it should: after what is archived, and with what this node has from before a split.
+    /// Has a book begin where it should: after what is archived or forgotten, and with what this node has from before a split.
     pub fn prepare(&self, title: Title, state: &State) {
-        if let Title::Latest(id) = title
+        if let History::Partition(id) = title.history()
             && let Ok(partition) = state.partition(id)
         {
-            self.with_book(title, |book| book.trim(partition.archived()));
+            let base = if title == Title::Latest(id) { partition.archived() } else { &partition.forgotten };
+            self.with_book(title, |book| book.trim(base));
         }
         if let Some((source, common)) = title.forebear(state)
             && let Some(end) = self.with_book(title, |book| Ok(book.end()))

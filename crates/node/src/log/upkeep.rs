@@ -5,7 +5,7 @@ use std::fs::read_dir;
 use std::sync::Arc;
 
 use ledgerline_client::is_fresh;
-use ledgerline_ledger::Snapshot;
+use ledgerline_ledger::{History, Snapshot};
 
 use super::histories::Title;
 use crate::council::terms_path;
@@ -51,10 +51,14 @@ fn gaps(node: &Node) -> Vec<(Title, u64)> {
     kept.into_iter().filter_map(|title| Some((title, histories.first_missing(title, &current.state)?))).collect()
 }
 
-/// Fetches one page, and says whether the disk took it. Nobody has the records of a committee that has been released.
+/// Fetches one page, and says whether the disk took it. Nobody has the records of a committee that has been released, nor
+/// those that are forgotten.
 pub async fn fetch(node: Arc<Node>, title: Title, from: u64) -> bool {
     let history = title.history();
-    let is_dropped = |current: &Arc<Snapshot>| current.state.history(history).err();
+    let is_dropped = |current: &Arc<Snapshot>| match history {
+        History::Partition(id) => (from < current.state.partition(id).ok()?.forgotten.count()).then_some(()),
+        _ => current.state.history(history).err().map(drop),
+    };
     let records = tokio::select! {
         records = node.follower.records(history, from, PAGE) => records,
         _ = node.replica().until(is_dropped) => return false,

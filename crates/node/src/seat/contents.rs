@@ -3,6 +3,8 @@
 //! A batch stands alone: it has its own logbooks and its own seal key. One key serves both of its tables, because a header
 //! is sealed as a few *strips*, each as wide as a trip.
 
+use std::iter::{repeat, repeat_n};
+
 use ledgerline_committee::SealKey;
 use ledgerline_query::Format;
 use ledgerline_sharing::{Fp, Shares};
@@ -50,6 +52,14 @@ impl Shape {
         let (headers, key) = (self.cities + self.strips(), SealKey::stored_len(self.width));
         [(TRIPS, self.width + 1, self.rows), (LOGBOOKS, headers, self.logbooks), (KEY, 1, key)]
             .map(|(table, columns, rows)| ledgerline_store::Shape { table, columns, rows })
+    }
+
+    /// Says of each of some batches' [elements](super::Seat::elements) whether it stays, given each run's length and whether
+    /// that does. Every key stays. Only the shape's widths matter.
+    pub(super) fn mark(self, runs: &[(usize, bool)]) -> impl Iterator<Item = bool> {
+        let rows = runs.iter().flat_map(|&(rows, stays)| repeat_n(stays, rows));
+        let ([trips, logbooks, _], headers) = (self.tables(), runs.iter().map(|run| run.1));
+        repeat_n(rows, trips.columns).flatten().chain(repeat_n(headers, logbooks.columns).flatten()).chain(repeat(true))
     }
 
     /// How many sealed rows a header makes.

@@ -21,6 +21,14 @@ pub struct Saved {
     pub runs: Arc<[(PublicKey, usize)]>,
 }
 
+/// A partition's part of a version.
+pub struct Selection {
+    /// Its batches, in order. Those that are lost are missing.
+    pub batches: Vec<Saved>,
+    /// The uploads in them that it leaves out, each as its batch's number and its driver. Their rows must not be read.
+    pub excluded: HashSet<(u64, PublicKey)>,
+}
+
 /// Sharings that the log has taken, and that are staged as one file.
 #[derive(Clone, Debug)]
 pub(super) struct Taken {
@@ -58,6 +66,12 @@ pub struct Index {
 }
 
 impl Index {
+    /// One that begins after so many batches whose records are forgotten.
+    pub(super) fn after(forgotten: u64) -> Self {
+        let blank = |number| Saved { number, position: Position(0), sharing: Digest::default(), runs: [].into() };
+        Self { batches: (0..forgotten).map(blank).collect(), ..Self::default() }
+    }
+
     /// The number of the batch that has each of a driver's uploads. Its length is the driver's next sequence number.
     pub fn uploads_of(&self, driver: &PublicKey) -> &[u64] {
         self.drivers.get(driver).map_or(&[], Vec::as_slice)

@@ -4,14 +4,13 @@
 //! store of the whole. The same rows of the same sharing are a sharing too, and every row has its own seal, so this needs
 //! no other member. The estate is erased when both have finished. After a restart they go on with what they lack.
 
-use std::iter::{repeat, repeat_n};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::saving::Papers;
 use ledgerline_ledger::{Forebear, State};
-use ledgerline_sharing::{Fp, Shares};
+use ledgerline_sharing::Shares;
 use ledgerline_store::{BatchId, Error, Store};
 use tokio::time::{Instant, sleep};
 
@@ -123,7 +122,9 @@ impl Seat {
         let is_ours = |papers: &Papers| self.range.covers(&papers.manifest.driver);
         let runs = |it: &Papers| Vec::from_iter(it.manifest.runs.iter().map(|&rows| (rows as usize, is_ours(it))));
         let runs = Vec::from_iter(papers.iter().flatten().flat_map(runs));
-        let elements = sift(Shape::new(&self.format, []), &runs, &whole.elements()?);
+        let (elements, shape) = (whole.elements()?, Shape::new(&self.format, []));
+        let kept = elements.iter().zip(shape.mark(&runs)).filter_map(|(&element, stays)| stays.then_some(element));
+        let elements: Shares = kept.collect();
         papers.iter_mut().for_each(|batch| batch.retain(is_ours));
 
         // A batch may have been shared anew meanwhile, and the old sharing must not be committed over that.
@@ -136,15 +137,4 @@ impl Seat {
         self.store.stage_together(&self.listing(&batches, &papers), &elements)?;
         self.store.commit(ids[0], batches[0].position.0)
     }
-}
-
-/// Keeps some runs of some batches' [elements](Seat::elements), and every key. Each run is given as its length, and whether
-/// it stays. The shape gives only the widths.
-fn sift(shape: Shape, runs: &[(usize, bool)], elements: &[Fp]) -> Shares {
-    let rows = Vec::from_iter(runs.iter().flat_map(|&(rows, stays)| repeat_n(stays, rows)));
-    let headers = Vec::from_iter(runs.iter().map(|run| run.1));
-    let [trips, logbooks, _] = shape.tables();
-    let stays =
-        repeat_n(&rows, trips.columns).chain(repeat_n(&headers, logbooks.columns)).flatten().chain(repeat(&true));
-    elements.iter().zip(stays).filter_map(|(&element, &stays)| stays.then_some(element)).collect()
 }

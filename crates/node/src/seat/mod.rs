@@ -25,7 +25,7 @@ use ledgerline_ledger::{
     Custody, Event, Forebear, History, Partition, PartitionId, Position, Ranges, Record, Seats, Snapshot, Span,
 };
 use ledgerline_query::Format;
-use ledgerline_sharing::{Digest, Fp, Shares};
+use ledgerline_sharing::{Digest, Field, Fp, Shares};
 use ledgerline_store::{Error, Held, Store};
 use tokio::sync::{Notify, watch};
 
@@ -33,7 +33,7 @@ pub use self::bids::Bid;
 use self::bids::Bids;
 use self::commit::commit_taken;
 pub use self::contents::{Contents, LOGBOOKS, Shape, TRIPS, Unsealed};
-pub use self::index::{Index, Saved};
+pub use self::index::{Index, Saved, Selection};
 pub use self::seating::Seating;
 use crate::{Node, blocking, lock};
 
@@ -141,7 +141,10 @@ impl Seat {
             Err(Error::KeyLost) => Store::erase_folder(&shares).and_then(|()| Store::open(&shares)),
             opened => opened,
         }?;
-        let (index, settled, settling, inherited, recent, doubts) = Default::default();
+        let forgotten = node.replica().current().state.partition(tenure.partition).map_or(0, |it| it.forgotten.count());
+        let index = watch::Sender::new(Index::after(forgotten));
+        let settled = watch::Sender::new(Read { batches: forgotten, resharings: 0 });
+        let (settling, inherited, recent, doubts) = Default::default();
         Ok(Self {
             node,
             tenure,
@@ -176,12 +179,24 @@ impl Seat {
         _ = self.settled.subscribe().wait_for(|settled| settled.covers(records)).await;
     }
 
-    /// Every batch at or before a position, held or not, once those that this member staged are in the store.
-    pub async fn version(&self, position: Position) -> Vec<Saved> {
+    /// What the version at a position has, held or not, once the batches that this member staged are in the store.
+    pub async fn version(&self, position: Position) -> Selection {
         let reached = |current: &Arc<Snapshot>| (current.state.position() >= position).then(|| current.clone());
-        self.reach(&*self.node.replica().until(reached).await).await;
+        let current = self.node.replica().until(reached).await;
+        self.reach(&current).await;
         self.inherited(u64::MAX).await;
-        self.index.borrow().batches.iter().take_while(|saved| saved.position <= position).cloned().collect()
+        let (index, lost, exclusions) = (self.index.borrow(), self.lost(), current.state.exclusions());
+        let batches = index.batches.iter().take_while(|saved| saved.position <= position);
+        let batches = Vec::from_iter(batches.filter(|saved| !lost.contains(saved.number)).cloned());
+        let runs = batches.iter().flat_map(|saved| saved.runs.iter().map(move |run| (saved, run.0)));
+        let excluded = runs.filter(|(saved, driver)| exclusions.excludes(position, driver, saved.position));
+        Selection { excluded: excluded.map(|(saved, driver)| (saved.number, driver)).collect(), batches }
+    }
+
+    /// The batches that the member groups have given up as lost.
+    pub fn lost(&self) -> Ranges {
+        let current = self.node.replica().current();
+        current.state.partition(self.tenure.partition).map(|partition| partition.lost.clone()).unwrap_or_default()
     }
 
     /// The size of a saved batch.
@@ -234,6 +249,21 @@ impl Seat {
             Some((held, _)) => Err(Error::Damaged(held.id)),
             None => snapshot.elements(),
         }
+    }
+
+    /// The same as the committee of some tenure is to get them, with zeros for the uploads that are erased.
+    ///
+    /// Zero is its own share, and a row of zeros is padding whose seal is zero. So no batch changes its shape.
+    pub fn elements_for(&self, tenure: u64, batches: &[Saved]) -> Result<Shares, Error> {
+        let current = self.node.replica().current();
+        let stays = |saved: &Saved, driver| !current.state.exclusions().is_erased(tenure, &driver, saved.position);
+        let runs = batches.iter().flat_map(|saved| saved.runs.iter().map(move |run| (run.1, stays(saved, run.0))));
+        let (runs, mut elements) = (Vec::from_iter(runs), self.elements(batches)?);
+        if runs.iter().any(|&(_, stays)| !stays) {
+            let marked = elements.iter_mut().zip(Shape::new(&self.format, []).mark(&runs));
+            marked.filter(|(_, stays)| !stays).for_each(|(element, _)| *element = Fp::ZERO);
+        }
+        Ok(elements)
     }
 
     /// Has the store scrubbed soon, because a read has failed.

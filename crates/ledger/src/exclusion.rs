@@ -1,0 +1,278 @@
+//! Leaving uploads out of later versions: the one exception to "a version holds all that was acknowledged".
+//!
+//! What a version leaves out is a function of its position, and never changes. Two versions can be subtracted, so drivers'
+//! exclusions take effect together. They are kept in the state, where every node and client finds them without asking anybody.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::PublicKey;
+
+use crate::{
+    Abort, Enrolment, Job, Moment, Network, PartitionId, Position, Ranges, Rejection, Resolved, Signed, Statement,
+};
+
+/// How long an exclusion waits for others to take effect with.
+const LONGEST_WAIT_MS: u64 = 30 * 86_400_000;
+/// How far a withdrawal's time may be from the log's. Held back for longer, it could take uploads that its driver made since.
+const WITHDRAWAL_LIFE_MS: u64 = 3_600_000;
+
+/// The entry that excludes uploads.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Exclusion {
+    /// A driver withdraws its own, whose shares are then erased.
+    ByDriver(Signed<Withdrawal>),
+    /// A majority of the member groups excludes some.
+    ByGroups(Resolved<Target>),
+}
+
+/// A driver's word that it takes back all that it has saved so far.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Withdrawal {
+    /// Its signer's.
+    pub enrolment: Enrolment,
+    /// The position of the first upload that it takes back. The versions before that outlive the erasure.
+    pub from: Position,
+    /// When it was made, in Unix time.
+    pub made_ms: u64,
+}
+
+impl Withdrawal {
+    /// A driver's withdrawal of this number also ends its enrolment, which bounds what one driver can add to the state.
+    pub const LAST: usize = 16;
+}
+
+impl Statement for Withdrawal {
+    const DOMAIN: &'static str = "withdrawal";
+}
+
+impl Signed<Withdrawal> {
+    pub(crate) fn check(&self, network: &Network, now: Moment) -> Result<(), Rejection> {
+        if self.statement.enrolment.driver != self.signer {
+            return Err(Rejection::NotEnrolled);
+        } else if self.statement.made_ms.abs_diff(now.time_ms) > WITHDRAWAL_LIFE_MS {
+            return Err(Rejection::Expired);
+        }
+        self.statement.enrolment.verify(network).and_then(|()| self.verify(network))
+    }
+}
+
+/// What the member groups exclude.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Target {
+    /// All of a pseudonym's uploads. This also revokes its enrolment.
+    Driver(PublicKey),
+    /// Batches that too few members hold.
+    Lost {
+        /// Whose.
+        partition: PartitionId,
+        /// How many handoffs it has finished. Another shows that the batches were found, and voids the signatures.
+        handoffs: u64,
+        /// Their numbers.
+        batches: Ranges,
+    },
+}
+
+impl Statement for Target {
+    const DOMAIN: &'static str = "exclusion";
+}
+
+/// Something that a version leaves out.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Excluded {
+    /// Those of a driver's uploads that were saved at some positions.
+    Uploads {
+        /// The pseudonym.
+        driver: PublicKey,
+        /// The positions.
+        saved: RangeInclusive<Position>,
+        /// Why.
+        ground: Ground,
+    },
+    /// Some batches of a partition.
+    Lost(PartitionId, Ranges),
+}
+
+/// Why a driver's uploads are left out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Ground {
+    /// The driver withdrew them.
+    Withdrawn,
+    /// The member groups revoked the driver's enrolment.
+    Revoked,
+    /// They replace uploads whose withdrawal has yet to take effect. With both, a trip could count twice.
+    Replacement,
+}
+
+/// One exclusion of a driver's uploads.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Removal {
+    ground: Ground,
+    /// The positions of the uploads. It ends at the entry's own, or at [`FOR_GOOD`].
+    saved: RangeInclusive<Position>,
+    /// The first version that leaves them out.
+    effective: Option<Position>,
+    /// The position of the driver's first upload while it waited for that.
+    replaced: Option<Position>,
+    /// The first of the partition's committees that is not given their shares.
+    erased: Option<u64>,
+}
+
+const FOR_GOOD: Position = Position(u64::MAX);
+
+impl Removal {
+    /// What a version leaves out for its sake.
+    fn in_version(&self, version: Position) -> Option<(RangeInclusive<Position>, Ground)> {
+        if self.effective.is_some_and(|effective| effective <= version) {
+            return Some((*self.saved.start()..=version.min(*self.saved.end()), self.ground));
+        }
+        self.replaced.filter(|&first| first <= version).map(|first| (first..=version, Ground::Replacement))
+    }
+}
+
+/// All the exclusions so far.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Exclusions {
+    drivers: BTreeMap<PublicKey, Vec<Removal>>,
+    /// The drivers with an exclusion that has yet to take effect, and when the first was logged.
+    pending: BTreeSet<PublicKey>,
+    pending_since_ms: u64,
+    /// Each with the position of its entry.
+    losses: Vec<(Position, PartitionId, Ranges)>,
+    /// The versions that hold uploads whose shares are being erased.
+    need_erased: Ranges,
+    /// The versions that may hold lost batches.
+    need_lost: Ranges,
+}
+
+impl Exclusions {
+    /// All that a version leaves out.
+    pub fn of(&self, version: Position) -> Vec<Excluded> {
+        let uploads = self.drivers.iter().flat_map(|(&driver, removals)| {
+            let ranges = removals.iter().filter_map(move |removal| removal.in_version(version));
+            ranges.map(move |(saved, ground)| Excluded::Uploads { driver, saved, ground })
+        });
+        let losses = self.losses.iter().take_while(|loss| loss.0 <= version);
+        uploads.chain(losses.map(|(_, partition, batches)| Excluded::Lost(*partition, batches.clone()))).collect()
+    }
+
+    /// Whether a version leaves out the upload of a driver's that was saved at some position.
+    pub fn excludes(&self, version: Position, driver: &PublicKey, saved: Position) -> bool {
+        self.removals(driver).filter_map(|removal| removal.in_version(version)).any(|it| it.0.contains(&saved))
+    }
+
+    /// Whether its driver has withdrawn an upload, and so may send its trips again.
+    pub fn is_withdrawn(&self, driver: &PublicKey, saved: Position) -> bool {
+        self.withdrawals(driver).any(|removal| removal.saved.contains(&saved))
+    }
+
+    /// Whether the committee of some tenure is given zeros in place of an upload. This is fixed when it is drawn.
+    pub fn is_erased(&self, tenure: u64, driver: &PublicKey, saved: Position) -> bool {
+        self.removals(driver).any(|it| it.erased.is_some_and(|first| first <= tenure) && it.saved.contains(&saved))
+    }
+
+    /// Whether a driver may save no more.
+    pub fn is_revoked(&self, driver: &PublicKey) -> bool {
+        self.removals(driver).any(|removal| *removal.saved.end() == FOR_GOOD)
+    }
+
+    /// The drivers whose exclusions wait for others.
+    pub fn pending(&self) -> &BTreeSet<PublicKey> {
+        &self.pending
+    }
+
+    /// Why a job cannot run on a version, if it cannot.
+    pub(crate) fn bars(&self, version: Position, without_lost: bool) -> Option<Abort> {
+        if self.need_erased.contains(version.0) {
+            Some(Abort::Erased)
+        } else if self.need_lost.contains(version.0) {
+            Some(Abort::Lost)
+        } else {
+            (!without_lost && self.losses.first().is_some_and(|loss| loss.0 <= version)).then_some(Abort::Incomplete)
+        }
+    }
+
+    fn removals(&self, driver: &PublicKey) -> impl Iterator<Item = &Removal> {
+        self.drivers.get(driver).into_iter().flatten()
+    }
+
+    fn withdrawals(&self, driver: &PublicKey) -> impl Iterator<Item = &Removal> {
+        self.removals(driver).filter(|removal| removal.ground == Ground::Withdrawn)
+    }
+
+    pub(crate) fn withdraw(
+        &mut self,
+        at: Position,
+        now: Moment,
+        driver: PublicKey,
+        from: Position,
+    ) -> Result<(), Rejection> {
+        if from >= at {
+            return Err(Rejection::Premature);
+        } else if self.withdrawals(&driver).any(|earlier| from <= *earlier.saved.end()) {
+            return Err(Rejection::Repeated);
+        }
+        let through = if self.withdrawals(&driver).count() + 1 < Withdrawal::LAST { at } else { FOR_GOOD };
+        self.add(now, driver, Ground::Withdrawn, from..=through);
+        Ok(())
+    }
+
+    pub(crate) fn revoke(&mut self, now: Moment, driver: PublicKey) -> Result<(), Rejection> {
+        if self.removals(&driver).any(|removal| removal.ground == Ground::Revoked) {
+            return Err(Rejection::Repeated);
+        }
+        self.add(now, driver, Ground::Revoked, Position(0)..=FOR_GOOD);
+        Ok(())
+    }
+
+    fn add(&mut self, now: Moment, driver: PublicKey, ground: Ground, saved: RangeInclusive<Position>) {
+        if self.pending.is_empty() {
+            self.pending_since_ms = now.time_ms;
+        }
+        self.pending.insert(driver);
+        let removal = Removal { ground, saved, effective: None, replaced: None, erased: None };
+        self.drivers.entry(driver).or_default().push(removal);
+    }
+
+    /// Lost batches wait for no others, since no job can run meanwhile. The versions from `first_saved` on may hold them.
+    pub(crate) fn lose(&mut self, at: Position, partition: PartitionId, batches: Ranges, first_saved: Position) {
+        self.losses.push((at, partition, batches));
+        self.need_lost.insert(first_saved.0..at.0);
+    }
+
+    /// Takes note of an upload by a driver who is among the [pending](Self::pending).
+    pub(crate) fn replace(&mut self, at: Position, driver: &PublicKey) {
+        let removals = self.drivers.get_mut(driver).into_iter().flatten();
+        for removal in removals.filter(|it| it.ground == Ground::Withdrawn && it.effective.is_none()) {
+            removal.replaced.get_or_insert(at);
+        }
+    }
+
+    /// Gives effect to the pending exclusions, if they are of `gap` drivers or one has waited long enough.
+    pub(crate) fn settle(&mut self, at: Position, now: Moment, gap: usize) {
+        if self.pending.len() >= gap || now.time_ms >= self.pending_since_ms.saturating_add(LONGEST_WAIT_MS) {
+            for driver in std::mem::take(&mut self.pending) {
+                self.drivers.get_mut(&driver).into_iter().flatten().for_each(|it| _ = it.effective.get_or_insert(at));
+            }
+        }
+    }
+
+    /// Keeps withdrawn uploads from the committees that have just been `drawn`, which gives a driver's new tenure, if any.
+    ///
+    /// That is put off for an open job that needs them, unless it named its version: those could follow one another for ever.
+    pub(crate) fn erase(&mut self, open: &[Job], drawn: impl Fn(&PublicKey) -> Option<u64>) {
+        let unpinned = open.iter().filter(|job| job.request.version.is_none());
+        let in_use: Ranges = unpinned.filter_map(|job| Some(job.stage.version()?.position.0)).collect();
+        for (driver, removals) in &mut self.drivers {
+            for removal in removals.iter_mut().filter(|it| it.ground == Ground::Withdrawn && it.erased.is_none()) {
+                let Some((effective, tenure)) = removal.effective.zip(drawn(driver)) else { continue };
+                let versions = Ranges::from(removal.saved.start().0..effective.0);
+                if !versions.meets(&in_use) {
+                    removal.erased = Some(tenure);
+                    self.need_erased.add(&versions);
+                }
+            }
+        }
+    }
+}

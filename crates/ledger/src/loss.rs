@@ -1,0 +1,73 @@
+//! Batches that too few members hold, and giving them up.
+
+use ledgerline_committee::Committee;
+use ledgerline_sharing::Digest;
+
+use crate::{Custody, Partition, Position, Ranges, Rejection, Roster, Seats};
+
+impl Partition {
+    /// The batches that no committee has `needed` holders of among those `present`, but for those that are given up.
+    pub fn scarce(&self, needed: usize, present: impl Fn(&Committee) -> Seats) -> Ranges {
+        let kept = Ranges::from(0..self.extent.batches).without(&self.lost);
+        self.custodies().fold(kept.clone(), |scarce, custody| {
+            let missing = present(&custody.committee).iter().filter_map(|seat| custody.missing(seat));
+            scarce.without(&held_by(needed, &kept, missing))
+        })
+    }
+
+    /// Gives up some batches, so that nobody lacks them any more. Returns a position that none of them was saved before.
+    ///
+    /// With t liars among them, 2t holders may be unable to rescue a batch. So it is the groups who judge, below a quorum.
+    pub(crate) fn give_up(&mut self, roster: &Roster, handoffs: u64, batches: &Ranges) -> Result<Position, Rejection> {
+        let scarce = self.scarce(self.committee.quorum(), |committee| roster.serving(committee));
+        let is_tidy = batches.is_tidy_below(self.extent.batches) && !batches.is_empty();
+        let first_saved = self.first_saved.filter(|_| is_tidy);
+        if is_tidy && batches.without(&self.lost).is_empty() {
+            return Err(Rejection::Repeated);
+        }
+        let first_saved = first_saved.ok_or(Rejection::Malformed)?;
+        if handoffs != self.handoffs || !batches.without(&scarce).is_empty() {
+            return Err(Rejection::NotLost);
+        }
+        self.lost.add(batches);
+        if self.lost.count() == self.extent.batches {
+            self.begin_again();
+        }
+        self.custodies_mut().for_each(|custody| custody.give_up(batches));
+        Ok(first_saved)
+    }
+
+    /// The records may have gone with the shares, and no member can work without those that it is meant to have. So a
+    /// partition that has lost everything forgets them too, and its latest committee sits at once under a new tenure.
+    fn begin_again(&mut self) {
+        let committee = self.incoming().unwrap_or(self).committee.clone();
+        self.sitting = Custody::new(self.succession.next_tenure(), committee, self.history.clone(), &self.lost);
+        (self.succession.incoming, self.succession.outgoing) = (None, Vec::new());
+        (self.forgotten, self.head, self.first_saved) = (self.history.clone(), Digest::default(), None);
+    }
+}
+
+/// Those of `all` that at least `needed` members hold, given what each is missing.
+fn held_by<'a>(needed: usize, all: &Ranges, members: impl Iterator<Item = &'a Ranges>) -> Ranges {
+    let mut at_least = vec![Ranges::default(); needed + 1];
+    at_least[0] = all.clone();
+    for missing in members {
+        for count in (0..needed).rev() {
+            let gained = at_least[count].without(missing);
+            at_least[count + 1].add(&gained);
+        }
+    }
+    at_least.swap_remove(needed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holders_are_counted_for_each_batch_and_not_for_all_together() {
+        let (all, missing) = (Ranges::from(0..4), [0..1, 1..2, 2..4, 3..4].map(Ranges::from));
+        let held = [1, 2, 3, 4].map(|needed| held_by(needed, &all, missing.iter()));
+        assert_eq!(held, [all.clone(), all, Ranges::from(0..3), Ranges::default()]);
+    }
+}

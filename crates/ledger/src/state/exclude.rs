@@ -1,0 +1,57 @@
+//! What exclusions do to the partitions and the jobs.
+
+use std::sync::Arc;
+
+use ledgerline_committee::PublicKey;
+
+use super::State;
+use crate::{Exclusion, Moment, Network, Partition, Rejection, Target};
+
+impl State {
+    pub(super) fn exclude(&mut self, network: &Network, now: Moment, exclusion: &Exclusion) -> Result<(), Rejection> {
+        let at = self.next();
+        match exclusion {
+            Exclusion::ByDriver(signed) => {
+                signed.check(network, now)?;
+                Arc::make_mut(&mut self.exclusions).withdraw(at, now, signed.signer, signed.statement.from)?;
+            }
+            Exclusion::ByGroups(resolved) => {
+                let (roster, groups) = (self.roster.clone(), self.roster.groups());
+                groups.check_signers(network, resolved, groups.majority(network))?;
+                match &resolved.resolution {
+                    Target::Driver(driver) => Arc::make_mut(&mut self.exclusions).revoke(now, *driver)?,
+                    Target::Lost { partition, handoffs, batches } => {
+                        let first_saved = self.partition_mut(*partition)?.give_up(&roster, *handoffs, batches)?;
+                        Arc::make_mut(&mut self.exclusions).lose(at, *partition, batches.clone(), first_saved);
+                    }
+                }
+            }
+        }
+        Arc::make_mut(&mut self.exclusions).settle(at, now, network.parameters().version_gap as usize);
+        self.stop_barred_jobs();
+        Ok(())
+    }
+
+    /// Follows a draw, given the partitions as they were before it. Erasure begins only here, in the entry that makes a
+    /// tenure, so that all who send to that committee leave out the same uploads.
+    pub(super) fn erase_withdrawn(&mut self, network: &Network, now: Moment, before: &[Arc<Partition>]) {
+        let (at, mut exclusions) = (self.next(), Arc::unwrap_or_clone(self.exclusions.clone()));
+        let drawn = |driver: &PublicKey| {
+            let partition = self.partition_of(driver).ok()?;
+            let tenure = partition.incoming()?.tenure;
+            before.get(partition.id.0 as usize).is_none_or(|it| it.custody(tenure).is_none()).then_some(tenure)
+        };
+        exclusions.settle(at, now, network.parameters().version_gap as usize);
+        exclusions.erase(self.jobs.open(), drawn);
+        self.exclusions = exclusions.into();
+        self.stop_barred_jobs();
+    }
+
+    fn stop_barred_jobs(&mut self) {
+        let next = self.next();
+        Arc::make_mut(&mut self.jobs).stop(|job| {
+            let version = job.stage.version().map_or(next, |version| version.position);
+            self.exclusions.bars(version, job.request.without_lost)
+        });
+    }
+}

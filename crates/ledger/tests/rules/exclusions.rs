@@ -1,0 +1,197 @@
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::*;
+
+use crate::fixture::*;
+use crate::jobs::{outcome, weighing};
+use crate::schedule::abort_all;
+
+const ALL: &[u8] = &[0, 1, 2, 3];
+const DAY_MS: u64 = 86_400_000;
+
+fn driver(index: u32) -> PublicKey {
+    key("driver", index).public()
+}
+
+fn withdrawal(log: &Log, signer: u32, enrolled: u32, from: Position) -> Entry {
+    let enrolment = Enrolment::new(&log.network, &key("enrolment", 0), driver(enrolled));
+    let withdrawal = Withdrawal { enrolment, from, made_ms: log.now.time_ms };
+    Entry::Exclusion(Exclusion::ByDriver(Signed::new(&log.network, &key("driver", signer), withdrawal)))
+}
+
+fn withdraw(log: &mut Log, driver: u32, from: Position) -> Position {
+    log.apply(&withdrawal(log, driver, driver, from)).unwrap()
+}
+
+fn exclude(log: &mut Log, target: Target, groups: u32) -> Result<Position, Rejection> {
+    let sign = |resolved: Resolved<_>, group| resolved.signed_by(&log.network, &key("group", group));
+    log.apply(&(0..groups).fold(Resolved::new(target), sign).into())
+}
+
+fn ask(log: &mut Log, version: Option<Position>, without_lost: bool) -> Result<(JobId, Position), Rejection> {
+    let request = JobRequest { without_lost, ..weighing(log, 0, version, 1).statement };
+    let request = Signed::new(&log.network, &key("analyst", 0), request);
+    log.apply(&Entry::Job(request.clone())).map(|position| (request.id(&log.network), position))
+}
+
+fn answer(log: &mut Log, job: JobId) {
+    log.apply(&Entry::Outcome(log.attest(FIRST, ALL, outcome(log, job)))).unwrap();
+}
+
+/// The version of a job that is asked and answered now.
+fn version(log: &mut Log) -> Position {
+    let (job, version) = ask(log, None, false).unwrap();
+    answer(log, job);
+    version
+}
+
+/// Whether a version made now would leave out an upload.
+fn is_excluded(log: &Log, index: u32, saved: Position) -> bool {
+    log.state.exclusions().excludes(log.state.position(), &driver(index), saved)
+}
+
+/// Has some members say that they have lost some batches.
+fn lose(log: &mut Log, seats: &[u8], missing: Ranges) {
+    for &seat in seats {
+        let (tenure, as_of, batches) = (log.first().tenure, log.state.position(), log.first().extent.batches);
+        let claim = Holding { partition: FIRST, tenure, as_of, batches, missing: missing.clone() };
+        log.apply(&Entry::Holding(Signed::new(&log.network, &log.member(FIRST, seat), claim))).unwrap();
+    }
+}
+
+fn lost(batches: std::ops::Range<u64>) -> Target {
+    Target::Lost { partition: FIRST, handoffs: 0, batches: batches.into() }
+}
+
+#[test]
+fn only_its_enrolled_driver_withdraws_an_upload_and_a_replay_takes_no_later_one() {
+    let mut log = Log::founded(4, 0);
+    let saved = log.save(0..2, ALL);
+    assert_eq!(log.apply(&withdrawal(&log, 1, 0, saved)), Err(Rejection::NotEnrolled));
+    let (used, held_back) = (withdrawal(&log, 0, 0, saved), withdrawal(&log, 1, 1, saved));
+    log.apply(&used).unwrap();
+    let again = log.save(0..1, ALL);
+    assert_eq!(log.apply(&used), Err(Rejection::Repeated));
+    log.wait(DAY_MS);
+    assert_eq!(log.apply(&held_back), Err(Rejection::Expired));
+    assert_eq!([(0, saved), (0, again), (1, saved)].map(|(who, at)| is_excluded(&log, who, at)), [true, false, false]);
+}
+
+#[test]
+fn exclusions_wait_for_enough_distinct_drivers_and_never_change_an_earlier_version() {
+    let mut log = Log::founded(4, 3);
+    let saved = log.save(0..4, ALL);
+    withdraw(&mut log, 0, saved);
+    let replacement = log.save(0..1, ALL);
+    assert_eq!([saved, replacement].map(|at| is_excluded(&log, 0, at)), [false, true]);
+    withdraw(&mut log, 0, replacement);
+    let (kept, before) = (log.save(0..1, ALL), withdraw(&mut log, 1, saved));
+    let listed = log.state.exclusions().of(before);
+    assert!(!is_excluded(&log, 1, saved));
+
+    let too_few = Rejection::TooFewSignatures { given: 2, needed: 3 };
+    assert_eq!(exclude(&mut log, Target::Driver(driver(2)), 2), Err(too_few));
+    exclude(&mut log, Target::Driver(driver(2)), 3).unwrap();
+    assert_eq!(exclude(&mut log, Target::Driver(driver(2)), 3), Err(Rejection::Repeated));
+    assert_eq!([0, 1, 2, 3].map(|who| is_excluded(&log, who, saved)), [true, true, true, false]);
+    assert_eq!([replacement, kept].map(|at| is_excluded(&log, 0, at)), [true, false]);
+    assert_eq!([1, 2].map(|who| log.state.exclusions().is_revoked(&driver(who))), [false, true]);
+    assert_eq!(log.state.exclusions().of(before), listed);
+}
+
+#[test]
+fn a_lone_withdrawal_takes_effect_after_a_month() {
+    let mut log = Log::founded(4, 10);
+    let saved = log.save(0..1, ALL);
+    withdraw(&mut log, 0, saved);
+    for (days, is_due) in [(29, false), (1, true)] {
+        log.wait(days * DAY_MS);
+        log.epochs(Some(0..4));
+        assert_eq!(is_excluded(&log, 0, saved), is_due);
+    }
+}
+
+#[test]
+fn one_driver_can_add_only_so_much_to_the_state_and_can_still_withdraw_all() {
+    let mut log = Log::founded(4, 0);
+    for _ in 0..Withdrawal::LAST {
+        assert!(!log.state.exclusions().is_revoked(&driver(0)));
+        let saved = log.save(0..1, ALL);
+        withdraw(&mut log, 0, saved);
+    }
+    let late = log.save(0..1, ALL);
+    assert_eq!(log.apply(&withdrawal(&log, 0, 0, late)), Err(Rejection::Repeated));
+    assert!(log.state.exclusions().is_revoked(&driver(0)) && is_excluded(&log, 0, late));
+}
+
+#[test]
+fn only_a_withdrawal_erases_and_only_the_versions_that_need_it_are_then_refused() {
+    let mut log = Log::founded(4, 0);
+    let (revoked, earlier) = (log.save(0..1, ALL), version(&mut log));
+    let (saved, needing) = (log.save(1..2, ALL), version(&mut log));
+    exclude(&mut log, Target::Driver(driver(0)), 3).unwrap();
+    withdraw(&mut log, 1, saved);
+    let (later, (pinned, _)) = (version(&mut log), ask(&mut log, Some(needing), false).unwrap());
+    let (late, tenure) = (Entry::Outcome(log.attest(FIRST, ALL, outcome(&log, pinned))), log.first().tenure);
+
+    log.epoch(0..4);
+    let is_erased = |tenure, who, at| log.state.exclusions().is_erased(tenure, &driver(who), at);
+    assert!(is_erased(tenure + 1, 1, saved) && !is_erased(tenure, 1, saved) && !is_erased(tenure + 1, 0, revoked));
+    assert_eq!(log.apply(&late), Err(Rejection::NotRunning));
+    assert_eq!(abort_all(&mut log), [(pinned, Abort::Erased)]);
+    assert_eq!(ask(&mut log, Some(needing), false), Err(Rejection::Barred(Abort::Erased)));
+    [earlier, later].into_iter().for_each(|version| _ = ask(&mut log, Some(version), false).unwrap());
+}
+
+#[test]
+fn erasure_waits_for_a_job_that_was_admitted_before_the_withdrawal() {
+    let mut log = Log::founded(4, 0);
+    let (saved, (job, _)) = (log.save(0..1, ALL), ask(&mut log, None, false).unwrap());
+    withdraw(&mut log, 0, saved);
+    log.epochs(Some(0..4));
+    assert!(!log.state.exclusions().is_erased(log.first().tenure, &driver(0), saved));
+    answer(&mut log, job);
+    log.epochs(Some(0..4));
+    assert!(log.state.exclusions().is_erased(log.first().tenure, &driver(0), saved));
+}
+
+#[test]
+fn groups_give_up_only_batches_that_are_lost_and_jobs_must_then_ask_to_go_on_without_them() {
+    let mut log = Log::founded(4, 0);
+    (0..2).for_each(|driver| _ = log.save(driver..driver + 1, ALL));
+    let (open, old) = ask(&mut log, None, true).unwrap();
+    lose(&mut log, &[0], (0..1).into());
+    assert_eq!(exclude(&mut log, lost(0..1), 3), Err(Rejection::NotLost));
+    lose(&mut log, &[1, 2], (0..1).into());
+    assert_eq!(exclude(&mut log, lost(0..2), 3), Err(Rejection::NotLost));
+    exclude(&mut log, lost(0..1), 3).unwrap();
+    assert_eq!(exclude(&mut log, lost(0..1), 3), Err(Rejection::Repeated));
+
+    assert_eq!(abort_all(&mut log), [(open, Abort::Lost)]);
+    assert_eq!(ask(&mut log, Some(old), true), Err(Rejection::Barred(Abort::Lost)));
+    assert_eq!(ask(&mut log, None, false), Err(Rejection::Barred(Abort::Incomplete)));
+    let (_, new) = ask(&mut log, None, true).unwrap();
+    assert_eq!(log.state.exclusions().of(new), [Excluded::Lost(FIRST, (0..1).into())]);
+    log.epoch(0..4);
+    assert_eq!((log.first().holders().count(), log.first().incoming().unwrap().unshared()), (4, &(1..2).into()));
+}
+
+#[test]
+fn signatures_for_a_loss_are_void_once_a_handoff_has_found_the_batches() {
+    let mut log = Log::founded(4, 0);
+    log.save(0..1, ALL);
+    log.epochs(Some(0..4));
+    lose(&mut log, ALL, (0..1).into());
+    assert_eq!(exclude(&mut log, lost(0..1), 3), Err(Rejection::NotLost));
+}
+
+#[test]
+fn a_partition_that_loses_everything_takes_no_batch_that_was_signed_before() {
+    let mut log = Log::founded(4, 0);
+    log.save(0..1, ALL);
+    let stale = Entry::Batch(log.attest(FIRST, ALL, log.batch(0..1)));
+    lose(&mut log, ALL, (0..1).into());
+    exclude(&mut log, lost(0..1), 3).unwrap();
+    assert_eq!(log.apply(&stale), Err(Rejection::NotTheSuccessor));
+    let saved = log.save(0..1, ALL);
+    assert_eq!((log.first().forgotten.count(), log.first().first_saved), (1, Some(saved)));
+}
