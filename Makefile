@@ -33,7 +33,7 @@ lint:
 check:
 	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web)
 
-CHECKS := answers-4 answers-13 wide soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn cities history \
+CHECKS := answers-4 answers-13 wide soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn cities withdrawals history \
 	liars-1 liars-2 liars-3 liars-epochs liars-crashes full-disks cuts-4 cuts-13
 answers-4 := answers --questions 600
 answers-13 := answers --questions 150 --committee 13
@@ -58,6 +58,7 @@ plug := soak --rounds 5 --faults pull-the-plug
 strand := soak --rounds 2 --nodes 19 --faults strand
 churn := soak --rounds 2 --epoch 20s --faults churn corrupt-wrong-opening
 cities := soak --rounds 3 --epoch 20s --spare-cities 4 --faults add-city
+withdrawals := soak --rounds 3 --epoch 20s --faults withdraw grow wipe
 # Long enough that old questions are put away in volumes, which then have to outlive their keepers.
 history := soak --minutes 10 --rounds 1 --epoch 20s --pace 2 0.05 inf --faults replace leave wipe rot kill-all corrupt-wrong-product
 # These need root: to mount small disks, and to cut links with `nft` (from the package nftables).

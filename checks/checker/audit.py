@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from . import diagnosis, justice, publicity, questions
 from .clients import EXPLAIN, FINISH, REFUSE, WAIT, first_rows
+from .exclusions import Exclusions
 from .reference import Reference, Wrong
 from .trips import Trip
 
@@ -21,7 +22,8 @@ class Violation(NamedTuple):
 
 
 class Receipt(NamedTuple):
-    trips: frozenset  # of (driver, trip)
+    driver: str
+    trips: frozenset  # of (driver, trip, how often the driver had withdrawn)
     position: int
     seen: float
     first_sent: float  # when the newest of its trips first left any client
@@ -48,6 +50,7 @@ class Audit:
         for entry in entries:
             self.entries[entry["kind"]].append(entry)
         self.report = Report()
+        self.exclusions = Exclusions(self.entries)
         self.first_sent = {}  # for each (driver, trip), when it first left a client
         self.positions = {}  # and the first position of any receipt for it
         self.receipts = []
@@ -58,6 +61,8 @@ class Audit:
         self.check_receipts()
         self.check_commands()
         self.check_versions()
+        for violation in self.exclusions.judge(self.receipts):
+            self.violate(*violation)
         self.check_answers()
         self.check_observations()
         self.report.violations.sort(key=lambda violation: violation.at)
@@ -71,7 +76,8 @@ class Audit:
         for load in sorted(self.entries["load"], key=lambda load: load["began"]):
             answers = {line.get("first_row"): (seen, line) for seen, line in load["lines"]}
             for first_row, (driver, rows) in zip(first_rows(load["contributions"]), load["contributions"]):
-                trips = frozenset((driver, Trip(*row)) for row in rows)
+                withdrawals = self.exclusions.withdrawals(driver, before=load["began"])
+                trips = frozenset((driver, Trip(*row), withdrawals) for row in rows)
                 counts["contributions that repeat some trips"] += any(trip in self.first_sent for trip in trips)
                 first_sent = max(self.first_sent.setdefault(trip, load["began"]) for trip in trips)
                 seen, line = answers.get(first_row, (None, {}))
@@ -84,7 +90,7 @@ class Audit:
                 if (line["driver_id"], line["rows"]) != (driver, len(rows)):
                     self.violate("receipts", seen, f"{line} is not for the {len(rows)} rows of {driver}")
                 acknowledged.add(trips)
-                self.receipts.append(Receipt(trips, line["position"], seen, first_sent))
+                self.receipts.append(Receipt(driver, trips, line["position"], seen, first_sent))
                 for trip in trips:
                     self.positions[trip] = min(line["position"], self.positions.get(trip, math.inf))
         counts.update({"contributions acknowledged": len(self.receipts), "trips": len(self.positions)})
@@ -115,6 +121,10 @@ class Audit:
                 self.violate("commands", run["at"], story)
             elif run["kind"] == "job" and run["exit"] == 0 and not any(line.get("event") == "done" for line in lines):
                 self.violate("commands", run["at"], f"no answer, yet {story}")
+            elif any("erased" in line.get("reason", "") for line in lines):
+                self.report.counts["old versions refused after an erasure"] += 1
+                if run["version"] is None or not self.exclusions.may_be_erased(run, run["version"], self.receipts):
+                    self.violate("exclusions", run["at"], story)
             elif run["expected"] == REFUSE:
                 self.report.counts["jobs refused for want of holders"] += 1
                 if run["exit"] != 3 or not any(re.search(CAUSE, line.get("reason", "")) for line in lines[-1:]):
@@ -160,6 +170,8 @@ class Audit:
             try:
                 if version is None:
                     raise Wrong(f"it was not admitted: {outcome}")
+                reference.leave_out(excluded := self.exclusions.ranges(job))
+                counts["jobs that exclude some trips"] += bool(excluded)
                 counts.update(reference.check(question, version, outcome))
                 counts["jobs checked"] += 1
                 if question == questions.CENSUS and job["version"] is None:

@@ -26,6 +26,7 @@ class Clients:
         self._lock = threading.Lock()
         self._unacknowledged = {}
         self._unanswered = {}
+        self.pseudonyms = {}  # by driver
         self.done = []  # the jobs that gave an answer
         self.answered = []  # each is (question, version)
         lists = {"cities": network.cities, "platforms": network.platforms}
@@ -40,6 +41,7 @@ class Clients:
         self.record.add("load", contributions=contributions, expected=expected, **run)
         acknowledged = {line["first_row"] for _, line in run["lines"] if "position" in line}
         with self._lock:
+            self.pseudonyms |= {line["driver_id"]: line["pseudonym"] for _, line in run["lines"] if "pseudonym" in line}
             for first_row, contribution in zip(first_rows(contributions), contributions):
                 name = contribution.driver, tuple(contribution.trips)
                 if first_row in acknowledged:
@@ -67,7 +69,7 @@ class Clients:
                     self.answered.append((question, admitted["version"]))
                 elif refusal is None:
                     self._unanswered[admitted["job"]] = question, admitted["version"]
-        return ended
+        return ended or "erased" in (refusal or "")
 
     def unacknowledged(self):
         with self._lock:

@@ -58,7 +58,7 @@ def in_duckdb(function, column, *rest):
 
 class Reference:
     def __init__(self, charter, added_cities, positions):
-        """`positions` maps each (driver, trip) to the position that saved it."""
+        """`positions` maps each (driver, trip, how often the driver had withdrawn) to the position that saved it."""
         self.min_drivers = charter["min_drivers"]
         self.cities, self.added_cities = charter["cities"], added_cities
         self.domains = {"platform": charter["platforms"], "service": SERVICES, **CALENDAR}
@@ -66,13 +66,19 @@ class Reference:
         types = {"position": "BIGINT", "driver": "VARCHAR"}
         types |= {column: "BIGINT" if column in RANGES else "VARCHAR" for column in Trip._fields}
         with tempfile.NamedTemporaryFile("w", suffix=".csv") as file:
-            csv.writer(file).writerows([position, driver, *trip] for (driver, trip), position in positions.items())
+            csv.writer(file).writerows([position, driver, *trip] for (driver, trip, _), position in positions.items())
             file.flush()
             self.db.execute(f"""
-                CREATE TABLE saved AS
+                CREATE TABLE sent AS
                 SELECT * REPLACE (left(started_at, 19)::TIMESTAMP AS started_at),
                     (base_pay_cents + tip_cents + bonus_cents) * 3600 // duration_s AS hourly_pay
                 FROM read_csv('{file.name}', header = false, auto_detect = false, columns = {types})""")
+        self.leave_out([])
+
+    def leave_out(self, ranges):
+        """The checks that follow do without these, each of which is (driver, first position, last position)."""
+        excluded = [f"driver = '{driver}' AND position BETWEEN {first} AND {last}" for driver, first, last in ranges if driver]
+        self.db.execute(f"CREATE OR REPLACE VIEW saved AS FROM sent WHERE NOT ({' OR '.join(excluded) or 'false'})")
 
     def check(self, question, version, outcome):
         """Raises `Wrong` unless the `done` or `refused` event is right. Returns what was notable about the case."""

@@ -95,6 +95,7 @@ class Stage:
         if done.returncode != 0:
             self.record.add("stall", found=[f"{arguments} ended with {done.returncode}: {done.stderr}"])
             raise Stuck
+        return done.stdout
 
     def demand_holders(self):
         """Each partition must be seen with n holders. Under load that need not be at the same moment."""

@@ -5,7 +5,7 @@ To add one, write a function of a `Stage` and list it here. Stay within what doc
 
 from functools import partial
 
-from . import cities, crashes, cuts, liars, losses, membership
+from . import cities, crashes, cuts, liars, losses, membership, withdrawals
 
 
 def named(*strikes):
@@ -27,7 +27,7 @@ CRASHES_AMID_LIARS = {f"crash-amid-{kind}": partial(liars.crash_amid, kind) for 
 GROUPS = {"crashes": CRASHES, "losses": LOSSES, "full-disks": FULL_DISKS, "cuts": CUTS, "churn": CHURN}
 GROUPS |= {"liars": LIARS, "crashes-amid-liars": CRASHES_AMID_LIARS}
 MENU = {name: strike for group in GROUPS.values() for name, strike in group.items()}
-MENU |= named(losses.pull_the_plug, crashes.strand, liars.flood, cities.add_city)
+MENU |= named(losses.pull_the_plug, crashes.strand, liars.flood, cities.add_city, withdrawals.withdraw)
 
 
 def menu(settings):

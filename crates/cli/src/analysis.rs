@@ -142,13 +142,13 @@ async fn give_up(client: &Client, key: &SigningKey, job: Option<&JobId>, why: Ho
 /// Reports a job's admission and then, given its question, its answer.
 async fn follow(client: &Client, job: JobId, question: Option<&Question>, output: Output) -> Result<(), Failure> {
     let version = client.admission(job).await.map_err(|why| refuse(why, output))?;
-    output.record(&json!({"event": "admitted", "job": job.to_string(), "version": version.0}));
+    let excluded = excluded(&client.replica().current().state, version);
+    output.record(&json!({"event": "admitted", "job": job.to_string(), "version": version.0, "excluded": excluded}));
     output.say(format!("Job {job} is admitted at version {version}."));
     let Some(question) = question else { return Ok(()) };
     let mut waiting = Waiting::new(output, job);
     let answer = client.answer(job, question, move |headway| waiting.show(headway)).await;
     let answer = answer.map_err(|why| refuse(why, output))?;
-    let excluded = excluded(&client.replica().current().state, version);
     show(json!({"event": "done", "job": job.to_string(), "version": version.0}), &answer, &excluded, output);
     Ok(())
 }

@@ -50,7 +50,7 @@ export function Contribute({
       <h2>Add them to the pool</h2>
       <p>
         They are split into scrambled shares for {seats} volunteers. Trips that you have sent before are left out. Once
-        saved, trips cannot be taken back.
+        saved, trips can only be taken back all together.
       </p>
       {work.busy && <progress aria-label="Sending your trips" max={trips.length} value={progress && done(progress)} />}
       <Doing work={work}>{progress && STEPS[progress.step]}</Doing>

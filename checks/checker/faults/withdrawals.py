@@ -1,0 +1,36 @@
+"""Drivers take their trips back, and the groups revoke one, while others contribute and ask."""
+
+import json
+
+from ..trips import Contribution
+from .crashes import kill_while_recovering, killed
+
+
+def withdraw(stage):
+    """t of each committee miss the news, and all crash after it. A corrected file counts, and what it replaces does not."""
+    sent = stage.contributions(12)
+    stage.clients.load(sent)
+    stage.demand_census()
+    leaver, (corrector, (wrong, *rest)), revoked = sent[:3]
+    with killed(stage, stage.tolerable()):
+        exclude(stage, leaver.driver, "driver")
+        exclude(stage, corrector, "driver")
+        exclude(stage, revoked.driver, "groups")
+        stage.demand_census()
+        stage.clients.load([Contribution(corrector, [wrong._replace(tip_cents=wrong.tip_cents // 2), *rest])])
+    kill_while_recovering(stage)
+    if stage.network.settings.epoch:
+        stage.demand_handoffs()
+    stage.demand_progress()
+
+
+def exclude(stage, driver, by):
+    network, began = stage.network, stage.record.now()
+    if by == "driver":
+        pending = json.loads(stage.demand_command("withdraw", f"--driver-id={driver}"))["pending"]
+    else:
+        groups, pending = sorted(network.home.glob("keys/group-*.key")), network.settings.version_gap > 1
+        target = f"--driver={stage.clients.pseudonyms[driver]}", network.folder / f"{driver}.petition"
+        for key in groups[: len(groups) // 2 + 1]:
+            stage.demand_command("group", "--key", key, "exclude", *target)
+    stage.record.add("exclusion", driver=driver, by=by, began=began, pending=pending, until=network.status()["position"])
