@@ -8,7 +8,7 @@ const [RUNS, TRIPS, SLOWDOWN] = [7, 50, 4];
 
 const [browser, network] = await Promise.all([launch(), startNetwork("--nodes 15 --committee 13")]);
 try {
-  const file = network.write("week.csv", uberExport("Chicago", TRIPS).csv);
+  const file = network.write("week.zip", uberExport("Chicago", TRIPS).zip);
   const status = await device(browser, DESKTOP);
   await status.goto(`${network.url}status.html`);
   await see(status, "Every committee can save trips");

@@ -16,11 +16,11 @@ const [browser, network] = await Promise.all([launch(), startNetwork(options)]);
 /** How many parcels the page has sent, and how many it had by the last kill. */
 const offers = { sent: 0, beforeKill: 0 };
 try {
-  const [page, { csv, cents }] = [await device(browser, PHONE), uberExport("Chicago", TRIPS)];
+  const [page, { zip, cents }] = [await device(browser, PHONE), uberExport("Chicago", TRIPS)];
   page.setDefaultTimeout(900_000);
   await page.route("**/offer", (route) => (offers.sent++, sleep(DELAY_MS).then(() => route.continue())));
   await join(page, network);
-  await pick(page, network.write("years.csv", csv));
+  await pick(page, network.write("years.zip", zip));
   await press(page, "Contribute");
 
   await see(page, /^[1-5],\d{3} trips saved/);

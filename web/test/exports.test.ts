@@ -3,24 +3,41 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { zipSync } from "fflate";
 import expected from "../../crates/trips/tests/exports/expected.json";
 import type { RowFormat } from "../src/saving/row.ts";
+import { type Picked, openExport } from "../src/trips/export.ts";
+import { sourceOf } from "../src/trips/guess.ts";
 import { importTrips } from "../src/trips/import.ts";
-import { type Recipe, lacking, recipeOf } from "../src/trips/recipe.ts";
-import { parseTable } from "../src/trips/table.ts";
+import { type Field, type Recipe, type Source, lacking } from "../src/trips/recipe.ts";
+import { Unusable, attempt } from "../src/trips/table.ts";
 import vectors from "../vectors.json";
 
 const schema = { ...expected, row: vectors.terms.row as unknown as RowFormat };
+const file = (name: string) => ({ name, bytes: readFileSync(`../crates/trips/tests/exports/${name}`) });
+const zip = (files: Picked[]) => [
+  { name: "export.zip", bytes: zipSync(Object.fromEntries(files.map(({ name, bytes }) => [name, bytes]))) },
+];
 
-for (const { file, name, fields, renames, trips, skipped } of expected.cases) {
-  test(`${file} gives its trips, and the reason for every other row`, () => {
-    const table = parseTable(
-      readFileSync(new URL(`../../crates/trips/tests/exports/${file}`, import.meta.url), "utf8"),
-    );
-    const known = recipeOf(table);
-    const recipe = { ...known, fields: { ...known.fields, ...fields }, renames } as Recipe;
-    const imported = importTrips(table, recipe, schema);
-    assert.deepEqual([recipe.name, lacking(recipe, table)], [name, []]);
-    assert.deepEqual([imported.trips, imported.skipped], [trips, skipped]);
+for (const { about, files, zipped, name, fields = {}, renames, lacks, refused, ...outcome } of expected.cases) {
+  test(about, () => {
+    const opened = attempt(() => openExport(zipped ? zip(files.map(file)) : files.map(file)));
+    if (opened instanceof Unusable) return assert.equal(opened.message, refused);
+    const recipe = { ...structuredClone(opened.recipe), renames } as Recipe;
+    for (const [field, said] of Object.entries(fields) as [Field, Source][]) {
+      const known = said.column ? sourceOf(opened.table, field, said.column) : recipe.fields[field];
+      recipe.fields[field] = { ...known, ...said };
+    }
+    assert.deepEqual([recipe.name, lacking(recipe, opened.table)], [name ?? recipe.name, lacks?.[0] ?? []]);
+    if (lacks) return;
+    const { trips, skipped, payments, refusal } = importTrips(opened, recipe, schema);
+    assert.deepEqual([refusal, trips], [refused, outcome.trips ?? []]);
+    if (!refused) assert.deepEqual([skipped, payments], [outcome.skipped, outcome.payments]);
   });
 }
+
+test("a zip that is cut short, or unpacks to too much, is refused", () => {
+  const [{ name, bytes }] = zip([{ name: "trips.csv", bytes: new Uint8Array(101 << 20).fill(32) }]);
+  assert.throws(() => openExport([{ name, bytes }]), /over 100 MB/);
+  assert.throws(() => openExport([{ name, bytes: bytes.subarray(0, 1000) }]), /damaged/);
+});

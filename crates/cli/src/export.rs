@@ -1,10 +1,10 @@
 //! How `ledgerline contribute` reads a file that some app wrote.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use clap::Args;
 use ledgerline_query::{Schema, Trip};
-use ledgerline_trips::import::{ImportError, Imported, Recipe, Source, Table, import};
+use ledgerline_trips::import::{Export, ImportError, Imported, Payments, Skipped, Source, import};
 use serde_json::json;
 
 use crate::{Failure, Output};
@@ -13,10 +13,10 @@ use crate::{Failure, Output};
 #[derive(Args, Default, PartialEq)]
 #[command(next_help_heading = "Reading an export")]
 pub struct Mapping {
-    /// Find a field in this column, such as base_pay_cents=Earned:dollars. Units: dollars, minutes, hours, miles, km, times
+    /// Find a field in this column, such as distance_m=Distance:miles. Units: dollars, seconds, minutes, hours, miles, km, times, day-first
     #[arg(long = "map", value_name = "FIELD=COLUMN[:UNIT]", value_parser = pair)]
     columns: Vec<(String, String)>,
-    /// Give a field one value wherever the file has none, such as city=chicago
+    /// Give a field one value wherever the file has none, such as city=chicago or currency=usd
     #[arg(long = "set", value_name = "FIELD=VALUE", value_parser = pair)]
     values: Vec<(String, String)>,
     /// Read the file's name for a city, platform or service as the cooperative's, such as "New York City=new-york"
@@ -37,45 +37,85 @@ fn pair(text: &str) -> Result<(String, String), &'static str> {
 impl Mapping {
     /// The usable trips of an export, after listing the other rows. A file in Ledgerline's own columns is no export, unless
     /// some of these options are given: it is held to the stricter rules of `load`.
-    pub fn read(&self, file: &Path, schema: &Schema, output: Output) -> Result<Option<Vec<Trip>>, Failure> {
-        let table = std::fs::read_to_string(file).map_err(Failure::bad_input);
-        let table = table.and_then(|text| Table::parse(&text).map_err(Failure::bad_input));
-        if *self == Self::default() && table.as_ref().ok().is_none_or(Table::is_canonical) {
-            return Ok(None);
+    pub fn read(&self, files: &[PathBuf], schema: &Schema, output: Output) -> Result<Option<Vec<Trip>>, Failure> {
+        let unusable = |why: String| Failure::BadInput(format!("{}: {why}. Nothing was sent", files[0].display()));
+        let read = |file: &PathBuf| Ok((file.display().to_string(), std::fs::read(file)?));
+        let given = files.iter().map(read).collect::<std::io::Result<_>>().map_err(|why| unusable(why.to_string()))?;
+        let is_plain = *self == Self::default() && files.len() == 1;
+        let mut export = match Export::open(given) {
+            Ok(export) if is_plain && export.table.is_canonical() => return Ok(None),
+            // Parquet, for one.
+            Err(ImportError::NoTable | ImportError::TooLarge) if is_plain && !is_zip(&files[0]) => return Ok(None),
+            opened => opened.map_err(|why| unusable(why.to_string()))?,
+        };
+        self.amend(&mut export);
+        output.say(reading(&export));
+        let imported = import(&export, schema).map_err(|why| match why {
+            ImportError::Implausible(why) => unusable(why),
+            _ => unusable(format!("{why}; see --map, --set and --timezone{}", columns(&export))),
+        })?;
+        report(&imported, output);
+        if imported.trips.is_empty() {
+            return Err(unusable("it has no trip that can be used".into()));
         }
-        let table = table?;
-        let recipe = self.amend(Recipe::of(&table));
-        let Imported { trips, skipped } = import(&table, &recipe, schema).map_err(|why| unusable(file, &table, why))?;
-        output.say(format!("Read as {}. {}", recipe.name, recipe.note.unwrap_or_default()).trim_end());
-        for row in &skipped {
-            output.record(&json!({"event": "skipped", "row": row.row, "reason": row.reason}));
-            output.say(format!("Left out row {}: {}", row.row, row.reason));
-        }
-        output.record(&json!({"event": "read", "trips": trips.len(), "skipped": skipped.len()}));
-        output.say(format!("{} trips can be used, and {} rows cannot.", trips.len(), skipped.len()));
-        if trips.is_empty() {
-            return Err(Failure::BadInput(format!("{} has no trip that can be used", file.display())));
-        }
-        Ok(Some(trips))
+        Ok(Some(imported.trips))
     }
 
-    fn amend(&self, mut recipe: Recipe) -> Recipe {
+    fn amend(&self, Export { table, recipe, .. }: &mut Export) {
         for (field, place) in &self.columns {
             let (column, unit) =
                 place.rsplit_once(':').map_or((&place[..], None), |(column, unit)| (column, Some(unit)));
-            let source = Source { column: Some(column.into()), unit: unit.map(String::from), ..Source::default() };
+            let mut source = Source::of(table, field, column);
+            source.unit = unit.map(String::from).or(source.unit);
+            source.value = recipe.fields.remove(field).and_then(|it| it.value);
             recipe.fields.insert(field.clone(), source);
         }
         for (field, value) in &self.values {
             recipe.fields.entry(field.clone()).or_default().value = Some(value.clone());
         }
-        recipe.fields.entry("started_at".into()).or_default().zone.clone_from(&self.timezone);
+        if self.timezone.is_some() {
+            recipe.fields.entry("started_at".into()).or_default().zone.clone_from(&self.timezone);
+        }
         recipe.renames.extend(self.renames.iter().cloned());
-        recipe
     }
 }
 
-fn unusable(file: &Path, table: &Table, why: ImportError) -> Failure {
-    let advice = format!("Its columns are {}; see --map and --set", table.header().join(", "));
-    Failure::BadInput(format!("{}: {why}. {advice}. Nothing was sent", file.display()))
+fn is_zip(file: &Path) -> bool {
+    file.extension().is_some_and(|it| it == "zip" || it == "xlsx")
+}
+
+/// What the file is taken for. Headings that were guessed at are listed, to be checked.
+fn reading(Export { recipe, .. }: &Export) -> String {
+    let mut text = format!("Read as {}. {}", recipe.name, recipe.note.as_deref().unwrap_or_default());
+    for (field, Source { column, unit, .. }) in recipe.fields.iter().filter(|_| recipe.guessed) {
+        if let Some(column) = column {
+            let unit = unit.as_ref().map(|it| format!(":{it}")).unwrap_or_default();
+            text += &format!("\n  --map \"{field}={column}{unit}\"");
+        }
+    }
+    text
+}
+
+fn columns(Export { table, recipe, .. }: &Export) -> String {
+    if recipe.guessed { format!(". Its columns are {}", table.header().join(", ")) } else { String::new() }
+}
+
+fn report(Imported { trips, skipped, payments }: &Imported, output: Output) {
+    for Skipped { place, reason } in skipped {
+        output.record(&json!({"event": "skipped", "file": place.file, "row": place.row, "reason": reason}));
+        output.say(format!("Left out row {} of {}: {reason}", place.row, place.file));
+    }
+    if let Some(Payments { all, imported }) = payments {
+        let dollars = |cents: i128| format!("${:.2}", cents as f64 / 100.0);
+        output.record(&json!({"event": "payments", "all": all, "imported": imported}));
+        output.say(format!(
+            "These trips paid {}, with {} of tips, after {} of commission. Another {} in the payments is for none of them.",
+            dollars(imported.earned()),
+            dollars(imported.tips),
+            dollars(-imported.commission),
+            dollars(all.earned() - imported.earned()),
+        ));
+    }
+    output.record(&json!({"event": "read", "trips": trips.len(), "skipped": skipped.len()}));
+    output.say(format!("{} trips can be used, and {} rows cannot.", trips.len(), skipped.len()));
 }

@@ -34,8 +34,9 @@ pub struct Load {
 
 #[derive(Args)]
 pub struct Contribute {
-    /// Uber's driver export, Argyle's activities, a CSV or Parquet file in Ledgerline's columns, or any CSV with --map
-    file: PathBuf,
+    /// Uber's zip (or its trips and payments files), Argyle's activities, Ledgerline's columns as CSV or Parquet, or any table
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
     /// Your key file, as the driver's page gives it, if it is not the one in the network's folder
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
@@ -57,8 +58,8 @@ impl Contribute {
         let home = options.home()?;
         let loader = own_loader(&home, self.key)?;
         let schema = home::schema(loader.client()).await;
-        let Some(trips) = self.mapping.read(&self.file, &schema, options.output())? else {
-            return send(options, &home, loader, &self.file, |path| Reader::own(path, &schema)).await;
+        let Some(trips) = self.mapping.read(&self.files, &schema, options.output())? else {
+            return send(options, &home, loader, &self.files[0], |path| Reader::own(path, &schema)).await;
         };
         if self.mapping.dry_run {
             return Ok(());

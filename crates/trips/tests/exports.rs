@@ -1,23 +1,24 @@
 //! Exports from apps. The web page's tests read the same files, and expect the same.
 
+use std::collections::BTreeMap;
+use std::io::{Cursor, Write};
 use std::path::{Path, PathBuf};
 
 use ledgerline_query::Schema;
 use ledgerline_trips::Reader;
-use ledgerline_trips::import::{Recipe, Table, import};
+use ledgerline_trips::import::{Export, File, ImportError, Imported, Source, import};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use zip::ZipWriter;
+use zip::write::SimpleFileOptions;
 
 fn path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/exports").join(name)
 }
 
-fn table(name: &str) -> Table {
-    Table::parse(&std::fs::read_to_string(path(name)).unwrap()).unwrap()
-}
-
-fn decode<T: DeserializeOwned>(value: &Value) -> T {
-    T::deserialize(value).unwrap()
+fn decode<T: DeserializeOwned + Default>(value: &Value) -> T {
+    Option::deserialize(value).unwrap().unwrap_or_default()
 }
 
 fn expected() -> (Schema, Vec<Value>) {
@@ -25,25 +26,57 @@ fn expected() -> (Schema, Vec<Value>) {
     (Schema::new(decode(&expected["cities"]), decode(&expected["platforms"])).unwrap(), decode(&expected["cases"]))
 }
 
+fn zipped(files: Vec<File>) -> Vec<File> {
+    let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
+    for (name, bytes) in files {
+        zip.start_file(name, SimpleFileOptions::default()).unwrap();
+        zip.write_all(&bytes).unwrap();
+    }
+    vec![("export.zip".into(), zip.finish().unwrap().into_inner())]
+}
+
+/// Reads a case's files, with what its driver says of them.
+fn read(case: &Value, schema: &Schema) -> Result<Imported, ImportError> {
+    let names: Vec<String> = decode(&case["files"]);
+    let files = names.iter().map(|name| (name.clone(), std::fs::read(path(name)).unwrap())).collect();
+    let mut export = Export::open(if case["zipped"] == true { zipped(files) } else { files })?;
+    assert!(case["name"].is_null() || case["name"] == export.recipe.name);
+    export.recipe.renames = decode(&case["renames"]);
+    for (field, said) in decode::<BTreeMap<String, Source>>(&case["fields"]) {
+        let source = export.recipe.fields.entry(field.clone()).or_default();
+        if let Some(column) = said.column {
+            *source = Source::of(&export.table, &field, &column);
+        }
+        source.value = said.value.or(source.value.take());
+        source.unit = said.unit.or(source.unit.take());
+        source.zone = said.zone.or(source.zone.take());
+    }
+    import(&export, schema)
+}
+
 #[test]
-fn each_export_gives_its_trips_and_the_reason_for_every_other_row() {
+fn each_export_gives_its_trips_and_the_reason_for_every_other_row_or_is_refused_whole() {
     let (schema, cases) = expected();
     for case in cases {
-        let table = table(case["file"].as_str().unwrap());
-        let mut recipe = Recipe::of(&table);
-        recipe.renames = decode(&case["renames"]);
-        recipe.fields.append(&mut decode(&case["fields"]));
-        let imported = import(&table, &recipe, &schema).unwrap();
-        assert_eq!(recipe.name, case["name"]);
-        assert_eq!(json!(imported), json!({"trips": case["trips"], "skipped": case["skipped"]}));
+        let about = &case["about"];
+        match read(&case, &schema) {
+            Ok(imported) => {
+                for part in ["trips", "skipped", "payments"] {
+                    assert_eq!(json!(imported)[part], case[part], "{about}");
+                }
+            }
+            Err(ImportError::Unmapped(unsaid)) => assert_eq!(unsaid.join(", "), case["lacks"][1], "{about}"),
+            Err(why) => assert_eq!(why.to_string(), case["refused"], "{about}"),
+        }
     }
 }
 
 #[test]
-fn an_export_that_lacks_a_field_is_refused_whole() {
-    let table = table("argyle.json");
-    let error = import(&table, &Recipe::of(&table), &expected().0).unwrap_err();
-    assert_eq!(error.to_string(), "nothing says where to find city");
+fn a_zip_that_is_cut_short_or_unpacks_to_too_much_is_refused() {
+    let mut files = zipped(vec![("trips.csv".into(), vec![b' '; 101 << 20])]);
+    assert!(matches!(Export::open(files.clone()), Err(ImportError::TooLarge)));
+    files[0].1.truncate(1000);
+    assert!(matches!(Export::open(files), Err(ImportError::Zip)));
 }
 
 #[test]
@@ -51,6 +84,7 @@ fn the_canonical_recipe_reads_a_good_row_as_the_strict_reader_does() {
     let (schema, file) = (expected().0, tempfile::NamedTempFile::new().unwrap());
     let text = std::fs::read_to_string(path("canonical.csv")).unwrap().lines().take(3).collect::<Vec<_>>().join("\n");
     std::fs::write(&file, &text).unwrap();
-    let (strict, table) = (Reader::own(&file, &schema).unwrap().next().unwrap().unwrap(), Table::parse(&text).unwrap());
-    assert_eq!(import(&table, &Recipe::of(&table), &schema).unwrap().trips, strict.trips.unwrap());
+    let strict = Reader::own(&file, &schema).unwrap().next().unwrap().unwrap();
+    let export = Export::open(vec![("own.csv".into(), text.into())]).unwrap();
+    assert_eq!(import(&export, &schema).unwrap().trips, strict.trips.unwrap());
 }

@@ -2,79 +2,76 @@
 
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { Refusal } from "../pool/trouble.ts";
+import { type Export, type Skipped, openExport } from "../trips/export.ts";
 import { type Imported, importTrips } from "../trips/import.ts";
-import { type Recipe, lacking, recipeOf } from "../trips/recipe.ts";
-import { type Table, Unusable, parseTable } from "../trips/table.ts";
+import { type Recipe, lacking } from "../trips/recipe.ts";
+import { Unusable, attempt } from "../trips/table.ts";
 import { distinct } from "../trips/trip.ts";
+import { t } from "../ui/language.ts";
 import { Download } from "../ui/parts.tsx";
-import { counted } from "../ui/words.ts";
 import { Doing, useTerms, useWork } from "../ui/work.tsx";
 import { Contribute } from "./contribute.tsx";
-import { Mapping, Renames } from "./mapping.tsx";
+import { Mapping, Renames, zoned } from "./mapping.tsx";
 import { Pay } from "./pay.tsx";
 import type { Own } from "./wallet.ts";
 
-const MOST_BYTES = 50 << 20;
 const MOST_LISTED = 200;
 
-async function read(file: File): Promise<Table> {
-  try {
-    if (file.size > MOST_BYTES) throw new Unusable("it is over 50 MB");
-    const text = await file.text();
-    if (text.startsWith("PK\x03\x04")) throw new Unusable("it is a zip or a spreadsheet. Unzip it, or save it as CSV");
-    const table = parseTable(text);
-    if (table.rows.length === 0 || text.includes("\0")) throw new Unusable("it holds no table of trips");
-    return table;
-  } catch (error) {
-    throw error instanceof Unusable ? new Refusal(`${file.name} cannot be used: ${error.message}.`) : error;
-  }
+async function read(files: File[]): Promise<Export> {
+  const load = async (file: File) => ({ name: file.name, bytes: new Uint8Array(await file.arrayBuffer()) });
+  const picked = await Promise.all(files.map(load));
+  const opened = attempt(() => openExport(picked));
+  if (opened instanceof Unusable) throw new Refusal(t("{0} cannot be used: {1}.", files[0].name, opened.message));
+  return opened;
 }
 
 export function Add(own: Own) {
-  const [[picked, setPicked], reading] = [useState<{ table: Table; at: number }>(), useWork()];
+  const [[picked, setPicked], reading] = [useState<{ opened: Export; at: number }>(), useWork()];
   const [sending, setSending] = useState(false);
   // The council's signature takes a slow phone a moment to check, which is best spent while its owner finds the file.
   useEffect(() => void own.pool.bulletin().catch(() => {}), []);
-  const pick = (file?: File) => {
+  const pick = (files: File[]) => {
     setPicked(undefined);
-    if (file) reading.start(async () => setPicked({ table: await read(file), at: Date.now() }));
+    if (files.length > 0) reading.start(async () => setPicked({ opened: await read(files), at: Date.now() }));
   };
   return (
     <>
       <section class="card">
         <label>
-          Your export
+          {t("Your export")}
           <input
             class="picker"
             type="file"
+            multiple
             disabled={sending}
-            onChange={(event) => pick(event.currentTarget.files?.[0])}
+            onChange={(event) => pick(Array.from(event.currentTarget.files ?? []))}
           />
         </label>
-        <Doing work={reading}>Reading it…</Doing>
+        <Doing work={reading}>{t("Reading it…")}</Doing>
         {!picked && (
           <p class="faint">
-            Uber's <code>driver_lifetime_trips-0.csv</code>, Argyle's activities, or any CSV with a row for each trip.
-            It is read on this device, and nothing is sent until you say so.
+            {t(
+              "The zip that Uber sent you, Argyle's activities, or any CSV with a row for each trip. It is read on this device, and nothing is sent until you say so.",
+            )}
           </p>
         )}
       </section>
-      {picked && <Export key={picked.at} {...own} table={picked.table} sending={sending} onSending={setSending} />}
+      {picked && <Opened key={picked.at} {...own} opened={picked.opened} sending={sending} onSending={setSending} />}
     </>
   );
 }
 
-function Export({
-  table,
+function Opened({
+  opened,
   sending,
   onSending,
   ...own
-}: Own & { table: Table; sending: boolean; onSending(is: boolean): void }) {
+}: Own & { opened: Export; sending: boolean; onSending(is: boolean): void }) {
+  const { table, recipe: known } = opened;
   const [schema, listing] = useTerms(own.pool);
-  const known = useMemo(() => recipeOf(table), []);
-  const [recipe, setRecipe] = useState<Recipe>(known);
+  const [recipe, setRecipe] = useState(() => inOwnZone(known));
   const imported = useMemo(
-    () => (lacking(recipe, table).length > 0 ? undefined : importTrips(table, recipe, schema)),
+    () => (lacking(recipe, table).length > 0 ? undefined : importTrips(opened, recipe, schema)),
     [recipe, schema.cities.length],
   );
   const trips = useMemo(() => distinct(imported?.trips ?? []), [imported]);
@@ -82,19 +79,22 @@ function Export({
   return (
     <>
       <p class="faint" role="status">
-        Read as {known.name}, with {counted(table.rows.length, "row")}. {known.note}
+        {t("Read as {0}.", t(known.name))} {known.note && t(known.note)}
       </p>
       <div class="stack" hidden={sending}>
-        {lacking(known, table).length > 0 && <Mapping {...editing} table={table} known={known} />}
+        {(known.guessed || lacking(known, table).length > 0) && <Mapping {...editing} table={table} known={known} />}
         {imported && imported.strangers.size > 0 && (
           <>
-            <Doing work={listing}>Asking whether any cities have been added…</Doing>
+            <Doing work={listing}>{t("Asking whether any cities have been added…")}</Doing>
             <Renames {...editing} strangers={imported.strangers} />
           </>
         )}
       </div>
-      {trips.length > 0 && <Pay trips={trips} />}
-      {imported && imported.skipped.length > 0 && <Skipped {...imported} />}
+      <div role="alert">
+        {imported?.refusal && <p class="notice bad">{t("This cannot be sent: {0}.", imported.refusal)}</p>}
+      </div>
+      {trips.length > 0 && <Pay trips={trips} payments={imported?.payments} />}
+      {imported && imported.skipped.length > 0 && <LeftOut {...imported} />}
       {trips.length > 0 && (
         <Contribute key={JSON.stringify([recipe, trips.length])} {...own} trips={trips} onSending={onSending} />
       )}
@@ -102,24 +102,28 @@ function Export({
   );
 }
 
-function Skipped({ trips, skipped }: Imported) {
+/** Offers the device's time zone, if the file needs one. */
+function inOwnZone(recipe: Recipe): Recipe {
+  const { started_at } = recipe.fields;
+  return started_at ? { ...recipe, fields: { ...recipe.fields, started_at: zoned(started_at) } } : recipe;
+}
+
+function LeftOut({ trips, skipped, refusal }: Imported) {
+  const hasSeveralFiles = skipped.some(({ file }) => file !== skipped[0].file);
+  const line = ({ file, row, reason }: Skipped) =>
+    t("Row {0}: {1}", hasSeveralFiles ? `${row} (${file})` : String(row), reason);
   return (
-    <details open={trips.length === 0}>
-      <summary>{counted(skipped.length, "row")} cannot be used</summary>
+    <details open={trips.length === 0 && !refusal}>
+      <summary>{t("{0} {0|row|rows} cannot be used", skipped.length)}</summary>
       <ul class="faint">
-        {skipped.slice(0, MOST_LISTED).map(({ row, reason }) => (
-          <li>
-            Row {row}: {reason}
-          </li>
+        {skipped.slice(0, MOST_LISTED).map((it) => (
+          <li>{line(it)}</li>
         ))}
       </ul>
       {skipped.length > MOST_LISTED && (
         <p>
-          <Download
-            name="unusable-rows.txt"
-            text={() => skipped.map(({ row, reason }) => `Row ${row}: ${reason}\n`).join("")}
-          >
-            Download the whole list
+          <Download name="unusable-rows.txt" text={() => skipped.map((it) => `${line(it)}\n`).join("")}>
+            {t("Download the whole list")}
           </Download>
         </p>
       )}

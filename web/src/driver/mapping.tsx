@@ -2,28 +2,36 @@
 
 import type { Charter } from "../pool/charter.ts";
 import { unitsOf } from "../trips/amount.ts";
+import { sourceOf } from "../trips/guess.ts";
 import { type Imported, choicesOf } from "../trips/import.ts";
-import { FIELDS, type Field, type Recipe, type Source, lacking } from "../trips/recipe.ts";
-import type { Table } from "../trips/table.ts";
+import { type Field, OTHER, type Recipe, type Source, lacking } from "../trips/recipe.ts";
+import { type Table, filled } from "../trips/table.ts";
+import { t } from "../ui/language.ts";
 import { Choice } from "../ui/parts.tsx";
-import { titled } from "../ui/words.ts";
+import { named } from "../ui/words.ts";
 
-const NAMES: Record<Field, string> = {
-  started_at: "Start time",
-  city: "City",
-  platform: "App",
-  service: "Kind of work",
-  duration_s: "Length of the trip",
-  wait_s: "Unpaid wait before it",
-  distance_m: "Distance",
-  base_pay_cents: "Pay without tips",
-  tip_cents: "Tip",
-  bonus_cents: "Bonus",
-  rider_fare_cents: "What the customer paid",
-  surge_pct: "Surge",
-};
+const names = (): Record<Field, string> => ({
+  started_at: t("Start time"),
+  started_on: t("Date, if it is apart"),
+  ended_at: t("End time"),
+  duration_s: t("Length of the trip"),
+  added_s: t("Time to add, such as the drive to the pickup"),
+  distance_m: t("Distance"),
+  base_pay_cents: t("Pay without tips"),
+  currency: t("Currency"),
+  city: t("City"),
+  platform: t("App"),
+  service: t("Kind of work"),
+  tip_cents: t("Tip"),
+  bonus_cents: t("Bonus"),
+  rider_fare_cents: t("What the customer paid"),
+  wait_s: t("Unpaid wait before it"),
+  surge_pct: t("Surge"),
+});
 const OWN_ZONE = Intl.DateTimeFormat().resolvedOptions().timeZone;
 const ZONES = [...new Set([OWN_ZONE, ...Intl.supportedValuesOf("timeZone")])];
+
+export const zoned = (source: Source): Source => (source.zone === "" ? { ...source, zone: OWN_ZONE } : source);
 
 interface Editing {
   schema: Charter;
@@ -31,72 +39,73 @@ interface Editing {
   onChange(recipe: Recipe): void;
 }
 
-/** Asks for what the `known` recipe lacks. If it knows no column at all, the optional fields are offered too. */
+/** Asks for what the `known` recipe lacks. If it was guessed, the guesses are shown too, and the rest is offered. */
 export function Mapping({ table, known, ...editing }: Editing & { table: Table; known: Recipe }) {
-  const needed = lacking(known, table);
-  const optional = known.marks.length > 0 ? [] : FIELDS.filter((field) => !needed.includes(field));
-  const ask = (field: Field) => (
-    <Origin key={field} {...editing} table={table} field={field} usual={known.fields[field]} />
-  );
-  const left = lacking(editing.recipe, table).map((field) => NAMES[field].toLowerCase());
+  const [fields, needed] = [Object.keys(names()) as Field[], lacking(known, table)];
+  const shown = fields.filter((field) => needed.includes(field) || (known.guessed && known.fields[field]?.column));
+  const ask = (field: Field) => <Origin key={field} {...editing} table={table} field={field} />;
+  const left = lacking(editing.recipe, table).map((field) => names()[field].toLowerCase());
   return (
     <section class="card">
-      <h2>Say what is where</h2>
-      {needed.map(ask)}
-      {optional.length > 0 && (
+      <h2>{known.guessed ? t("Check what is where") : t("What the file does not say")}</h2>
+      {shown.map(ask)}
+      {known.guessed && (
         <details>
-          <summary>Tips, waits and more</summary>
-          {optional.map(ask)}
+          <summary>{t("Other columns")}</summary>
+          {fields.filter((field) => !shown.includes(field)).map(ask)}
         </details>
       )}
-      <div role="status">{left.length > 0 && <p class="faint">Still needed: {left.join(", ")}.</p>}</div>
+      <div role="status">{left.length > 0 && <p class="faint">{t("Still needed: {0}.", left.join(", "))}</p>}</div>
     </section>
   );
 }
 
-function Origin({
-  schema,
-  recipe,
-  onChange,
-  table,
-  field,
-  usual,
-}: Editing & { table: Table; field: Field; usual?: Source }) {
-  const [source, units] = [recipe.fields[field] ?? {}, [...unitsOf(field).keys()]];
+function Origin({ schema, recipe, onChange, table, field }: Editing & { table: Table; field: Field }) {
+  const [source, usual] = [recipe.fields[field] ?? {}, OTHER.fields[field]];
   const set = (next: Source) => onChange({ ...recipe, fields: { ...recipe.fields, [field]: next } });
-  const choices = choicesOf(field, schema) ?? [];
+  const choices =
+    field === "currency"
+      ? [
+          ["usd", t("US dollars")],
+          ["other", t("Another currency")],
+        ]
+      : [...(choicesOf(field, schema) ?? [])].sort().map((value) => [value, t("Always {0}", named(value))]);
+  const sample = (column: string) => filled(table, column)[0]?.slice(0, 24) ?? "";
+  const columns = recipe.guessed || recipe.marks ? table.header.filter(Boolean) : [];
+  const isNeeded = lacking({ ...recipe, fields: { ...recipe.fields, [field]: usual } }, table).includes(field);
   const options = [
-    ["", usual?.value === undefined ? "Choose…" : "Not in this file"],
-    ...[...choices].sort().map((value) => [`value ${value}`, `Always ${titled(value)}`]),
-    ...table.header.map((column, at) => [
-      `column ${column}`,
-      `Column “${column}” (${table.rows[0][at]?.slice(0, 24) ?? ""})`,
-    ]),
+    ["", isNeeded ? t("Choose…") : t("Not in this file")],
+    ...choices.map(([value, name]) => [`value ${value}`, name]),
+    ...columns.map((column) => [`column ${column}`, t("Column “{0}” ({1})", column, sample(column))]),
   ];
   const choose = (option: string) => {
     const name = option.slice(option.indexOf(" ") + 1);
-    if (!option.startsWith("column")) return set(option ? { value: name } : { ...usual });
-    set({ value: usual?.value, column: name, unit: units[0], zone: field === "started_at" ? OWN_ZONE : undefined });
+    if (option.startsWith("column")) set({ ...usual, ...zoned(sourceOf(table, field, name)) });
+    else set(option ? { value: name } : { ...usual });
   };
-  const chosen = source.column
-    ? `column ${source.column}`
-    : choices.length > 0 && source.value
-      ? `value ${source.value}`
-      : "";
+  const value = choices.length > 0 && source.value ? `value ${source.value}` : "";
+  const units = unitsOf(field).length > 0 ? unitsOf(field).map(({ name }) => name) : ["month-first", "day-first"];
   return (
     <div class="fields">
-      <Choice label={NAMES[field]} value={chosen} options={options} onChoose={choose} />
-      {source.unit && (
+      {options.length > 1 && (
         <Choice
-          label={`${NAMES[field]} is in`}
+          label={names()[field]}
+          value={source.column ? `column ${source.column}` : value}
+          options={options}
+          onChoose={choose}
+        />
+      )}
+      {source.unit !== undefined && (
+        <Choice
+          label={t("{0}: its unit", names()[field])}
           value={source.unit}
-          options={units.map((unit) => [unit])}
+          options={[["", t("Choose…")], ...units.map((unit) => [unit, named(unit)])]}
           onChoose={(unit) => set({ ...source, unit })}
         />
       )}
       {source.zone && (
         <Choice
-          label="Time zone you drove in"
+          label={t("Time zone you drove in")}
           value={source.zone}
           options={ZONES.map((zone) => [zone])}
           onChoose={(zone) => set({ ...source, zone })}
@@ -111,14 +120,14 @@ const MOST_RENAMED = 20;
 export function Renames({ schema, recipe, onChange, strangers }: Editing & Pick<Imported, "strangers">) {
   const ask = ([name, field]: [string, Field]) => {
     const options = [
-      ["", "Leave these trips out"],
-      ...[...choicesOf(field, schema)!].sort().map((it) => [it, titled(it)]),
+      ["", t("Leave these trips out")],
+      ...[...choicesOf(field, schema)!].sort().map((it) => [it, named(it)]),
     ];
     const rename = (ours: string) => onChange({ ...recipe, renames: { ...recipe.renames, [name]: ours } });
     return (
       <Choice
         key={name}
-        label={`${NAMES[field]} “${name}”`}
+        label={`${names()[field]} “${name}”`}
         value={recipe.renames?.[name]}
         options={options}
         onChoose={rename}
@@ -127,7 +136,7 @@ export function Renames({ schema, recipe, onChange, strangers }: Editing & Pick<
   };
   return (
     <section class="card">
-      <h2>Names that the cooperative does not list</h2>
+      <h2>{t("Names that the cooperative does not list")}</h2>
       {[...strangers].slice(0, MOST_RENAMED).map(ask)}
     </section>
   );

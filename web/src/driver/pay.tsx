@@ -1,60 +1,118 @@
 // The driver's own trips and pay, worked out on the device.
 
+import type { Imported } from "../trips/import.ts";
 import { type Trip, hourlyPay, pay, wallClock } from "../trips/trip.ts";
+import type { Sums } from "../trips/uber/payments.ts";
+import { locale, t } from "../ui/language.ts";
 import { Figures, Table } from "../ui/parts.tsx";
-import { counted, money, titled, whole } from "../ui/words.ts";
+import { money, named, whole } from "../ui/words.ts";
 
 const MOST_LISTED = 500;
-const DAY = new Intl.DateTimeFormat("en-US", { dateStyle: "medium", timeZone: "UTC" });
-const START = new Intl.DateTimeFormat("en-US", {
-  month: "short",
-  day: "numeric",
-  hour: "numeric",
-  minute: "2-digit",
-  timeZone: "UTC",
-});
+
+const total = (trips: Trip[], of: (trip: Trip) => number) => trips.reduce((sum, trip) => sum + of(trip), 0);
+const dates = (options: Intl.DateTimeFormatOptions) => new Intl.DateTimeFormat(locale, { ...options, timeZone: "UTC" });
 
 /** The trips come latest first. */
-export function Pay({ trips }: { trips: Trip[] }) {
-  const total = (of: (trip: Trip) => number) => trips.reduce((sum, trip) => sum + of(trip), 0);
-  const [earned, driving, waiting] = [total(pay), total((trip) => trip.duration_s), total((trip) => trip.wait_s)];
+export function Pay({ trips, payments }: Pick<Imported, "trips" | "payments">) {
+  const earned = total(trips, pay);
+  const working = total(trips, (trip) => trip.duration_s);
+  const waiting = total(trips, (trip) => trip.wait_s);
   const figures: [string, string][] = [
-    [money((earned * 3600) / driving), "an hour on trips"],
-    [money((earned * 3600) / (driving + waiting)), waiting > 0 ? "an hour with waits" : "with waits (none listed)"],
-    [money(earned), "earned"],
-    [whole(trips.length), trips.length === 1 ? "trip" : "trips"],
+    [money((earned * 3600) / working), t("an hour on trips")],
+    waiting > 0
+      ? [money((earned * 3600) / (working + waiting)), t("an hour with waits")]
+      : [money(total(trips, (trip) => trip.tip_cents)), t("in tips")],
+    [money(earned), t("earned")],
+    [whole(trips.length), t("{0|trip|trips}", trips.length)],
   ];
+  const days = dates({ dateStyle: "medium" }).formatRange(wallClock(trips.at(-1)!), wallClock(trips[0]));
+  return (
+    <section class="card">
+      <h2>{t("Your pay")}</h2>
+      <Figures figures={figures} />
+      <p class="faint">{t("{0}, before fuel and other costs. Only you see this.", days)}</p>
+      <Cut trips={trips} />
+      {payments && <Statement {...payments} />}
+      <Trips trips={trips} />
+    </section>
+  );
+}
+
+/** Tips are on neither side of it. */
+function Cut({ trips }: { trips: Trip[] }) {
+  const priced = trips.filter((trip) => trip.rider_fare_cents !== null);
+  const fares = total(priced, (trip) => trip.rider_fare_cents!);
+  const cut = fares - total(priced, (trip) => trip.base_pay_cents + trip.bonus_cents);
+  if (fares === 0)
+    return <p class="faint">{t("This file does not say what customers paid, so the app's cut is not known.")}</p>;
+  return (
+    <div>
+      <h3>{t("The app's cut: {0}%", Math.round((100 * cut) / fares))}</h3>
+      <p>
+        {t(
+          "Customers paid {0} for {1} {1|trip|trips}, before tips. {2} of that did not reach you.",
+          money(fares),
+          priced.length,
+          money(cut),
+        )}
+      </p>
+    </div>
+  );
+}
+
+function Statement({ all, imported }: NonNullable<Imported["payments"]>) {
+  const kinds: [keyof Sums, string][] = [
+    ["fares", t("Fares")],
+    ["commission", t("Commission")],
+    ["bonuses", t("Bonuses")],
+    ["tips", t("Tips")],
+    ["passed_on", t("Tolls, tax, cash")],
+    ["unknown", t("Unknown")],
+  ];
+  const rows = kinds
+    .filter(([kind]) => all[kind] !== 0)
+    .map(([kind, name]) => [name, money(imported[kind]), money(all[kind] - imported[kind])]);
+  return (
+    <details>
+      <summary>{t("Check it against Uber's payments")}</summary>
+      <Table
+        label={t("Uber's payments")}
+        columns={[t("Line"), t("These trips"), t("Left out")]}
+        words={1}
+        rows={rows}
+      />
+      <p class="faint">
+        {t("Tolls, tax and cash are not counted as pay. Riders or orders that you carried together make one trip.")}
+      </p>
+    </details>
+  );
+}
+
+function Trips({ trips }: { trips: Trip[] }) {
+  const start = dates({ month: "short", day: "numeric", hour: "numeric", minute: "2-digit" });
   const row = (trip: Trip) => [
     <>
-      {START.format(wallClock(trip))}, {Math.round(trip.duration_s / 60)} min
+      {start.format(wallClock(trip))}, {Math.round(trip.duration_s / 60)} min
       <div class="faint">
-        {titled(trip.platform)}, {titled(trip.city)}
+        {named(trip.platform)}, {named(trip.city)}
       </div>
     </>,
     money(pay(trip)),
     money(hourlyPay(trip)),
   ];
   return (
-    <section class="card">
-      <h2>Your pay</h2>
-      <Figures figures={figures} />
-      <p class="faint">
-        {DAY.formatRange(wallClock(trips.at(-1)!), wallClock(trips[0]))}, before fuel and other costs. Only you see
-        this.
-      </p>
-      <details>
-        <summary>
-          {trips.length > MOST_LISTED
-            ? `See the latest ${MOST_LISTED} trips`
-            : `See the ${counted(trips.length, "trip")}`}
-        </summary>
-        <Table
-          label="Your trips"
-          columns={["Trip", "Pay", "An hour"]}
-          words={1}
-          rows={trips.slice(0, MOST_LISTED).map(row)}
-        />
-      </details>
-    </section>
+    <details>
+      <summary>
+        {trips.length > MOST_LISTED
+          ? t("See the latest {0} trips", MOST_LISTED)
+          : t("See the {0} {0|trip|trips}", trips.length)}
+      </summary>
+      <Table
+        label={t("Your trips")}
+        columns={[t("Trip"), t("Pay"), t("An hour")]}
+        words={1}
+        rows={trips.slice(0, MOST_LISTED).map(row)}
+      />
+    </details>
   );
 }

@@ -1,22 +1,45 @@
 // Decimal text as a whole number of seconds, metres or cents: crates/trips/src/import/amount.rs.
 
 import UNITS from "../../../crates/trips/recipes/units.json";
+import { t } from "../ui/language.ts";
 import { Unusable } from "./table.ts";
 
 const DECIMAL = /^\$?(\d{1,3}(?:,\d{3}){1,3}|\d{1,12}|)(?:\.(\d{1,18})\d*)?$/;
+const WITH_UNITS = /^([$\d.,]+ ?[a-z]+ ?)+$/;
+const STOPWATCH = /^\d{1,3}(:[0-5]\d){1,2}$/;
 
-/** Each unit that a field may be given in, as a fraction of the field's own. The first is the likeliest. */
-export const unitsOf = (field: string): Map<string, number[]> =>
-  new Map(Object.entries(UNITS[field.split("_").at(-1) as keyof typeof UNITS] ?? {}));
+type Unit = (typeof UNITS.s)[number];
 
-/** The amount in the field's own unit, with a half rounded up. */
+/** The units that a field may be given in. */
+export const unitsOf = (field: string): Unit[] => UNITS[field.split("_").at(-1) as keyof typeof UNITS] ?? [];
+
+export const unitCalled = (field: string, word: string) => unitsOf(field).find(({ words }) => words.includes(word));
+
+/** The amount in the field's own unit, with a half rounded up. Units in the text, as in 12 min 30 s, outrank `unit`. */
 export function amount(text: string, field: string, unit?: string): number {
+  const parts = ownParts(text, field, unit) ?? [[text, unit]];
+  return parts.reduce((sum, [number, unit]) => sum + convert(number, field, unit), 0);
+}
+
+/** The numbers of a text that names its own units, each with its unit. 16:55 needs `unit` to say what the 16 is. */
+export function ownParts(text: string, field: string, unit?: string): [string, string][] | undefined {
+  if (field.endsWith("_s") && STOPWATCH.test(text)) {
+    const numbers = text.split(":");
+    const units = numbers.length === 3 || unit === "hours" ? ["hours", "minutes", "seconds"] : ["minutes", "seconds"];
+    return numbers.length === 3 || unit === units[0] ? numbers.map((it, at) => [it, units[at]]) : undefined;
+  }
+  const lower = text.toLowerCase();
+  if (!WITH_UNITS.test(lower)) return undefined;
+  return [...lower.matchAll(/([$\d.,]+) ?([a-z]+)/g)].map(([, number, word]) => [number, word]);
+}
+
+function convert(text: string, field: string, unit?: string): number {
   const [, whole = "", part = ""] = DECIMAL.exec(text) ?? [];
-  if (whole + part === "") throw new Unusable(`"${text}" is not a number of zero or more`);
+  if (whole + part === "") throw new Unusable(t('"{0}" is not a number of zero or more', text));
   const [digits, scale] = [BigInt(whole.replaceAll(",", "") + part), 10n ** BigInt(part.length)];
-  if (unit === undefined && digits % scale !== 0n) throw new Unusable(`"${text}" is not a whole number`);
-  const fraction = unit === undefined ? [1, 1] : unitsOf(field).get(unit.toLowerCase());
-  if (!fraction) throw new Unusable(`"${unit}" is not a unit for it`);
+  if (unit === undefined && digits % scale !== 0n) throw new Unusable(t('"{0}" is not a whole number', text));
+  const fraction = unit === undefined ? [1, 1] : unitCalled(field, unit.toLowerCase())?.is;
+  if (!fraction) throw new Unusable(t('"{0}" is not a unit for it', unit!));
   const over = BigInt(fraction[1]) * scale;
   return Number((digits * BigInt(fraction[0]) + over / 2n) / over);
 }

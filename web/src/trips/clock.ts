@@ -1,9 +1,10 @@
 // Working out the driver's own clock from the ways in which exports write times: crates/trips/src/import/clock.rs.
 
+import { t } from "../ui/language.ts";
 import { Unusable } from "./table.ts";
 
 const TIME = /^(\d{4}-\d\d-\d\d)[T ](\d\d:\d\d)(?:(:[0-5]\d)(?:\.(\d{1,9}))?)? ?(Z|UTC|[+-]\d\d:?[0-5]\d)?$/i;
-const AMERICAN = /^(\d\d?)\/(\d\d?)\/(\d{4}),? (\d\d?)((?::\d\d){1,2}) ?([AP]M)?$/i;
+const LOOSE = /^(\d{1,4})([/.-])(\d\d?)[/.-](\d{1,4}),? (\d\d?):(\d\d?)(:\d\d)? ?(?:([AP])\.? ?M\.?)?$/i;
 const MINUTE = 60_000;
 const DAY = 24 * 60 * MINUTE;
 const MAX_OFFSET_MINUTES = 14 * 60;
@@ -17,14 +18,14 @@ interface Reading {
 }
 
 /** The time as the Rust client spells it, given the same moment in UTC or else the zone's name, if either is known. */
-export function timestamp(text: string, utc?: string, zone?: string): string {
-  let time = read(text);
+export function timestamp(text: string, dayFirst: boolean, utc?: string, zone?: string): string {
+  let time = read(text, dayFirst);
   if (utc !== undefined) time.offset = Math.round((time.wall - read(utc).wall) / MINUTE);
   else if (zone !== undefined) time = inZone(time, offsetsIn(zone));
-  else if (time.offset === undefined) throw new Unusable(`"${text}" does not say which time zone it is in`);
+  else if (time.offset === undefined) throw new Unusable(t('"{0}" does not say which time zone it is in', text));
 
   const { wall, offset = Infinity } = time;
-  if (Math.abs(offset) > MAX_OFFSET_MINUTES) throw new Unusable(`no local clock showed "${text}"`);
+  if (Math.abs(offset) > MAX_OFFSET_MINUTES) throw new Unusable(t('no local clock showed "{0}"', text));
   const fraction = time.fraction.padEnd(9, "0").replace(/(000)+$/, "");
   const ahead = new Date(Math.abs(offset) * MINUTE).toISOString().slice(11, 16);
   return `${seconds(wall)}${fraction && "."}${fraction}${offset < 0 ? "-" : "+"}${ahead}`;
@@ -32,23 +33,29 @@ export function timestamp(text: string, utc?: string, zone?: string): string {
 
 const seconds = (wall: number) => new Date(wall).toISOString().slice(0, 19);
 
-function read(text: string): Reading {
-  const [, date, minute, second = ":00", fraction = "", offset] = TIME.exec(yearFirst(text) ?? text) ?? [];
+/** What the clock showed, in seconds, whatever zone the text claims. */
+export const wallSeconds = (text: string) => read(text).wall / 1000;
+
+export const wallText = (wallSeconds: number) => seconds(wallSeconds * 1000);
+
+function read(text: string, dayFirst = false): Reading {
+  const [, date, minute, second = ":00", fraction = "", offset] = TIME.exec(yearFirst(text, dayFirst) ?? text) ?? [];
   const clock = `${date}T${minute}${second}`;
   const wall = Date.parse(`${clock}Z`);
   if (Number.isNaN(wall) || seconds(wall) !== clock) {
-    throw new Unusable(`"${text}" is not a date and time, such as 2024-03-01 17:30`);
+    throw new Unusable(t('"{0}" is not a date and time, such as 2024-03-01 17:30', text));
   }
   return { wall, fraction, offset: offset === undefined ? undefined : minutes(offset) };
 }
 
-/** Rewrites such as 6/1/2024 7:00 PM, which is in June. */
-function yearFirst(text: string): string | undefined {
-  const [, month, day, year, shown, rest, half] = AMERICAN.exec(text) ?? [];
-  if (!year || (half && (+shown < 1 || +shown > 12))) return undefined;
-  const hour = half ? (+shown % 12) + (half.toUpperCase() === "PM" ? 12 : 0) : shown;
+/** Rewrites such as 6/1/24 7:00 PM. With dots, the day always comes before the month. */
+function yearFirst(text: string, dayFirst: boolean): string | undefined {
+  const [, a, mark, b, c, shown, minute, second = "", half] = LOOSE.exec(text) ?? [];
+  if (!a || (half && (+shown < 1 || +shown > 12))) return undefined;
+  const [year, month, day] = a.length === 4 ? [a, b, c] : dayFirst || mark === "." ? [c, b, a] : [c, a, b];
+  const hour = half ? (+shown % 12) + (half.toUpperCase() === "P" ? 12 : 0) : shown;
   const two = (number: string | number) => String(number).padStart(2, "0");
-  return `${year}-${two(month)}-${two(day)} ${two(hour)}${rest}`;
+  return `${year.length === 2 ? "20" : ""}${year}-${two(month)}-${two(day)} ${two(hour)}:${two(minute)}${second}`;
 }
 
 /** Reads such as -05:00, or anything without digits as zero. */
@@ -77,6 +84,6 @@ function offsetsIn(zone: string): (moment: number) => number {
     formats.set(zone, format);
     return (moment) => minutes(format.format(moment).split("GMT")[1].replace("\u2212", "-"));
   } catch {
-    throw new Unusable(`"${zone}" is not a time zone, such as America/Chicago`);
+    throw new Unusable(t('"{0}" is not a time zone, such as America/Chicago', zone));
   }
 }

@@ -1,17 +1,28 @@
 // Each row of an export, as a trip or as the reason why it is none: crates/trips/src/import/row.rs.
 
 import type { Charter } from "../pool/charter.ts";
+import { t } from "../ui/language.ts";
 import { amount } from "./amount.ts";
 import { timestamp } from "./clock.ts";
+import type { Export, Skipped } from "./export.ts";
+import { namesOtherMoney } from "./guess.ts";
+import { doubt } from "./plausible.ts";
 import type { Field, Recipe, Source } from "./recipe.ts";
-import { type Table, Unusable, find } from "./table.ts";
+import { type Row, type Table, Unusable, attempt, checkWidth, find } from "./table.ts";
 import { SERVICES, type Trip } from "./trip.ts";
+import { type Sums, total } from "./uber/payments.ts";
+
+const TIME_OF_DAY = /^\d\d?:/;
 
 type Schema = Pick<Charter, "cities" | "platforms" | "row">;
 
 export interface Imported {
   trips: Trip[];
-  skipped: { row: number; reason: string }[];
+  skipped: Skipped[];
+  /** Why none of it may be sent. There are then no trips. */
+  refusal?: string;
+  /** The export's payments: all of them, and those behind these trips. */
+  payments?: { all: Sums; imported: Sums };
   /** The file's names that the cooperative does not list, each with its field. The driver may rename them. */
   strangers: Map<string, Field>;
 }
@@ -21,41 +32,45 @@ export const choicesOf = (field: Field, { cities, platforms }: Schema): string[]
   ({ city: cities, platform: platforms, service: SERVICES })[field as string];
 
 /** The recipe must lack no field. */
-export function importTrips(table: Table, recipe: Recipe, schema: Schema): Imported {
-  const imported: Imported = { trips: [], skipped: [], strangers: new Map() };
-  table.rows.forEach((cells, index) => {
-    try {
-      imported.trips.push(new Row(table, cells, recipe, schema, imported.strangers).trip());
-    } catch (error) {
-      if (!(error instanceof Unusable)) throw error;
-      imported.skipped.push({ row: table.firstRow + index, reason: error.message });
-    }
-  });
-  return imported;
+export function importTrips({ table, payments, ...rest }: Export, recipe: Recipe, schema: Schema): Imported {
+  const strangers: Imported["strangers"] = new Map();
+  const read = table.rows.map((row) => attempt(() => new Reader(table, row, recipe, schema, strangers).trip()));
+  const trips = read.filter((it): it is Trip => !(it instanceof Unusable));
+  const refused = read.flatMap((it, at) =>
+    it instanceof Unusable ? { ...table.rows[at].place, reason: it.message } : [],
+  );
+  const skipped = [...rest.skipped, ...refused].sort((a, b) =>
+    a.file === b.file ? a.row - b.row : a.file < b.file ? -1 : 1,
+  );
+  const refusal = doubt(trips);
+  if (refusal) return { trips: [], skipped, strangers, refusal };
+  const used = payments?.byRow.filter((_, at) => !(read[at] instanceof Unusable)) ?? [];
+  return { trips, skipped, strangers, payments: payments && { all: payments.all, imported: total(used) } };
 }
 
-class Row {
+class Reader {
   constructor(
     private readonly table: Table,
-    private readonly cells: string[],
+    private readonly row: Row,
     private readonly recipe: Recipe,
     private readonly schema: Schema,
     private readonly strangers: Imported["strangers"],
   ) {}
 
   trip(): Trip {
-    const [cells, columns] = [this.cells.length, this.table.header.length];
-    if (cells !== columns) throw new Unusable(`it has ${cells} cells, and the header has ${columns}`);
+    checkWidth(this.table, this.row);
     for (const { column, allowed, otherwise } of this.recipe.checks ?? []) {
       const cell = this.cell(column);
-      if (cell !== undefined && !allowed.includes(cell.toLowerCase())) throw new Unusable(otherwise);
+      if (cell !== undefined && !allowed.includes(cell.toLowerCase())) throw new Unusable(t(otherwise));
     }
+    if (!this.isInDollars()) throw new Unusable(t("the pay is not in US dollars"));
+    const started_at = this.start();
     return {
-      started_at: this.time(),
+      started_at,
       city: this.choice("city"),
       platform: this.choice("platform"),
       service: this.choice("service"),
-      duration_s: this.number("duration_s"),
+      duration_s: this.duration(started_at),
       wait_s: this.number("wait_s"),
       distance_m: this.number("distance_m"),
       base_pay_cents: this.number("base_pay_cents"),
@@ -67,7 +82,7 @@ class Row {
   }
 
   private cell(column?: string): string | undefined {
-    return column === undefined ? undefined : this.cells[find(this.table, column)];
+    return column === undefined ? undefined : this.row.cells[find(this.table, column)];
   }
 
   private text({ column, value, words }: Source): string {
@@ -76,24 +91,59 @@ class Row {
     return meaning ?? (cell === "" || words ? value : undefined) ?? cell;
   }
 
+  private isInDollars(): boolean {
+    const money = Object.entries(this.recipe.fields).filter(([name]) => name.endsWith("_cents"));
+    const isOther = money.some(([, source]) => namesOtherMoney(`${source.column ?? ""} ${this.text(source)}`));
+    return !isOther && this.text(this.recipe.fields.currency!).toLowerCase() === "usd";
+  }
+
   /** Reads a field that must not be empty. A reason begins with the column that it is about. */
   private field<T>(name: Field, read: (text: string, source: Source) => T): T {
     const source = this.recipe.fields[name]!;
     try {
       const text = this.text(source);
-      if (text === "") throw new Unusable("it is empty");
+      if (text === "") throw new Unusable(t("it is empty"));
       return read(text, source);
     } catch (error) {
       throw error instanceof Unusable ? new Unusable(`${source.column ?? name}: ${error.message}`) : error;
     }
   }
 
-  private time(): string {
-    return this.field("started_at", (text, { utc_column, zone_column, zone }) => {
-      const time = timestamp(text, this.cell(utc_column), this.cell(zone_column) || zone);
+  private start(): string {
+    return this.field("started_at", (text, { utc_column }) => {
+      const date = this.cell(this.recipe.fields.started_on?.column);
+      const whole = date && TIME_OF_DAY.test(text) ? `${date.split(/[T ]/)[0]} ${text}` : text;
+      const time = this.time(whole, this.cell(utc_column) || undefined);
       this.within(Number(time.slice(0, 4)), "year", text);
       return time;
     });
+  }
+
+  private time(text: string, utc?: string): string {
+    const { started_at, started_on } = this.recipe.fields;
+    const dayFirst = [started_at?.unit, started_on?.unit].includes("day-first");
+    return timestamp(text, dayFirst, utc, this.cell(started_at?.zone_column) || started_at?.zone);
+  }
+
+  private duration(start: string): number {
+    const { duration_s, added_s } = this.recipe.fields;
+    const added =
+      added_s && this.text(added_s) ? this.field("added_s", (text, it) => this.amount("added_s", text, it)) : 0;
+    const isGiven = (duration_s?.column ?? duration_s?.value) !== undefined;
+    return this.field(isGiven ? "duration_s" : "ended_at", (text, source) => {
+      const seconds = isGiven ? this.amount("duration_s", text, source) : this.until(start, text);
+      return this.within(seconds + added, "duration", text);
+    });
+  }
+
+  /** An end without a date is the next time that the clock shows it. */
+  private until(start: string, end: string): number {
+    const seconds = (time: string) => Math.floor(Date.parse(time) / 1000);
+    const since = (text: string) => seconds(this.time(text)) - seconds(start);
+    if (!TIME_OF_DAY.test(end)) return Math.max(0, since(end));
+    const today = since(`${start.slice(0, 10)} ${end}`);
+    const tomorrow = new Date(Date.parse(start.slice(0, 10)) + 86_400_000).toISOString().slice(0, 10);
+    return today >= 0 ? today : since(`${tomorrow} ${end}`);
   }
 
   private choice(name: Field): string {
@@ -102,21 +152,32 @@ class Row {
       const renamed = Object.hasOwn(renames, text) ? renames[text] : text;
       const found = [renamed, slug(renamed)].find((wanted) => choicesOf(name, this.schema)?.includes(wanted));
       if (renamed !== text || !found) this.strangers.set(text, name);
-      if (!found) throw new Unusable(`"${text}" is not a ${name} that the cooperative lists`);
+      if (!found) throw new Unusable(t('the cooperative does not list "{0}"', text));
       return found;
     });
   }
 
   private number(name: Field): number {
-    return this.field(name, (text, { unit, unit_column }) =>
-      this.within(amount(text, name, this.cell(unit_column) ?? unit), name.replace(/_[a-z]+$/, ""), text),
+    return this.field(name, (text, source) =>
+      this.within(this.amount(name, text, source), name.replace(/_[a-z]+$/, ""), text),
+    );
+  }
+
+  private amount(name: Field, text: string, { unit, unit_column }: Source): number {
+    const isContinental = this.table.decimalComma && /,\d+\D*$/.test(text);
+    return amount(
+      isContinental ? text.replaceAll(".", "").replace(",", ".") : text,
+      name,
+      this.cell(unit_column) ?? unit,
     );
   }
 
   private within(value: number, attribute: string, text: string): number {
     const { min, max } = this.schema.row.attributes.find(({ name }) => name === attribute)!;
     if (min <= value && value <= max) return value;
-    throw new Unusable(`"${text}" is ${value < min ? "less" : "more"} than the pool takes`);
+    throw new Unusable(
+      value < min ? t('"{0}" is less than the pool takes', text) : t('"{0}" is more than the pool takes', text),
+    );
   }
 }
 

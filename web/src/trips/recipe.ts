@@ -3,17 +3,23 @@
 import argyle from "../../../crates/trips/recipes/argyle.json";
 import canonical from "../../../crates/trips/recipes/canonical.json";
 import other from "../../../crates/trips/recipes/other.json";
-import uber from "../../../crates/trips/recipes/uber.json";
+import { guess } from "./guess.ts";
 import { type Table, find } from "./table.ts";
 import type { Trip } from "./trip.ts";
 
-export type Field = keyof Trip;
+const OPTIONAL = ["started_on", "ended_at", "added_s"] as const;
 
-export const FIELDS = Object.keys(canonical.fields) as Field[];
+export type Field = keyof Trip | "currency" | (typeof OPTIONAL)[number];
+
+const NEEDED = Object.keys(canonical.fields) as Field[];
+
+/** A trip's own. */
+export const FIELDS = NEEDED.filter((field) => field !== "currency");
 
 export interface Source {
   column?: string;
   value?: string;
+  /** Empty while the driver has yet to say. So is `zone`. */
   unit?: string;
   unit_column?: string;
   words?: string[][];
@@ -25,19 +31,26 @@ export interface Source {
 export interface Recipe {
   name: string;
   note?: string;
-  marks: string[];
+  marks?: string[];
+  guessed?: boolean;
   checks?: { column: string; allowed: string[]; otherwise: string }[];
   fields: Partial<Record<Field, Source>>;
   renames?: Record<string, string>;
 }
 
+export const OTHER: Recipe = other;
+
 /** The recipe for a table, which may yet lack some fields. */
 export const recipeOf = (table: Table): Recipe =>
-  [canonical, uber, argyle].find(({ marks }) => marks.every((mark) => find(table, mark) >= 0)) ?? other;
+  [canonical, argyle].find(({ marks }) => marks.every((mark) => find(table, mark) >= 0)) ?? guess(table, OTHER);
 
-/** The fields that have neither a column in this table nor a value. */
-export const lacking = (recipe: Recipe, table: Table): Field[] =>
-  FIELDS.filter((field) => {
-    const { column, value } = recipe.fields[field] ?? {};
-    return value === undefined && (column === undefined || find(table, column) < 0);
-  });
+/** The fields that have neither a column in this table nor a value, or whose unit or zone is not known. */
+export function lacking({ fields }: Recipe, table: Table): Field[] {
+  const isLacking = (field: Field) => {
+    const { column, value, unit, zone } = fields[field] ?? {};
+    if (column !== undefined && find(table, column) >= 0) return unit === "" || zone === "";
+    const isDerived = field === "duration_s" && fields.ended_at?.column !== undefined;
+    return value === undefined && !isDerived && (column !== undefined || NEEDED.includes(field));
+  };
+  return [...NEEDED, ...OPTIONAL].filter(isLacking);
+}

@@ -20,7 +20,7 @@ export function cities(stage: Stage) {
 
     const [page, week] = [await device(browser, PHONE), uberExport("Tulsa", 4)];
     await join(page, network);
-    await pick(page, network.write("tulsa-week.csv", week.csv));
+    await pick(page, network.write("tulsa-week.zip", week.zip));
     await press(page, "Contribute 4 trips");
     await see(page, "4 trips saved");
     await twoOthers(stage, "tulsa");
@@ -34,7 +34,7 @@ export function cities(stage: Stage) {
     const deceived = await device(browser, PHONE);
     await tamper(deceived, "", "/bulletin", (certified) => certified.fill("akron", certified.length - 5));
     await join(deceived, network);
-    await pick(deceived, network.write("akron-week.csv", uberExport("Akron", 4).csv));
+    await pick(deceived, network.write("akron-week.zip", uberExport("Akron", 4).zip));
     await see(deceived, "The answers that came back were forged");
     assert.equal(await deceived.getByRole("button", { name: "Contribute" }).count(), 0);
   });

@@ -42,7 +42,7 @@ export function journeys(stage: Stage) {
     const { browser, network } = stage;
     const [old, fresh] = [await device(browser, PHONE), await device(browser, DESKTOP)];
     await join(old, network);
-    await pick(old, network.write("early.csv", uberExport("Miami", 3).csv));
+    await pick(old, network.write("early.zip", uberExport("Miami", 3).zip));
     await press(old, "Contribute 3 trips");
     await see(old, "3 trips saved");
     await press(old, "My key");
@@ -58,11 +58,11 @@ export function journeys(stage: Stage) {
       .getByLabel("Your 24 words")
       .fill(words.map((word, at) => `${at + 1}. ${word.toUpperCase()}`).join("\n"));
     await press(fresh, "Restore my key");
-    await pick(fresh, network.write("later.csv", uberExport("Miami", 5).csv));
+    await pick(fresh, network.write("later.zip", uberExport("Miami", 5).zip));
     await press(fresh, "Contribute 5 trips");
     await see(fresh, "The other 3 had been sent before");
 
-    await network.run("contribute", network.write("latest.csv", uberExport("Miami", 9).csv), "--key", key);
+    await network.run("contribute", network.write("latest.zip", uberExport("Miami", 9).zip), "--key", key);
     await press(old, "Receipts");
     await tally(old, 9);
   });
@@ -77,13 +77,9 @@ export function journeys(stage: Stage) {
       page.title().then(() => keyboard(page, "Your export", "Space")),
     ]);
     const answers = {
-      "Start time": "Column “When",
+      Currency: "US dollars",
       City: "Always New York",
-      App: "Column “App",
       "Kind of work": "Always Delivery",
-      "Length of the trip": "Column “Mins",
-      Distance: "Column “Miles",
-      "Pay without tips": "Column “Earned",
     };
     for (const [label, option] of Object.entries(answers)) {
       await keyboard(page, label);
@@ -100,9 +96,7 @@ export function journeys(stage: Stage) {
     const { position } = JSON.parse(await download(page, "Download the receipt"));
     await press(page, "My key");
     const key = stage.network.write("own.key", await download(page, "Download the key file"));
-    const told =
-      "--map started_at=When --timezone America/New_York --set city=new-york --map platform=App --set service=delivery " +
-      "--map duration_s=Mins:minutes --map distance_m=Miles:miles --map base_pay_cents=Earned:dollars";
+    const told = "--timezone America/New_York --set city=new-york --set service=delivery --set currency=usd";
     const lines = await stage.network.run("contribute", `${EXPORTS}/own.csv`, "--key", key, ...told.split(" "));
     assert.deepEqual(lines.slice(-2), [
       { event: "read", trips: 4, skipped: 5 },
@@ -110,10 +104,25 @@ export function journeys(stage: Stage) {
     ]);
   });
 
+  it("is stopped from sending pesos as dollars, or Uber's fares as pay", async () => {
+    const page = await device(stage.browser, PHONE);
+    await join(page, stage.network);
+    await pick(page, `${EXPORTS}/uber-2021/02 - Driver Lifetime Trips.csv`);
+    await see(page, "does not say what you were paid");
+    await pick(page, `${EXPORTS}/pesos.csv`);
+    const answers = { Currency: "usd", City: "chicago", App: "uber", "Kind of work": "ride" };
+    for (const [name, value] of Object.entries(answers)) {
+      await page.getByRole("combobox", { name, exact: true }).selectOption(`value ${value}`);
+    }
+    await see(page, "pays 314 dollars an hour");
+    assert.equal(await page.getByRole("button", { name: "Contribute" }).count(), 0);
+    await inspect(page, "phone-pesos");
+  });
+
   it("resumes a long export when the connection drops, and saves each trip once", async () => {
     const page = await device(stage.browser, PHONE);
     await join(page, stage.network);
-    await pick(page, stage.network.write("long.csv", uberExport("Austin", 100).csv));
+    await pick(page, stage.network.write("long.zip", uberExport("Austin", 100).zip));
     // The second upload's first parcel gets through, and then nothing does.
     let [offers, online] = [0, true];
     await page.route("**/v1/**", (route) => {
@@ -156,8 +165,9 @@ async function contribute({ network }: Stage, page: Page, size: string, week: Re
   await see(page, "Write down these 24 words");
   await inspect(page, `${size}-words`);
   await press(page, "I have written them down");
-  await pick(page, network.write(`${size}.csv`, week.csv));
+  await pick(page, network.write(`${size}.zip`, week.zip));
   await see(page, `$${((week.cents * 36) / week.seconds).toFixed(2)}`);
+  await see(page, `$${(week.cut / 100).toFixed(2)} of that did not reach you`);
   await see(page, "1 row cannot be used");
   await inspect(page, `${size}-pay`);
   await press(page, "Contribute 50 trips");
@@ -197,7 +207,7 @@ function assertSealed(request: Request, texts: string[], { trips }: ReturnType<t
   const numbers = trips.flatMap(({ seconds, cents }) => [
     u64(seconds),
     u64(cents),
-    Buffer.concat([u32(seconds), u32(390)]),
+    Buffer.concat([u32(seconds), u32(0)]),
   ]);
   for (const secret of [...texts, Buffer.from(texts.at(-1)!, "hex"), ...numbers, Buffer.alloc(24)]) {
     assert.ok(!whole.includes(secret as Buffer), `${request.url()} carries ${secret}`);

@@ -31,7 +31,7 @@ export function lies(stage: Stage) {
     const offers: string[] = [];
     page.on("request", (request) => request.url().endsWith("/offer") && offers.push(request.url()));
     await join(page, stage.network);
-    await pick(page, stage.network.write("lied-to.csv", uberExport("Denver", 4).csv));
+    await pick(page, stage.network.write("lied-to.zip", uberExport("Denver", 4).zip));
     await press(page, "Contribute 4 trips");
     return offers;
   };

@@ -26,7 +26,7 @@ export async function startNetwork(options: string) {
     const { stdout } = await promisify(execFile)(PROGRAM, ["--network", dir, "--json", ...words]);
     return stdout.split("\n").flatMap((line) => (line ? [JSON.parse(line)] : []));
   };
-  const write = (name: string, text: string) => (writeFileSync(join(dir, name), text), join(dir, name));
+  const write = (name: string, text: string | Uint8Array) => (writeFileSync(join(dir, name), text), join(dir, name));
 
   try {
     await run("local", "up", dir, "--gateways", "2", ...options.split(" "));

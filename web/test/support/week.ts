@@ -1,24 +1,39 @@
 // Made-up trips, as Uber would export them.
 
-const HEADER =
-  "city_name,timezone,currency_code,product_type_name,begintrip_timestamp_local,begintrip_timestamp_utc," +
-  "trip_distance_miles,trip_duration_seconds,wait_duration_minutes,status,is_completed,surge_multiplier," +
-  "driver_upfront_fare_local,original_fare_local";
+import { strToU8, zipSync } from "fflate";
+
+const TRIPS =
+  "city_name,currency_code,product_type_name,request_timestamp_local,begintrip_timestamp_local," +
+  "dropoff_timestamp_local,request_timestamp_utc,trip_distance_miles,status,driver_upfront_fare_local,original_fare_local";
+const PAYMENTS = "city_name,amount_local,currency_code,classification,category,recognize_timestamp_local";
 const HOUR = 3_600_000;
 
-/** So many trips in one city, and a cancelled one. A longer export repeats a shorter. */
+const dollars = (cents: number) => (cents / 100).toFixed(2);
+
+/** So many trips in one city, and a cancelled one. A longer export repeats a shorter. `cents` is the pay after `cut`. */
 export function uberExport(city: string, count: number) {
-  const trips = Array.from({ length: count }, (_, index) => ({
-    local: Date.UTC(2025, 5, 2, 7, 11, 43) + index * 3.2 * HOUR,
-    seconds: 613 + ((index * 397) % 1200),
-    cents: 547 + ((index * 397) % 1200) - ((index * 89) % 300),
-  }));
-  const rows = trips.map(({ local, seconds, cents }) => {
-    const times = [local, local + 5 * HOUR].map((ms) => new Date(ms).toISOString());
-    const fares = [cents, cents * 1.8].map((it) => (it / 100).toFixed(2));
-    return `${city},America/Chicago,USD,uberX,${times},${(seconds / 210).toFixed(2)},${seconds},6.5,completed,true,1,${fares}`;
+  const trips = Array.from({ length: count }, (_, index) => {
+    const seconds = 613 + ((index * 397) % 1200);
+    const cents = seconds - 66 - ((index * 89) % 300);
+    return { local: Date.UTC(2025, 5, 2, 7, 11, 43) + index * 3.2 * HOUR, seconds, cents, cut: Math.round(cents / 3) };
   });
-  const cancelled = `${city},America/Chicago,USD,uberX,,,0,0,4,rider_canceled,false,1,,`;
-  const [cents, seconds] = (["cents", "seconds"] as const).map((of) => trips.reduce((sum, trip) => sum + trip[of], 0));
-  return { csv: [HEADER, ...rows, cancelled].join("\n"), trips, cents, seconds };
+  const rows = trips.map(({ local, seconds, cents, cut }) => {
+    const times = [0, 240_000, seconds * 1000, 5 * HOUR].map((ms) => new Date(local + ms).toISOString());
+    const fare = dollars(cents + cut);
+    return `${city},USD,uberX,${times},${(seconds / 210).toFixed(2)},completed,${fare},${fare}`;
+  });
+  const lines = trips.flatMap(({ local, cents, cut }) => {
+    const time = new Date(local).toISOString().slice(0, 19).replace("T", " ");
+    return [
+      `${city},${dollars(cents + cut)},USD,transport.fare.driver_upfront_fare,driver_payment_fares,${time}`,
+      `${city},${dollars(-cut)},USD,intermediary.commission,commission,${time}`,
+    ];
+  });
+  const cancelled = `${city},USD,uberX,,,,,0,rider_canceled,,`;
+  const zip = zipSync({
+    "Uber Data/Driver/driver_lifetime_trips-0.csv": strToU8([TRIPS, ...rows, cancelled].join("\n")),
+    "Uber Data/Driver/driver_payments-0.csv": strToU8([PAYMENTS, ...lines].join("\n")),
+  });
+  const sum = (of: "cents" | "seconds" | "cut") => trips.reduce((sum, trip) => sum + trip[of], 0);
+  return { zip, trips, cents: sum("cents"), seconds: sum("seconds"), cut: sum("cut") };
 }

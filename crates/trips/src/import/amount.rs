@@ -4,25 +4,67 @@ use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use regex_lite::Regex;
+use serde::Deserialize;
 
-/// By the last word of a field's name: each unit, as a fraction of the field's own.
-type Units = HashMap<String, HashMap<String, (u128, u128)>>;
+use super::{embedded, pattern};
 
-static UNITS: LazyLock<Units> =
-    LazyLock::new(|| serde_json::from_str(include_str!("../../recipes/units.json")).expect("the tests read it"));
-static DECIMAL: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"^\$?(\d{1,3}(?:,\d{3}){1,3}|\d{1,12}|)(?:\.(\d{1,18})\d*)?$").expect("the tests compile it")
-});
+#[derive(Deserialize)]
+pub struct Unit {
+    pub name: String,
+    /// What headings, cells and drivers call it.
+    words: Vec<String>,
+    /// As a fraction of the field's own unit.
+    is: (u128, u128),
+}
 
-/// The amount in `field`'s own unit, with a half rounded up.
+/// By the last word of a field's name.
+static UNITS: LazyLock<HashMap<String, Vec<Unit>>> =
+    LazyLock::new(|| embedded(include_str!("../../recipes/units.json")));
+static DECIMAL: LazyLock<Regex> =
+    LazyLock::new(|| pattern(r"^\$?(\d{1,3}(?:,\d{3}){1,3}|\d{1,12}|)(?:\.(\d{1,18})\d*)?$"));
+static WITH_UNITS: LazyLock<Regex> = LazyLock::new(|| pattern(r"^([$\d.,]+ ?[a-z]+ ?)+$"));
+static WITH_UNIT: LazyLock<Regex> = LazyLock::new(|| pattern(r"([$\d.,]+) ?([a-z]+)"));
+static STOPWATCH: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\d{1,3}(:[0-5]\d){1,2}$"));
+
+pub fn units_of(field: &str) -> &'static [Unit] {
+    field.rsplit('_').next().and_then(|kind| UNITS.get(kind)).map_or(&[], Vec::as_slice)
+}
+
+pub fn unit_called(field: &str, word: &str) -> Option<&'static Unit> {
+    units_of(field).iter().find(|unit| unit.words.iter().any(|it| it == word))
+}
+
+/// The amount in `field`'s own unit, with a half rounded up. Units in the text, as in 12 min 30 s, outrank `unit`.
 pub fn amount(text: &str, field: &str, unit: Option<&str>) -> Result<u128, String> {
+    match own_parts(text, field, unit) {
+        Some(parts) => parts.iter().map(|(number, unit)| convert(number, field, Some(unit))).sum(),
+        None => convert(text, field, unit),
+    }
+}
+
+/// The numbers of a text that names its own units, each with its unit. 16:55 needs `unit` to say what the 16 is.
+pub fn own_parts(text: &str, field: &str, unit: Option<&str>) -> Option<Vec<(String, String)>> {
+    if field.ends_with("_s") && STOPWATCH.is_match(text) {
+        let units: &[&str] = match (text.split(':').count(), unit) {
+            (3, _) | (_, Some("hours")) => &["hours", "minutes", "seconds"],
+            (_, Some("minutes")) => &["minutes", "seconds"],
+            _ => return None,
+        };
+        return Some(text.split(':').zip(units).map(|(number, &unit)| (number.into(), unit.into())).collect());
+    }
+    let lower = text.to_lowercase();
+    WITH_UNITS
+        .is_match(&lower)
+        .then(|| WITH_UNIT.captures_iter(&lower).map(|it| (it[1].into(), it[2].into())).collect())
+}
+
+fn convert(text: &str, field: &str, unit: Option<&str>) -> Result<u128, String> {
     let parts = DECIMAL.captures(text).map(|it| (it[1].replace(',', ""), it.get(2).map_or("", |it| it.as_str())));
     let digits = parts.and_then(|(whole, part)| Some(((whole + part).parse::<u128>().ok()?, part.len() as u32)));
     let (digits, places) = digits.ok_or_else(|| format!("\"{text}\" is not a number of zero or more"))?;
     let (times, over) = match unit {
         Some(unit) => {
-            let known = field.rsplit('_').next().and_then(|kind| UNITS.get(kind)?.get(&unit.to_lowercase()));
-            *known.ok_or_else(|| format!("\"{unit}\" is not a unit for it"))?
+            unit_called(field, &unit.to_lowercase()).ok_or_else(|| format!("\"{unit}\" is not a unit for it"))?.is
         }
         None if digits.is_multiple_of(10u128.pow(places)) => (1, 1),
         None => return Err(format!("\"{text}\" is not a whole number")),

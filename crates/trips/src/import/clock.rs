@@ -7,13 +7,14 @@ use chrono_tz::Tz;
 use ledgerline_query::Timestamp;
 use regex_lite::Regex;
 
+use super::pattern;
+
 static TIME: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = r"(?i)^(\d{4}-\d\d-\d\d)[T ](\d\d:\d\d)(:[0-5]\d(?:\.\d{1,9})?)? ?(Z|UTC|[+-]\d\d:?[0-5]\d)?$";
-    Regex::new(pattern).expect("the tests compile it")
+    pattern(r"(?i)^(\d{4}-\d\d-\d\d)[T ](\d\d:\d\d)(:[0-5]\d(?:\.\d{1,9})?)? ?(Z|UTC|[+-]\d\d:?[0-5]\d)?$")
 });
 
-static AMERICAN: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?i)^(\d\d?)/(\d\d?)/(\d{4}),? (\d\d?)((?::\d\d){1,2}) ?([AP]M)?$").expect("the tests compile it")
+static LOOSE: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(r"(?i)^(\d{1,4})([/.-])(\d\d?)[/.-](\d{1,4}),? (\d\d?):(\d\d?)(:\d\d)? ?(?:([AP])\.? ?M\.?)?$")
 });
 
 /// No clock is further from UTC.
@@ -28,11 +29,11 @@ pub enum Hint<'a> {
     Zone(&'a str),
 }
 
-pub fn timestamp(text: &str, hint: Hint) -> Result<Timestamp, String> {
-    let (wall, offset) = read(text)?;
+pub fn timestamp(text: &str, day_first: bool, hint: Hint) -> Result<Timestamp, String> {
+    let (wall, offset) = read(text, day_first)?;
     let local = match hint {
         Hint::Nothing => at(wall, offset.ok_or_else(|| format!("\"{text}\" does not say which time zone it is in"))?),
-        Hint::Utc(utc) => at(wall, ((wall - read(utc)?.0).num_milliseconds() + 30_000).div_euclid(60_000)),
+        Hint::Utc(utc) => at(wall, ((wall - read(utc, false)?.0).num_milliseconds() + 30_000).div_euclid(60_000)),
         Hint::Zone(name) => {
             let zone: Tz =
                 name.parse().map_err(|_| format!("\"{name}\" is not a time zone, such as America/Chicago"))?;
@@ -46,10 +47,19 @@ pub fn timestamp(text: &str, hint: Hint) -> Result<Timestamp, String> {
     local.and_then(|it| it.to_rfc3339().parse().ok()).ok_or_else(|| format!("no local clock showed \"{text}\""))
 }
 
+/// What the clock showed, in seconds, whatever zone the text claims.
+pub fn wall_seconds(text: &str) -> Result<i64, String> {
+    Ok(read(text, false)?.0.and_utc().timestamp())
+}
+
+pub fn wall_text(wall_seconds: i64) -> String {
+    format!("{:?}", DateTime::from_timestamp(wall_seconds, 0).unwrap_or_default().naive_utc())
+}
+
 /// The clock's reading, and the minutes by which it says that it is ahead of UTC.
-fn read(text: &str) -> Result<(NaiveDateTime, Option<i64>), String> {
+fn read(text: &str, day_first: bool) -> Result<(NaiveDateTime, Option<i64>), String> {
     let parse = || {
-        let sorted = year_first(text).unwrap_or_else(|| text.to_owned());
+        let sorted = year_first(text, day_first).unwrap_or_else(|| text.to_owned());
         let parts = TIME.captures(&sorted)?;
         let seconds = parts.get(3).map_or(":00", |it| it.as_str());
         let wall: NaiveDateTime = format!("{}T{}{seconds}", &parts[1], &parts[2]).parse().ok()?;
@@ -59,15 +69,22 @@ fn read(text: &str) -> Result<(NaiveDateTime, Option<i64>), String> {
     parse().ok_or_else(|| format!("\"{text}\" is not a date and time, such as 2024-03-01 17:30"))
 }
 
-/// Rewrites such as 6/1/2024 7:00 PM, which is in June.
-fn year_first(text: &str) -> Option<String> {
-    let parts = AMERICAN.captures(text)?;
-    let hour = match (parts[4].parse::<u32>().ok()?, parts.get(6)) {
+/// Rewrites such as 6/1/24 7:00 PM. With dots, the day always comes before the month.
+fn year_first(text: &str, day_first: bool) -> Option<String> {
+    let parts = LOOSE.captures(text)?;
+    let (year, month, day) = match (&parts[1], &parts[3], &parts[4]) {
+        (year, month, day) if year.len() == 4 => (year, month, day),
+        (day, month, year) if day_first || &parts[2] == "." => (year, month, day),
+        (month, day, year) => (year, month, day),
+    };
+    let hour = match (parts[5].parse::<u32>().ok()?, parts.get(8)) {
         (hour, None) => hour,
-        (hour @ 1..=12, Some(half)) => hour % 12 + 12 * u32::from(half.as_str().eq_ignore_ascii_case("pm")),
+        (hour @ 1..=12, Some(half)) => hour % 12 + 12 * u32::from(half.as_str().eq_ignore_ascii_case("p")),
         _ => return None,
     };
-    Some(format!("{}-{:0>2}-{:0>2} {hour:02}{}", &parts[3], &parts[1], &parts[2], &parts[5]))
+    let century = if year.len() == 2 { "20" } else { "" };
+    let second = parts.get(7).map_or("", |it| it.as_str());
+    Some(format!("{century}{year}-{month:0>2}-{day:0>2} {hour:02}:{:0>2}{second}", &parts[6]))
 }
 
 fn at(wall: NaiveDateTime, minutes: i64) -> Option<DateTime<FixedOffset>> {

@@ -6,16 +6,24 @@
 
 mod amount;
 mod clock;
+mod export;
+mod guess;
+mod plausible;
 mod recipe;
 mod row;
 mod table;
+mod uber;
 
 use ledgerline_query::{Schema, Trip};
+use regex_lite::Regex;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
+pub use self::export::{Export, File};
 pub use self::recipe::{Recipe, Source};
-use self::row::Row;
-pub use self::table::Table;
+use self::row::RowReader;
+pub use self::table::{Place, Table};
+pub use self::uber::Sums;
 
 /// Why nothing can be read from an export.
 #[derive(Debug, thiserror::Error)]
@@ -25,41 +33,89 @@ pub enum ImportError {
     Csv(#[from] csv::Error),
     #[error("it is not a JSON list of activities")]
     Json,
+    #[error("the zip is damaged")]
+    Zip,
+    #[error("its tables are over {} MB", export::MOST_MEGABYTES)]
+    TooLarge,
+    #[error("it holds no table of trips. Save a spreadsheet as CSV first")]
+    NoTable,
+    #[error("it has several tables, and is not Uber's. Choose one at a time")]
+    Several,
+    #[error("Uber's list of trips does not say what you were paid. Give the whole zip, or its payments file too")]
+    NoPayments,
+    #[error("Uber's payments do not say how long you worked. Give the whole zip, or its trips file too")]
+    NoTrips,
+    #[error("it has several files of payments. Give one export at a time")]
+    SeveralPayments,
+    #[error("row {row} of its payments: {why}")]
+    Payment { row: usize, why: String },
+    #[error("{0}")]
+    Implausible(String),
     #[error("a trip has no field {0}")]
     UnknownField(String),
     #[error("there is no column {0}")]
     MissingColumn(String),
-    #[error("nothing says where to find {}", .0.join(", "))]
-    Unmapped(Vec<&'static str>),
+    #[error("it does not give {}", .0.join(", "))]
+    Unmapped(Vec<String>),
 }
 
 /// What an export holds.
 #[derive(Debug, Default, Serialize)]
 pub struct Imported {
-    /// In the order of the file.
+    /// In the order of the file, or Uber's in order of time.
     pub trips: Vec<Trip>,
     /// The rows that make no trip.
     pub skipped: Vec<Skipped>,
+    /// If it has a file of payments.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub payments: Option<Payments>,
+}
+
+/// How the trips square with the export's own payments.
+#[derive(Debug, Serialize)]
+pub struct Payments {
+    /// All that are in US dollars.
+    pub all: Sums,
+    /// Those behind the trips.
+    pub imported: Sums,
 }
 
 /// A row that makes no trip.
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Skipped {
-    /// Counts from 1, with a CSV file's header and without its blank lines.
-    pub row: usize,
+    /// Which.
+    #[serde(flatten)]
+    pub place: Place,
     /// For the driver to read.
     pub reason: String,
 }
 
-/// Reads every row of `table`.
-pub fn import(table: &Table, recipe: &Recipe, schema: &Schema) -> Result<Imported, ImportError> {
+/// Reads every row, unless something has yet to be said about them or the trips make no sense.
+pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError> {
+    let Export { table, recipe, skipped, payments } = export;
     recipe.check(table)?;
-    let mut imported = Imported::default();
-    for (row, cells) in (table.first_row..).zip(&table.rows) {
-        match (Row { table, cells, recipe }).trip(schema) {
-            Ok(trip) => imported.trips.push(trip),
-            Err(reason) => imported.skipped.push(Skipped { row, reason }),
+    let mut imported = Imported { skipped: skipped.clone(), ..Imported::default() };
+    let mut used = Vec::new();
+    for (index, row) in table.rows.iter().enumerate() {
+        match (RowReader { table, row, recipe }).trip(schema) {
+            Ok(trip) => {
+                imported.trips.push(trip);
+                used.push(index);
+            }
+            Err(reason) => imported.skipped.push(Skipped { place: row.place.clone(), reason }),
         }
     }
-    Ok(imported)
+    imported.skipped.sort_by(|a, b| a.place.cmp(&b.place));
+    imported.payments = payments
+        .as_ref()
+        .map(|(all, by_row)| Payments { all: *all, imported: used.iter().map(|&index| by_row[index]).sum() });
+    plausible::doubt(&imported.trips).map_or(Ok(imported), |why| Err(ImportError::Implausible(why)))
+}
+
+fn embedded<T: DeserializeOwned>(json: &str) -> T {
+    serde_json::from_str(json).expect("the tests read each file of recipes/")
+}
+
+fn pattern(text: &str) -> Regex {
+    Regex::new(text).expect("the tests compile each")
 }

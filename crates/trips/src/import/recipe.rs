@@ -4,16 +4,19 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
-use super::{ImportError, Table};
+use super::guess::guess;
+use super::{ImportError, Table, embedded};
 use crate::columns::{COLUMNS, STARTED_AT};
 
-/// The first whose marks a table has is taken. The last has none.
-const RECIPES: [&str; 4] = [
-    include_str!("../../recipes/canonical.json"),
-    include_str!("../../recipes/uber.json"),
-    include_str!("../../recipes/argyle.json"),
-    include_str!("../../recipes/other.json"),
-];
+/// The first whose marks a table has is taken.
+const MARKED: [&str; 2] = [include_str!("../../recipes/canonical.json"), include_str!("../../recipes/argyle.json")];
+
+/// Beside a trip's own fields and its `currency`, a recipe may give: the date, where `started_at` is only a time of day;
+/// the end, in place of `duration_s`; and time that the duration leaves out, such as the drive to the pickup.
+const OPTIONAL: [&str; 3] = ["started_on", "ended_at", "added_s"];
+
+/// The unit of a date such as 31/1/2024.
+pub(super) const DAY_FIRST: &str = "day-first";
 
 /// How to read one kind of export. The driver may add to it.
 #[derive(Debug, Deserialize)]
@@ -23,7 +26,11 @@ pub struct Recipe {
     pub name: String,
     /// What the driver should know that it lacks.
     pub note: Option<String>,
+    /// Whether its columns were found by their headings alone.
+    #[serde(default)]
+    pub guessed: bool,
     /// Columns by which it is recognised.
+    #[serde(default)]
     marks: Vec<String>,
     #[serde(default)]
     pub(super) checks: Vec<Check>,
@@ -50,42 +57,57 @@ pub struct Source {
     pub column: Option<String>,
     /// What stands in where there is no column, the cell is empty, or none of the `words` is in it.
     pub value: Option<String>,
-    /// One of `recipes/units.json`. Without any, a number must be whole.
+    /// One of `recipes/units.json`. Without any, a number must be whole. Empty while the driver has yet to say.
     pub unit: Option<String>,
     /// The column that names each row's unit.
     pub unit_column: Option<String>,
     /// A cell that contains the first of a pair is read as the second.
     pub words: Vec<(String, String)>,
-    /// The time zone, such as America/Chicago.
+    /// The time zone, such as America/Chicago. Empty while the driver has yet to say.
     pub zone: Option<String>,
     /// The column that names each row's time zone.
     pub zone_column: Option<String>,
-    /// The column with the same moment in UTC. The time's own offset is then ignored: Uber writes local times with a Z.
+    /// The column with the same moment in UTC. The time's own offset is then ignored.
     pub utc_column: Option<String>,
 }
 
 impl Recipe {
     /// The recipe for a table, which may yet lack some fields.
-    pub fn of(table: &Table) -> Self {
-        let mut recipes = RECIPES.iter().map(|text| serde_json::from_str::<Self>(text).expect("the tests read each"));
-        recipes.find(|it| it.marks.iter().all(|mark| table.find(mark).is_some())).expect("the last has no marks")
+    pub(super) fn of(table: &Table) -> Self {
+        let known =
+            MARKED.into_iter().map(embedded::<Self>).find(|it| it.marks.iter().all(|mark| table.find(mark).is_some()));
+        known.unwrap_or_else(|| guess(table, embedded(include_str!("../../recipes/other.json"))))
+    }
+
+    pub(super) fn column(&self, field: &str) -> Option<&str> {
+        self.fields.get(field)?.column.as_deref()
+    }
+
+    pub(super) fn has(&self, field: &str) -> bool {
+        self.fields.get(field).is_some_and(|it| it.column.is_some() || it.value.is_some())
     }
 
     /// Whether it has a source for every field, and the table has every column that it cannot do without.
     pub(super) fn check(&self, table: &Table) -> Result<(), ImportError> {
-        let fields = &COLUMNS[STARTED_AT..];
-        if let Some(unknown) = self.fields.keys().find(|name| !fields.contains(&name.as_str())) {
+        let needed = [&COLUMNS[STARTED_AT..], &["currency"]].concat();
+        let is_known = |name: &str| needed.contains(&name) || OPTIONAL.contains(&name);
+        if let Some(unknown) = self.fields.keys().find(|name| !is_known(name)) {
             return Err(ImportError::UnknownField(unknown.clone()));
         }
-        let is_mapped =
-            |field| self.fields.get(field).is_some_and(|it: &Source| it.column.is_some() || it.value.is_some());
-        let unmapped: Vec<_> = fields.iter().copied().filter(|&field| !is_mapped(field)).collect();
-        if !unmapped.is_empty() {
-            return Err(ImportError::Unmapped(unmapped));
+        let is_mapped = |field| self.has(field) || (field == "duration_s" && self.column("ended_at").is_some());
+        let mut unsaid: Vec<_> = needed.into_iter().filter(|&field| !is_mapped(field)).map(String::from).collect();
+        for (field, source) in &self.fields {
+            let Some(column) = &source.column else { continue };
+            if table.find(column).is_none() && source.value.is_none() {
+                return Err(ImportError::MissingColumn(column.clone()));
+            }
+            if source.unit.as_deref() == Some("") {
+                unsaid.push(format!("the unit of {field}"));
+            }
+            if source.zone.as_deref() == Some("") {
+                unsaid.push("the time zone".into());
+            }
         }
-        let mut needed = self.fields.values().filter(|it| it.value.is_none()).filter_map(|it| it.column.as_ref());
-        needed
-            .find(|column| table.find(column).is_none())
-            .map_or(Ok(()), |it| Err(ImportError::MissingColumn(it.clone())))
+        if unsaid.is_empty() { Ok(()) } else { Err(ImportError::Unmapped(unsaid)) }
     }
 }

@@ -1,33 +1,43 @@
 //! One row of an export, as a trip or as the reason why it is none.
 
-use chrono::Datelike;
+use std::sync::LazyLock;
+
+use chrono::{DateTime, Datelike, Days};
 use ledgerline_query::{Attribute, Schema, Service, Timestamp, Trip};
+use regex_lite::Regex;
 
 use super::amount::amount;
 use super::clock::{Hint, timestamp};
-use super::{Recipe, Source, Table};
+use super::guess::names_other_money;
+use super::recipe::DAY_FIRST;
+use super::table::Row;
+use super::{Recipe, Source, Table, pattern};
 use crate::columns::with_numbers;
 
-pub struct Row<'a> {
+static TIME_OF_DAY: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\d\d?:"));
+static DECIMAL_COMMA: LazyLock<Regex> = LazyLock::new(|| pattern(r",\d+\D*$"));
+
+pub struct RowReader<'a> {
     pub table: &'a Table,
-    pub cells: &'a [String],
+    pub row: &'a Row,
     pub recipe: &'a Recipe,
 }
 
-impl Row<'_> {
+impl RowReader<'_> {
     pub fn trip(&self, schema: &Schema) -> Result<Trip, String> {
-        let (cells, columns) = (self.cells.len(), self.table.header.len());
-        if cells != columns {
-            return Err(format!("it has {cells} cells, and the header has {columns}"));
-        }
+        self.table.check_width(self.row)?;
         for check in &self.recipe.checks {
             if self.cell(Some(&check.column)).is_some_and(|cell| !check.allowed.contains(&cell.to_lowercase())) {
                 return Err(check.otherwise.clone());
             }
         }
+        if !self.is_in_dollars() {
+            return Err("the pay is not in US dollars".into());
+        }
+        let start = self.start()?;
         let services = Service::ALL.map(|service| service.name().to_owned());
         let others = (
-            self.time()?,
+            start,
             schema.cities()[self.choice("city", schema.cities())?].clone(),
             schema.platforms()[self.choice("platform", schema.platforms())?].clone(),
             Service::ALL[self.choice("service", &services)?],
@@ -35,12 +45,12 @@ impl Row<'_> {
         with_numbers(
             others,
             || Ok(!self.text(&self.recipe.fields["rider_fare_cents"]).is_empty()),
-            |it| self.number(it),
+            |it| if it == Attribute::Duration { self.duration(start) } else { self.number(it) },
         )
     }
 
     fn cell(&self, column: Option<&String>) -> Option<&str> {
-        Some(&self.cells[self.table.find(column?)?])
+        Some(&self.row.cells[self.table.find(column?)?])
     }
 
     fn text<'a>(&'a self, source: &'a Source) -> &'a str {
@@ -53,6 +63,14 @@ impl Row<'_> {
         }
     }
 
+    fn is_in_dollars(&self) -> bool {
+        let mut money =
+            self.recipe.fields.iter().filter(|(name, _)| name.ends_with("_cents")).map(|(_, source)| source);
+        let is_other =
+            |it: &Source| names_other_money(&format!("{} {}", it.column.as_deref().unwrap_or_default(), self.text(it)));
+        !money.any(is_other) && self.text(&self.recipe.fields["currency"]).eq_ignore_ascii_case("usd")
+    }
+
     /// Reads a field that must not be empty. A reason begins with the column that it is about.
     fn field<T>(&self, name: &str, read: impl FnOnce(&str, &Source) -> Result<T, String>) -> Result<T, String> {
         let source = &self.recipe.fields[name];
@@ -63,29 +81,76 @@ impl Row<'_> {
         value.map_err(|why| format!("{}: {why}", source.column.as_deref().unwrap_or(name)))
     }
 
-    fn time(&self) -> Result<Timestamp, String> {
+    fn filled(&self, column: Option<&String>) -> Option<&str> {
+        self.cell(column).filter(|cell| !cell.is_empty())
+    }
+
+    fn start(&self) -> Result<Timestamp, String> {
         self.field("started_at", |text, source| {
-            let zone = self.cell(source.zone_column.as_ref()).filter(|it| !it.is_empty()).or(source.zone.as_deref());
-            let hint = self.cell(source.utc_column.as_ref()).map(Hint::Utc).or(zone.map(Hint::Zone));
-            let time = timestamp(text, hint.unwrap_or(Hint::Nothing))?;
+            let date = self.recipe.fields.get("started_on").and_then(|it| self.filled(it.column.as_ref()));
+            let whole = match date.and_then(|date| date.split(['T', ' ']).next()) {
+                Some(date) if TIME_OF_DAY.is_match(text) => format!("{date} {text}"),
+                _ => text.to_owned(),
+            };
+            let time = self.time(&whole, self.filled(source.utc_column.as_ref()))?;
             within(time.local().year().unsigned_abs().into(), Attribute::Year, text).map(|_| time)
         })
+    }
+
+    fn time(&self, text: &str, utc: Option<&str>) -> Result<Timestamp, String> {
+        let source = &self.recipe.fields["started_at"];
+        let day_first = self.recipe.fields.values().any(|it| it.unit.as_deref() == Some(DAY_FIRST));
+        let zone = self.filled(source.zone_column.as_ref()).or(source.zone.as_deref());
+        timestamp(text, day_first, utc.map(Hint::Utc).or(zone.map(Hint::Zone)).unwrap_or(Hint::Nothing))
+    }
+
+    fn duration(&self, start: Timestamp) -> Result<u32, String> {
+        let added = self.recipe.fields.get("added_s").filter(|source| !self.text(source).is_empty());
+        let added =
+            added.map_or(Ok(0), |_| self.field("added_s", |text, source| self.amount("added_s", text, source)))?;
+        let is_given = self.recipe.has("duration_s");
+        self.field(if is_given { "duration_s" } else { "ended_at" }, |text, source| {
+            let seconds = if is_given { self.amount("duration_s", text, source)? } else { self.until(start, text)? };
+            within(seconds + added, Attribute::Duration, text)
+        })
+    }
+
+    /// An end without a date is the next time that the clock shows it.
+    fn until(&self, start: Timestamp, end: &str) -> Result<u128, String> {
+        let seconds = |time: Timestamp| DateTime::parse_from_rfc3339(&time.to_string()).map_or(0, |it| it.timestamp());
+        let since = |text: &str| self.time(text, None).map(|time| u128::try_from(seconds(time) - seconds(start)).ok());
+        let date = start.local().date();
+        let length = if !TIME_OF_DAY.is_match(end) {
+            since(end)?
+        } else if let Some(length) = since(&format!("{date} {end}"))? {
+            Some(length)
+        } else {
+            since(&format!("{} {end}", date + Days::new(1)))?
+        };
+        Ok(length.unwrap_or(0))
     }
 
     fn choice(&self, name: &str, known: &[String]) -> Result<usize, String> {
         self.field(name, |text, _| {
             let renamed = self.recipe.renames.get(text).map_or(text, String::as_str);
             let find = |wanted: &str| known.iter().position(|it| it == wanted);
-            let unknown = || format!("\"{text}\" is not a {name} that the cooperative lists");
+            let unknown = || format!("the cooperative does not list \"{text}\"");
             find(renamed).or_else(|| find(&slug(renamed))).ok_or_else(unknown)
         })
     }
 
     fn number(&self, attribute: Attribute) -> Result<u32, String> {
         self.field(attribute.column(), |text, source| {
-            let unit = self.cell(source.unit_column.as_ref()).or(source.unit.as_deref());
-            within(amount(text, attribute.column(), unit)?, attribute, text)
+            within(self.amount(attribute.column(), text, source)?, attribute, text)
         })
+    }
+
+    fn amount(&self, field: &str, text: &str, source: &Source) -> Result<u128, String> {
+        let unit = self.cell(source.unit_column.as_ref()).or(source.unit.as_deref());
+        if self.table.decimal_comma && DECIMAL_COMMA.is_match(text) {
+            return amount(&text.replace('.', "").replacen(',', ".", 1), field, unit);
+        }
+        amount(text, field, unit)
     }
 }
 

@@ -1,0 +1,88 @@
+//! Which payments are for which trips. The two files share no identifier, only times.
+//!
+//! A ride's payment bears the time of its request. A delivery's bears the time of the customer's order, which no other
+//! file has, and orders are not delivered in turn. So deliveries are taken together until there are as many of them as
+//! there have been orders. Those orders paid for those deliveries, whichever was for which, and they make one trip.
+
+use std::collections::BTreeMap;
+
+use super::payments::Payment;
+use crate::import::Place;
+
+/// An order may be dated this long after a courier accepted it.
+const SLACK_S: i64 = 5;
+/// An order that has waited longer was not delivered by this courier.
+const LONGEST_LEAD_S: i64 = 3600;
+
+/// One row of a table of trips. Times are seconds on the local clock.
+pub struct Leg<'a> {
+    pub place: &'a Place,
+    pub requested: i64,
+    pub picked_up: i64,
+    pub dropped_off: i64,
+    /// How far the local clock is ahead of UTC.
+    pub offset: Option<i64>,
+    pub metres: u128,
+    /// What the rider was charged.
+    pub price: Option<i128>,
+    pub city: &'a str,
+    pub product: &'a str,
+    pub surge: &'a str,
+    pub is_delivery: bool,
+}
+
+/// What becomes one trip.
+#[derive(Default)]
+pub struct Job<'a> {
+    pub legs: Vec<Leg<'a>>,
+    pub payments: Vec<Payment<'a>>,
+    pub is_matched: bool,
+}
+
+/// The legs are in order of time, and so are the jobs.
+pub fn jobs<'a>(legs: Vec<Leg<'a>>, mut unclaimed: BTreeMap<i64, Payment<'a>>) -> Vec<Job<'a>> {
+    let (delivered, rides): (Vec<_>, Vec<_>) = legs.into_iter().partition(|leg| leg.is_delivery);
+    let ride = |leg: Leg<'a>| {
+        // The two files round the same moment differently.
+        let payment = unclaimed.remove(&leg.requested).or_else(|| unclaimed.remove(&(leg.requested - 1)));
+        Job { legs: vec![leg], payments: Vec::from_iter(payment), is_matched: payment.is_some() }
+    };
+    let mut jobs: Vec<_> = rides.into_iter().map(ride).collect();
+    jobs.extend(deliveries(delivered, unclaimed.into_values().filter(|payment| payment.is_delivery)));
+    jobs.sort_by_key(|job| job.legs[0].requested);
+    batched(jobs)
+}
+
+fn deliveries<'a>(legs: Vec<Leg<'a>>, orders: impl Iterator<Item = Payment<'a>>) -> Vec<Job<'a>> {
+    let mut orders = orders.peekable();
+    let mut jobs: Vec<Job> = Vec::new();
+    for leg in legs {
+        let is_recent = |order: &Payment| leg.requested - order.at <= LONGEST_LEAD_S;
+        let mut job = jobs.pop_if(|job| job.payments.get(job.legs.len()).is_some_and(is_recent)).unwrap_or_default();
+        let placed = std::iter::from_fn(|| orders.next_if(|order| order.at <= leg.requested + SLACK_S));
+        job.payments.extend(placed.filter(is_recent));
+        job.legs.push(leg);
+        job.is_matched = job.legs.len() == job.payments.len();
+        jobs.push(job);
+    }
+    jobs
+}
+
+/// Riders or orders that were carried together make one trip, since the time was spent on them all.
+fn batched(jobs: Vec<Job>) -> Vec<Job> {
+    let mut batches: Vec<Job> = Vec::new();
+    let mut busy_until = i64::MIN;
+    for job in jobs {
+        let overlaps = job.legs.iter().any(|leg| leg.picked_up < busy_until);
+        busy_until = job.legs.iter().map(|leg| leg.dropped_off).fold(busy_until, i64::max);
+        match batches.last_mut() {
+            Some(last) if overlaps => {
+                last.legs.extend(job.legs);
+                last.payments.extend(job.payments);
+                last.is_matched &= job.is_matched;
+            }
+            _ => batches.push(job),
+        }
+    }
+    batches
+}

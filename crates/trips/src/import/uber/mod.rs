@@ -1,0 +1,192 @@
+//! Uber's trips and its payments, joined into one table, which `recipes/uber.json` then reads.
+//!
+//! No amount in the list of trips is the driver's pay: even `driver_upfront_fare` is before the commission. Pay is what
+//! the payments file says, and a trip whose payment is in doubt is left out.
+
+mod matching;
+mod payments;
+mod sheet;
+
+use std::collections::HashSet;
+
+use self::matching::{Job, Leg};
+use self::payments::Payment;
+pub use self::payments::Sums;
+use self::sheet::{FILES, Sheet, signed_cents};
+use super::amount::amount;
+use super::clock::{wall_seconds, wall_text};
+use super::table::Row;
+use super::{Export, ImportError, Recipe, Skipped, Table, embedded, pattern};
+
+const HEADER: &str = "start start_utc city product currency seconds metres pay tips bonuses fare surge";
+
+pub fn is_wanted(path: &str) -> bool {
+    let path = path.to_lowercase();
+    pattern(&FILES.wanted).is_match(&path) && !pattern(&FILES.unwanted).is_match(&path)
+}
+
+pub fn is_ubers(table: &Table) -> bool {
+    let sheet = Sheet::new(table);
+    sheet.is_trips() || sheet.is_payments()
+}
+
+pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
+    let trips: Vec<_> = tables.iter().map(Sheet::new).filter(Sheet::is_trips).collect();
+    let payments = match &tables.iter().map(Sheet::new).filter(Sheet::is_payments).collect::<Vec<_>>()[..] {
+        [] => return Err(ImportError::NoPayments),
+        [_, _, ..] => return Err(ImportError::SeveralPayments),
+        [_] if !trips.iter().any(|sheet| sheet.has(&["miles"])) => return Err(ImportError::NoTrips),
+        [sheet] => payments::read(sheet)?,
+    };
+    let all = payments.values().filter(|it| it.currency.eq_ignore_ascii_case("usd")).map(|it| it.sums).sum();
+    let mut skipped = Vec::new();
+    let jobs = matching::jobs(read_legs(&trips, &mut skipped), payments);
+    let prices_apart = charges_riders_apart(&jobs);
+
+    let mut table =
+        Table { header: HEADER.split(' ').map(String::from).collect(), rows: Vec::new(), decimal_comma: false };
+    let mut by_row = Vec::new();
+    let mut busy_until = i64::MIN;
+    for job in &jobs {
+        let work = Work::of(&job.legs, busy_until);
+        busy_until = work.end;
+        if let Some(reason) = objection(job) {
+            skipped.extend(job.legs.iter().map(|leg| Skipped { place: leg.place.clone(), reason: reason.clone() }));
+        } else {
+            table.rows.push(Row { place: job.legs[0].place.clone(), cells: cells(job, &work, prices_apart) });
+            by_row.push(sum(&job.payments));
+        }
+    }
+    Ok(Export { recipe: recipe(&table), table, skipped, payments: Some((all, by_row)) })
+}
+
+fn sum(payments: &[Payment]) -> Sums {
+    payments.iter().map(|payment| payment.sums).sum()
+}
+
+/// The completed trips, in order of time. A ride whose fare was split is listed twice.
+fn read_legs<'a>(sheets: &[Sheet<'a>], skipped: &mut Vec<Skipped>) -> Vec<Leg<'a>> {
+    let mut legs = Vec::new();
+    let mut rides = HashSet::new();
+    for sheet in sheets {
+        for row in &sheet.table.rows {
+            let mut skip = |reason| skipped.push(Skipped { place: row.place.clone(), reason });
+            match leg(sheet, row) {
+                Ok(leg) if leg.is_delivery || rides.insert(leg.requested) => legs.push(leg),
+                Ok(_) => skip("it repeats another row".into()),
+                Err(reason) => skip(reason),
+            }
+        }
+    }
+    legs.sort_by_key(|leg| (leg.requested, leg.dropped_off));
+    legs
+}
+
+fn leg<'a>(sheet: &Sheet<'a>, row: &'a Row) -> Result<Leg<'a>, String> {
+    let cell = |column| sheet.cell(row, column);
+    let filled = |column| Some(cell(column)).filter(|it| !it.is_empty());
+    sheet.table.check_width(row)?;
+    if !FILES.completed.contains(&cell("status").to_lowercase()) {
+        return Err("the trip was not completed".into());
+    }
+    let requested = wall_seconds(cell("requested"))?;
+    let picked_up = wall_seconds(cell("picked_up"))?;
+    let dropped_off = wall_seconds(cell("dropped_off"))?;
+    if dropped_off <= requested {
+        return Err("it ends before it begins".into());
+    }
+    let is_delivery = sheet.has(&["courier"]);
+    Ok(Leg {
+        place: &row.place,
+        requested,
+        picked_up,
+        dropped_off,
+        offset: filled("requested_utc").map(wall_seconds).transpose()?.map(|utc| requested - utc),
+        metres: amount(cell("miles"), "m", Some("miles"))?,
+        price: filled("price").map(signed_cents).transpose()?,
+        city: cell("city"),
+        product: if is_delivery { "delivery" } else { cell("product") },
+        surge: cell("surge"),
+        is_delivery,
+    })
+}
+
+fn objection(job: &Job) -> Option<String> {
+    if !job.is_matched {
+        return Some("its payment cannot be found, or told from another trip's".into());
+    }
+    let stranger = job.payments.iter().find_map(|payment| payment.stranger)?;
+    Some(format!("its payment has a line of an unknown kind, \"{stranger}\""))
+}
+
+struct Work {
+    start: i64,
+    end: i64,
+    seconds: i64,
+    metres: u128,
+}
+
+impl Work {
+    /// The next request often comes during a trip, and no second counts twice. Of what is carried together, the longest
+    /// distance counts.
+    fn of(legs: &[Leg], busy_until: i64) -> Self {
+        let mut work = Self { start: legs[0].requested.max(busy_until), end: busy_until, seconds: 0, metres: 0 };
+        let mut longest = 0;
+        for leg in legs {
+            if leg.picked_up >= work.end {
+                longest = 0;
+            }
+            work.metres += leg.metres.saturating_sub(longest);
+            longest = longest.max(leg.metres);
+            work.seconds += (leg.dropped_off - leg.requested.max(work.end)).max(0);
+            work.end = work.end.max(leg.dropped_off);
+        }
+        work
+    }
+}
+
+fn price(job: &Job) -> Option<i128> {
+    job.legs.iter().map(|leg| leg.price).sum()
+}
+
+/// Whether riders' prices are over a fifth above the fares in the payments. In Europe the driver bills the rider, and
+/// the payments hold the whole fare. In the United States they hold about half of it.
+fn charges_riders_apart(jobs: &[Job]) -> bool {
+    let priced =
+        jobs.iter().filter(|job| job.is_matched).filter_map(|job| Some((price(job)?, sum(&job.payments).fares)));
+    priced.map(|(price, fares)| 5 * price - 6 * fares).sum::<i128>() > 0
+}
+
+fn cells(job: &Job, work: &Work, prices_apart: bool) -> Vec<String> {
+    let (leg, payment) = (&job.legs[0], &job.payments[0]);
+    let Sums { fares, commission, tips, bonuses, .. } = sum(&job.payments);
+    // What a customer paid for a delivery is in neither file.
+    let is_ride = job.payments.iter().all(|payment| !payment.is_delivery);
+    let fare = if prices_apart { price(job) } else { Some(fares) }.filter(|_| is_ride);
+    vec![
+        wall_text(work.start),
+        leg.offset.map(|offset| wall_text(work.start - offset)).unwrap_or_default(),
+        if leg.city.is_empty() { payment.city } else { leg.city }.into(),
+        leg.product.into(),
+        payment.currency.into(),
+        work.seconds.to_string(),
+        work.metres.to_string(),
+        (fares + commission).to_string(),
+        tips.to_string(),
+        bonuses.to_string(),
+        fare.map(|it| it.to_string()).unwrap_or_default(),
+        leg.surge.into(),
+    ]
+}
+
+/// Some years' exports name no city, or have no time in UTC.
+fn recipe(table: &Table) -> Recipe {
+    let mut recipe: Recipe = embedded(include_str!("../../../recipes/uber.json"));
+    if table.filled("start_utc").len() < table.rows.len() {
+        recipe.fields.entry("started_at".into()).or_default().zone = Some(String::new());
+    }
+    if table.filled("city").is_empty() && !table.rows.is_empty() {
+        recipe.fields.remove("city");
+    }
+    recipe
+}

@@ -1,0 +1,107 @@
+//! Uber's payments file, added up by trip.
+
+use std::collections::BTreeMap;
+use std::iter::Sum;
+
+use serde::{Deserialize, Serialize};
+
+use super::sheet::{FILES, Sheet, signed_cents};
+use crate::import::clock::wall_seconds;
+use crate::import::{ImportError, pattern};
+
+#[derive(Clone, Copy, Deserialize, PartialEq)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Fares,
+    Commission,
+    Bonuses,
+    Tips,
+    PassedOn,
+    Unknown,
+}
+
+/// Lines of a payments file, in cents and signed as they are there.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Sums {
+    /// Before the commission.
+    pub fares: i128,
+    /// Negative.
+    pub commission: i128,
+    /// Promotions that were earned on a trip.
+    pub bonuses: i128,
+    /// Whenever they were given: each bears its trip's time.
+    pub tips: i128,
+    /// Tolls, taxes and cash in hand, which make the driver no richer or poorer.
+    pub passed_on: i128,
+    /// Lines of no known kind.
+    pub unknown: i128,
+}
+
+impl Sums {
+    /// What the driver earned.
+    pub fn earned(&self) -> i128 {
+        self.fares + self.commission + self.bonuses + self.tips
+    }
+
+    fn of_kind(&mut self, kind: Kind) -> &mut i128 {
+        match kind {
+            Kind::Fares => &mut self.fares,
+            Kind::Commission => &mut self.commission,
+            Kind::Bonuses => &mut self.bonuses,
+            Kind::Tips => &mut self.tips,
+            Kind::PassedOn => &mut self.passed_on,
+            Kind::Unknown => &mut self.unknown,
+        }
+    }
+}
+
+impl Sum for Sums {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |a, b| Self {
+            fares: a.fares + b.fares,
+            commission: a.commission + b.commission,
+            bonuses: a.bonuses + b.bonuses,
+            tips: a.tips + b.tips,
+            passed_on: a.passed_on + b.passed_on,
+            unknown: a.unknown + b.unknown,
+        })
+    }
+}
+
+/// The lines that share one moment, which is when the trip was ordered.
+#[derive(Clone, Copy, Default)]
+pub struct Payment<'a> {
+    pub at: i64,
+    pub sums: Sums,
+    pub city: &'a str,
+    pub currency: &'a str,
+    pub is_delivery: bool,
+    /// The name of a line that might or might not be pay.
+    pub stranger: Option<&'a str>,
+}
+
+/// By their moments. One line that cannot be read might belong to any trip, so it spoils them all.
+pub fn read<'a>(sheet: &Sheet<'a>) -> Result<BTreeMap<i64, Payment<'a>>, ImportError> {
+    let kinds: Vec<_> = FILES.kinds.iter().map(|(kind, text)| (*kind, pattern(text))).collect();
+    let delivery = pattern(&FILES.delivery);
+    let mut payments = BTreeMap::new();
+    for row in &sheet.table.rows {
+        let cell = |column| sheet.cell(row, column);
+        let line = sheet
+            .table
+            .check_width(row)
+            .and_then(|()| Ok((wall_seconds(cell("paid"))?, signed_cents(cell("amount"))?)));
+        let (at, cents) = line.map_err(|why| ImportError::Payment { row: row.place.row, why })?;
+        let (name, currency) = (cell("classification"), cell("currency"));
+        let label = format!("{} {name}", cell("category")).to_lowercase();
+        let kind = kinds.iter().find(|(_, fits)| fits.is_match(&label)).map_or(Kind::Unknown, |&(kind, _)| kind);
+
+        let payment = payments.entry(at).or_insert(Payment { at, city: cell("city"), currency, ..Payment::default() });
+        *payment.sums.of_kind(kind) += cents;
+        payment.is_delivery |= delivery.is_match(&label);
+        if (kind == Kind::Unknown && cents != 0) || currency != payment.currency {
+            payment.stranger.get_or_insert(name);
+        }
+    }
+    Ok(payments)
+}

@@ -1,0 +1,63 @@
+//! Uber's tables, whatever they call their columns this year.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use serde::Deserialize;
+
+use crate::import::amount::amount;
+use crate::import::embedded;
+use crate::import::table::{Row, Table};
+
+/// What is known of Uber's files. All but `columns` and `completed` are patterns.
+#[derive(Deserialize)]
+pub struct Files {
+    /// The paths in a zip that may hold a driver's trips or payments.
+    pub wanted: String,
+    /// The same person's trips as a rider have the same columns.
+    pub unwanted: String,
+    /// The headings under which each column has been seen.
+    columns: HashMap<String, Vec<String>>,
+    pub completed: Vec<String>,
+    /// Fits a line of a delivery's payment: its category, a space and its classification.
+    pub delivery: String,
+    /// A line is of the first kind that fits it.
+    pub kinds: Vec<(super::payments::Kind, String)>,
+}
+
+pub static FILES: LazyLock<Files> = LazyLock::new(|| embedded(include_str!("../../../recipes/uber-files.json")));
+
+pub struct Sheet<'a> {
+    pub table: &'a Table,
+    at: HashMap<&'static str, usize>,
+}
+
+impl<'a> Sheet<'a> {
+    pub fn new(table: &'a Table) -> Self {
+        let find = |names: &[String]| names.iter().find_map(|name| table.find(name));
+        let at = FILES.columns.iter().filter_map(|(column, names)| Some((column.as_str(), find(names)?)));
+        Self { table, at: at.collect() }
+    }
+
+    pub fn has(&self, columns: &[&str]) -> bool {
+        columns.iter().all(|column| self.at.contains_key(column))
+    }
+
+    pub fn is_trips(&self) -> bool {
+        self.has(&["requested", "picked_up", "dropped_off"])
+    }
+
+    pub fn is_payments(&self) -> bool {
+        self.has(&["paid", "amount", "classification", "currency"])
+    }
+
+    /// Empty if there is no such column.
+    pub fn cell(&self, row: &'a Row, column: &str) -> &'a str {
+        self.at.get(column).and_then(|&at| row.cells.get(at)).map_or("", String::as_str)
+    }
+}
+
+pub fn signed_cents(text: &str) -> Result<i128, String> {
+    let (sign, digits) = text.strip_prefix('-').map_or((1, text), |digits| (-1, digits));
+    Ok(sign * amount(digits, "cents", Some("dollars"))? as i128)
+}

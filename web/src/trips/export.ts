@@ -1,0 +1,60 @@
+// The files that a driver picked, as one table: crates/trips/src/import/export.rs.
+
+import { unzipSync } from "fflate";
+import FILES from "../../../crates/trips/recipes/uber-files.json";
+import { t } from "../ui/language.ts";
+import { type Recipe, recipeOf } from "./recipe.ts";
+import { type Place, type Table, Unusable, parseTable } from "./table.ts";
+import { isUbers, joinUbers } from "./uber/join.ts";
+import type { Sums } from "./uber/payments.ts";
+
+const MOST_MEGABYTES = 100;
+
+export interface Picked {
+  name: string;
+  bytes: Uint8Array;
+}
+
+export interface Skipped extends Place {
+  reason: string;
+}
+
+export interface Export {
+  table: Table;
+  recipe: Recipe;
+  /** Rows that did not get as far as the table. */
+  skipped: Skipped[];
+  /** All that its payments file lists, and the part of that behind each row of the table. */
+  payments?: { all: Sums; byRow: Sums[] };
+}
+
+export function openExport(picked: Picked[]): Export {
+  const texts = new Map<string, string>();
+  for (const { name, bytes } of picked.flatMap(unzipped)) {
+    // A file that is picked twice must not pay twice.
+    const text = new TextDecoder().decode(bytes);
+    if (!texts.has(text)) texts.set(text, name.split("/").at(-1)!);
+  }
+  const tables = [...texts].filter(([text]) => !text.includes("\0")).map(([text, name]) => parseTable(name, text));
+  if (tables.some(isUbers)) return joinUbers(tables);
+  if (tables.length > 1) throw new Unusable(t("it has several tables, and is not Uber's. Choose one at a time"));
+  if (!tables[0]?.rows.length) throw new Unusable(t("it holds no table of trips. Save a spreadsheet as CSV first"));
+  return { table: tables[0], recipe: recipeOf(tables[0]), skipped: [] };
+}
+
+/** Most of a zip is places and devices, which are never unpacked. */
+function unzipped(file: Picked): Picked[] {
+  let left = MOST_MEGABYTES << 20;
+  const spend = (bytes: number) => {
+    if ((left -= bytes) < 0) throw new Unusable(t("its tables are over {0} MB", MOST_MEGABYTES));
+    return true;
+  };
+  if (String.fromCharCode(...file.bytes.subarray(0, 4)) !== "PK\x03\x04") return (spend(file.bytes.length), [file]);
+  const isWanted = (name: string) => RegExp(FILES.wanted, "i").test(name) && !RegExp(FILES.unwanted, "i").test(name);
+  try {
+    const entries = unzipSync(file.bytes, { filter: (it) => isWanted(it.name) && spend(it.originalSize) });
+    return Object.entries(entries).map(([name, bytes]) => ({ name, bytes }));
+  } catch (error) {
+    throw error instanceof Unusable ? error : new Unusable(t("the zip is damaged"));
+  }
+}

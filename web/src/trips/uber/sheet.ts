@@ -1,0 +1,33 @@
+// Uber's tables, whatever they call their columns this year: crates/trips/src/import/uber/sheet.rs.
+
+import FILES from "../../../../crates/trips/recipes/uber-files.json";
+import { amount } from "../amount.ts";
+import { type Row, type Table, find } from "../table.ts";
+
+type Column = keyof typeof FILES.columns;
+
+export class Sheet {
+  private readonly at = new Map<string, number | undefined>();
+
+  constructor(readonly table: Table) {
+    for (const [column, names] of Object.entries(FILES.columns)) {
+      this.at.set(
+        column,
+        names.map((name) => find(table, name)).find((at) => at >= 0),
+      );
+    }
+  }
+
+  has = (...columns: Column[]) => columns.every((column) => this.at.get(column) !== undefined);
+
+  isTrips = () => this.has("requested", "picked_up", "dropped_off");
+
+  isPayments = () => this.has("paid", "amount", "classification", "currency");
+
+  /** Empty if there is no such column. */
+  cell = (row: Row, column: Column) => row.cells[this.at.get(column) ?? -1] ?? "";
+}
+
+export const signedCents = (text: string) => (text.startsWith("-") ? 0 - cents(text.slice(1)) : cents(text));
+
+const cents = (text: string) => amount(text, "cents", "dollars");
