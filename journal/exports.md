@@ -15,5 +15,4 @@ written by hand, and both readers must give them.
 - **Ledgerline's own columns stay strict** in `contribute`, as in `load`: a bad row there is a fault in whatever wrote the file.
   An app's export always has cancelled trips, so its rows are listed and left out.
 
-Uber's file has no tips, and a trip has no way to say that its tip is unknown. They count as zero, which the driver is told, and
-which pulls down any statistic of tips on that platform. Its wait is the wait for the rider, and not all the unpaid time before.
+What the first recipe for Uber got wrong, and what took its place, is in [real-exports.md](real-exports.md).
