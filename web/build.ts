@@ -18,6 +18,11 @@ for (const { file, script, title } of PAGES) {
     readFileSync("page.html", "utf8").replace("TITLE", title).replace("SCRIPT", script),
   );
 }
+const languages: Record<string, string> = { "en-US": "English" };
+for (const file of readdirSync("languages")) {
+  cpSync(`languages/${file}`, `dist/${file}`);
+  languages[file.replace(".json", "")] = JSON.parse(readFileSync(`languages/${file}`, "utf8")).name;
+}
 await build({
   entryPoints: [
     ...PAGES.map(({ script }) => ({ in: `src/${script}/main.tsx`, out: script })),
@@ -26,6 +31,7 @@ await build({
   outdir: "dist",
   bundle: true,
   minify: true,
+  define: { LANGUAGES: JSON.stringify(languages) },
   format: "esm",
   target: ["chrome103", "firefox100", "safari16"],
   // The HPKE library falls back on this module outside browsers.

@@ -2,6 +2,7 @@
 
 import { after, afterEach, before, describe } from "node:test";
 import { cities } from "./browser/cities.ts";
+import { flows } from "./browser/flows.ts";
 import { journeys } from "./browser/journeys.ts";
 import { lies } from "./browser/lies.ts";
 import { others } from "./browser/others.ts";
@@ -21,6 +22,8 @@ afterEach(() => Promise.all(stage.browser.contexts().map((context) => context.cl
 after(() => Promise.all([stage.browser?.close(), stage.network?.stop()]));
 
 describe("a driver", () => journeys(stage));
+describe("a driver who reads English", () => flows(stage, "en-US", "Seattle"));
+describe("a driver who reads Spanish", () => flows(stage, "es-US", "Phoenix"));
 describe("a gateway that lies", () => lies(stage));
 describe("a city that is added", () => cities(stage));
 describe("everybody else", () => others(stage));

@@ -43,6 +43,11 @@ pub enum Matter {
         #[serde(with = "hex")]
         job: [u8; 32],
     },
+    /// The latest questions whose SQL has some text in it.
+    Search {
+        /// In lower case, and without spaces.
+        text: String,
+    },
 }
 
 /// JSON: the [`Testify`] as `asked`, and what the log says as `found`. Honest nodes write the same bytes.

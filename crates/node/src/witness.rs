@@ -33,7 +33,8 @@ pub async fn testify(node: &Arc<Node>, intake: &Intake, asked: Testify) -> Optio
     let found = match asked.matter.clone() {
         Matter::Uploads { driver, from } => uploads(node, intake, PublicKey(driver), from).await?,
         Matter::Cost { question } => cost(node.clone(), question).await,
-        Matter::Questions => questions(node).await?,
+        Matter::Questions => questions(node, |_| true).await?,
+        Matter::Search { text } => questions(node, |question| mentions(question, &text)).await?,
         Matter::Job { job } => self::job(node, JobId(Digest(job))).await?,
     };
     let account = Account(json!({"asked": asked, "found": found}).to_string());
@@ -65,14 +66,18 @@ async fn cost(node: Arc<Node>, question: Question) -> Value {
     blocking(move || (describe(), turn).0).await.unwrap_or_else(|refusal| json!({"refused": refusal.to_string()}))
 }
 
-async fn questions(node: &Arc<Node>) -> Option<Value> {
+fn mentions(question: &Question, text: &str) -> bool {
+    matches!(question, Question::Sql(sql) if sql.to_lowercase().replace(char::is_whitespace, "").contains(text))
+}
+
+async fn questions(node: &Arc<Node>, wanted: impl Fn(&Question) -> bool) -> Option<Value> {
     let _turn = TURN.acquire().await;
     let end = node.replica().current().state.public().count();
     let describe = |(request, time_ms): (Signed<JobRequest>, u64)| {
         let (job, analyst) = (request.id(node.network()).to_string(), request.signer.to_string());
         json!({"job": job, "analyst": analyst, "time_ms": time_ms, "question": request.statement.question})
     };
-    Some(asked_before(node, end, LISTED, |_| true).await.into_iter().map(describe).collect())
+    Some(asked_before(node, end, LISTED, |it| wanted(&it.statement.question)).await.into_iter().map(describe).collect())
 }
 
 async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {

@@ -7,9 +7,11 @@ import { type Imported, importTrips } from "../trips/import.ts";
 import { type Recipe, lacking } from "../trips/recipe.ts";
 import { Unusable, attempt } from "../trips/table.ts";
 import { distinct } from "../trips/trip.ts";
-import { t } from "../ui/language.ts";
+import { locale, t, translated } from "../ui/language.ts";
 import { Download } from "../ui/parts.tsx";
 import { Doing, useTerms, useWork } from "../ui/work.tsx";
+import { AskForCity } from "./city.tsx";
+import { Compare } from "./compare.tsx";
 import { Contribute } from "./contribute.tsx";
 import { Mapping, Renames, zoned } from "./mapping.tsx";
 import { Pay } from "./pay.tsx";
@@ -72,14 +74,18 @@ function Opened({
   const [recipe, setRecipe] = useState(() => inOwnZone(known));
   const imported = useMemo(
     () => (lacking(recipe, table).length > 0 ? undefined : importTrips(opened, recipe, schema)),
-    [recipe, schema.cities.length],
+    [recipe, schema.cities.length, locale],
   );
   const trips = useMemo(() => distinct(imported?.trips ?? []), [imported]);
+  const stranger = [...(imported?.strangers ?? [])].find(
+    ([name, field]) => field === "city" && !recipe.renames?.[name],
+  );
+  const unlisted = stranger?.[0] ?? (lacking(recipe, table).includes("city") ? "" : undefined);
   const editing = { schema, recipe, onChange: setRecipe };
   return (
     <>
       <p class="faint" role="status">
-        {t("Read as {0}.", t(known.name))} {known.note && t(known.note)}
+        {t("Read as {0}.", translated(known.name))} {known.note && translated(known.note)}
       </p>
       <div class="stack" hidden={sending}>
         {(known.guessed || lacking(known, table).length > 0) && <Mapping {...editing} table={table} known={known} />}
@@ -89,11 +95,13 @@ function Opened({
             <Renames {...editing} strangers={imported.strangers} />
           </>
         )}
+        {unlisted !== undefined && <AskForCity key={unlisted} pool={own.pool} name={unlisted} />}
       </div>
       <div role="alert">
         {imported?.refusal && <p class="notice bad">{t("This cannot be sent: {0}.", imported.refusal)}</p>}
       </div>
       {trips.length > 0 && <Pay trips={trips} payments={imported?.payments} />}
+      {trips.length > 0 && <Compare pool={own.pool} trips={trips} />}
       {imported && imported.skipped.length > 0 && <LeftOut {...imported} />}
       {trips.length > 0 && (
         <Contribute key={JSON.stringify([recipe, trips.length])} {...own} trips={trips} onSending={onSending} />

@@ -5,18 +5,18 @@ import { Courier, type Progress, type Receipt } from "../saving/courier.ts";
 import { paddedRows } from "../saving/row.ts";
 import { tolerated } from "../sharing/dealing.ts";
 import type { Trip } from "../trips/trip.ts";
+import { t } from "../ui/language.ts";
 import { Arrival } from "../ui/parts.tsx";
-import { counted, whole } from "../ui/words.ts";
 import { Doing, useWork } from "../ui/work.tsx";
 import { KeepReceipt } from "./receipts.tsx";
 import { type Own, driverOf } from "./wallet.ts";
 
-const STEPS: Record<Progress["step"], string> = {
-  recalling: "Checking which trips you have sent before…",
-  splitting: "Splitting your trips into shares…",
-  sending: "Sending each volunteer their share…",
-  confirming: "Waiting for the volunteers to save them…",
-};
+const steps = (): Record<Progress["step"], string> => ({
+  recalling: t("Checking which trips you have sent before…"),
+  splitting: t("Splitting your trips into shares…"),
+  sending: t("Sending each volunteer their share…"),
+  confirming: t("Waiting for the volunteers to save them…"),
+});
 
 /** How many trips' worth of the work is done. The last part of each upload is filled only by its receipt. */
 function done({ step, saved, moving, held, members }: Progress): number {
@@ -47,20 +47,26 @@ export function Contribute({
   const megabytes = (paddedRows(trips.length) * row.width * 8 * (seats - tolerated(seats))) / 1e6;
   return (
     <section class="card">
-      <h2>Add them to the pool</h2>
+      <h2>{t("Add them to the pool")}</h2>
       <p>
-        They are split into scrambled shares for {seats} volunteers. Trips that you have sent before are left out. Once
-        saved, trips can only be taken back all together.
+        {t(
+          "They are split into scrambled shares for {0} volunteers. Trips that you have sent before are left out. Once saved, trips can only be taken back all together.",
+          seats,
+        )}
       </p>
-      {work.busy && <progress aria-label="Sending your trips" max={trips.length} value={progress && done(progress)} />}
-      <Doing work={work}>{progress && STEPS[progress.step]}</Doing>
-      {!!progress?.saved && <p class="faint">{counted(progress.saved, "trip")} saved so far.</p>}
+      {work.busy && (
+        <progress aria-label={t("Sending your trips")} max={trips.length} value={progress && done(progress)} />
+      )}
+      <Doing work={work}>{progress && steps()[progress.step]}</Doing>
+      {!!progress?.saved && <p class="faint">{t("{0} {0|trip|trips} saved so far.", progress.saved)}</p>}
       <button class={work.busy ? undefined : "main"} onClick={work.busy ? work.stop : send}>
-        {work.busy ? "Stop for now" : `Contribute ${counted(trips.length, "trip")}`}
+        {work.busy ? t("Stop for now") : t("Contribute {0} {0|trip|trips}", trips.length)}
       </button>
       <p class="faint">
-        It uses up to about {whole(Math.ceil(megabytes))} MB of data. If it stops, send the same file again: no trip
-        counts twice.
+        {t(
+          "It uses up to about {0} MB of data. If it stops, send the same file again: no trip counts twice.",
+          Math.ceil(megabytes),
+        )}
       </p>
     </section>
   );
@@ -70,14 +76,16 @@ function Saved({ receipt }: { receipt: Receipt }) {
   const { trips, new_trips, position } = receipt;
   return (
     <section class="card">
-      <Arrival>{new_trips > 0 ? `${counted(new_trips, "trip")} saved` : "These trips were already saved"}</Arrival>
+      <Arrival>
+        {new_trips > 0 ? t("{0} {0|trip|trips} saved", new_trips) : t("These trips were already saved")}
+      </Arrival>
       <p class="notice good">
-        The volunteers have signed for {trips === 1 ? "it" : "them"}, at position {position} of the shared log.
+        {t("The volunteers have signed for {0|it|them}, at position {1} of the shared log.", trips, position)}{" "}
         {new_trips > 0 &&
           new_trips < trips &&
-          ` The other ${whole(trips - new_trips)} had been sent before, and count once.`}
+          t("The other {0} had been sent before, and {0|counts|count} once.", trips - new_trips)}
       </p>
-      <p class="faint">Your receipt is under Receipts, where you can check it at any time.</p>
+      <p class="faint">{t("Your receipt is under Receipts, where you can check it at any time.")}</p>
       <p>
         <KeepReceipt receipt={receipt} />
       </p>

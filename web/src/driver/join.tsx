@@ -4,6 +4,7 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { useState } from "preact/hooks";
 import { enrol } from "../saving/enrol.ts";
 import { hex, unhex } from "../sharing/borsh.ts";
+import { t } from "../ui/language.ts";
 import { submitted } from "../ui/parts.tsx";
 import { fromLink } from "../ui/shell.tsx";
 import { Doing, useWork } from "../ui/work.tsx";
@@ -33,30 +34,30 @@ export function Join({ pool, wallet, amend }: Own) {
   return (
     <>
       <h1>
-        Pool your pay.
+        {t("Pool your pay.")}
         <br />
-        Keep it private.
+        {t("Keep it private.")}
       </h1>
-      <p class="lead">The apps know what every driver earns. Together, drivers can know it too.</p>
+      <p class="lead">{t("The apps know what every driver earns. Together, drivers can know it too.")}</p>
       <form class="card" onSubmit={join}>
         <label>
-          Your invitation code
+          {t("Your invitation code")}
           <input class="code" name="invitation" defaultValue={invitation} {...UNASSISTED} />
         </label>
-        <button class="main">Join the pool</button>
-        <Doing work={joining}>Checking your invitation…</Doing>
-        <p class="faint">Your drivers' group gives these out. No name, email or password is needed.</p>
+        <button class="main">{t("Join the pool")}</button>
+        <Doing work={joining}>{t("Checking your invitation…")}</Doing>
+        <p class="faint">{t("Your drivers' group gives these out. No name, email or password is needed.")}</p>
       </form>
       <Promises minDrivers={pool.charter.min_drivers} />
       <details>
-        <summary>I have joined before</summary>
+        <summary>{t("I have joined before")}</summary>
         <form class="card" onSubmit={restore}>
           <label>
-            Your 24 words, in order
+            {t("Your 24 words, in order")}
             <textarea name="words" rows={4} {...UNASSISTED} />
           </label>
-          <button class="main">Restore my key</button>
-          <Doing work={restoring}>Checking your key…</Doing>
+          <button class="main">{t("Restore my key")}</button>
+          <Doing work={restoring}>{t("Checking your key…")}</Doing>
         </form>
       </details>
     </>
@@ -68,23 +69,24 @@ function Promises({ minDrivers }: { minDrivers: number }) {
     <>
       <ul class="points">
         <li>
-          <strong>Your file stays on this device.</strong> Each trip is split into scrambled shares, and each volunteer
-          gets only one.
+          <strong>{t("Your file stays on this device.")}</strong>{" "}
+          {t("Each trip is split into scrambled shares, and each volunteer gets only one.")}
         </li>
         <li>
-          <strong>Researchers see only figures for groups,</strong> each of at least {minDrivers} drivers. You can read
-          every question.
+          <strong>{t("Researchers see only figures for groups,")}</strong>{" "}
+          {t("each of at least {0} drivers. You can read every question.", minDrivers)}
         </li>
       </ul>
       <details>
-        <summary>What this does not protect</summary>
+        <summary>{t("What this does not protect")}</summary>
         <ul>
-          <li>If over a third of the volunteers who hold your shares conspired, they could read your trips.</li>
-          <li>Anybody can see when your random ID sent trips, roughly how many, and from how many cities.</li>
-          <li>The volunteer who carries your shares sees your internet address.</li>
+          <li>{t("If over a third of the volunteers who hold your shares conspired, they could read your trips.")}</li>
+          <li>{t("Anybody can see when your random ID sent trips, roughly how many, and from how many cities.")}</li>
+          <li>{t("The volunteer who carries your shares sees your internet address.")}</li>
           <li>
-            Answers are exact, so a dishonest researcher could word a question to reveal one of your trips. Researchers
-            are vetted for that reason.
+            {t(
+              "Answers are exact, so a dishonest researcher could word a question to reveal one of your trips. Researchers are vetted for that reason.",
+            )}
           </li>
         </ul>
       </details>

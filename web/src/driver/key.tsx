@@ -4,6 +4,7 @@ import { entropyToMnemonic, mnemonicToEntropy } from "@scure/bip39";
 import { wordlist } from "@scure/bip39/wordlists/english.js";
 import { Refusal } from "../pool/trouble.ts";
 import { type Bytes, unhex } from "../sharing/borsh.ts";
+import { t } from "../ui/language.ts";
 import { Arrival, Download } from "../ui/parts.tsx";
 import type { Own } from "./wallet.ts";
 
@@ -13,19 +14,19 @@ const WORDS = 24;
 export function fromWords(text: string): Bytes {
   const words = text.toLowerCase().match(/[a-z]+/g) ?? [];
   const stranger = words.find((word) => !wordlist.includes(word));
-  if (stranger) throw new Refusal(`“${stranger}” is not one of the words. Check its spelling.`);
-  if (words.length !== WORDS) throw new Refusal(`A key has ${WORDS} words, and these are ${words.length}.`);
+  if (stranger) throw new Refusal(t("“{0}” is not one of the words. Check its spelling.", stranger));
+  if (words.length !== WORDS) throw new Refusal(t("A key has {0} words, and these are {1}.", WORDS, words.length));
   try {
     return mnemonicToEntropy(words.join(" "), wordlist);
   } catch {
-    throw new Refusal("One of the words is wrong, or they are out of order.");
+    throw new Refusal(t("One of the words is wrong, or they are out of order."));
   }
 }
 
 export function Key({ wallet, amend }: Own) {
   const words = entropyToMnemonic(unhex(wallet.secret!), wordlist).split(" ");
   const list = (
-    <ol class="words" translate={false}>
+    <ol class="words" lang="en" translate={false}>
       {words.map((word) => (
         <li>{word}</li>
       ))}
@@ -33,45 +34,44 @@ export function Key({ wallet, amend }: Own) {
   );
   const purpose = (
     <p>
-      They are your key. With them you can carry on from a new phone, and no trip counts twice. Nobody else has them, so
-      nobody can reset them.
+      {t(
+        "They are your key. With them you can carry on from a new phone, and no trip counts twice. Nobody else has them, so nobody can reset them.",
+      )}
     </p>
   );
   if (!wallet.backedUp) {
     return (
       <section class="card">
-        <Arrival>Write down these {WORDS} words</Arrival>
+        <Arrival>{t("Write down these {0} words", WORDS)}</Arrival>
         {purpose}
         {list}
         <button class="main" onClick={() => amend((kept) => ({ ...kept, backedUp: true }))}>
-          I have written them down
+          {t("I have written them down")}
         </button>
       </section>
     );
   }
   const forget = () =>
-    confirm(`Remove your key and receipts from this device? Only your ${WORDS} words can bring the key back.`) &&
+    confirm(t("Remove your key and receipts from this device? Only your {0} words can bring the key back.", WORDS)) &&
     amend(() => ({}));
   return (
     <>
       <section class="card">
-        <h2>Your {WORDS} words</h2>
+        <h2>{t("Your {0} words", WORDS)}</h2>
         {purpose}
         <details>
-          <summary>Show the words</summary>
+          <summary>{t("Show the words")}</summary>
           {list}
         </details>
       </section>
       <section class="card">
-        <h2>On other devices</h2>
-        <p>
-          The key file is for <code>ledgerline contribute --key</code>. Keep it as private as the words.
-        </p>
+        <h2>{t("On other devices")}</h2>
+        <p>{t("The key file is for “ledgerline contribute --key”. Keep it as private as the words.")}</p>
         <div class="row">
           <Download name="driver.key" text={() => `${wallet.secret}\n${wallet.enrolment}\n`}>
-            Download the key file
+            {t("Download the key file")}
           </Download>
-          <button onClick={forget}>Remove from this device</button>
+          <button onClick={forget}>{t("Remove from this device")}</button>
         </div>
       </section>
     </>

@@ -3,8 +3,9 @@
 import { useState } from "preact/hooks";
 import { Courier, type Receipt, bearsOut } from "../saving/courier.ts";
 import { tolerated } from "../sharing/dealing.ts";
+import { t } from "../ui/language.ts";
 import { Download, Figures } from "../ui/parts.tsx";
-import { counted, moment, whole } from "../ui/words.ts";
+import { moment, whole } from "../ui/words.ts";
 import { Doing, useLoaded } from "../ui/work.tsx";
 import { type Own, driverOf } from "./wallet.ts";
 
@@ -20,24 +21,26 @@ export function Receipts({ pool, wallet }: Own) {
   return (
     <>
       <section class="card">
-        <h2>What the pool has of yours</h2>
-        <Doing work={work}>Asking the volunteers who hold your shares…</Doing>
+        <h2>{t("What the pool has of yours")}</h2>
+        <Doing work={work}>{t("Asking the volunteers who hold your shares…")}</Doing>
         {held && (
           <Figures
             figures={[
-              [whole(held.driver.saved.size), "trips saved"],
-              [`${holders} of ${seats}`, "volunteers hold all their shares"],
+              [whole(held.driver.saved.size), t("trips saved")],
+              [t("{0} of {1}", holders, seats), t("volunteers hold all their shares")],
             ]}
           />
         )}
         {held && holders <= 2 * tolerated(seats) && (
-          <p class="notice warn">That is fewer than usual. The network repairs this by itself, so check again later.</p>
+          <p class="notice warn">
+            {t("That is fewer than usual. The network repairs this by itself, so check again later.")}
+          </p>
         )}
         <p>
-          <button onClick={() => setChecks(checks + 1)}>Check again</button>
+          <button onClick={() => setChecks(checks + 1)}>{t("Check again")}</button>
         </p>
       </section>
-      {!wallet.receipts && <p class="faint">This device has no receipts yet.</p>}
+      {!wallet.receipts && <p class="faint">{t("This device has no receipts yet.")}</p>}
       {wallet.receipts?.map((receipt) => (
         <Kept receipt={receipt} borneOut={held && bearsOut(held.driver, receipt)} />
       ))}
@@ -49,17 +52,16 @@ function Kept({ receipt, borneOut }: { receipt: Receipt; borneOut?: boolean }) {
   return (
     <article class="card">
       <div>
-        <h2>{counted(receipt.trips, "trip")}</h2>
-        <p class="faint">
-          {moment(receipt.time_ms)}, at position {receipt.position} of the shared log
-        </p>
+        <h2>{t("{0} {0|trip|trips}", receipt.trips)}</h2>
+        <p class="faint">{t("{0}, at position {1} of the shared log", moment(receipt.time_ms), receipt.position)}</p>
       </div>
       <div role="status">
-        {borneOut && <p class="notice good">Still saved. The volunteers signed for it again just now.</p>}
+        {borneOut && <p class="notice good">{t("Still saved. The volunteers signed for it again just now.")}</p>}
         {borneOut === false && (
           <p class="notice bad">
-            The volunteers who answered did not confirm this receipt. They may be catching up. If it stays so, show it
-            to your cooperative.
+            {t(
+              "The volunteers who answered did not confirm this receipt. They may be catching up. If it stays so, show it to your cooperative.",
+            )}
           </p>
         )}
       </div>
@@ -72,6 +74,6 @@ function Kept({ receipt, borneOut }: { receipt: Receipt; borneOut?: boolean }) {
 
 export const KeepReceipt = ({ receipt }: { receipt: Receipt }) => (
   <Download name={`receipt-${receipt.position}.json`} text={() => JSON.stringify(receipt, null, 2)}>
-    Download the receipt
+    {t("Download the receipt")}
   </Download>
 );

@@ -1,6 +1,7 @@
 // Calls to gateways. Nothing that comes back from here has been checked.
 
 import type { Bytes } from "../sharing/borsh.ts";
+import { translated } from "../ui/language.ts";
 import { Refusal, Trouble } from "./trouble.ts";
 
 /** How long a call may take, and a parcel on a poor link. */
@@ -21,7 +22,7 @@ export async function request(url: string, body?: Bytes | object): Promise<Bytes
   const [status, reply] = await fetch(url, init)
     .then(async (response) => [response.status, new Uint8Array(await response.arrayBuffer())] as const)
     .catch(() => Promise.reject(new Trouble("unreachable")));
-  if (status === 422) throw new Refusal(String(json<{ error: string }>(reply).error));
+  if (status === 422) throw new Refusal(translated(String(json<{ error: string }>(reply).error)));
   if (status !== 200) throw new Trouble(status === 503 || status === 429 ? "waiting" : "unreachable");
   return reply;
 }

@@ -11,6 +11,7 @@ export type Matter =
   | { about: "uploads"; driver: string; from: number }
   | { about: "cost"; question: object }
   | { about: "questions" }
+  | { about: "search"; text: string }
   | { about: "job"; job: string };
 
 export interface Asked {

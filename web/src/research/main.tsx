@@ -13,7 +13,7 @@ import { KeyPicker, useKey } from "./key.tsx";
 
 const TABS = ["Ask", "Earlier questions"] as const;
 
-start("Researchers", ({ pool }: { pool: Pool }) => {
+start("research.html", ({ pool }: { pool: Pool }) => {
   const [tab, setTab] = useState<(typeof TABS)[number]>(TABS[0]);
   return (
     <>

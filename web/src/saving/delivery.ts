@@ -5,6 +5,7 @@ import { type Gateways, json } from "../pool/gateways.ts";
 import { Refusal, Trouble, sleep } from "../pool/trouble.ts";
 import type { Bytes } from "../sharing/borsh.ts";
 import { tolerated } from "../sharing/dealing.ts";
+import { t } from "../ui/language.ts";
 import type { Draft } from "./draft.ts";
 
 /** How long the other members are waited for once 2t+1 have answered. */
@@ -25,7 +26,7 @@ export class Delivery {
 
   /** Gives the upload to each member that lacks it, and tells `held` how many have it. */
   async press(gateways: Gateways, held: (members: number) => void) {
-    const [again, t] = [this.offered, tolerated(this.members.length)];
+    const [again, faults] = [this.offered, tolerated(this.members.length)];
     this.offered = true;
     const fates: Fate[] = [];
     const those = (...kinds: string[]) => fates.filter(({ fate }) => kinds.includes(fate));
@@ -36,12 +37,13 @@ export class Delivery {
       const known = again ? await call("inquire", this.draft.manifest) : undefined;
       fates.push(known && known.fate !== "unknown" ? known : await call("offer", this.draft.offers[seat]));
       held(those("held", "spent").length);
-      if (those("held", "spent").length > 2 * t) reachQuorum();
+      if (those("held", "spent").length > 2 * faults) reachQuorum();
     });
     const settled = await Promise.race([Promise.allSettled(calls), quorum.then(() => sleep(GRACE_MS))]);
 
-    if (those("refused").length > t) throw new Refusal(`The volunteers turned it down: ${those("refused")[0].reason}.`);
-    if (those("spent").length === 0 && those("held").length <= 2 * t) {
+    if (those("refused").length > faults)
+      throw new Refusal(t("The volunteers turned it down: {0}.", String(those("refused")[0].reason)));
+    if (those("spent").length === 0 && those("held").length <= 2 * faults) {
       const failure = settled?.find((call) => call.status === "rejected")?.reason;
       throw failure instanceof Trouble ? failure : new Trouble("waiting");
     }

@@ -6,6 +6,7 @@ import { Refusal } from "../pool/trouble.ts";
 import { type Bytes, hex, unhex } from "../sharing/borsh.ts";
 import { digest } from "../sharing/digest.ts";
 import { publicKey, signed } from "../sharing/keys.ts";
+import { t } from "../ui/language.ts";
 
 /** A pseudonym that is already enrolled needs no invitation. */
 export async function enrol(charter: Charter, secret: Bytes, invitation?: string): Promise<string> {
@@ -13,7 +14,7 @@ export async function enrol(charter: Charter, secret: Bytes, invitation?: string
   const reply = await request(`${charter.desk}/v1/enrol`, { pseudonym: hex(pseudonym), invitation });
   const { enrolment } = json<{ enrolment: string }>(reply);
   if (!signed(charter.enrolment_key, digest("enrolment", unhex(charter.network), pseudonym), enrolment)) {
-    throw new Refusal("the answer is not signed by this cooperative");
+    throw new Refusal(t("The answer is not signed by this cooperative."));
   }
   return enrolment;
 }

@@ -11,7 +11,7 @@ import { Committees, type Health, Verdict } from "./committees.tsx";
 
 const REFRESH_MS = 5000;
 
-start("Network", ({ pool }: { pool: Pool }) => {
+start("status.html", ({ pool }: { pool: Pool }) => {
   const [seen, work] = usePolled(pool, REFRESH_MS, async () => ({
     bulletin: await pool.bulletin(0),
     health: await pool.gateways.call("health", undefined, json<Health>),

@@ -1,7 +1,7 @@
 // Each row of an export, as a trip or as the reason why it is none: crates/trips/src/import/row.rs.
 
 import type { Charter } from "../pool/charter.ts";
-import { t } from "../ui/language.ts";
+import { t, translated } from "../ui/language.ts";
 import { amount } from "./amount.ts";
 import { timestamp } from "./clock.ts";
 import type { Export, Skipped } from "./export.ts";
@@ -61,7 +61,7 @@ class Reader {
     checkWidth(this.table, this.row);
     for (const { column, allowed, otherwise } of this.recipe.checks ?? []) {
       const cell = this.cell(column);
-      if (cell !== undefined && !allowed.includes(cell.toLowerCase())) throw new Unusable(t(otherwise));
+      if (cell !== undefined && !allowed.includes(cell.toLowerCase())) throw new Unusable(translated(otherwise));
     }
     if (!this.isInDollars()) throw new Unusable(t("the pay is not in US dollars"));
     const started_at = this.start();

@@ -9,12 +9,14 @@ export function speak(tag: string, texts: Record<string, string>) {
   translations = texts;
 }
 
+/** For text that is not the page's own: a recipe's, or a server's. */
+export const translated = (english: string) => (Object.hasOwn(translations, english) ? translations[english] : english);
+
 const FORMS = ["zero", "one", "two", "few", "many", "other"] as const;
 
 /** `{0}` is the first value. `{0|trip|trips}` is the form that goes with it, of those that the language has, in CLDR's order. */
 export function t(english: string, ...values: (string | number)[]): string {
-  const text = Object.hasOwn(translations, english) ? translations[english] : english;
-  return text.replace(/\{(\d)(?:\|([^}]*))?\}/g, (_, index: string, forms?: string) => {
+  return translated(english).replace(/\{(\d)(?:\|([^}]*))?\}/g, (_, index: string, forms?: string) => {
     const value = values[Number(index)];
     return forms === undefined ? value.toLocaleString(locale) : plural(Number(value), forms.split("|"));
   });

@@ -60,6 +60,8 @@ export function Table(props: { label: string; columns: string[]; words: number; 
 export function Tabs<T extends string>(props: {
   label: string;
   tabs: readonly T[];
+  /** By default, a tab is its own name. */
+  names?: Record<T, string>;
   open: T;
   onOpen(tab: NoInfer<T>): void;
 }) {
@@ -67,7 +69,7 @@ export function Tabs<T extends string>(props: {
     <div class="tabs" role="group" aria-label={props.label}>
       {props.tabs.map((tab) => (
         <button type="button" aria-pressed={tab === props.open} onClick={() => props.onOpen(tab)}>
-          {tab}
+          {props.names?.[tab] ?? tab}
         </button>
       ))}
     </div>

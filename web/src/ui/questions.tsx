@@ -4,7 +4,9 @@ import { useState } from "preact/hooks";
 import { type Excluded, type Job, type Listed, type Question, follow, latestQuestions } from "../pool/jobs.ts";
 import type { Pool } from "../pool/pool.ts";
 import { Answer } from "./answer.tsx";
-import { counted, moment, short } from "./words.ts";
+import { t } from "./language.ts";
+import { type Meanings, meaningsOf, title } from "./titles.ts";
+import { moment, short } from "./words.ts";
 import { Doing, useLoaded, usePolled } from "./work.tsx";
 
 const REFRESH_MS = 15_000;
@@ -13,8 +15,8 @@ export function Questions({ pool }: { pool: Pool }) {
   const [questions, work] = usePolled(pool, REFRESH_MS, () => latestQuestions(pool));
   return (
     <>
-      <Doing work={work}>{!questions && "Fetching the latest questions…"}</Doing>
-      {questions?.length === 0 && <p class="card">Nobody has asked anything yet.</p>}
+      <Doing work={work}>{!questions && t("Fetching the latest questions…")}</Doing>
+      {questions?.length === 0 && <p class="card">{t("Nobody has asked anything yet.")}</p>}
       {questions?.map((listed, index) => (
         <Asked key={listed.job} pool={pool} listed={listed} first={index === 0} />
       ))}
@@ -32,30 +34,37 @@ function Asked({ pool, listed, first }: { pool: Pool; listed: Listed; first: boo
   const [open, setOpen] = useState(first);
   return (
     <article class="card">
-      <p class="faint">
-        {moment(listed.time_ms)}, by researcher {short(listed.analyst)}
-      </p>
-      <code>{wording(listed.question)}</code>
+      <div>
+        <h2>{title(listed.question)}</h2>
+        <p class="faint">{t("{0}, by researcher {1}", moment(listed.time_ms), short(listed.analyst))}</p>
+      </div>
       <details open={open} onToggle={(event) => setOpen(event.currentTarget.open)}>
-        <summary>What it found</summary>
-        <div class="stack">{open && <Outcome pool={pool} job={listed.job} />}</div>
+        <summary>{t("What it found")}</summary>
+        <div class="stack">
+          {open && <Outcome pool={pool} job={listed.job} meanings={meaningsOf(listed.question)} />}
+        </div>
+      </details>
+      <details>
+        <summary>{t("The exact question")}</summary>
+        <code>{wording(listed.question)}</code>
       </details>
     </article>
   );
 }
 
 function Exclusions({ excluded }: { excluded: Excluded[] }) {
+  const reasons = { withdrawn: t("withdrawn"), revoked: t("revoked"), replacement: t("replacement"), lost: t("lost") };
   const describe = (it: Excluded) =>
     it.reason === "lost"
-      ? `Batches ${it.batches.map((range) => range.join(" to ")).join(", ")} of partition ${it.partition}`
-      : `Uploads of ${it.pseudonym.slice(0, 8)} at positions ${it.from} to ${it.through}`;
+      ? t("Batches {0} of partition {1}", it.batches.map((range) => range.join("–")).join(", "), it.partition)
+      : t("Uploads of {0} at positions {1} to {2}", it.pseudonym.slice(0, 8), it.from, it.through);
   return (
     <details>
-      <summary>What is excluded</summary>
+      <summary>{t("What is excluded")}</summary>
       <ul class="faint">
         {excluded.map((it) => (
           <li>
-            {describe(it)}: {it.reason}.
+            {describe(it)}: {reasons[it.reason]}.
           </li>
         ))}
       </ul>
@@ -64,7 +73,17 @@ function Exclusions({ excluded }: { excluded: Excluded[] }) {
 }
 
 /** Follows a job to its answer. `onRevert` offers a waiting job's analyst the last version instead. */
-export function Outcome({ pool, job, onRevert }: { pool: Pool; job: string; onRevert?(version: number): void }) {
+export function Outcome({
+  pool,
+  job,
+  meanings,
+  onRevert,
+}: {
+  pool: Pool;
+  job: string;
+  meanings?: Meanings;
+  onRevert?(version: number): void;
+}) {
   const [state, setState] = useState<Job>();
   const [, work] = useLoaded((watch) => follow(pool, watch, job, setState), job);
   const last = state?.stage === "waiting" ? state.last_version : null;
@@ -76,14 +95,18 @@ export function Outcome({ pool, job, onRevert }: { pool: Pool; job: string; onRe
           <button onClick={() => onRevert(last)}>Ask about version {last} instead</button>
         </p>
       )}
-      {state?.stage === "refused" && <p class="notice warn">There is no answer: {state.reason}.</p>}
+      {state?.stage === "refused" && <p class="notice warn">{t("There is no answer: {0}.", state.reason)}</p>}
       {state?.stage === "done" && (
         <>
-          <Answer answer={state.answer} />
+          <Answer answer={state.answer} meanings={meanings} />
           <p class="faint" role="status">
-            Answered on every trip saved up to position {state.version} of the log
-            {state.excluded.length > 0 && ", but for those listed below"}. This page has checked the volunteers'
-            signatures on it.
+            {state.excluded.length > 0
+              ? t(
+                  "Answered on every trip saved up to position {0} of the log, but for those listed below.",
+                  state.version,
+                )
+              : t("Answered on every trip saved up to position {0} of the log.", state.version)}{" "}
+            {t("This page has checked the volunteers' signatures on it.")}
           </p>
           {state.excluded.length > 0 && <Exclusions excluded={state.excluded} />}
         </>
@@ -95,12 +118,15 @@ export function Outcome({ pool, job, onRevert }: { pool: Pool; job: string; onRe
 function doing({ charter }: Pool, job?: Job): string {
   switch (job?.stage) {
     case "waiting":
-      return `Waiting until ${counted(charter.version_gap, "driver")} have added trips since the last answer, so that nobody's stand out.`;
+      return t(
+        "Waiting until {0} {0|driver has|drivers have} added trips since the last answer, so that nobody's stand out.",
+        charter.version_gap,
+      );
     case "queued":
-      return "Waiting for its turn behind other questions…";
+      return t("Waiting for its turn behind other questions…");
     case "running":
-      return `The volunteers are working it out, on version ${job.version}: pass ${job.rounds_done + 1}…`;
+      return t("The volunteers are working it out, on version {0}: pass {1}…", job.version, job.rounds_done + 1);
     default:
-      return "Looking it up…";
+      return t("Looking it up…");
   }
 }

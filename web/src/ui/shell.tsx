@@ -4,15 +4,20 @@ import { type ComponentType, render } from "preact";
 import { useState } from "preact/hooks";
 import { Pool } from "../pool/pool.ts";
 import { Refusal } from "../pool/trouble.ts";
+import { locale, t } from "./language.ts";
+import { Languages, preferred, switchTo } from "./languages.tsx";
 import { short } from "./words.ts";
 import { Doing, useLoaded } from "./work.tsx";
 
-const PAGES = { Drivers: "./", Researchers: "research.html", Network: "status.html" };
+const pages = () => ({ "./": t("Drivers"), "research.html": t("Researchers"), "status.html": t("Network") });
 
+type Address = keyof ReturnType<typeof pages>;
 type Page = ComponentType<{ pool: Pool }>;
 
-export function start(name: keyof typeof PAGES, Page: Page) {
-  render(<Shell name={name} Page={Page} />, document.body);
+/** Only the driver's page is translated. */
+export async function start(address: Address, Page: Page) {
+  if (address === "./") await switchTo(preferred());
+  render(<Shell address={address} Page={Page} />, document.body);
 }
 
 /** A secret that a link brought. It is taken out of the address bar. */
@@ -22,12 +27,13 @@ export function fromLink(name: string): string | undefined {
   return value ?? undefined;
 }
 
-function Shell({ name, Page }: { name: string; Page: Page }) {
+function Shell({ address, Page }: { address: Address; Page: Page }) {
+  const [, redraw] = useState(locale);
   const [liars, setLiars] = useState<string[]>([]);
   const [pool, loading] = useLoaded(async () => {
-    if (!isSecureContext) throw new Refusal("This page works only at an address that begins with https.");
+    if (!isSecureContext) throw new Refusal(t("This page works only at an address that begins with https."));
     const missing = () =>
-      Promise.reject(new Refusal("The cooperative's charter did not load. Reload the page to try again."));
+      Promise.reject(new Refusal(t("The cooperative's charter did not load. Reload the page to try again.")));
     return new Pool(
       await fetch("charter.json", { cache: "no-cache" })
         .then((reply) => reply.json())
@@ -41,28 +47,31 @@ function Shell({ name, Page }: { name: string; Page: Page }) {
         <strong>
           <img src="mark.svg" alt="" width="26" height="26" /> Ledgerline
         </strong>
-        <nav aria-label="Pages">
-          {Object.entries(PAGES).map(([page, href]) => (
-            <a href={href} aria-current={page === name ? "page" : undefined}>
+        <nav aria-label={t("Pages")}>
+          {Object.entries(pages()).map(([href, page]) => (
+            <a href={href} aria-current={href === address ? "page" : undefined}>
               {page}
             </a>
           ))}
         </nav>
+        {address === "./" && <Languages onSwitch={() => redraw(locale)} />}
       </header>
       <main>
         <div role="alert">
           {liars.length > 0 && (
             <p class="notice bad">
-              The gateway at {liars.join(" and ")} sent something that the network never signed. This page noticed, and
-              ignored it. Please tell your cooperative: either that gateway lies, or this page is out of date.
+              {t(
+                "The gateway at {0} sent something that the network never signed. This page noticed, and ignored it. Please tell your cooperative: either that gateway lies, or this page is out of date.",
+                liars.join(", "),
+              )}
             </p>
           )}
         </div>
-        {pool ? <Page pool={pool} /> : <Doing work={loading}>Loading…</Doing>}
+        {pool ? <Page pool={pool} /> : <Doing work={loading}>{t("Loading…")}</Doing>}
       </main>
       {pool && (
         <footer>
-          Cooperative <code>{short(pool.charter.network)}</code>. No cookies, and no trackers.
+          {t("Cooperative")} <code>{short(pool.charter.network)}</code>. {t("No cookies, and no trackers.")}
         </footer>
       )}
     </>

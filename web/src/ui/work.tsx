@@ -5,17 +5,19 @@ import { useEffect, useRef, useState } from "preact/hooks";
 import type { Charter } from "../pool/charter.ts";
 import type { Pool } from "../pool/pool.ts";
 import { Refusal, type Trouble, type Watch, sleep } from "../pool/trouble.ts";
+import { t } from "./language.ts";
 
 /** Most trouble is over sooner than this, and is not worth a word. */
 const QUIET_MS = 1500;
 
-const TROUBLE: Record<Trouble["kind"], string> = {
-  unreachable:
+const troubles = (): Record<Trouble["kind"], string> => ({
+  unreachable: t(
     "The network cannot be reached. Check your connection. This page keeps trying, and picks up where it left off.",
-  waiting: "Too few volunteers are answering just now. This page keeps trying.",
-  stale: "The network's news is out of date, or this device's clock is wrong. This page keeps trying.",
-  forged: "The answers that came back were forged, so they were ignored. This page keeps trying.",
-};
+  ),
+  waiting: t("Too few volunteers are answering just now. This page keeps trying."),
+  stale: t("The network's news is out of date, or this device's clock is wrong. This page keeps trying."),
+  forged: t("The answers that came back were forged, so they were ignored. This page keeps trying."),
+});
 
 export interface Work {
   busy: boolean;
@@ -42,13 +44,16 @@ export function useWork(): Work {
     let since: number | undefined;
     const heldUp = (trouble?: Trouble) => {
       since = trouble && (since ?? Date.now());
-      show({ busy: true, trouble: trouble && Date.now() - since! >= QUIET_MS ? TROUBLE[trouble.kind] : undefined });
+      show({ busy: true, trouble: trouble && Date.now() - since! >= QUIET_MS ? troubles()[trouble.kind] : undefined });
     };
     heldUp();
     task({ signal, heldUp }).then(
       () => show({ busy: false }),
       (error) =>
-        show({ busy: false, failure: error instanceof Refusal ? error.message : `This page has failed: ${error}` }),
+        show({
+          busy: false,
+          failure: error instanceof Refusal ? error.message : t("This page has failed: {0}", String(error)),
+        }),
     );
   };
   return { ...state, start, stop };

@@ -19,8 +19,8 @@ export function launch(): Promise<Browser> {
 }
 
 /** A device that has never seen the site. */
-export async function device(browser: Browser, kind: typeof DESKTOP): Promise<Page> {
-  const page = await (await browser.newContext({ ...kind, timezoneId: "America/New_York" })).newPage();
+export async function device(browser: Browser, kind: typeof DESKTOP, locale = "en-US"): Promise<Page> {
+  const page = await (await browser.newContext({ ...kind, locale, timezoneId: "America/New_York" })).newPage();
   page.setDefaultTimeout(DEADLINE_MS);
   page.on("pageerror", (error) => assert.fail(error));
   return page;

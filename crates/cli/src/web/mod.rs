@@ -1,5 +1,6 @@
 //! `ledgerline web`: the cooperative's side of the web pages. See `docs/web.md`.
 
+mod cities;
 mod desk;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -33,6 +34,8 @@ pub enum Command {
         #[arg(long, value_name = "URL")]
         page: Option<String>,
     },
+    /// List the cities that drivers have asked for. `group add-cities` adds them
+    Cities,
     /// Take invitations, and serve the pages too if asked
     Serve {
         /// Where to listen. Browsers need HTTPS for any address but this machine's, so put a proxy in front
@@ -71,6 +74,12 @@ impl Command {
                     let code = desk.invite()?;
                     output.record(&json!({"invitation": code}));
                     output.say(page.as_ref().map_or(code.clone(), |page| link(page, &code)));
+                }
+            }
+            Self::Cities => {
+                for (city, requests) in cities::asked_for(&home.path().join(cities::FILE))? {
+                    output.record(&json!({"city": city, "requests": requests}));
+                    output.say(format!("{requests:>6}  {city}"));
                 }
             }
             Self::Serve { listen, pages, gateways } => {
@@ -124,7 +133,10 @@ fn link(page: &str, invitation: &str) -> String {
 
 async fn routes(home: &Home, pages: Option<&Path>, gateways: &Gateways, options: &Options) -> anyhow::Result<Router> {
     let desk = Arc::new(Desk::open(home)?);
-    let routes = Router::new().route("/v1/enrol", post(desk::enrol)).layer(CorsLayer::permissive()).with_state(desk);
+    let routes = Router::new()
+        .route("/v1/enrol", post(desk::enrol).with_state(desk))
+        .route("/v1/cities", post(cities::ask).with_state(home.path().join(cities::FILE)))
+        .layer(CorsLayer::permissive());
     let Some(pages) = pages else { return Ok(routes) };
     if !pages.join("index.html").exists() {
         return Err(Failure::BadInput(format!("{} has no index.html; run `make pages`", pages.display())).into());

@@ -22,6 +22,7 @@ use serde::de::DeserializeOwned;
 pub use self::export::{Export, File};
 pub use self::recipe::{Recipe, Source};
 use self::row::RowReader;
+pub use self::row::slug;
 pub use self::table::{Place, Table};
 pub use self::uber::Sums;
 

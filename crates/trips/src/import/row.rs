@@ -161,7 +161,8 @@ fn within(value: u128, attribute: Attribute, text: &str) -> Result<u32, String> 
     is_within.then_some(value as u32).ok_or_else(|| format!("\"{text}\" is {direction} than the pool takes"))
 }
 
-fn slug(name: &str) -> String {
+/// A name as the charter would spell it.
+pub fn slug(name: &str) -> String {
     let lower = name.to_lowercase();
     lower.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty()).collect::<Vec<_>>().join("-")
 }

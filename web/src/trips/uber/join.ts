@@ -68,7 +68,7 @@ function readLegs(sheets: Sheet[], skipped: Skipped[]): Leg[] {
       }
     }
   }
-  return legs.sort((a, b) => a.requested - b.requested || a.droppedOff - b.droppedOff);
+  return legs.sort((a, b) => a.began - b.began || a.droppedOff - b.droppedOff);
 }
 
 function legOf({ table, has, cell }: Sheet, row: Row): Leg {
@@ -77,11 +77,13 @@ function legOf({ table, has, cell }: Sheet, row: Row): Leg {
   const requested = wallSeconds(cell(row, "requested"));
   const pickedUp = wallSeconds(cell(row, "picked_up"));
   const droppedOff = wallSeconds(cell(row, "dropped_off"));
-  if (droppedOff <= requested) throw new Unusable(t("it ends before it begins"));
+  const began = Math.min(requested, pickedUp);
+  if (droppedOff <= began) throw new Unusable(t("it ends before it begins"));
   const [utc, price] = [cell(row, "requested_utc"), cell(row, "price")];
   return {
     place: row.place,
     requested,
+    began,
     pickedUp,
     droppedOff,
     offset: utc ? requested - wallSeconds(utc) : undefined,
@@ -104,13 +106,13 @@ type Work = ReturnType<typeof workOf>;
 
 /** No second counts twice. Of what is carried together, the longest distance counts. */
 function workOf(legs: Leg[], busyUntil: number) {
-  const work = { start: Math.max(legs[0].requested, busyUntil), end: busyUntil, seconds: 0, metres: 0 };
+  const work = { start: Math.max(legs[0].began, busyUntil), end: busyUntil, seconds: 0, metres: 0 };
   let longest = 0;
-  for (const { requested, pickedUp, droppedOff, metres } of legs) {
+  for (const { began, pickedUp, droppedOff, metres } of legs) {
     if (pickedUp >= work.end) longest = 0;
     work.metres += Math.max(0, metres - longest);
     longest = Math.max(longest, metres);
-    work.seconds += Math.max(0, droppedOff - Math.max(requested, work.end));
+    work.seconds += Math.max(0, droppedOff - Math.max(began, work.end));
     work.end = Math.max(work.end, droppedOff);
   }
   return work;

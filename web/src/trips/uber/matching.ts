@@ -10,6 +10,7 @@ const LONGEST_LEAD_S = 3600;
 export interface Leg {
   place: Place;
   requested: number;
+  began: number;
   pickedUp: number;
   droppedOff: number;
   /** How far the local clock is ahead of UTC. */
@@ -44,7 +45,7 @@ export function match(legs: Leg[], payments: Payment[]): Job[] {
     legs.filter((leg) => leg.isDelivery),
     orders,
   );
-  return batched([...rides, ...delivered].sort((a, b) => a.legs[0].requested - b.legs[0].requested));
+  return batched([...rides, ...delivered].sort((a, b) => a.legs[0].began - b.legs[0].began));
 }
 
 function deliveries(legs: Leg[], orders: Payment[]): Job[] {

@@ -18,6 +18,8 @@ const LONGEST_LEAD_S: i64 = 3600;
 pub struct Leg<'a> {
     pub place: &'a Place,
     pub requested: i64,
+    /// The request, or the pickup if that came first: a reserved ride's request bears the time it was booked for.
+    pub began: i64,
     pub picked_up: i64,
     pub dropped_off: i64,
     /// How far the local clock is ahead of UTC.
@@ -49,7 +51,7 @@ pub fn jobs<'a>(legs: Vec<Leg<'a>>, mut unclaimed: BTreeMap<i64, Payment<'a>>) -
     };
     let mut jobs: Vec<_> = rides.into_iter().map(ride).collect();
     jobs.extend(deliveries(delivered, unclaimed.into_values().filter(|payment| payment.is_delivery)));
-    jobs.sort_by_key(|job| job.legs[0].requested);
+    jobs.sort_by_key(|job| job.legs[0].began);
     batched(jobs)
 }
 

@@ -78,7 +78,7 @@ fn read_legs<'a>(sheets: &[Sheet<'a>], skipped: &mut Vec<Skipped>) -> Vec<Leg<'a
             }
         }
     }
-    legs.sort_by_key(|leg| (leg.requested, leg.dropped_off));
+    legs.sort_by_key(|leg| (leg.began, leg.dropped_off));
     legs
 }
 
@@ -92,13 +92,15 @@ fn leg<'a>(sheet: &Sheet<'a>, row: &'a Row) -> Result<Leg<'a>, String> {
     let requested = wall_seconds(cell("requested"))?;
     let picked_up = wall_seconds(cell("picked_up"))?;
     let dropped_off = wall_seconds(cell("dropped_off"))?;
-    if dropped_off <= requested {
+    let began = requested.min(picked_up);
+    if dropped_off <= began {
         return Err("it ends before it begins".into());
     }
     let is_delivery = sheet.has(&["courier"]);
     Ok(Leg {
         place: &row.place,
         requested,
+        began,
         picked_up,
         dropped_off,
         offset: filled("requested_utc").map(wall_seconds).transpose()?.map(|utc| requested - utc),
@@ -130,7 +132,7 @@ impl Work {
     /// The next request often comes during a trip, and no second counts twice. Of what is carried together, the longest
     /// distance counts.
     fn of(legs: &[Leg], busy_until: i64) -> Self {
-        let mut work = Self { start: legs[0].requested.max(busy_until), end: busy_until, seconds: 0, metres: 0 };
+        let mut work = Self { start: legs[0].began.max(busy_until), end: busy_until, seconds: 0, metres: 0 };
         let mut longest = 0;
         for leg in legs {
             if leg.picked_up >= work.end {
@@ -138,7 +140,7 @@ impl Work {
             }
             work.metres += leg.metres.saturating_sub(longest);
             longest = longest.max(leg.metres);
-            work.seconds += (leg.dropped_off - leg.requested.max(work.end)).max(0);
+            work.seconds += (leg.dropped_off - leg.began.max(work.end)).max(0);
             work.end = work.end.max(leg.dropped_off);
         }
         work

@@ -1,0 +1,140 @@
+// Each thing that a driver can do, on a phone that is set to some language.
+
+import assert from "node:assert/strict";
+import { existsSync, readFileSync } from "node:fs";
+import { beforeEach, it } from "node:test";
+import type { Page } from "playwright-core";
+import { speak, t } from "../../src/ui/language.ts";
+import { money } from "../../src/ui/words.ts";
+import { PHONE, device, inspect, press, see } from "../support/browser.ts";
+import { uberExport } from "../support/week.ts";
+import { type Stage, twoOthers } from "./stage.ts";
+
+const EXPORTS = "../crates/trips/tests/exports";
+
+export function flows(stage: Stage, language: string, city: string) {
+  const file = `languages/${language}.json`;
+  beforeEach(() => speak(language, existsSync(file) ? JSON.parse(readFileSync(file, "utf8")).texts : {}));
+  const look = (page: Page, name: string) => inspect(page, `${language}-${name}`);
+
+  async function joined(): Promise<Page> {
+    const page = await device(stage.browser, PHONE, language);
+    await page.goto(await stage.network.invite());
+    await press(page, t("Join the pool"));
+    await press(page, t("I have written them down"));
+    return page;
+  }
+
+  it("joins, is told of a mistake, and may change the language without losing the invitation", async () => {
+    const page = await device(stage.browser, PHONE, language);
+    await page.goto(`${stage.network.url}#invitation=0000`);
+    await press(page, t("Join the pool"));
+    await see(page, t("This invitation is mistyped, or has been used already."));
+    await look(page, "join");
+    const [other, button] = language === "en-US" ? ["es-US", "Unirme"] : ["en-US", "Join the pool"];
+    await page.getByLabel(t("Language")).selectOption(other);
+    await see(page, button);
+    assert.equal(await page.locator("[name=invitation]").inputValue(), "0000");
+    await page.reload();
+    await see(page, button);
+    assert.equal(await page.locator("html").getAttribute("lang"), other);
+  });
+
+  it("sees the app's cut and their city's pay, asking just what a driver elsewhere asks, and reads the finding", async () => {
+    const { network } = stage;
+    const [page, week] = [await joined(), uberExport(city, 9)];
+    await pick(page, network.write("week.zip", week.zip));
+    await see(page, t("The app's cut: {0}%", 25));
+    await see(page, t("No figure for {0} has been published yet. Your trips can help to make one.", city));
+    await contribute(page, 9);
+    await look(page, "saved");
+
+    await twoOthers(stage, city.toLowerCase());
+    const sql = "SELECT city, median(hourly_pay) AS typical FROM trips GROUP BY city ORDER BY 2 DESC";
+    const [, theirs] = (await network.run("query", sql))
+      .at(-1)
+      .rows.find(([it]: string[]) => it === city.toLowerCase());
+    await network.run("query", "SELECT city, median(hourly_pay) FROM trips WHERE platform = 'lyft' GROUP BY city");
+    const yours = week.trips.map(({ cents, seconds }) => Math.floor((cents * 3600) / seconds)).sort((a, b) => a - b)[4];
+    const gap = Math.round((100 * (theirs - yours)) / theirs);
+    const here = await asked(
+      page,
+      network.write("again.zip", week.zip),
+      t("You earn {0}% less than is typical in {1}", gap, city),
+    );
+    assert.deepEqual(await page.locator(".bars .number").allTextContents(), [money(yours), money(theirs)]);
+    await page.getByText(t("Check it against Uber's payments")).click();
+    await see(page, money(-week.cut));
+    await look(page, "pay");
+    const unpublished = t("No figure for {0} has been published yet. Your trips can help to make one.", "Boston");
+    assert.deepEqual(await asked(page, network.write("boston.zip", uberExport("Boston", 9).zip), unpublished), here);
+
+    await press(page, t("Findings"));
+    const name = t("{0}, by {1}", t("Typical {0} on a trip", t("pay an hour")), t("City").toLowerCase());
+    const finding = page.locator("article", { has: page.getByRole("heading", { name, exact: true }) }).first();
+    await finding.getByText(t("What it found")).click();
+    await finding.locator(".bars").getByText(money(theirs)).first().waitFor();
+    assert.ok(await finding.getByText(sql).isHidden());
+    await finding.getByText(t("The exact question")).click();
+    await see(page, sql);
+    await look(page, "findings");
+  });
+
+  it("gives Uber's files of deliveries unzipped, and checks the receipt", async () => {
+    const page = await joined();
+    const files = ["31 - Courier Lifetime Trip Data.csv", "23a - Driver Payments.csv"];
+    await pick(page, ...files.map((name) => `${EXPORTS}/uber-courier/${name}`));
+    await see(page, "$33.65");
+    await contribute(page, 4);
+    await press(page, t("Receipts"));
+    await see(page, t("Still saved. The volunteers signed for it again just now."));
+    await look(page, "receipts");
+  });
+
+  it("has a table of their own read by its headings, and says the rest", async () => {
+    const page = await joined();
+    await pick(page, `${EXPORTS}/semicolons.csv`);
+    for (const [name, value] of [
+      [t("City"), "chicago"],
+      [t("App"), "lyft"],
+      [t("Kind of work"), "ride"],
+    ]) {
+      await page.getByRole("combobox", { name, exact: true }).selectOption(`value ${value}`);
+    }
+    await see(page, "$18.25");
+    await page.getByText(t("{0} {0|row|rows} cannot be used", 1)).click();
+    await see(page, t("the pay is not in US dollars"));
+    await look(page, "table");
+    await contribute(page, 2);
+  });
+
+  it("asks for a city that is not listed, by its name alone", async () => {
+    const [page, town] = [await joined(), `Little ${city}`];
+    await pick(page, stage.network.write("town.zip", uberExport(town, 3).zip));
+    const [request] = await Promise.all([
+      page.waitForRequest("**/v1/cities"),
+      press(page, t("Ask for it to be added")),
+    ]);
+    await see(page, t("You have asked for {0}. Once the drivers' groups have added it, choose your file again.", town));
+    await look(page, "city");
+    assert.deepEqual(request.postDataJSON(), { city: town });
+    const wanted = await stage.network.run("web", "cities");
+    assert.equal(wanted.find((it) => it.city === `little-${city.toLowerCase()}`).requests, 1);
+  });
+}
+
+const pick = (page: Page, ...files: string[]) => page.getByLabel(t("Your export")).setInputFiles(files);
+
+async function contribute(page: Page, trips: number) {
+  await press(page, t("Contribute {0} {0|trip|trips}", trips));
+  await page.getByRole("heading", { name: t("{0} {0|trip|trips} saved", trips) }).waitFor();
+}
+
+/** Picks a file, and returns the matters that the page asked about before it showed some text. */
+async function asked(page: Page, file: string, text: string): Promise<Set<string>> {
+  const matters = new Set<string>();
+  page.on("request", (it) => it.url().endsWith("/testimony") && matters.add(JSON.stringify(it.postDataJSON().matter)));
+  await pick(page, file);
+  await see(page, text);
+  return new Set(matters);
+}
