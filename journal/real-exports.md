@@ -1,7 +1,7 @@
 # Real exports
 
 **The problem.** The first recipe for Uber was written from column names. On a real export it took the fare before commission for
-pay, and left out the drive to the pickup: $48.58 an hour, where the truth was $28.91. Of six real files, none was read as it came.
+pay, and left out the drive to the pickup: $48.58 an hour, where the truth was $28.90. Of six real files, none was read as it came.
 
 ## What was tried on
 
@@ -11,8 +11,8 @@ code was changed to check the sums. Both importers gave the same trips and reaso
 | File | Rows | Trips | Pay | Tips | Commission | Earned on rows left out |
 | --- | --- | --- | --- | --- | --- | --- |
 | Paris rides, 2021 (hestiaAI/hestialabs-experiences) | 262 | 242 | 3,082.20 | 37.00 | 1,027.81 | 9.00 |
-| Lausanne deliveries, 2023-25 (the same) | 3,886 | 2,813, of 3,843 rows | 53,558.85 | 872.54 | none | 227.77 |
-| Los Angeles rides, to 2025 (ste-hue/uberdriver_dashboard) | 2,021 | 1,887, of 1,896 rows | 16,401.56 | 1,610.91 | 8,334.01 | 1,546.52 |
+| Lausanne deliveries, 2023-25 (the same) | 3,886 | 2,813, of about 3,840 rows | 53,558.85 | 872.54 | none | 227.77 |
+| Los Angeles rides, to 2025 (ste-hue/uberdriver_dashboard) | 2,021 | 1,889, of 1,898 rows | 16,410.60 | 1,610.91 | 8,336.78 | 1,537.48 |
 | Geneva rides, 2015 (hestiaAI) | 301 | refused: it has no payments | | | | |
 | Lyft notes (Spoted21/lyft) | 137 | 130 | 988.46 | 145.00 | | |
 | Lyft notes (liebscher/lyft) | 283 | 120; most others are waits | 1,059.69 | 145.11 | | |
@@ -30,13 +30,14 @@ The Lyft notes needed no column mapped: only the city, app, kind of work, curren
   3,856 fall within a second of an acceptance. Pairing them in turn would keep the totals and swap neighbours' pay, which is a guess.
   Joining a run of deliveries until it has as many payments as deliveries is none, and costs only that a trip may be several
   deliveries. Orders that are carried together had to be joined anyway, or the second pays for three minutes' work.
-- **The platform's cut.** In Paris, fares less pay is the commission, to the cent. In Los Angeles the riders' prices are 43,372.32
-  and the payments' fares only 24,709.67, since Uber bills riders for fees and insurance that never reach the driver's statement.
-  `rider_fare_cents` is what the customer paid, so there the price is taken, and the cut is 26,970.76. The page shows the commission too.
+- **The platform's cut.** In Paris, fares less pay is the commission, to the cent. In Los Angeles the riders' prices are 43,393.73
+  and the payments' fares only 24,721.48, since Uber bills riders for fees and insurance that never reach the driver's statement.
+  `rider_fare_cents` is what the customer paid, so there the price is taken, and the cut is 26,983.13. The page shows the commission too.
 - **An unknown kind of line leaves its trip out.** It might be a car's lease as well as a fee.
 - **Plausibility is of the median,** and has no override. A wrong unit moves every trip, and whoever can press "send anyway" will.
   Euros pass it, which is why the currency must also be stated.
 
 Times in Uber's files are subtracted on the local clock, since some have no other. A ride across a change of the clocks is an hour
-out, or is left out: two in Los Angeles end before they begin. `wait_duration_minutes` is the wait for the rider, which is now within
+out, or is left out. I took two rides that ended before their request for such, but they were reserved: the request then bears the
+booked time, so work starts at the pickup if that is earlier. `wait_duration_minutes` is the wait for the rider, which is now within
 the working time. The wait for work is in a third file, which only some exports have, and is not read.

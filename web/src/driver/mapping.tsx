@@ -86,7 +86,7 @@ function Origin({ schema, recipe, onChange, table, field }: Editing & { table: T
   const value = choices.length > 0 && source.value ? `value ${source.value}` : "";
   const units = unitsOf(field).length > 0 ? unitsOf(field).map(({ name }) => name) : ["month-first", "day-first"];
   return (
-    <div class="fields">
+    <div class="origin">
       {options.length > 1 && (
         <Choice
           label={names()[field]}
@@ -98,8 +98,9 @@ function Origin({ schema, recipe, onChange, table, field }: Editing & { table: T
       {source.unit !== undefined && (
         <Choice
           label={t("{0}: its unit", names()[field])}
+          unseen
           value={source.unit}
-          options={[["", t("Choose…")], ...units.map((unit) => [unit, named(unit)])]}
+          options={[["", t("Choose its unit…")], ...units.map((unit) => [unit, named(unit)])]}
           onChoose={(unit) => set({ ...source, unit })}
         />
       )}

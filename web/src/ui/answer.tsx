@@ -123,7 +123,7 @@ function Bars({ keys, ...answer }: Shown & { keys: number }) {
 function Withheld({ cells }: { cells: Value[][] }) {
   const names = cells
     .slice(0, MOST_WITHHELD)
-    .map((keys) => keys.join("/"))
+    .map((keys) => keys.map((key) => named(String(key))).join("/"))
     .join(", ");
   const some = cells.length > MOST_WITHHELD ? t("{0} and {1} more", names, cells.length - MOST_WITHHELD) : names;
   return (

@@ -77,10 +77,16 @@ export function Tabs<T extends string>(props: {
 }
 
 /** Each option is a value and its name. */
-export function Choice(props: { label: string; value?: string; options: string[][]; onChoose(value: string): void }) {
+export function Choice(props: {
+  label: string;
+  value?: string;
+  options: string[][];
+  onChoose(value: string): void; /** Whether only a screen reader needs the label. */
+  unseen?: boolean;
+}) {
   return (
     <label>
-      {props.label}
+      {props.unseen ? <span class="unseen">{props.label}</span> : props.label}
       <select value={props.value ?? ""} onChange={(event) => props.onChoose(event.currentTarget.value)}>
         {props.options.map(([value, name]) => (
           <option value={value}>{name ?? value}</option>
