@@ -14,7 +14,7 @@ use clap::Subcommand;
 use ledgerline_client::{files, wire};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::GroupKey;
-use ledgerline_ledger::{Charter, CouncilSeat, Councillor, Network, Parameters};
+use ledgerline_ledger::{Charter, CouncilSeat, Councillor, Network, Parameters, group_cap};
 use ledgerline_node::Folder;
 use serde_json::json;
 
@@ -80,6 +80,11 @@ fn show(charter: &Charter, network: Option<String>, output: Output) {
     }));
     output.say(format!("Network: {}", network.as_deref().unwrap_or("(a draft has no name yet)")));
     output.say(rules(parameters));
+    let (seats, cap) =
+        (parameters.committee_size as usize, group_cap(parameters.committee_size as usize, groups.len()));
+    let warning =
+        if cap > seats / 3 { " That is enough to read its drivers' trips: it takes five groups." } else { "" };
+    output.say(format!("One group may get {cap} of a committee's seats.{warning}"));
     output.say(format!("Cities: {}\nPlatforms: {}", cities.join(" "), platforms.join(" ")));
     output.say(match charter.schema.spare() {
         0 => "No city can ever be added: `--spare-cities` keeps places for some.".into(),

@@ -53,6 +53,8 @@ enum Act {
     },
     /// Sign for expelling a member group for good, with its nodes and analysts, likewise
     Expel { group: PublicKey, petition: PathBuf },
+    /// Sign for letting the next draw be made if so many nodes answer, likewise. First make sure that the rest are truly gone
+    AcceptTurnout { nodes: u32, petition: PathBuf },
     /// Sign for adding cities for good, in the charter's spare places, likewise
     AddCities {
         /// Their slugs, with commas between
@@ -101,6 +103,10 @@ impl Command {
                 }
                 Act::Expel { group, petition } => {
                     sign(&client, &own, Resolution::Expel(group), &petition, output).await
+                }
+                Act::AcceptTurnout { nodes, petition } => {
+                    let after = client.ready().await.state.turnout(home.network()).after;
+                    sign(&client, &own, Resolution::AcceptTurnout { after, nodes }, &petition, output).await
                 }
                 Act::AddCities { cities, petition } => {
                     sign(&client, &own, adding(&client, &cities).await?, &petition, output).await

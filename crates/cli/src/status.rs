@@ -27,6 +27,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     let (state, council) = (&current.state, current.state.council().members(home.network()));
     let schema = state.cities().schema(home.network(), state.position());
     let absent = state.roster().nodes().filter(|node| state.roster().is_absent(&node.id));
+    let turnout = state.turnout(home.network());
     output.record(&json!({
         "network": home.network().id().to_string(),
         "position": state.position().0,
@@ -35,6 +36,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         "age_ms": age(current.tip).as_millis() as u64,
         "nodes": state.roster().nodes().len(),
         "absent": absent.map(|node| node.id.to_string()).collect::<Vec<_>>(),
+        "turnout": {"present": turnout.present, "needed": turnout.needed},
         "council": council.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "term": state.council().term(),
         "cities": schema.cities(),
@@ -46,6 +48,13 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     let (nodes, jobs) = (state.roster().nodes().len(), state.jobs().open().len());
     output.say(format!("Network {:?}: epoch {}, position {}", home.network().id(), state.epoch(), state.position()));
     output.say(format!("{nodes} nodes, {} of them on the council; {jobs} jobs open", council.len()));
+    if !turnout.is_met() {
+        output.say(format!(
+            "No committee is drawn or repaired: {} nodes count as present, and it takes {}. Bring nodes back, add some, or see \
+             `ledgerline group accept-turnout`.",
+            turnout.present, turnout.needed
+        ));
+    }
     let added = Vec::from_iter(state.cities().added(state.position()));
     let added = if added.is_empty() { String::new() } else { format!(" (added: {})", added.join(" ")) };
     output.say(format!("{} cities{added}, and room for {} more\n", schema.cities().len(), schema.spare()));

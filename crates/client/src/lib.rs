@@ -9,6 +9,7 @@ mod clock;
 pub mod errands;
 pub mod files;
 mod follower;
+pub mod reach;
 mod replica;
 pub mod rounds;
 pub mod saving;

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use ledgerline_council::{Block, CertifiedBlock, Forged, GroupKey, Header, Stage};
+use ledgerline_council::{Block, CertifiedBlock, Forged, GroupKey, Header, Stage, leader};
 use ledgerline_ledger::{
     Accepted, Beacon, CertifiedSnapshot, Endorsed, Entry, Item, LastBlock, Moment, Network, Position, Rejection,
     Snapshot, SnapshotError, Tip,
@@ -16,11 +16,6 @@ use crate::{clock, lock};
 
 /// How many steps a subscriber may fall behind before it misses some.
 const BACKLOG: usize = 64;
-
-/// A block's entries after this many that did not count are ignored, and their authors post them again. A forgery costs
-/// every follower a check, and a lying leader can fit thousands in a block. Honest leaders serve the members' queues by
-/// turns, so a liar's queue does not use this up before the others have had theirs.
-const MOST_REJECTED: usize = 128;
 
 /// Why an [`Update`] is thrown away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -155,7 +150,11 @@ impl Replica {
 
     /// Whether an entry would count if it were the next.
     pub fn rehearse(&self, entry: &Entry) -> Result<(), Rejection> {
-        let Snapshot { tip, mut state } = Snapshot::clone(&self.current());
+        self.rehearse_on(&mut Snapshot::clone(&self.current()), entry)
+    }
+
+    /// The same after other entries: it is applied to the caller's copy of the state.
+    pub fn rehearse_on(&self, Snapshot { tip, state }: &mut Snapshot, entry: &Entry) -> Result<(), Rejection> {
         state.apply(&self.network, &CouncilBeacon(self.council_key()), tip.moment, entry).map(drop)
     }
 
@@ -183,17 +182,17 @@ impl Replica {
     }
 
     /// Works out what the next final block does. Nobody sees the result before it is [published](Self::publish).
+    ///
+    /// Every entry is judged, however many have failed: the council drops what a block holds, so one that was passed over
+    /// would be censored. What that can cost is bounded by the entries' [weights](Item::weight).
     pub fn step(&self, block: &Block) -> Step {
         let moment = Moment { round: block.header.round, time_ms: block.header.time_ms };
         let (mut state, beacon) = (self.current().state.clone(), CouncilBeacon(self.council_key()));
         let (mut applied, mut endorsements) = (Vec::new(), Vec::new());
-        let mut rejected = 0;
         for item in block.entries.iter().filter_map(|bytes| borsh::from_slice(bytes).ok()) {
             match item {
-                Item::Entry(_) if rejected == MOST_REJECTED => {}
                 Item::Entry(entry) => {
                     let outcome = state.apply(&self.network, &beacon, moment, &entry);
-                    rejected += usize::from(outcome.is_err());
                     applied.push(Applied { entry: Applied::name(&entry), outcome });
                 }
                 Item::Endorsement(endorsement) => endorsements.push(endorsement),
@@ -201,6 +200,7 @@ impl Replica {
         }
         let Header { height, time_ms, stage, .. } = block.header;
         let last = (stage == Stage::Last).then(|| LastBlock { height, time_ms, digest: block.header.digest() });
+        state.led_by(&self.network, leader(moment.round, state.council().members(&self.network)), moment);
         state.end_block(&self.network, moment, last);
         let reached = Arc::new(Snapshot { tip: Tip { height, moment }, state });
         Step { reached, applied, endorsements }

@@ -9,17 +9,19 @@ use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Pouch};
 use ledgerline_committee::{Signature, Verdict};
 use ledgerline_council::{CertifiedBlock, Letter};
-use ledgerline_ledger::{CertifiedSnapshot, Entry, History, PartitionId, Position, Proved, Tip};
+use ledgerline_ledger::{CertifiedSnapshot, Entry, History, Item, PartitionId, Position, Proved, Tip};
 use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
 use crate::errands::{Adopt, Approve, Countersign, Join};
+use crate::reach::DialBack;
 use crate::rounds::{News, Order, Vote, Watch};
 use crate::saving::{Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
 use crate::testimony::{Testify, Testimony};
 
 /// What is sent without waiting for an answer. It may be lost.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "messages are decoded and used one at a time")]
 pub enum Message {
     /// An entry on its way to the council.
     Post(Entry),
@@ -93,6 +95,7 @@ calls! {
     Approve => Option<Signature>,
     Testify => Option<Testimony>,
     Inventory => Stocked,
+    DialBack => Option<Signature>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.
@@ -208,6 +211,11 @@ pub fn encode(value: &impl BorshSerialize) -> Bytes {
     let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or_default());
     value.serialize(&mut bytes).expect("a vector accepts every write");
     bytes.into()
+}
+
+/// The [weight](Item::weight) of whatever bytes a block holds.
+pub fn weight(entry: &[u8]) -> usize {
+    borsh::from_slice::<Item>(entry).map_or(1, |item| item.weight())
 }
 
 /// Makes a call, and waits for its answer for as long as `patience`.

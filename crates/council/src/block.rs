@@ -12,7 +12,7 @@ use crate::Opening;
 pub const MAX_ENTRY_BYTES: usize = 1 << 20;
 /// The most that the lengths of a block's entries add up to.
 pub const MAX_BLOCK_BYTES: usize = 2 << 20;
-/// The most entries in a block.
+/// The most entries in a block, where each counts as many times as it [weighs](crate::Config::weigh).
 pub const MAX_BLOCK_ENTRIES: usize = 4096;
 
 /// Where a block stands in its term.
@@ -103,12 +103,12 @@ impl Room {
         Self { bytes: MAX_BLOCK_BYTES, entries: MAX_BLOCK_ENTRIES }
     }
 
-    /// Takes the room for `entry`, if it fits.
-    pub fn take(&mut self, entry: &[u8]) -> bool {
-        let fits = self.entries > 0 && entry.len() <= self.bytes.min(MAX_ENTRY_BYTES);
+    /// Takes the room for `entry`, which counts as `weight` entries, if it fits.
+    pub fn take(&mut self, entry: &[u8], weight: usize) -> bool {
+        let fits = weight <= self.entries && entry.len() <= self.bytes.min(MAX_ENTRY_BYTES);
         if fits {
             self.bytes -= entry.len();
-            self.entries -= 1;
+            self.entries -= weight;
         }
         fits
     }

@@ -55,7 +55,7 @@ impl Read for Entries {
     fn read_cfg(buf: &mut impl Buf, (): &()) -> Result<Self, Error> {
         let entries = Vec::<Bytes>::read_cfg(buf, &((..=MAX_BLOCK_ENTRIES).into(), (..=MAX_ENTRY_BYTES).into()))?;
         let mut room = Room::of_block();
-        if entries.iter().all(|entry| room.take(entry)) {
+        if entries.iter().all(|entry| room.take(entry, 1)) {
             Ok(Self(entries))
         } else {
             Err(Error::Invalid("Entries", "more than a block holds"))
@@ -210,6 +210,7 @@ impl Application<Context> for Rules {
         let (Some(block), Some(parent)) = (ancestry.next().await, ancestry.next().await) else { return false };
         let (Block { header, entries }, parent) = (block.inner().block(), parent.inner().block.header);
         let fits = header.round == term::number_of(turn.round) && may_follow(parent.stage, header.stage, entries.len());
+        let fits = fits && self.pool.has_room_for(entries);
         let Some(wait) = timely(header.time_ms, parent.time_ms, now_ms()).filter(|_| fits) else { return false };
         if !wait.is_zero() {
             sleep(wait).await;

@@ -46,6 +46,9 @@ pub struct Config {
     pub spacing: Duration,
     /// A starting member that sees no certificate made for this long takes the council to have stalled.
     pub patience: Duration,
+    /// As how many entries one counts, which is at least one. It bounds what a block costs those who read it, so they
+    /// need pass over nothing. It must be the same at every member.
+    pub weigh: fn(&[u8]) -> usize,
     /// How it leads.
     pub conduct: Arc<dyn Conduct>,
 }
@@ -64,6 +67,7 @@ impl Config {
             heartbeat: Duration::from_secs(1),
             spacing,
             patience: Duration::from_secs(4),
+            weigh: |_| 1,
             conduct: Arc::new(Faithful),
         }
     }

@@ -66,7 +66,7 @@ impl Convened {
         if stored.as_ref().is_some_and(|(stored, _)| keys::group_key(&stored.outcome) != group) {
             return Err(Error::OtherCouncil);
         }
-        let pool = Arc::new(Pool::new(seats.all().len(), seats.mine.into()));
+        let pool = Arc::new(Pool::new(seats.all().len(), seats.mine.into()).weighing(config.weigh));
         let endorser = Arc::new(Endorser::new(group, seats.all().len()));
         let ((living, alive), (summons, summoned)) = (watch::channel(()), oneshot::channel());
         let (beacons, position, closing) = (Beacons::default(), Position::default(), watch::Sender::new(false));

@@ -156,6 +156,7 @@ impl Engine {
         let automaton = Inline::new(context.child("rules"), rules, ballot.marshal, self.epoch());
         let config = simplex::Config {
             scheme: ballot.scheme,
+            // The ledger counts leaders, so this must agree with `term::leader`.
             elector: RoundRobin::<Blake3>::default(),
             blocker: ballot.oracle,
             automaton: automaton.clone(),

@@ -49,4 +49,4 @@ pub use founding::found;
 pub use keys::erase;
 pub use pool::Rejected;
 pub use resharing::{Inheritance, Letter, Predecessor, Successor};
-pub use term::Opening;
+pub use term::{Opening, leader};

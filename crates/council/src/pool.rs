@@ -12,7 +12,7 @@ use crate::block::Room;
 use crate::{MAX_BLOCK_BYTES, MAX_ENTRY_BYTES};
 
 const QUOTA: usize = 4 * MAX_BLOCK_BYTES;
-/// What an entry counts against a quota beyond its length.
+/// What an entry counts against a quota beyond its length, for each unit of its weight.
 const OVERHEAD: usize = 256;
 /// How much of its quota another member may use in a second, in the long run. Nobody here can tell rubbish, so without this
 /// a liar would fill every honest leader's blocks. What an honest member has beyond it waits for that member's own turn.
@@ -43,6 +43,7 @@ pub fn name(entry: &[u8]) -> Digest {
 
 pub struct Pool {
     mine: usize,
+    weigh: fn(&[u8]) -> usize,
     state: Mutex<State>,
     /// Wakes all who wait whenever an entry is added.
     pub grown: Notify,
@@ -69,6 +70,7 @@ struct Queue {
 struct Waiting {
     name: Digest,
     entry: Bytes,
+    weight: usize,
     spread: Option<Instant>,
 }
 
@@ -76,7 +78,18 @@ impl Pool {
     /// The pool of the member in seat `mine`, of `seats`.
     pub fn new(seats: usize, mine: usize) -> Self {
         let queues = (0..seats).map(|_| Queue::default()).collect();
-        Self { mine, state: Mutex::new(State { queues, ..State::default() }), grown: Notify::new() }
+        Self { mine, weigh: |_| 1, state: Mutex::new(State { queues, ..State::default() }), grown: Notify::new() }
+    }
+
+    /// The same, for entries that do not all weigh one.
+    pub fn weighing(self, weigh: fn(&[u8]) -> usize) -> Self {
+        Self { weigh, ..self }
+    }
+
+    /// Whether an honest leader could have put all these in one block.
+    pub fn has_room_for(&self, entries: &[Bytes]) -> bool {
+        let mut room = Room::of_block();
+        entries.iter().all(|entry| room.take(entry, (self.weigh)(entry)))
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -92,7 +105,8 @@ impl Pool {
         if entry.len() > MAX_ENTRY_BYTES {
             return Err(Rejected::TooLarge);
         }
-        let name = name(entry);
+        let (name, weight) = (name(entry), (self.weigh)(entry));
+        let charge = entry.len() + weight * OVERHEAD;
         let mut state = self.state();
         state.forget_settled();
         let is_queued = |(since, seats): &(Instant, Vec<usize>)| since.elapsed() < STUCK || seats.contains(&seat);
@@ -101,13 +115,13 @@ impl Pool {
         }
         let queue = &mut state.queues[seat];
         let (now, time_for) = (Instant::now(), |bytes: usize| Duration::from_secs_f64(bytes as f64 / RATE));
-        let paid = queue.paid.unwrap_or(now).max(now) + time_for(entry.len() + OVERHEAD);
-        if queue.used + entry.len() + OVERHEAD > QUOTA || (seat != self.mine && paid > now + time_for(QUOTA)) {
+        let paid = queue.paid.unwrap_or(now).max(now) + time_for(charge);
+        if queue.used + charge > QUOTA || (seat != self.mine && paid > now + time_for(QUOTA)) {
             return Err(Rejected::Full);
         }
         queue.paid = Some(paid);
-        queue.used += entry.len() + OVERHEAD;
-        queue.entries.push_back(Waiting { name, entry: Bytes::copy_from_slice(entry), spread: None });
+        queue.used += charge;
+        queue.entries.push_back(Waiting { name, entry: Bytes::copy_from_slice(entry), weight, spread: None });
         state.waiting.entry(name).or_insert_with(|| (Instant::now(), Vec::new())).1.push(seat);
         self.grown.notify_waiters();
         Ok(())
@@ -121,7 +135,7 @@ impl Pool {
         let (mut room, mut entries, mut taken) = (Room::of_block(), Vec::new(), HashSet::new());
         while let Some(mut queue) = turns.pop_front() {
             if let Some(next) = queue.find(|waiting| !proposed.contains(&waiting.name) && taken.insert(waiting.name))
-                && room.take(&next.entry)
+                && room.take(&next.entry, next.weight)
             {
                 entries.push(next.entry.clone());
                 turns.push_back(queue);
@@ -144,7 +158,7 @@ impl Pool {
         let mut room = Room::of_block();
         let mut state = self.state();
         let due = state.queues[self.mine].entries.iter_mut().filter(|waiting| due(waiting.spread));
-        due.take_while(|waiting| room.take(&waiting.entry))
+        due.take_while(|waiting| room.take(&waiting.entry, 1))
             .map(|waiting| {
                 waiting.spread = Some(Instant::now());
                 waiting.entry.clone()
@@ -165,7 +179,7 @@ impl Pool {
             entries.retain(|waiting| {
                 let keep = !settled.contains(&waiting.name);
                 if !keep {
-                    *used -= waiting.entry.len() + OVERHEAD;
+                    *used -= waiting.entry.len() + waiting.weight * OVERHEAD;
                     state.waiting.remove(&waiting.name);
                 }
                 keep
@@ -219,6 +233,17 @@ mod tests {
         assert_eq!(pool.fill(&HashSet::new()).iter().filter(|entry| *entry == "victim").count(), 1);
         pool.settle(&[name(b"victim")]);
         assert!(!pool.fill(&HashSet::new()).contains(&Bytes::from("victim")));
+    }
+
+    #[test]
+    fn entries_that_are_dear_to_check_fill_a_block_sooner_and_keep_nobody_out_of_it() {
+        let pool = Pool::new(4, 0).weighing(|entry| if entry.len() == 8 { 64 } else { 1 });
+        let dear = Vec::from_iter((0..100u64).map(|index| Bytes::copy_from_slice(&index.to_le_bytes())));
+        dear.iter().for_each(|entry| pool.add(1, entry).unwrap());
+        pool.add(2, b"modest").unwrap();
+        let block = pool.fill(&HashSet::new());
+        assert!(block.len() == 64 && block.contains(&Bytes::from("modest")));
+        assert!(pool.has_room_for(&block) && !pool.has_room_for(&dear));
     }
 
     #[test]

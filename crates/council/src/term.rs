@@ -4,6 +4,7 @@
 //! A term ends with its [last](crate::Stage::Last) block, which is the next term's [`Opening`].
 
 use commonware_consensus::types::{Epoch, EpochInfo, Epocher, Height, Round, View};
+use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
 use crate::{GroupKey, Header, Stage};
@@ -17,6 +18,13 @@ pub fn number_of(round: Round) -> u64 {
 
 pub fn round_of(number: u64) -> Round {
     Round::new(Epoch::new(number >> VIEW_BITS), View::new(number & ((1 << VIEW_BITS) - 1)))
+}
+
+/// Which of a term's members leads a round. They take turns in the order of their keys, and vote for no other's block.
+pub fn leader(round: u64, mut members: Vec<PublicKey>) -> PublicKey {
+    members.sort();
+    let round = round_of(round);
+    members[((round.epoch().get() + round.view().get()) % members.len() as u64) as usize]
 }
 
 /// The block that a term's first block follows.

@@ -5,13 +5,14 @@ mod plan;
 #[path = "support/threads.rs"]
 mod threads;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_council::{
-    Certificate, Convened, Error, Forged, GroupKey, Header, MAX_ENTRY_BYTES, Opening, Rejected, found,
+    Certificate, Convened, Error, Forged, GroupKey, Header, MAX_ENTRY_BYTES, Opening, Rejected, found, leader,
 };
 use threads::{DEADLINE, Threads};
 use tokio::time::{sleep, timeout};
@@ -28,6 +29,22 @@ async fn all_members_deliver_every_entry_in_one_order() {
         council.wait_for(index, &entries).await;
     }
     assert_eq!(council.member(0).submit(vec![0; MAX_ENTRY_BYTES + 1].into()), Err(Rejected::TooLarge));
+}
+
+/// The ledger's deadlines rest on knowing who made each block.
+#[tokio::test]
+async fn every_member_but_a_stopped_one_is_said_to_have_led_blocks() {
+    let mut council = Threads::found(4).await;
+    let members = Vec::from_iter(council.config(0).members.iter().map(|member| member.key));
+    council.stop(0).await;
+    let marker = Bytes::from("the first member has stopped");
+    council.member(3).submit(marker.clone()).unwrap();
+    council.wait_for(3, &[marker]).await;
+    let mut leaders = BTreeSet::new();
+    while leaders.len() < 3 {
+        leaders.insert(leader(council.next(3).await.block.header.round, members.clone()));
+    }
+    assert!(!leaders.contains(&members[0]));
 }
 
 #[tokio::test]

@@ -138,4 +138,9 @@ impl Network {
     pub fn council_size(&self) -> usize {
         self.charter.council.len()
     }
+
+    /// f, the most of them that may lie.
+    pub fn council_faults(&self) -> usize {
+        (self.council_size() - 1) / 3
+    }
 }

@@ -28,18 +28,19 @@ pub fn partition_count(nodes: usize, committee_size: usize) -> usize {
     (nodes * 9 / (10 * committee_size)).max(1)
 }
 
-/// Shuffles `nodes`, of which there must be at least `size`, into `count` committees of `size`. If they are enough, a node
-/// has at most one seat, and a member group as few seats of one committee as still lets every seat be filled.
-pub fn draw(nodes: &[Node], size: usize, count: usize, seed: Digest) -> Vec<Committee> {
-    if nodes.len() < count * size {
-        return refill(&mut vec![vec![None; size]; count], &Vec::from_iter(0..count), nodes, &BTreeSet::new(), seed);
-    }
+/// Shuffles `nodes` into `count` committees of `size`, of which they must be able to fill one. No member group gets more
+/// than `cap` seats of a committee. If the nodes are enough for that, each has at most one seat, and a group as few seats of
+/// one committee as still lets every seat be filled.
+pub fn draw(nodes: &[Node], size: usize, count: usize, cap: usize, seed: Digest) -> Vec<Committee> {
     let mut coins = Prg::new(&Digest::of("draw", &seed).into());
-    let nodes = shuffled(nodes, &mut coins);
-    let mut groups = (1..=size).find_map(|cap| choose(&nodes, count * size, count * cap)).unwrap_or_default();
+    let order = shuffled(nodes, &mut coins);
+    let Some(mut groups) = (1..=cap).find_map(|each| choose(&order, count * size, count * each)) else {
+        let (mut tables, all) = (vec![vec![None; size]; count], Vec::from_iter(0..count));
+        return refill(&mut tables, &all, nodes, &BTreeSet::new(), cap, seed);
+    };
     shuffle(&mut groups, &mut coins);
 
-    // Dealt round the table group by group, `cap * count` nodes of one group put at most `cap` in any committee.
+    // Dealt round the table group by group, `each * count` nodes of one group put at most `each` in any committee.
     let mut committees = vec![Committee { members: Vec::with_capacity(size) }; count];
     for (turn, node) in groups.iter().flatten().enumerate() {
         committees[turn % count].members.push(node.member());
@@ -49,16 +50,17 @@ pub fn draw(nodes: &[Node], size: usize, count: usize, seed: Digest) -> Vec<Comm
 }
 
 /// Fills the vacant seats of some of `tables`, in the given order, and returns those committees. The other tables show who
-/// else has a seat. There must be enough `nodes` for one committee.
+/// else has a seat. The `nodes` must be able to fill one committee with at most `cap` of a group.
 ///
-/// A seat goes to a node of the group that has fewest at that table, and among those to one with the fewest seats. To keep
-/// groups apart a node may get one seat more than its share, but no more, or a small group would sit everywhere. A seat
+/// A seat goes to a node of the group that has fewest at that table, and among those to one with the fewest seats. Only the
+/// cap gets a node more than one seat beyond its share, or a small group would sit everywhere. A seat
 /// that was `vacated` still counts, or colluders would leave the committees that they cannot capture and be first in line.
 pub fn refill(
     tables: &mut [Vec<Option<Node>>],
     order: &[usize],
     nodes: &[Node],
     vacated: &BTreeSet<PublicKey>,
+    cap: usize,
     seed: Digest,
 ) -> Vec<Committee> {
     let mut coins = Prg::new(&Digest::of("refill", &seed).into());
@@ -69,11 +71,12 @@ pub fn refill(
         let (table, nodes) = (&mut tables[index], shuffled(nodes, &mut coins));
         while let Some(vacant) = table.iter().position(Option::is_none) {
             let seated = || table.iter().flatten();
+            let held = |node: &Node| seated().filter(|other| other.group == node.group).count();
             let merit = |node: &&Node| {
                 let load = loads.get(&node.id).copied().unwrap_or(0);
-                (load > share, seated().filter(|other| other.group == node.group).count(), load)
+                (load > share, held(node), load)
             };
-            let free = nodes.iter().filter(|node| seated().all(|other| other.id != node.id));
+            let free = nodes.iter().filter(|node| held(node) < cap && seated().all(|other| other.id != node.id));
             let chosen = *free.min_by_key(merit).expect("there are nodes enough for a committee");
             *loads.entry(chosen.id).or_default() += 1;
             table[vacant] = Some(chosen);

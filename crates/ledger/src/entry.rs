@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Abort, Accusation, Alarm, Attested, Batch, Cancellation, Chime, Contact, Endorsed, Exclusion, Handover, Holding,
-    JobId, JobRequest, Milestone, Motion, Outcome, PartitionId, Resharing, Resolved, Reveal, Signed, Target, Vouch,
+    JobId, JobRequest, Milestone, Motion, Outcome, PartitionId, Reached, Resharing, Resolved, Reveal, Signed, Target,
+    Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -39,6 +40,28 @@ pub enum Item {
     Endorsement(Endorsed),
 }
 
+impl Item {
+    /// The most that it can cost a follower to check this, in signatures. A block holds only so many, true or forged.
+    pub fn weight(&self) -> usize {
+        /// A pairing, or evidence. No committee is larger, and a longer list of signatures fails before it is checked.
+        const HEAVY: usize = 64;
+        let Self::Entry(entry) = self else { return HEAVY };
+        let signatures = match entry {
+            Entry::Node { .. } => 2 + Reached::SIGNERS,
+            Entry::Draw(_) | Entry::Verdict(Accusation::Proved(_)) => HEAVY,
+            Entry::Verdict(Accusation::Sworn { jurors, .. }) => jurors.len(),
+            Entry::Batch(Attested { signatures, .. })
+            | Entry::Resharing(Attested { signatures, .. })
+            | Entry::Outcome(Attested { signatures, .. })
+            | Entry::Handover(Attested { signatures, .. })
+            | Entry::Milestone(Attested { signatures, .. }) => signatures.len(),
+            Entry::Resolution(resolved) => resolved.signatures.len(),
+            _ => 1,
+        };
+        signatures.clamp(1, HEAVY)
+    }
+}
+
 /// A change to the state.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Entry {
@@ -48,6 +71,8 @@ pub enum Entry {
         vouch: Signed<Vouch>,
         /// Its own word on how to reach it.
         contact: Signed<Contact>,
+        /// Others' word that they have. It may be empty if the address and the muster are as they were.
+        reached: Reached,
     },
     /// A member group vouches for an analyst.
     Analyst(Signed<Vouch>),
@@ -79,7 +104,7 @@ pub enum Entry {
     Cancel(Signed<Cancellation>),
     /// It is time to refuse a job. The state checks that for itself, so anybody may post it.
     Abort(JobId),
-    /// Member groups admit or expel a group, withdraw a vouch, or add cities.
+    /// Member groups admit or expel a group, withdraw a vouch, add cities, or accept a turnout.
     Resolution(Resolved),
     /// A driver, or a majority of the groups, leaves some uploads out of later versions.
     Exclusion(Exclusion),
@@ -115,6 +140,8 @@ pub enum Rejection {
     UnknownGroup,
     #[error("the vouch is for another key or another role")]
     WrongVouch,
+    #[error("other nodes have not lately reached this node at its address")]
+    Unreached,
     #[error("the driver is not enrolled with this cooperative")]
     NotEnrolled,
     #[error("no member group has vouched for this analyst")]

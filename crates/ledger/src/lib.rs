@@ -10,8 +10,10 @@
 
 mod batch;
 mod bulletin;
+mod census;
 mod charter;
 mod cities;
+mod clock;
 mod council;
 mod custody;
 mod draw;
@@ -25,6 +27,7 @@ mod merkle;
 mod muster;
 mod partition;
 mod ranges;
+mod reach;
 mod redraw;
 mod request;
 mod resolution;
@@ -35,11 +38,13 @@ mod snapshot;
 mod span;
 mod split;
 mod state;
+mod turnout;
 mod verdict;
 mod volumes;
 
 pub use batch::{Batch, Extent, Holding, Load, Resharing, Upload};
 pub use bulletin::{Bulletin, CertifiedBulletin, Sitting};
+pub use census::group_cap;
 pub use charter::{Charter, CharterError, CouncilSeat, Network, Parameters};
 pub use cities::Cities;
 pub use council::{Council, Councillor, Decree, Decreed, LastBlock, Motion, Readiness, Rotation, Speech, Term};
@@ -54,6 +59,7 @@ pub use merkle::{Accumulator, Tree};
 pub use muster::{Alarm, Chime, Draw};
 pub use partition::{Partition, PartitionId, Seats};
 pub use ranges::Ranges;
+pub use reach::{Dialled, Reached};
 pub use redraw::vacancies_to_repair;
 pub use request::{Abort, Answer, Cancellation, JobId, JobRequest, Milestone, Outcome};
 pub use resolution::{Groups, Resolution, Resolved};
@@ -64,5 +70,6 @@ pub use snapshot::{CertifiedSnapshot, Checkpoint, Endorsed, Snapshot, SnapshotEr
 pub use span::Span;
 pub use split::Forebear;
 pub use state::{Accepted, State};
+pub use turnout::Turnout;
 pub use verdict::{Accusation, Finding, Named};
 pub use volumes::Volumes;

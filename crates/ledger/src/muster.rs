@@ -2,7 +2,7 @@
 //!
 //! The log opens a *muster*, and each node answers with a fresh epoch key. One that has not answered within the grace
 //! period is *absent*. So only a node's own silence makes it absent, and nobody's word against it. When the muster closes
-//! the candidates are fixed, and the log names a round of the beacon that has not begun. That round has one value, which
+//! with its [turnout](crate::Turnout), all but the lot is fixed, and the log names a round of the beacon that has not begun. That round has one value, which
 //! nobody knows until a quorum of the council has reached it, so neither a node nor a leader can steer the draw.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,14 +12,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
-use crate::{Moment, Node, Parameters, Roster, Statement};
+use crate::clock::{Clock, Timer};
+use crate::redraw::Plan;
+use crate::turnout::Quorum;
+use crate::{Moment, Network, Parameters, Statement, Turnout};
 
-/// How far ahead the named round lies. The next leader may already know the value of the round after this one.
-const LEAD: u64 = 2;
-
-/// After this many rounds without a [`crate::Reveal`], the value is taken for lost, as when the whole council has restarted.
-/// Each term's rounds begin far beyond the last's, so a new term does that too.
-const PATIENCE: u64 = 16;
+/// If no honest leader has a [`crate::Reveal`] for so long after the round, the value is lost, as when the whole council has
+/// restarted. Nothing less may end the wait, or whoever disliked the draw could have another.
+const PATIENCE_MS: u64 = 10_000;
 
 /// A working council has a round in this time, or many more. A grace period in which the log stood still does not count.
 const SLOWEST_ROUND_MS: u64 = 2_000;
@@ -45,6 +45,11 @@ pub enum Draw {
         /// The beacon's value.
         seed: Digest,
         /// When that was.
+        time_ms: u64,
+    },
+    /// Too few answered, and every committee stays as it is. Another muster opens when enough have been heard from.
+    Inquorate {
+        /// When the muster closed.
         time_ms: u64,
     },
 }
@@ -85,10 +90,11 @@ pub(crate) struct Musters {
     pub draw: Draw,
     pub epoch: u64,
     epoch_began_ms: u64,
-    /// Fixed at the close, so that nothing that is posted once the beacon is known can change them.
-    candidates: Arc<Vec<Node>>,
-    /// Whether the draw that is due begins an epoch.
-    renews: bool,
+    /// For the answers, and then for the beacon.
+    timer: Timer,
+    pub quorum: Quorum,
+    /// Of the draw that is due.
+    plan: Arc<Plan>,
     /// The nodes that have been replaced in this epoch.
     pub vacated: Arc<BTreeSet<PublicKey>>,
     /// How many alarms each node has raised in this epoch, and when it raised the last.
@@ -96,19 +102,11 @@ pub(crate) struct Musters {
 }
 
 impl Musters {
-    /// What the clock calls for. `needed` says whether some committee could be and should be repaired.
-    pub fn chime(&self, parameters: &Parameters, now: Moment, needed: impl FnOnce() -> bool) -> Option<Chime> {
-        let grace_ms = parameters.grace_ms;
-        match self.draw {
-            Draw::Mustering { since } => {
-                let ran = now.round >= since.round.saturating_add(grace_ms / SLOWEST_ROUND_MS);
-                (ran && now.time_ms >= since.time_ms.saturating_add(grace_ms)).then_some(Chime::Close(self.number))
-            }
-            Draw::Made { .. } if self.may_open(parameters, now) => {
-                (self.is_epoch_over(parameters, now) || needed()).then_some(Chime::Open(self.number + 1))
-            }
-            _ => None,
-        }
+    /// Whether a muster has been open for its grace period.
+    pub fn is_overdue(&self, parameters: &Parameters, clock: &Clock, now: Moment) -> bool {
+        let Draw::Mustering { since } = self.draw else { return false };
+        now.round >= since.round.saturating_add(parameters.grace_ms / SLOWEST_ROUND_MS)
+            && self.timer.has_run(clock, parameters.grace_ms)
     }
 
     /// Whether a node may raise an alarm. Each costs every node an entry, so it must wait four times as long for the next.
@@ -126,53 +124,53 @@ impl Musters {
     }
 
     pub fn open(&mut self, now: Moment) {
-        (self.number, self.draw) = (self.number + 1, Draw::Mustering { since: now });
+        (self.number, self.draw, self.timer) =
+            (self.number + 1, Draw::Mustering { since: now }, Timer::new(now.time_ms));
     }
 
-    /// Whether all whom the muster waits for have answered.
-    pub fn is_answered(&self, parameters: &Parameters, roster: &Roster) -> bool {
-        match self.draw {
-            Draw::Gathering => roster.candidates().count() >= parameters.founding_nodes as usize,
-            Draw::Mustering { .. } => roster.willing().all(|node| node.contact.muster == self.number),
-            _ => false,
-        }
+    /// Closes a muster that has had its turnout.
+    pub fn close(&mut self, network: &Network, plan: Plan, turnout: Turnout, now: Moment) {
+        self.quorum = Quorum::met(turnout, self.number, plan.renews);
+        self.plan = Arc::new(plan);
+        self.name_round(network, now);
     }
 
-    pub fn close(&mut self, parameters: &Parameters, roster: &mut Roster, now: Moment) {
-        roster.count(self.number);
-        let mut candidates: Vec<_> = roster.candidates().copied().collect();
-        // Fresh shares with a known liar among the holders are better than stale ones with the same liar.
-        let size = parameters.committee_size as usize;
-        let named = roster.willing().filter(|node| !roster.is_candidate(&node.id));
-        candidates.extend(named.take(size.saturating_sub(candidates.len()).min(size / 3)));
-        self.candidates = Arc::new(candidates);
-        self.renews = self.epoch == 0 || self.is_epoch_over(parameters, now);
-        self.draw = Draw::Due { round: now.round + LEAD };
+    /// Lying leaders in a row could drop the block that names the round, after seeing the values of their own. By f+1
+    /// rounds later an honest leader has made it final.
+    fn name_round(&mut self, network: &Network, now: Moment) {
+        self.draw = Draw::Due { round: now.round + network.council_faults() as u64 + 1 };
+        self.timer = Timer::new(now.time_ms);
     }
 
-    /// Names another round if the awaited one is long past. Returns whether it has.
-    pub fn lapse(&mut self, now: Moment) -> bool {
-        let is_lost = self.draw.awaited_round().is_some_and(|round| now.round >= round.saturating_add(PATIENCE));
+    /// Keeps the time after a block. Names another round if the awaited one is lost, and returns whether it has.
+    pub fn end_block(&mut self, network: &Network, clock: &Clock, now: Moment) -> bool {
+        let awaited = self.draw.awaited_round();
+        self.timer = match awaited {
+            Some(round) if now.round <= round => Timer::new(now.time_ms),
+            _ => self.timer.after(clock, now.time_ms),
+        };
+        let is_lost = awaited.is_some() && self.timer.has_run(clock, PATIENCE_MS);
         if is_lost {
-            self.draw = Draw::Due { round: now.round + LEAD };
+            self.name_round(network, now);
         }
         is_lost
     }
 
-    /// Takes the beacon's value. Returns the candidates, and whether an epoch begins.
-    pub fn reveal(&mut self, seed: Digest, now: Moment) -> (Arc<Vec<Node>>, bool) {
+    /// Takes the beacon's value, and returns the draw that is to be made with it.
+    pub fn reveal(&mut self, seed: Digest, now: Moment) -> Arc<Plan> {
         self.draw = Draw::Made { seed, time_ms: now.time_ms };
-        if self.renews {
+        if self.plan.renews {
             (self.epoch, self.epoch_began_ms, self.alarms) = (self.epoch + 1, now.time_ms, Arc::default());
         }
-        (std::mem::take(&mut self.candidates), self.renews)
+        std::mem::take(&mut self.plan)
     }
 
-    fn may_open(&self, parameters: &Parameters, now: Moment) -> bool {
-        matches!(self.draw, Draw::Made { time_ms, .. } if now.time_ms >= time_ms.saturating_add(parameters.grace_ms / 4))
+    pub fn may_open(&self, parameters: &Parameters, now: Moment) -> bool {
+        let (Draw::Made { time_ms, .. } | Draw::Inquorate { time_ms }) = self.draw else { return false };
+        now.time_ms >= time_ms.saturating_add(parameters.grace_ms / 4)
     }
 
-    fn is_epoch_over(&self, parameters: &Parameters, now: Moment) -> bool {
-        now.time_ms >= self.epoch_began_ms.saturating_add(parameters.epoch_ms)
+    pub fn is_epoch_over(&self, parameters: &Parameters, now: Moment) -> bool {
+        self.epoch == 0 || now.time_ms >= self.epoch_began_ms.saturating_add(parameters.epoch_ms)
     }
 }

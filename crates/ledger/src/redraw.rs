@@ -3,10 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_sharing::Digest;
 
-use crate::{Node, Partition, Roster, draw, refill};
+use crate::census::Census;
+use crate::split::{Growth, ripe, split};
+use crate::{Moment, Network, Node, Partition, Roster, draw, group_cap, refill};
 
 /// When one seat in this many is vacant, it is a storm, and every vacancy is filled.
 const STORM: usize = 20;
@@ -50,35 +53,100 @@ pub fn vacancies_to_repair(committee: &Committee) -> usize {
     committee.t().min(2)
 }
 
-/// The new committees, by partition. `candidates` must be enough for one.
-///
-/// At an epoch every partition that is not in a handoff gets a fresh committee. Otherwise a depleted one keeps its
-/// survivors, so that forcing a draw wins an attacker only the vacant seats. Those who lose theirs join `vacated`.
-pub(crate) fn redraw(
-    partitions: &[Arc<Partition>],
-    roster: &Roster,
-    candidates: &[Node],
-    vacated: &mut BTreeSet<PublicKey>,
-    renews: bool,
-    seed: Digest,
-) -> BTreeMap<usize, Committee> {
-    let by_id: BTreeMap<_, _> = candidates.iter().map(|node| (node.id, *node)).collect();
-    let depleted = depleted(partitions, roster, |id| by_id.contains_key(id));
-    let mut drawn = BTreeMap::new();
-    if renews {
-        vacated.clear();
-        let committees = draw(candidates, partitions[0].committee.n(), partitions.len(), seed).into_iter().enumerate();
-        drawn.extend(committees.filter(|(index, _)| partitions[*index].custodies().count() == 1));
+/// All of a draw but the beacon's value. It is fixed when the muster closes: whatever could still be changed once that value
+/// is known would let somebody choose among draws.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Plan {
+    /// None, if they could not fill a committee.
+    candidates: Vec<Node>,
+    cap: usize,
+    /// Whether it begins an epoch.
+    pub renews: bool,
+    /// How many partitions to make, at the first draw.
+    founded: usize,
+    split: Vec<usize>,
+    /// At an epoch, every partition that is not in a handoff gets a fresh committee.
+    renewed: Vec<usize>,
+    /// Any other that is depleted keeps its survivors, so that forcing a draw wins an attacker only the vacant seats.
+    repaired: Vec<usize>,
+}
+
+impl Plan {
+    pub fn new(
+        network: &Network,
+        roster: &Roster,
+        partitions: &[Arc<Partition>],
+        growth: &mut Growth,
+        renews: bool,
+        now: Moment,
+    ) -> Self {
+        let (size, groups) = (network.parameters().committee_size as usize, roster.groups().members(network).len());
+        let candidates = candidates(roster, size, group_cap(size, groups));
+        let census = Census::of(&candidates);
+        let cap = census.cap(size, groups);
+        // A tenth of a small roster is no reserve. It must be able to replace the t members that a committee can spare.
+        let room = growth.note(network.parameters(), census.partitions(size, cap, size / 3), partitions.len(), now);
+        if !census.fills(size, cap) {
+            return Self { renews, ..Self::default() };
+        }
+        let is_renewed = |&index: &usize| renews && partitions[index].custodies().count() == 1;
+        let ids = BTreeSet::from_iter(candidates.iter().map(|node| node.id));
+        let depleted = depleted(partitions, roster, |id| ids.contains(id));
+        Self {
+            founded: if partitions.is_empty() { census.partitions(size, cap, 0) } else { 0 },
+            split: ripe(partitions, roster, if renews { room } else { 0 }),
+            renewed: (0..partitions.len()).filter(is_renewed).collect(),
+            repaired: depleted.into_iter().filter(|index| !is_renewed(index)).collect(),
+            candidates,
+            cap,
+            renews,
+        }
     }
-    let repaired: BTreeSet<_> = depleted.iter().copied().filter(|index| !drawn.contains_key(index)).collect();
-    let survivors = |(index, partition): (usize, &Arc<Partition>)| {
-        let members = &drawn.get(&index).unwrap_or(partition.latest()).members;
-        members.iter().map(|member| by_id.get(&member.id).copied()).collect()
-    };
-    let mut tables: Vec<_> = partitions.iter().enumerate().map(survivors).collect();
-    let order: Vec<_> = depleted.into_iter().filter(|index| repaired.contains(index)).collect();
-    drawn.extend(order.iter().copied().zip(refill(&mut tables, &order, candidates, vacated, seed)));
-    let replaced = order.iter().flat_map(|&index| &partitions[index].latest().members);
-    vacated.extend(replaced.map(|member| member.id).filter(|id| !by_id.contains_key(id)));
-    drawn
+
+    /// Draws the committees. Members who lose their seats in a repair join `vacated`.
+    pub fn carry_out(
+        &self,
+        size: usize,
+        partitions: &mut Vec<Arc<Partition>>,
+        vacated: &mut BTreeSet<PublicKey>,
+        seed: Digest,
+    ) {
+        if self.candidates.is_empty() {
+            return;
+        } else if self.founded > 0 {
+            let committees = draw(&self.candidates, size, self.founded, self.cap, seed).into_iter().enumerate();
+            return partitions.extend(committees.map(|(index, it)| Partition::new(index, self.founded, it).into()));
+        }
+        let mut drawn = BTreeMap::new();
+        if self.renews {
+            vacated.clear();
+            let halves = Vec::from_iter(self.split.iter().map(|&index| split(partitions, index)));
+            drawn.extend(draw(&self.candidates, size, partitions.len(), self.cap, seed).into_iter().enumerate());
+            drawn.retain(|index, _| self.renewed.contains(index) || halves.contains(index));
+        }
+        let by_id: BTreeMap<_, _> = self.candidates.iter().map(|node| (node.id, *node)).collect();
+        let survivors = |(index, partition): (usize, &Arc<Partition>)| {
+            let members = &drawn.get(&index).unwrap_or(partition.latest()).members;
+            members.iter().map(|member| by_id.get(&member.id).copied()).collect()
+        };
+        let mut tables: Vec<_> = partitions.iter().enumerate().map(survivors).collect();
+        let refilled = refill(&mut tables, &self.repaired, &self.candidates, vacated, self.cap, seed);
+        let replaced = self.repaired.iter().flat_map(|&index| &partitions[index].latest().members);
+        vacated.extend(replaced.map(|member| member.id).filter(|id| !by_id.contains_key(id)));
+        for (index, committee) in drawn.into_iter().chain(self.repaired.iter().copied().zip(refilled)) {
+            Arc::make_mut(&mut partitions[index]).appoint(committee);
+        }
+    }
+}
+
+/// Those who could be drawn and, if they cannot fill a committee, up to t who have been named. Fresh shares with a known
+/// liar among the holders are better than stale ones with the same liar.
+fn candidates(roster: &Roster, size: usize, cap: usize) -> Vec<Node> {
+    let mut candidates: Vec<_> = roster.candidates().copied().collect();
+    for named in roster.willing().filter(|node| !roster.is_candidate(&node.id)).take(size / 3) {
+        if !Census::of(&candidates).fills(size, cap) {
+            candidates.push(*named);
+        }
+    }
+    candidates
 }

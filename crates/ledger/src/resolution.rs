@@ -19,6 +19,13 @@ pub enum Resolution {
     Withdraw(PublicKey),
     /// A majority gives the next of the charter's spare places to these cities.
     AddCities(Vec<String>),
+    /// A majority lets the next draw be made if so many nodes answer.
+    AcceptTurnout {
+        /// As [`crate::Turnout::after`] has it.
+        after: u64,
+        /// How many.
+        nodes: u32,
+    },
 }
 
 impl Resolution {
@@ -92,7 +99,7 @@ impl Groups {
     }
 
     /// Whether a key is a member group's, or once was.
-    pub(crate) fn knows(&self, network: &Network, group: &PublicKey) -> bool {
+    pub fn knows(&self, network: &Network, group: &PublicKey) -> bool {
         network.charter().groups.contains(group) || self.admitted.contains(group)
     }
 
@@ -110,7 +117,7 @@ impl Groups {
             Resolution::Expel(group) if !members.contains(&group) => return Err(Rejection::UnknownGroup),
             Resolution::Expel(_) => (self.majority(network).max(2), true),
             Resolution::Withdraw(key) => (1, signers().any(|group| !self.has_revoked(group, key))),
-            Resolution::AddCities(_) => (self.majority(network), true),
+            Resolution::AddCities(_) | Resolution::AcceptTurnout { .. } => (self.majority(network), true),
         };
         if is_new { self.check_signers(network, resolved, needed) } else { Err(Rejection::Repeated) }
     }
@@ -141,7 +148,7 @@ impl Groups {
             Resolution::Admit(group) => _ = self.admitted.insert(group),
             Resolution::Expel(group) => _ = self.expelled.insert(group),
             Resolution::Withdraw(key) => self.withdrawn.extend(resolved.signatures.keys().map(|&group| (group, key))),
-            Resolution::AddCities(_) => {}
+            Resolution::AddCities(_) | Resolution::AcceptTurnout { .. } => {}
         }
     }
 }

@@ -194,20 +194,22 @@ impl Roster {
         self.named.insert(id);
     }
 
-    /// A node that is already known keeps its group, so that it cannot choose which cap it counts against.
-    pub(crate) fn add_node(&mut self, node: Node) -> Result<(), Rejection> {
-        match self.nodes.get_mut(&node.id) {
-            Some(known) if node.contact.serial <= known.contact.serial => return Err(Rejection::Repeated),
-            Some(known) => {
-                let leaving = node.contact.leaving || self.groups.has_revoked(known.group, known.id);
-                known.contact = Contact { leaving, ..node.contact };
-            }
-            None if self.groups.has_revoked(node.group, node.id) => return Err(Rejection::Revoked),
+    /// Checks that a node's contact is news.
+    pub(crate) fn admits(&self, node: &Node) -> Result<(), Rejection> {
+        match self.nodes.get(&node.id) {
+            Some(known) if node.contact.serial <= known.contact.serial => Err(Rejection::Repeated),
+            None if self.groups.has_revoked(node.group, node.id) => Err(Rejection::Revoked),
             // Or anybody could bring back a node that has been forgotten.
-            None if node.contact.muster < self.counted => return Err(Rejection::Repeated),
-            None => _ = self.nodes.insert(node.id, node),
+            None if node.contact.muster < self.counted => Err(Rejection::Repeated),
+            _ => Ok(()),
         }
-        Ok(())
+    }
+
+    /// A node that is already known keeps its group, so that it cannot choose which cap it counts against.
+    pub(crate) fn add_node(&mut self, node: Node) {
+        let known = self.nodes.entry(node.id).or_insert(node);
+        let leaving = node.contact.leaving || self.groups.has_revoked(known.group, known.id);
+        known.contact = Contact { leaving, ..node.contact };
     }
 
     /// Checks a vouch, and that it is by a member group, past or present.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Extent, Moment, Parameters, Partition, PartitionId, Roster, partition_count};
+use crate::{Extent, Moment, Parameters, Partition, PartitionId, Roster};
 
 /// Partitions never merge. So growth must have lasted this many epochs, and this many grace periods, or nodes that only
 /// came to replace others would count beside them.
@@ -42,11 +42,8 @@ struct Spell {
 pub(crate) struct Growth(Option<Spell>);
 
 impl Growth {
-    /// Takes note of a draw's candidates. Returns how many more partitions the roster has lastingly had room for.
-    pub fn note(&mut self, parameters: &Parameters, candidates: usize, partitions: usize, now: Moment) -> usize {
-        let size = parameters.committee_size as usize;
-        // A tenth of a small roster is no reserve. It must be able to replace the t members that a committee can spare.
-        let carried = partition_count(candidates, size).min(candidates.saturating_sub(size / 3) / size);
+    /// Takes note of how many partitions a draw's candidates carry. Returns how many more there has lastingly been room for.
+    pub fn note(&mut self, parameters: &Parameters, carried: usize, partitions: usize, now: Moment) -> usize {
         let lasting_ms =
             parameters.epoch_ms.saturating_mul(LASTING_EPOCHS).max(parameters.grace_ms.saturating_mul(LASTING_GRACES));
         let fresh = Spell { since_ms: now.time_ms, carried };
@@ -57,18 +54,25 @@ impl Growth {
     }
 }
 
-/// Splits those of the `count` widest partitions that are in no handoff and could run a job. The rest wait for another epoch.
-pub(crate) fn split(partitions: &mut Vec<Arc<Partition>>, roster: &Roster, count: usize) {
+/// Those of the `count` widest partitions that are in no handoff and could run a job. The rest wait for another epoch.
+pub(crate) fn ripe(partitions: &[Arc<Partition>], roster: &Roster, count: usize) -> Vec<usize> {
     let mut widest = Vec::from_iter(0..partitions.len());
     widest.sort_by_key(|&index| Reverse(partitions[index].range.width()));
-    for index in widest.into_iter().take(count) {
-        let (partition, id) = (&partitions[index], PartitionId(partitions.len() as u32));
+    widest.truncate(count);
+    widest.retain(|&index| {
+        let partition = &partitions[index];
         let working = partition.holders().among(roster.serving(&partition.committee));
-        if partition.custodies().count() == 1 && working.count() >= partition.committee.quorum() {
-            let upper = Arc::make_mut(&mut partitions[index]).fork(id);
-            partitions.push(upper.into());
-        }
-    }
+        partition.custodies().count() == 1 && working.count() >= partition.committee.quorum()
+    });
+    widest
+}
+
+/// Splits a partition, and returns the index of its upper half.
+pub(crate) fn split(partitions: &mut Vec<Arc<Partition>>, index: usize) -> usize {
+    let next = partitions.len();
+    let upper = Arc::make_mut(&mut partitions[index]).fork(PartitionId(next as u32));
+    partitions.push(upper.into());
+    next
 }
 
 impl Partition {

@@ -13,7 +13,7 @@ use crate::keeping::Keeping;
 use crate::relay::Relay;
 use crate::seat::Seating;
 use crate::tasks::Tasks;
-use crate::{Node, council, log, witness};
+use crate::{Node, council, log, reach, witness};
 
 /// The parts of a node that peers talk to.
 pub(crate) struct Parts {
@@ -67,6 +67,7 @@ impl Parts {
             Request::Follow(call) => answer(call, |call| log::serve_update(&self.node, call)).await,
             Request::Records(call) => answer(call, |call| log::serve_records(self.node.clone(), call)).await,
             Request::Probe(call) => answer(call, |Probe| async { self.node.health() }).await,
+            Request::DialBack(call) => answer(call, |call| reach::dial_back(&self.node, from, call)).await,
             Request::Inventory(call) => answer(call, |call| self.jobs.inventory(call)).await,
             Request::Watch(call) => answer(call, |call| self.jobs.news(call)).await,
             Request::Judge(call) => answer(call, |call| self.tasks.court.judge(from, call)).await,

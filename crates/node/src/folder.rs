@@ -147,7 +147,8 @@ impl Folder {
         self.identity().map(|seed| SigningKey::new(&seed).public())
     }
 
-    pub(crate) fn identity(&self) -> Result<Seed, FileError> {
+    /// The seed of the node's signing key.
+    pub fn identity(&self) -> Result<Seed, FileError> {
         files::read_key(&self.identity_path())
     }
 

@@ -17,6 +17,7 @@ mod log;
 mod membership;
 mod memory;
 mod node;
+mod reach;
 mod relay;
 mod run;
 pub mod seat;

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_ledger::{Contact, Entry, Rejection, Signed, Snapshot, Vouch};
+use ledgerline_client::reach::Reachability;
+use ledgerline_ledger::{Contact, Entry, Reached, Rejection, Signed, Snapshot, Vouch};
 use tokio::time::{sleep, timeout};
 
 use crate::{Node, NodeError, blocking};
@@ -11,7 +12,8 @@ use crate::{Node, NodeError, blocking};
 /// How often the folder is looked at for a wish to leave, and how soon a failure is tried again.
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// Sees to it that the roster has this node: at its present address, and with a key for the latest muster.
+/// Sees to it that the roster has this node: at its present address, and with a key for the latest muster. A
+/// node that others cannot reach says nothing, and so is absent from the next muster on.
 pub(crate) async fn attend(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), NodeError> {
     let mut farewell = false;
     loop {
@@ -19,7 +21,7 @@ pub(crate) async fn attend(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), 
         let must_go = node.pressing_limit().is_some() || current.state.roster().is_revoked(&node.id());
         let (muster, leaving) = (current.state.muster(), must_go || node.folder().is_leaving());
         match announce(&node, &current, &vouch, leaving).await {
-            Ok(()) | Err(Rejection::Repeated | Rejection::Premature) => {}
+            Ok(()) | Err(Rejection::Repeated | Rejection::Premature | Rejection::Unreached) => {}
             Err(rejection) => return Err(NodeError::NotAdmitted(rejection)),
         }
         let free = leaving && (farewell || node.is_relieved(&current.state));
@@ -41,6 +43,13 @@ async fn announce(node: &Arc<Node>, current: &Snapshot, vouch: &Signed<Vouch>, l
     if listed.is_some_and(is_true) {
         return Ok(());
     }
+    let mut reachability = node.reachability.subscribe();
+    _ = timeout(PAUSE, reachability.wait_for(|it| *it != Reachability::Unknown)).await;
+    let reached = match reachability.borrow().clone() {
+        Reachability::Reached(reached) => reached,
+        // Without others' word, it can still ask to leave.
+        Reachability::Unreachable | Reachability::Unknown => Reached::default(),
+    };
     let owner = node.clone();
     let epoch_key = match blocking(move || owner.keys().for_muster(muster)).await {
         Ok(keys) => keys.epoch.public(),
@@ -53,5 +62,5 @@ async fn announce(node: &Arc<Node>, current: &Snapshot, vouch: &Signed<Vouch>, l
     let serial = listed.map_or(0, |contact| contact.serial) + 1;
     let contact =
         Signed::new(node.network(), &node.keys().signing, Contact { address, epoch_key, muster, leaving, serial });
-    node.submit(&Entry::Node { vouch: vouch.clone(), contact }).await.map(drop)
+    node.submit(&Entry::Node { vouch: vouch.clone(), contact, reached }).await.map(drop)
 }

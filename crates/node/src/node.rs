@@ -3,12 +3,14 @@
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
+use ledgerline_client::reach::Reachability;
 use ledgerline_client::wire::{self, Health, Message};
 use ledgerline_client::{Follower, Replica, is_fresh};
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{
     Accepted, CertifiedSnapshot, Entry, History, Item, Network, Record, Rejection, Snapshot, State,
 };
+use tokio::sync::watch;
 
 use crate::council::Chamber;
 use crate::limits::Consumption;
@@ -26,6 +28,8 @@ pub struct Node {
     pub(crate) log: Log,
     pub(crate) chamber: Chamber,
     pub(crate) used: Mutex<Consumption>,
+    /// What others last said when they were asked to dial this node.
+    pub(crate) reachability: watch::Sender<Reachability>,
 }
 
 impl Node {

@@ -4,10 +4,11 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use governor::{DefaultKeyedRateLimiter, Quota};
+use ledgerline_client::Replica;
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::Entry;
+use ledgerline_ledger::{Entry, Snapshot, State};
 use ledgerline_net::Standing;
-use tokio::sync::Semaphore;
+use tokio::sync::Mutex;
 
 use crate::{Node, blocking};
 
@@ -16,50 +17,171 @@ const RATE: NonZeroU32 = NonZeroU32::new(8).unwrap();
 const BURST: NonZeroU32 = NonZeroU32::new(256).unwrap();
 /// An entry counts once, and once more for each so many bytes.
 const BYTES: usize = 4 << 10;
+/// A node seldom joins, moves or leaves, so that counts as this many entries.
+const CONTACT: NonZeroU32 = NonZeroU32::new(32).unwrap();
 
 pub(crate) struct Relay {
     node: Arc<Node>,
     /// By the sender's standing. Checking can cost far more than sending, so each gets one thread, and not the links' own.
-    checkers: [Arc<Semaphore>; 3],
-    /// Only those on the roster get this far, so it stays small.
-    signers: DefaultKeyedRateLimiter<PublicKey>,
+    rehearsals: [Arc<Mutex<Rehearsal>>; 3],
+    rations: Rations,
 }
 
 impl Relay {
     pub fn new(node: Arc<Node>) -> Arc<Self> {
-        let signers = DefaultKeyedRateLimiter::keyed(Quota::per_second(RATE).allow_burst(BURST));
-        Arc::new(Self { node, checkers: [(); 3].map(|()| Semaphore::new(1).into()), signers })
+        Arc::new(Self { node, rehearsals: Default::default(), rations: Rations::new() })
     }
 
     /// Passes an entry on if it would count, and its signer is within bounds. An honest one will post it again.
     pub async fn pass(self: &Arc<Self>, sender: Standing, entry: Entry) {
-        let (relay, turn) = (self.clone(), self.checkers[sender as usize].clone().acquire_owned().await);
+        let (relay, mut rehearsal) = (self.clone(), self.rehearsals[sender as usize].clone().lock_owned().await);
         blocking(move || {
-            match relay.node.replica().rehearse(&entry) {
-                Ok(()) if relay.is_within_bounds(&entry) => relay.node.post(&entry, false),
-                Ok(()) => tracing::debug!("an entry is not passed on, since its signer has sent too many"),
-                Err(rejection) => tracing::debug!(%rejection, "an entry is not passed on"),
+            if rehearsal.admits(relay.node.replica(), &relay.rations, &entry) {
+                relay.node.post(&entry, false);
             }
-            drop(turn);
         })
         .await;
     }
+}
 
-    fn is_within_bounds(&self, entry: &Entry) -> bool {
+/// The state with the entries that have been passed on since the last block. Copies of those would count without them, and so would
+/// their rivals, of which a signer can make any number.
+#[derive(Default)]
+struct Rehearsal(Snapshot);
+
+impl Rehearsal {
+    fn admits(&mut self, replica: &Replica, rations: &Rations, entry: &Entry) -> bool {
+        let current = replica.current();
+        if current.tip != self.0.tip {
+            self.0 = Snapshot::clone(&current);
+        }
+        let mut after = self.0.clone();
+        match replica.rehearse_on(&mut after, entry) {
+            Ok(()) if rations.allow(&self.0.state, entry) => {
+                self.0 = after;
+                return true;
+            }
+            Ok(()) => tracing::debug!("an entry is not passed on, since its signer has sent too many"),
+            Err(rejection) => tracing::debug!(%rejection, "an entry is not passed on"),
+        }
+        false
+    }
+}
+
+/// Only keys that a member group has vouched for get this far.
+struct Rations {
+    signers: DefaultKeyedRateLimiter<PublicKey>,
+    /// For the contacts of each group's nodes together, since a group can make any number of signers.
+    groups: DefaultKeyedRateLimiter<PublicKey>,
+}
+
+impl Rations {
+    fn new() -> Self {
+        let limiter = || DefaultKeyedRateLimiter::keyed(Quota::per_second(RATE).allow_burst(BURST));
+        Self { signers: limiter(), groups: limiter() }
+    }
+
+    fn allow(&self, before: &State, entry: &Entry) -> bool {
+        let charge = |signer: PublicKey, cost| matches!(self.signers.check_key_n(&signer, cost), Ok(Ok(())));
+        if let Entry::Node { vouch, contact, .. } = entry {
+            let listed = before.roster().node(&contact.signer);
+            // The answer to a muster counts once and has a deadline, so nothing that others have used up may hold it back.
+            let answers = listed.is_some_and(|node| node.contact.muster < contact.statement.muster);
+            let group = listed.map_or(vouch.signer, |node| node.group);
+            return answers || (charge(contact.signer, CONTACT) && self.groups.check_key(&group).is_ok());
+        }
         let cost = NonZeroU32::MIN.saturating_add((borsh::object_length(entry).unwrap_or(0) / BYTES) as u32);
-        sole_signer(entry).is_none_or(|signer| matches!(self.signers.check_key_n(&signer, cost), Ok(Ok(()))))
+        sole_signer(entry).is_none_or(|signer| charge(signer, cost))
     }
 }
 
 /// Who can make any number of such entries alone. The other kinds need an honest signature, or count only once or a few times.
 fn sole_signer(entry: &Entry) -> Option<PublicKey> {
     match entry {
-        Entry::Node { contact, .. } => Some(contact.signer),
+        Entry::Analyst(vouch) => Some(vouch.signer),
         Entry::Holding(claim) => Some(claim.signer),
         Entry::Job(request) => Some(request.signer),
         Entry::Council(motion) => Some(motion.signer),
         Entry::Cancel(cancellation) => Some(cancellation.signer),
         Entry::Resolution(resolved) => resolved.signatures.keys().next().copied(),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_committee::{EpochKey, SigningKey};
+    use ledgerline_ledger::{
+        Charter, Contact, CouncilSeat, Dialled, Network, Parameters, Reached, Role, Signed, Statement, Vouch,
+    };
+    use ledgerline_query::Schema;
+    use ledgerline_sharing::Digest;
+
+    use super::*;
+
+    fn key(number: u32) -> SigningKey {
+        SigningKey::new(&Digest::of("key", &number).into())
+    }
+
+    /// Keys 0 to 3 are the founders, and 4 and 5 the groups.
+    fn replica() -> Replica {
+        let seat = |number| CouncilSeat { id: key(number).public(), address: ([127, 0, 0, 1], 1).into() };
+        let parameters = Parameters {
+            committee_size: 4,
+            epoch_ms: 1000,
+            grace_ms: 1000,
+            min_drivers: 1,
+            version_gap: 0,
+            founding_nodes: 9999,
+        };
+        let charter = Charter {
+            schema: Schema::new(vec!["oakland".into()], vec!["lyft".into()]).unwrap(),
+            parameters,
+            groups: vec![key(4).public(), key(5).public()],
+            enrolment: key(6).public(),
+            council: (0..4).map(seat).collect(),
+            council_key: [0; 96],
+        };
+        Replica::new(Network::new(charter).unwrap().into())
+    }
+
+    fn contact(network: &Network, group: u32, node: u32, serial: u64) -> Entry {
+        let (id, address) = (key(node).public(), ([127, 0, 0, 1], 1).into());
+        let contact = Contact { address, epoch_key: EpochKey([0; 32]), muster: 0, leaving: false, serial };
+        let digest = Dialled { node: id, address, made_ms: 0 }.digest(network);
+        Entry::Node {
+            vouch: Signed::new(network, &key(group), Vouch { key: id, role: Role::Node }),
+            contact: Signed::new(network, &key(node), contact),
+            reached: Reached {
+                made_ms: 0,
+                signatures: [0, 1].map(|it| (key(it).public(), key(it).sign(&digest))).into(),
+            },
+        }
+    }
+
+    /// Whether each entry is passed on, if all come before the next block.
+    fn passed(replica: &Replica, entries: &[Entry]) -> Vec<bool> {
+        let (mut rehearsal, rations) = (Rehearsal::default(), Rations::new());
+        entries.iter().map(|it| rehearsal.admits(replica, &rations, it)).collect()
+    }
+
+    #[test]
+    fn copies_of_an_entry_are_not_passed_on_and_cost_its_signer_nothing() {
+        let replica = replica();
+        let [first, second] = [1, 2].map(|serial| contact(replica.network(), 4, 10, serial));
+        let passed = passed(&replica, &[vec![first; 300], vec![second]].concat());
+        assert_eq!(Vec::from_iter((0..=300).filter(|&index| passed[index])), [0, 300]);
+    }
+
+    #[test]
+    fn a_node_or_a_group_that_chatters_holds_back_only_itself() {
+        let replica = replica();
+        let network = replica.network();
+        let one_node = Vec::from_iter((1..100).map(|serial| contact(network, 4, 10, serial)));
+        let one_group = Vec::from_iter((10..1000).map(|node| contact(network, 4, node, 1)));
+        for (chatter, bystander) in [(one_node, contact(network, 4, 11, 1)), (one_group, contact(network, 5, 9, 1))] {
+            let passed = passed(&replica, &[chatter, vec![bystander]].concat());
+            assert!(passed.contains(&false) && passed[passed.len() - 1]);
+        }
     }
 }

@@ -25,7 +25,7 @@ use crate::relay::Relay;
 use crate::seat::Seating;
 use crate::tap::{Tap, Untapped};
 use crate::tasks::Tasks;
-use crate::{Folder, Lock, Node, limits, membership, status};
+use crate::{Folder, Lock, Node, limits, membership, reach, status};
 
 /// A process that was just killed holds its folder for a moment longer.
 const LOCK_TRIES: u32 = 500;
@@ -110,6 +110,7 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     tasks.spawn(serve_browsers(node.clone()));
     tasks.spawn(status::serve(node.clone(), parts.jobs.clone()));
     tasks.spawn(limits::meter(node.clone()));
+    tasks.spawn(reach::watch(node.clone(), vouch.clone()));
     tasks.spawn(membership::attend(node, vouch));
     while let Some(ended) = tasks.join_next().await {
         ended.map_err(|_| NodeError::Panicked)??;
@@ -132,7 +133,8 @@ fn open(folder: Folder, dispatch: Arc<Dispatch>, tap: Arc<dyn Tap>) -> Result<Ar
     let links = ledgerline_net::Config { upload: config.limits.upload_bytes_a_second(), ..Default::default() };
     let (endpoint, used) = (Endpoint::new(key, links, dispatch), limits::Consumption::recall(&folder.traffic()).into());
     let follower = Follower::new(replica, endpoint, files::read_hints(&folder.hints()));
-    Ok(Arc::new(Node { folder, config, keys, follower, log, chamber: Chamber::default(), tap, used }))
+    let (chamber, reachability) = (Chamber::default(), Default::default());
+    Ok(Arc::new(Node { folder, config, keys, follower, log, chamber, tap, used, reachability }))
 }
 
 async fn lock(folder: &Folder) -> Result<Lock, NodeError> {

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use ledgerline_client::reach::{self, Reachability};
 use ledgerline_client::wire::{self, Probe};
 use ledgerline_client::{Client, files, now_ms};
+use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Network, Role, Snapshot};
 use ledgerline_net::{Endpoint, Peer};
 use ledgerline_node::{Config, Folder};
@@ -55,9 +57,13 @@ pub async fn examine(folder: &Folder, patience: Duration, output: Output) -> Res
         chart.say("ports", if folder.is_locked() { answers(folder, config, patience).await } else { ports(config) });
     }
     if let Some(network) = network {
-        let client = Client::start(Arc::new(network), &anonymous(), None, files::read_hints(&folder.hints()));
+        let key = folder.identity().map_or_else(|_| anonymous(), |seed| SigningKey::new(&seed));
+        let client = Client::start(Arc::new(network), &key, None, files::read_hints(&folder.hints()));
         if let Some(current) = chart.note("network", reach(&client, patience).await) {
             chart.say("clock", clock(&current));
+            if let Some(config) = config.filter(|_| folder.is_locked()) {
+                chart.say("reached", reached(folder, &client, config.address).await);
+            }
             chart.say("roster", standing(folder, client.network(), &current));
         }
     }
@@ -116,6 +122,17 @@ async fn answers(folder: &Folder, config: &Config, patience: Duration) -> anyhow
     Ok(format!("it answers at {}, and has reached position {}", peer.address, health.position))
 }
 
+/// Has other nodes dial it, which is what counts.
+async fn reached(folder: &Folder, client: &Client, address: SocketAddr) -> anyhow::Result<String> {
+    match reach::check(client.follower(), &folder.vouch()?, address).await {
+        Reachability::Reached(_) => Ok(format!("other nodes reach it at {address}")),
+        Reachability::Unreachable => {
+            bail!("other nodes cannot reach it at {address}, so it gets no seats; check the firewall and the router")
+        }
+        Reachability::Unknown => bail!("too few other nodes replied when they were asked to dial it"),
+    }
+}
+
 async fn reach(client: &Client, patience: Duration) -> anyhow::Result<(Arc<Snapshot>, String)> {
     let Ok(current) = timeout(patience, client.ready()).await else { bail!(unreachable(client).await) };
     let text = format!("{} nodes, at position {}", current.state.roster().nodes().len(), current.state.position());
@@ -141,7 +158,10 @@ fn standing(folder: &Folder, network: &Network, Snapshot { state, .. }: &Snapsho
     } else if roster.node(&id).is_none() {
         return Ok("it will join when it runs".into());
     }
-    ensure!(!roster.is_absent(&id), "it missed the last muster, and counts as absent until it runs again");
+    ensure!(
+        !roster.is_absent(&id),
+        "it missed the last muster, and counts as absent until it runs and others reach it"
+    );
     let wish = if roster.is_leaving(&id) { ", leaving" } else { "" };
     Ok(format!("present{wish}; seats on committees: {}", state.custodies_of(id).count()))
 }

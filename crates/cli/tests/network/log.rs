@@ -92,7 +92,7 @@ async fn an_entry_counts_once_and_only_from_somebody_vouched_for() {
     let state = &later.replica().current().state;
     let Draw::Made { seed, .. } = state.draw() else { panic!("{:?}", state.draw()) };
     let committees: Vec<_> = state.partitions().map(|partition| partition.committee.clone()).collect();
-    assert_eq!(draw(&state.roster().nodes().copied().collect::<Vec<_>>(), 4, 1, seed), committees);
+    assert_eq!(draw(&state.roster().nodes().copied().collect::<Vec<_>>(), 4, 1, 1, seed), committees);
 }
 
 #[tokio::test(flavor = "multi_thread")]

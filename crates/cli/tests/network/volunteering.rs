@@ -2,10 +2,11 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::process::Stdio;
 
 use ledgerline_cli::local::folders;
 use ledgerline_node::{Config, Limits};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::{Cooperative, Ran, eventually};
 
@@ -86,4 +87,55 @@ fn a_folder_or_a_charter_of_another_format_is_refused_in_plain_words() {
     desk.run(&["node", "run", node.to_str().unwrap()]).fails(1, "it is in format 99");
     std::fs::write(charter, "ledgerline charter 99\n").unwrap();
     desk.run(&["status"]).fails(2, "it is in format 99");
+}
+
+#[test]
+fn a_node_that_nobody_can_reach_loses_its_seat_gets_no_other_and_says_why() {
+    let network = Cooperative::up("--nodes 5 --committee 4 --epoch 6s --grace 3s");
+    let (folder, id) = (folders(network.dir()).unwrap().swap_remove(4), network.nodes()[4]["id"].clone());
+    let usual = folder.config().unwrap();
+    let status = SocketAddr::new(usual.address.ip(), usual.address.port() + 3);
+    let restart_at = |address| {
+        network.kill(&[4]);
+        let listen = Some(usual.address);
+        folder.configure(&Config { address, listen, status: Some(status), gateway: None, ..usual.clone() }).unwrap();
+        drop(network.command().args(["node", "run"]).arg(folder.path()).stderr(Stdio::null()).spawn().unwrap());
+    };
+    let epoch = || network.status()["epoch"].as_u64().unwrap();
+
+    // It reaches the others, as from behind a router that lets nothing in.
+    restart_at(SocketAddr::new(usual.address.ip(), 1));
+    let began = epoch();
+    eventually("two epochs have passed", || epoch() >= began + 2);
+    assert_eq!(network.status()["absent"], Value::from_iter([id.clone()]), "it could be drawn");
+    eventually("it has no seat", || !is_seated(&network, &id));
+    eventually("its page says so", || get(status, "/").contains("Other nodes cannot reach it"));
+    assert!(get(status, "/metrics").contains("\nledgerline_healthy 0\n"));
+    assert!(!finding(&doctor(&network, 4), "reached").0);
+
+    restart_at(usual.address);
+    eventually("it is present", || network.status()["absent"].as_array().unwrap().is_empty());
+    assert!(finding(&doctor(&network, 4), "reached").0);
+}
+
+#[test]
+fn when_most_nodes_fall_silent_nothing_is_drawn_until_the_groups_accept_the_turnout() {
+    let network = Cooperative::up("--nodes 11 --committee 4 --council 4 --grace 2s");
+    let tenures =
+        || Vec::from_iter((0..2).map(|partition| network.status()["partitions"][partition]["tenure"].clone()));
+    let before = tenures();
+    // The council stays to keep the log. Whoever is spared shares a committee with one who is not, and raises the alarm.
+    let volunteers = |partition| Vec::from_iter(network.members(partition).into_iter().filter(|&index| index >= 4));
+    let spared = [0, 1].map(volunteers).into_iter().max_by_key(Vec::len).unwrap()[0];
+    network.kill(&Vec::from_iter((4..11).filter(|&index| index != spared)));
+    eventually("they are absent", || network.status()["absent"].as_array().unwrap().len() == 6);
+    assert_eq!((&network.status()["turnout"], tenures()), (&json!({"present": 5, "needed": 6}), before.clone()));
+
+    let petition = network.dir().join("petition");
+    for group in 0..3 {
+        let key = network.dir().join(format!("keys/group-{group}.key"));
+        let act = ["accept-turnout", "5", petition.to_str().unwrap(), "--timeout", "180s"];
+        network.run(&[&["group", "--key", key.to_str().unwrap()], &act[..]].concat()).ok();
+    }
+    eventually("a committee is repaired", || tenures() != before);
 }

@@ -148,7 +148,7 @@ impl Drop for Unfollow<'_> {
     }
 }
 
-fn shuffled(mut peers: Vec<Peer>) -> Vec<Peer> {
+pub(crate) fn shuffled(mut peers: Vec<Peer>) -> Vec<Peer> {
     let mut coins = Prg::new(&Seed::fresh());
     peers.sort_by_cached_key(|_| coins.bytes::<8>());
     peers

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_committee::{EpochKey, PublicKey};
 use ledgerline_forecast::{Colluders, Scenario};
-use ledgerline_ledger::{Contact, Node, Position, draw, partition_count, refill};
+use ledgerline_ledger::{Contact, Node, Position, draw, group_cap, partition_count, refill};
 
 use crate::{CALM, Dice, assert_ratio};
 
@@ -17,6 +17,7 @@ struct Network {
     tables: Vec<Vec<Option<Node>>>,
     /// The colluders that have given up a seat in this epoch, if that is held against them.
     vacated: Option<BTreeSet<PublicKey>>,
+    cap: usize,
     dice: Dice,
 }
 
@@ -33,13 +34,13 @@ impl Network {
             Colluders::Groups(count) => index % scenario.groups < count,
         };
         let colluders = (0..).zip(&nodes).filter(colludes).map(|(_, node)| node.id).collect();
-        Self { nodes, colluders, tables: Vec::new(), vacated: None, dice }
+        Self { nodes, colluders, tables: Vec::new(), vacated: None, cap: group_cap(13, groups.len()), dice }
     }
 
     fn draw(&mut self) {
         self.vacated.iter_mut().for_each(BTreeSet::clear);
         let by_id: BTreeMap<_, _> = self.nodes.iter().map(|node| (node.id, *node)).collect();
-        let committees = draw(&self.nodes, 13, partition_count(self.nodes.len(), 13), self.dice.seed());
+        let committees = draw(&self.nodes, 13, partition_count(self.nodes.len(), 13), self.cap, self.dice.seed());
         let table =
             |members: &[_]| members.iter().map(|it: &ledgerline_committee::Member| Some(by_id[&it.id])).collect();
         self.tables = committees.iter().map(|committee| table(&committee.members)).collect();
@@ -64,6 +65,7 @@ impl Network {
                         &order,
                         &self.nodes,
                         &self.vacated.clone().unwrap_or_default(),
+                        self.cap,
                         self.dice.seed(),
                     );
                 }
@@ -79,7 +81,7 @@ impl Network {
         }
         let honest: Vec<_> = self.nodes.iter().copied().filter(|node| !colludes(node)).collect();
         let order = Vec::from_iter(1..self.tables.len());
-        refill(&mut self.tables, &order, &honest, &BTreeSet::new(), self.dice.seed());
+        refill(&mut self.tables, &order, &honest, &BTreeSet::new(), self.cap, self.dice.seed());
     }
 
     fn held(&self, table: usize) -> usize {

@@ -138,7 +138,15 @@ impl Conduct for Traitor {
             },
             Treason::Idler => {}
             Treason::Stuffer if header.stage == Stage::Void => {}
-            Treason::Stuffer => *entries = self.forgeries(MAX_BLOCK_ENTRIES / 2).collect(),
+            Treason::Stuffer => {
+                // With any more, nobody would vote for the block.
+                let mut weight = 0;
+                let fits = |entry: &bytes::Bytes| {
+                    weight += wire::weight(entry);
+                    weight <= MAX_BLOCK_ENTRIES
+                };
+                *entries = self.forgeries(MAX_BLOCK_ENTRIES).take_while(fits).collect();
+            }
         }
         eprintln!("the liar abused its turn in round {}", header.round);
         self.treason != Treason::Idler

@@ -108,7 +108,8 @@ impl Flood {
                 let listed = flood.client.replica().current().state.roster().node(&key.public()).map(|it| it.contact);
                 let renew = |contact| {
                     let contact = Contact { serial: serials.fetch_add(1, Ordering::Relaxed), ..contact };
-                    Entry::Node { vouch: vouch.clone(), contact: Signed::new(flood.client.network(), &key, contact) }
+                    let contact = Signed::new(flood.client.network(), &key, contact);
+                    Entry::Node { vouch: vouch.clone(), contact, reached: Default::default() }
                 };
                 let (entries, endpoint) =
                     (Vec::from_iter(listed.into_iter().cycle().take(64).map(renew)), endpoint.clone());

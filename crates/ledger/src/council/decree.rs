@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{PublicKey, Signature};
 
 use super::{Council, Councillor, LastBlock, Term};
+use crate::clock::Timer;
 use crate::{Checkpoint, Groups, Network, Resolved, Snapshot, SnapshotError, Statement};
 
 /// A new council with a new key, and the state from which it goes on.
@@ -58,8 +59,11 @@ impl Decreed {
         let after = LastBlock { height: snapshot.tip.height, time_ms, digest };
         let term = Term { number, members: members.clone(), after, position: snapshot.state.position(), unfit: 0 };
         // The signatures stay out of the state, since two majorities for one decree must give the same.
-        let council =
-            Council { since_ms: 0, decree: Some(self.decree.clone()), ..snapshot.state.council().seating(term) };
+        let council = Council {
+            step: Timer::default(),
+            decree: Some(self.decree.clone()),
+            ..snapshot.state.council().seating(term)
+        };
         snapshot.state.install(council, time_ms);
         Ok(snapshot)
     }

@@ -19,6 +19,7 @@ use ledgerline_sharing::Digest;
 pub use self::decree::{Decree, Decreed};
 use self::nominate::Lot;
 pub use self::rotation::{Motion, Readiness, Rotation, Speech};
+use crate::clock::Timer;
 use crate::{Network, Position};
 
 /// A member of the council, or a nominee.
@@ -52,7 +53,8 @@ pub struct Term {
     pub after: LastBlock,
     /// The log's position by then.
     position: Position,
-    /// How many of the members were unfit from the start, for want of others.
+    /// How many of the members were unfit from the start, for want of others. It is 0 if it was for want of seats
+    /// that could change, so that the next term follows at once.
     unfit: u32,
 }
 
@@ -66,8 +68,8 @@ pub struct Council {
     retired_ms: u64,
     /// The last number given to a term, whether or not it came to sit.
     issued: u32,
-    /// When the rotation came to its present step, or 0 before the first term's clock has started.
-    since_ms: u64,
+    /// Opened when the rotation came to its present step, or at 0 before the first term's clock has started.
+    step: Timer,
     rotation: Rotation,
     /// How many resharings in a row have run out of time.
     overruns: u32,

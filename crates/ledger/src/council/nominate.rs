@@ -8,11 +8,14 @@ use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
 use super::{Council, Councillor};
+use crate::census::Census;
 use crate::{Draw, Network, Node, Position, State};
 
-/// What ranks the nodes for empty seats: the beacon's value in the committees' latest draw, which nobody could steer.
+/// What ranks the nodes for empty seats: the beacon's value in the epoch's draw, which nobody could steer. The draws
+/// between are passed over, since a member can call for one whenever it dislikes the ranks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Lot {
+    epoch: u64,
     seed: Digest,
     /// Nodes that joined after this position could have chosen their names to suit the seed.
     roster: Position,
@@ -23,11 +26,11 @@ pub(super) struct Lot {
 impl Lot {
     /// The lot after a block that has led to `state`.
     pub fn after(self, state: &State) -> Self {
-        let roster = self.next_roster.unwrap_or(state.position());
+        let (epoch, roster) = (state.epoch(), self.next_roster.unwrap_or(state.position()));
         match state.draw() {
             Draw::Due { .. } => Self { next_roster: Some(roster), ..self },
-            Draw::Made { seed, .. } if seed != self.seed => Self { seed, roster, next_roster: None },
-            _ => self,
+            Draw::Made { seed, .. } if epoch > self.epoch => Self { epoch, seed, roster, next_roster: None },
+            _ => Self { next_roster: None, ..self },
         }
     }
 }
@@ -56,51 +59,64 @@ pub(super) struct Nomination<'a> {
 impl Nomination<'_> {
     /// Whether every sitting member is sure of its seat, so that there is no need to wait for anybody else.
     pub fn changes_nothing(&self) -> bool {
-        let mut seats = BTreeMap::<PublicKey, usize>::new();
-        !self.retiring
-            && self.council.members(self.network).iter().all(|id| {
-                let Some(node) = self.state.roster().node(id).filter(|_| self.present.contains_key(id)) else {
-                    return false;
-                };
-                let held = seats.entry(node.group).or_default();
-                *held += 1;
-                *held <= self.cap() && self.blemishes(node) == (false, false)
-            })
+        let members = self.members();
+        let is_sure = |node: &&Node| self.blemishes(node) == (false, false) && fellows(&members, node) < self.share();
+        !self.retiring && members.len() == self.network.council_size() && members.iter().all(is_sure)
     }
 
-    /// Fills the seats one by one, if enough nodes are present. The council never shrinks, or delaying honest nodes'
-    /// answers would raise the liars' part of it.
+    /// The sitting members, with at most f changes. Those who have not answered go first, so 2f+1 must have. Then whoever has
+    /// the worst [rank](Self::rank) makes way, if anybody has a better. No group gains a seat beyond its cap.
     ///
-    /// Nodes come in the order of their claims. After all others come those whose group has its cap, then the benched,
-    /// and last the nodes that are named, leaving or absent.
+    /// The council never shrinks, or delaying honest nodes' answers would raise the liars' part of it.
     pub fn choose(&self) -> Option<Vec<Councillor>> {
         let (size, sitting) = (self.network.council_size(), self.council.members(self.network));
-        let nodes = self.present.keys().filter_map(|id| self.state.roster().node(id));
-        let mut candidates: Vec<_> =
-            nodes.map(|node| (node, self.blemishes(node), self.claim(&sitting, node))).collect();
-        let mut seats = BTreeMap::<PublicKey, usize>::new();
-        let mut next = || {
-            let excess = |node: &Node| (seats.get(&node.group).unwrap_or(&0) + 1).saturating_sub(self.cap());
-            let order = |&index: &usize| {
-                let (node, blemishes, claim) = candidates[index];
-                (blemishes, excess(node), claim)
-            };
-            let (node, _, claim) = candidates.swap_remove((0..candidates.len()).min_by_key(order)?);
-            *seats.entry(node.group).or_default() += 1;
-            Some((claim, Councillor { id: node.id, address: self.present[&node.id] }))
-        };
-        let mut chosen: Vec<_> = (0..size).map(|_| next()).collect::<Option<_>>()?;
-        chosen.sort_by_key(|(claim, _)| *claim);
-        Some(chosen.into_iter().map(|(_, councillor)| councillor).collect())
+        let present = || self.present.keys().filter_map(|id| self.state.roster().node(id));
+        let fit = present().filter(|node| self.blemishes(node) == (false, false));
+        let (cap, mut seated) = (Census::of(fit).cap(size, self.groups()), self.members());
+        for _ in 0..self.network.council_faults() {
+            let survivors = seated.iter().copied().filter(|node| seated.len() == size && sitting.contains(&node.id));
+            let worst = survivors.max_by_key(|node| self.rank(&sitting, &seated, node));
+            let mut next = Vec::from_iter(seated.iter().copied().filter(|&node| Some(node) != worst));
+            let is_eligible =
+                |node: &&Node| !sitting.contains(&node.id) && !next.contains(node) && fellows(&next, node) < cap;
+            let rank = |node: &&Node| self.rank(&sitting, &next, node);
+            let best = present().filter(is_eligible).min_by_key(rank);
+            let Some(best) = best.filter(|best| worst.is_none_or(|worst| rank(best) < rank(&worst))) else { break };
+            next.push(best);
+            seated = next;
+        }
+        seated.sort_by_key(|node| self.claim(&sitting, node));
+        let councillor = |node: &&Node| Councillor { id: node.id, address: self.present[&node.id] };
+        (seated.len() == size).then(|| seated.iter().map(councillor).collect())
     }
 
-    /// The most seats that a member group need have.
-    fn cap(&self) -> usize {
-        self.network.council_size().div_ceil(self.state.roster().groups().members(self.network).len())
+    /// The sitting members who have answered.
+    fn members(&self) -> Vec<&Node> {
+        let answered = self.council.members(self.network).into_iter().filter(|id| self.present.contains_key(id));
+        answered.filter_map(|id| self.state.roster().node(&id)).collect()
     }
 
+    fn groups(&self) -> usize {
+        self.state.roster().groups().members(self.network).len()
+    }
+
+    /// The most seats that a member group need have, if all stand.
+    fn share(&self) -> usize {
+        self.network.council_size().div_ceil(self.groups())
+    }
+
+    /// The lower the better. Nodes come in the order of their claims. After all others come those whose group has its share
+    /// of the `seated`, then the benched, and last the nodes that are named, leaving or absent.
+    fn rank(&self, sitting: &[PublicKey], seated: &[&Node], node: &Node) -> ((bool, bool), usize, Claim) {
+        (self.blemishes(node), (fellows(seated, node) + 1).saturating_sub(self.share()), self.claim(sitting, node))
+    }
+
+    /// A group's second benched node benches all its newcomers, or one with many could spoil every attempt.
     fn blemishes(&self, node: &Node) -> (bool, bool) {
-        (!self.state.roster().is_candidate(&node.id), self.council.benched.contains(&node.id))
+        let (roster, benched) = (self.state.roster(), &self.council.benched);
+        let of_its_group = benched.iter().filter_map(|id| roster.node(id)).filter(|other| other.group == node.group);
+        let is_shunned = of_its_group.count() >= 2 && !self.council.has(self.network, &node.id);
+        (!roster.is_candidate(&node.id), benched.contains(&node.id) || is_shunned)
     }
 
     fn claim(&self, sitting: &[PublicKey], node: &Node) -> Claim {
@@ -112,4 +128,9 @@ impl Nomination<'_> {
             None => Claim::Newcomer(Digest::of("council lot", &(lot.seed, node.id)).0),
         }
     }
+}
+
+/// How many other nodes of its group are seated.
+fn fellows(seated: &[&Node], node: &Node) -> usize {
+    seated.iter().filter(|other| other.group == node.group && other.id != node.id).count()
 }

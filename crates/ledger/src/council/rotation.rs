@@ -10,6 +10,7 @@ use ledgerline_sharing::Digest;
 
 use super::nominate::Nomination;
 use super::{Council, Councillor, LastBlock, Term};
+use crate::clock::Timer;
 use crate::{Network, Rejection, Signed, State, Statement};
 
 /// A term lasts half an epoch, and at most this long.
@@ -19,6 +20,9 @@ const LONGEST_TERM_MS: u64 = 300_000;
 const RETIREMENT_MS: u64 = 1_800_000;
 /// How long a roll call waits for a sitting member before it gives the seat to another.
 const ROLL_CALL_MS: u64 = 3_000;
+/// The same while under half of the roster has answered, or a short outage would leave the empty seats to whoever caused it.
+/// It cannot wait for ever, as a draw does: a council that keeps its dead members soon has no quorum.
+const THIN_ROLL_CALL_MS: u64 = 60_000;
 /// How long a resharing may take. It doubles with each that runs out of time, this many times at most.
 const RESHARING_MS: u64 = 9_000;
 const MAX_DOUBLINGS: u32 = 4;
@@ -142,24 +146,28 @@ impl Council {
 
     /// What the council becomes at the end of a block of time `now`, unless it stays as it is.
     pub(crate) fn advanced(&self, network: &Network, state: &State, now: u64) -> Option<Self> {
-        let redrawn =
-            Some(self.lot.after(state)).filter(|lot| *lot != self.lot).map(|lot| Self { lot, ..self.clone() });
-        redrawn.as_ref().unwrap_or(self).stepped(network, state, now).or(redrawn)
+        let (lot, step) = (self.lot.after(state), self.step.after(state.clock(), now));
+        let is_timed = matches!(self.rotation, Rotation::RollCall(_) | Rotation::Resharing { .. });
+        let moved = (lot != self.lot || (is_timed && step != self.step)).then(|| Self { lot, step, ..self.clone() });
+        moved.as_ref().unwrap_or(self).stepped(network, state, now).or(moved)
     }
 
     fn stepped(&self, network: &Network, state: &State, now: u64) -> Option<Self> {
-        let (waited, term_ms) = (now.saturating_sub(self.since_ms), term_ms(network));
+        let (waited, term_ms) = (now.saturating_sub(self.step.opened_ms), term_ms(network));
+        let has_run = |ms| self.step.has_run(state.clock(), ms);
         let next = match &self.rotation {
-            Rotation::Resting if self.since_ms == 0 => {
+            Rotation::Resting if self.step.opened_ms == 0 => {
                 (state.epoch() > 0).then(|| Self { retired_ms: now, ..self.clone() })
             }
             Rotation::Resting => {
                 (waited >= term_ms || self.could_be_fitter(network, state)).then(|| self.calling_the_roll())
             }
             Rotation::RollCall(present) => {
-                let retiring = self.since_ms >= self.retired_ms.saturating_add(RETIREMENT_MS);
+                let retiring = self.step.opened_ms >= self.retired_ms.saturating_add(RETIREMENT_MS);
                 let nomination = Nomination { council: self, network, state, present, retiring };
-                match (waited >= ROLL_CALL_MS || nomination.changes_nothing()).then(|| nomination.choose())? {
+                let is_thin = || !state.is_half_of_the_roster(network, present.keys());
+                let is_over = has_run(ROLL_CALL_MS) && (has_run(THIN_ROLL_CALL_MS.min(term_ms)) || !is_thin());
+                match (is_over || nomination.changes_nothing()).then(|| nomination.choose())? {
                     Some(nominees) => {
                         let rotation =
                             Rotation::Resharing { nominees, retiring, records: Vec::new(), ready: BTreeMap::new() };
@@ -169,10 +177,12 @@ impl Council {
                     None => (waited >= term_ms.max(2 * ROLL_CALL_MS)).then(|| self.calling_the_roll()),
                 }
             }
-            Rotation::Resharing { .. } => self.judge(waited >= self.resharing_ms()),
+            // The term must not end while a draw is due, or its last leaders could drop a value that they have seen.
+            Rotation::Resharing { .. } if state.draw().awaited_round().is_some() => None,
+            Rotation::Resharing { .. } => self.judge(has_run(self.resharing_ms())),
             Rotation::Closing { .. } => None,
         };
-        next.map(|next| Self { since_ms: now, ..next })
+        next.map(|next| Self { step: Timer::new(now), ..next })
     }
 
     /// Whether to end the term early: a member has become absent, been named or asked to leave, or one that already had
@@ -210,17 +220,20 @@ impl Council {
     }
 
     /// The council that sits after the `last` block. No quorum makes one before the rotation is closing.
-    pub(crate) fn succeeded(&self, state: &State, last: LastBlock) -> Option<Self> {
+    pub(crate) fn succeeded(&self, network: &Network, state: &State, last: LastBlock) -> Option<Self> {
         let Rotation::Closing { nominees, retiring } = &self.rotation else { return None };
-        let (members, unfit) = (nominees.clone(), unfit(state, nominees.iter().map(|member| member.id)));
-        let term = Term { number: self.issued, members, after: last, position: state.position(), unfit };
+        let ids = || nominees.iter().map(|member| member.id);
+        let changed = ids().filter(|id| !self.has(network, id)).count();
+        let unfit = if changed < network.council_faults() { unfit(state, ids()) } else { 0 };
+        let term =
+            Term { number: self.issued, members: nominees.clone(), after: last, position: state.position(), unfit };
         Some(Self { retired_ms: if *retiring { last.time_ms } else { self.retired_ms }, ..self.seating(term) })
     }
 
     pub(super) fn seating(&self, term: Term) -> Self {
         let Self { decree, lot, retired_ms, .. } = self.clone();
-        let (issued, since_ms) = (term.number, term.after.time_ms);
-        Self { sitting: Some(term), decree, lot, retired_ms, issued, since_ms, ..Self::default() }
+        let (issued, step) = (term.number, Timer::new(term.after.time_ms));
+        Self { sitting: Some(term), decree, lot, retired_ms, issued, step, ..Self::default() }
     }
 }
 

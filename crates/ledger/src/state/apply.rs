@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
+use ledgerline_committee::PublicKey;
+
 use super::State;
 use crate::job::Present;
-use crate::redraw::redraw;
-use crate::split::split;
 use crate::{
     Abort, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Entry, Event, Filed,
     Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network, Node, Outcome,
-    Partition, PartitionId, Position, Record, Rejection, Resharing, Resolution, Resolved, Reveal, Role, Signed,
-    Version, Volumes, Vouch, draw, partition_count,
+    Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resolution, Resolved, Reveal, Role,
+    Signed, Version, Volumes, Vouch,
 };
 
 /// What an entry that counted did.
@@ -36,7 +36,7 @@ impl State {
         entry: &Entry,
     ) -> Result<Accepted, Rejection> {
         let filing = match entry {
-            Entry::Node { vouch, contact } => self.add_node(network, now, vouch, contact),
+            Entry::Node { vouch, contact, reached } => self.add_node(network, now, vouch, contact, reached),
             Entry::Analyst(vouch) => self.add_analyst(network, vouch),
             Entry::Draw(reveal) => {
                 let before = self.partitions.clone();
@@ -65,13 +65,18 @@ impl State {
         Ok(Accepted { position, filed })
     }
 
+    /// Takes note of who made a block, which deadlines depend on. It comes just before [`Self::end_block`].
+    pub fn led_by(&mut self, network: &Network, leader: PublicKey, now: Moment) {
+        self.clock.note(&self.council.members(network), network.council_faults(), leader, now.time_ms);
+    }
+
     /// Does what is due after a block's entries, even if it had none. `last` is the block, if it ended its term.
     pub fn end_block(&mut self, network: &Network, now: Moment, last: Option<LastBlock>) {
-        if self.musters.lapse(now) {
+        if self.musters.end_block(network, &self.clock, now) {
             self.changed_ms = now.time_ms;
         }
         let council = match last {
-            Some(last) => self.council.succeeded(self, last),
+            Some(last) => self.council.succeeded(network, self, last),
             None => self.council.advanced(network, self, now.time_ms),
         };
         council.into_iter().for_each(|council| self.install(council, now.time_ms));
@@ -91,6 +96,7 @@ impl State {
         self.roster.groups().check(network, resolved)?;
         match &resolved.resolution {
             Resolution::AddCities(names) => Arc::make_mut(&mut self.cities).add(network, at, names)?,
+            Resolution::AcceptTurnout { after, nodes } => self.musters.quorum.lower(*after, *nodes)?,
             _ => Arc::make_mut(&mut self.roster).resolve(resolved),
         }
         Arc::make_mut(&mut self.jobs).stop(|job| (!self.roster.is_analyst(&job.analyst)).then_some(Abort::Revoked));
@@ -103,6 +109,7 @@ impl State {
         now: Moment,
         vouch: &Signed<Vouch>,
         contact: &Signed<Contact>,
+        reached: &Reached,
     ) -> Result<Filing, Rejection> {
         self.roster.check(network, vouch, contact.signer, Role::Node)?;
         contact.verify(network)?;
@@ -110,10 +117,14 @@ impl State {
             return Err(Rejection::Premature);
         }
         let node = Node { id: contact.signer, group: vouch.signer, contact: contact.statement, joined: self.next() };
-        let roster = Arc::make_mut(&mut self.roster);
-        roster.add_node(node)?;
-        if self.musters.is_answered(network.parameters(), roster) {
-            self.musters.close(network.parameters(), roster, now);
+        self.roster.admits(&node)?;
+        let place = |node: &Node| (node.contact.address, node.contact.muster);
+        if self.roster.node(&node.id).map(place) != Some(place(&node)) {
+            reached.verify(network, &self.roster, &node, now)?;
+        }
+        Arc::make_mut(&mut self.roster).add_node(node);
+        if self.is_answered(network) && self.chime(network, now).is_some() {
+            self.close_muster(network, now);
         }
         Ok(None)
     }
@@ -121,7 +132,7 @@ impl State {
     fn strike(&mut self, network: &Network, now: Moment, chime: Chime) -> Result<Filing, Rejection> {
         match self.chime(network, now).filter(|due| *due == chime).ok_or(Rejection::NotDue)? {
             Chime::Open(_) => self.musters.open(now),
-            Chime::Close(_) => self.musters.close(network.parameters(), Arc::make_mut(&mut self.roster), now),
+            Chime::Close(_) => self.close_muster(network, now),
         }
         Ok(None)
     }
@@ -159,20 +170,8 @@ impl State {
             return Err(Rejection::DrawNotDue);
         }
         let seed = beacon.value(reveal.round, &reveal.proof).ok_or(Rejection::BadBeacon)?;
-        let (size, (candidates, renews)) =
-            (network.parameters().committee_size as usize, self.musters.reveal(seed, now));
-        let room = self.growth.note(network.parameters(), candidates.len(), self.partitions.len(), now);
-        if self.partitions.is_empty() {
-            let count = partition_count(candidates.len(), size);
-            let committees = draw(&candidates, size, count, seed).into_iter().enumerate();
-            self.partitions = committees.map(|(index, it)| Partition::new(index, count, it).into()).collect();
-        } else if candidates.len() >= size {
-            split(&mut self.partitions, &self.roster, if renews { room } else { 0 });
-            let vacated = Arc::make_mut(&mut self.musters.vacated);
-            for (index, committee) in redraw(&self.partitions, &self.roster, &candidates, vacated, renews, seed) {
-                Arc::make_mut(&mut self.partitions[index]).appoint(committee);
-            }
-        }
+        let (size, plan) = (network.parameters().committee_size as usize, self.musters.reveal(seed, now));
+        plan.carry_out(size, &mut self.partitions, Arc::make_mut(&mut self.musters.vacated), seed);
         let custodies = || self.partitions.iter().flat_map(|partition| partition.custodies());
         Arc::make_mut(&mut self.roster).prune(|id| custodies().any(|it| it.committee.seat_of(&id).is_some()));
         Ok(None)

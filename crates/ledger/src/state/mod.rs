@@ -2,6 +2,7 @@
 
 mod apply;
 mod exclude;
+mod mustering;
 
 use std::sync::Arc;
 
@@ -9,12 +10,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 
 pub use self::apply::Accepted;
+use crate::clock::Clock;
 use crate::muster::Musters;
-use crate::redraw::depleted;
 use crate::split::Growth;
 use crate::{
-    Accumulator, Attested, Chime, Cities, Council, Custody, Draw, Exclusions, Extent, History, JobId, Jobs, Moment,
-    Named, Network, Partition, PartitionId, Position, Rejection, Roster, Span, Statement, Volumes,
+    Accumulator, Attested, Cities, Council, Custody, Draw, Exclusions, Extent, History, JobId, Jobs, Moment, Named,
+    Network, Partition, PartitionId, Position, Rejection, Roster, Span, Statement, Volumes,
 };
 
 /// What the log adds up to. A clone shares the large parts, and a change copies only the part that it touches.
@@ -22,6 +23,7 @@ use crate::{
 pub struct State {
     position: Position,
     changed_ms: u64,
+    clock: Clock,
     musters: Musters,
     roster: Arc<Roster>,
     cities: Arc<Cities>,
@@ -55,12 +57,8 @@ impl State {
         self.musters.number
     }
 
-    /// The entry that the clock calls for, if any.
-    pub fn chime(&self, network: &Network, now: Moment) -> Option<Chime> {
-        self.musters.chime(network.parameters(), now, || {
-            !depleted(&self.partitions, &self.roster, |id| self.roster.is_candidate(id)).is_empty()
-                && self.roster.candidates().count() >= network.parameters().committee_size as usize
-        })
+    pub(crate) fn clock(&self) -> &Clock {
+        &self.clock
     }
 
     /// Whether a member may raise an [`Alarm`].

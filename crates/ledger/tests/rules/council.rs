@@ -35,16 +35,17 @@ impl Log {
         log
     }
 
-    fn rotation(&self) -> &Rotation {
+    pub fn rotation(&self) -> &Rotation {
         self.state.council().rotation()
     }
 
-    fn tick(&mut self, ms: u64) {
+    pub fn tick(&mut self, ms: u64) {
+        self.go_round();
         self.now.time_ms += ms;
-        self.state.end_block(&self.network, self.now, None);
+        self.go_round();
     }
 
-    fn say(&mut self, node: u32, speech: Speech) -> Result<Position, Rejection> {
+    pub fn say(&mut self, node: u32, speech: Speech) -> Result<Position, Rejection> {
         let motion = Motion { term: self.state.council().issued(), speech };
         self.apply(&Entry::Council(Signed::new(&self.network, &key("node", node), motion)))
     }
@@ -58,9 +59,9 @@ impl Log {
         self.all_say(nodes, Speech::Present(([127, 0, 0, 1], 9).into()));
     }
 
-    fn nominees(&self) -> Vec<u32> {
+    pub fn nominees(&self) -> Vec<u32> {
         let nominees: BTreeSet<_> = self.rotation().nominees().iter().map(|nominee| nominee.id).collect();
-        (0..20).filter(|&index| nominees.contains(&id(index))).collect()
+        (0..400).filter(|&index| nominees.contains(&id(index))).collect()
     }
 }
 
@@ -140,7 +141,7 @@ fn a_member_that_asks_to_leave_ends_the_term_early_and_again_only_when_somebody_
     let mut log = Log::founded(4, 0);
     log.tick(0);
     let contact = Signed::new(&log.network, &key("node", 0), Contact { leaving: true, ..log.contact(0, 1).statement });
-    log.apply(&Entry::Node { vouch: log.vouch(0, id(0), Role::Node), contact }).unwrap();
+    log.apply(&log.announce(log.vouch(0, id(0), Role::Node), contact)).unwrap();
     log.tick(1);
     log.attend(0..4);
     log.tick(3_000);

@@ -54,12 +54,15 @@ pub struct Log {
     pub state: State,
     pub now: Moment,
     pub filed: Vec<Filed>,
+    /// The member group of each node.
+    pub grouping: fn(u32) -> u32,
 }
 
 impl Log {
     pub fn empty(nodes: u32, version_gap: u32) -> Self {
         let network = Network::new(charter(nodes, version_gap)).unwrap();
-        Self { network, state: State::default(), now: Moment { round: 1, time_ms: 10_000_000 }, filed: Vec::new() }
+        let now = Moment { round: 1, time_ms: 10_000_000 };
+        Self { network, state: State::default(), now, filed: Vec::new(), grouping: |index| index % 4 }
     }
 
     /// With its nodes, its committees and one analyst.
@@ -81,6 +84,17 @@ impl Log {
         Ok(accepted.position)
     }
 
+    /// Ends a block that the council's member in `seat` has made.
+    pub fn end_block_of(&mut self, seat: usize) {
+        self.state.led_by(&self.network, self.state.council().members(&self.network)[seat], self.now);
+        self.state.end_block(&self.network, self.now, None);
+    }
+
+    /// Every member of the council leads a block, in no time.
+    pub fn go_round(&mut self) {
+        (0..self.network.council_size()).for_each(|seat| self.end_block_of(seat));
+    }
+
     pub fn vouch(&self, group: u32, key: PublicKey, role: Role) -> Signed<Vouch> {
         Signed::new(&self.network, &self::key("group", group), Vouch { key, role })
     }
@@ -98,8 +112,22 @@ impl Log {
     }
 
     pub fn join(&self, index: u32, serial: u64) -> Entry {
-        let vouch = self.vouch(index % 4, key("node", index).public(), Role::Node);
-        Entry::Node { vouch, contact: self.contact(index, serial) }
+        let vouch = self.vouch((self.grouping)(index), key("node", index).public(), Role::Node);
+        self.announce(vouch, self.contact(index, serial))
+    }
+
+    pub fn announce(&self, vouch: Signed<Vouch>, contact: Signed<Contact>) -> Entry {
+        let others = (0..4).filter(|&founder| key("node", founder).public() != contact.signer);
+        Entry::Node { reached: self.reached(&contact, others.take(2)), vouch, contact }
+    }
+
+    /// The word of some nodes that they have just reached another.
+    pub fn reached(&self, contact: &Signed<Contact>, by: impl IntoIterator<Item = u32>) -> Reached {
+        let made_ms = self.now.time_ms;
+        let digest =
+            Dialled { node: contact.signer, address: contact.statement.address, made_ms }.digest(&self.network);
+        let signers = by.into_iter().map(|index| key("node", index));
+        Reached { made_ms, signatures: signers.map(|key| (key.public(), key.sign(&digest))).collect() }
     }
 
     pub fn first(&self) -> &Partition {

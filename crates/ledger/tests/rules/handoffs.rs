@@ -11,7 +11,9 @@ const ALL: &[u8] = &[0, 1, 2, 3];
 
 impl Log {
     pub fn wait(&mut self, ms: u64) {
+        self.go_round();
         (self.now.time_ms, self.now.round) = (self.now.time_ms + ms, self.now.round + ms / 1000);
+        self.go_round();
     }
 
     pub fn chime(&mut self) -> Option<Position> {
@@ -19,7 +21,7 @@ impl Log {
         Some(self.apply(&Entry::Chime(chime)).unwrap())
     }
 
-    fn alarm(&self, seat: u8) -> Entry {
+    pub fn alarm(&self, seat: u8) -> Entry {
         Entry::Alarm(Signed::new(&self.network, &self.member(FIRST, seat), Alarm { muster: self.state.muster() + 1 }))
     }
 
@@ -113,7 +115,7 @@ fn an_epoch_draws_a_committee_with_fresh_keys_that_anybody_can_draw_again() {
     let Draw::Made { seed, .. } = log.state.draw() else { panic!() };
     let nodes: Vec<_> = log.state.roster().nodes().copied().collect();
     let incoming = &log.first().incoming().unwrap().committee;
-    assert_eq!((log.state.epoch(), log.first().tenure, incoming), (2, 0, &draw(&nodes, 4, 1, seed)[0]));
+    assert_eq!((log.state.epoch(), log.first().tenure, incoming), (2, 0, &draw(&nodes, 4, 1, 1, seed)[0]));
     assert!(incoming.members.iter().all(|member| member.epoch_key.0 == [1; 32]));
 }
 
@@ -127,7 +129,7 @@ fn a_draw_whose_round_never_came_is_made_in_the_next_term_however_short() {
         log.answer(&[]);
         let lost = log.state.draw().awaited_round().unwrap();
         log.now.round = 2 << 32 | 1;
-        log.state.end_block(&log.network, log.now, None);
+        log.tick(10_000);
         log.now.round += 3;
         assert_eq!(log.apply(&reveal(lost)), Err(Rejection::DrawNotDue));
         log.apply(&reveal(log.now.round - 1)).unwrap();
@@ -196,6 +198,7 @@ fn a_node_that_is_back_within_the_grace_period_costs_no_handoff() {
     assert_eq!(log.chime(), None);
     // Nor does time count in which the log stood still.
     log.now = Moment { time_ms: log.now.time_ms + 10 * GRACE_MS, round: log.now.round - 8 };
+    log.go_round();
     assert_eq!(log.chime(), None);
     log.muster(&[]);
     assert_eq!((log.state.epoch(), log.first().incoming()), (1, None));
@@ -294,7 +297,7 @@ fn a_leaving_node_is_replaced_and_what_is_posted_after_the_close_does_not_move_t
     let (leaver, id) = (log.member(FIRST, 0), log.ids(0)[0]);
     let say = |log: &Log, leaving, serial| {
         let contact = Signed::new(&log.network, &leaver, Contact { leaving, ..log.contact(0, serial).statement });
-        Entry::Node { vouch: log.vouch(0, id, Role::Node), contact }
+        log.announce(log.vouch(0, id, Role::Node), contact)
     };
     log.apply(&say(&log, true, 1)).unwrap();
     log.wait(GRACE_MS);
@@ -314,7 +317,7 @@ fn vacancies_go_to_the_missing_group_and_a_short_roster_shares_the_seats_out() {
     let name = |index: u32| PublicKey(Digest::of("name", &index).0);
     let node = |index| Node { id: name(index), group: name(index % 13), contact, joined: Position(1) };
     let nodes: Vec<_> = (0..39).map(node).collect();
-    let committees = draw(&nodes, 13, 6, Digest::default());
+    let committees = draw(&nodes, 13, 6, 13, Digest::default());
     let node_of = |id| *nodes.iter().find(|node| node.id == id).unwrap();
     let is_diverse = |committee: &ledgerline_committee::Committee| {
         committee.members.iter().map(|it| node_of(it.id).group).collect::<std::collections::BTreeSet<_>>().len() == 13
@@ -326,7 +329,7 @@ fn vacancies_go_to_the_missing_group_and_a_short_roster_shares_the_seats_out() {
     table[..4].fill(None);
     // Only one node of each group has not given up a seat.
     let vacated = nodes[13..].iter().map(|node| node.id).collect();
-    let refilled = refill(&mut [table], &[0], &nodes, &vacated, Digest::default()).remove(0);
+    let refilled = refill(&mut [table], &[0], &nodes, &vacated, 13, Digest::default()).remove(0);
     assert!(refilled.members[..4].iter().all(|member| !vacated.contains(&member.id)));
     assert!(is_diverse(&refilled) && refilled.members[4..] == committees[0].members[4..]);
 }

@@ -7,6 +7,7 @@ mod fixture;
 mod handoffs;
 mod jobs;
 mod membership;
+mod minorities;
 mod resolutions;
 mod schedule;
 mod snapshots;

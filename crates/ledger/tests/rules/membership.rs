@@ -28,7 +28,7 @@ fn nobody_joins_without_a_groups_word_for_that_key_and_role() {
         (log.vouch(0, key("node", 1).public(), Role::Node), Rejection::WrongVouch),
         (Log::empty(5, 0).vouch(0, id, Role::Node), Rejection::BadSignature),
     ] {
-        assert_eq!(log.apply(&Entry::Node { vouch, contact: log.contact(0, 0) }), Err(rejection));
+        assert_eq!(log.apply(&log.announce(vouch, log.contact(0, 0))), Err(rejection));
     }
     assert_eq!(log.apply(&Entry::Analyst(log.vouch(0, id, Role::Node))), Err(Rejection::WrongVouch));
 }
@@ -39,6 +39,24 @@ fn a_node_can_move_and_nobody_can_move_it_back() {
     log.apply(&log.join(0, 5)).unwrap();
     assert_eq!(log.apply(&log.join(0, 0)), Err(Rejection::Repeated));
     assert_eq!(log.state.roster().node(&key("node", 0).public()).unwrap().contact.address.port(), 5);
+}
+
+#[test]
+fn nobody_joins_moves_or_answers_a_muster_unless_two_others_have_lately_reached_it_there() {
+    let mut log = Log::founded(6, 0);
+    log.wait(EPOCH_MS);
+    log.chime().unwrap();
+    for (node, serial) in [(6, 0), (5, 1)] {
+        let (vouch, contact) = (log.vouch(node % 4, key("node", node).public(), Role::Node), log.contact(node, serial));
+        let stale = log.reached(&contact, [0, 4]);
+        log.now.time_ms += Reached::LIFE_MS + 1;
+        let elsewhere = log.reached(&log.contact(node, 9), [0, 4]);
+        let by = |signers: &[u32]| log.reached(&contact, signers.iter().copied());
+        let (bad, good) = ([by(&[]), by(&[0]), by(&[0, node]), by(&[0, 99]), stale, elsewhere], by(&[0, 4]));
+        let entry = |reached| Entry::Node { vouch: vouch.clone(), contact: contact.clone(), reached };
+        bad.into_iter().for_each(|reached| assert_eq!(log.apply(&entry(reached)), Err(Rejection::Unreached)));
+        log.apply(&entry(good)).unwrap();
+    }
 }
 
 #[test]
@@ -69,7 +87,7 @@ fn a_round_that_is_never_revealed_gives_way_to_a_later_one() {
     let mut log = Log::empty(4, 0);
     (0..4).for_each(|index| _ = log.apply(&log.join(index, 0)).unwrap());
     log.now.round = 20;
-    log.state.end_block(&log.network, log.now, None);
+    log.tick(10_000);
     assert_eq!(log.apply(&reveal(3)), Err(Rejection::DrawNotDue));
     log.apply(&reveal(22)).unwrap();
 }
@@ -85,7 +103,7 @@ fn a_draw_fills_every_seat_with_as_few_of_one_group_as_it_can() {
         let node = |index| Node { id: name(index), group: name(group(index)), contact, joined: Position(1) };
         let mut nodes: Vec<_> = (0..count).map(node).collect();
         let groups: BTreeMap<_, _> = nodes.iter().map(|node| (node.id, node.group)).collect();
-        let committees = draw(&nodes, 13, partition_count(nodes.len(), 13), Digest::default());
+        let committees = draw(&nodes, 13, partition_count(nodes.len(), 13), 13, Digest::default());
 
         let seated: BTreeSet<_> = committees.iter().flat_map(|c| &c.members).map(|member| member.id).collect();
         assert_eq!((committees.len(), seated.len()), (partitions, partitions * 13));
@@ -95,8 +113,8 @@ fn a_draw_fills_every_seat_with_as_few_of_one_group_as_it_can() {
             assert!(committee.members.iter().all(|member| seats(groups[&member.id]) <= cap));
         }
         nodes.reverse();
-        assert_eq!(draw(&nodes, 13, partition_count(nodes.len(), 13), Digest::default()), committees);
-        assert_ne!(draw(&nodes, 13, partition_count(nodes.len(), 13), Digest([1; 32])), committees);
+        assert_eq!(draw(&nodes, 13, partition_count(nodes.len(), 13), 13, Digest::default()), committees);
+        assert_ne!(draw(&nodes, 13, partition_count(nodes.len(), 13), 13, Digest([1; 32])), committees);
     }
 }
 

@@ -15,7 +15,7 @@ fn public(kind: &str, index: u32) -> PublicKey {
 #[test]
 fn it_takes_a_majority_of_todays_groups_to_admit_one_whose_vouches_then_count() {
     let (mut log, admit) = (Log::founded(4, 0), |group| Resolution::Admit(public("group", group)));
-    let joining = Entry::Node { vouch: log.vouch(9, public("node", 7), Role::Node), contact: log.contact(7, 0) };
+    let joining = log.announce(log.vouch(9, public("node", 7), Role::Node), log.contact(7, 0));
     assert_eq!(log.apply(&joining), Err(Rejection::UnknownGroup));
     assert_eq!(resolve(&mut log, admit(9), &[0, 1]), Err(Rejection::TooFewSignatures { given: 2, needed: 3 }));
     assert_eq!(resolve(&mut log, admit(9), &[0, 1, 9]), Err(Rejection::UnknownGroup));
@@ -40,7 +40,7 @@ fn only_its_own_group_revokes_a_node_which_then_leaves_whatever_it_says() {
     assert!(log.state.roster().is_candidate(&node));
     resolve(&mut log, Resolution::Withdraw(node), &[1]).unwrap();
     assert!(log.state.roster().is_leaving(&node));
-    log.apply(&Entry::Node { vouch: log.vouch(2, node, Role::Node), contact: log.contact(1, 5) }).unwrap();
+    log.apply(&log.announce(log.vouch(2, node, Role::Node), log.contact(1, 5))).unwrap();
     assert!(log.state.roster().is_leaving(&node) && !log.state.roster().is_candidate(&node));
 }
 

@@ -19,11 +19,15 @@ impl Log {
 
     /// Carries every batch to every incoming committee, which then takes its seat and releases the old one.
     fn hand_all_over(&mut self) {
+        self.hand_all_over_with(ALL);
+    }
+
+    pub fn hand_all_over_with(&mut self, seats: &[u8]) {
         for partition in Vec::from_iter(self.state.partitions().cloned()) {
             let (id, tenure) = (partition.id, partition.incoming().unwrap().tenure);
-            (0..partition.extent.batches).for_each(|batch| self.carry_in(id, tenure, batch, ALL));
+            (0..partition.extent.batches).for_each(|batch| self.carry_in(id, tenure, batch, seats));
             for stride in [Stride::Seat, Stride::Release(partition.tenure)] {
-                self.apply(&self.handover_in(id, tenure, stride, ALL)).unwrap();
+                self.apply(&self.handover_in(id, tenure, stride, seats)).unwrap();
             }
         }
     }

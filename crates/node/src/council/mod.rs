@@ -47,7 +47,8 @@ pub(crate) fn settings(folder: &Folder, term: u32, members: &[Councillor]) -> Re
         members.iter().find(|member| member.id == id).ok_or(ledgerline_council::Error::NotAMember)?.address;
     listen.set_ip(folder.config()?.interface(listen.ip()));
     let members = members.iter().map(|member| Member { key: member.id, address: member.address }).collect();
-    Ok(Config { term, ..Config::new(terms_path(folder).join(term.to_string()), folder.identity()?, listen, members) })
+    let usual = Config::new(terms_path(folder).join(term.to_string()), folder.identity()?, listen, members);
+    Ok(Config { term, weigh: ledgerline_client::wire::weight, ..usual })
 }
 
 /// The sitting members. Where the founders listen is in their own folders alone.

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::{age, is_fresh};
+use ledgerline_client::{age, is_fresh, wire};
 use ledgerline_ledger::{Endorsed, Entry, Item, Reveal, Snapshot, Statement};
 use ledgerline_net::Peer;
 use tokio::time::timeout;
@@ -87,10 +87,12 @@ pub async fn prompt_draws(node: &Node) -> Infallible {
         if let Some(job) = current.state.jobs().to_abort(current.tip.moment) {
             node.offer(Item::Entry(Entry::Abort(job)));
         }
-        if let Some(round) = current.state.draw().awaited_round()
-            && let Some(proof) = seat.beacon(round)
-        {
+        let Some(round) = current.state.draw().awaited_round() else { continue };
+        if let Some(proof) = seat.beacon(round) {
             node.offer(Item::Entry(Entry::Draw(Reveal { round, proof })));
+        } else if current.tip.moment.round < round {
+            // An idle council would take a second for each round until then. These bytes are no item, and only ask for a block.
+            _ = seat.submit(wire::encode(&(u8::MAX, current.tip.height)));
         }
     }
 }

@@ -10,6 +10,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Html;
 use axum::routing::get;
+use ledgerline_client::reach::Reachability;
 use ledgerline_client::wire::Inventory;
 use ledgerline_client::{age, is_fresh};
 use ledgerline_ledger::{PartitionId, Snapshot};
@@ -87,11 +88,15 @@ fn condition(node: &Node, Snapshot { tip, state }: &Snapshot) -> (&'static str, 
     let is_free = node.is_relieved(state);
     match () {
         () if !is_fresh(*tip) => ("Cannot see the log's latest blocks. Run ledgerline node doctor.", false),
+        () if *node.reachability.borrow() == Reachability::Unreachable => {
+            ("Other nodes cannot reach it, so it gets no seats. Check its address, its firewall and its router.", false)
+        }
         () if roster.node(&id).is_none() => ("Not on the roster yet.", false),
         () if state.verdicts().iter().any(|named| named.node == id) => ("Named in a verdict.", false),
         () if roster.is_revoked(&id) => ("Its member group no longer vouches for it.", false),
         () if node.pressing_limit().is_some() => ("Near one of its limits, and standing aside.", false),
         () if is_free => ("It has handed over all its shares, and can be switched off.", true),
+        () if roster.is_absent(&id) => ("It has missed the last muster, and counts as absent.", false),
         () if roster.is_leaving(&id) => ("Handing over its shares. Keep it running.", true),
         () if state.custodies_of(id).next().is_none() => ("In reserve, and ready for a seat.", true),
         () => ("Holding shares, and in step with the network.", true),

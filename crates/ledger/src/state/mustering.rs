@@ -1,0 +1,91 @@
+//! When a muster opens and closes, which depends on the roster, the partitions and the council alike.
+
+use std::sync::Arc;
+
+use ledgerline_committee::PublicKey;
+
+use super::State;
+use crate::census::Census;
+use crate::redraw::{Plan, depleted};
+use crate::{Chime, Draw, Moment, Network, Node, Rotation, Turnout, group_cap};
+
+impl State {
+    /// The entry that the clock calls for, if any.
+    pub fn chime(&self, network: &Network, now: Moment) -> Option<Chime> {
+        let (parameters, musters) = (network.parameters(), &self.musters);
+        if musters.may_open(parameters, now) {
+            let is_wanted = match musters.draw {
+                Draw::Inquorate { .. } => self.turnout(network).is_met(),
+                _ => musters.is_epoch_over(parameters, now) || self.needs_repair(network),
+            };
+            return is_wanted.then_some(Chime::Open(musters.number + 1));
+        }
+        // A term that may end at any block would take the named round with it, if its last leaders disliked the value.
+        let is_closing = matches!(self.council.rotation(), Rotation::Closing { .. });
+        let is_over = self.is_answered(network) || musters.is_overdue(parameters, &self.clock, now);
+        (is_over && !is_closing).then_some(Chime::Close(musters.number))
+    }
+
+    /// Whether enough nodes are present for a draw.
+    pub fn turnout(&self, network: &Network) -> Turnout {
+        let staying = self.roster.nodes().filter(|node| !node.contact.leaving);
+        self.musters.quorum.turnout(self.seatable(network, self.roster.willing()), self.seatable(network, staying))
+    }
+
+    /// Whether some nodes are at least half as many as those who are present, counted as for a turnout.
+    pub(crate) fn is_half_of_the_roster<'a>(
+        &self,
+        network: &Network,
+        ids: impl Iterator<Item = &'a PublicKey>,
+    ) -> bool {
+        2 * self.seatable(network, ids.filter_map(|id| self.roster.node(id)))
+            >= self.seatable(network, self.roster.willing())
+    }
+
+    fn seatable<'a>(&self, network: &Network, nodes: impl Iterator<Item = &'a Node>) -> usize {
+        let (census, cap) = (Census::of(nodes), self.committee_cap(network));
+        let partitions = match self.partitions.len() {
+            0 => census.partitions(network.parameters().committee_size as usize, cap, 0),
+            count => count,
+        };
+        census.seatable(partitions, cap)
+    }
+
+    /// Whether all whom the muster waits for have answered.
+    pub(super) fn is_answered(&self, network: &Network) -> bool {
+        match self.musters.draw {
+            Draw::Gathering => {
+                self.roster.candidates().count() >= network.parameters().founding_nodes as usize
+                    && self.could_draw(network)
+            }
+            Draw::Mustering { .. } => self.roster.willing().all(|node| node.contact.muster == self.musters.number),
+            _ => false,
+        }
+    }
+
+    pub(super) fn close_muster(&mut self, network: &Network, now: Moment) {
+        Arc::make_mut(&mut self.roster).count(self.musters.number);
+        let turnout = self.turnout(network);
+        if turnout.is_met() {
+            let renews = self.musters.is_epoch_over(network.parameters(), now);
+            let plan = Plan::new(network, &self.roster, &self.partitions, &mut self.growth, renews, now);
+            self.musters.close(network, plan, turnout, now);
+        } else {
+            self.musters.draw = Draw::Inquorate { time_ms: now.time_ms };
+        }
+    }
+
+    fn needs_repair(&self, network: &Network) -> bool {
+        !depleted(&self.partitions, &self.roster, |id| self.roster.is_candidate(id)).is_empty()
+            && self.could_draw(network)
+    }
+
+    fn could_draw(&self, network: &Network) -> bool {
+        Census::of(self.roster.candidates())
+            .fills(network.parameters().committee_size as usize, self.committee_cap(network))
+    }
+
+    fn committee_cap(&self, network: &Network) -> usize {
+        group_cap(network.parameters().committee_size as usize, self.roster.groups().members(network).len())
+    }
+}

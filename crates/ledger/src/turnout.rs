@@ -1,0 +1,63 @@
+//! How many must answer a muster for it to lead to a draw.
+//!
+//! The odds of a capture rest on the colluders being few among the candidates. Whoever could keep the honest from answering
+//! would make them many, so a draw needs more than half as many nodes as the draws before it had.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Rejection;
+
+/// The quorum falls by one part in this many at each epoch, so that it cannot be halved again and again unnoticed.
+const DECAY: u32 = 8;
+
+/// The nodes that are present, and how many a draw needs. Of each member group, only as many count as could be seated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Turnout {
+    pub present: u32,
+    pub needed: u32,
+    /// The muster that last had its turnout. A resolution to accept less names it, and so is good for one draw only.
+    pub after: u64,
+}
+
+impl Turnout {
+    /// Whether a draw could be made.
+    pub fn is_met(&self) -> bool {
+        self.present >= self.needed
+    }
+}
+
+/// What the draws so far ask of the next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Quorum {
+    nodes: u32,
+    after: u64,
+}
+
+impl Quorum {
+    /// Nodes that have asked to leave are not missed, so a majority of those who are `staying` always suffices.
+    pub fn turnout(&self, present: usize, staying: usize) -> Turnout {
+        Turnout { present: present as u32, needed: self.nodes.min(majority(staying as u32)), after: self.after }
+    }
+
+    /// The quorum after a `muster` that has had its turnout.
+    pub fn met(Turnout { present, needed, .. }: Turnout, muster: u64, renews: bool) -> Self {
+        let decay = if renews { needed.div_ceil(DECAY) } else { 0 };
+        Self { nodes: majority(present).max(needed - decay), after: muster }
+    }
+
+    /// The member groups accept a smaller turnout.
+    pub fn lower(&mut self, after: u64, nodes: u32) -> Result<(), Rejection> {
+        if after != self.after {
+            return Err(Rejection::Outdated);
+        } else if nodes >= self.nodes {
+            return Err(Rejection::Repeated);
+        }
+        self.nodes = nodes;
+        Ok(())
+    }
+}
+
+fn majority(nodes: u32) -> u32 {
+    nodes / 2 + 1
+}
