@@ -56,6 +56,8 @@ impl Item {
             | Entry::Handover(Attested { signatures, .. })
             | Entry::Milestone(Attested { signatures, .. }) => signatures.len(),
             Entry::Resolution(resolved) => resolved.signatures.len(),
+            Entry::Exclusion(Exclusion::ByGroups(resolved)) => resolved.signatures.len(),
+            Entry::Exclusion(Exclusion::ByDriver(_)) => 2,
             _ => 1,
         };
         signatures.clamp(1, HEAVY)
