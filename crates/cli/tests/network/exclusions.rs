@@ -86,6 +86,14 @@ fn reasons(done: &Value) -> Vec<&str> {
     reasons
 }
 
+/// Destroys the disks of the first few members, and lets them start again.
+fn wipe(network: &Cooperative, count: usize) {
+    let members = &network.members(0)[..count];
+    network.kill(members);
+    members.iter().for_each(|&index| network.wipe(index));
+    network.local("start", &Vec::from_iter(members.iter().map(usize::to_string)).join(" ")).ok();
+}
+
 /// Whether the committee's shares of the first batch, put together, are anything but zeros and a seal key.
 fn first_batch_has_trips(network: &Cooperative) -> bool {
     let shares = Vec::from_iter(network.members(0)[..2].iter().map(|&index| steal(network, index)));
@@ -127,6 +135,9 @@ fn withdrawals_take_effect_together_and_the_next_handoff_erases_them() {
     await_no_handoff(&network);
     assert!(!first_batch_has_trips(&network));
     ask(&network, BY_CITY, &old).fails(3, "erased");
+    wipe(&network, 2);
+    await_full_strength(&network);
+    assert!(!first_batch_has_trips(&network), "a rescue takes erased rows like any others");
     check(&network, &["--version", &done["version"].to_string()], &[&corrected, &but(&others, "b c")]);
     assert!(network.run(&["verdicts"]).ok().is_empty());
 }
@@ -161,7 +172,7 @@ fn exclusions_hold_through_a_split_and_go_on_in_both_halves() {
     assert!(network.run(&["verdicts"]).ok().is_empty());
 }
 
-/// Destroys the disks of so many members of a committee that has been handed over, and lets them start again.
+/// A committee that has been handed over, so that only its members have the records, loses so many disks.
 fn lose_disks(count: usize) -> (Cooperative, Vec<Row>) {
     let network = network(UNGUARDED, 6);
     let lost = trips(&network, 1, "a b c");
@@ -169,10 +180,7 @@ fn lose_disks(count: usize) -> (Cooperative, Vec<Row>) {
     leave(&network, [network.members(0)[0]]);
     await_no_handoff(&network);
     exclude(&network, ["--lost", "0"]).fails(3, "to be lost");
-    let members = &network.members(0)[..count];
-    network.kill(members);
-    members.iter().for_each(|&index| network.wipe(index));
-    network.local("start", &Vec::from_iter(members.iter().map(usize::to_string)).join(" ")).ok();
+    wipe(&network, count);
     eventually("the log shows the loss", || {
         network.status()["partitions"][0]["holders"].as_array().unwrap().len() == 4 - count
     });

@@ -108,14 +108,20 @@ impl Courier {
     /// Withdraws all that the driver has saved, and says whether there was anything. It may then send those trips again.
     pub async fn withdraw(&self, driver: &mut Driver) -> Result<bool, Rejection> {
         let (pseudonym, replica) = (driver.pseudonym(), self.client.replica());
-        let (partition, committee, uploads) = loop {
+        loop {
             let partition = replica.until(|current| current.state.partition_of(&pseudonym).ok().cloned()).await;
-            match self.count_uploads(&partition.committee, pseudonym).await {
-                Some(uploads) => break (partition.id, partition.committee.clone(), uploads),
-                None => sleep(PAUSE).await,
+            let recall = async {
+                let uploads = self.count_uploads(&partition.committee, pseudonym).await;
+                self.recall(partition.id, &partition.committee, driver, uploads).await;
+            };
+            let reseated = |current: &Arc<Snapshot>| {
+                (current.state.partition_of(&pseudonym).ok()?.tenure > partition.tenure).then_some(())
+            };
+            tokio::select! {
+                () = recall => break,
+                () = replica.until(reseated) => {}
             }
-        };
-        self.recall(partition, &committee, driver, uploads).await;
+        }
         driver.forget(replica.current().state.exclusions());
         let Some(from) = driver.first_saved() else { return Ok(false) };
         let withdrawal = Withdrawal { enrolment: driver.enrolment, from, made_ms: now_ms() };
@@ -129,13 +135,17 @@ impl Courier {
 
     /// A count of a driver's uploads that lies between two honest members' counts. No upload follows a withdrawal to show
     /// that one member hid the earlier ones.
-    async fn count_uploads(&self, committee: &Committee, driver: PublicKey) -> Option<u64> {
-        let recall = Recall { driver, from: u64::MAX };
-        let calls = committee.members.iter().map(|member| self.depot.links.call(member.id, recall, MAX_PATIENCE / 4));
-        let answers = FuturesUnordered::from_iter(calls).filter_map(async |answer| Some(answer??.uploads));
+    async fn count_uploads(&self, committee: &Committee, driver: PublicKey) -> u64 {
+        let ask = async |member| loop {
+            match self.depot.links.call(member, Recall { driver, from: u64::MAX }, MAX_PATIENCE).await {
+                Some(Some(recalled)) => return recalled.uploads,
+                _ => sleep(PAUSE).await,
+            }
+        };
+        let answers = FuturesUnordered::from_iter(committee.members.iter().map(|member| ask(member.id)));
         let mut counts: Vec<_> = answers.take(committee.quorum()).collect().await;
         counts.sort();
-        (counts.len() == committee.quorum()).then(|| counts[committee.t()])
+        counts[committee.t()]
     }
 
     /// Has one committee save the trips that it has not.

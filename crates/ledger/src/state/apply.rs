@@ -186,9 +186,7 @@ impl State {
         let signers = attested.verify(network, &partition.committee, partition.committee.quorum())?;
         partition.save(network, at, batch, signers)?;
         let present = self.present(network, now);
-        let drivers = batch.uploads.iter().map(|upload| upload.driver);
-        let (replacing, counted): (Vec<_>, _) = drivers.partition(|it| self.exclusions.pending().contains(it));
-        replacing.iter().for_each(|driver| Arc::make_mut(&mut self.exclusions).replace(at, driver));
+        let counted = self.note_uploads(batch);
         Arc::make_mut(&mut self.jobs).note_contributors(&counted, present);
         Ok(Some((History::Partition(batch.partition), Event::Saved { batch: batch.clone(), signers })))
     }

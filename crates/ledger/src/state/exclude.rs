@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ledgerline_committee::PublicKey;
 
 use super::State;
-use crate::{Exclusion, Moment, Network, Partition, Rejection, Target};
+use crate::{Batch, Exclusion, Moment, Network, Partition, Rejection, Target};
 
 impl State {
     pub(super) fn exclude(&mut self, network: &Network, now: Moment, exclusion: &Exclusion) -> Result<(), Rejection> {
@@ -30,6 +30,17 @@ impl State {
         Arc::make_mut(&mut self.exclusions).settle(at, now, network.parameters().version_gap as usize);
         self.stop_barred_jobs();
         Ok(())
+    }
+
+    /// Holds back the uploads that replace withdrawn ones. Returns the drivers of those that a new version would count.
+    pub(super) fn note_uploads(&mut self, batch: &Batch) -> Vec<PublicKey> {
+        let (at, drivers) = (self.next(), batch.uploads.iter().map(|upload| upload.driver));
+        for driver in drivers.clone() {
+            if self.exclusions.pending().contains(&driver) {
+                Arc::make_mut(&mut self.exclusions).replace(at, &driver);
+            }
+        }
+        drivers.filter(|driver| !self.exclusions.excludes(at, driver, at)).collect()
     }
 
     /// Follows a draw, given the partitions as they were before it. Erasure begins only here, in the entry that makes a

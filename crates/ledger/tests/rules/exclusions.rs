@@ -195,3 +195,13 @@ fn a_partition_that_loses_everything_takes_no_batch_that_was_signed_before() {
     let saved = log.save(0..1, ALL);
     assert_eq!((log.first().forgotten.count(), log.first().first_saved), (1, Some(saved)));
 }
+
+#[test]
+fn uploads_that_are_excluded_do_not_count_towards_a_new_version() {
+    let mut log = Log::founded(4, 3);
+    let (saved, _) = (log.save(0..3, ALL), version(&mut log));
+    (0..2).for_each(|driver| _ = withdraw(&mut log, driver, saved));
+    log.save(0..3, ALL);
+    let (job, _) = ask(&mut log, None, false).unwrap();
+    assert_eq!(log.state.jobs().get(&job).unwrap().stage, Stage::Waiting);
+}
