@@ -60,7 +60,7 @@ function Kept({ receipt, borneOut }: { receipt: Receipt; borneOut?: boolean }) {
         {borneOut === false && (
           <p class="notice bad">
             {t(
-              "The volunteers who answered did not confirm this receipt. They may be catching up. If it stays so, show it to your cooperative.",
+              "The volunteers who answered did not confirm this receipt. They may be catching up. If it stays so, and you have not withdrawn these trips, show it to your cooperative.",
             )}
           </p>
         )}
