@@ -26,7 +26,8 @@ pub enum UploadError {
     /// It was not signed by its driver, or was meant for another network or committee.
     #[error("the upload is not signed by its driver for this committee")]
     Forged,
-    /// It shares another number of elements than its manifest says, or shares them among another number of seats.
+    /// It shares another number of elements than its manifest says, shares them among another number of seats, or gives a
+    /// seed to a seat that is due its shares.
     #[error("the upload's commitment does not fit its manifest")]
     Misshapen,
     /// The parcel cannot be used.
@@ -46,12 +47,18 @@ impl Upload {
     ) -> (Self, Vec<Bytes>) {
         let context = Self::context(network, committee, &key.public(), &manifest);
         let Dealing { commitment, parcels } =
-            Dealing::new(&context, committee.n(), coins.below(committee.n() as u64) as usize, values, coins);
+            Dealing::new(&context, committee.n(), Self::seeded_after(committee, &manifest), values, coins);
         let encrypt = |seat: usize| {
             let label = dealing::label(&context, seat);
             committee.members[seat].epoch_key.encrypt(&label, &parcels[seat], &coins.seed()).unwrap_or_default().into()
         };
         (Self::sign(network, committee, key, manifest, commitment), (0..committee.n()).map(encrypt).collect())
+    }
+
+    /// The t seats after this one get seeds. Were that the driver's choice, it could give every member a seed, and have
+    /// the committee hold and test what it never had to send.
+    pub fn seeded_after(committee: &Committee, manifest: &Digest) -> usize {
+        usize::from(manifest.0[0]) % committee.n()
     }
 
     /// Signs a commitment.
@@ -94,6 +101,11 @@ impl Upload {
         }
         let context = Self::context(network, committee, &self.driver, &self.manifest);
         let parcel = secret.decrypt(&dealing::label(&context, seat), ciphertext).ok_or(ParcelError::Foreign)?;
+        let after = Self::seeded_after(committee, &self.manifest);
+        let is_seeded = (1..=committee.t()).any(|step| (after + step) % committee.n() == seat);
+        if !is_seeded && parcel.len() < len * size_of::<Fp>() {
+            return Err(UploadError::Misshapen);
+        }
         Ok(self.commitment.unpack(&context, seat, &parcel)?)
     }
 }

@@ -5,8 +5,8 @@ use ledgerline_client::saving::{MAX_ROWS, Manifest, Offer, TAG_BYTES};
 use ledgerline_committee::{Committee, SigningKey, Upload};
 use ledgerline_ledger::{Enrolment, Network};
 use ledgerline_query::{Format, PRESENT, Trip};
-use ledgerline_sharing::dealing::{self, Dealing};
-use ledgerline_sharing::{Field, Fp, Prg, Seed};
+use ledgerline_sharing::dealing::{self, Commitment, Dealing};
+use ledgerline_sharing::{Ext, Field, Fp, Prg, Seed};
 
 /// What is wrong with an upload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +25,8 @@ pub enum Cheat {
     InventedCity,
     /// The first so many seats get shares that are off the polynomial, under a commitment that lists their hashes.
     InconsistentShares(usize),
+    /// Every seat gets the same seed. That is a sharing of junk, which costs the driver nothing to send.
+    OneSeed,
     /// It is signed by a key other than its driver's.
     Forged,
     /// The driver has enrolled itself.
@@ -91,11 +93,18 @@ impl Hostile<'_> {
     ) -> (Upload, Vec<Bytes>) {
         let (network, committee, label) = (self.network.id(), self.committee, manifest.of_piece(piece));
         let context = Upload::context(&network, committee, &manifest.driver, &label);
-        let Dealing { mut commitment, mut parcels } = Dealing::new(&context, committee.n(), 0, values, coins);
+        let after = Upload::seeded_after(committee, &label);
+        let Dealing { mut commitment, mut parcels } = Dealing::new(&context, committee.n(), after, values, coins);
         if let Cheat::InconsistentShares(seats) = cheat {
-            let other = Dealing::new(&context, committee.n(), 0, values, coins);
+            let other = Dealing::new(&context, committee.n(), after, values, coins);
             parcels[..seats].clone_from_slice(&other.parcels[..seats]);
             commitment.hashes[..seats].copy_from_slice(&other.commitment.hashes[..seats]);
+        }
+        if cheat == Cheat::OneSeed {
+            let seeded = parcels.iter().min_by_key(|parcel| parcel.len()).expect("there are seats").clone();
+            let relabel = |seat| [&dealing::label(&context, seat).0, &seeded[32..]].concat().into();
+            parcels = (0..committee.n()).map(relabel).collect();
+            commitment = constant_sharing(commitment, &parcels);
         }
         let signer = if cheat == Cheat::Forged { &SigningKey::new(&coins.seed()) } else { self.key };
         let signed = Upload { driver: manifest.driver, ..Upload::sign(&network, committee, signer, label, commitment) };
@@ -105,6 +114,16 @@ impl Hostile<'_> {
         };
         (signed, parcels.iter().enumerate().map(encrypt).collect())
     }
+}
+
+/// The commitment under which parcels that all end in one seed pass their check.
+fn constant_sharing(mut commitment: Commitment, parcels: &[Bytes]) -> Commitment {
+    commitment.hashes = parcels.iter().map(|parcel| dealing::hash(parcel)).collect();
+    let mut stream = Prg::new(&Seed(*parcels[0].last_chunk().expect("it has a seed")));
+    let print = commitment.fingerprint().of(&stream.elements(commitment.len as usize));
+    commitment.check.fill(Ext::ZERO);
+    commitment.check[0] = print + stream.ext();
+    commitment
 }
 
 /// The upload's vector, and how many rows it has.

@@ -50,7 +50,7 @@ export async function draft(terms: Terms, members: Member[], driver: Driver, tri
   const committee = list(members.map(({ id, epochKey }) => unhex(id + epochKey)));
   const context = digest("dealing of an upload", unhex(terms.network), committee, driver.pseudonym, piece);
   const dealer = new Prg(derive(coins.bytes(32), u64(PIECE)));
-  const { commitment, parcels } = await deal(context, members.length, encode(terms, runs), dealer);
+  const { commitment, parcels } = await deal(context, members.length, piece[0] % members.length, encode(terms, runs), dealer);
   const signature = sign(driver.secret, digest("upload", context, commitment));
 
   const dealing = join(driver.pseudonym, piece, commitment, signature);

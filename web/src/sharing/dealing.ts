@@ -23,9 +23,8 @@ export const tolerated = (seats: number) => Math.floor((seats - 1) / 3);
 /** What a parcel starts with, and is encrypted under. */
 export const label = (context: Bytes, seat: number) => digest("parcel's label", context, u64(seat));
 
-/** Shares `values` among `n` seats. It pauses after each parcel, so that the page stays alive. */
-export async function deal(context: Bytes, n: number, values: Vector, coins: Prg): Promise<Dealing> {
-  const after = coins.below(n);
+/** Shares `values` among `n` seats, with seeds for the t that follow `after`. It pauses after each parcel, for the page's sake. */
+export async function deal(context: Bytes, n: number, after: number, values: Vector, coins: Prg): Promise<Dealing> {
   const seeded = Array.from({ length: tolerated(n) }, (_, k) => (after + 1 + k) % n);
   const seeds = seeded.map(() => coins.bytes(32));
   const padded = new BigUint64Array(values.length + PAD);

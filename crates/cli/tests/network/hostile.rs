@@ -11,7 +11,9 @@ use ledgerline_lab::hostile::{Cheat, Hostile};
 use ledgerline_ledger::{Enrolment, PartitionId};
 use ledgerline_query::Trip;
 use ledgerline_sharing::Seed;
+use rustix::process::Signal;
 
+use crate::handoffs::apart_from_the_council;
 use crate::harness::{Cooperative, DEADLINE, in_time};
 use crate::trips::{UNGUARDED, totals};
 
@@ -50,8 +52,12 @@ impl<'a> Gateway<'a> {
 
     /// A new driver's upload.
     fn upload(&self, trips: &[Trip], cheat: Cheat) -> Vec<Vec<Offer>> {
-        let (key, network) = (&SigningKey::new(&Seed::fresh()), self.client.network());
-        let format = &self.client.replica().format(None);
+        self.upload_of(&SigningKey::new(&Seed::fresh()), trips, cheat)
+    }
+
+    /// Another try at a driver's first upload.
+    fn upload_of(&self, key: &SigningKey, trips: &[Trip], cheat: Cheat) -> Vec<Vec<Offer>> {
+        let (network, format) = (self.client.network(), &self.client.replica().format(None));
         Hostile { network, format, committee: &self.committee, key, enrolment: self.enrol(key) }.upload(trips, cheat)
     }
 
@@ -120,6 +126,68 @@ async fn every_cheat_is_refused_with_its_reason_while_honest_drivers_are_saved()
     assert!(load.wait_with_output().unwrap().status.success());
     assert_eq!(network.totals(), totals(&honest));
     assert_eq!(network.run(&["verdicts"]).ok().len(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_driver_has_only_a_few_invalid_uploads_tested_and_only_one_that_is_large() {
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}"));
+    let (gateway, few) = (Gateway::new(&network).await, trips(&network, 5));
+    for (count, tested) in [(5, 3), (16_001, 1)] {
+        let (key, trips) = (SigningKey::new(&Seed::fresh()), trips(&network, count));
+        for _ in 0..tested {
+            let invalid = gateway.upload_of(&key, &trips, Cheat::NonBits);
+            assert_eq!(gateway.verdict(&invalid, N).await, Fate::Refused(Refusal::Invalid));
+        }
+        let fates = gateway.offer(&gateway.upload_of(&key, &few, Cheat::NonBits), N).await;
+        let refusals = fates.iter().filter(|fate| matches!(fate, Fate::Refused(_)));
+        assert!(refusals.count() > gateway.committee.t(), "{fates:?}");
+    }
+    assert_eq!(gateway.verdict(&gateway.upload(&few, Cheat::None), N).await, Fate::Spent { record: 0 });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_driver_cannot_fill_every_pool_from_one_seed() {
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}"));
+    let gateway = Gateway::new(&network).await;
+    let fates = gateway.offer(&gateway.upload(&trips(&network, 1000), Cheat::OneSeed), N).await;
+    let count = |wanted| fates.iter().filter(|&&fate| fate == wanted).count();
+    assert_eq!([Fate::Held, Fate::Refused(Refusal::Misshapen)].map(count), [1, N - 1], "{fates:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_sixteen_uploads_that_reach_each_member_in_another_order_a_quorum_takes_the_same_one() {
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}"));
+    let (gateway, key, trips) = (Gateway::new(&network).await, SigningKey::new(&Seed::fresh()), trips(&network, 5));
+    let uploads = [(); 16].map(|()| gateway.upload_of(&key, &trips, Cheat::None));
+    let mut takers = [0; 16];
+    for (turn, seat) in (0..16).flat_map(|turn| (0..N).map(move |seat| (turn, seat))) {
+        let which = (turn + 4 * seat) % 16;
+        let fate = gateway.call(seat, uploads[which][0][seat].clone()).await;
+        takers[which] += usize::from(matches!(fate, Fate::Held | Fate::Spent { .. }));
+    }
+    assert!(takers.iter().any(|&count| count >= gateway.committee.quorum()), "{takers:?}");
+    assert_eq!(gateway.verdict(&uploads[0], N).await, Fate::Spent { record: 0 });
+    assert_eq!(network.totals()[0][0], 5);
+}
+
+/// For all that they know they have been released, and their fellows' seats captured. Whoever has those would learn their
+/// shares from a product. Finding an upload invalid takes products and nothing from the log, so it shows whether they make any.
+#[tokio::test(flavor = "multi_thread")]
+async fn members_who_have_not_heard_from_the_log_for_a_minute_multiply_nothing() {
+    let (network, _) = apart_from_the_council(4..8, 20);
+    let (gateway, council) = (Gateway::new(&network).await, [0, 1, 2, 3]);
+    let [early, late] = [(); 2].map(|()| gateway.upload(&trips(&network, 5), Cheat::NonBits));
+    assert_eq!(gateway.verdict(&early, N).await, Fate::Refused(Refusal::Invalid));
+    // Members begin their work on the next batch only while they are in touch.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+
+    network.signal(Signal::STOP, &council);
+    tokio::time::sleep(Duration::from_secs(61)).await;
+    assert_eq!(gateway.offer(&late, N).await, [Fate::Held; N]);
+    let verdict = tokio::time::timeout(Duration::from_secs(8), gateway.verdict(&late, N)).await;
+    network.signal(Signal::CONT, &council);
+    assert_eq!(verdict.ok(), None);
+    assert_eq!(gateway.verdict(&late, N).await, Fate::Refused(Refusal::Invalid));
 }
 
 #[tokio::test(flavor = "multi_thread")]

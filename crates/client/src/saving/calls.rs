@@ -75,6 +75,8 @@ pub enum Refusal {
     OverQuota,
     #[error("the driver's enrolment has been revoked")]
     Revoked,
+    #[error("the driver has lately sent too much that was not valid, and must wait for up to a day")]
+    TooManyInvalid,
 }
 
 /// Asks for the papers of a driver's saved uploads.

@@ -11,7 +11,7 @@ use ledgerline_committee::{PublicKey, UploadError};
 use ledgerline_ledger::{Position, State};
 use ledgerline_sharing::Fp;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::ballot::Signatures;
 use super::pool::{Piece, Pool};
@@ -66,7 +66,7 @@ impl Desk {
 
     pub fn inquire(&self, manifest: &Manifest) -> Fate {
         // The pool first: an upload leaves it only after the index shows its batch.
-        let fate = self.pool.borrow().fate(manifest);
+        let fate = self.pool.borrow().fate(manifest, Instant::now());
         self.spent(manifest).unwrap_or(fate)
     }
 
@@ -103,7 +103,7 @@ impl Desk {
     /// Drops from the pool what no batch will take.
     pub fn prune(&self) {
         self.pool.send_if_modified(|pool| {
-            pool.prune(|manifest| self.spent(manifest).is_some());
+            pool.prune(Instant::now(), |manifest| self.spent(manifest).is_some());
             false
         });
     }
@@ -122,7 +122,7 @@ impl Desk {
         }
         let room = if is_new { Some(self.find_room(manifest).await?) } else { None };
         let mut held = false;
-        self.pool.send_modify(|pool| held = pool.add(piece, room));
+        self.pool.send_modify(|pool| held = pool.add(piece, room, Instant::now()));
         held.then_some(()).ok_or(Fate::Unknown)
     }
 
@@ -175,7 +175,12 @@ impl Desk {
 
     /// Waits in line, which slows a bulk load to the committee's pace.
     async fn find_room(&self, manifest: &Manifest) -> Result<OwnedSemaphorePermit, Fate> {
-        if !self.pool.borrow().welcomes(&manifest.driver) {
+        let mut is_welcome = false;
+        self.pool.send_if_modified(|pool| {
+            is_welcome = pool.make_way(manifest, Instant::now());
+            false
+        });
+        if !is_welcome {
             return Err(Fate::Unknown);
         }
         let elements = manifest.elements(&self.seat.format);

@@ -9,6 +9,7 @@ mod desk;
 mod guests;
 mod pool;
 mod program;
+mod quota;
 mod round;
 
 use std::collections::BTreeMap;

@@ -9,6 +9,7 @@ use ledgerline_committee::gadget::{Rules, validate};
 use ledgerline_committee::{Context, Halt, Input, Place, Program, SealKey};
 use ledgerline_query::{Encoding, Form, Format, PRESENT};
 use ledgerline_sharing::{Fp, Shares};
+use tokio::time::Instant;
 
 use super::choice::{BATCH_ELEMENTS, Candidate, choose, input};
 use super::desk::Desk;
@@ -89,7 +90,7 @@ impl Program for Saving {
 impl Saving {
     /// The oldest uploads that this batch could take, oldest first.
     fn on_offer(&self) -> Vec<Arc<Pooled>> {
-        let mut uploads: Vec<_> = self.desk.pool.borrow().on_offer().cloned().collect();
+        let mut uploads: Vec<_> = self.desk.pool.borrow().on_offer(Instant::now()).cloned().collect();
         uploads.retain(|pooled| self.is_next(pooled));
         uploads.sort_by_key(|pooled| pooled.since);
         uploads.truncate(MOST_OFFERED);

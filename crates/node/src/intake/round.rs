@@ -118,7 +118,7 @@ impl Round {
     fn offer(&mut self) {
         let in_vain = self.first_result.map_or(Duration::ZERO, |first| first.elapsed());
         let wanted = (self.ballots.is_empty() || in_vain >= RETRY) && !self.ballots.iter().any(Ballot::has_quorum);
-        if wanted && !self.conducting && self.desk.pool.borrow().on_offer().next().is_some() {
+        if wanted && !self.conducting && self.desk.pool.borrow().on_offer(Instant::now()).next().is_some() {
             self.conducting = true;
             self.running.conduct_at(if in_vain >= RETRY * (self.turn + 1) { Pace::Behind } else { Pace::InTurn });
         }
@@ -190,7 +190,7 @@ async fn stage(desk: &Desk, number: u64, name: Digest, tested: Tested) -> Option
     let Tested { invalid, valid, contents, .. } = tested;
     for pooled in &invalid {
         tracing::warn!(driver = %pooled.papers.manifest.driver, "an upload failed the validity test");
-        desk.pool.send_modify(|pool| pool.refuse(pooled, Refusal::Invalid));
+        desk.pool.send_modify(|pool| pool.refuse(pooled, Refusal::Invalid, Instant::now()));
     }
     let papers: Vec<_> = valid.iter().map(|pooled| pooled.papers.clone()).collect();
     let seat: Arc<Seat> = (!papers.is_empty()).then(|| desk.seat.clone())?;
@@ -200,7 +200,7 @@ async fn stage(desk: &Desk, number: u64, name: Digest, tested: Tested) -> Option
     let refuse = |error: &Error| {
         tracing::error!(%error, number, "cannot write a batch");
         let refusal = if matches!(error, Error::Full) { Refusal::DiskFull } else { Refusal::DiskFailed };
-        desk.pool.send_modify(|pool| valid.iter().for_each(|pooled| pool.refuse(pooled, refusal)));
+        desk.pool.send_modify(|pool| valid.iter().for_each(|pooled| pool.refuse(pooled, refusal, Instant::now())));
     };
     blocking(write).await.inspect_err(refuse).ok()
 }
