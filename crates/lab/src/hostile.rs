@@ -6,7 +6,7 @@ use ledgerline_committee::{Committee, SigningKey, Upload};
 use ledgerline_ledger::{Enrolment, Network};
 use ledgerline_query::{Format, PRESENT, Trip};
 use ledgerline_sharing::dealing::{self, Commitment, Dealing};
-use ledgerline_sharing::{Ext, Field, Fp, Prg, Seed};
+use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg, Seed};
 
 /// What is wrong with an upload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +60,7 @@ impl Hostile<'_> {
         let mut manifest = Manifest {
             driver: self.key.public(),
             sequence: 0,
+            previous: Digest::default(),
             nonce: coins.bytes(),
             cities: if cheat == Cheat::InventedCity { schema.places() } else { schema.cities().len() } as u32,
             runs: vec![rows as u32],

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_client::saving::Recall;
+use ledgerline_client::saving::{Filing, Recall};
 use ledgerline_client::testimony::{Account, Matter, Testify, Testimony};
 use ledgerline_client::{Weighed, excluded, weigh};
 use ledgerline_committee::PublicKey;
@@ -44,15 +44,14 @@ pub async fn testify(node: &Arc<Node>, intake: &Intake, asked: Testify) -> Optio
 /// An upload that is withdrawn or lost has no tags, so that its trips can be sent again.
 async fn uploads(node: &Node, intake: &Intake, driver: PublicKey, from: u64) -> Option<Value> {
     let recalled = intake.recall(Recall { driver, from }).await?;
-    let (positions, current) = (intake.positions(&driver)?, node.replica().current());
-    let uploads = recalled.filings.iter().zip(from..).map(|(filing, sequence)| {
-        let position = *positions.get(sequence as usize)?;
+    let current = node.replica().current();
+    let uploads = recalled.filings.iter().map(|filing @ &Filing { position, .. }| {
         let papers = filing.papers.as_ref().filter(|_| !current.state.exclusions().is_withdrawn(&driver, position));
         let (nonce, tags) =
             papers.map(|it| (hex::encode(it.manifest.nonce), hex::encode(&it.tags))).unwrap_or_default();
-        Some(json!({"position": position.0, "nonce": nonce, "tags": tags}))
+        json!({"position": position.0, "nonce": nonce, "tags": tags, "link": filing.link().to_string()})
     });
-    Some(json!({"count": recalled.uploads, "uploads": uploads.collect::<Option<Vec<_>>>()?}))
+    Some(json!({"count": recalled.uploads, "uploads": Vec::from_iter(uploads)}))
 }
 
 async fn cost(node: Arc<Node>, question: Question) -> Value {

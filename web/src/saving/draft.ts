@@ -43,14 +43,20 @@ export async function draft(terms: Terms, members: Member[], driver: Driver, tri
   const runs = lots.sort((a, b) => (a.lot < b.lot ? -1 : 1)).map(({ run }) => run);
   const [lengths, nonce] = [runs.map((run) => paddedRows(run.length)), coins.bytes(16)];
   const tags = driver.hide(nonce, trips, sum(lengths));
-  const [sequence, cities] = [u64(driver.uploads.length), u32(terms.cities.length)];
-  const manifest = join(driver.pseudonym, sequence, nonce, cities, list(lengths.map(u32)), bulkDigest("tags", tags));
+  const place = join(driver.pseudonym, u64(driver.uploads.length), driver.previous);
+  const manifest = join(place, nonce, u32(terms.cities.length), list(lengths.map(u32)), bulkDigest("tags", tags));
 
   const piece = digest("piece of an upload", manifest, u32(PIECE));
   const committee = list(members.map(({ id, epochKey }) => unhex(id + epochKey)));
   const context = digest("dealing of an upload", unhex(terms.network), committee, driver.pseudonym, piece);
   const dealer = new Prg(derive(coins.bytes(32), u64(PIECE)));
-  const { commitment, parcels } = await deal(context, members.length, piece[0] % members.length, encode(terms, runs), dealer);
+  const { commitment, parcels } = await deal(
+    context,
+    members.length,
+    piece[0] % members.length,
+    encode(terms, runs),
+    dealer,
+  );
   const signature = sign(driver.secret, digest("upload", context, commitment));
 
   const dealing = join(driver.pseudonym, piece, commitment, signature);

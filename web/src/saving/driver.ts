@@ -15,6 +15,8 @@ export interface Saved {
   nonce: string;
   /** A tag for each row, encrypted. */
   tags: string;
+  /** What the next upload's manifest says of this one. */
+  link: string;
 }
 
 export class Driver {
@@ -42,6 +44,11 @@ export class Driver {
   hide(nonce: Bytes, trips: Trip[], rows: number): Bytes {
     const tags = trips.map((trip) => unhex(this.tag(trip)));
     return this.cipher(nonce, join(...tags, new Uint8Array((rows - trips.length) * TAG_BYTES)));
+  }
+
+  /** The link of its last upload, or zeros. */
+  get previous(): Bytes {
+    return unhex(this.uploads.at(-1)?.link ?? "00".repeat(32));
   }
 
   /** Takes note of its next upload. */

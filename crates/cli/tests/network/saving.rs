@@ -4,10 +4,15 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Command;
 
+use ledgerline_client::Client;
+use ledgerline_client::saving::{Courier, Driver, Receipt};
+use ledgerline_committee::SigningKey;
+use ledgerline_ledger::Enrolment;
+use ledgerline_sharing::Seed;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Cooperative, eventually};
+use crate::harness::{Cooperative, eventually, in_time};
 use crate::trips::{Row, UNGUARDED, rows_of, totals};
 
 fn up(nodes: &str) -> Cooperative {
@@ -66,6 +71,30 @@ fn devices_that_race_with_overlapping_trips_save_each_once() {
     let devices: Vec<_> = (0..6).map(|device| network.begin("contribute", &rows[device * 50..][..150])).collect();
     devices.into_iter().for_each(|device| assert!(device.wait_with_output().unwrap().status.success()));
     assert_eq!(network.totals(), totals(&rows));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_device_learns_of_all_earlier_uploads_and_their_positions_from_one_record() {
+    let (network, secret) = (up("--nodes 4 --committee 4"), Seed::fresh());
+    let (home, rows) = (network.home(), network.synthesize(20, 1));
+    let enrol = |key| Enrolment::new(home.network(), &home.key("enrolment").unwrap(), key);
+    let device = async || {
+        let key = SigningKey::new(&Seed::fresh());
+        let client = Client::start(home.network().clone(), &key, None, Vec::new());
+        in_time("a client is ready", client.ready()).await;
+        let (courier, mut driver) = (Courier::new(client, enrol(key.public())), Driver::new(&secret, enrol));
+        let mut receipts = Vec::new();
+        for (_, trip) in &rows {
+            receipts.push(in_time("it is saved", courier.contribute(&mut driver, vec![trip.clone()])).await.unwrap());
+        }
+        (receipts, courier.records_fetched())
+    };
+    let (saved, _) = device().await;
+    let repeated = Vec::from_iter(saved.iter().map(|&receipt| Receipt { new_trips: 0, ..receipt }));
+    let (receipts, fetched) = device().await;
+    assert_eq!(receipts, repeated);
+    // The member that it asks may not yet have the last upload.
+    assert!(fetched <= 2, "it fetched {fetched} records");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ledgerline_committee::{PublicKey, Upload};
-use ledgerline_ledger::{Enrolment, PartitionId, Ranges};
+use ledgerline_ledger::{Enrolment, PartitionId, Position, Ranges};
 use ledgerline_sharing::Digest;
 
 use super::{DRIVERS_ROWS, DRIVERS_UPLOADS, MAX_ROWS, Manifest, Papers};
@@ -102,8 +102,23 @@ pub struct Recalled {
 pub struct Filing {
     /// The index of its batch in the partition's history, against which the papers are to be checked.
     pub record: u64,
+    /// The position that saved it.
+    pub position: Position,
     /// What its driver signed, unless that was lost with the batch.
     pub papers: Option<Papers>,
+}
+
+impl Filing {
+    /// What the driver's next manifest says of it. So a driver's uploads are a hash chain, and the log's word for the last
+    /// is its word for all.
+    pub fn link(&self) -> Digest {
+        Digest::of("saved upload", &(self.record, self.position, self.papers.as_ref().map(Papers::digest)))
+    }
+
+    /// Whether the next upload's manifest bears this out.
+    pub(super) fn precedes(&self, next: &Self) -> bool {
+        next.papers.as_ref().is_some_and(|papers| papers.manifest.previous == self.link())
+    }
 }
 
 /// Asks a fellow member for the papers of whole batches, as many as one errand may carry.
@@ -119,5 +134,32 @@ impl Manifest {
     /// What members know an upload by until they have all of it.
     pub fn digest(&self) -> Digest {
         Digest::of("manifest", self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn filing(previous: Digest) -> Filing {
+        let (driver, tags) = (PublicKey([1; 32]), Digest::default());
+        let manifest = Manifest { driver, sequence: 0, previous, nonce: [0; 16], cities: 1, runs: vec![4], tags };
+        let papers = Some(Papers { manifest, tags: Bytes::new(), dealings: Vec::new() });
+        Filing { record: 0, position: Position(7), papers }
+    }
+
+    #[test]
+    fn an_upload_bears_out_no_other_papers_nor_another_place_for_the_one_before() {
+        let first = filing(Digest::default());
+        let second = filing(first.link());
+        assert!(first.precedes(&second));
+        for forged in [
+            filing(Digest([1; 32])),
+            Filing { papers: None, ..first.clone() },
+            Filing { record: 1, ..first.clone() },
+            Filing { position: Position(6), ..first },
+        ] {
+            assert!(!forged.precedes(&second));
+        }
     }
 }

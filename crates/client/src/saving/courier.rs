@@ -1,6 +1,7 @@
 //! Contributing: leaving out what is already saved, and having the rest acknowledged.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -148,6 +149,11 @@ impl Courier {
         counts[committee.t()]
     }
 
+    /// How many of the log's records it has had to fetch, each for a round trip.
+    pub fn records_fetched(&self) -> usize {
+        self.depot.receipts.fetches.load(Relaxed)
+    }
+
     /// Has one committee save the trips that it has not.
     async fn save(
         &self,
@@ -178,7 +184,7 @@ impl Courier {
             let delivery = Delivery { depot: &self.depot, partition, draft: Arc::new(draft) };
             let taken = delivery.run().await.map_err(ContributeError::Refused)?;
             if let Some(papers) = delivery.draft.papers().filter(|papers| papers.digest() == taken.digest) {
-                driver.learn(&papers, taken.position);
+                driver.learn(&Filing { record: taken.record, position: taken.position, papers: Some(papers) });
                 new_trips = new.len();
             } else {
                 // Another device, or this one before a crash, got there first.
@@ -214,18 +220,21 @@ impl Courier {
         }
     }
 
-    /// Believes filings for as long as the log has each as the driver's next upload.
+    /// Believes a chain of filings if the log has the last, and at the sequence number that makes the first the driver's
+    /// next. They are one chain, unless the member lies or a device has left a link out.
     async fn learn(&self, partition: PartitionId, driver: &mut Driver, filings: Vec<Filing>) {
-        for Filing { record, papers } in filings {
-            let taken =
-                self.depot.receipts.check(partition, record, (driver.pseudonym(), driver.next_sequence())).await;
+        for chain in filings.chunk_by(Filing::precedes) {
+            let (last, earlier) = chain.split_last().expect("a chunk is not empty");
+            let slot = (driver.pseudonym(), driver.next_sequence() + earlier.len() as u64);
+            let Some(taken) = self.depot.receipts.check(partition, last.record, slot).await else { return };
             let current = self.client.replica().current();
-            match (taken, papers) {
-                (Some(_), _) if current.state.partition(partition).is_ok_and(|it| it.lost.contains(record)) => {
-                    driver.skip()
-                }
-                (Some(taken), Some(papers)) if taken.digest == papers.digest() => driver.learn(&papers, taken.position),
-                _ => return,
+            let is_lost = |record| current.state.partition(partition).is_ok_and(|it| it.lost.contains(record));
+            let has_papers = last.papers.as_ref().map_or(is_lost(last.record), |it| it.digest() == taken.digest);
+            if !has_papers || last.position != taken.position {
+                return;
+            }
+            for filing in chain {
+                driver.learn(&Filing { papers: filing.papers.clone().filter(|_| !is_lost(filing.record)), ..*filing });
             }
         }
     }

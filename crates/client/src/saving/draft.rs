@@ -53,6 +53,7 @@ impl Draft {
         let manifest = Manifest {
             driver: driver.pseudonym(),
             sequence: driver.next_sequence(),
+            previous: driver.previous,
             nonce,
             cities: format.schema().cities().len() as u32,
             runs: lengths.into_iter().map(|rows| u32::try_from(rows).unwrap_or(u32::MAX)).collect(),

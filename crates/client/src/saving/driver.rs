@@ -12,7 +12,7 @@ use ledgerline_ledger::{Enrolment, Exclusions, Position};
 use ledgerline_query::Trip;
 use ledgerline_sharing::{Digest, Prg, Seed};
 
-use super::{Papers, TAG_BYTES};
+use super::{Filing, TAG_BYTES};
 
 pub(super) type Tag = [u8; TAG_BYTES];
 
@@ -25,6 +25,8 @@ pub struct Driver {
     tagging: Seed,
     /// How many of its uploads it has learnt of.
     uploads: u64,
+    /// The link of the last.
+    pub(super) previous: Digest,
     /// The position that saved each of their trips.
     saved: HashMap<Tag, Position>,
 }
@@ -33,7 +35,14 @@ impl Driver {
     /// The driver whose key is `secret`. `enrol` gives the cooperative's word for its pseudonym.
     pub fn new(secret: &Seed, enrol: impl FnOnce(PublicKey) -> Enrolment) -> Self {
         let (key, tagging) = (SigningKey::new(secret), secret.derive(&"tags"));
-        Self { enrolment: enrol(key.public()), key, tagging, uploads: 0, saved: HashMap::new() }
+        Self {
+            enrolment: enrol(key.public()),
+            key,
+            tagging,
+            uploads: 0,
+            previous: Digest::default(),
+            saved: HashMap::new(),
+        }
     }
 
     /// Its pseudonym.
@@ -58,16 +67,14 @@ impl Driver {
         self.cipher(nonce, tags.iter().chain(std::iter::repeat(&PADDING)).take(rows)).flatten().collect()
     }
 
-    /// Takes note of its next upload, which the log has at `position`.
-    pub(super) fn learn(&mut self, papers: &Papers, position: Position) {
-        let tags = self.cipher(papers.manifest.nonce, papers.tags.as_chunks().0.iter());
-        self.saved.extend(tags.filter(|tag| *tag != PADDING).map(|tag| (tag, position)));
+    /// Takes note of its next upload. One that has no papers is lost.
+    pub(super) fn learn(&mut self, filing: &Filing) {
+        if let Some(papers) = &filing.papers {
+            let tags = self.cipher(papers.manifest.nonce, papers.tags.as_chunks().0.iter());
+            self.saved.extend(tags.filter(|tag| *tag != PADDING).map(|tag| (tag, filing.position)));
+        }
         self.uploads += 1;
-    }
-
-    /// Takes note that its next upload is lost.
-    pub(super) fn skip(&mut self) {
-        self.uploads += 1;
+        self.previous = filing.link();
     }
 
     /// Forgets the trips that it has withdrawn, so that it can send them again.

@@ -33,6 +33,8 @@ pub struct Manifest {
     pub driver: PublicKey,
     /// How many of the driver's uploads were saved before it.
     pub sequence: u64,
+    /// The [link](super::Filing::link) of the last of those, or zeros. Only the driver reads it.
+    pub previous: Digest,
     /// Fresh for each upload. The tags are encrypted under it.
     pub nonce: [u8; 16],
     /// How many cities the log had when it was made. Its logbooks are in those, and in no spare place.

@@ -1,6 +1,8 @@
 //! Finding uploads in the log.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use ledgerline_committee::PublicKey;
@@ -21,6 +23,8 @@ pub(super) type Slot = (PublicKey, u64);
 #[derive(Clone, Copy)]
 pub(super) struct Taken {
     pub digest: Digest,
+    /// The index of its batch in the partition's history.
+    pub record: u64,
     pub position: Position,
 }
 
@@ -30,11 +34,13 @@ pub(super) struct Receipts {
     client: Client,
     awaited: Mutex<HashMap<Slot, watch::Sender<Option<Taken>>>>,
     fetched: Mutex<VecDeque<Fetched>>,
+    /// How many records have been asked for.
+    pub fetches: AtomicUsize,
 }
 
 impl Receipts {
     pub fn new(client: Client) -> Self {
-        Self { client, awaited: Mutex::default(), fetched: Mutex::default() }
+        Self { client, awaited: Mutex::default(), fetched: Mutex::default(), fetches: 0.into() }
     }
 
     /// Waits to see a final block give a slot away. That may be missed, when the client jumps to a snapshot.
@@ -55,7 +61,7 @@ impl Receipts {
             let mut awaited = lock(&self.awaited);
             for filed in step.applied.iter().filter_map(|applied| applied.outcome.as_ref().ok()?.filed.as_ref()) {
                 for upload in uploads(&filed.record) {
-                    let taken = Taken { digest: upload.digest, position: filed.record.position };
+                    let taken = Taken { digest: upload.digest, record: filed.index, position: filed.record.position };
                     awaited.remove(&(upload.driver, upload.sequence)).inspect(|it| _ = it.send(Some(taken)));
                 }
             }
@@ -68,9 +74,13 @@ impl Receipts {
         let forgotten = self.client.replica().current().state.partition(partition).ok()?.forgotten.count();
         (index >= forgotten).then_some(())?;
         let cell = self.cell((partition, index));
-        let record = cell.get_or_init(|| self.client.record(History::Partition(partition), index)).await;
+        let fetch = || {
+            self.fetches.fetch_add(1, Relaxed);
+            self.client.record(History::Partition(partition), index)
+        };
+        let record = cell.get_or_init(fetch).await;
         let upload = uploads(record).iter().find(|upload| (upload.driver, upload.sequence) == slot)?;
-        Some(Taken { digest: upload.digest, position: record.position })
+        Some(Taken { digest: upload.digest, record: index, position: record.position })
     }
 
     fn cell(&self, place: (PartitionId, u64)) -> Arc<OnceCell<Record>> {

@@ -7,8 +7,8 @@ use ledgerline_client::saving::{
     DRIVERS_ROWS, DRIVERS_UPLOADS, Fate, Filing, MAX_ROWS, Manifest, Offer, PIECE, Papers, Recall, Recalled, Refusal,
     TAG_BYTES,
 };
-use ledgerline_committee::{PublicKey, UploadError};
-use ledgerline_ledger::{Position, State};
+use ledgerline_committee::UploadError;
+use ledgerline_ledger::State;
 use ledgerline_sharing::Fp;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, timeout};
@@ -31,7 +31,7 @@ const READERS: usize = 8;
 /// The disk space that uploads leave for the log.
 const RESERVE: u64 = 8 << 20;
 /// An answer to a recall ends after this many uploads, or with the one that passes this many bytes of tags.
-const RECALL_UPLOADS: usize = 64;
+const RECALL_UPLOADS: usize = 256;
 const RECALL_BYTES: usize = 1 << 19;
 
 pub(super) struct Desk {
@@ -80,24 +80,19 @@ impl Desk {
         let (mut filings, mut bytes) = (Vec::new(), 0);
         for saved in batches {
             if self.seat.lost().contains(saved.number) {
-                filings.push(Filing { record: saved.number, papers: None });
+                filings.push(Filing { record: saved.number, position: saved.position, papers: None });
                 continue;
             }
             let _turn = self.readers.acquire().await;
             let Some(batch) = self.seat.fetch_papers(&saved).await else { break };
             let Some(papers) = batch.iter().find(|papers| papers.manifest.driver == driver) else { break };
-            filings.push(Filing { record: saved.number, papers: Some(papers.clone()) });
+            filings.push(Filing { record: saved.number, position: saved.position, papers: Some(papers.clone()) });
             bytes += papers.tags.len();
             if bytes > RECALL_BYTES {
                 break;
             }
         }
         Recalled { uploads, filings }
-    }
-
-    pub fn positions(&self, driver: &PublicKey) -> Vec<Position> {
-        let index = self.index.borrow();
-        index.uploads_of(driver).iter().map(|&number| index.batches[number as usize].position).collect()
     }
 
     /// Drops from the pool what no batch will take.
@@ -203,6 +198,7 @@ fn is_over_quota(index: &Index, manifest: &Manifest) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_committee::PublicKey;
     use ledgerline_sharing::Digest;
 
     use super::*;
@@ -213,7 +209,7 @@ mod tests {
             let (driver, tags, runs) = (PublicKey([1; 32]), Digest::default(), vec![rows as u32]);
             is_over_quota(
                 &Index::default(),
-                &Manifest { driver, sequence: sequence as u64, nonce: [0; 16], cities: 1, runs, tags },
+                &Manifest { driver, sequence: sequence as u64, previous: tags, nonce: [0; 16], cities: 1, runs, tags },
             )
         };
         assert!(!over(DRIVERS_UPLOADS - 1, DRIVERS_ROWS) && over(DRIVERS_UPLOADS, 1) && over(0, DRIVERS_ROWS + 1));

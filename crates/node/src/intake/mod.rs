@@ -18,7 +18,7 @@ use std::sync::{Arc, Mutex, Weak};
 use ledgerline_client::saving::{Fate, Inquire, Introduce, Offer, Recall, Recalled, Refusal};
 use ledgerline_client::wire::BatchSignature;
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{PartitionId, Position};
+use ledgerline_ledger::PartitionId;
 
 use self::desk::Desk;
 use self::guests::Guests;
@@ -76,11 +76,6 @@ impl Intake {
 
     pub async fn recall(&self, recall: Recall) -> Option<Recalled> {
         Some(self.desk_of(&recall.driver).ok()?.recall(recall).await)
-    }
-
-    /// The position that saved each of a driver's uploads.
-    pub fn positions(&self, driver: &PublicKey) -> Option<Vec<Position>> {
-        Some(self.desk_of(driver).ok()?.positions(driver))
     }
 
     pub fn take_signature(&self, from: PublicKey, signed: BatchSignature) {

@@ -238,8 +238,15 @@ mod tests {
     /// Rivals for one sequence number, with the greatest digest first.
     fn rivals(count: u8) -> Vec<Manifest> {
         let tags = Digest::default();
-        let manifest =
-            |byte| Manifest { driver: DRIVER, sequence: 0, nonce: [byte; 16], cities: 1, runs: vec![4], tags };
+        let manifest = |byte| Manifest {
+            driver: DRIVER,
+            sequence: 0,
+            previous: tags,
+            nonce: [byte; 16],
+            cities: 1,
+            runs: vec![4],
+            tags,
+        };
         let mut manifests = Vec::from_iter((0..count).map(manifest));
         manifests.sort_by_key(|manifest| std::cmp::Reverse(manifest.digest()));
         manifests
