@@ -28,7 +28,7 @@ At first only a job's senders had that limit. An errand's sender checked once, w
 was then cut off; so did a member summing a chunk. A minute is still left, for less would cost busy nodes attempts, and no limit
 helps against a parcel that is held up on its way. So a sender's parcels are now encrypted to the receivers' epoch keys, which
 Release erases, and taking a released seat gains nothing. The minute remains for products, which are dealt within a committee
-at every step, and for a node that needs one key for two seats. The tests hold that a sender asks before it deals, and that only the epoch key opens its parcels. None cuts a real node off from the log.
+at every step, and for a node that needs one key for two seats. The tests hold that a sender asks before it deals, and that only the epoch key opens its parcels. A later one stops the log for a minute, and holds that a real committee then makes no product.
 
 ## What held
 

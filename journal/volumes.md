@@ -26,4 +26,6 @@ versions can be named too; it has the same trips.
 **A seat's index was left alone.** We had listed it as unbounded. It has an entry for each batch, upload and run that the seat holds
 shares of, and its re-sharings end with the tenure, so it grows only with the data.
 
-**Not built.** Nobody scrubs a volume: rot is found when it is read, as at each handoff, or when its node starts.
+**What we got wrong.** A keeper proved the last record as soon as it had written it, and synced afterwards. So a power cut at the new
+keepers could follow the old ones' deleting. And the last record said nothing of rot in the middle. Now a keeper reads the whole volume
+back and syncs it before it proves that record, and scrubs its old volumes in turn, at least one a minute.

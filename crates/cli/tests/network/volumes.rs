@@ -1,7 +1,8 @@
 //! The public history, once it is too long for every node to keep.
 
 use std::collections::BTreeSet;
-use std::fs::read_dir;
+use std::fs::{self, read_dir};
+use std::os::unix::fs::FileExt;
 
 use futures::StreamExt;
 use ledgerline_client::Client;
@@ -64,4 +65,22 @@ async fn old_questions_are_kept_by_a_few_nodes_only_and_outlive_them() {
         .run(&["export", jobs.last().unwrap()["job"].as_str().unwrap(), "--out", &exhibit, "--timeout", "180s"])
         .ok();
     assert_eq!(network.run(&["verify", &exhibit, "--charter", &charter]).ok()[0]["rows"][0][0], 300);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_volume_that_rots_is_fetched_again_though_nobody_reads_it() {
+    let network = Cooperative::up("--nodes 10 --committee 4 --min-drivers 1");
+    let mut books = Books::default();
+    books.load(&network, 300);
+    books.check(&network);
+    books.load(&network, 1);
+    let client = connect(&network).await;
+    ask_and_cancel(&network, &client).await;
+
+    let keeper = client.replica().current().state.keeper_of(0).unwrap().id;
+    let path = network.data(network.members(keeper.0 as usize)[0]).join("log/volume-0");
+    let whole = fs::read(&path).unwrap();
+    let (file, middle) = (fs::File::options().write(true).open(&path).unwrap(), whole.len() / 2);
+    file.write_all_at(&[!whole[middle]], middle as u64).unwrap();
+    eventually("the volume is as it was", || fs::read(&path).is_ok_and(|now| now == whole));
 }

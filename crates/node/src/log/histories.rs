@@ -14,7 +14,7 @@ use std::sync::Mutex;
 
 use ledgerline_client::wire::Records;
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Custody, History, Network, PartitionId, Proved, Record, State};
+use ledgerline_ledger::{Custody, History, Network, PartitionId, Proved, Record, State, Volumes};
 use tokio::sync::watch;
 
 use super::book::Book;
@@ -143,8 +143,26 @@ impl Histories {
         indices.map_while(|index| self.with_book(Title::Whole(history), |book| book.read(index))?).collect()
     }
 
+    /// Others delete a volume once its keepers have proved its last record. So that is proved only if all of the volume
+    /// reads back, and has reached the disk.
     pub fn prove(&self, title: Title, request: Records) -> Vec<Proved> {
-        self.with_book(title, |book| book.prove(request)).unwrap_or_default()
+        let mut proofs = self.with_book(title, |book| book.prove(request)).unwrap_or_default();
+        let ends_volume = title.is_volume() && request.from.saturating_add(proofs.len() as u64) == Volumes::RECORDS;
+        if ends_volume && !proofs.is_empty() && !(self.scrub(title) && self.sync_file(title).is_ok()) {
+            proofs.pop();
+        }
+        proofs
+    }
+
+    /// Reads a finished volume back, and says whether it is all there. One that has rotted is emptied, to be fetched again.
+    pub fn scrub(&self, volume: Title) -> bool {
+        self.read(volume.history(), 0..Volumes::RECORDS).len() as u64 == Volumes::RECORDS
+    }
+
+    /// Waits until a book is on disk, and its name too.
+    fn sync_file(&self, title: Title) -> io::Result<()> {
+        File::open(self.folder.join(title.file_name()))?.sync_data()?;
+        File::open(&self.folder)?.sync_all()
     }
 
     /// Whether a book is open.
@@ -203,5 +221,44 @@ impl Histories {
             }
         };
         done.inspect_err(|error| tracing::warn!(?title, %error, "cannot use a history on disk")).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{FileExt, symlink};
+
+    use ledgerline_ledger::{Event, JobId, Position};
+    use ledgerline_sharing::Digest;
+
+    use super::*;
+
+    /// Whether a node proves the last record of a volume that it has just fetched, after `harm` has come to its file.
+    fn vouches_after(harm: impl FnOnce(PathBuf)) -> bool {
+        let (folder, title, of) = (tempfile::tempdir().unwrap(), Title::volume(0), Volumes::RECORDS);
+        let histories = Histories::new(folder.path().into());
+        for index in 0..of {
+            let event = Event::Cancelled { job: JobId(Digest::default()), version: None };
+            assert!(histories.append(title, index, &Record { position: Position(index), time_ms: 0, event }));
+        }
+        harm(folder.path().join(title.file_name()));
+        !histories.prove(title, Records { history: title.history(), from: of - 1, limit: 1, of }).is_empty()
+    }
+
+    #[test]
+    fn the_end_of_a_volume_is_proved_only_if_the_disk_has_synced_it() {
+        assert!(vouches_after(drop));
+        // The open file can still be read, but what its name leads to cannot be synced.
+        assert!(!vouches_after(|path| fs::remove_file(&path).and_then(|()| symlink("/dev/null", path)).unwrap()));
+    }
+
+    #[test]
+    fn the_end_of_a_volume_is_proved_only_if_none_of_it_has_rotted() {
+        assert!(!vouches_after(|path| File::options()
+            .write(true)
+            .open(path)
+            .unwrap()
+            .write_all_at(b"rot", 99)
+            .unwrap()));
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_client::wire::Records;
 use ledgerline_ledger::{History, Snapshot, State, Volumes};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::histories::Title;
 use super::upkeep::fetch;
@@ -22,9 +22,13 @@ const BEAT: Duration = Duration::from_secs(5);
 const SEARCH: Duration = Duration::from_secs(120);
 /// How long a keeper has to show that it has a volume.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// Scrubbing takes one part in so many of the time, but a busy moment puts the next volume off for no longer than this.
+const SCRUB_SHARE: u32 = 1000;
+const LONGEST_REST: Duration = Duration::from_secs(60);
 
 pub async fn keep(node: &Arc<Node>) -> Infallible {
     node.replica().until(|current| (current.state.public().recent().start > 0).then_some(())).await;
+    let mut scrubber = Scrubber { turns: 0, due: Instant::now() };
     loop {
         let (current, own) = (node.caught_up().await, node.clone());
         let (state, on_disk) = (&current.state, blocking(move || own.log.histories.volumes()).await);
@@ -36,11 +40,30 @@ pub async fn keep(node: &Arc<Node>) -> Infallible {
                 let_go(node, &node.replica().current(), volume).await;
             }
         }
+        scrubber.take_turn(node, &wanted).await;
         for volume in wanted {
             complete(node, &current, volume).await;
         }
         let seats = |state: &State| Vec::from_iter(state.custodies_of(node.id()).map(|it| (it.0.id, it.1.tenure)));
         _ = timeout(BEAT, node.replica().until(|now| (seats(&now.state) != seats(state)).then_some(()))).await;
+    }
+}
+
+/// Finds rot while other keepers still have the volume, though nobody asks for it.
+struct Scrubber {
+    turns: usize,
+    due: Instant,
+}
+
+impl Scrubber {
+    /// Reads the next of some volumes back, if that is due.
+    async fn take_turn(&mut self, node: &Arc<Node>, volumes: &[u64]) {
+        let start = Instant::now();
+        if start >= self.due && !volumes.is_empty() {
+            let (node, volume) = (node.clone(), Title::volume(volumes[self.turns % volumes.len()]));
+            blocking(move || node.log.histories.scrub(volume)).await;
+            *self = Self { turns: self.turns + 1, due: start + (start.elapsed() * SCRUB_SHARE).min(LONGEST_REST) };
+        }
     }
 }
 
@@ -58,11 +81,7 @@ async fn first_missing(node: &Arc<Node>, current: &Arc<Snapshot>, volume: u64) -
 async fn complete(node: &Arc<Node>, current: &Arc<Snapshot>, volume: u64) {
     while let Some(from) = first_missing(node, current, volume).await
         && timeout(SEARCH, fetch(node.clone(), Title::volume(volume), from)).await == Ok(true)
-    {
-        // Others let go of it on this node's word.
-        let node = node.clone();
-        _ = blocking(move || node.log.histories.sync()).await;
-    }
+    {}
 }
 
 /// Deletes a volume that has fallen to others, unless they may yet need this copy.
@@ -75,8 +94,7 @@ async fn let_go(node: &Arc<Node>, current: &Arc<Snapshot>, volume: u64) {
     }
 }
 
-/// Whether a quorum of a volume's keepers prove its last record. A book takes records only in order, so t+1 honest members
-/// then have them all.
+/// Whether a quorum of a volume's keepers prove its last record. Then t+1 honest members have all of it on disk.
 async fn is_kept(node: &Node, state: &State, volume: u64) -> bool {
     let (history, follower) = (History::Public(volume), node.follower());
     let (Some(keeper), Ok(whole)) = (state.keeper_of(volume), state.history(history)) else { return false };
