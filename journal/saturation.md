@@ -85,8 +85,11 @@ machines 40% idle. Any part over 0.8 s had halved its lanes to one. Three of fiv
 - That the disk cache was the gap between one machine and many. Dropping it cost a tenth.
 - That with the waste gone the wait would follow. The machines were then 70 to 85% busy, and the nodes' own CPU was only three
   fifths of that. The rest is tunnels and the hypervisor, which go by packets and bytes.
-- That giving way would leave exactly one result when all members call at once. Its new test asked for that, saw two, and now allows up to three.
-  Only its author has read that change, and it was not seen to fail without the rule.
+- That giving way would leave exactly one result when all members call at once. Its new test asked for that, saw two, and was loosened to allow three.
+  That was wrong. After the later changes the strict test passed on 13 members in 1,000 runs, but on four it failed in 7 of 2,000: a
+  member's answer to a rival could overtake its own call, so the rival had everybody before it knew to give way. Now the answer waits,
+  briefly, until the rival has answered in turn. The test asks for exactly one again, at both sizes. Without any giving way there were
+  four to seven.
 
 ## Attacked
 

@@ -165,20 +165,22 @@ fn a_member_that_is_too_slow_for_the_roll_call_has_nothing_done_again_if_it_is_e
     assert!(left_out.len() >= 2 && left_out.into_iter().all(|slow| results(true, slow) == (0, 1)));
 }
 
-/// A call can be answered by all before an earlier one in turn has come, so there may be a few.
+/// It is in the smallest committee that a rival is likeliest to have every answer before the call that it should give way to.
 #[test]
-fn members_who_all_want_another_result_at_once_do_not_each_make_one() {
-    let mut sim = Sim::new(Cast::new(N, &SEED), &SEED, |_| Bulky::default());
-    sim.run_for(TIMEOUT * 100);
-    for place in 0..N {
-        sim.worker_mut(place).unwrap().catch_up();
-        // Any message has the worker look at its clock.
-        let nudge = Envelope { task: sim.cast.task.id(), from: place, to: place, message: Message::YourTurn };
-        sim.inject(sim.now(), place, place, nudge.encode());
+fn members_who_all_want_another_result_at_once_make_exactly_one() {
+    let runs = |n, count: u32| (0..count).map(move |run| (n, SEED.derive(&run)));
+    for (run, (n, seed)) in [(N, SEED)].into_iter().chain(runs(N, 40)).chain(runs(4, 2000)).enumerate() {
+        let mut sim = Sim::new(Cast::new(n, &seed), &seed, |_| Bulky::default());
+        sim.run_for(TIMEOUT * 100);
+        for place in 0..n {
+            sim.worker_mut(place).unwrap().catch_up();
+            // Any message has the worker look at its clock.
+            let nudge = Envelope { task: sim.cast.task.id(), from: place, to: place, message: Message::YourTurn };
+            sim.inject(sim.now(), place, place, nudge.encode());
+        }
+        sim.run_for(TIMEOUT * 100);
+        assert_eq!(Vec::from_iter(sim.record.results.iter().map(Vec::len)), vec![2; n], "run {run}");
     }
-    sim.run_for(TIMEOUT * 100);
-    let results = Vec::from_iter(sim.record.results.iter().map(Vec::len));
-    assert!(results.iter().all(|count| (2..=4).contains(count)), "{results:?}");
 }
 
 #[test]

@@ -155,11 +155,22 @@ impl<P: Program> Worker<P> {
     /// All pause but the latest in the task's order, unless its result has been had before.
     pub(super) fn give_way(&mut self, caller: Place) {
         let is_eager = matches!(self.conducting.state, State::Calling(_) | State::Waiting { pause: Some(_), .. });
-        let rank = |place| (!self.conducting.stand_ins.contains(&place), self.order().position(|seat| seat == place));
-        let outranks = || self.may_conduct(caller) && !self.conducts_badly(caller) && rank(caller) > rank(self.me);
+        let outranks = || self.may_conduct(caller) && !self.conducts_badly(caller) && self.outranks(caller, self.me);
         if self.program.is_bulky() && is_eager && outranks() && self.conducting.given_way.insert(caller) {
             self.conducting.hold_back(self.now + self.host.timeout);
         }
+    }
+
+    /// Whether a caller should give way to this member, and has not shown that it has had its call. An answer could overtake
+    /// that call, and let both go ahead.
+    pub(super) fn awaits_giving_way(&self, caller: Place) -> bool {
+        let is_unheard = matches!(&self.conducting.state, State::Calling(call) if !call.present.contains_key(&caller));
+        self.program.is_bulky() && is_unheard && self.outranks(self.me, caller)
+    }
+
+    fn outranks(&self, one: Place, other: Place) -> bool {
+        let rank = |place| (!self.conducting.stand_ins.contains(&place), self.order().position(|seat| seat == place));
+        rank(one) > rank(other)
     }
 
     /// Counts it against the first in turn if it lets that go by without a call. Returns when that will be so.

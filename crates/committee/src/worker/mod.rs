@@ -82,7 +82,7 @@ const DEFERRED: u32 = 2;
 /// What a member keeps for each conductor.
 struct Following<O> {
     ticket: Option<(u32, Ticket)>,
-    /// A call that there was no room for, and when it first came.
+    /// A call that there was no room for or that should give way, and when it first came.
     put_off: Option<(u32, Duration)>,
     joined: u32,
     ration: Ration,
@@ -297,13 +297,14 @@ impl<P: Program> Worker<P> {
             return;
         }
         let has_room = self.has_room(conductor, since);
+        let is_early = self.now < since + self.host.timeout / 16 && self.awaits_giving_way(conductor);
         let fresh = Following { ticket: None, put_off: None, joined: 0, ration: Ration::default(), run: None };
         let following = self.following.entry(conductor).or_insert(fresh);
         if !following.ration.is_open(self.now) {
             return;
         }
         // An attempt that it is in would make way for the next.
-        if !has_room && following.run.as_ref().is_none_or(|run| run.footing.is_none()) {
+        if is_early || (!has_room && following.run.as_ref().is_none_or(|run| run.footing.is_none())) {
             following.put_off = Some((serial, since));
             return;
         }
