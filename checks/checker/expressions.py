@@ -1,6 +1,6 @@
 """Random expressions of docs/queries.md, each written twice: for the network, and so that DuckDB means the same."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from . import trips
 
@@ -11,22 +11,14 @@ NARROW = [column for column in trips.RANGES if column != "rider_fare_cents"]
 class Expression:
     sql: str
     reference: str
-    branches: list = field(default_factory=list)  # the conditions in it, on which the rules of docs/privacy.md turn
-    opaque: bool = False  # whether it has something else that those rules may withhold a cell for
 
 
 def plain(sql):
     return Expression(str(sql), str(sql))
 
 
-def combine(form, *parts, reference=None, branches=(), opaque=False):
-    references = [part.reference for part in parts]
-    return Expression(
-        form.format(*(part.sql for part in parts)),
-        (reference or form).format(*references),
-        [*(branch.format(*references) for branch in branches), *(branch for part in parts for branch in part.branches)],
-        opaque or any(part.opaque for part in parts),
-    )
+def combine(form, *parts, reference=None):
+    return Expression(form.format(*(part.sql for part in parts)), (reference or form).format(*(part.reference for part in parts)))
 
 
 def linear(rng):
@@ -49,14 +41,15 @@ def number(rng):
     return rng.choice([
         a,
         combine("({} - {})", fare, a),
-        combine("coalesce({}, {})", fare, a, branches=["{0} IS NULL"]),
-        combine("CASE WHEN {} THEN {} ELSE {} END", comparison(rng), a, b, branches=["{0}"]),
-        combine("if({}, {}, NULL)", comparison(rng), a, branches=["{0}"]),
-        combine(rng.choice(["least({}, {})", "greatest({}, {})", "abs({} - {})", "nullif({}, {})"]), a, b, opaque=True),
-        combine("({} * {})", a, b, opaque=True),
-        combine("pow({0}, 2)", a, reference="({0} * {0})", opaque=True),
-        combine(f"({{}} {sign} ({divisor}))", a, opaque=True),
-        combine(f"(100 * {{}} {sign} {{}})", a, b, reference=f"(100 * {{}} {sign} nullif({{}}, 0))", opaque=True),
+        combine("coalesce({}, {})", fare, a),
+        combine("CASE WHEN {} THEN {} ELSE {} END", comparison(rng), a, b),
+        combine("if({}, {}, NULL)", comparison(rng), a),
+        combine(rng.choice(["least({}, {})", "greatest({}, {})", "abs({} - {})", "nullif({}, {})"]), a, b),
+        combine("({} * {})", a, b),
+        combine(f"round({{}}, {rng.choice([-1, -2])})", a),
+        combine("pow({0}, 2)", a, reference="({0} * {0})"),
+        combine(f"({{}} {sign} ({divisor}))", a),
+        combine(f"(100 * {{}} {sign} {{}})", a, b, reference=f"(100 * {{}} {sign} nullif({{}}, 0))"),
     ])
 
 
@@ -69,5 +62,9 @@ def key(rng):
         plain("(surge_pct // 512)"),
         comparison(rng),
         combine("CASE WHEN {} THEN 'some' ELSE 'other' END", comparison(rng)),
-        Expression("date_trunc('year', started_at)", "date_trunc('year', started_at)::DATE::VARCHAR"),
+        period("year"),
     ])
+
+
+def period(unit):
+    return Expression(f"date_trunc('{unit}', started_at)", f"date_trunc('{unit}', started_at)::DATE::VARCHAR")

@@ -6,7 +6,7 @@ import shutil
 from . import questions
 from .inspection import fields
 
-ANSWER = ["job", "version", "excluded", "columns", "rows", "withheld", "n", "r2", "coef", "se", "aliased"]
+ANSWER = ["job", "version", "excluded", "columns", "rows", "withheld", "withheld_values", "n", "r2", "coef", "se", "aliased"]
 FORGERIES = 32
 
 

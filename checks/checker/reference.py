@@ -10,7 +10,7 @@ from itertools import combinations, product
 
 import duckdb
 
-from . import least_squares, makeweights, wide
+from . import least_squares, wide
 from .questions import CALENDAR, CENSUS, NUMERIC, Query, Regression, written
 from .trips import RANGES, SERVICES, Trip
 
@@ -104,17 +104,11 @@ class Reference:
     def _query(self, query, selection, outcome):
         same("the outcome", outcome.get("reason", outcome["event"]), "done")
         keys, names = [sql for _, sql in query.keys], query.names()
-        columns = keys + [in_duckdb(*aggregate) for aggregate in query.aggregates]
-        fares = any(column == "rider_fare_cents" for _, column, *_ in query.aggregates)
-        drivers = f"count(DISTINCT driver) FILTER ({'rider_fare_cents IS NOT NULL' if fares else 'true'})"
-        # A quantile needs as many rows beyond it, on each side, as the median of the smallest cell has.
-        for fraction in (Fraction(rest[0]) for function, _, *rest in query.aggregates if function == "quantile_disc"):
-            rank = f"(count(*) * {fraction.numerator} + {fraction.denominator - 1}) // {fraction.denominator}"
-            drivers = f"if(least({rank} - 1, count(*) - {rank}) >= {(self.min_drivers - 1) // 2}, {drivers}, 0)"
+        feeding = [self._feeding(*aggregate) for aggregate in query.aggregates]
+        values = [f"if({fed} >= {self.min_drivers}, {in_duckdb(*it)}, NULL)" for fed, it in zip(feeding, query.aggregates)]
+        # A thin aggregate is withheld alone, and a row only if it has no other.
+        columns, drivers = keys + values, f"greatest({', '.join(feeding)})"
         cells = f"{selection} GROUP BY ({', '.join(keys)})"
-        summed = [column for function, column, *_ in query.aggregates if function in ("sum", "avg")]
-        if padded := [cell for cell in self._padded(summed, query.where, keys, selection) if cell in outcome["withheld"]]:
-            drivers = f"if(({', '.join(['0', *keys])}) IN ({', '.join(literal([0, *cell]) for cell in padded)}), 0, {drivers})"
         counts = {tuple(cell): count for *cell, count in self._rows(f"SELECT {', '.join([*keys, drivers])} {cells}")}
 
         # An average is selected as its sum and count, so the order is taken from DuckDB's quotient.
@@ -131,14 +125,26 @@ class Reference:
         same("columns", outcome["columns"], names)
         # By their text, since 7.0 must not pass for 7.
         same("rows", arrange(map(str, outcome["rows"])), arrange(map(str, rows)))
-        same("withheld", sorted(outcome["withheld"]), sorted(withheld))
+        # A year in which the condition allows no trip is no cell, and need not be listed.
+        years = [at for at, (name, _) in enumerate(query.keys) if name == "year" and "started_at" in (query.where or "")]
+        listed = {cell[at] for cell in [*counts, *outcome["withheld"]] for at in years}
+        same("withheld", sorted(outcome["withheld"]), sorted(cell for cell in withheld if all(cell[at] in listed for at in years)))
+        nulls = [[row, column] for row, values in enumerate(outcome["rows"]) for column, value in enumerate(values) if value is None]
+        same("withheld_values", outcome["withheld_values"], nulls)
         return {
             "queries with rows": rows,
-            "queries with a cell withheld for makeweights": padded,
+            "queries with an aggregate withheld alone": nulls,
             "empty selections": not any(counts.values()),
             "cells one driver short": self.min_drivers - 1 in counts.values(),
             "cells with just enough drivers": self.min_drivers in counts.values(),
         }
+
+    def _feeding(self, function, column, *rest):
+        """SQL for the number of drivers who feed an aggregate, or zero if it is a quantile too near an end."""
+        drivers = f"count(DISTINCT driver) FILTER ({'true' if column == '*' else f'{column} IS NOT NULL'})"
+        if function != "quantile_disc":
+            return drivers
+        return f"if({wide.rows_beyond('true', rest[0])} >= {(self.min_drivers - 1) // 2}, {drivers}, 0)"
 
     def _wide_query(self, query, version, outcome):
         same("the outcome", outcome.get("reason", outcome["event"]), "done")
@@ -146,14 +152,12 @@ class Reference:
         trips = f"SELECT * REPLACE ({unbounded}), driver AS driver_id FROM saved WHERE position <= {version}"
         cells = wide.cells(query, lambda sql: self._rows(f"WITH trips AS ({trips}) {sql}"), self.min_drivers)
         withheld, rows = {tuple(cell) for cell in outcome["withheld"]}, []
-        for cell, (row, rule) in cells.items():
-            if rule != "may":
-                same(f"whether {cell} is withheld", cell in withheld, rule == "must")
-            if row and cell not in withheld:
+        for cell, (row, is_withheld) in cells.items():
+            same(f"whether {cell} is withheld", cell in withheld, is_withheld)
+            if row and not is_withheld:
                 rows.append([printed(value) for value in row])
         same("rows", sorted(map(str, outcome["rows"])), sorted(map(str, rows)))
-        excused = any(rule == "may" and cell in withheld for cell, (_, rule) in cells.items())
-        return {"wide queries with rows": rows, "wide queries with a cell that might be withheld, and was": excused}
+        return {"wide queries with rows": rows, "wide queries with an aggregate withheld alone": outcome["withheld_values"]}
 
     def _regression(self, regression, selection, outcome):
         terms = [regression.response, *regression.terms, *filter(None, [regression.absorbed])]
@@ -161,11 +165,7 @@ class Reference:
         rows = self._rows(f"SELECT driver, {', '.join(terms)} {selection} AND {known}")
         values = {term: [row[at] for row in rows] for at, term in enumerate(["driver", *terms])}
 
-        factors, numbers = [term for term in terms if term not in NUMERIC], [term for term in terms if term in NUMERIC]
-        if re.match("too few drivers .* variable", outcome.get("reason", "")):
-            levels = [[], *([factor] for factor in factors)]
-            if any(self._padded(numbers, regression.where, keys, f"{selection} AND {known}") for keys in levels):
-                return {"regressions refused for makeweights": True}
+        factors = [term for term in terms if term not in NUMERIC]
         if thin := self._thin(factors, values):
             same("the outcome", outcome["event"], "refused")
             reason = outcome["reason"]
@@ -186,14 +186,6 @@ class Reference:
             close(f"se of {term}", outcome["se"].get(term), error, within=1e-5 if clusters else 1e-12)
         cases = {"fits": True, "fits with aliased terms": fit.aliased, "sums past 2^64": fit.greatest_sum >= 2**64}
         return cases | {"fits with robust errors": clusters}
-
-    def _padded(self, columns, where, keys, selection):
-        """The cells with enough drivers that may be withheld all the same for their makeweights."""
-        free = filter(None, (makeweights.free_rows(column, where) for column in columns))
-        few = " OR ".join(["false", *(f"count(DISTINCT driver) FILTER ({rows}) < {self.min_drivers}" for rows in free)])
-        having = f"count(DISTINCT driver) >= {self.min_drivers} AND ({few})"
-        cells = self._rows(f"SELECT {', '.join([*keys, 'count(*)'])} {selection} GROUP BY ({', '.join(keys)}) HAVING {having}")
-        return [cell for *cell, _ in cells]
 
     def _thin(self, factors, values):
         """The cells of a regression that have too few drivers, each as the names of its levels."""

@@ -1,10 +1,9 @@
 """Queries on the general path: expressions, FILTER, HAVING and subqueries by driver, and their reference.
 
-Every published value must be DuckDB's. The rules for withholding are held from both sides, with a gap between: a cell
-must be withheld if an aggregate or a branch has too few drivers, and must be published if nothing in it could mark out a few.
+Every published value must be DuckDB's, and just those must be withheld that too few drivers feed.
 """
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from fractions import Fraction
 
 from . import expressions
@@ -18,11 +17,8 @@ class WideQuery:
     keys: list
     values: list  # an exact fraction is a list of its numerator and its denominator
     having: str
-    feeders: list  # for each aggregate, the condition that its rows meet
-    branches: list  # those of a CASE that is directly aggregated
-    conditions: list
-    opaque: bool
-    quantiles: list = field(default_factory=list)  # each is [its rows' condition, its fraction]
+    feeders: list  # for each value, the condition that its rows meet
+    fractions: list  # and its fraction, if it is a quantile
 
     def arguments(self):
         return ["query", self.sql]
@@ -59,7 +55,7 @@ def by_driver(rng, where):
     grouped = ", ".join(filter(None, ["driver_id", key]))
     having = rng.choice(["", "", " HAVING count(*) >= 2"])
     form = f"(SELECT {grouped}, {inner.replace('{}', '{0}')} AS x FROM trips WHERE {{1}} GROUP BY {grouped}{having})"
-    source = combine(form, expressions.linear(rng), where, opaque="//" in inner or bool(having))
+    source = combine(form, expressions.linear(rng), where)
     return source, [plain(key)] if key and rng.random() < 0.7 else []
 
 
@@ -78,7 +74,6 @@ def query(rng):
     items = [*keys, *(value for value, _, _ in selected)]
     clauses = [f"SELECT {', '.join(item.sql for item in items)} FROM {source.sql}", keys and "GROUP BY 1"]
     values = items[len(keys) :]
-    summed = [value for value in values if value.sql.startswith(("sum(CASE", "avg(CASE")) and "FILTER" not in value.sql]
     return WideQuery(
         sql=" ".join(filter(None, [*clauses, having and f"HAVING {having}"])),
         source=source.reference,
@@ -86,31 +81,28 @@ def query(rng):
         values=[value.reference for value in values],
         having=having or "true",
         feeders=[feeder for _, feeder, _ in selected],
-        branches=[value.branches[0] for value in summed],
-        conditions=[branch for value in values for branch in value.branches],
-        opaque=source.opaque or any(value.opaque for value in values),
-        quantiles=[[feeder, fraction] for _, feeder, fraction in selected if fraction],
+        fractions=[fraction for _, _, fraction in selected],
     )
 
 
+def rows_beyond(feeder, fraction):
+    """SQL for how many rows lie beyond a quantile, on its shorter side."""
+    rows, fraction = f"count(*) FILTER ({feeder})", Fraction(fraction)
+    rank = f"({rows} * {fraction.numerator} + {fraction.denominator - 1}) // {fraction.denominator}"
+    return f"least({rank} - 1, {rows} - {rank})"
+
+
 def cells(query, run, least):
-    """For each cell that has rows: its row, or None if HAVING drops it, and whether it must, may or must not be withheld."""
+    """For each cell that has rows: its row, or None if HAVING drops it, and whether it is withheld."""
 
-    def drivers(condition):
-        return f"count(DISTINCT driver_id) FILTER ({condition})"
+    def is_fed(feeder, fraction=None):
+        tails = f"{rows_beyond(feeder, fraction)} >= {(least - 1) // 2}" if fraction else "true"
+        return f"(count(DISTINCT driver_id) FILTER ({feeder}) >= {least} AND {tails})"
 
-    thin = [f"{drivers(feeder)} < {least}" for feeder in query.feeders]
-    thin += [f"{drivers(f'{no} {branch}')} BETWEEN 1 AND {least - 1}" for branch in query.branches for no in ["", "NOT"]]
-    for feeder, fraction in query.quantiles:
-        rows, fraction = f"count(*) FILTER ({feeder})", Fraction(fraction)
-        rank = f"({rows} * {fraction.numerator} + {fraction.denominator - 1}) // {fraction.denominator}"
-        thin.append(f"least({rank} - 1, {rows} - {rank}) < {(least - 1) // 2}")
-    keys, width = ", ".join(query.keys), len(query.keys)
-    atoms = ", ".join([*query.keys, *query.feeders, *query.conditions])
-    doubtful = {row[:width] for row in run(f"SELECT {atoms} FROM {query.source} GROUP BY ({atoms}) HAVING {drivers('true')} < {least}")}
-    columns = ", ".join([*query.keys, *query.values, query.having, " OR ".join(thin)])
-    found = {}
-    for *row, kept, must in run(f"SELECT {columns} FROM {query.source} GROUP BY ({keys})"):
-        cell = tuple(row[:width])
-        found[cell] = row if kept else None, "must" if must else "may" if query.opaque or cell in doubtful else "must not"
-    return found
+    fed = list(map(is_fed, query.feeders, query.fractions))
+    values = [f"if({enough}, {value}, NULL)" for enough, value in zip(fed, query.values)]
+    # The count in a HAVING is an aggregate too.
+    has_row = " OR ".join(fed + [is_fed("true")] * (query.having != "true"))
+    columns = ", ".join([*query.keys, *values, query.having, has_row])
+    rows = run(f"SELECT {columns} FROM {query.source} GROUP BY ({', '.join(query.keys)})")
+    return {tuple(row[: len(query.keys)]): (row if kept else None, not has_row) for *row, kept, has_row in rows}

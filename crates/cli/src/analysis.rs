@@ -206,11 +206,15 @@ fn refuse(why: Refused, output: Output) -> Failure {
     }
 }
 
-fn show_rows(Rows { columns, rows, withheld }: &Rows, output: Output) {
+fn show_rows(Rows { columns, rows, withheld, withheld_values }: &Rows, output: Output) {
     const MOST_LISTED: usize = 12;
     let cells = |row: &Vec<Value>| Vec::from_iter(row.iter().map(cell));
+    let mut shown = Vec::from_iter(rows.iter().map(cells));
+    withheld_values
+        .iter()
+        .for_each(|&[row, column]| shown[row][column] = shown[row][column].replace("NULL", "withheld"));
     output.say("");
-    output.table(&Vec::from_iter(columns.iter().map(String::as_str)), &Vec::from_iter(rows.iter().map(cells)));
+    output.table(&Vec::from_iter(columns.iter().map(String::as_str)), &shown);
     let names: Vec<_> = withheld.iter().take(MOST_LISTED).map(|keys| plain(&cells(keys).join("/"))).collect();
     match withheld.len() {
         0 => {}
@@ -227,6 +231,8 @@ fn show_rows(Rows { columns, rows, withheld }: &Rows, output: Output) {
 fn cell(value: &Value) -> String {
     match value {
         Value::Fraction(fraction) => format!("{:.2}", fraction.to_f64()),
+        Value::Float(float) => format!("{:.4}", float.to_f64()),
+        Value::List(items) => format!("[{}]", Vec::from_iter(items.iter().map(cell)).join(", ")),
         other => other.to_string(),
     }
 }

@@ -30,6 +30,8 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
     output.record(&json!({
         "event": "explained",
         "plan": lines,
+        "class": job.plan().class().name(),
+        "template": job.plan().template(),
         "padded_rows": extent.rows,
         "rounds": cost.rounds,
         "products_per_row": cost.products_per_row,

@@ -21,6 +21,9 @@ pub struct Lists {
     /// A file of up to 16 platforms, a slug a line
     #[arg(long, value_name = "FILE")]
     pub platforms: Option<PathBuf>,
+    /// Up to three costs of driving, in cents a kilometre, that a standard question may take from pay [default: 42]
+    #[arg(long, value_name = "CENTS", value_delimiter = ',')]
+    pub costs: Vec<u32>,
 }
 
 impl Lists {
@@ -30,6 +33,7 @@ impl Lists {
         let platforms = self.platforms.as_deref().map_or_else(|| Ok(default_platforms()), read)?;
         Schema::new(cities, platforms)
             .and_then(|schema| schema.with_spare(self.spare_cities))
+            .and_then(|schema| if self.costs.is_empty() { Ok(schema) } else { schema.with_costs(self.costs.clone()) })
             .map_err(Failure::bad_input)
     }
 }

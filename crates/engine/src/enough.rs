@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use ledgerline_committee::gadget::{Masks, drivers_determinant, enough_drivers, is_negative, is_zero, open_is_zero};
+use ledgerline_committee::gadget::{Masks, enough_drivers, is_negative};
 use ledgerline_committee::{Context, Halt};
-use ledgerline_sharing::{Fp, Shares};
+use ledgerline_query::Table;
+use ledgerline_sharing::{Field, Fp, Shares};
 
 use crate::groups::ByCell;
 
@@ -34,53 +35,68 @@ pub(crate) fn witness(total: &[Fp], sums: &Range<usize>) -> Fp {
     total[sums.end - 1]
 }
 
-/// All that each cell of a table must pass.
+/// Where the home finds what a table's tests read.
 #[derive(Default)]
 pub(crate) struct Tests {
-    /// The power sums of sets that must have enough drivers. There is at least one.
-    pub needed: Vec<ByCell>,
-    /// The same for sets that may also be empty.
-    pub unless_empty: Vec<ByCell>,
-    /// Where a count lies for each cell, and the least that it may be.
-    pub counts: Vec<(Vec<usize>, u64)>,
+    /// The power sums by which a cell is published or withheld.
+    pub cells: ByCell,
+    /// The measures that test for enough drivers, each with its power sums.
+    pub drivers: Vec<(usize, ByCell)>,
+    /// Those that test a quantile's tails, each with where a cell's count lies, and the least that it may be.
+    pub counts: Vec<(usize, Vec<usize>, u64)>,
 }
 
 impl Tests {
     /// How many masks they spend.
     pub fn masks(&self) -> usize {
-        self.unless_empty.iter().map(Vec::len).chain(self.counts.iter().map(|(cells, _)| cells.len())).sum()
+        self.counts.iter().map(|(_, cells, _)| cells.len()).sum()
     }
 
-    /// Opens whether each cell passes them all, and not which it fails.
-    pub async fn open(&self, cx: &mut Context, total: &[Fp], rows: u64, masks: &mut Masks) -> Result<Vec<bool>, Halt> {
-        if let ([only], 0) = (&self.needed[..], self.masks()) {
-            return have_enough(cx, total, only).await;
-        }
-        masks.top_up(cx, self.masks()).await?;
-        // Each factor is zero just for the cells that fail one test.
-        let (cells, optional, mut factors) = (self.needed[0].len(), self.unless_empty.concat(), Vec::new());
-        for batch in batches(total, &[&optional[..], &self.needed.concat()].concat()) {
-            factors.push(drivers_determinant(cx, &batch).await?);
-            cx.prove().await?;
-        }
-        let mut factors = Shares::concat(factors);
-        if !optional.is_empty() {
-            let empty =
-                is_zero(cx, &Shares::from_iter(optional.iter().map(|sums| witness(total, sums))), masks).await?;
-            factors.iter_mut().zip(empty.iter()).for_each(|(factor, &is_empty)| *factor += is_empty);
-        }
-        if let Some(most) = self.counts.iter().map(|(_, least)| rows.max(*least)).max() {
-            let spare = self.counts.iter().flat_map(|(at, least)| at.iter().map(|&at| total[at] - Fp::new(*least)));
+    /// Opens which cells have enough drivers, and gives each of those its measures: its tests, and zero for the rest. No
+    /// test is made of a cell that has failed one that it needs.
+    pub async fn open(
+        &self,
+        cx: &mut Context,
+        (table, rows): (&Table, u64),
+        total: &[Fp],
+        masks: &mut Masks,
+    ) -> Result<Vec<Option<Vec<i128>>>, Halt> {
+        let passing = Vec::from_iter(table.measures.iter().map(|measure| i128::from(measure.is_a_test())));
+        let published = have_enough(cx, total, &self.cells).await?;
+        let mut cells = Vec::from_iter(published.into_iter().map(|is_published| is_published.then(|| passing.clone())));
+
+        let due = due_tests(table, &mut cells, self.drivers.iter().map(|(test, _)| *test));
+        let sums = Vec::from_iter(due.iter().map(|&(at, cell, _)| self.drivers[at].1[cell].clone()));
+        record(&mut cells, &due, have_enough(cx, total, &sums).await?);
+
+        let due = due_tests(table, &mut cells, self.counts.iter().map(|(test, ..)| *test));
+        if let Some(most) = due.iter().map(|&(at, ..)| rows.max(self.counts[at].2)).max() {
+            masks.top_up(cx, due.len()).await?;
+            let spare = due.iter().map(|&(at, cell, _)| total[self.counts[at].1[cell]] - Fp::new(self.counts[at].2));
             let short = is_negative(cx, &Shares::from_iter(spare), most.ilog2() + 1, masks).await?;
-            factors = Shares::concat([factors, short.complement()]);
+            record(&mut cells, &due, cx.open(&short).await?.into_iter().map(|short| short == Fp::ZERO));
         }
-        while factors.len() > cells {
-            let half = factors.len() / cells / 2 * cells;
-            factors = Shares::concat([
-                &cx.times(&factors[..half], &factors[half..2 * half]).await?[..],
-                &factors[2 * half..],
-            ]);
+        Ok(cells)
+    }
+}
+
+/// A test of one cell: its place in a list of tests, the cell, and its measure.
+type Due = (usize, usize, usize);
+
+/// Where some tests are to be made. Everywhere else they have failed.
+fn due_tests(table: &Table, cells: &mut [Option<Vec<i128>>], tests: impl Iterator<Item = usize>) -> Vec<Due> {
+    let mut due = Vec::new();
+    for (at, test) in tests.enumerate() {
+        for (cell, measures) in cells.iter_mut().enumerate().filter_map(|(cell, it)| Some((cell, it.as_mut()?))) {
+            due.extend(table.passes(test, measures).then_some((at, cell, test)));
+            measures[test] = 0;
         }
-        Ok(open_is_zero(cx, &factors).await?.into_iter().map(|fails| !fails).collect())
+    }
+    due
+}
+
+fn record(cells: &mut [Option<Vec<i128>>], due: &[Due], passed: impl IntoIterator<Item = bool>) {
+    for (&(_, cell, test), passed) in due.iter().zip(passed) {
+        cells[cell].iter_mut().for_each(|measures| measures[test] = passed.into());
     }
 }

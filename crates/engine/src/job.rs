@@ -98,12 +98,7 @@ impl Job {
         too_large("drivers to tell apart in a cell", terms.min_drivers, MAX_SUMS.isqrt())?;
         let query =
             if let Analysis::Table(table) = plan.analysis() { Some(table.clone()) } else { None }.map(|table| {
-                let reading = Reading::new(
-                    Subject { format: format.clone(), cells: None },
-                    &table,
-                    terms.rows,
-                    terms.min_drivers,
-                );
+                let reading = Reading::new(Subject { format: format.clone(), cells: None }, &table, terms.rows);
                 Arc::new(Query { table, reading, terms })
             });
         let job = Self { format, plan: plan.into(), query, limit: Arc::default(), terms };

@@ -9,6 +9,7 @@
 //! its wires. Only then are shares touched, so no secret can change what is sent.
 
 mod binary;
+mod calendar;
 mod chunk;
 mod circuit;
 mod compare;

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_committee::gadget::{Masks, split};
+use ledgerline_committee::gadget::{Masks, carry};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Format, Measure, PRESENT, Table};
 use ledgerline_sharing::{Digest, Field, Fp, Shares};
 
 use crate::binary::two_to;
 use crate::circuit::{Circuit, Subject};
-use crate::reading::{LOW_PLACE, fits};
+use crate::reading::fits;
 use crate::values::Values;
 use crate::wire::{Source, Wire};
 use crate::{Chunk, Run};
@@ -20,6 +20,8 @@ pub(crate) struct Summand {
     pub measure: usize,
     /// For each of its places, where each cell's sum lies.
     pub places: Vec<Vec<usize>>,
+    /// How many bits each is worth more than the one before.
+    pub bits: u32,
     pub is_signed: bool,
 }
 
@@ -31,7 +33,7 @@ struct Output {
     is_signed: bool,
 }
 
-/// A circuit whose rows are the published cells. Their measures are its stored columns, and then the wide ones' low places.
+/// A circuit whose rows are the published cells. Their measures are its stored columns, and then the wide ones' places.
 pub(crate) struct Measures {
     pub circuit: Circuit,
     summands: Vec<Summand>,
@@ -44,17 +46,19 @@ impl Measures {
         let mut circuit =
             Circuit::new(Subject { format: format.clone(), cells: Some((table.grouping.clone().into(), rows)) });
         let (width, column, mut outputs) = (table.measures.len(), |at| Wire::of(Source::Stored(1 + at)), Vec::new());
-        for &Summand { measure, ref places, is_signed } in
-            summands.iter().filter(|it| table.opened[it.measure].is_some())
-        {
-            let (whole, low) = (column(measure), column(width + measure));
-            if places.len() == 1 {
-                outputs.push(Output { measure, wire: whole, shift: 0, is_signed });
-            } else {
-                let high = &(whole - &low) * Fp::HALF.pow(LOW_PLACE.into());
-                outputs.push(Output { measure, wire: high, shift: LOW_PLACE, is_signed });
-                outputs.push(Output { measure, wire: low, shift: 0, is_signed: false });
-            }
+        let mut next_place = width..;
+        for &Summand { measure, ref places, bits, is_signed } in &summands {
+            let own = match places.len() {
+                1 => vec![measure],
+                count => next_place.by_ref().take(count).collect(),
+            };
+            let output = |(place, at)| Output {
+                measure,
+                wire: column(at),
+                shift: bits * place as u32,
+                is_signed: is_signed && place + 1 == places.len(),
+            };
+            outputs.extend(own.into_iter().enumerate().map(output).filter(|_| table.opened[measure].is_some()));
         }
         for (measure, of) in table.measures.iter().enumerate() {
             let Measure::Derived(of) = of else { continue };
@@ -70,35 +74,43 @@ impl Measures {
         self.circuit.load().masks + self.summands.iter().map(|summand| summand.places.len() - 1).sum::<usize>()
     }
 
-    /// Gives each of some cells its measures, with zero for those that stay secret or are found later.
+    /// Fills in the sums of the published cells, where they have passed their tests.
     pub async fn open(
         &self,
         cx: &mut Context,
-        total: &[Fp],
-        cells: Vec<usize>,
+        (table, total): (&Table, &[Fp]),
+        all: &mut [Option<Vec<i128>>],
         masks: &mut Masks,
-    ) -> Result<Vec<Vec<i128>>, Halt> {
-        let (count, mut measures) = (cells.len(), vec![vec![0; self.width]; cells.len()]);
+    ) -> Result<(), Halt> {
+        let (cells, mut measures): (Vec<_>, Vec<_>) =
+            all.iter_mut().enumerate().filter_map(|(cell, it)| Some((cell, it.as_mut()?))).unzip();
+        let count = cells.len();
         if count == 0 || self.outputs.is_empty() {
-            return Ok(measures);
+            return Ok(());
         }
         masks.top_up(cx, self.masks() * count).await?;
         let mut columns = BTreeMap::from([(PRESENT, Shares::constant(Fp::ONE, count))]);
-        for Summand { measure, places, .. } in &self.summands {
-            let mut places = places.iter().map(|at| Shares::from_iter(cells.iter().map(|&cell| total[at[cell]])));
-            let mut whole = places.next().expect("a sum has a place");
-            if let Some(high) = places.next() {
-                // The subtotals of the places say more than the sum does.
-                let [low, _] = split(cx, &whole, LOW_PLACE, masks).await?;
-                columns.insert(1 + self.width + measure, low);
-                whole = whole + &(high * two_to(LOW_PLACE));
-            }
+        let mut next_place = 1 + self.width..;
+        for Summand { measure, places, bits, .. } in &self.summands {
+            let places =
+                Vec::from_iter(places.iter().map(|at| Shares::from_iter(cells.iter().map(|&cell| total[at[cell]]))));
+            let whole = places.iter().rfold(Shares::zeros(count), |high, place| high * two_to(*bits) + place);
             columns.insert(1 + measure, whole);
+            if places.len() > 1 {
+                // The subtotals of the places say more than the sum does.
+                columns.extend(
+                    carry(cx, places, *bits, masks).await?.into_iter().zip(&mut next_place).map(|(it, at)| (at, it)),
+                );
+            }
         }
         let chunk =
             Chunk { runs: vec![Run { rows: count, driver: Digest::default() }], columns, cells, ..Chunk::default() };
         let values = Values::new(cx, &self.circuit, (&chunk).into(), masks).await?;
-        let opened = cx.open(&Shares::concat(self.outputs.iter().map(|output| values.wire(&output.wire)))).await?;
+        let passed = |output: &Output| {
+            let flags = Vec::from_iter(measures.iter().map(|own| Fp::from(table.passes(output.measure, own))));
+            Shares::from(&values.wire(&output.wire)[..]).times(&flags)
+        };
+        let opened = cx.open(&Shares::concat(self.outputs.iter().map(passed))).await?;
         for (output, column) in self.outputs.iter().zip(opened.chunks(count)) {
             let integer =
                 |element: &Fp| if output.is_signed { element.centred().into() } else { i128::from(element.value()) };
@@ -107,6 +119,6 @@ impl Measures {
                 .zip(column)
                 .for_each(|(own, element)| own[output.measure] += integer(element) << output.shift);
         }
-        Ok(measures)
+        Ok(())
     }
 }

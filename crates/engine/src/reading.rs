@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_query::budget::Memo;
-use ledgerline_query::{Bounds, Expr, Filter, Measure, Table};
+use ledgerline_query::{Bounds, Expr, Filter, LIMB_BITS, Measure, Table};
 use ledgerline_sharing::Fp;
 
 use crate::binary::two_to;
@@ -13,16 +13,29 @@ use crate::prepare::Preparation;
 use crate::wire::Wire;
 
 /// A sum that could wrap is taken in two places, of which the low one has this many bits.
-pub(crate) const LOW_PLACE: u32 = 28;
+const LOW_PLACE: u32 = 28;
+/// What a place of a sum of products may add up to, so that the home can carry into it.
+const PLACE_LIMIT: i128 = 1 << 61;
+
+/// What is summed, in pieces.
+pub(crate) struct Places {
+    /// Lowest first.
+    pub wires: Vec<Wire>,
+    /// How many bits one is worth more than the one before.
+    pub bits: u32,
+    /// Whether the last can be negative.
+    pub is_signed: bool,
+}
 
 /// How one measure is read.
 pub(crate) enum Read {
-    /// The places of what is summed, lowest first, and whether the last can be negative.
-    Sum(Vec<Wire>, bool),
+    Sum(Places),
     /// The chosen rows that are ranked, and their digits.
     Quantile(Wire, Ladder),
     /// The rows whose drivers are counted.
     Drivers(Wire),
+    /// The chosen rows whose drivers are tested.
+    Enough(Wire),
     /// The home works it out.
     Derived,
 }
@@ -30,8 +43,8 @@ pub(crate) enum Read {
 pub(crate) struct Reading {
     pub preparation: Arc<Preparation>,
     pub chosen: Wire,
-    /// Each guard's weight on the chosen rows, and whether it may be empty.
-    pub guards: Vec<(Wire, bool)>,
+    /// The chosen rows by which a cell is tested.
+    pub guard: Wire,
     pub measures: Vec<Read>,
     /// The keys' levels that are too costly to work out in each round.
     levels: Memo<Filter, Wire>,
@@ -43,7 +56,7 @@ pub(crate) fn fits(bounds: Bounds) -> bool {
 }
 
 impl Reading {
-    pub fn new(trips: Subject, table: &Table, rows: u64, min_drivers: usize) -> Self {
+    pub fn new(trips: Subject, table: &Table, rows: u64) -> Self {
         let mut preparation = Preparation::new(trips, table.subquery.as_ref());
         let (it, levels) = (&mut preparation, table.grouping.keys().iter().flat_map(|key| &key.levels));
         let chosen = it.circuit.filter(&table.filter);
@@ -53,21 +66,21 @@ impl Reading {
             .collect();
         let quantiles = Vec::from_iter(table.measures.iter().map(|measure| {
             let Measure::Quantile(quantile) = measure else { return None };
-            let among = it.weight(&chosen, &Expr::indicator(quantile.among.clone()));
+            let among = it.weight(&chosen, &quantile.among);
             Some(Read::Quantile(among, it.circuit.ladder(&quantile.of).map(|wire| it.export(wire))))
         }));
         it.lasting = if quantiles.iter().any(Option::is_some) { it.columns.len() } else { 0 };
 
         let measure = |(measure, quantile): (&Measure, Option<Read>)| match measure {
             Measure::Sum(of) => it.sum(of, rows),
+            Measure::Products(both) => it.products(both, rows),
+            Measure::Enough(among) => Read::Enough(it.weight(&chosen, among)),
             Measure::Drivers(among) => Read::Drivers(it.filter(among)),
             _ => quantile.unwrap_or(Read::Derived),
         };
         let measures = table.measures.iter().zip(quantiles).map(measure).collect();
-        // With a threshold of one, whatever is not empty has enough.
-        let guards = table.guards.iter().filter(|guard| min_drivers > 1 || !guard.may_be_empty);
-        let guards = guards.map(|guard| (it.weight(&chosen, &guard.weight), guard.may_be_empty)).collect();
-        Self { chosen: it.export(&chosen), guards, measures, levels, preparation: preparation.into() }
+        let guard = it.weight(&chosen, &table.guard);
+        Self { chosen: it.export(&chosen), guard, measures, levels, preparation: preparation.into() }
     }
 
     /// A circuit on the prepared rows.
@@ -84,8 +97,8 @@ impl Preparation {
         self.export(&chosen)
     }
 
-    fn weight(&mut self, chosen: &Wire, of: &Expr) -> Wire {
-        let value = self.circuit.number(of).value;
+    fn weight(&mut self, chosen: &Wire, among: &Filter) -> Wire {
+        let value = self.circuit.filter(among);
         let weight = self.circuit.times(chosen, &value);
         self.export(&weight)
     }
@@ -100,6 +113,37 @@ impl Preparation {
             self.circuit.is_too_wide |=
                 !fits(Bounds::new(bounds.low >> LOW_PLACE, (bounds.high >> LOW_PLACE) + 1).summed(rows));
         }
-        Read::Sum(places.iter().map(|place| self.export(place)).collect(), bounds.low < 0)
+        let wires = places.iter().map(|place| self.export(place)).collect();
+        Read::Sum(Places { wires, bits: LOW_PLACE, is_signed: bounds.low < 0 })
+    }
+
+    /// Stored numbers come in limbs, so this takes a gate for each place, and a mask only over very many rows.
+    fn products(&mut self, both: &[Expr; 2], rows: u64) -> Read {
+        let circuit = &mut self.circuit;
+        let [left, right] = both.each_ref().map(|of| circuit.limbs(of));
+        let mut places = vec![(Vec::new(), 0); left.len() + right.len() - 1];
+        for ((i, a), (j, b)) in left.iter().enumerate().flat_map(|a| right.iter().enumerate().map(move |b| (a, b))) {
+            places[i + j].0.push((a.0.clone(), b.0.clone()));
+            places[i + j].1 += i128::from(a.1) * i128::from(b.1);
+        }
+        let (mut places, mut wires, mut carried) = (places.into_iter(), Vec::new(), None);
+        while let Some((terms, most)) = places.next().or_else(|| carried.as_ref().map(|_| Default::default())) {
+            let (from_below, more) = carried.take().unwrap_or((Wire::ZERO, 0));
+            let (mut place, most) = (circuit.dot(terms) + &from_below, most + more);
+            if most * i128::from(rows) >= PLACE_LIMIT {
+                let digits = circuit.binary(&place, Bounds::new(0, most));
+                let high = circuit.shifted(&digits, LIMB_BITS as i32);
+                place = place.plus(-two_to(LIMB_BITS), &high);
+                carried = Some((high, most >> LIMB_BITS));
+            }
+            wires.push(place);
+        }
+        let [a, b] = both.each_ref().map(|of| circuit.bounds(of).summed(1).high);
+        circuit.is_too_wide |= a.saturating_mul(b).saturating_mul(rows.into()) >> 125 != 0;
+        Read::Sum(Places {
+            wires: wires.iter().map(|place| self.export(place)).collect(),
+            bits: LIMB_BITS,
+            is_signed: false,
+        })
     }
 }

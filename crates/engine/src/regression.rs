@@ -22,9 +22,9 @@ use crate::{Conclusion, Progress, Terms};
 
 /// Where the home finds a regression's sums.
 pub(crate) struct RegressionRound {
-    /// The cells that are tested: those of all groupings, one after another, and then those of the terms.
+    /// The cells that are tested: those of all groupings, one after another.
     drivers: ByCell,
-    /// For the first of those, which are opened, their sums.
+    /// Their sums.
     sums: ByCell,
     cross: Range<usize>,
     stripes: Range<usize>,
@@ -57,9 +57,7 @@ impl RegressionRound {
             Self::of_products(&mut tallies, &chosen, &regression.numbers, levels, terms.rows);
         let circuit = &mut tallies.circuit;
         circuit.is_too_wide |= !regression.numbers.iter().all(|number| fits(circuit.bounds(number).summed(terms.rows)));
-        let weights = Vec::from_iter(regression.terms.iter().map(|term| circuit.number(term).value));
-        let weights = Vec::from_iter(weights.iter().map(|weight| circuit.times(&chosen, weight)));
-        let (mut of_terms, mut by_level) = (Vec::new(), (0..).map(|level| by_level.entry(level)));
+        let mut by_level = (0..).map(|level| by_level.entry(level));
         for (groups, summed) in groups {
             round.drivers.extend(groups.drivers(&mut tallies, &chosen));
             // The numbers are zero on the other rows already.
@@ -67,13 +65,7 @@ impl RegressionRound {
                 Some(levels) => round.sums.extend(by_level.by_ref().take(levels.len())),
                 None => round.sums.extend(groups.sums(&mut tallies, &Wire::present(), &numbers[..summed])),
             }
-            of_terms
-                .extend(weights.iter().filter(|_| summed > 0).flat_map(|weight| groups.drivers(&mut tallies, weight)));
         }
-        for grouping in &regression.tested {
-            round.drivers.extend(Groups::new(&mut tallies, grouping).drivers(&mut tallies, &chosen));
-        }
-        round.drivers.extend(of_terms);
         (Pass::new(Preparation::new(trips, None).into(), tallies), round)
     }
 

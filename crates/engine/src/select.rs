@@ -96,7 +96,7 @@ impl Circuit {
             let values = self.joint([lead].into_iter().chain(&tiers[0].1).map(wires));
             return positions.into_iter().map(|position| values[position].clone()).collect();
         }
-        key.levels.iter().map(|level| self.filter(&level.rows)).collect()
+        self.periods(key).unwrap_or_else(|| key.levels.iter().map(|level| self.filter(&level.rows)).collect())
     }
 
     /// 1 on the rows, padding too, of the logbooks whose city is in a set.

@@ -14,7 +14,7 @@ use crate::enough::Tests;
 use crate::groups::{ByCell, Groups};
 use crate::measures::{Measures, Summand};
 use crate::pass::Pass;
-use crate::reading::{Read, Reading};
+use crate::reading::{Places, Read, Reading};
 use crate::rollup::Rollup;
 use crate::tally::Tallies;
 use crate::wire::Wire;
@@ -40,8 +40,12 @@ pub(crate) struct TableRound {
     shape: (usize, usize),
 }
 
-fn published(cells: &Cells, measure: usize) -> impl Iterator<Item = (usize, i128)> {
-    cells.iter().enumerate().filter_map(move |(cell, measures)| Some((cell, measures.as_ref()?[measure])))
+/// The cells in which a measure is opened, each with its value so far.
+fn published(table: &Table, cells: &Cells, measure: usize) -> impl Iterator<Item = (usize, i128)> {
+    let cells = cells.iter().enumerate().filter_map(|(cell, measures)| Some((cell, measures.as_ref()?)));
+    cells
+        .filter(move |(_, measures)| table.passes(measure, measures))
+        .map(move |(cell, measures)| (cell, measures[measure]))
 }
 
 /// For each cell, where one of some sums lies.
@@ -67,22 +71,24 @@ impl Query {
             return None;
         }
         self.descents().try_fold(false, |any, (measure, _, descent)| {
-            published(cells, measure).try_fold(any, |any, (_, floor)| Some(any | descent.goes_on(floor, *round)?))
+            published(&self.table, cells, measure)
+                .try_fold(any, |any, (_, floor)| Some(any | descent.goes_on(floor, *round)?))
         })
     }
 
     /// The sums of the measures that are sums.
     fn sums(&self, tallies: &mut Tallies, groups: &Groups) -> Vec<Summand> {
         let sums = self.reading.measures.iter().enumerate().filter_map(|(measure, read)| match read {
-            Read::Sum(places, is_signed) => Some((measure, places, *is_signed)),
+            Read::Sum(places) => Some((measure, places)),
             _ => None,
         });
-        let values = Vec::from_iter(sums.clone().flat_map(|(_, places, _)| places).cloned());
+        let values = Vec::from_iter(sums.clone().flat_map(|(_, places)| &places.wires).cloned());
         let (by_cell, mut next) = (groups.sums(tallies, &self.reading.chosen, &values), 0..);
-        let summand = |(measure, places, is_signed): (_, &Vec<Wire>, _)| Summand {
+        let summand = |(measure, places): (_, &Places)| Summand {
             measure,
-            places: next.by_ref().take(places.len()).map(|at| place(&by_cell, at)).collect(),
-            is_signed,
+            places: next.by_ref().take(places.wires.len()).map(|at| place(&by_cell, at)).collect(),
+            bits: places.bits,
+            is_signed: places.is_signed,
         };
         sums.map(summand).collect()
     }
@@ -103,8 +109,12 @@ impl Query {
             Vec::from_iter((0..measures.len()).map(|sum| tallies.circuit.filter(&Expr::Total(sum, [0, 1]).positive())));
         let by_cell = Groups::new(&mut tallies, &grouping).sums(&mut tallies, &Wire::present(), &has_rows);
         pass.distinct = Some((rollup, tallies));
-        let summand =
-            |(at, measure)| Summand { measure, places: vec![place(&by_cell, pass.tallies.len + at)], is_signed: false };
+        let summand = |(at, measure)| Summand {
+            measure,
+            places: vec![place(&by_cell, pass.tallies.len + at)],
+            bits: 0,
+            is_signed: false,
+        };
         measures.into_iter().enumerate().map(summand).collect()
     }
 }
@@ -131,17 +141,20 @@ impl TableRound {
 
     fn begin(&mut self, pass: &mut Pass, groups: &Groups) {
         let (Query { table, reading, terms }, mut tests) = (&*self.query, Tests::default());
-        for (weight, may_be_empty) in &reading.guards {
-            let list = if *may_be_empty { &mut tests.unless_empty } else { &mut tests.needed };
-            list.push(groups.drivers(&mut pass.tallies, weight));
+        tests.cells = groups.drivers(&mut pass.tallies, &reading.guard);
+        for (test, read) in reading.measures.iter().enumerate() {
+            if let Read::Enough(rows) = read {
+                tests.drivers.push((test, groups.drivers(&mut pass.tallies, rows)));
+            }
         }
         for (measure, among, descent) in self.query.descents() {
             let searches = descent.begin(&mut pass.tallies, groups, among);
             if let Measure::Quantile(quantile) = &table.measures[measure]
                 && let fewest = quantile.fewest_rows(terms.min_drivers)
                 && fewest > terms.min_drivers.max(1) as u64
+                && let Some(test) = table.measures.iter().position(|it| *it == Measure::Tails(measure))
             {
-                tests.counts.push((searches.iter().map(|search| search.counts.end - 1).collect(), fewest));
+                tests.counts.push((test, searches.iter().map(|search| search.counts.end - 1).collect(), fewest));
             }
             self.searches.extend(searches);
         }
@@ -155,7 +168,8 @@ impl TableRound {
         let Progress { round, cells } = &self.progress;
         for (quantile, (measure, among, descent)) in self.query.descents().enumerate() {
             let before = if *round == 1 { among.clone() } else { Wire::kept(quantile) };
-            let (searches, in_play) = descent.resume(tallies, groups, &before, *round, published(cells, measure));
+            let (searches, in_play) =
+                descent.resume(tallies, groups, &before, *round, published(&self.query.table, cells, measure));
             self.searches.extend(searches);
             tallies.keeps.push(in_play);
         }
@@ -177,8 +191,8 @@ impl TableRound {
 
     /// Progress that this round could make: every cell published, leading digits that are low, and others of every value.
     pub fn plausible_progress(&self) -> Progress {
-        let (mut cells, (count, width)) = (self.progress.cells.clone(), self.shape);
-        cells.resize(count, Some(vec![0; width]));
+        let mut cells = self.progress.cells.clone();
+        cells.resize(self.shape.0, Some(self.query.table.measures.iter().map(|it| it.is_a_test().into()).collect()));
         for search in &self.searches {
             let is_first = self.progress.round == 0;
             let usual = if is_first {
@@ -203,7 +217,7 @@ impl TableRound {
         let mut cells = self.open_cells(cx, total, masks).await?;
         let slot = |search: &Search| search.cell * width + search.measure;
         let wanted = |search: &Search| if is_first { search.first_wanted(total) } else { kept[slot(search)] };
-        let searches = self.searches.iter().filter(|search| cells[search.cell].is_some());
+        let searches = self.searches.iter().filter(|search| self.is_due(search, &cells[search.cell]));
         let searches: Vec<_> = searches.map(|search| (search, wanted(search))).collect();
 
         let digits = open_digits(cx, total, &searches, rows, masks).await?;
@@ -224,9 +238,9 @@ impl TableRound {
         let (cells, width) = self.shape;
         let mut still = Shares::zeros(cells * width);
         for search in &self.searches {
-            let (Some(measures), slot) = (next.cells.get(search.cell)?, search.cell * width + search.measure) else {
-                continue;
-            };
+            let (cell, slot) = (next.cells.get(search.cell)?, search.cell * width + search.measure);
+            cell.as_ref().is_none_or(|measures| measures.len() == width).then_some(())?;
+            let Some(measures) = cell.as_ref().filter(|_| self.is_due(search, cell)) else { continue };
             let digit = search.floors.iter().position(|floor| Some(floor) == measures.get(search.measure))?;
             let wanted = if self.progress.round == 0 { search.first_wanted(total) } else { kept[slot] };
             still[slot] = search.still_wanted(total, wanted, digit);
@@ -237,9 +251,14 @@ impl TableRound {
     /// In the first round, opens which cells pass their tests, and only then, and only of those, the sums.
     async fn open_cells(&self, cx: &mut Context, total: &[Fp], masks: &mut Masks) -> Result<Cells, Halt> {
         let Some((tests, measures)) = &self.first else { return Ok(self.progress.cells.clone()) };
-        let passed = tests.open(cx, total, self.query.terms.rows, masks).await?;
-        let cells = (0..passed.len()).filter(|&cell| passed[cell]).collect();
-        let mut opened = measures.open(cx, total, cells, masks).await?.into_iter();
-        Ok(passed.into_iter().map(|passed| if passed { opened.next() } else { None }).collect())
+        let Query { table, terms, .. } = &*self.query;
+        let mut cells = tests.open(cx, (table, terms.rows), total, masks).await?;
+        measures.open(cx, (table, total), &mut cells, masks).await?;
+        Ok(cells)
+    }
+
+    /// Whether a search's cell is published, and has passed its quantile's tests.
+    fn is_due(&self, search: &Search, cell: &Option<Vec<i128>>) -> bool {
+        cell.as_ref().is_some_and(|measures| self.query.table.passes(search.measure, measures))
     }
 }

@@ -12,7 +12,7 @@ use crate::Op;
 /// All that a job opens. The home signs it and posts it to the log.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Outputs {
-    /// For each cell of a table its measures, with zero for those that stay secret; or nothing if it is withheld.
+    /// For each cell of a table its measures, with zero for those that stay secret or fail a test; or nothing if it is withheld.
     Cells(Vec<Option<Vec<i128>>>),
     /// A regression's sums, in the order that [`Regression`](crate::Regression) describes.
     CrossProducts(Vec<u128>),
@@ -40,6 +40,8 @@ pub struct Rows {
     pub rows: Vec<Vec<Value>>,
     /// The keys of each cell that has too few drivers, in the order of GROUP BY.
     pub withheld: Vec<Vec<Value>>,
+    /// The row and the column of each value that is withheld alone. It shows as NULL, or as a list with a NULL in it.
+    pub withheld_values: Vec<[usize; 2]>,
 }
 
 /// The answer to a regression.
@@ -77,6 +79,10 @@ pub enum Value {
     Integer(i128),
     /// An average, or another quotient by `/`.
     Fraction(Fraction),
+    /// A standard deviation, a correlation, or something else with a root in it.
+    Float(Float),
+    /// Quantiles.
+    List(Vec<Value>),
     /// NULL, which sorts last.
     Null,
 }
@@ -102,6 +108,8 @@ impl fmt::Display for Value {
             Self::Boolean(truth) => f.pad(if *truth { "TRUE" } else { "FALSE" }),
             Self::Integer(integer) => integer.fmt(f),
             Self::Fraction(fraction) => fraction.fmt(f),
+            Self::Float(float) => float.to_f64().fmt(f),
+            Self::List(items) => write!(f, "[{}]", Vec::from_iter(items.iter().map(Self::to_string)).join(", ")),
             Self::Null => f.pad("NULL"),
         }
     }
@@ -127,5 +135,22 @@ impl fmt::Display for Fraction {
 impl Serialize for Fraction {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_str(self)
+    }
+}
+
+/// A number that is right to about 15 digits. It is written as a JSON number.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Float(pub(crate) Fraction);
+
+impl Float {
+    /// Its value.
+    pub fn to_f64(&self) -> f64 {
+        self.0.to_f64()
+    }
+}
+
+impl Serialize for Float {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_f64(self.to_f64())
     }
 }

@@ -1,44 +1,87 @@
-//! A plan in words: what it reads, and above all what it will publish.
+//! A question in words: what it asks, and above all what it will publish.
 
-use crate::expr::Part;
-use crate::{Analysis, Expr, Filter, Grouping, Measure, Plan, Regression, Scale, StandardErrors, Subquery, Table};
+use crate::formula::Formula;
+use crate::tree::{Named, Operator, Style, Tree, trip_columns};
+use crate::{Analysis, Filter, Grouping, Measure, Regression, StandardErrors, Table};
 
-impl Plan {
-    /// What the job does and publishes, a sentence a line.
-    pub fn explain(&self) -> Vec<String> {
-        match &self.analysis {
-            Analysis::Table(table) => explain_table(table),
-            Analysis::Regression(regression) => explain_regression(regression),
+/// What a query asks, a sentence a line.
+pub(crate) fn query(tree: &Tree) -> Vec<String> {
+    let operators = tree.printed(Style::Words);
+    let mut groups_left = operators.iter().filter(|(it, _)| matches!(it, Operator::Group { .. })).count();
+    let (mut lines, mut is_grouped) = (vec!["Takes every trip.".to_owned()], false);
+    for (operator, columns) in operators {
+        let listed = |items: &[Named], joint| {
+            Vec::from_iter(items.iter().map(|item| item.scalar.print(&columns, Style::Words))).join(joint)
+        };
+        match operator {
+            Operator::Filter(condition) => {
+                let condition = condition.print(&columns, Style::Words);
+                match is_grouped {
+                    false => lines[0] = format!("Takes the trips, chosen in secret, where {condition}."),
+                    true => lines.push(format!("Keeps the rows where {condition}.")),
+                }
+            }
+            Operator::Group { keys, .. } => {
+                (groups_left, is_grouped) = (groups_left - 1, true);
+                lines.extend((!keys.is_empty()).then(|| match groups_left {
+                    0 => format!("Groups them by {}.", listed(keys, " and ")),
+                    _ => format!(
+                        "Sums them by {}, in secret, and goes on with those sums as its rows.",
+                        listed(keys, " and ")
+                    ),
+                }));
+            }
+            Operator::Project(items) if groups_left == 0 => lines.push(format!("Asks for {}.", listed(items, "; "))),
+            _ => {}
         }
+    }
+    lines
+}
+
+/// What a regression asks.
+pub(crate) fn formula(formula: &Formula) -> Vec<String> {
+    let print = |variable: &crate::formula::Variable| variable.of.scalar.print(&trip_columns(), Style::Words);
+    let terms = formula.printed_terms(" times ", Style::Words);
+    let fits = format!(
+        "Asks how {} depends on {}{}.",
+        print(&formula.variables[0]),
+        if terms.is_empty() { "a constant".to_owned() } else { terms.join("; ") },
+        String::from_iter(
+            formula.absorbed.iter().map(|key| format!(", comparing only trips of the same {}", print(key)))
+        ),
+    );
+    query(&formula.selection).into_iter().chain([fits]).collect()
+}
+
+/// What a plan publishes.
+pub(crate) fn outputs(analysis: &Analysis) -> Vec<String> {
+    match analysis {
+        Analysis::Table(table) => of_table(table),
+        Analysis::Regression(regression) => of_regression(regression),
     }
 }
 
-fn explain_table(table: &Table) -> Vec<String> {
-    let mut lines = match &table.subquery {
-        None => vec![selection(&table.filter)],
-        Some(Subquery { filter, by_city, grouping, .. }) => {
-            let keys = ["driver"].into_iter().chain(by_city.then_some("city"));
-            let keys = Vec::from_iter(keys.chain(grouping.keys().iter().map(|key| key.name.as_str()))).join(" and ");
-            vec![selection(filter), format!("Sums them by {keys}, in secret, and goes on with those sums as its rows.")]
-        }
-    };
-    lines.push(match keys(&table.grouping).as_str() {
-        "" => "Puts them in one cell.".to_owned(),
-        keys => format!("Groups them by {keys}, into {} cells.", table.grouping.cells()),
-    });
-    lines.push("Publishes whether each cell has enough drivers, and nothing else about one that has not.".to_owned());
-    if table.guards.iter().any(|guard| guard.weight != Expr::ONE) {
+fn of_table(table: &Table) -> Vec<String> {
+    let mut lines = vec![match table.grouping.cells() {
+        1 => "Publishes whether its one cell has enough drivers, and nothing else if it has not.".to_owned(),
+        cells => format!(
+            "Publishes whether each of {cells} cells has enough drivers, and nothing else about one that has not."
+        ),
+    }];
+    if table.measures.iter().any(|measure| matches!(measure, Measure::Enough(_))) {
         lines.push(
-            "A cell is also withheld if too few drivers feed one of its aggregates, or are marked out by a condition, \
-             product or quotient inside them, or add to one what the conditions do not fix."
+            "Publishes whether enough of them feed each aggregate, and withholds one that too few do.".to_owned(),
+        );
+    }
+    if table.measures.iter().any(|measure| matches!(measure, Measure::Tails(_))) {
+        lines.push(
+            "Publishes whether each quantile lies far enough from its cell's ends, and withholds one that does not."
                 .to_owned(),
         );
     }
-    if table.measures.iter().any(|measure| matches!(measure, Measure::Quantile(_))) {
-        lines.push("So is one with so few rows that a quantile would lie near its end.".to_owned());
-    }
     lines.extend(table.opened.iter().flatten().map(|name| format!("Publishes for each other cell {name}.")));
-    if table.opened.contains(&None) {
+    lines.dedup();
+    if table.measures.iter().zip(&table.opened).any(|(measure, name)| name.is_none() && !measure.is_a_test()) {
         lines.push("The aggregates that these are made of stay secret.".to_owned());
     }
     if table.offset > 0 || table.limit < usize::MAX || table.having != Filter::EVERYTHING {
@@ -47,12 +90,12 @@ fn explain_table(table: &Table) -> Vec<String> {
     lines
 }
 
-fn explain_regression(regression: &Regression) -> Vec<String> {
-    let mut lines = vec![selection(&regression.filter), "Refuses if too few drivers have such trips.".to_owned()];
-    if regression.groupings.len() + regression.tested.len() + regression.terms.len() > 1 {
+fn of_regression(regression: &Regression) -> Vec<String> {
+    let mut lines = vec!["Refuses if too few drivers have such trips.".to_owned()];
+    if regression.groupings.len() > 1 {
         lines.push(
-            "Publishes whether each level, each pair of levels, each case, product or quotient inside a term, and what the \
-             conditions do not fix of a variable, is empty, has enough drivers, or has too few. Refuses if any has too few."
+            "Publishes whether each level, and each pair of levels, is empty, has enough drivers, or has too few. Refuses \
+             if any has too few."
                 .to_owned(),
         );
     }
@@ -78,26 +121,4 @@ fn explain_regression(regression: &Regression) -> Vec<String> {
 fn keys(grouping: &Grouping) -> String {
     let names = grouping.keys().iter().map(|key| if key.name.is_empty() { "an interaction" } else { &key.name });
     Vec::from_iter(names).join(" and ")
-}
-
-fn selection(filter: &Filter) -> String {
-    let mut columns = std::collections::BTreeSet::new();
-    filter.visit(&mut |part| {
-        columns.extend(match part {
-            Part::Filter(Filter::Within(Scale::City, _)) => Some("city"),
-            Part::Filter(Filter::Within(Scale::Clock, _)) => Some("started_at"),
-            Part::Filter(Filter::Within(Scale::Attribute(attribute), _)) | Part::Expr(Expr::Column(attribute, _)) => {
-                Some(attribute.column())
-            }
-            _ => None,
-        });
-        true
-    });
-    if *filter == Filter::EVERYTHING {
-        "Takes every trip.".to_owned()
-    } else if columns.is_empty() {
-        "Tests a condition that is the same on every trip.".to_owned()
-    } else {
-        format!("Chooses trips in secret, by {}.", Vec::from_iter(columns).join(", "))
-    }
 }

@@ -208,10 +208,10 @@ impl Expr {
         }
     }
 
-    /// Shows it and everything in it to `visit`, filters included, for as long as that returns true.
-    pub(crate) fn visit(&self, visit: &mut impl FnMut(Part) -> bool) -> bool {
+    /// Shows it and every expression in it to `visit`, those in filters too, for as long as that returns true.
+    pub(crate) fn visit(&self, visit: &mut impl FnMut(&Self) -> bool) -> bool {
         spend(1);
-        visit(Part::Expr(self))
+        visit(self)
             && match self {
                 Self::Binary(_, sides) => sides.iter().all(|side| side.visit(visit)),
                 Self::Case(arms) => arms.iter().all(|(filter, arm)| filter.visit(visit) && arm.visit(visit)),
@@ -224,15 +224,9 @@ impl Expr {
     pub(crate) fn totals(&self) -> Vec<usize> {
         let mut totals = Vec::new();
         self.visit(&mut |part| {
-            totals.extend(if let Part::Expr(Self::Total(measure, _)) = part { Some(*measure) } else { None });
+            totals.extend(if let Self::Total(measure, _) = part { Some(*measure) } else { None });
             true
         });
         totals
     }
-}
-
-/// Something inside an expression.
-pub(crate) enum Part<'a> {
-    Expr(&'a Expr),
-    Filter(&'a Filter),
 }

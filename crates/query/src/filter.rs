@@ -1,7 +1,7 @@
 //! Conditions on rows, in a normal form: no negations, and all that one AND or OR says about one scale in one set.
 
 use crate::budget::spend;
-use crate::expr::{COPY, Part};
+use crate::expr::COPY;
 use crate::{Attribute, Expr};
 
 /// A set of positions: the places, in rising order, at which membership flips.
@@ -32,6 +32,19 @@ impl Ranges {
     /// From `start` up to, but without, `end`.
     pub fn between(start: u64, end: u64) -> Self {
         Self(if start < end { vec![start, end] } else { Vec::new() })
+    }
+
+    /// Blocks of one width from zero on, given whether it holds each.
+    pub(crate) fn of_blocks(width: u64, held: impl Iterator<Item = bool>) -> Self {
+        let mut inside = false;
+        let blocks = held.chain([false]).inspect(|_| spend(1)).zip(0..);
+        Self(blocks.filter(|&(now, _)| std::mem::replace(&mut inside, now) != now).map(|(_, at)| at * width).collect())
+    }
+
+    /// Whether it holds any position from `start` up to, but without, `end`.
+    pub(crate) fn meets(&self, start: u64, end: u64) -> bool {
+        let next = self.0.partition_point(|&flip| flip <= start);
+        next % 2 == 1 || self.0.get(next).is_some_and(|&flip| flip < end)
     }
 
     /// Whether it holds a position.
@@ -88,6 +101,13 @@ pub enum Scale {
     Attribute(Attribute),
     /// On the cells of a grouping, the level of the key with this number.
     Level(usize),
+}
+
+impl Scale {
+    /// The positions of a day on the [clock](Self::Clock).
+    pub const DAY: u64 = 86_400;
+    /// Those of a month.
+    pub const MONTH: u64 = 31 * Self::DAY;
 }
 
 /// Which rows count. It is never NULL: SQL's third truth value is gone by now.
@@ -216,17 +236,16 @@ impl Filter {
 
     /// Whether it compares any number, which may be costly.
     pub fn compares(&self) -> bool {
-        !self.visit(&mut |part| !matches!(part, Part::Expr(_)))
+        !self.visit(&mut |_| false)
     }
 
     /// See [`Expr::visit`].
-    pub(crate) fn visit(&self, visit: &mut impl FnMut(Part) -> bool) -> bool {
+    pub(crate) fn visit(&self, visit: &mut impl FnMut(&Expr) -> bool) -> bool {
         spend(1);
-        visit(Part::Filter(self))
-            && match self {
-                Self::All(parts) | Self::Any(parts) => parts.iter().all(|part| part.visit(visit)),
-                Self::Within(..) => true,
-                Self::Among(of, ..) => of.visit(visit),
-            }
+        match self {
+            Self::All(parts) | Self::Any(parts) => parts.iter().all(|part| part.visit(visit)),
+            Self::Within(..) => true,
+            Self::Among(of, ..) => of.visit(visit),
+        }
     }
 }

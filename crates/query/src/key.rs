@@ -97,8 +97,17 @@ impl Grouping {
         Refusal::at_most(MAX_CELLS, grouping.cells(), "cells")?;
         // Each costs a product a trip.
         let cities = grouping.0.iter().find(|key| key.is_city()).map_or(1, |city| city.levels.len());
-        Refusal::at_most(MAX_CHOICES + 1, grouping.cells() / cities, "combinations of keys other than city")?;
+        Refusal::at_most(
+            MAX_CHOICES + 1,
+            grouping.cells() / cities,
+            "combinations of keys other than city (a calendar key has the periods that WHERE allows)",
+        )?;
         Ok(grouping)
+    }
+
+    /// Of any number of cells.
+    pub(crate) fn unchecked(keys: Vec<Key>) -> Self {
+        Self(keys)
     }
 
     /// The keys.

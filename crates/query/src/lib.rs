@@ -3,10 +3,17 @@
 //! A [`Schema`] gives a [`Format`], by which drivers encode a [`Trip`]. With a [`Question`] it gives a [`Plan`], which
 //! the engine runs. The plan turns the [`Outputs`] that were opened into an [`Answer`]. All of this is public, does no
 //! I/O, and comes out the same at every node.
+//!
+//! A question goes through separate passes, all within one [budget] of steps: `sql` parses it, `bind` resolves its names into
+//! a `tree` of operators, `check` says whether that is supported, `lower` spells it in what the engine computes, and
+//! `disclosure` gives the result its [`Class`].
 
 mod answer;
+mod bind;
 mod bounds;
 pub mod budget;
+mod check;
+mod disclosure;
 mod encoding;
 mod explain;
 mod expr;
@@ -17,29 +24,33 @@ mod guard;
 mod key;
 mod layout;
 mod least_squares;
+mod lower;
+mod nearest;
 mod plan;
 mod question;
 mod ratio;
 mod refusal;
 mod regression;
 mod schema;
+mod shown;
 mod sql;
 mod table;
 mod time;
+mod tree;
 mod trip;
 
-pub use answer::{Answer, Fit, Fraction, Outputs, Rows, Value};
+pub use answer::{Answer, Fit, Float, Fraction, Outputs, Rows, Value};
 pub use bounds::{Bounds, MAX_DRIVER_ROWS};
+pub use disclosure::{Class, Review, Sums};
 pub use encoding::{Encoding, Form, PRESENT, padded_rows};
 pub use expr::{Expr, LOG_FRACTION_BITS, Op};
 pub use filter::{Filter, Ranges, Scale};
 pub use format::{Column, Digit, Format, Index, LIMB_BITS, Limb};
-pub use guard::Guard;
 pub use key::{Grouping, Key, Level};
 pub use layout::{Attribute, Layout, Storage, Tier};
 pub use plan::{Analysis, Plan};
 pub use question::{Question, StandardErrors};
-pub use refusal::Refusal;
+pub use refusal::{Refusal, Unsupported};
 pub use regression::{Regression, Scores};
 pub use schema::{MAX_CITIES, MAX_PLATFORMS, Schema, SchemaError};
 pub use table::{Measure, Quantile, Subquery, Table};

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use crate::budget::{FOR_A_PLAN, metered};
-use crate::{Answer, Measure, Outputs, Question, Refusal, Regression, Schema, StandardErrors, Table, formula, sql};
+use crate::formula::Formula;
+use crate::{Answer, Class, Measure, Outputs, Question, Refusal, Regression, Schema, StandardErrors, Table};
+use crate::{bind, check, disclosure, explain, lower, sql};
 
 /// Enough to list every city.
 const MAX_TEXT_BYTES: usize = 16 << 10;
@@ -11,7 +13,11 @@ const MAX_TEXT_BYTES: usize = 16 << 10;
 /// What a job computes. It depends on the schema and the question alone.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Plan {
-    pub(crate) analysis: Analysis,
+    analysis: Analysis,
+    class: Class,
+    template: String,
+    /// What the question asks, in words.
+    asks: Vec<String>,
 }
 
 /// The two kinds of plan.
@@ -30,17 +36,42 @@ impl Plan {
     }
 
     fn unmetered(schema: &Schema, question: &Question) -> Result<Self, Refusal> {
-        let analysis = match question {
+        let (analysis, template, asks) = match question {
             Question::Sql(text) => {
                 Refusal::at_most(MAX_TEXT_BYTES, text.len(), "bytes")?;
-                Analysis::Table(sql::plan(schema, text)?.into())
+                let tree = bind::query(schema, &*sql::query(text)?)?;
+                check::tree(schema, &tree)?;
+                (Analysis::Table(lower::table(schema, &tree)?.into()), tree.template(), explain::query(&tree))
             }
             Question::Regression { formula, filter, errors } => {
                 Refusal::at_most(MAX_TEXT_BYTES, formula.len() + filter.as_ref().map_or(0, String::len), "bytes")?;
-                Analysis::Regression(formula::plan(schema, formula, filter.as_deref(), *errors)?.into())
+                let formula = Formula::new(schema, formula, filter.as_deref(), *errors)?;
+                let regression = lower::regression(schema, &formula)?;
+                (Analysis::Regression(regression.into()), formula.template(), explain::formula(&formula))
             }
         };
-        Ok(Self { analysis })
+        Ok(Self { class: disclosure::classify(schema, &analysis), analysis, template, asks })
+    }
+
+    /// Whether the question is a standard one, or needs review.
+    pub fn class(&self) -> &Class {
+        &self.class
+    }
+
+    /// The question with its constants taken out, a clause a line. Two questions have the same one if they differ only in
+    /// their constants, aliases, spacing and the like.
+    pub fn template(&self) -> &str {
+        &self.template
+    }
+
+    /// What the question asks and would publish, in plain words, a sentence a line.
+    pub fn description(&self) -> Vec<String> {
+        [self.asks.clone(), explain::outputs(&self.analysis)].concat()
+    }
+
+    /// The description, and then the class.
+    pub fn explain(&self) -> Vec<String> {
+        self.description().into_iter().chain([self.class.to_string()]).collect()
     }
 
     /// What there is to compute.

@@ -11,26 +11,24 @@ pub enum Refusal {
          driver_id, [WHERE ...] [GROUP BY keys] [HAVING ...] [ORDER BY its columns] [LIMIT n [OFFSET n]]"
     )]
     Clause(String),
-    #[error("there is no column {name}; the columns are {columns}")]
-    UnknownColumn { name: String, columns: String },
-    #[error(
-        "{0} is not supported; the aggregates are count, sum and avg, and outside a subquery also count_if, median, \
-         quantile_disc(x, fraction) and count(DISTINCT driver_id)"
-    )]
-    Aggregate(String),
+    #[error("there is no column {name}; {instead}")]
+    UnknownColumn { name: String, instead: String },
+    #[error("there is no {column} '{found}'; perhaps '{known}' is meant")]
+    UnknownLabel { column: &'static str, found: String, known: String },
+    #[error(transparent)]
+    Aggregate(Unsupported),
     #[error(
         "{0} is not supported as a key; a key is text or a whole number with at most 2048 possible values, so cap a \
          wider one with least() and greatest(), or use CASE"
     )]
     Key(String),
-    #[error(
-        "{0} is not supported here; expressions have +, -, *, /, //, %, comparisons, AND, OR, NOT, BETWEEN, IN, \
-         IS NULL, CASE, abs, coalesce, greatest, least, nullif and the calendar parts of started_at"
-    )]
-    Expression(String),
+    #[error(transparent)]
+    Expression(Unsupported),
     #[error("{found} is not supported here; write {expected}")]
     Constant { found: String, expected: &'static str },
-    #[error("{0} is a fraction that differs from row to row, which is not supported; scale it and divide with //")]
+    #[error(
+        "{0} is a fraction that differs from row to row, which is not supported; scale it and divide with //, as in 1000 * tip_cents // base_pay_cents"
+    )]
     Fraction(String),
     #[error("{0} is only supported if what it is made of is selected too, since that would be published")]
     Unselected(String),
@@ -59,7 +57,23 @@ pub enum Refusal {
     ForeignOutputs,
 }
 
+/// Something that cannot be asked, and the nearest thing that can.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{found} is not supported here; {instead}")]
+pub struct Unsupported {
+    found: String,
+    instead: String,
+}
+
 impl Refusal {
+    pub(crate) fn expression(found: impl ToString, instead: impl ToString) -> Self {
+        Self::Expression(Unsupported { found: found.to_string(), instead: instead.to_string() })
+    }
+
+    pub(crate) fn aggregate(found: impl ToString, instead: &str) -> Self {
+        Self::Aggregate(Unsupported { found: found.to_string(), instead: instead.to_owned() })
+    }
+
     pub(crate) fn at_most(max: usize, found: usize, what: &'static str) -> Result<(), Self> {
         if found <= max { Ok(()) } else { Err(Self::TooLarge { what, found, max }) }
     }

@@ -29,11 +29,6 @@ pub struct Regression {
     /// No key, then each factor, then each pair of factors. Every cell must be empty or have enough drivers, and the
     /// first must have enough. An indicator's complement is a union of cells, so it needs no test of its own.
     pub groupings: Vec<Grouping>,
-    /// The same for the choices inside numbers, of whose cells nothing more is opened.
-    pub tested: Vec<Grouping>,
-    /// Products and quotients inside numbers, and numbers without their makeweights. In all, and in each level of a factor, each
-    /// must be zero for every driver, or not zero for enough.
-    pub terms: Vec<Expr>,
     /// The kind of standard errors.
     pub errors: StandardErrors,
     pub(crate) shifts: Vec<Shifted>,
@@ -118,12 +113,10 @@ impl Regression {
     pub(crate) fn refusal(&self, thin: &[u32]) -> Refusal {
         const SHOWN: usize = 5;
         let name = |&at: &u32| {
-            let groupings = self.groupings.iter().chain(&self.tested);
-            let mut cells = groupings.flat_map(|grouping| (0..grouping.cells()).map(move |cell| (grouping, cell)));
+            let mut cells = self.groupings.iter().flat_map(|it| (0..it.cells()).map(move |cell| (it, cell)));
             match cells.nth(at as usize) {
-                _ if at == 0 => "the selection".to_owned(),
-                Some((grouping, cell)) => grouping.name(cell),
-                None => "which a variable, product or quotient of the formula has an unusual value".to_owned(),
+                Some((grouping, cell)) if at > 0 => grouping.name(cell),
+                _ => "the selection".to_owned(),
             }
         };
         let mut names = Vec::from_iter(thin.iter().take(SHOWN).map(name));

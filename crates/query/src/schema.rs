@@ -12,6 +12,10 @@ use crate::{Attribute, Layout, Trip, TripError};
 pub const MAX_CITIES: usize = 512;
 /// The most platforms that a charter may list.
 pub const MAX_PLATFORMS: usize = 16;
+/// With a free choice of cost, two medians would spell out a trip.
+const MAX_COSTS: usize = 3;
+/// Cents a kilometre. It is the 67 cents a mile that the United States allowed against tax in 2024.
+const USUAL_COST: u32 = 42;
 const MAX_SLUG_BYTES: usize = 64;
 
 /// The lists and the layout. It is valid however it was made or decoded.
@@ -22,6 +26,7 @@ pub struct Schema {
     spare: usize,
     platforms: Vec<String>,
     layout: Layout,
+    costs: Vec<u32>,
 }
 
 #[derive(BorshDeserialize, Deserialize)]
@@ -30,6 +35,7 @@ struct Unchecked {
     spare: usize,
     platforms: Vec<String>,
     layout: Layout,
+    costs: Vec<u32>,
 }
 
 /// Why some lists and a layout make no schema.
@@ -62,7 +68,18 @@ impl Schema {
         check_list("cities", &cities, MAX_CITIES)?;
         check_list("platforms", &platforms, MAX_PLATFORMS)?;
         layout.check(platforms.len())?;
-        Ok(Self { cities, spare: 0, platforms, layout })
+        Ok(Self { cities, spare: 0, platforms, layout, costs: vec![USUAL_COST] })
+    }
+
+    /// Lists other costs of driving, in cents a kilometre.
+    pub fn with_costs(self, costs: Vec<u32>) -> Result<Self, SchemaError> {
+        let too_many = SchemaError::ListLength { list: "costs", found: costs.len(), max: MAX_COSTS };
+        (1..=MAX_COSTS).contains(&costs.len()).then_some(Self { costs, ..self }).ok_or(too_many)
+    }
+
+    /// The costs, in cents a kilometre, that a standard question may take from pay.
+    pub fn costs(&self) -> &[u32] {
+        &self.costs
     }
 
     /// Keeps so many places in a logbook's header for cities that have no name yet.
@@ -143,8 +160,8 @@ fn check_list(list: &'static str, slugs: &[String], max: usize) -> Result<(), Sc
 impl TryFrom<Unchecked> for Schema {
     type Error = SchemaError;
 
-    fn try_from(Unchecked { cities, spare, platforms, layout }: Unchecked) -> Result<Self, SchemaError> {
-        Self::with_layout(cities, platforms, layout)?.with_spare(spare)
+    fn try_from(Unchecked { cities, spare, platforms, layout, costs }: Unchecked) -> Result<Self, SchemaError> {
+        Self::with_layout(cities, platforms, layout)?.with_costs(costs)?.with_spare(spare)
     }
 }
 

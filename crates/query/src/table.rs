@@ -7,19 +7,33 @@ use dashu_ratio::RBig;
 use crate::budget::spend;
 use crate::expr::is_too_large;
 use crate::ratio::Ratio;
-use crate::{Expr, Filter, Fraction, Grouping, Guard, Ranges, Refusal, Rows, Scale, Value};
+use crate::shown::Shown;
+use crate::{Expr, Filter, Fraction, Grouping, Ranges, Refusal, Rows, Scale, Value};
 
 /// A number that each cell has.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Measure {
     /// The sum over the cell's rows, with zero for NULL. A count is the sum of an indicator.
     Sum(Expr),
+    /// The sum of the product of two numbers that are not negative. Each is taken in limbs, so it may be of any size.
+    Products([Expr; 2]),
     /// A quantile of the cell's rows.
     Quantile(Quantile),
     /// How many drivers have a row in the cell that meets the filter.
     Drivers(Filter),
     /// Arithmetic on the cell's sums and counts, which is done in secret, with zero for NULL.
     Derived(Expr),
+    /// A test: 1 if enough drivers have a row in the cell that meets the filter.
+    Enough(Filter),
+    /// A test: 1 if the quantile that is this measure has [rows enough](Quantile::fewest_rows).
+    Tails(usize),
+}
+
+impl Measure {
+    /// Whether it says if others may be opened.
+    pub fn is_a_test(&self) -> bool {
+        matches!(self, Self::Enough(_) | Self::Tails(_))
+    }
 }
 
 /// Of `n` values, the one of rank `ceil(n * numerator / denominator)`, counted from 1. That is DuckDB's rule.
@@ -60,7 +74,7 @@ pub struct Subquery {
 /// One column of ORDER BY.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Sort {
-    pub by: Ratio,
+    pub by: Shown,
     pub is_descending: bool,
     pub nulls_first: bool,
 }
@@ -74,14 +88,16 @@ pub struct Table {
     pub filter: Filter,
     /// The cells.
     pub grouping: Grouping,
-    /// What is worked out for each.
+    /// A cell is published if enough drivers have a row in it that meets this.
+    pub guard: Filter,
+    /// What is worked out for each. The tests come last.
     pub measures: Vec<Measure>,
-    /// For each measure that is opened, how the question put it. The others stay secret.
+    /// For each measure, the tests that a cell must pass before it is opened there.
+    pub needs: Vec<Vec<usize>>,
+    /// For each measure that is opened, how the question put it. The others stay secret, but for the tests.
     pub opened: Vec<Option<String>>,
-    /// What each cell must pass, to be published.
-    pub guards: Vec<Guard>,
     /// These three read only what is opened.
-    pub(crate) columns: Vec<(String, Ratio)>,
+    pub(crate) columns: Vec<(String, Shown)>,
     pub(crate) having: Filter,
     /// Ties go by the keys.
     pub(crate) order: Vec<Sort>,
@@ -90,6 +106,11 @@ pub struct Table {
 }
 
 impl Table {
+    /// Whether a measure may be opened in a cell, given the cell's measures so far.
+    pub fn passes(&self, measure: usize, cell: &[i128]) -> bool {
+        self.needs[measure].iter().all(|&test| cell[test] == 1)
+    }
+
     pub(crate) fn finish(&self, cells: &[Option<Vec<i128>>]) -> Result<Rows, Refusal> {
         if cells.len() != self.grouping.cells() || cells.iter().flatten().any(|cell| cell.len() != self.measures.len())
         {
@@ -97,14 +118,14 @@ impl Table {
         }
         let (mut published, mut withheld) = (Vec::new(), Vec::new());
         for (at, measures) in cells.iter().enumerate() {
-            let Some(measures) = measures else {
-                withheld.push(self.grouping.labels(at));
-                continue;
-            };
-            let cell = Cell { levels: self.grouping.coordinates(at), measures };
-            if cell.meets(&self.having)? {
-                let sort_by = cell.fields(self.order.iter().map(|sort| &sort.by))?;
-                published.push((sort_by, cell.fields(self.columns.iter().map(|(_, column)| column))?));
+            let cell =
+                measures.as_ref().map(|measures| Cell { table: self, levels: self.grouping.coordinates(at), measures });
+            match cell.filter(Cell::has_a_row) {
+                None => withheld.push(self.grouping.labels(at)),
+                Some(cell) if cell.meets(&self.having)? => {
+                    published.push((cell.fields(self.order.iter().map(|sort| &sort.by))?, cell))
+                }
+                Some(_) => {}
             }
         }
         published.sort_by(|(a, _), (b, _)| {
@@ -113,9 +134,20 @@ impl Table {
                 .zip(&self.order)
                 .fold(Ordering::Equal, |order, ((a, b), sort)| order.then(sort.compare(a, b)))
         });
-        let shown = published.into_iter().skip(self.offset).take(self.limit);
-        let rows = shown.map(|(_, row)| row.into_iter().map(written).collect()).collect();
-        Ok(Rows { columns: self.columns.iter().map(|(name, _)| name.clone()).collect(), rows, withheld })
+        let (mut rows, mut withheld_values) = (Vec::new(), Vec::new());
+        let columns = || self.columns.iter().map(|(_, column)| column);
+        for (_, cell) in published.into_iter().skip(self.offset).take(self.limit) {
+            let thin =
+                columns().enumerate().filter(|(_, column)| column.leaves().into_iter().any(|leaf| cell.is_thin(leaf)));
+            withheld_values.extend(thin.map(|(column, _)| [rows.len(), column]));
+            rows.push(cell.fields(columns())?.into_iter().map(written).collect());
+        }
+        Ok(Rows {
+            columns: self.columns.iter().map(|(name, _)| name.clone()).collect(),
+            rows,
+            withheld,
+            withheld_values,
+        })
     }
 }
 
@@ -138,21 +170,41 @@ impl Sort {
 
 /// A published cell, on which expressions are worked out in the clear.
 struct Cell<'a> {
+    table: &'a Table,
     levels: Vec<usize>,
     measures: &'a [i128],
 }
 
 impl Cell<'_> {
-    fn fields<'r>(&self, ratios: impl Iterator<Item = &'r Ratio>) -> Result<Vec<Value>, Refusal> {
-        let field = |Ratio { above, below }: &Ratio| match (self.value(above)?, below.as_ref().map(|it| self.value(it)))
-        {
-            (value, None) => Ok(value),
-            (Value::Integer(above), Some(Ok(Value::Integer(below)))) if below != 0 => {
-                Ok(Value::Fraction(Fraction(RBig::from(above) / RBig::from(below))))
+    /// A cell has no row if it has none of the aggregates that were asked for, or its HAVING cannot be told.
+    fn has_a_row(&self) -> bool {
+        let Table { measures, having, .. } = self.table;
+        let is_aggregate = |at: &usize| !measures[*at].is_a_test() && !matches!(measures[*at], Measure::Derived(_));
+        let mut aggregates = (0..measures.len()).filter(is_aggregate);
+        let has_some = measures.is_empty() || aggregates.any(|at| self.table.passes(at, self.measures));
+        has_some && !self.is_thin(&Expr::indicator(having.clone()).into())
+    }
+
+    /// Whether a value reads a measure that is withheld.
+    fn is_thin(&self, Ratio { above, below }: &Ratio) -> bool {
+        below.iter().chain([above]).flat_map(Expr::totals).any(|measure| !self.table.passes(measure, self.measures))
+    }
+
+    fn fields<'r>(&self, columns: impl Iterator<Item = &'r Shown>) -> Result<Vec<Value>, Refusal> {
+        columns.map(|column| column.value(&|leaf| self.field(leaf))).collect()
+    }
+
+    fn field(&self, ratio @ Ratio { above, below }: &Ratio) -> Result<Value, Refusal> {
+        if self.is_thin(ratio) {
+            return Ok(Value::Null);
+        }
+        Ok(match (self.value(above)?, below.as_ref().map(|it| self.value(it)).transpose()?) {
+            (value, None) => value,
+            (Value::Integer(above), Some(Value::Integer(below))) if below != 0 => {
+                Value::Fraction(Fraction(RBig::from(above) / RBig::from(below)))
             }
-            (_, Some(below)) => below.map(|_| Value::Null),
-        };
-        ratios.map(field).collect()
+            _ => Value::Null,
+        })
     }
 
     fn value(&self, expr: &Expr) -> Result<Value, Refusal> {

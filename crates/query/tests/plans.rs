@@ -24,6 +24,7 @@ fn filter(condition: &str) -> Result<Plan, Refusal> {
 
 #[test]
 fn spellings_of_one_condition_plan_alike() {
+    let analysis = |condition| filter(condition).unwrap().analysis().clone();
     let spellings: [&[&str]; 5] = [
         &[
             "started_at >= '2024-02-01' AND started_at < '2024-03-01'",
@@ -41,9 +42,9 @@ fn spellings_of_one_condition_plan_alike() {
         &["quarter(started_at) = 2", "month(started_at) BETWEEN 4 AND 6"],
     ];
     for same in spellings {
-        assert!(same.iter().all(|text| filter(text).unwrap() == filter(same[0]).unwrap()), "{same:?}");
+        assert!(same.iter().all(|text| analysis(text) == analysis(same[0])), "{same:?}");
     }
-    assert_ne!(filter("started_at <= '2024-03-01'"), filter("started_at < '2024-03-01'"));
+    assert_ne!(analysis("started_at <= '2024-03-01'"), analysis("started_at < '2024-03-01'"));
 }
 
 #[test]
@@ -126,6 +127,7 @@ fn rows_are_named_sorted_and_cut() {
         "columns": ["city", "tip", "count_star()"],
         "rows": [["lima", "4/1", 10], ["oslo", "3/2", 20]],
         "withheld": [["pune"]],
+        "withheld_values": [],
     });
     assert_eq!(serde_json::to_value(answer).unwrap(), expected);
     assert_eq!(plan.finish(&Outputs::Cells(vec![Some(vec![1]), None, None])), Err(Refusal::ForeignOutputs));

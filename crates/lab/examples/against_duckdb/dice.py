@@ -43,6 +43,21 @@ def time_literal():
     return pick(plain + [f"DATE '{text[:10]}'", f"TIMESTAMP '{text.replace('T', ' ')}'", f"'{text}'::DATE"])
 
 
+def period():
+    return pick([f"date_trunc('{unit}', started_at)" for unit in ["year", "quarter", "month", "week", "week"]] + ["started_at::DATE"])
+
+
+def window():
+    """A condition that allows few enough days to group by."""
+    first, last = sorted(f"2024-{random.randint(1, 12):02}-{random.randint(1, 28):02}" for _ in range(2))
+    return pick([
+        f"started_at >= '{first}' AND started_at < '{last} 12:30'",
+        f"started_at::DATE BETWEEN '{first}' AND '{last}'",
+        f"year(started_at) = 2024 AND month(started_at) IN (2, 3, {random.randint(1, 12)})",
+        f"(started_at < '2010-02-01' OR started_at >= '2041-12-01' OR date_trunc('month', started_at) = '{first[:8]}01')",
+    ])
+
+
 def expression(depth, leaves=None, test=None):
     """An integer. `leaves` and `test` give its columns and conditions, if it is not about one trip."""
     if not depth:
@@ -58,6 +73,7 @@ def expression(depth, leaves=None, test=None):
         lambda: f"(CASE WHEN {test()} THEN {a} {pick(['', f'ELSE {b}', f'WHEN {test()} THEN -1 ELSE 0'])} END)",
         lambda: f"{pick(['least', 'greatest', 'coalesce', 'nullif'])}({a}, {pick([b, constant])})",
         lambda: f"abs({a} - {b})",
+        lambda: pick([f"round({a} - {b}, {pick([-1, -2, 1])})", f"round(({a} % 9999 - 5000) / {pick([2, 8, -4])})::HUGEINT"]),
         lambda: f"({test()})::INTEGER",
     ])()
 
@@ -78,6 +94,7 @@ def condition(depth):
         (plain := pick(list(NUMBERS)), lambda: pick([number(plain) + pick([-1, 0, 0, 1])] * 9 + ["NULL"])),
         ("started_at", time_literal),
         ("started_at::DATE", lambda: repr(moment()[:10])),
+        (period(), lambda: f"DATE '{pick([moment()[:10], moment()[:8] + '01', '2024-02-26'])}'"),
         (part(), lambda: pick([random.randint(0, 13), 2024])),
     ])
     op, negation = pick(["=", "<>", "!=", "<", "<=", ">", ">="]), pick(["", "NOT "])

@@ -199,20 +199,19 @@ impl Query {
 
     /// The published rows as JSON, in no particular order, if every trip is there `copies` times.
     pub fn rows(&self, trips: &Trips, min_drivers: usize, copies: u64) -> BTreeSet<String> {
-        let labels = |trip| Vec::from_iter(self.keys.iter().map(|key| key.1(trip)));
+        let labels = |trip: &Trip| Vec::from_iter(self.keys.iter().map(|key| key.1(trip)));
         let mut cells = BTreeMap::<_, Vec<_>>::new();
         for row in trips.iter().filter(|(_, trip)| self.condition.1(trip)) {
             cells.entry(json!(labels(&row.1)).to_string()).or_default().push(row);
         }
         let row = |cell: &Vec<&(u64, Trip)>| {
-            let mut row = Vec::from_iter(self.keys.iter().map(|key| key.1(&cell[0].1)));
-            for &(aggregate, (_, of)) in &self.aggregates {
+            let value = |&(aggregate, (_, of)): &(Aggregate, Number)| {
                 (drivers(cell.iter().filter(|(_, trip)| of(trip).is_some())) >= min_drivers).then_some(())?;
                 let mut values: Vec<_> = cell.iter().filter_map(|(_, trip)| of(trip)).collect();
                 values.sort_unstable();
                 let (count, sum) = (values.len() as u64 * copies, values.iter().sum::<u64>() * copies);
                 let mean = RBig::from(sum) / RBig::from(count);
-                row.push(match aggregate {
+                Some(match aggregate {
                     Aggregate::Count => json!(count),
                     Aggregate::Sum => json!(sum),
                     Aggregate::Avg => json!(format!("{}/{}", mean.numerator(), mean.denominator())),
@@ -221,9 +220,13 @@ impl Query {
                         (below.min(count - 1 - below) >= (min_drivers as u64 - 1) / 2).then_some(())?;
                         json!(values[(below / copies) as usize])
                     }
-                });
-            }
-            Some(json!(row).to_string())
+                })
+            };
+            // A thin aggregate is withheld alone, and a row only if it has nothing else.
+            let values = Vec::from_iter(self.aggregates.iter().map(value));
+            values.iter().any(Option::is_some).then_some(())?;
+            let row = labels(&cell[0].1).into_iter().chain(values.into_iter().map(Option::unwrap_or_default));
+            Some(json!(Vec::from_iter(row)).to_string())
         };
         cells.values().filter_map(row).collect()
     }

@@ -77,13 +77,19 @@ fn a_statistic_over_drivers_shows_neither_their_sums_nor_which_logbooks_share_a_
 }
 
 #[test]
-fn a_withheld_cell_does_not_show_which_test_it_failed() {
-    let question = Question::Sql(
-        "SELECT city, count(*), count(*) FILTER (WHERE base_pay_cents > 50) FROM trips GROUP BY 1".into(),
-    );
-    let world = |[a, b, c]: [u32; 3]| {
-        let uploads = [a, b, c].map(|cents| [paying(99, "oslo"), paying(cents, "lima")]);
-        seen(&question, [&uploads[0], &uploads[1], &uploads[2]])
-    };
-    assert_eq!(world([60, 1, 1]), world([60, 60, 1]));
+fn a_withheld_cell_does_not_show_how_its_aggregates_fared() {
+    let sql = "SELECT city, count(*), quantile_disc(hourly_pay, 0.9) FILTER (WHERE base_pay_cents > 50) FROM trips GROUP BY 1";
+    let world = |alone: &[Trip]| seen(&Question::Sql(sql.into()), [&in_oslo(&[99]), &in_oslo(&[99]), alone]);
+    assert_eq!(world(&[paying(60, "lima")]), world(&[paying(1, "pune")]));
+}
+
+#[test]
+fn an_aggregate_that_is_withheld_alone_shows_nothing_and_nor_does_what_is_made_of_it() {
+    let rare = "FILTER (WHERE base_pay_cents > 50)";
+    let question = Question::Sql(format!(
+        "SELECT count(*), sum(base_pay_cents) {rare}, median(hourly_pay) {rare}, stddev(hourly_pay) {rare},
+            count(DISTINCT driver_id) {rare}, sum(hourly_pay) {rare} // count(*) FROM trips"
+    ));
+    let world = |pays: &[u32]| seen(&question, [&in_oslo(pays), &in_oslo(&[1]), &in_oslo(&[1])]);
+    assert_eq!(world(&[1, 2]), world(&[777, 120_000]));
 }

@@ -9,7 +9,7 @@ const MAX_TERMS: usize = 64;
 const MAX_BRACKETS: usize = 8;
 
 /// The variables that are multiplied, by number. None is the intercept.
-pub(super) type Term = BTreeSet<usize>;
+pub(crate) type Term = BTreeSet<usize>;
 
 /// The text between some signs outside brackets and quotes, each with the sign before it.
 pub(super) fn split<'a>(text: &'a str, signs: &[char]) -> Vec<(Option<char>, &'a str)> {

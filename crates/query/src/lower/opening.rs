@@ -1,14 +1,14 @@
 //! Which of a cell's numbers are opened: those that the answer shows, and not what they are made of. Arithmetic on
 //! measures that are opened anyway is left to the analyst's own machine. Any other is done in secret, by the home.
 
-use sqlparser::ast;
-
 use super::cells::Cells;
+use super::is_one;
 use crate::ratio::Ratio;
+use crate::shown::Shown;
 use crate::{Expr, Filter, Measure, Op, Ranges, Refusal, Value};
 
-pub(super) struct Opening<'a> {
-    cells: Cells<'a>,
+pub(super) struct Opening {
+    cells: Cells,
     opened: Vec<Option<String>>,
     /// Each expression that is worked out in secret, with the one that reads the result.
     derived: Vec<(Expr, Expr)>,
@@ -16,6 +16,7 @@ pub(super) struct Opening<'a> {
 
 /// The sides of a ratio, each with its name.
 fn sides<'r>(Ratio { above, below }: &'r Ratio, name: &str) -> Vec<(&'r Expr, String)> {
+    crate::budget::spend(name.len() / 4);
     match below {
         Some(below) if below.as_integer().is_none() => {
             vec![(above, format!("the numerator of {name}")), (below, format!("the denominator of {name}"))]
@@ -38,11 +39,23 @@ fn given_away(expr: &Expr) -> Option<usize> {
     }
 }
 
-impl<'a> Opening<'a> {
-    pub fn new(cells: Cells<'a>, columns: &[(String, Ratio)]) -> Self {
+/// What the exact values in a column are called.
+fn leaf_name(column: &Shown, name: &str) -> String {
+    match column {
+        Shown::Exact(_) | Shown::List(_) => name.to_owned(),
+        Shown::Round(of, _) if let Shown::Exact(_) = **of => format!("{name}, before it is rounded"),
+        _ => format!("the counts, sums and sums of products that go into {name}"),
+    }
+}
+
+impl Opening {
+    pub fn new(cells: Cells, columns: &[(String, Shown)]) -> Self {
         let mut opened = vec![None; cells.measures.len()];
-        for (side, name) in columns.iter().flat_map(|(name, column)| sides(column, name)) {
-            given_away(side).map(|measure| opened[measure].get_or_insert(name));
+        for (name, column) in columns {
+            let name = leaf_name(column, name);
+            for (side, name) in column.leaves().into_iter().flat_map(|leaf| sides(leaf, &name)) {
+                given_away(side).map(|measure| opened[measure].get_or_insert(name));
+            }
         }
         Self { cells, opened, derived: Vec::new() }
     }
@@ -51,27 +64,28 @@ impl<'a> Opening<'a> {
         expr.totals().into_iter().all(|measure| self.opened[measure].is_some())
     }
 
-    pub fn column(&mut self, column: Ratio, name: &str) -> Result<Ratio, Refusal> {
-        let mut sides = sides(&column, name).into_iter().map(|(side, name)| self.open(side, name));
-        let (above, below) = (sides.next().expect("there is a numerator")?, sides.next().transpose()?);
-        Ok(Ratio { above, below: below.or(column.below) })
+    pub fn column(&mut self, column: Shown, name: &str) -> Result<Shown, Refusal> {
+        let name = leaf_name(&column, name);
+        column.map(&mut |leaf| {
+            let mut sides = sides(&leaf, &name).into_iter().map(|(side, name)| self.open(side, name));
+            let (above, below) = (sides.next().expect("there is a numerator")?, sides.next().transpose()?);
+            Ok(Ratio { above, below: below.or(leaf.below) })
+        })
     }
 
     /// Of a HAVING, only whether it holds is opened.
-    pub fn condition(&mut self, filter: Filter, text: Option<&ast::Expr>) -> Result<Filter, Refusal> {
-        let (Some(text), parts) = (text, if let Filter::All(parts) = filter { parts } else { vec![filter] }) else {
-            return Ok(Filter::EVERYTHING);
-        };
+    pub fn condition(&mut self, filter: Filter, text: &str) -> Result<Filter, Refusal> {
+        let parts = if let Filter::All(parts) = filter { parts } else { vec![filter] };
         let (plain, secret): (Vec<_>, Vec<_>) =
             parts.into_iter().partition(|it| self.is_open(&Expr::indicator(it.clone())));
         let holds = self.open(&Expr::indicator(Filter::all(secret)), format!("whether {text}"))?;
-        Ok(Filter::all(plain.into_iter().chain([holds.among(Ranges::integers(1, 1))])))
+        Ok(Filter::all(plain.into_iter().chain([is_one(&holds)])))
     }
 
     /// Sorting is done in the clear, so it must not open more than was selected.
-    pub fn already(&self, Ratio { above, below }: Ratio, name: &str) -> Result<Ratio, Refusal> {
+    pub fn already(&self, by: Shown, name: &str) -> Result<Shown, Refusal> {
         let side = |side: Expr| self.readable(&side).ok_or_else(|| Refusal::Unselected(name.to_owned()));
-        Ok(Ratio { above: side(above)?, below: below.map(side).transpose()? })
+        by.map(&mut |Ratio { above, below }| Ok(Ratio { above: side(above)?, below: below.map(side).transpose()? }))
     }
 
     fn readable(&self, expr: &Expr) -> Option<Expr> {
@@ -83,7 +97,10 @@ impl<'a> Opening<'a> {
     fn open(&mut self, expr: &Expr, name: String) -> Result<Expr, Refusal> {
         if let Some(readable) = self.readable(expr) {
             return Ok(readable);
-        } else if expr.totals().into_iter().any(|measure| matches!(self.cells.measures[measure], Measure::Quantile(_)))
+        } else if expr
+            .totals()
+            .into_iter()
+            .any(|measure| matches!(self.cells.measures[measure].0, Measure::Quantile(_)))
         {
             // A quantile is found by opening its digits.
             return Err(Refusal::Unselected(name));
@@ -91,7 +108,7 @@ impl<'a> Opening<'a> {
         let read = if expr.sample() == Value::Integer(0) || expr.choices().is_none() {
             let (known, value) = (expr.known(), self.derive(expr.clone(), name.clone()));
             let is_known = self.derive(Expr::indicator(known), format!("whether {name} is NULL"));
-            value.when(is_known.among(Ranges::integers(1, 1)), Expr::NULL)
+            value.when(is_one(&is_known), Expr::NULL)
         } else {
             let (labels, rows): (Vec<_>, Vec<_>) = expr.choices().into_iter().flatten().unzip();
             let code = self.derive(Expr::case(rows.into_iter().zip((0..).map(Expr::integer))), name);
@@ -110,13 +127,13 @@ impl<'a> Opening<'a> {
         if expr.as_integer().is_some() {
             return expr;
         }
-        let total = self.cells.total(Measure::Derived(expr));
+        let total = self.cells.total(Measure::Derived(expr), Filter::EVERYTHING);
         self.opened.resize(self.cells.measures.len(), Some(name));
         total
     }
 
-    /// The measures, and the names of those that are opened.
-    pub fn finish(self) -> (Vec<Measure>, Vec<Option<String>>) {
+    /// The measures with the rows that feed them, and the names of those that are opened.
+    pub fn finish(self) -> (Vec<(Measure, Filter)>, Vec<Option<String>>) {
         (self.cells.measures, self.opened)
     }
 }

@@ -1,0 +1,211 @@
+//! Lowering: from a checked [tree](crate::tree) to a plan, in which every function is spelt with integer arithmetic and
+//! choices, and every aggregate with sums and quantiles. It refuses only what is too large, or cannot be exact.
+
+mod calendar;
+mod cells;
+mod condition;
+mod model;
+mod opening;
+mod value;
+
+use std::mem::replace;
+
+use self::cells::Cells;
+pub(crate) use self::model::regression;
+use self::opening::Opening;
+pub(crate) use self::value::rounded;
+use crate::key::{MAX_CELLS, column};
+use crate::ratio::Ratio;
+use crate::shown::Shown;
+use crate::table::Sort;
+use crate::tree::{Aggregate, Named, Operator, Order, Scalar, Style, Tree, trip_columns};
+use crate::{Expr, Filter, Grouping, Key, Measure, Ranges, Refusal, Schema, Subquery, Table, guard};
+
+/// Each takes the home some 200 products, in one attempt.
+const MAX_TESTS: usize = 16_384;
+
+/// What a column of the tree has become.
+#[derive(Clone)]
+enum Column {
+    Driver,
+    Moment,
+    Shown(Shown),
+}
+
+impl From<Expr> for Column {
+    fn from(value: Expr) -> Self {
+        Self::Shown(Shown::Exact(value.into()))
+    }
+}
+
+/// The rows that an operator reads.
+struct Rows {
+    columns: Vec<Column>,
+    /// Each column as SQL, for refusals.
+    texts: Vec<String>,
+    /// Which of them count.
+    filter: Filter,
+}
+
+impl Rows {
+    fn trips(schema: &Schema) -> Self {
+        let lowered = |name: &String| match name.as_str() {
+            "driver_id" => Column::Driver,
+            name => column(schema, name).map_or(Column::Moment, Column::from),
+        };
+        let texts = trip_columns();
+        Self { columns: texts.iter().map(lowered).collect(), texts, filter: Filter::EVERYTHING }
+    }
+
+    fn narrow(&mut self, condition: &Scalar) -> Result<(), Refusal> {
+        let chosen = self.truth(condition)?.yes;
+        self.filter = Filter::all([self.filter.clone(), chosen]);
+        Ok(())
+    }
+
+    fn is_driver(&self, scalar: &Scalar) -> bool {
+        matches!(scalar, Scalar::Column(at) if matches!(self.columns[*at], Column::Driver))
+    }
+
+    fn text(&self, scalar: &Scalar) -> String {
+        scalar.print(&self.texts, Style::Sql)
+    }
+
+    /// A key's value on each row, and its levels.
+    fn key(&self, Named { name, scalar }: &Named) -> Result<(Expr, Key), Refusal> {
+        let value = self.year_allowed(scalar).map_or_else(|| self.value(scalar).map(|it| it.above), Ok)?;
+        Key::new(name.clone(), &value).map(|key| (value, key))
+    }
+
+    /// Becomes the cells of a grouping. Those of a subquery are also each one driver's, and may be by city.
+    fn group(&mut self, keys: &[Named], aggregates: &[Aggregate], city: Option<&Expr>) -> Result<Grouped, Refusal> {
+        let is_subquery = keys.iter().any(|key| self.is_driver(&key.scalar));
+        let (mut columns, mut distinct, mut by_city) = (Vec::new(), Vec::<(Expr, Key)>::new(), false);
+        for key in keys {
+            if self.is_driver(&key.scalar) {
+                columns.push(Column::Driver);
+                continue;
+            }
+            let (value, key) = self.key(key)?;
+            if is_subquery && Some(&value) == city {
+                by_city = true;
+                columns.push(value.into());
+                continue;
+            }
+            let at = distinct.iter().position(|(earlier, _)| *earlier == value).unwrap_or(distinct.len());
+            columns.push(key.of_cells(at).into());
+            distinct.extend((at == distinct.len()).then_some((value, key)));
+        }
+        let grouping = Grouping::new(distinct.into_iter().map(|(_, key)| key).collect())?;
+        let mut cells = Cells::new(is_subquery);
+        let is_there = if is_subquery { cells.count(Filter::EVERYTHING).positive() } else { Filter::EVERYTHING };
+        for aggregate in aggregates {
+            columns.push(Column::Shown(cells.aggregate(self, aggregate)?));
+        }
+        self.columns = columns;
+        Ok(Grouped { filter: replace(&mut self.filter, is_there), by_city, grouping, cells })
+    }
+}
+
+/// A [`Operator::Group`], lowered.
+struct Grouped {
+    /// Of its input's rows.
+    filter: Filter,
+    by_city: bool,
+    grouping: Grouping,
+    cells: Cells,
+}
+
+impl Grouped {
+    fn into_subquery(self) -> Subquery {
+        let Self { filter, by_city, grouping, cells } = self;
+        let sum = |(measure, _)| if let Measure::Sum(of) = measure { of } else { unreachable!("a subquery only sums") };
+        Subquery { filter, by_city, grouping, sums: cells.measures.into_iter().map(sum).collect() }
+    }
+}
+
+/// What comes after the outermost grouping, in terms of its measures.
+#[derive(Default)]
+struct Presentation {
+    columns: Vec<(String, Shown)>,
+    /// The text of HAVING.
+    having: String,
+    order: Vec<(String, Sort)>,
+    window: Option<(usize, usize)>,
+}
+
+pub(crate) fn table(schema: &Schema, tree: &Tree) -> Result<Table, Refusal> {
+    let (mut rows, city) = (Rows::trips(schema), column(schema, "city"));
+    let (mut groups, mut shown) = (Vec::<Grouped>::new(), Presentation::default());
+    for (operator, texts) in tree.printed(Style::Sql) {
+        rows.texts = texts;
+        match operator {
+            Operator::Trips => {}
+            Operator::Filter(condition) => {
+                rows.narrow(condition)?;
+                shown.having = rows.text(condition);
+            }
+            Operator::Group { keys, aggregates } => groups.push(rows.group(keys, aggregates, city.as_ref())?),
+            Operator::Project(items) if groups.last().is_some_and(|last| last.cells.is_subquery) => {
+                let column = |Named { scalar, .. }: &Named| match rows.is_driver(scalar) {
+                    true => Ok(Column::Driver),
+                    false => rows.value(scalar).map(|value| Column::Shown(Shown::Exact(value))),
+                };
+                rows.columns = items.iter().map(column).collect::<Result<_, _>>()?;
+            }
+            Operator::Project(items) => {
+                let column = |Named { name, scalar }: &Named| Ok((name.clone(), rows.shown(scalar)?));
+                shown.columns = items.iter().map(column).collect::<Result<_, Refusal>>()?;
+            }
+            Operator::Sort(order) => {
+                let sort = |&Order { ref by, is_descending, nulls_first }: &Order| {
+                    Ok((
+                        format!("ORDER BY {}", by.name),
+                        Sort { by: rows.shown(&by.scalar)?, is_descending, nulls_first },
+                    ))
+                };
+                shown.order = order.iter().map(sort).collect::<Result<_, Refusal>>()?;
+            }
+            Operator::Limit { offset, limit } => shown.window = Some((*offset, *limit)),
+        }
+    }
+    let outermost = groups.pop().expect("every query groups");
+    publish(groups.pop().map(Grouped::into_subquery), outermost, rows.filter, shown)
+}
+
+/// Decides what is opened, and what must first be tested.
+fn publish(
+    subquery: Option<Subquery>,
+    grouped: Grouped,
+    having: Filter,
+    shown: Presentation,
+) -> Result<Table, Refusal> {
+    let Grouped { filter, grouping, cells, .. } = grouped;
+    let mut opening = Opening::new(cells, &shown.columns);
+    let columns = shown.columns.into_iter().map(|(name, column)| Ok((name.clone(), opening.column(column, &name)?)));
+    let columns = columns.collect::<Result<_, Refusal>>()?;
+    let having = opening.condition(having, &shown.having)?;
+    let order = shown.order.into_iter().map(|(name, sort)| Ok(Sort { by: opening.already(sort.by, &name)?, ..sort }));
+    let order = order.collect::<Result<_, Refusal>>()?;
+
+    let (fed, mut opened) = opening.finish();
+    let (guard, measures, needs) = guard::guarded(fed);
+    opened.resize(measures.len(), None);
+    let tests = 1 + measures.iter().filter(|measure| matches!(measure, Measure::Enough(_))).count();
+    Refusal::at_most(MAX_TESTS, grouping.cells() * tests, "tests for enough drivers, over all cells")?;
+    let aggregates = measures.iter().filter(|measure| !measure.is_a_test()).count();
+    Refusal::at_most(4 * MAX_CELLS, grouping.cells() * aggregates, "aggregates over all cells")?;
+    let (offset, limit) = shown.window.unwrap_or((0, usize::MAX));
+    Ok(Table { subquery, filter, grouping, guard, measures, needs, opened, columns, having, order, offset, limit })
+}
+
+/// The rows on which something is 1.
+fn is_one(of: &Expr) -> Filter {
+    of.among(Ranges::integers(1, 1))
+}
+
+impl From<Ratio> for Shown {
+    fn from(value: Ratio) -> Self {
+        Self::Exact(value)
+    }
+}

@@ -1,0 +1,140 @@
+//! What can be said of `started_at`.
+
+use std::cmp::Ordering;
+
+use chrono::{Datelike, Days, Months, NaiveDate, NaiveDateTime, NaiveTime, TimeDelta, Timelike};
+
+use super::{Column, Rows};
+use crate::budget::spend;
+use crate::expr::MAX_CHOICES;
+use crate::key::labelled;
+use crate::tree::{Function, Part, Period, Scalar};
+use crate::{Attribute, Expr, Filter, Op, Ranges, Refusal, Scale, Value};
+
+pub(super) fn part(part: Part) -> Expr {
+    match part {
+        Part::Year => Attribute::Year.expr(),
+        Part::Quarter => labelled(Scale::Attribute(Attribute::Month), 3, (1..=4).map(Value::Integer)),
+        Part::Month => Attribute::Month.expr(),
+        Part::Day => Attribute::Day.expr(),
+        Part::Hour => Attribute::Hour.expr(),
+        Part::Minute => Attribute::Second.expr().with(Op::Divide, Expr::integer(60)),
+        Part::Second => Attribute::Second.expr().with(Op::Remainder, Expr::integer(60)),
+        Part::DayOfWeek => Attribute::Weekday.expr(),
+        Part::IsoDow => labelled(Scale::Attribute(Attribute::Weekday), 1, [7, 1, 2, 3, 4, 5, 6].map(Value::Integer)),
+    }
+}
+
+impl Period {
+    /// The first day of the one that has a date.
+    fn start(self, date: NaiveDate) -> NaiveDate {
+        let months_back = |months| date - Days::new(date.day0().into()) - Months::new(date.month0() % months);
+        match self {
+            Self::Year => months_back(12),
+            Self::Quarter => months_back(3),
+            Self::Month => months_back(1),
+            Self::Week => date - Days::new(date.weekday().num_days_from_monday().into()),
+            Self::Day => date,
+        }
+    }
+
+    fn after(self, start: NaiveDate) -> NaiveDate {
+        match self {
+            Self::Year => start + Months::new(12),
+            Self::Quarter => start + Months::new(3),
+            Self::Month => start + Months::new(1),
+            Self::Week => start + Days::new(7),
+            Self::Day => start + Days::new(1),
+        }
+    }
+}
+
+/// Where a moment's whole second lies on [`Scale::Clock`].
+fn position(moment: impl Into<NaiveDateTime>) -> u64 {
+    let moment = moment.into();
+    let Some(year) = u64::from(moment.year().unsigned_abs()).checked_sub(*Attribute::Year.range().start()) else {
+        return 0;
+    };
+    (year * 12 + u64::from(moment.month0())) * Scale::MONTH
+        + u64::from(moment.day0()) * Scale::DAY
+        + u64::from(moment.num_seconds_from_midnight())
+}
+
+/// Positions on the clock that hold every trip which a filter may choose.
+fn allowed(filter: &Filter) -> Ranges {
+    let (always, years) = (Ranges::from(0), 0..Attribute::Year.range().count() as u64);
+    let months = |is_in: &dyn Fn(u64, u64) -> bool| {
+        let months = years.clone().flat_map(|year| (0..12).map(move |month| (year, month)));
+        Ranges::of_blocks(Scale::MONTH, months.map(|(year, month)| is_in(year, month)))
+    };
+    match filter {
+        Filter::All(parts) => parts.iter().fold(always, |set, part| set.combine(&allowed(part), |a, b| a && b)),
+        Filter::Any(parts) => {
+            parts.iter().fold(Ranges::default(), |set, part| set.combine(&allowed(part), |a, b| a || b))
+        }
+        Filter::Within(Scale::Clock, set) => set.clone(),
+        Filter::Within(Scale::Attribute(Attribute::Year), set) => months(&|year, _| set.contains(year)),
+        Filter::Within(Scale::Attribute(Attribute::Month), set) => months(&|_, month| set.contains(month)),
+        _ => always,
+    }
+}
+
+impl Rows {
+    pub fn is_moment(&self, scalar: &Scalar) -> bool {
+        matches!(scalar, Scalar::Column(at) if matches!(self.columns[*at], Column::Moment))
+    }
+
+    /// The first day of each period in which the filter allows a trip.
+    fn starts(&self, period: Period) -> Vec<NaiveDate> {
+        let (first, last) = Attribute::Year.range().into_inner();
+        let [first, end] = [first, last + 1].map(|year| NaiveDate::from_yo_opt(year as i32, 1).expect("it is a year"));
+        let (allowed, all) =
+            (allowed(&self.filter), std::iter::successors(Some(period.start(first)), |it| Some(period.after(*it))));
+        let all = all.take_while(|start| *start < end).inspect(|_| spend(8));
+        all.filter(|&start| allowed.meets(position(start), position(period.after(start)))).collect()
+    }
+
+    /// The first day of a trip's period. It is right only on the trips that count.
+    pub fn periods(&self, period: Period) -> Result<Expr, Refusal> {
+        let starts = self.starts(period);
+        Refusal::at_most(MAX_CHOICES, starts.len(), "periods, unless WHERE bounds started_at")?;
+        Ok(by_period(&starts, |start| Value::Date(start.to_string())))
+    }
+
+    /// If a key is the year, and the filter rules some out, the same for that.
+    pub fn year_allowed(&self, key: &Scalar) -> Option<Expr> {
+        let starts = matches!(key, Scalar::Call(Function::Part(Part::Year), _)).then(|| self.starts(Period::Year))?;
+        (starts.len() < Attribute::Year.range().count())
+            .then(|| by_period(&starts, |start| Value::Integer(start.year().into())))
+    }
+}
+
+/// A label for each period. Every row must have one, so a period that is left out goes with its neighbour.
+fn by_period(starts: &[NaiveDate], label: impl Fn(NaiveDate) -> Value) -> Expr {
+    Expr::case(starts.iter().enumerate().map(|(at, &start)| {
+        let from = if at == 0 { 0 } else { position(start) };
+        let set = starts.get(at + 1).map_or(Ranges::from(from), |&next| Ranges::between(from, position(next)));
+        (Filter::Within(Scale::Clock, set), Expr::Constant(label(start)))
+    }))
+}
+
+/// The trips on which `started_at`, or the first day of its period, is below a constant, equal to it, and above it.
+pub(super) fn order(period: Option<Period>, constant: NaiveDateTime) -> Result<[(Ordering, Filter); 3], Refusal> {
+    let (is_exact, above) = match period {
+        None => (constant.nanosecond() == 0, position(constant + TimeDelta::seconds(1))),
+        Some(_) if constant.time() != NaiveTime::MIN => {
+            return Err(Refusal::Constant { found: format!("'{constant}'"), expected: "a date such as '2024-03-01'" });
+        }
+        Some(period) => {
+            let start = period.start(constant.date());
+            (start == constant.date(), position(period.after(start)))
+        }
+    };
+    let equal = if is_exact { position(constant) } else { above };
+    let stretches = [
+        (Ordering::Less, Ranges::between(0, equal)),
+        (Ordering::Equal, Ranges::between(equal, above)),
+        (Ordering::Greater, Ranges::from(above)),
+    ];
+    Ok(stretches.map(|(order, set)| (order, Filter::Within(Scale::Clock, set))))
+}
