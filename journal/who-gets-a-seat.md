@@ -71,3 +71,12 @@ dead loses the log.
 The signatures travel with the node's own answer, so nobody's word *against* a node counts for anything, as before. They last ten
 minutes and are renewed in the background: dialling at each muster would make a slow signer into an absent node, just when a storm
 has made everybody slow.
+
+## Measured
+
+Once each, on six cores of a machine with a load of over 100. There is no run of the earlier code beside them.
+
+- 45 nodes, of which 16 were killed at once, four of them councillors: every partition had 13 holders again after 41 s, and the
+  council had no dead member after 50 s.
+- `ledgerline-lab bench storm --nodes 80 --rows 10000 --cities 32 --calm 10 --contributions 10000 --seed 1`: 13 holders after 44 s,
+  and every answer right. The slowest receipts took 3.9 times as long as in the calm, which misses their target.
