@@ -46,9 +46,9 @@ export class Driver {
     return this.cipher(nonce, join(...tags, new Uint8Array((rows - trips.length) * TAG_BYTES)));
   }
 
-  /** The link of its last upload, or zeros. */
+  /** The link of its last upload. The chain begins with its pseudonym. */
   get previous(): Bytes {
-    return unhex(this.uploads.at(-1)?.link ?? "00".repeat(32));
+    return unhex(this.uploads.at(-1)?.link ?? hex(this.pseudonym));
   }
 
   /** Takes note of its next upload. */

@@ -25,7 +25,7 @@ pub struct Driver {
     tagging: Seed,
     /// How many of its uploads it has learnt of.
     uploads: u64,
-    /// The link of the last.
+    /// The link of the last. The chain begins with its pseudonym.
     pub(super) previous: Digest,
     /// The position that saved each of their trips.
     saved: HashMap<Tag, Position>,
@@ -35,14 +35,8 @@ impl Driver {
     /// The driver whose key is `secret`. `enrol` gives the cooperative's word for its pseudonym.
     pub fn new(secret: &Seed, enrol: impl FnOnce(PublicKey) -> Enrolment) -> Self {
         let (key, tagging) = (SigningKey::new(secret), secret.derive(&"tags"));
-        Self {
-            enrolment: enrol(key.public()),
-            key,
-            tagging,
-            uploads: 0,
-            previous: Digest::default(),
-            saved: HashMap::new(),
-        }
+        let previous = Digest(key.public().0);
+        Self { enrolment: enrol(key.public()), key, tagging, uploads: 0, previous, saved: HashMap::new() }
     }
 
     /// Its pseudonym.

@@ -33,7 +33,7 @@ pub struct Manifest {
     pub driver: PublicKey,
     /// How many of the driver's uploads were saved before it.
     pub sequence: u64,
-    /// The [link](super::Filing::link) of the last of those, or zeros. Only the driver reads it.
+    /// The [link](super::Filing::link) of the last of those, or else the pseudonym. Only the driver reads it.
     pub previous: Digest,
     /// Fresh for each upload. The tags are encrypted under it.
     pub nonce: [u8; 16],
