@@ -39,13 +39,13 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
         "comparisons": cost.comparisons,
         "products": products,
         "bytes": bytes,
-        "stock": {"random_sharings": products, "masks": masks},
+        "stock": {"masks": masks},
         "wait_seconds": seconds,
     }));
     lines.iter().for_each(|line| output.say(line));
     output.say(format!(
-        "It makes {} over {} rows, with about {} products and {} of traffic. It uses a random sharing for each \
-         product, and {} masks; what the stock lacks is made on the way.",
+        "It makes {} over {} rows, with about {} products and {} of traffic. It uses {} masks; \
+         what the stock lacks is made on the way.",
         if cost.rounds == 1 { "one pass".into() } else { format!("{} passes", cost.rounds) },
         HumanCount(extent.rows),
         HumanCount(products),

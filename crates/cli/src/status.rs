@@ -60,17 +60,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     output.say(format!("{} cities{added}, and room for {} more\n", schema.cities().len(), schema.spare()));
     let rows: Vec<_> = stocked().map(|(it, stock)| partition_row(it, state.roster(), stock)).collect();
     output.table(
-        &[
-            "partition",
-            "members",
-            "holders",
-            "batches",
-            "uploads",
-            "padded rows",
-            "handoffs",
-            "masks",
-            "products in stock",
-        ],
+        &["partition", "members", "holders", "batches", "uploads", "padded rows", "handoffs", "masks in stock"],
         &rows,
     );
     Ok(())
@@ -142,7 +132,7 @@ fn partition_record(partition: &Partition, roster: &Roster, stock: Option<Stocke
         "batches": partition.extent.batches,
         "uploads": partition.extent.uploads,
         "padded_rows": partition.extent.rows,
-        "stock": stock.map(|stock| json!({"masks": stock.masks, "products": stock.products, "products_used": stock.used})),
+        "stock": stock.map(|stock| json!({"masks": stock.masks})),
     })
 }
 
@@ -155,6 +145,6 @@ fn partition_row(partition: &Partition, roster: &Roster, stock: Option<Stocked>)
     let (members, holders, extent) = (partition.committee.n(), holders(partition, roster).count(), partition.extent);
     let seats = [u64::from(partition.id.0), members as u64, holders as u64];
     let data = [extent.batches, extent.uploads, extent.rows, partition.handoffs];
-    let stock = stock.map_or(["?"; 2].map(String::from), |it| [it.masks, it.products].map(|count| count.to_string()));
-    seats.iter().chain(&data).map(u64::to_string).chain(stock).collect()
+    let stock = stock.map_or("?".into(), |it| it.masks.to_string());
+    seats.iter().chain(&data).map(u64::to_string).chain([stock]).collect()
 }

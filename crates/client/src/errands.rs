@@ -19,6 +19,8 @@ pub struct Errand {
     pub batches: Ranges,
     /// Whether it is a rescue, and not a transfer.
     pub rescue: bool,
+    /// Whether the leader has had no cause to doubt anybody. Then a rescue calls on t+1 senders, and goes through kings.
+    pub is_hopeful: bool,
     /// Which of the leader's lanes it takes. It ends the errand that had this lane before.
     pub lane: u8,
     /// Tells it from the leader's earlier tries.

@@ -186,10 +186,6 @@ pub struct Inventory(pub PartitionId);
 pub struct Stocked {
     /// For comparisons.
     pub masks: u64,
-    /// Random sharings, each of which serves one product through a king.
-    pub products: u64,
-    /// How many more of those it has used since it took its seat.
-    pub used: u64,
 }
 
 /// Why a call brought no answer.

@@ -12,7 +12,7 @@ use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
 use crate::exchange::{Reply, Round, Scattered, Setting, Slot, Speech};
 use crate::note::Purpose;
-use crate::workings::{Supplies, Unproved};
+use crate::workings::Unproved;
 use crate::{Input, Moment, Place, Task};
 
 /// Why an attempt's program stopped without a result.
@@ -43,13 +43,11 @@ pub struct Context {
     challenges: u64,
     pub(crate) coins: Prg,
     pub(crate) unproved: Option<Unproved>,
-    pub(crate) supplies: Supplies,
 }
 
 impl Context {
     pub(crate) fn new(setting: Arc<Setting>, slot: Arc<Mutex<Slot>>, coins: Prg) -> Self {
-        let (unproved, supplies) = Default::default();
-        Self { view: setting.id, setting, slot, step: 0, endorsed: false, challenges: 0, coins, unproved, supplies }
+        Self { view: setting.id, setting, slot, step: 0, endorsed: false, challenges: 0, coins, unproved: None }
     }
 
     /// The task.
@@ -105,7 +103,7 @@ impl Context {
 
     /// Where this member stands in the crew, if it does.
     pub(crate) fn rank(&self) -> Option<usize> {
-        self.crew().iter().position(|&member| member == self.place())
+        self.setting.plan.rank(self.task(), self.place())
     }
 
     pub(crate) fn senders(&self) -> Vec<Place> {
@@ -127,32 +125,23 @@ impl Context {
     /// A step in which each speaker deals a vector. Returns this member's shares of each dealing.
     pub(crate) async fn deal(&mut self, round: Round, values: Option<Vec<Fp>>) -> Result<Vec<Shares>, Halt> {
         self.endorsed = false;
-        Ok(self.take_step(round, values.map_or(Speech::Silence, Speech::Dealing)).await.vectors)
+        Ok(self.take_step(round, values.map_or(Speech::Silence, |it| Speech::Dealing(it.into()))).await.vectors)
     }
 
-    /// A step in which each of the crew sends each a piece of `len` elements. Returns the pieces that this member got.
-    pub(crate) async fn scatter(
-        &mut self,
-        purpose: Purpose,
-        len: usize,
-        mine: Option<Vec<Fp>>,
-    ) -> (Vec<Shares>, Scattered) {
+    /// A step in which each speaker sends each of the crew a piece of a packed sharing. Returns those that this member got.
+    pub(crate) async fn scatter(&mut self, round: Round, pieces: Option<Arc<[Shares]>>) -> (Vec<Shares>, Scattered) {
         self.endorsed = false;
-        let (crew, step, speech) = (self.crew(), self.step, mine.map_or(Speech::Silence, Speech::Dealing));
-        let Reply { vectors, commitments, .. } = self.take_step(Round::new(purpose, &crew, len), speech).await;
-        (vectors, Scattered { attempt: self.attempt(), step, commitments: crew.into_iter().zip(commitments).collect() })
+        let (speakers, step) = (round.speakers.clone(), self.step);
+        let Reply { vectors, commitments, .. } =
+            self.take_step(round, pieces.map_or(Speech::Silence, Speech::Pieces)).await;
+        let commitments = speakers.into_iter().zip(commitments).collect();
+        (vectors, Scattered { attempt: self.attempt(), step, commitments })
     }
 
-    /// A step in which each of the crew says `len` elements in public.
-    pub(crate) async fn state(
-        &mut self,
-        purpose: Purpose,
-        len: usize,
-        mine: Option<Vec<Fp>>,
-    ) -> Result<Vec<Shares>, Halt> {
+    /// A step in which each speaker says some elements in public.
+    pub(crate) async fn state(&mut self, round: Round, mine: Option<Vec<Fp>>) -> Result<Vec<Shares>, Halt> {
         self.endorsed = false;
-        let speech = mine.map_or(Speech::Silence, Speech::Elements);
-        Ok(self.take_step(Round::new(purpose, &self.crew(), len), speech).await.vectors)
+        Ok(self.take_step(round, mine.map_or(Speech::Silence, Speech::Elements)).await.vectors)
     }
 
     /// The only way to open anything: never before the whole crew, and so 2t+1 members, have signed this view.
@@ -165,7 +154,7 @@ impl Context {
 
     async fn endorse(&mut self) -> Result<(), Halt> {
         if !self.endorsed {
-            self.state(Purpose::Endorsement, 0, self.crew().contains(&self.place()).then(Vec::new)).await?;
+            self.state(Round::new(Purpose::Endorsement, &self.crew(), 0), self.rank().map(|_| Vec::new())).await?;
             self.endorsed = true;
         }
         Ok(())

@@ -23,7 +23,7 @@ pub(crate) struct Setting {
 pub(crate) struct Round {
     pub purpose: Purpose,
     pub speakers: Vec<Place>,
-    /// How many elements each speaker deals or says.
+    /// How many elements each speaker deals or says, or has in a slice of what it packs.
     pub len: usize,
     /// Whether the senders listen too, because they need the challenge that follows.
     pub overheard: bool,
@@ -44,7 +44,9 @@ impl Round {
 pub(crate) enum Speech {
     Silence,
     Elements(Vec<Fp>),
-    Dealing(Vec<Fp>),
+    Dealing(Shares),
+    /// One for each of the crew.
+    Pieces(Arc<[Shares]>),
 }
 
 pub(crate) struct Reply {
@@ -55,7 +57,7 @@ pub(crate) struct Reply {
     pub commitments: Vec<Commitment>,
 }
 
-/// What is left of a step in which the crew scattered pieces.
+/// What is left of a step in which pieces were scattered.
 pub(crate) struct Scattered {
     pub attempt: Digest,
     pub step: usize,
@@ -63,7 +65,7 @@ pub(crate) struct Scattered {
 }
 
 impl Scattered {
-    /// Whether one of the crew sent this piece to another.
+    /// Whether a speaker sent this piece to one of the crew.
     pub fn has(&self, from: Place, to: Place, piece: &[Fp]) -> bool {
         self.commitments[&from].promises(&dealing_context(&self.attempt, self.step, from), to, piece)
     }

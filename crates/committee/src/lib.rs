@@ -34,7 +34,10 @@ pub use conduct::{Conduct, Honest, Moment};
 pub use context::{Context, Halt};
 pub use keys::{EpochKey, EpochSecret, EpochSignature, Keys, PublicKey, Signature, SigningKey};
 pub use parties::{Committee, Member};
-pub use protocol::{Randoms, SealKey, SealedTable, Voucher, WORTH_SUPPLIES, rescue, transfer};
+pub use protocol::{
+    SealKey, SealedTable, WORTH_KINGS, rescue, rescue_through_kings, transfer, transfer_by_dealing,
+    transfer_through_kings,
+};
 pub use task::{Input, Place, Plan, Program, Task, Ticket, one_of_each, one_of_each_and_extra};
 pub use upload::{Upload, UploadError};
 pub use verdict::{Evidence, Offence, Verdict};

@@ -53,10 +53,11 @@ pub struct Pouch {
 }
 
 impl Pouch {
-    /// Whether an envelope must travel in one, because it has a sender's parcel.
+    /// Whether an envelope must travel in one, because it has a parcel of a transfer. Those of t+1 senders spell the data,
+    /// and so do those of the crew.
     pub fn is_needed(task: &Task, envelope: &Envelope) -> bool {
         let has_parcel = |word: &Word| matches!(word, Word::Note { parcel: Some(_), .. });
-        !task.computes(envelope.from) && matches!(&envelope.message, Message::Step { word, .. } if has_parcel(word))
+        task.senders.is_some() && matches!(&envelope.message, Message::Step { word, .. } if has_parcel(word))
     }
 
     /// `None` if the recipient's key is degenerate. The randomness must be [fresh](Seed::fresh).

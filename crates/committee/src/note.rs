@@ -16,10 +16,10 @@ pub enum Purpose {
     Randoms,
     /// Senders deal their shares.
     Shares,
-    /// The other senders deal the fingerprints of theirs.
+    /// Senders deal the fingerprints of their shares, or of their pieces; or the crew of those that it got.
     Fingerprints,
     /// The crew state one padded round of their proofs, and share its challenge.
-    Halving,
+    Folding,
     /// The crew state the remaining rounds, each under challenges of its own.
     Proof,
     /// The crew sign the view, and so allow openings.
@@ -30,15 +30,17 @@ pub enum Purpose {
     Differences,
     /// Members open what the program asked for.
     Values,
-    /// The crew give each other the seeds of their pairwise veils.
+    /// Senders pick the seeds and salts of their pieces. No step is for this alone.
     Seeds,
-    /// The crew send each king its part of their veiled products.
-    Tributes,
-    /// Each king states the sum of what it got.
+    /// Senders pack their points for the crew.
+    Pieces,
+    /// The crew deal the sums of their pieces.
     Sums,
-    /// Somebody has lied to a king or as one, so the crew state what they sent.
+    /// The crew state those sums, since the result is to be public.
+    PublicSums,
+    /// One of the crew shows a piece, since it and the sender differ on it.
     Disclosure,
-    /// Members open how far each of the crew is from what it must have sent.
+    /// Members open how far each account of the pieces is from the others.
     Discrepancies,
     /// Members say whom they have found guilty.
     Finding,
@@ -47,12 +49,12 @@ pub enum Purpose {
 impl Purpose {
     /// Whether notes hold a commitment, and travel with a parcel.
     pub fn deals(self) -> bool {
-        matches!(self, Self::Products | Self::Randoms | Self::Shares | Self::Fingerprints) || self.scatters()
+        matches!(self, Self::Products | Self::Randoms | Self::Shares | Self::Fingerprints | Self::Pieces | Self::Sums)
     }
 
     /// Whether the parcels hold a piece for each of the crew, and no shares.
     pub fn scatters(self) -> bool {
-        matches!(self, Self::Seeds | Self::Tributes)
+        self == Self::Pieces
     }
 
     /// Whether notes hold shares, of which any 2t+1 that agree will do.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_sharing::Digest;
+use ledgerline_sharing::{Digest, packing};
 
 use crate::{Committee, Context, Halt, Member};
 
@@ -202,6 +202,16 @@ impl Plan {
     /// The 2t+1 members who deal, prove and endorse. The others follow, and help to open.
     pub fn crew(&self, task: &Task) -> Vec<Place> {
         self.members(task).into_iter().take(task.committee.quorum()).collect()
+    }
+
+    /// Where a place stands in the crew, if it does.
+    pub fn rank(&self, task: &Task, place: Place) -> Option<usize> {
+        self.crew(task).iter().position(|&member| member == place)
+    }
+
+    /// How many elements a place is sent of a packed sharing whose slices have so many.
+    pub fn piece_len(&self, task: &Task, place: Place, slice: usize) -> usize {
+        packing::piece_len(task.committee.t(), slice, self.rank(task, place))
     }
 
     /// The senders who take part.

@@ -20,7 +20,7 @@ pub enum Offence {
     BadParcel,
     /// Its proof of a product failed, or it lied to a king or as one.
     WrongProduct,
-    /// What it dealt in a transfer is off the polynomial of 2t+1 other senders.
+    /// What it dealt in a transfer is off the polynomial of 2t+1 other senders, or it lied there to a king or as one.
     WrongTransfer,
     /// Its share in an opening is off the polynomial of 2t+1 other members.
     WrongOpening,
@@ -166,9 +166,10 @@ impl Trial<'_> {
         let commitment =
             note.commitment().filter(|_| note.header().attempt == self.attempt && note.is_genuine(self.task))?;
         let fits = commitment.fits(self.task.committee.n(), LONGEST_DEALING.min(commitment.len as usize));
-        let (context, in_crew) = (note.header().context(), self.plan.crew(self.task).contains(&member));
+        let context = note.header().context();
+        let piece_len = self.plan.piece_len(self.task, member, commitment.len as usize);
         fits.then(|| match note.header().purpose.scatters() {
-            true => commitment.piece(&context, member, in_crew, parcel).map(drop),
+            true => commitment.piece(&context, member, piece_len, parcel).map(drop),
             false => commitment.verify(&context, member, parcel),
         })
     }
@@ -198,8 +199,11 @@ impl Trial<'_> {
         let header = notes.first().filter(|_| self.culprit_signed(took_part))?.header();
         let elements = |note: &Note| Fp::from_bytes(&note.body).filter(|_| note.is_genuine(self.task));
         let base = self.agreement(header, notes.iter().map(|note| (*note.header(), elements(note))))?;
-        let offence =
-            if header.purpose == Purpose::Differences { Offence::WrongTransfer } else { Offence::WrongProduct };
+        let offence = match header.purpose {
+            Purpose::Differences => Offence::WrongTransfer,
+            Purpose::Finding if self.task.senders.is_some() => Offence::WrongTransfer,
+            _ => Offence::WrongProduct,
+        };
         judge(header.purpose, self.task, self.plan, &base)?.culprits.contains(&self.culprit).then_some(offence)
     }
 

@@ -1,92 +1,119 @@
-//! What a program carries from one step to the next: supplies for its kings, and products that it has yet to prove.
+//! What a program carries from one step to the next: the products that it has yet to prove, and what an inquest would need.
 
-use ledgerline_sharing::sumcheck::{Claimed, Statement};
-use ledgerline_sharing::vector::ExtVec;
-use ledgerline_sharing::{Digest, Ext, Fp, Shares};
+use std::collections::VecDeque;
+use std::sync::Arc;
 
+use ledgerline_sharing::packing::Packing;
+use ledgerline_sharing::sumcheck::Claimed;
+use ledgerline_sharing::vector::{ExtVec, Fingerprint};
+use ledgerline_sharing::{Ext, Field, Fp, Shares};
+
+use crate::Place;
 use crate::exchange::Scattered;
 
 /// Every product since the last proof, folded into one inner product for each dealer.
 #[derive(Default)]
 pub(crate) struct Unproved {
     pub claimed: Claimed,
-    pub reign: Option<Reign>,
+    pub through_kings: Option<ThroughKings>,
     /// Empty until they have dealt their kits.
     pub dealers: Vec<Dealer>,
     /// The pads themselves, if this member is in the crew.
-    pub own_pads: Option<Vec<Statement>>,
+    pub own_pads: Option<Pads>,
 }
 
 /// This member's shares of what belongs to one dealer's proof.
 pub(crate) struct Dealer {
     pub claim: Ext,
-    pub pads: Vec<Statement>,
+    pub pads: Pads,
     pub blinds: [Ext; 2],
 }
 
-/// What an attempt has in hand for its kings.
-#[derive(Default)]
-pub(crate) struct Supplies {
-    /// Each is removed when it is used.
-    randoms: Vec<Shares>,
-    pub veils: Option<Veils>,
-}
+/// One-time pads for a proof's statements, or shares of them. Use removes them.
+pub(crate) struct Pads(pub VecDeque<Ext>);
 
-/// Of each pair of the crew, the one that comes first picks the seed, and adds the veil. The other subtracts it.
-pub(crate) struct Veils {
-    /// By the other's rank, if this member is in the crew.
-    pub seeds: Vec<Shares>,
-    pub scattered: Scattered,
-}
-
-/// The batches that have gone through kings since the last proof.
+/// The products that have gone through kings since the last proof.
 #[derive(Default)]
-pub(crate) struct Reign {
+pub(crate) struct ThroughKings {
     pub batches: Vec<Batch>,
-    /// The fold of the sums that the kings stated.
-    pub stated: Ext,
-    /// This member's share of the fold of the r.
-    pub randoms: Ext,
-    /// The fold of this member's own products and shares of r, if it is in the crew.
+    /// This member's share of the fold of the results.
+    pub results: Ext,
+    /// The fold of this member's own products, if it is in the crew.
     pub own: Ext,
 }
 
-/// What an inquest would need of one batch.
-pub(crate) struct Batch {
-    /// Labels its veils. It is drawn from the view, so members with different views have none in common.
-    pub name: Digest,
-    pub tributes: Scattered,
-    pub own_tribute: Option<Vec<Fp>>,
+/// What is left of one resharing through kings.
+pub(crate) struct Reshared {
+    pub packing: Packing,
+    pub senders: Vec<Place>,
+    /// What takes the senders' points to the secret.
+    pub weights: Vec<Fp>,
+    pub scattered: Scattered,
+    /// This member's pieces for the crew, if it is a sender.
+    pub sent: Option<Arc<[Shares]>>,
+    /// Each sender's piece for this member.
+    pub got: Vec<Shares>,
+    /// This member's shares of each of the crew's sums.
     pub sums: Vec<Shares>,
-    /// The weights of the fold, for each product.
-    pub by_output: Vec<ExtVec>,
 }
 
-impl Supplies {
-    /// How many outputs they suffice for.
-    pub fn len(&self) -> usize {
-        self.randoms.iter().map(|lot| lot.len()).sum()
+/// A random linear function of a reshared vector, drawn once that was fixed.
+pub(crate) enum Fold {
+    /// A weight for each element, in some stretches.
+    Weights(Vec<ExtVec>),
+    /// A fingerprint for each slice of the packing.
+    Fingerprints(Vec<Fingerprint>),
+}
+
+/// A resharing, and the function by which it is checked.
+pub(crate) struct Batch {
+    pub reshared: Reshared,
+    pub fold: Fold,
+}
+
+impl Pads {
+    /// A statement plus its pads.
+    pub fn hide(&mut self, statement: &[Ext]) -> Vec<Fp> {
+        Ext::to_pairs(statement.iter().zip(self.0.drain(..statement.len())).map(|(&value, pad)| value + pad))
     }
 
-    pub fn add(&mut self, lot: Shares) {
-        self.randoms.push(lot);
-    }
-
-    pub fn take(&mut self, count: usize) -> Shares {
-        let mut taken = Vec::with_capacity(count);
-        while taken.len() < count {
-            let mut lot = self.randoms.pop().expect("supplies were topped up");
-            lot.drain_into(count - taken.len(), &mut taken);
-            self.randoms.extend((!lot.is_empty()).then_some(lot));
-        }
-        taken.into()
+    /// Shares of a statement, given what was stated.
+    pub fn remove(&mut self, stated: &[Fp]) -> Vec<Ext> {
+        let stated = Ext::from_pairs(stated);
+        stated.iter().zip(self.0.drain(..stated.len())).map(|(&value, pad)| value - pad).collect()
     }
 }
 
 impl Batch {
-    /// Folds a vector with an element for each output.
-    pub fn fold(&self, mut vector: &[Fp]) -> Ext {
-        let fold = |weights: &ExtVec| weights.dot(vector.split_off(..weights.len()).expect("it is long enough"));
-        self.by_output.iter().map(fold).sum()
+    /// The fold of a whole vector.
+    pub fn of(&self, vector: &[Fp]) -> Ext {
+        let slices = vector.chunks(self.reshared.packing.slice().max(1));
+        slices.enumerate().map(|(slice, values)| self.of_slice(slice, values)).sum()
+    }
+
+    /// What the sum of one of the crew adds to the fold.
+    pub fn sum(&self, rank: usize, sum: &[Fp]) -> Ext {
+        self.reshared.packing.part(rank, sum, |slice, values| self.of_slice(slice, values))
+    }
+
+    /// What a piece for one of the crew adds to it.
+    pub fn piece(&self, rank: usize, piece: &[Fp]) -> Ext {
+        self.sum(rank, &self.reshared.packing.sum(rank, &[piece]))
+    }
+
+    fn of_slice(&self, slice: usize, mut values: &[Fp]) -> Ext {
+        let stretches = match &self.fold {
+            Fold::Fingerprints(fingerprints) => return fingerprints[slice].of_start(values),
+            Fold::Weights(stretches) => stretches,
+        };
+        let (mut fold, mut start) = (Ext::ZERO, slice * self.reshared.packing.slice());
+        for weights in stretches {
+            let skipped = start.min(weights.len());
+            let reached;
+            (reached, values) = values.split_at(values.len().min(weights.len() - skipped));
+            fold += weights.dot_from(skipped, reached);
+            start -= skipped;
+        }
+        fold
     }
 }

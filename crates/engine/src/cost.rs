@@ -9,19 +9,19 @@ use crate::pass::Pass;
 use crate::rollup::Rollup;
 use crate::tally::{Axis, Tallies, Tally};
 
-/// What one attempt may hold for its rows, and for its runs, in elements: 48 MB and 24 MB.
-const ROW_BUDGET: usize = 6 << 20;
-const RUN_BUDGET: usize = 3 << 20;
+/// What one attempt may hold for its rows, and for its runs, in elements: 64 MB and 32 MB.
+const ROW_BUDGET: usize = 8 << 20;
+const RUN_BUDGET: usize = 4 << 20;
 /// With masks an attempt has many steps, each with its signatures. It may hold 128 MB, to spread them over more rows.
 const BUDGET_WITH_MASKS: usize = 16 << 20;
-/// Roughly what a member holds for an output, while the tributes and the kings' sums are in flight.
-const HELD_FOR_AN_OUTPUT: usize = 13;
-/// Of that, what it holds until the attempt ends: the result, and what an inquest or a latecomer would need.
-const KEPT_OF_AN_OUTPUT: usize = 8;
+/// Roughly what a king holds for an output until its proof: the pieces and the sums that it got, and the fold's weights.
+const HELD_FOR_AN_OUTPUT: usize = 9;
+/// Of that, what it holds until the attempt ends: the result, and what it sent, in case a latecomer asks.
+const KEPT_OF_AN_OUTPUT: usize = 3;
 /// A term's two sides wait for the proof in the extension field.
 const HELD_FOR_A_TERM: usize = 4;
 /// A mask is 64 squares, each made and opened.
-const MASK: Load = Load { held: 1500, products: 64, masks: 1 };
+const MASK: Load = Load { held: 1000, products: 64, masks: 1 };
 const PRODUCT: Load = Load { held: HELD_FOR_AN_OUTPUT, products: 1, masks: 0 };
 
 /// What a job costs if every cell is published and its quantiles lie in the usual range.
@@ -95,7 +95,7 @@ impl Circuit {
             .count();
         // Each opening brings a proof, which frees what has waited for one.
         let phases = BTreeSet::from_iter(self.packs.iter().map(|pack| pack.layer)).len().max(1);
-        let passing = self.gates.len() * (HELD_FOR_AN_OUTPUT - KEPT_OF_AN_OUTPUT) + terms * (HELD_FOR_A_TERM + 2);
+        let passing = self.gates.len() * (HELD_FOR_AN_OUTPUT - KEPT_OF_AN_OUTPUT) + terms * (HELD_FOR_A_TERM + 1);
         Load { held: KEPT_OF_AN_OUTPUT, ..PRODUCT } * self.gates.len()
             + held(passing / phases)
             + MASK * self.packs.len()
@@ -108,7 +108,8 @@ impl Tallies {
         let for_tally = |tally: &Tally| match tally {
             Tally::Drivers { axis: Axis::Wires(_), weight } if weight.is_present() => 0,
             Tally::Cross { .. } | Tally::Stripes { .. } => worked_out(tally) + HELD_FOR_A_TERM,
-            _ => tally.wires().len() + HELD_FOR_A_TERM,
+            Tally::Drivers { axis: Axis::Cities(_), .. } => worked_out(tally),
+            _ => worked_out(tally) + HELD_FOR_A_TERM,
         };
         let for_tallies: usize = self.list.iter().map(for_tally).sum();
         let row = self.circuit.load()

@@ -1,16 +1,15 @@
 //! Quantiles, found a digit at a time, for all cells together. `journal/quantile-descent.md` counts the cost.
 //!
-//! A row is *in play* while its digits match those opened for its cell. Partitions count the rows in play up to each
-//! value of the next digit. The home compares the counts with the rank, and opens only the digit. It keeps, still
-//! shared, what is *wanted*: `numerator * rows`, less `denominator` times the rows that fell below.
+//! This is radix selection. A row is *in play* while its digits match those opened for its cell. Partitions count the rows in
+//! play that have each value of the next digit. The home [compares](crate::probing) the counts with the rank, and opens only
+//! the digit. It keeps, still shared, what is *spare*: `(denominator - numerator) * rows`, less `denominator` times the rows
+//! that are known to lie above the quantile.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ledgerline_committee::gadget::{Masks, WIDEST_SPLIT, is_negative};
-use ledgerline_committee::{Context, Halt};
 use ledgerline_query::Quantile;
-use ledgerline_sharing::{Field, Fp, Shares};
+use ledgerline_sharing::Fp;
 
 use crate::groups::Groups;
 use crate::ladder::Ladder;
@@ -19,10 +18,6 @@ use crate::wire::Wire;
 
 /// Narrow digits are taken together up to this radix, for fewer rounds.
 const JOINT_RADIX: usize = 8;
-/// With no more comparisons than this to make, round trips cost more than masks, and all are made at once.
-const ALL_AT_ONCE: usize = 48;
-/// How many searches share a batch of masks.
-const BATCH: usize = 1024;
 
 /// The search for the next digit of one quantile of one cell.
 #[derive(Clone)]
@@ -30,8 +25,8 @@ pub(crate) struct Search {
     pub cell: usize,
     pub measure: usize,
     /// The quantile's numerator and denominator.
-    fraction: [u64; 2],
-    /// Where the counts lie. There is one for each value of the digit but the last; in the first round, that too.
+    pub fraction: [u64; 2],
+    /// Where the counts lie: one for each value of the digit but zero, and in the first round that of all rows last.
     pub counts: Range<usize>,
     /// The least that the quantile can be, for each value of the digit.
     pub floors: Vec<i128>,
@@ -100,7 +95,7 @@ impl<'a> Descent<'a> {
     /// The first round: every chosen row is in play.
     pub fn begin(&self, tallies: &mut Tallies, groups: &Groups, chosen: &Wire) -> Vec<Search> {
         let floors: Vec<_> = self.buckets().map(|(_, floor)| floor).collect();
-        let by_cell = groups.sums(tallies, chosen, &running_sums(self.index.lead.clone()));
+        let by_cell = groups.sums(tallies, chosen, &[&self.index.lead[1..], &[Wire::present()]].concat());
         by_cell.into_iter().enumerate().map(|(cell, counts)| self.search(cell, counts, floors.clone())).collect()
     }
 
@@ -131,9 +126,9 @@ impl<'a> Descent<'a> {
             let mut next = tallies.circuit.joint(digits[step.clone()].iter().cloned());
             let (radix, unit) =
                 (next.len() as i128, digits[step.end..].iter().map(|d| d.len() as i128).product::<i128>());
-            next.pop();
+            next.remove(0);
             let axis = groups.axis.only(paths.iter().map(|(entry, _)| *entry));
-            let block = tallies.sums(&axis, &in_play, running_sums(next));
+            let block = tallies.sums(&axis, &in_play, next);
             searches.extend(cells.iter().enumerate().map(|(i, &(cell, floor, _))| {
                 self.search(cell, block.entry(i), (0..radix).map(|digit| floor + digit * unit).collect())
             }));
@@ -168,84 +163,15 @@ fn in_play(
     tallies.circuit.all_counted(&met, (opened.len() + conditions.len()) as u64)
 }
 
-fn running_sums(mut wires: Vec<Wire>) -> Vec<Wire> {
-    for i in 1..wires.len() {
-        wires[i] = wires[i].clone() + &wires[i - 1];
-    }
-    wires
-}
-
 impl Search {
-    /// What is wanted at the start, from the first round's total.
-    pub fn first_wanted(&self, total: &[Fp]) -> Fp {
-        total[self.counts.end - 1] * Fp::new(self.fraction[0])
+    /// What is spare at the start, from the first round's total.
+    pub fn first_spare(&self, total: &[Fp]) -> Fp {
+        total[self.counts.end - 1] * Fp::new(self.fraction[1] - self.fraction[0])
     }
 
-    /// The rows in play up to a value of the digit, in the units of what is wanted.
-    fn reach(&self, total: &[Fp], digit: usize) -> Fp {
-        total[self.counts.start + digit] * Fp::new(self.fraction[1])
+    /// What is still spare if the digit is this. It is the first for which that is not negative.
+    pub fn still_spare(&self, total: &[Fp], spare: Fp, digit: usize) -> Fp {
+        let above = &total[self.counts.start..][digit..self.floors.len() - 1];
+        spare - above.iter().copied().sum::<Fp>() * Fp::new(self.fraction[1])
     }
-
-    /// What is still wanted once the digit is known.
-    pub fn still_wanted(&self, total: &[Fp], wanted: Fp, digit: usize) -> Fp {
-        digit.checked_sub(1).map_or(wanted, |below| wanted - self.reach(total, below))
-    }
-}
-
-/// How some searches make their comparisons.
-pub(crate) struct Probing {
-    /// How wide a difference can be.
-    bits: u32,
-    /// Whether to try every value of each digit, rather than bisect.
-    at_once: bool,
-    /// How many masks they are sure to spend. Any more are made when the need is known.
-    pub masks: usize,
-}
-
-impl Probing {
-    pub fn new<'a>(searches: impl Iterator<Item = &'a Search> + Clone, rows: u64) -> Self {
-        let widest = searches.clone().map(|search| search.fraction[1]).max().unwrap_or(1) * rows.max(1);
-        let bits = widest.ilog2() + 1;
-        let radices = searches.map(|search| search.floors.len());
-        let exhaustive: usize = radices.clone().map(|radix| radix - 1).sum();
-        let at_once = exhaustive <= ALL_AT_ONCE;
-        let probes = if at_once { exhaustive } else { radices.map(|radix| radix.ilog2() as usize).sum() };
-        Self { bits, at_once, masks: probes * bits.div_ceil(WIDEST_SPLIT) as usize }
-    }
-}
-
-/// Opens the digit of each search: the first whose count reaches what is wanted. Each comparison that is opened on the
-/// way says only whether the digit is above some value.
-pub(crate) async fn open_digits(
-    cx: &mut Context,
-    total: &[Fp],
-    searches: &[(&Search, Fp)],
-    rows: u64,
-    masks: &mut Masks,
-) -> Result<Vec<usize>, Halt> {
-    let mut digits = Vec::new();
-    for batch in searches.chunks(BATCH) {
-        let Probing { bits, at_once, masks: needed } = Probing::new(batch.iter().map(|(search, _)| *search), rows);
-        masks.top_up(cx, needed).await?;
-        let mut bounds: Vec<_> = batch.iter().map(|(search, _)| (0, search.floors.len() - 1)).collect();
-        loop {
-            let probes =
-                bounds.iter().enumerate().filter(|(_, (low, high))| low < high).flat_map(|(i, &(low, high))| {
-                    let middle = usize::midpoint(low, high);
-                    if at_once { low..high } else { middle..middle + 1 }.map(move |digit| (i, digit))
-                });
-            let probes: Vec<_> = probes.collect();
-            if probes.is_empty() {
-                break;
-            }
-            let spare = Shares::from_iter(probes.iter().map(|&(i, digit)| batch[i].0.reach(total, digit) - batch[i].1));
-            let short = is_negative(cx, &spare, bits, masks).await?;
-            for ((i, digit), short) in probes.into_iter().zip(cx.open(&short).await?) {
-                let (low, high) = bounds[i];
-                bounds[i] = if short == Fp::ONE { (digit + 1, high) } else { (low, high.min(digit)) };
-            }
-        }
-        digits.extend(bounds.into_iter().map(|(digit, _)| digit));
-    }
-    Ok(digits)
 }

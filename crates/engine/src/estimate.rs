@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_committee::WORTH_SUPPLIES;
+use ledgerline_committee::WORTH_KINGS;
 
 use crate::circuit::Circuit;
 use crate::cost::Loads;
@@ -43,7 +43,7 @@ pub struct Pool {
 /// What a job takes in all, if every cell is published and nothing fails.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Estimate {
-    /// Products that need traffic. Each spends one random sharing of the stock, if there is any.
+    /// Products that need traffic.
     pub products: f64,
     /// Masks. Only those of the home can come from its stock.
     pub masks: f64,
@@ -77,8 +77,7 @@ impl Effort {
     fn add_to(self, estimate: &mut Estimate, committee: usize, attempts: f64, cores: f64) {
         let (n, t) = (committee as f64, (committee / 3) as f64);
         let (dealt, opened) = ((2.0 * t + 1.0) * 2.0 * t, n * (n - 1.0));
-        let a_product =
-            if self.products < WORTH_SUPPLIES as f64 * attempts { dealt } else { 5.0 * t + dealt / (t + 1.0) };
+        let a_product = if self.products < WORTH_KINGS as f64 * attempts { dealt } else { 2.0 * t + dealt / (t + 1.0) };
         let elements = self.products * a_product + self.masks * 2.0 * opened;
         estimate.bytes += 8.0 * elements + self.steps * (2.0 * t + 1.0) * (n - 1.0) * (300.0 + 20.0 * n);
         let each_member = self.elements * AN_ELEMENT + self.products * A_PRODUCT + self.masks * A_MASK;

@@ -217,7 +217,7 @@ impl Job {
     }
 }
 
-/// How many masks are enough for the home in one round of a quantile by city: four probes find any digit.
+/// How many masks are enough for the home in one round of a quantile by city: two goes of two masks find any digit.
 pub fn masks_a_round(format: &Format) -> usize {
     4 * format.schema().places()
 }
@@ -245,14 +245,6 @@ impl Round {
             Home::Table(round) => round.masks(),
             Home::Regression(round) => round.masks(),
         }
-    }
-
-    /// About how many outputs the products on a chunk of these runs have, each of which takes a random sharing.
-    pub fn products(&self, runs: &[Run]) -> usize {
-        let (Loads { row, run, driver, .. }, drivers) =
-            (self.loads(), runs.chunk_by(|a, b| a.driver == b.driver).count());
-        let rows: usize = runs.iter().map(|run| run.rows).sum();
-        row.products * rows + run.products * runs.len() + driver.products * drivers + self.pass.len()
     }
 
     /// How many sums each chunk gives.
@@ -311,7 +303,6 @@ impl Round {
         if chunk.runs.is_empty() {
             return Ok(Summed { sums: Shares::zeros(self.sums()), left: Left::default() });
         }
-        cx.foresee(self.products(&chunk.runs)).await?;
         self.pass.run(cx, self.job.terms.seed, chunk, if chunk.left.is_some() { &[] } else { self.recap() }).await
     }
 

@@ -28,6 +28,7 @@ mod measures;
 mod number;
 mod pass;
 mod prepare;
+mod probing;
 mod reading;
 mod regression;
 mod rollup;

@@ -9,16 +9,20 @@ use ledgerline_query::{Expr, Measure, Outputs, Table};
 use ledgerline_sharing::{Fp, Shares};
 
 use crate::circuit::Circuit;
-use crate::descent::{Descent, Probing, Search, open_digits};
+use crate::descent::{Descent, Search};
 use crate::enough::Tests;
 use crate::groups::{ByCell, Groups};
 use crate::measures::{Measures, Summand};
 use crate::pass::Pass;
+use crate::probing::Probing;
 use crate::reading::{Places, Read, Reading};
 use crate::rollup::Rollup;
 use crate::tally::Tallies;
 use crate::wire::Wire;
 use crate::{Conclusion, ForeignProgress, Progress, Terms};
+
+/// The most that are made in one batch.
+const MOST_MASKS: usize = 4096;
 
 type Cells = Vec<Option<Vec<i128>>>;
 
@@ -178,7 +182,7 @@ impl TableRound {
         }
     }
 
-    /// How many elements the home brings from the round before: what is wanted, for each measure of each cell.
+    /// How many elements the home brings from the round before: what is spare, for each measure of each cell.
     pub fn kept(&self) -> usize {
         self.progress.cells.len() * self.shape.1
     }
@@ -186,7 +190,7 @@ impl TableRound {
     /// The fewest masks that the home spends, if no cell is withheld.
     pub fn masks(&self) -> usize {
         let first = self.first.as_ref().map_or(0, |(tests, measures)| tests.masks() + measures.masks() * self.shape.0);
-        first + Probing::new(self.searches.iter(), self.query.terms.rows).masks
+        first + self.probing().masks
     }
 
     /// Progress that this round could make: every cell published, leading digits that are low, and others of every value.
@@ -213,17 +217,18 @@ impl TableRound {
         kept: &[Fp],
         masks: &mut Masks,
     ) -> Result<Conclusion, Halt> {
-        let (is_first, width, rows) = (self.progress.round == 0, self.shape.1, self.query.terms.rows);
+        let width = self.shape.1;
         let mut cells = self.open_cells(cx, total, masks).await?;
         let slot = |search: &Search| search.cell * width + search.measure;
-        let wanted = |search: &Search| if is_first { search.first_wanted(total) } else { kept[slot(search)] };
         let searches = self.searches.iter().filter(|search| self.is_due(search, &cells[search.cell]));
-        let searches: Vec<_> = searches.map(|search| (search, wanted(search))).collect();
+        let searches: Vec<_> = searches.map(|search| (search, self.spare(search, total, kept))).collect();
 
-        let digits = open_digits(cx, total, &searches, rows, masks).await?;
+        let probing = self.probing();
+        masks.top_up(cx, (probing.masks * searches.len() / self.searches.len().max(1)).min(MOST_MASKS)).await?;
+        let digits = probing.open_digits(cx, total, &searches, masks).await?;
         let mut kept = Shares::zeros(cells.len() * width);
-        for ((search, wanted), digit) in searches.into_iter().zip(digits) {
-            kept[slot(search)] = search.still_wanted(total, wanted, digit);
+        for ((search, spare), digit) in searches.into_iter().zip(digits) {
+            kept[slot(search)] = search.still_spare(total, spare, digit);
             cells[search.cell].iter_mut().for_each(|measures| measures[search.measure] = search.floors[digit]);
         }
         let progress = Progress { round: self.progress.round + 1, cells };
@@ -233,7 +238,7 @@ impl TableRound {
         })
     }
 
-    /// What is still wanted, given the digits that this round is known to open.
+    /// What is still spare, given the digits that this round is known to open.
     pub fn recall(&self, total: &[Fp], kept: &[Fp], next: &Progress) -> Option<Shares> {
         let (cells, width) = self.shape;
         let mut still = Shares::zeros(cells * width);
@@ -242,10 +247,21 @@ impl TableRound {
             cell.as_ref().is_none_or(|measures| measures.len() == width).then_some(())?;
             let Some(measures) = cell.as_ref().filter(|_| self.is_due(search, cell)) else { continue };
             let digit = search.floors.iter().position(|floor| Some(floor) == measures.get(search.measure))?;
-            let wanted = if self.progress.round == 0 { search.first_wanted(total) } else { kept[slot] };
-            still[slot] = search.still_wanted(total, wanted, digit);
+            still[slot] = search.still_spare(total, self.spare(search, total, kept), digit);
         }
         Some(still)
+    }
+
+    /// What a search has spare as the round begins.
+    fn spare(&self, search: &Search, total: &[Fp], kept: &[Fp]) -> Fp {
+        match self.progress.round {
+            0 => search.first_spare(total),
+            _ => kept[search.cell * self.shape.1 + search.measure],
+        }
+    }
+
+    fn probing(&self) -> Probing {
+        Probing::new(self.query.reading.circuit().subject, &self.searches, self.query.terms.rows)
     }
 
     /// In the first round, opens which cells pass their tests, and only then, and only of those, the sums.

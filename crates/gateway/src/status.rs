@@ -50,7 +50,7 @@ pub async fn health(gateway: State<Arc<Gateway>>) -> Json<Value> {
     let count = async |partition: &Partition| {
         let member = partition.committee.members.iter().find(|member| !nodes[member.id.to_string()].is_null())?;
         let stocked = gateway.call(&member.id, Inventory(partition.id), PATIENCE).await.ok()?;
-        Some((partition.id.to_string(), stocked.products))
+        Some((partition.id.to_string(), stocked.masks))
     };
     let stock = Value::from_iter(join_all(current.state.partitions().map(count)).await.into_iter().flatten());
     let health = json!({"nodes": nodes, "stock": stock});

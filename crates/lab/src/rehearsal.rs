@@ -217,7 +217,7 @@ impl Conduct for Openings {
     fn uttering(&self, at: Moment, shares: &mut [Fp]) {
         if at.purpose == Purpose::Values {
             self.0.lock().expect("no member panicked").extend_from_slice(shares);
-        } else if matches!(at.purpose, Purpose::Products | Purpose::Tributes) {
+        } else if matches!(at.purpose, Purpose::Products | Purpose::Pieces) {
             self.1.fetch_add(shares.len(), Relaxed);
         }
     }

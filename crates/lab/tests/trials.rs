@@ -43,6 +43,15 @@ fn kings_keep_the_promises() {
     }
 }
 
+#[test]
+fn transfers_through_kings_keep_the_promises() {
+    for (n, seeds) in [(4, 150), (7, 60), (13, 25), (31, 2)] {
+        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        let sweep = Sweep::run(n, Trial::KING_TRANSFERS..Trial::KING_TRANSFERS + seeds, threads);
+        assert!(sweep.failures.is_empty() && (n == 31 || sweep.named.contains_key(&Offence::WrongTransfer)), "{sweep}");
+    }
+}
+
 /// Two honest senders' attempts stalled in the storm. They were then left out for good, so that no 2t+1 ever agreed.
 #[test]
 fn laggards_are_taken_back_after_an_inconclusive_transfer() {

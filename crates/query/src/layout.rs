@@ -144,11 +144,9 @@ pub enum Storage {
     /// One element, which can be summed and multiplied.
     Plain,
     /// One-hot digits of its distance from the smallest value, which can also be compared and ranked. The tiers follow
-    /// one another along the range. A value lies in one only, so their digits share the same stored elements.
+    /// one another along the range. A value lies in one only, so their digits share the same stored elements, and
+    /// the value is stored beside them.
     Indexed(Vec<Tier>),
-    /// The same digits in as many elements, of which one is the value itself. So a sum reads one element and not all, and
-    /// the last digit reads all and not its own. An index of several tiers always has the value too.
-    Both(Vec<Tier>),
 }
 
 impl Storage {
@@ -159,7 +157,7 @@ impl Storage {
     fn tiers(&self) -> Option<&[Tier]> {
         match self {
             Self::Plain => None,
-            Self::Indexed(tiers) | Self::Both(tiers) => Some(tiers),
+            Self::Indexed(tiers) => Some(tiers),
         }
     }
 
@@ -170,7 +168,7 @@ impl Storage {
         let lead: u64 = tiers.iter().map(|tier| u64::from(tier.buckets)).sum();
         let sound = |tier: &Tier| tier.buckets > 0 && tier.radices.iter().all(|radix| (2..=MAX_RADIX).contains(radix));
         // Only a number has tiers or a value of its own, and a comparison with NULL is not planned for.
-        let shaped = (is_number || matches!(self, Self::Indexed(_)) && tiers.len() == 1) && !attribute.is_nullable();
+        let shaped = (is_number || tiers.len() == 1) && !attribute.is_nullable();
         shaped && tiers.iter().all(sound) && lead <= MAX_RADIX.into() && (span..=MAX_CAPACITY).contains(&capacity)
     }
 }
@@ -180,20 +178,26 @@ impl Storage {
 pub struct Layout(pub Vec<(Attribute, Storage)>);
 
 impl Layout {
-    /// Indexes the categories, the calendar, `duration_s` and `hourly_pay`, in 128 elements with 16 platforms.
+    /// Indexes the categories, the calendar, `duration_s` and `hourly_pay`, in 172 elements with 16 platforms.
     pub fn standard(platforms: usize) -> Self {
         let storage = |attribute| match attribute {
             Attribute::Platform => Storage::digits(platforms as u32, &[]),
             Attribute::Service => Storage::digits(4, &[]),
-            Attribute::Year | Attribute::Day => Storage::digits(2, &[4, 4]),
-            Attribute::Month => Storage::digits(4, &[3]),
+            Attribute::Year | Attribute::Day => Storage::digits(4, &[8]),
+            Attribute::Month => Storage::digits(12, &[]),
             Attribute::Hour => Storage::digits(4, &[6]),
             Attribute::Second => Storage::digits(2, &[2; 11]),
             Attribute::Weekday => Storage::digits(2, &[2; 2]),
-            Attribute::Duration => Storage::Both(vec![Tier { buckets: 2, radices: vec![2; 15] }]),
-            // Four digits up to $99 an hour, and plain bits from there on.
+            // The leading digit changes at each of the first five minutes, so leaving out short trips takes no product.
+            Attribute::Duration => Storage::Indexed(vec![
+                Tier { buckets: 1, radices: vec![2; 5] },
+                Tier { buckets: 1, radices: vec![3; 3] },
+                Tier { buckets: 4, radices: vec![2, 2, 3, 5] },
+                Tier { buckets: 1, radices: vec![2; 16] },
+            ]),
+            // Three digits up to $100.80 an hour, and plain bits from there on.
             Attribute::HourlyPay => Storage::Indexed(vec![
-                Tier { buckets: 9, radices: vec![11, 10, 10] },
+                Tier { buckets: 24, radices: vec![21, 20] },
                 Tier { buckets: 1, radices: vec![2; 31] },
             ]),
             _ => Storage::Plain,

@@ -70,8 +70,8 @@ fn assert_coherent(format: &Format, row: &[Fp]) {
 }
 
 #[test]
-fn a_trip_with_its_seal_fits_128_elements() {
-    assert_eq!(format(16).trips().stored_width() + 1, 128);
+fn a_trip_with_its_seal_takes_172_elements() {
+    assert_eq!(format(16).trips().stored_width() + 1, 172);
     assert_eq!(format(16).trips().upload_width(), 366);
 }
 
@@ -154,6 +154,6 @@ fn decoding_a_schema_checks_it() {
     assert_eq!(borsh::from_slice::<Schema>(&borsh::to_vec(&schema).unwrap()).unwrap(), schema);
     let json = serde_json::to_string(&schema).unwrap();
     assert_eq!(serde_json::from_str::<Schema>(&json).unwrap(), schema);
-    assert!(serde_json::from_str::<Schema>(&json.replace("[11,10,10]", "[11,0,10]")).is_err());
+    assert!(serde_json::from_str::<Schema>(&json.replace("[21,20]", "[21,0]")).is_err());
     assert_eq!(Schema::new(vec!["a".into(), "a".into()], names("p", 1)), Err(SchemaError::Repeated("a".into())));
 }

@@ -166,7 +166,7 @@ impl Commitment {
 
 /// The length of the longest parcel that an honest dealer of `len` elements makes.
 pub fn longest_parcel(len: usize) -> usize {
-    // A label, a salt and a kind come first.
+    // A label, a salt and a kind come first. A packed piece has no kind and no pad, and so is shorter.
     2 * size_of::<Digest>() + 1 + size_of::<Seed>().max(size_of::<Fp>() * (len + PAD))
 }
 

@@ -1,13 +1,14 @@
 //! The algebra under Ledgerline. Nothing here knows of keys, messages or time.
 //!
 //! The layers, each built on those before it: the [field](Fp), [vectors](vector) of its elements,
-//! [polynomials](polynomial) and their [decoding](decode), [dealings](dealing), [products](Product), and the
-//! [sumcheck] that proves them.
+//! [polynomials](polynomial) and their [decoding](decode), [dealings](dealing) and [packed ones](packing),
+//! [products](Product), and the [sumcheck] that proves them.
 
 pub mod dealing;
 mod decode;
 mod digest;
 mod field;
+pub mod packing;
 pub mod polynomial;
 mod prg;
 mod product;

@@ -122,7 +122,7 @@ impl<'a> Product<'a> {
         let mut outputs = vec![Fp::ZERO; self.pairs().count() * runs];
         for Term { left, right, spread: lengths } in &self.terms {
             if let Some(lengths) = lengths {
-                vector::add_products(&mut outputs, left[0], &spread(right[0], lengths));
+                vector::add_products_by_run(&mut outputs, left[0], right[0], lengths);
                 continue;
             } else if let Runs::Each = self.runs {
                 for (pair, (i, j)) in self.pairs().enumerate() {
@@ -193,8 +193,7 @@ impl<'a> Product<'a> {
         };
         for Term { left, spread, .. } in &self.terms {
             if let Some(lengths) = spread {
-                let ExtVec { re, im } = by_row.times(left[0]);
-                folded.append(ExtVec { re: vector::sum_runs(&re, lengths), im: vector::sum_runs(&im, lengths) });
+                folded.append_dots_by_run(by_row, left[0], lengths);
             } else if let [only] = left[..] {
                 folded.append_times(by_row, only);
             } else {

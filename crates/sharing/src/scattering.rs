@@ -1,7 +1,7 @@
 //! A different piece for each seat, under one public commitment.
 //!
 //! It has the form of a [dealing](crate::dealing), so that it travels and is disputed as one. But the pieces lie on no
-//! polynomial: the check is zero, and nobody reads it. They have no salts either, so a piece must be a seed or no secret.
+//! polynomial: the check is zero, and nobody reads it. A piece must carry its own salt, as [packed](crate::packing) ones do.
 
 use bytes::Bytes;
 
@@ -9,20 +9,19 @@ use crate::dealing::{Commitment, Dealing, ParcelError, hash, label};
 use crate::{Digest, Ext, Field, Fp, Shares};
 
 impl Dealing {
-    /// Gives each seat its piece, which has `len` elements or none.
+    /// Gives each seat its piece. `len` is stated in the commitment, and tells a judge how long each piece should be.
     pub fn scatter(context: &Digest, len: usize, pieces: &[&[Fp]]) -> Self {
         let parcels = Vec::from_iter(pieces.iter().enumerate().map(|(seat, piece)| parcel(context, seat, piece)));
-        let (hashes, check) =
-            (parcels.iter().map(|it| hash(it)).collect(), vec![Ext::ZERO; (pieces.len() - 1) / 3 + 1]);
+        let hashes = parcels.iter().map(|parcel| hash(parcel)).collect();
+        let check = vec![Ext::ZERO; (pieces.len() - 1) / 3 + 1];
         let len = len.try_into().expect("a piece has fewer than 2^32 elements");
         Self { commitment: Commitment { len, hashes, check }, parcels }
     }
 }
 
 impl Commitment {
-    /// Checks the parcel of `seat`, whose piece is due to be empty unless `is_served`.
-    pub fn piece(&self, context: &Digest, seat: usize, is_served: bool, parcel: &[u8]) -> Result<Shares, ParcelError> {
-        let len = if is_served { self.len as usize } else { 0 };
+    /// Checks the parcel of `seat`, whose piece is due to have `len` elements.
+    pub fn piece(&self, context: &Digest, seat: usize, len: usize, parcel: &[u8]) -> Result<Shares, ParcelError> {
         let piece = Fp::from_bytes(self.promised(context, seat, parcel)?).filter(|piece| piece.len() == len);
         piece.map(Shares::from).ok_or(ParcelError::Faulty)
     }

@@ -42,13 +42,17 @@ impl Shares {
         Self::combine(&vec![Fp::ONE; vectors.len()], vectors)
     }
 
-    /// Moves the last `most` elements, or all that there are, onto the end of `other`.
-    pub fn drain_into(&mut self, most: usize, other: &mut Vec<Fp>) {
-        let rest = self.len().saturating_sub(most);
-        other.extend_from_slice(&self[rest..]);
-        self[rest..].fill(Fp::ZERO);
+    /// The first `len` elements, with shares of zero for any that there are not.
+    #[must_use]
+    pub fn resized(mut self, len: usize) -> Self {
+        if len > self.0.capacity() {
+            return Self::concat([&self[..], &vec![Fp::ZERO; len - self.len()]]);
+        }
+        let kept = len.min(self.len());
+        self[kept..].fill(Fp::ZERO);
         std::hint::black_box(&self.0);
-        self.0.truncate(rest);
+        self.0.resize(len, Fp::ZERO);
+        self
     }
 
     /// Vectors laid end to end.

@@ -2,7 +2,7 @@
 
 use ledgerline_sharing::dealing::{self, Dealing, ParcelError};
 use ledgerline_sharing::polynomial::{Point, Polynomial, interpolate};
-use ledgerline_sharing::sumcheck::{Claimed, blinded_claim, halved_claim};
+use ledgerline_sharing::sumcheck::{Claimed, blinded_claim, folded_claim};
 use ledgerline_sharing::{Digest, Ext, Factor, Field, Fp, Prg, Product, Runs, Seed, decode, inverse_square_roots};
 
 fn coins() -> Prg {
@@ -95,10 +95,10 @@ fn a_check_polynomial_of_higher_degree_does_not_fit() {
 fn proof_passes(product: &Product, outputs: &[Fp], coins: &mut Prg) -> bool {
     let mut claimed = Claimed::default();
     let mut claim = product.fold(coins, &mut claimed).dot(outputs);
-    while claimed.halvings() > 0 {
+    while claimed.terms() > 1 {
         let r = coins.ext();
-        claim = halved_claim(claim, claimed.statement(), r);
-        claimed = claimed.halved(r);
+        claim = folded_claim(claim, &claimed.statement(), r);
+        claimed = claimed.folded(r);
     }
     let (blinds, r) = ([coins.ext(), coins.ext()], coins.ext());
     let [u, v] = claimed.blinded(blinds, r);

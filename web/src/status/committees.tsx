@@ -9,7 +9,7 @@ import { counted, short, whole } from "../ui/words.ts";
 export interface Health {
   /** Each node's own word, if it gave one. */
   nodes?: Record<string, { behind_ms: number } | null>;
-  /** By partition, the products that it has in stock. */
+  /** By partition, the masks that it has in stock. */
   stock?: Record<number, number>;
 }
 

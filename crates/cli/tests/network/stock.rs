@@ -1,4 +1,4 @@
-//! Products through kings on real nodes, with stock and without.
+//! Products through kings on real nodes, with masks in stock and without.
 
 use serde_json::json;
 
@@ -21,14 +21,10 @@ fn a_median_is_the_same_with_stock_after_a_restart_and_with_a_liar_who_is_named(
         let done = network.run(&["query", "SELECT median(hourly_pay) FROM trips", "--timeout", "180s"]).ok().pop();
         assert_eq!(done.unwrap()["rows"], json!([[pay[(pay.len() - 1) / 2]]]));
     };
-    let stock = |kind: &str| network.status()["partitions"][0]["stock"][kind].as_u64().unwrap_or(0);
+    let stock = || network.status()["partitions"][0]["stock"]["masks"].as_u64().unwrap_or(0);
 
-    // A busy machine may leave a member out of a crate, and the job then goes without.
-    eventually("a job has drawn on the stock", || {
-        eventually("there is stock", || stock("products") > 0 && stock("masks") > 0);
-        ask();
-        stock("products_used") > 0
-    });
+    eventually("there is stock", || stock() > 0);
+    ask();
 
     network.kill(&[1]);
     network.restart();

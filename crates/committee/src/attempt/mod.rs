@@ -131,14 +131,13 @@ impl<O: Send> Attempt<O> {
 
     fn speak(&mut self, speech: Speech) {
         let (setting, step) = (self.setting.clone(), self.steps.len() - 1);
-        let (body, parcels) = match speech {
-            Speech::Silence => return,
-            Speech::Elements(elements) => (Bytes::copy_from_slice(Fp::as_bytes(&elements)), Vec::new()),
-            Speech::Dealing(values) => {
-                let Dealing { commitment, parcels } = self.dealing(step, &values);
-                self.steps[step].dealt = Some(values.into());
+        let (body, parcels) = match (self.dealing(step, &speech), speech) {
+            (Some(Dealing { commitment, parcels }), dealt) => {
+                self.steps[step].dealt = Some(dealt);
                 (borsh::to_vec(&commitment).expect("a vector accepts every write").into(), parcels)
             }
+            (None, Speech::Elements(elements)) => (Bytes::copy_from_slice(Fp::as_bytes(&elements)), Vec::new()),
+            (None, _) => return,
         };
         let Round { purpose, overheard, .. } = self.steps[step].round;
         let header =
@@ -150,16 +149,21 @@ impl<O: Send> Attempt<O> {
         self.steps[step].notes.insert(setting.me, note);
     }
 
-    /// This member's dealing in a step. Its coins are the step's own, so parcels need not be kept.
-    fn dealing(&self, step: usize, values: &[Fp]) -> Dealing {
-        let (Setting { id, task, me, .. }, round) = (&*self.setting, &self.steps[step].round);
-        if round.purpose.scatters() {
-            let mut pieces = vec![&values[..0]; task.committee.n()];
-            round.speakers.iter().zip(values.chunks(round.len)).for_each(|(&member, piece)| pieces[member] = piece);
-            return Dealing::scatter(&dealing_context(id, step, *me), round.len, &pieces);
+    /// This member's dealing in a step, if it makes one. Its coins are the step's own, so parcels need not be kept.
+    fn dealing(&self, step: usize, speech: &Speech) -> Option<Dealing> {
+        let Setting { id, task, plan, me, .. } = &*self.setting;
+        let (context, n) = (dealing_context(id, step, *me), task.committee.n());
+        match speech {
+            Speech::Silence | Speech::Elements(_) => None,
+            Speech::Dealing(values) => {
+                let mut coins = Prg::new(&self.secret.derive(&("dealing", step)));
+                Some(Dealing::new(&context, n, *me, values, &mut coins))
+            }
+            Speech::Pieces(pieces) => {
+                let piece = |seat| plan.rank(task, seat).map_or(&[][..], |rank| &pieces[rank]);
+                Some(Dealing::scatter(&context, self.steps[step].round.len, &Vec::from_iter((0..n).map(piece))))
+            }
         }
-        let mut coins = Prg::new(&self.secret.derive(&("dealing", step)));
-        Dealing::new(&dealing_context(id, step, *me), task.committee.n(), *me, values, &mut coins)
     }
 
     /// Records a note, and examines it if it is of use.
@@ -168,15 +172,15 @@ impl<O: Send> Attempt<O> {
             return;
         }
         let Round { purpose, len, .. } = self.steps[step].round;
-        let Setting { task, me, conduct, .. } = &*self.setting.clone();
+        let Setting { task, plan, me, conduct, .. } = &*self.setting.clone();
         let vector = if purpose.deals() {
             let Some(commitment) = note.commitment().filter(|c| c.fits(task.committee.n(), len)) else { return };
             if task.computes(*me) {
                 // Evidence too long to send would stop this member and convince nobody, so it counts as never sent.
                 let Some(parcel) = parcel.filter(|parcel| parcel.len() <= longest_parcel(len)) else { return };
-                let (context, in_crew) = (note.header().context(), self.steps[step].round.speakers.contains(me));
+                let context = note.header().context();
                 let unpacked = if purpose.scatters() {
-                    commitment.piece(&context, *me, in_crew, &parcel)
+                    commitment.piece(&context, *me, plan.piece_len(task, *me, len), &parcel)
                 } else {
                     commitment.unpack(&context, *me, &parcel)
                 };

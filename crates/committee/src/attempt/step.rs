@@ -7,7 +7,7 @@ use ledgerline_sharing::{Digest, Shares};
 use super::opening::Tally;
 use super::witness::Witnessed;
 use crate::Place;
-use crate::exchange::Round;
+use crate::exchange::{Round, Speech};
 use crate::note::Note;
 
 pub(super) struct Step {
@@ -21,7 +21,7 @@ pub(super) struct Step {
     /// What they gave this member, until the program takes it.
     pub vectors: BTreeMap<Place, Shares>,
     /// What this member dealt. It is dealt again, alike, for those who say that they never got it.
-    pub dealt: Option<Shares>,
+    pub dealt: Option<Speech>,
     pub tally: Option<Tally>,
     pub witnessed: Witnessed,
     /// Whether this member has shown its view because of this step.

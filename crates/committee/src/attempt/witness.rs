@@ -238,8 +238,8 @@ impl<O: Send> Attempt<O> {
     }
 
     fn parcel(&mut self, step: usize, member: Place) -> Option<Bytes> {
-        if let Some(values) = self.steps[step].dealt.take() {
-            self.steps[step].witnessed.parcels = Some(self.dealing(step, &values).parcels);
+        if let Some(dealt) = self.steps[step].dealt.take() {
+            self.steps[step].witnessed.parcels = self.dealing(step, &dealt).map(|dealing| dealing.parcels);
         }
         self.steps[step].witnessed.parcels.as_ref()?.get(member).cloned()
     }

@@ -5,11 +5,9 @@ use std::ops::Range;
 use ledgerline_sharing::{Digest, Field, Fp, Shares, inverse_square_roots};
 
 use super::open_is_zero;
-use crate::{Context, Halt};
+use crate::{Context, Halt, WORTH_KINGS};
 
 const BITS: usize = 64;
-/// From this many bits, the steps of kings cost less than an opening.
-const WORTH_KINGS: usize = 1 << 12;
 
 /// Shares `count` uniform bits. The square of a random element is opened; which root that element was is the bit.
 pub async fn random_bits(cx: &mut Context, count: usize) -> Result<Shares, Halt> {

@@ -1,127 +1,97 @@
-//! Finding who lied to a king, or as one, when every proof holds and the sums are wrong all the same.
+//! Fault localisation, as in dispute control (Beerliová-Trubíniová and Hirt, 2006): finding who lied to a king or as one.
 //!
-//! All that is shown here is known to the liars already, or could have been: tributes go to kings, who may be anybody, and
-//! a seed is shown only for a pair that has a liar in it. Members all find the same culprit, and say so.
+//! A check has found that the fold of a [reshared](super::kings) vector is not that of its senders' points. Both ends of
+//! each piece deal what it adds to that fold. Then the error lies within a sender's account, within a receiver's, or between
+//! the two ends of a piece, which is shown. Nothing else is: all that is opened is zero among the honest, or known to a liar.
 
+use ledgerline_sharing::packing::piece_len;
 use ledgerline_sharing::polynomial::{Point, interpolate};
-use ledgerline_sharing::vector::ExtVec;
-use ledgerline_sharing::{Ext, Field, Fp, Shares};
+use ledgerline_sharing::{Ext, Field, Fp};
 
 use super::Judgement;
-use super::kings::{SEED, veil};
 use crate::exchange::Round;
 use crate::note::Purpose;
 use crate::workings::Batch;
-use crate::{Context, Halt, Place};
+use crate::{Context, Halt, Place, Plan};
 
-/// Why an inquest stops early.
-enum Stop {
-    /// The rank of a liar.
-    Guilty(usize),
-    Halted(Halt),
-}
-
-impl From<Halt> for Stop {
-    fn from(halt: Halt) -> Self {
-        Self::Halted(halt)
-    }
+/// This member's shares of what a sender says of the fold.
+pub(super) struct Account {
+    /// The fold of its points, which a check has borne out.
+    pub points: Ext,
+    /// What each of its pieces adds, by the receiver's rank.
+    pub pieces: Vec<Ext>,
 }
 
 impl Context {
-    /// Names one liar. `folds` are this member's shares of what each of the crew has proved.
-    pub(super) async fn inquire(&mut self, batches: &[Batch], folds: &[Ext]) -> Halt {
-        let rank = match self.find_liar(batches, folds).await {
-            Stop::Guilty(rank) => rank,
-            Stop::Halted(halt) => return halt,
+    /// Names one liar. All the batches have the same senders, whose accounts cover them all.
+    pub(super) async fn inquire(&mut self, batches: &[Batch], accounts: &[Account]) -> Halt {
+        let liar = match self.find_liar(batches, accounts).await {
+            Ok(liar) => liar,
+            Err(halt) => return halt,
         };
-        self.reveal(Purpose::Finding, vec![Fp::new(rank as u64)]).await.err().unwrap_or(Halt::Spoilt)
+        self.reveal(Purpose::Finding, vec![Fp::new(liar as u64)]).await.err().unwrap_or(Halt::Spoilt)
     }
 
-    async fn find_liar(&mut self, batches: &[Batch], folds: &[Ext]) -> Stop {
-        let steps = async {
-            let tributes = self.disclose_tributes(batches).await?;
-            let (pair, veils) = self.compare_veils(batches, folds, &tributes).await?;
-            self.lift_veil(batches, pair, veils).await
-        };
-        steps.await.map_or_else(|stop| stop, Stop::Guilty)
-    }
-
-    /// Holds each of the crew to the tributes that it committed to, and each king to their sum. Returns their folds.
-    async fn disclose_tributes(&mut self, batches: &[Batch]) -> Result<Vec<Ext>, Stop> {
-        let crew = self.crew();
-        let mut folds = vec![Ext::ZERO; crew.len()];
-        for batch in batches {
-            let (realm, mine) = (batch.sums[0].len(), batch.own_tribute.clone());
-            let mine = mine.map(|tribute| self.uttered(Purpose::Disclosure, tribute));
-            let tributes = self.state(Purpose::Disclosure, realm * crew.len(), mine).await?;
-            let sent = |&from, tribute: &[Fp]| {
-                crew.iter().zip(tribute.chunks(realm)).all(|(&king, piece)| batch.tributes.has(from, king, piece))
-            };
-            convict(crew.iter().zip(&tributes).map(|(from, tribute)| !sent(from, tribute)))?;
-            convict(Shares::sum(&tributes).chunks(realm).zip(&batch.sums).map(|(right, stated)| *right != **stated))?;
-            folds.iter_mut().zip(&tributes).for_each(|(fold, tribute)| *fold += batch.fold(tribute));
-        }
-        Ok(folds)
-    }
-
-    /// The crew deal the folds of their veils, which must account for their tributes. Returns the ranks of a pair that
-    /// differ on theirs, and this member's share of what the first of them dealt.
-    async fn compare_veils(
-        &mut self,
-        batches: &[Batch],
-        folds: &[Ext],
-        tributes: &[Ext],
-    ) -> Result<([usize; 2], Ext), Stop> {
-        let (crew, weights) = (self.crew(), self.crew_weights());
-        let own_veils = self.rank().zip(self.supplies.veils.as_ref()).map(|(rank, veils)| {
-            let sign = |other: usize| Fp::signed(other.cmp(&rank) as i64);
-            Ext::to_pairs(veils.seeds.iter().enumerate().map(|(other, seed)| folded_veil(seed, batches) * sign(other)))
+    async fn find_liar(&mut self, batches: &[Batch], accounts: &[Account]) -> Result<Place, Halt> {
+        let (crew, senders, weights) = (self.crew(), &batches[0].reshared.senders, &batches[0].reshared.weights);
+        let own = self.rank().map(|rank| {
+            let from = |sender: usize| batches.iter().map(|batch| batch.piece(rank, &batch.reshared.got[sender])).sum();
+            self.uttered(Purpose::Fingerprints, Ext::to_pairs((0..senders.len()).map(from)))
         });
-        let mine = own_veils.map(|veils| self.uttered(Purpose::Fingerprints, veils));
-        let veils = self.deal(Round::new(Purpose::Fingerprints, &crew, 2 * crew.len()), mine).await?;
-        let veils = Vec::from_iter(veils.iter().map(|dealt| Ext::from_pairs(dealt)));
+        let got = self.deal(Round::new(Purpose::Fingerprints, &crew, 2 * senders.len()), own).await?;
+        let got = Vec::from_iter(got.iter().map(|dealt| Ext::from_pairs(dealt)));
 
-        let ranks = 0..crew.len();
-        let unexplained = |d: usize| tributes[d] - folds[d] * weights[d] - veils[d].iter().copied().sum();
-        // A member has no veil with itself, so that "pair" must add up to zero too.
-        let pairs = Vec::from_iter(ranks.clone().flat_map(|d| (d..crew.len()).map(move |j| [d, j])));
-        let discrepancies = ranks.map(unexplained).chain(pairs.iter().map(|&[d, j]| veils[d][j] + veils[j][d]));
-        let opened = Ext::from_pairs(&self.reveal(Purpose::Discrepancies, Ext::to_pairs(discrepancies)).await?);
-        let (alone, in_pairs) = opened.split_at(crew.len());
-        convict(alone.iter().map(|&rest| rest != Ext::ZERO))?;
-        // Were these all zero too, the sums would have been right.
-        match pairs.into_iter().zip(in_pairs).find(|(_, sum)| **sum != Ext::ZERO).ok_or(Halt::Spoilt)?.0 {
-            [d, j] if d == j => Err(Stop::Guilty(d)),
-            [d, j] => Ok(([d, j], veils[d][j])),
+        let of_senders = accounts.iter().zip(weights).map(|(account, &weight)| {
+            let sent: Ext = account.pieces.iter().copied().sum();
+            sent - account.points * weight
+        });
+        let of_receivers = got.iter().enumerate().map(|(rank, got)| {
+            let dealt: Ext = batches.iter().map(|batch| batch.sum(rank, &batch.reshared.sums[rank])).sum();
+            dealt - got.iter().copied().sum()
+        });
+        let pairs = Vec::from_iter((0..senders.len()).flat_map(|from| (0..crew.len()).map(move |to| (from, to))));
+        let of_pairs = pairs.iter().map(|&(from, to)| accounts[from].pieces[to] - got[to][from]);
+        let discrepancies = Ext::to_pairs(of_senders.chain(of_receivers).chain(of_pairs));
+        let opened = Ext::from_pairs(&self.reveal(Purpose::Discrepancies, discrepancies).await?);
+
+        // Were these all zero, the check would have passed.
+        let first = opened.iter().position(|&discrepancy| discrepancy != Ext::ZERO).ok_or(Halt::Spoilt)?;
+        if let Some(&alone) = senders.iter().chain(&crew).nth(first) {
+            return Ok(alone);
         }
+        let (from, to) = pairs[first - senders.len() - crew.len()];
+        self.settle_dispute(batches, from, to, accounts[from].pieces[to]).await
     }
 
-    /// The first of a pair shows their seed. Returns the rank of whichever has not followed it.
-    async fn lift_veil(&mut self, batches: &[Batch], [first, second]: [usize; 2], dealt: Ext) -> Result<usize, Stop> {
-        let (crew, veils) = (self.crew(), self.supplies.veils.take().expect("there have been kings"));
-        let shown = |rank| if rank == first { veils.seeds[second].to_vec() } else { vec![Fp::ZERO; SEED] };
-        let mine = self.rank().map(|rank| self.uttered(Purpose::Disclosure, shown(rank)));
-        let seed = self.state(Purpose::Disclosure, SEED, mine).await?.swap_remove(first);
-        if !veils.scattered.has(crew[first], crew[second], &seed) {
-            return Ok(first);
+    /// A receiver shows what a sender gave it. `claimed` is this member's share of what the sender says that adds.
+    async fn settle_dispute(&mut self, batches: &[Batch], from: usize, to: usize, claimed: Ext) -> Result<Place, Halt> {
+        let (sender, receiver) = (batches[0].reshared.senders[from], self.crew()[to]);
+        let mut error = claimed;
+        for batch @ Batch { reshared, .. } in batches {
+            let len = piece_len(self.task().committee.t(), reshared.packing.slice(), Some(to));
+            let own =
+                (self.place() == receiver).then(|| self.uttered(Purpose::Disclosure, reshared.got[from].to_vec()));
+            let piece = self.state(Round::new(Purpose::Disclosure, &[receiver], len), own).await?.remove(0);
+            if !reshared.scattered.has(sender, receiver, &piece) {
+                return Ok(receiver);
+            }
+            error -= batch.piece(to, &piece);
         }
-        let error = self.reveal(Purpose::Discrepancies, Ext::to_pairs([dealt - folded_veil(&seed, batches)])).await?;
-        Ok(if error == [Fp::ZERO; 2] { second } else { first })
+        let error = self.reveal(Purpose::Discrepancies, Ext::to_pairs([error])).await?;
+        Ok(if error == [Fp::ZERO; 2] { receiver } else { sender })
     }
 }
 
-/// Stops at the first of the crew who is guilty.
-fn convict(mut guilty: impl Iterator<Item = bool>) -> Result<(), Stop> {
-    guilty.position(|is_guilty| is_guilty).map_or(Ok(()), |rank| Err(Stop::Guilty(rank)))
+/// What a sender's pieces add to the fold of some batches, by the receiver's rank. `None` if this member is no sender.
+pub(super) fn own_pieces(batches: &[Batch]) -> Option<Vec<Ext>> {
+    let sent = batches.iter().map(|batch| batch.reshared.sent.as_deref()).collect::<Option<Vec<_>>>()?;
+    let to = |rank: usize| batches.iter().zip(&sent).map(|(batch, sent)| batch.piece(rank, &sent[rank])).sum();
+    Some((0..sent[0].len()).map(to).collect())
 }
 
-fn folded_veil(seed: &[Fp], batches: &[Batch]) -> Ext {
-    let outputs = |batch: &Batch| batch.by_output.iter().map(ExtVec::len).sum();
-    batches.iter().map(|batch| batch.fold(&veil(seed, &batch.name).elements(outputs(batch)))).sum()
-}
-
-/// A finding is the rank that 2t+1 members give.
-pub(super) fn judge(crew: &[Place], shares: &[(Place, impl AsRef<[Fp]>)]) -> Option<Judgement> {
-    let [rank] = interpolate(shares, Point::SECRET)[..] else { return None };
-    Some(Judgement { culprits: vec![*crew.get(usize::try_from(rank.value()).ok()?)?], spoilt: true })
+/// A finding is the place that 2t+1 members give.
+pub(super) fn judge(plan: &Plan, shares: &[(Place, impl AsRef<[Fp]>)]) -> Option<Judgement> {
+    let [found] = interpolate(shares, Point::SECRET)[..] else { return None };
+    let liar = plan.everybody().find(|&place| place as u64 == found.value())?;
+    Some(Judgement { culprits: vec![liar], spoilt: true })
 }

@@ -10,10 +10,9 @@ mod transfer;
 
 use ledgerline_sharing::Fp;
 
-pub use self::multiply::WORTH_SUPPLIES;
-pub use self::random::{Randoms, Voucher};
-pub use self::seal::{SealKey, SealedTable, rescue};
-pub use self::transfer::transfer;
+pub use self::kings::WORTH_KINGS;
+pub use self::seal::{SealKey, SealedTable, rescue, rescue_through_kings};
+pub use self::transfer::{transfer, transfer_by_dealing, transfer_through_kings};
 use crate::note::Purpose;
 use crate::{Place, Plan, Task};
 
@@ -34,7 +33,7 @@ pub(crate) fn judge(
     match purpose {
         Purpose::ProofCheck => proof::judge(&plan.crew(task), shares),
         Purpose::Differences => transfer::judge(task, &plan.senders(task), shares),
-        Purpose::Finding => inquest::judge(&plan.crew(task), shares),
+        Purpose::Finding => inquest::judge(plan, shares),
         _ => None,
     }
 }

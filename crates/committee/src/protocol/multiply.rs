@@ -1,37 +1,62 @@
-//! Multiplication after Gennaro, Rabin and Rabin: the crew multiply their own shares, which gives points on polynomials
+//! Multiplication after Gennaro, Rabin and Rabin (1998): the crew multiply their own shares, which gives points on polynomials
 //! of degree 2t, and deal the results; everybody interpolates the dealings. Long batches go [through kings](super::kings).
 
 use ledgerline_sharing::polynomial::{Point, lagrange};
-use ledgerline_sharing::{Fp, Product, Shares};
+use ledgerline_sharing::{Ext, Field, Fp, Product, Shares};
 
+use super::WORTH_KINGS;
 use crate::exchange::Round;
 use crate::note::Purpose;
+use crate::workings::{Batch, Fold};
 use crate::{Context, Halt};
-
-/// Below this many outputs, the kings' second step costs more than they save.
-const WORTH_A_STEP: usize = 1 << 12;
-/// From this many outputs, kings are worth even making their supplies on the spot.
-pub const WORTH_SUPPLIES: usize = 1 << 15;
 
 impl Context {
     /// Makes a batch of products in whichever way is cheaper, and returns each one's outputs.
     ///
     /// They can be used at once. They are proved before the next opening, or else before the attempt gives its result.
     pub async fn multiply(&mut self, products: &[Product<'_>]) -> Result<Vec<Shares>, Halt> {
-        let outputs = outputs(products);
-        if outputs >= WORTH_SUPPLIES || (WORTH_A_STEP..=self.supplies.len()).contains(&outputs) {
-            self.multiply_through_kings(products).await
-        } else {
-            self.multiply_by_dealing(products).await
+        match outputs(products) {
+            ..WORTH_KINGS => self.multiply_by_dealing(products).await,
+            _ => self.multiply_through_kings(products).await,
         }
     }
 
-    /// Says that about so many outputs are coming, in several batches, so that one step can make supplies for them all.
-    pub async fn foresee(&mut self, outputs: usize) -> Result<(), Halt> {
-        if outputs >= WORTH_SUPPLIES { self.top_up(outputs).await } else { Ok(()) }
+    /// Makes a batch in two steps.
+    pub async fn multiply_through_kings(&mut self, products: &[Product<'_>]) -> Result<Vec<Shares>, Halt> {
+        let all = self.reshare_products(products, Purpose::Sums).await?;
+        if products.len() == 1 {
+            return Ok(vec![all]);
+        }
+        let mut rest = &all[..];
+        let own = |product: &Product| rest.split_off(..product.outputs()).expect("each has its outputs").into();
+        Ok(products.iter().map(own).collect())
     }
 
-    /// Makes a batch in one step, with no supplies. In a committee of 13 that sends 72 elements an output.
+    /// Shares `count` uniform elements, and has the crew state their squares, which takes a sixth of the bytes of making
+    /// and opening them. They depend on nothing else, not even on another's lie, so they may be public before their proof.
+    pub async fn random_with_squares(&mut self, count: usize) -> Result<(Shares, Vec<Fp>), Halt> {
+        let roots = self.random(count).await?;
+        let squares = self.reshare_products(&[Product::each(&roots, &roots)], Purpose::PublicSums).await?;
+        self.prove().await?;
+        Ok((roots, squares.into_vec()))
+    }
+
+    /// Returns all the outputs, end to end, and keeps what their proof needs.
+    async fn reshare_products(&mut self, products: &[Product<'_>], sums: Purpose) -> Result<Shares, Halt> {
+        let own = self.rank().map(|_| Shares::from(evaluate(products)));
+        let (results, reshared) = self.reshare(&self.crew(), outputs(products), own.clone(), sums).await?;
+        let mut challenge = self.challenge();
+        let unproved = self.unproved.get_or_insert_default();
+        let weights = products.iter().map(|product| product.fold(&mut challenge, &mut unproved.claimed));
+        let batch = Batch { reshared, fold: Fold::Weights(weights.collect()) };
+        let so_far = unproved.through_kings.get_or_insert_default();
+        so_far.results += batch.of(&results);
+        so_far.own += own.map_or(Ext::ZERO, |own| batch.of(&own));
+        so_far.batches.push(batch);
+        Ok(results)
+    }
+
+    /// Makes a batch in one step. In a committee of 13 that sends 72 elements an output.
     pub async fn multiply_by_dealing(&mut self, products: &[Product<'_>]) -> Result<Vec<Shares>, Halt> {
         let dealings = self.deal_products(outputs(products), self.rank().map(|_| evaluate(products))).await?;
         let (weights, mut challenge) = (self.crew_weights(), self.challenge());
@@ -83,12 +108,12 @@ impl Context {
     }
 }
 
-pub(super) fn outputs(products: &[Product]) -> usize {
+fn outputs(products: &[Product]) -> usize {
     products.iter().map(Product::outputs).sum()
 }
 
 /// This member's products of its own shares, end to end.
-pub(super) fn evaluate(products: &[Product]) -> Vec<Fp> {
+fn evaluate(products: &[Product]) -> Vec<Fp> {
     let mut each = products.iter().map(Product::evaluate);
     let mut all = each.next().unwrap_or_default();
     each.for_each(|outputs| all.extend(outputs));

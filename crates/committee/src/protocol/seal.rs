@@ -94,17 +94,48 @@ pub async fn rescue(
     shapes: &[(usize, usize)],
     held: Option<&[Fp]>,
 ) -> Result<Vec<SealedTable>, Halt> {
-    let (senders, needed) = (cx.senders(), cx.task().source().t() + 1);
-    let len = shapes.iter().map(|&(width, rows)| SealedTable::flat_len(width, rows)).sum();
+    let (senders, needed, len) = (cx.senders(), cx.task().source().t() + 1, flat_len(shapes));
     if senders.len() < needed {
         return Err(Halt::Abstained);
     }
     let mine = holding(cx, len, held)?.map(|held| cx.uttered(Purpose::Shares, held.to_vec()));
     let dealings = cx.deal(Round::new(Purpose::Shares, &senders, len), mine).await?;
-    let gaps = Gaps::new(cx, &dealings, shapes).await?;
+    let seats = Vec::from_iter(seats(cx.task(), &senders));
+    find_sealed(cx, shapes, &seats, &dealings, needed).await
+}
 
-    let points: Vec<_> = seats(cx.task(), &senders).map(Point::seat).collect();
-    let (mut subsets, mut batch_size) = (subsets(senders.len(), needed, &mut cx.challenge()), 1);
+/// A rescue from exactly t+1 senders, whose one combination is made [through kings](super::kings). That sends under half as
+/// much, but one liar among the senders or the crew makes it inconclusive, and is not named. Then use [`rescue`].
+pub async fn rescue_through_kings(
+    cx: &mut Context,
+    shapes: &[(usize, usize)],
+    held: Option<&[Fp]>,
+) -> Result<Vec<SealedTable>, Halt> {
+    let (senders, len) = (cx.senders(), flat_len(shapes));
+    if senders.len() != cx.task().source().t() + 1 {
+        return Err(Halt::Abstained);
+    }
+    let own = holding(cx, len, held)?.map(Shares::from);
+    let (shares, _) = cx.reshare(&senders, len, own, Purpose::Sums).await?;
+    // It is tested as the dealing of a lone sender would be, whose seat makes no difference.
+    find_sealed(cx, shapes, &[0], &[shares], 1).await
+}
+
+fn flat_len(shapes: &[(usize, usize)]) -> usize {
+    shapes.iter().map(|&(width, rows)| SealedTable::flat_len(width, rows)).sum()
+}
+
+/// Combines the first `needed` of some seats' dealings that are found to give sealed tables.
+async fn find_sealed(
+    cx: &mut Context,
+    shapes: &[(usize, usize)],
+    seats: &[usize],
+    dealings: &[Shares],
+    needed: usize,
+) -> Result<Vec<SealedTable>, Halt> {
+    let gaps = Gaps::new(cx, dealings, shapes).await?;
+    let points: Vec<_> = seats.iter().copied().map(Point::seat).collect();
+    let (mut subsets, mut batch_size) = (subsets(dealings.len(), needed, &mut cx.challenge()), 1);
     loop {
         let batch: Vec<_> = subsets.by_ref().take(batch_size).collect();
         if batch.is_empty() {
@@ -115,7 +146,6 @@ pub async fn rescue(
         let blinds = cx.random(2 * batch.len()).await?.pieces(2);
         let blinded = cx.product(Product::each(&re, &blinds[0]).plus(vec![&im], vec![&blinds[1]])).await?;
         if let Some(found) = cx.open(&blinded).await?.iter().position(|&gap| gap == Fp::ZERO) {
-            let seats: Vec<_> = seats(cx.task(), &senders).collect();
             let chosen: Vec<_> = batch[found].iter().map(|&sender| (seats[sender], &dealings[sender])).collect();
             let flat = interpolate(&chosen, Point::SECRET);
             return Ok(tables(shapes, &flat).map(|(width, _, flat)| SealedTable::from_flat(width, flat)).collect());

@@ -51,12 +51,13 @@ const fn target(bytes: f64, mpyc_work: Work, times_less_cpu: f64) -> Option<Targ
 }
 
 #[rustfmt::skip]
-const CASES: [Case; 12] = [
+const CASES: [Case; 13] = [
     Case { description: "a proved product", work: Work::Product, units: 1 << 17, target: target(620., Work::Product, 30.) },
     Case { description: "cross-products of 8 columns, a row", work: Work::CrossProducts, units: 1_000_000, target: target(1., Work::CrossProducts, 25.) },
     Case { description: "handing over one element", work: Work::Handover, units: 1 << 17, target: target(380., Work::Product, 60.) },
-    Case { description: "a product through kings, with no stock", work: Work::KingProduct, units: 1 << 17, target: None },
-    Case { description: "a random sharing, which stock saves it", work: Work::RandomSharing, units: 1 << 17, target: None },
+    Case { description: "handing over one element by dealing", work: Work::DealtHandover, units: 1 << 17, target: None },
+    Case { description: "a product through kings", work: Work::KingProduct, units: 1 << 17, target: None },
+    Case { description: "a random sharing", work: Work::RandomSharing, units: 1 << 17, target: None },
     Case { description: "a product through kings, in a short chunk", work: Work::KingProduct, units: 1 << 13, target: None },
     Case { description: "a product, in a short chunk", work: Work::Product, units: 1 << 13, target: None },
     Case { description: "cross-products, in a short chunk", work: Work::CrossProducts, units: 1 << 16, target: None },

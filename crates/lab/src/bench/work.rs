@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
-use ledgerline_committee::{Context, Halt, gadget, transfer};
+use ledgerline_committee::{Context, Halt, gadget, transfer, transfer_by_dealing};
 use ledgerline_sharing::{Field, Fp, Prg, Product, Runs, Seed, Shares};
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
@@ -24,7 +24,7 @@ const LOGBOOK: usize = 20;
 pub enum Work {
     /// Multiplies two numbers, by dealing.
     Product,
-    /// The same through kings, whose random sharings are made on the spot.
+    /// The same through kings.
     KingProduct,
     /// Makes one of those sharings, which is what a stock takes off the wait.
     RandomSharing,
@@ -32,6 +32,8 @@ pub enum Work {
     CrossProducts,
     /// Hands an element over to another committee.
     Handover,
+    /// The same with no kings.
+    DealtHandover,
     /// Sums 8 products within a row, as a comparison with a one-hot digit does.
     Gate,
     /// Adds a row's weight times each of 8 columns to its logbook's sums, as a median's counts do.
@@ -62,7 +64,11 @@ impl Chunk {
     /// Deals a random input of `units` units to a committee of `n`.
     pub fn new(work: Work, units: usize, n: usize) -> Self {
         let seed = Seed::fresh();
-        let cast = if work == Work::Handover { Cast::with_senders(n, n, &seed) } else { Cast::new(n, &seed) };
+        let cast = if matches!(work, Work::Handover | Work::DealtHandover) {
+            Cast::with_senders(n, n, &seed)
+        } else {
+            Cast::new(n, &seed)
+        };
         let mut coins = Prg::new(&seed);
         let input = coins.elements(work.width() * units);
         let shares = cast.share(&input, &mut coins).into_iter().map(Arc::new).collect();
@@ -102,7 +108,7 @@ impl Chunk {
         let rows = self.units;
         let term = |i: usize, j: usize, row: usize| self.input[i * rows + row] * self.input[j * rows + row];
         let expected: Vec<Fp> = match self.work {
-            Work::Handover | Work::Opening => return answer == self.input,
+            Work::Handover | Work::DealtHandover | Work::Opening => return answer == self.input,
             Work::RandomBit => {
                 let count = |bit| answer.iter().filter(|&&element| element == bit).count();
                 return count(Fp::ZERO) + count(Fp::ONE) == rows && count(Fp::ZERO).min(count(Fp::ONE)) > rows / 4;
@@ -128,7 +134,7 @@ impl Work {
     fn width(self) -> usize {
         match self {
             Self::RandomBit | Self::RandomSharing => 0,
-            Self::Handover | Self::Opening => 1,
+            Self::Handover | Self::DealtHandover | Self::Opening => 1,
             Self::Product | Self::KingProduct => 2,
             Self::CrossProducts => COLUMNS,
             Self::LogbookSums => 1 + COLUMNS,
@@ -145,7 +151,9 @@ impl Work {
                 product.plus(vec![columns[k]], vec![columns[COLUMNS + k]])
             }),
             Self::LogbookSums => Product::new(vec![columns[0]], columns[1..].to_vec(), Runs::Ragged(logbooks)),
-            Self::Handover | Self::RandomBit | Self::RandomSharing | Self::Opening => return None,
+            Self::Handover | Self::DealtHandover | Self::RandomBit | Self::RandomSharing | Self::Opening => {
+                return None;
+            }
         })
     }
 
@@ -156,6 +164,7 @@ impl Work {
             (_, Some(product)) => Ok(cx.multiply_by_dealing(&[product]).await?.remove(0)),
             (Self::RandomSharing, _) => cx.random(units).await,
             (Self::Handover, _) => transfer(cx, units, Some(input)).await,
+            (Self::DealtHandover, _) => transfer_by_dealing(cx, units, Some(input)).await,
             (Self::RandomBit, _) => gadget::random_bits(cx, units).await,
             _ => Ok(cx.open(input).await?.into()),
         }
@@ -180,9 +189,18 @@ mod tests {
     #[test]
     fn every_work_passes_its_check_and_a_wrong_answer_does_not() {
         use Work::*;
-        for work in
-            [Product, KingProduct, RandomSharing, CrossProducts, Handover, Gate, LogbookSums, RandomBit, Opening]
-        {
+        for work in [
+            Product,
+            KingProduct,
+            RandomSharing,
+            CrossProducts,
+            Handover,
+            DealtHandover,
+            Gate,
+            LogbookSums,
+            RandomBit,
+            Opening,
+        ] {
             let mut chunk = Chunk::new(work, 333, 4);
             assert!(chunk.on_shares().unwrap().bytes > 0);
             if let Some(last) = chunk.input.last_mut() {

@@ -50,7 +50,7 @@ impl Conduct for Colluder {
         let committee = &partition.committee;
         let honest = (0..committee.n()).filter(|&seat| !self.accomplices.contains(&committee.members[seat].id));
         let points = Vec::from_iter([Point::SECRET].into_iter().chain(honest.take(committee.t()).map(Point::seat)));
-        if let (Purpose::Values | Purpose::Shares, Some(first)) = (at.purpose, values.first_mut()) {
+        if let (Purpose::Values | Purpose::Shares | Purpose::Pieces, Some(first)) = (at.purpose, values.first_mut()) {
             *first += lagrange(&points, Point::seat(seat))[0];
         }
     }

@@ -15,7 +15,7 @@ pub use self::tap::{LyingTap, to_all};
 /// A way to misbehave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
 pub enum Attack {
-    /// Deals a product with one wrong element, sends a king one, or states one as a king.
+    /// Deals a product with one wrong element, sends a king one, or deals a wrong sum as a king.
     WrongProduct,
     /// Deals the right products, and states something false in their proof.
     WrongProof,
@@ -98,10 +98,11 @@ impl Liar {
 
 impl Conduct for Liar {
     fn uttering(&self, at: Moment, values: &mut [Fp]) {
+        let is_for_kings = matches!(at.purpose, Purpose::Pieces | Purpose::Sums | Purpose::PublicSums);
         let applies = match self.attack {
-            Attack::WrongProduct => matches!(at.purpose, Purpose::Products | Purpose::Tributes | Purpose::Sums),
-            Attack::WrongProof => matches!(at.purpose, Purpose::Halving | Purpose::Proof),
-            Attack::WrongTransfer => matches!(at.purpose, Purpose::Shares | Purpose::Fingerprints),
+            Attack::WrongProduct => at.purpose == Purpose::Products || is_for_kings,
+            Attack::WrongProof => matches!(at.purpose, Purpose::Folding | Purpose::Proof),
+            Attack::WrongTransfer => matches!(at.purpose, Purpose::Shares | Purpose::Fingerprints) || is_for_kings,
             Attack::WrongOpening => at.purpose.opens(),
             Attack::LoadedDice => matches!(at.purpose, Purpose::Randoms | Purpose::Seeds),
             _ => false,
@@ -110,7 +111,9 @@ impl Conduct for Liar {
         if self.attack == Attack::LoadedDice {
             values.fill(Fp::new(0));
         } else {
-            values[coins.below(values.len() as u64) as usize] += Fp::new(1 + coins.below(Fp::MODULUS - 1));
+            // What follows a sender's fingerprint is read only in an inquest.
+            let telling = if at.purpose == Purpose::Fingerprints { 2 } else { values.len() };
+            values[coins.below(telling as u64) as usize] += Fp::new(1 + coins.below(Fp::MODULUS - 1));
         }
         self.confess(at);
     }

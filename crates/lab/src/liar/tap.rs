@@ -53,7 +53,7 @@ impl LyingTap {
             }
             Attack::TwoFaced if at.purpose.scatters() && slighted => {
                 self.liar.confess(at);
-                (repledge(&note, self.me, &[], key)?.0, parcel)
+                (repledge(&note, self.me % self.task.committee.n(), &[], key)?.0, parcel)
             }
             Attack::BadParcel if at.purpose.deals() => {
                 let (note, mut parcels) = redeal(&note, key, &mut coins)?;

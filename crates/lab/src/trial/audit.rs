@@ -86,7 +86,9 @@ impl Audit {
         };
         match lie.attack {
             // An inquest names one liar, and a failed proof stops the attempt before any inquest.
-            Attack::WrongProduct if lie.at.purpose != Purpose::Products => {
+            Attack::WrongProduct | Attack::WrongTransfer
+                if matches!(lie.at.purpose, Purpose::Pieces | Purpose::Sums | Purpose::PublicSums) =>
+            {
                 finished_later(Purpose::Finding)
                     && all.iter().all(|(by, other)| *by == liar || other.at.attempt != attempt)
             }
@@ -108,7 +110,9 @@ impl Audit {
                     crew.contains(a) && went_on.iter().any(|(b, other)| task.computes(**b) && its != other)
                 });
                 let spoilt = running.sim.record.verdicts.iter().any(|(_, v)| v.plan == *plan && v.culprit != liar);
-                let crew_speaks_next = !lie.at.purpose.opens() && lie.at.purpose != Purpose::Shares;
+                let senders_speak_next =
+                    task.senders.is_some() && matches!(lie.at.purpose, Purpose::Shares | Purpose::Sums);
+                let crew_speaks_next = !lie.at.purpose.opens() && !senders_speak_next;
                 split && crew_speaks_next && !spoilt && undisturbed(*planned_at)
             }
             Attack::FalseAccuser => seen.rejected.get(&(attempt, liar)).is_some_and(|&at| undisturbed(at + TIMEOUT)),

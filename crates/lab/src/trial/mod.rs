@@ -88,6 +88,8 @@ pub struct Running {
 impl Trial {
     /// The trials of this seed and all above it multiply through kings.
     pub const KINGS: u64 = 1_000_000_000;
+    /// From this seed on they transfer through kings instead.
+    pub const KING_TRANSFERS: u64 = 2 * Self::KINGS;
 
     /// Honest members on a calm network.
     pub fn calm(seed: u64, n: usize, workload: Workload) -> Self {
@@ -100,6 +102,7 @@ impl Trial {
         let (mut coins, t) = (Prg::new(&Digest::of("trial", &(seed, n)).into()), n / 3);
         let size = coins.below(40) as usize;
         let workload = match coins.below(16) {
+            _ if seed >= Self::KING_TRANSFERS => Workload::KingTransfer { len: size },
             _ if seed >= Self::KINGS => Workload::Kings { rows: size },
             0 => Workload::Products { rows: 6000 + size },
             1..=6 => Workload::Products { rows: size },
@@ -196,7 +199,7 @@ impl Trial {
     }
 
     fn has_senders(&self) -> bool {
-        matches!(self.workload, Workload::Transfer { .. } | Workload::Rescue { .. })
+        matches!(self.workload, Workload::Transfer { .. } | Workload::KingTransfer { .. } | Workload::Rescue { .. })
     }
 }
 

@@ -1,7 +1,7 @@
 //! The work that trials do, with its answers worked out in the clear.
 
 use ledgerline_committee::gadget::{self, Masks};
-use ledgerline_committee::{Context, Halt, rescue, transfer};
+use ledgerline_committee::{Context, Halt, rescue, transfer, transfer_through_kings};
 use ledgerline_sharing::{Field, Fp, Prg, Product, Runs, Shares};
 
 /// What a task computes.
@@ -21,6 +21,11 @@ pub enum Workload {
     Comparison,
     /// A transfer.
     Transfer {
+        /// The number of elements.
+        len: usize,
+    },
+    /// A transfer through kings, however short.
+    KingTransfer {
         /// The number of elements.
         len: usize,
     },
@@ -50,7 +55,7 @@ impl Workload {
         match self {
             Self::Products { rows } | Self::Kings { rows } => coins.elements(3 * rows),
             Self::Comparison => (0..2).map(|_| Fp::new(coins.below(1 << COMPARED_BITS))).collect(),
-            Self::Transfer { len } => coins.elements(len),
+            Self::Transfer { len } | Self::KingTransfer { len } => coins.elements(len),
             Self::Rescue { rows } => {
                 let (key, random_row) = (coins.elements(WIDTH), coins.elements(WIDTH));
                 // A column of zeros is where an error in the key could hide.
@@ -74,7 +79,7 @@ impl Workload {
                 (cross.to_vec(), runs.iter().map(|&sum: &Fp| sum * (sum + cross[0])).collect())
             }
             Self::Comparison => (vec![Fp::from(input[0].value() < input[1].value())], Vec::new()),
-            Self::Transfer { .. } | Self::Rescue { .. } => (Vec::new(), input.to_vec()),
+            Self::Transfer { .. } | Self::KingTransfer { .. } | Self::Rescue { .. } => (Vec::new(), input.to_vec()),
         }
     }
 
@@ -99,6 +104,7 @@ impl Workload {
                 (cx.open(&less).await?, Shares::default())
             }
             Self::Transfer { len } => (Vec::new(), transfer(cx, len, Some(input)).await?),
+            Self::KingTransfer { len } => (Vec::new(), transfer_through_kings(cx, len, Some(input)).await?),
             Self::Rescue { rows } => (Vec::new(), rescue(cx, &[(WIDTH, rows)], Some(input)).await?[0].flatten()),
         };
         Ok(Outcome { opened, shared })

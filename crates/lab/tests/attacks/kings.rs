@@ -14,10 +14,11 @@ use crate::stage::{SEED, Stage, usual_roll};
 
 const N: usize = 7;
 const CREW: usize = 5;
-/// Two for each king but the last two, so that tributes are padded.
+/// Three for each king but the last, so that its slice is padded.
 const OUTPUTS: usize = 7;
-/// The elements of a veil's seed.
-const VEIL: usize = 4;
+/// A liar's first account is of the pieces that it sent, and its second of those that it got.
+const SENT: usize = 0;
+const GOT: usize = 1;
 
 fn input() -> Vec<Fp> {
     Prg::new(&SEED).elements(OUTPUTS)
@@ -53,11 +54,16 @@ fn err(purpose: Purpose, number: usize) -> Lie {
     lie(purpose, number, |_, values| values[0] += Fp::ONE)
 }
 
-/// Changes the fold of the liar's veil with `other` by so many times the weight of the first output through kings.
-fn shift_veil(other: usize, times: i64) -> Lie {
-    lie(Purpose::Fingerprints, 0, move |known, veils| {
-        add(&mut veils[2 * other..], known.weight(Purpose::Sums) * Fp::signed(times));
+/// Changes what one of the liar's accounts says of `other` by so many times the weight of the first output through kings.
+fn shift(account: usize, other: usize, times: Fp) -> Lie {
+    lie(Purpose::Fingerprints, account, move |known, pieces| {
+        add(&mut pieces[2 * other..], known.weight(Purpose::Sums) * times);
     })
+}
+
+/// The weight of a rank's products in the result.
+fn lagrange_weight(rank: usize) -> Fp {
+    lagrange(&Vec::from_iter((0..CREW).map(ranked).map(Point::seat)), Point::SECRET)[rank]
 }
 
 fn add(pair: &mut [Fp], amount: Ext) {
@@ -127,21 +133,18 @@ fn survive(mut stage: Stage, liars: Vec<(usize, Vec<Lie>)>) -> Stage {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum End {
     Proof,
-    Disclosure,
-    Comparison,
-    FalseSeed,
-    Lifting,
+    Accounts,
+    FalsePiece,
+    Dispute,
 }
 
 fn end(stage: &Stage) -> End {
-    let is_seed = |purpose, bytes| purpose == Purpose::Disclosure && bytes == VEIL * size_of::<Fp>();
-    let seed_is_shown = stage.wire.notes().iter().any(|(_, note, _)| is_seed(note.header().purpose, note.body.len()));
+    let is_shown = stage.wire.notes().iter().any(|(_, note, _)| note.header().purpose == Purpose::Disclosure);
     match (stage.wire.opened(Purpose::Finding).len(), stage.wire.opened(Purpose::Discrepancies).len()) {
         (0, _) => End::Proof,
-        (_, 0) => End::Disclosure,
-        (_, 1) if seed_is_shown => End::FalseSeed,
-        (_, 1) => End::Comparison,
-        _ => End::Lifting,
+        (_, 1) if is_shown => End::FalsePiece,
+        (_, 1) => End::Accounts,
+        _ => End::Dispute,
     }
 }
 
@@ -152,96 +155,80 @@ fn assert_named(liars: Vec<(usize, Vec<Lie>)>, rank: usize, at: End) {
 }
 
 #[test]
-fn a_wrong_tribute_in_either_batch_names_its_sender_even_if_it_is_the_king() {
+fn a_wrong_piece_in_either_batch_names_its_sender_even_if_it_is_the_king() {
     for (rank, batch) in [(0, 0), (2, 0), (4, 1)] {
-        assert_named(vec![(rank, vec![err(Purpose::Tributes, batch)])], rank, End::Comparison);
+        assert_named(vec![(rank, vec![err(Purpose::Pieces, batch)])], rank, End::Accounts);
     }
 }
 
 #[test]
-fn a_wrong_sum_in_either_batch_names_its_king() {
-    for (rank, batch) in [(0, 0), (3, 1)] {
-        assert_named(vec![(rank, vec![err(Purpose::Sums, batch)])], rank, End::Disclosure);
+fn a_wrong_sum_in_either_batch_names_its_king_or_masker() {
+    for (rank, batch) in [(0, 0), (2, 1), (3, 1), (4, 0)] {
+        assert_named(vec![(rank, vec![err(Purpose::Sums, batch)])], rank, End::Accounts);
     }
 }
 
-/// Were the right tribute believed, the first king's sum would look wrong.
+/// Its account then adds up, and differs from that of a king, of a masker, or of itself as a receiver.
 #[test]
-fn disclosing_another_tribute_than_was_sent_does_not_frame_its_king() {
-    let recant = lie(Purpose::Disclosure, 0, |_, tribute| tribute[0] -= Fp::ONE);
-    assert_named(vec![(2, vec![err(Purpose::Tributes, 0), recant])], 2, End::Disclosure);
-}
-
-#[test]
-fn an_accomplice_cannot_take_a_wrong_sum_upon_itself_unnamed() {
-    let king = (0, vec![err(Purpose::Sums, 0)]);
-    assert_named(vec![king, (3, vec![err(Purpose::Disclosure, 0)])], 3, End::Disclosure);
-}
-
-#[test]
-fn a_lie_hidden_in_a_veil_names_the_liar_if_it_picked_the_seed() {
-    assert_named(vec![(1, vec![err(Purpose::Tributes, 0), shift_veil(3, 1)])], 1, End::Lifting);
-}
-
-#[test]
-fn a_lie_hidden_in_a_veil_names_the_liar_if_the_other_picked_the_seed() {
-    assert_named(vec![(3, vec![err(Purpose::Tributes, 0), shift_veil(1, 1)])], 3, End::Lifting);
-}
-
-#[test]
-fn a_lie_cannot_be_hidden_in_a_veil_with_oneself() {
-    assert_named(vec![(2, vec![err(Purpose::Tributes, 0), shift_veil(2, 1)])], 2, End::Comparison);
-}
-
-/// An accomplice that agrees on the false fold has the error on its own hands, and can only pass it to an honest member.
-#[test]
-fn a_lie_hidden_in_a_veil_between_two_liars_names_one_of_them() {
-    let liar = || (1, vec![err(Purpose::Tributes, 0), shift_veil(3, 1)]);
-    assert_named(vec![liar(), (3, vec![shift_veil(1, -1)])], 3, End::Comparison);
-    for honest in [0, 4] {
-        assert_named(vec![liar(), (3, vec![shift_veil(1, -1), shift_veil(honest, 1)])], 3, End::Lifting);
+fn a_sender_that_hides_its_lie_in_any_piece_does_not_frame_the_receiver() {
+    for receiver in 0..CREW {
+        let lies = vec![err(Purpose::Pieces, 0), shift(SENT, receiver, -lagrange_weight(1))];
+        assert_named(vec![(1, lies)], 1, End::Dispute);
     }
 }
 
-/// With every tribute disclosed, their veils are all that hides the honest members' products.
 #[test]
-fn an_inquest_shows_no_seed_of_two_honest_members() {
-    let stage = survive(fourth_powers(), vec![(1, vec![err(Purpose::Tributes, 0), shift_veil(4, 1)])]);
-    assert_eq!(end(&stage), End::Lifting);
+fn a_king_that_hides_its_lie_in_any_piece_does_not_frame_the_sender() {
+    for sender in 0..CREW {
+        assert_named(vec![(0, vec![err(Purpose::Sums, 0), shift(GOT, sender, Fp::ONE)])], 0, End::Dispute);
+    }
+}
+
+/// The piece that it shows bears out its account, and would make the sender's look wrong.
+#[test]
+fn showing_another_piece_than_was_sent_does_not_frame_its_sender() {
+    let lies = vec![err(Purpose::Sums, 0), shift(GOT, 3, Fp::ONE), err(Purpose::Disclosure, 0)];
+    assert_named(vec![(0, lies)], 0, End::FalsePiece);
+}
+
+/// An accomplice that agrees on the false piece has the error on its own hands, and can only pass it to an honest member.
+#[test]
+fn a_lie_hidden_in_a_piece_between_two_liars_names_one_of_them() {
+    let king = || (0, vec![err(Purpose::Sums, 0), shift(GOT, 3, Fp::ONE)]);
+    assert_named(vec![king(), (3, vec![shift(SENT, 0, Fp::ONE)])], 3, End::Accounts);
+    for honest in [1, 4] {
+        assert_named(vec![king(), (3, vec![shift(SENT, 0, Fp::ONE), shift(SENT, honest, -Fp::ONE)])], 3, End::Dispute);
+    }
+}
+
+/// t liars' pieces are uniform, and one more would be an equation in the data.
+#[test]
+fn an_inquest_shows_no_piece_between_two_honest_members() {
+    let lies = vec![err(Purpose::Pieces, 0), shift(SENT, 4, -lagrange_weight(1))];
+    let stage = survive(fourth_powers(), vec![(1, lies)]);
+    assert_eq!(end(&stage), End::Dispute);
     let (plan, crew) = (&stage.wire.plans()[0], Vec::from_iter((0..CREW).map(ranked)));
-    let is_seeds = |step: &usize| stage.wire.speech(plan, *step, crew[0]).0.header().purpose == Purpose::Seeds;
-    let step = (0..).find(is_seeds).unwrap();
-    for (first, second) in (0..CREW).flat_map(|first| (first + 1..CREW).map(move |second| (first, second))) {
-        let parcel = &stage.wire.speech(plan, step, crew[first]).1[&crew[second]];
-        let is_shown = stage.wire.exposed(crew[second], &parcel[parcel.len() - VEIL * size_of::<Fp>()..]);
-        assert_eq!(is_shown, (first, second) == (1, 4), "whether the seed of {first} and {second} was shown");
+    let is_pieces = |step: &usize| stage.wire.speech(plan, *step, crew[0]).0.header().purpose == Purpose::Pieces;
+    let step = (0..).find(is_pieces).unwrap();
+    for (from, to) in (0..CREW).flat_map(|from| (0..CREW).map(move |to| (from, to))).filter(|(from, to)| from != to) {
+        let parcel = &stage.wire.speech(plan, step, crew[from]).1[&crew[to]];
+        let is_shown = stage.wire.exposed(crew[to], &parcel[size_of::<Digest>()..]);
+        assert_eq!(is_shown, (from, to) == (1, 4), "whether the piece from {from} to {to} was shown");
     }
-}
-
-/// The liar swaps the folds of two of its veils, and shows the seed that bears out what it dealt.
-#[test]
-fn a_false_seed_does_not_frame_the_other_of_its_pair() {
-    let swap = lie(Purpose::Fingerprints, 0, |_, veils| veils[4..8].rotate_left(2));
-    let show = lie(Purpose::Disclosure, 2, |known, seed| {
-        seed.copy_from_slice(&known.uttered(Purpose::Seeds).next().unwrap()[3 * VEIL..][..VEIL]);
-    });
-    assert_named(vec![(1, vec![err(Purpose::Tributes, 0), shift_veil(4, 1), swap, show])], 1, End::FalseSeed);
 }
 
 /// One claim holds both, so the proof passes. The gap does not.
 #[test]
 fn a_wrong_dealt_product_cannot_be_made_up_for_in_the_proved_fold() {
     let make_up = lie(Purpose::Products, 1, |known, fold| add(fold, Ext::ZERO - known.weight(Purpose::Products)));
-    assert_named(vec![(2, vec![err(Purpose::Products, 0), make_up])], 2, End::Comparison);
+    assert_named(vec![(2, vec![err(Purpose::Products, 0), make_up])], 2, End::Accounts);
 }
 
 /// The gap is zero. The proof does not pass.
 #[test]
-fn a_wrong_tribute_cannot_be_made_up_for_in_the_proved_fold() {
-    let over_own = lagrange(&Vec::from_iter((0..CREW).map(ranked).map(Point::seat)), Point::SECRET)[2].inverse();
-    let make_up =
-        lie(Purpose::Products, 1, move |known, fold| add(fold, known.weight(Purpose::Sums) * over_own.unwrap()));
-    let stage = survive(fourth_powers(), vec![(2, vec![err(Purpose::Tributes, 0), make_up])]);
+fn a_wrong_piece_cannot_be_made_up_for_in_the_proved_fold() {
+    let make_up = lie(Purpose::Products, 1, |known, fold| add(fold, known.weight(Purpose::Sums)));
+    let stage = survive(fourth_powers(), vec![(2, vec![err(Purpose::Pieces, 0), make_up])]);
     assert!(stage.wire.opened(Purpose::ProofCheck)[0].ends_with(&[Fp::ZERO; 2]), "the liar has closed the gap");
     assert_eq!((stage.named(), end(&stage)), (vec![(ranked(2), Offence::WrongProduct)], End::Proof));
 }
@@ -259,10 +246,10 @@ fn an_accomplice_cannot_turn_the_finding_on_an_honest_member() {
 fn a_liar_that_falls_silent_at_the_inquest_loses_its_place_in_the_crew() {
     let (mut stage, liar) = (fourth_powers(), ranked(2));
     stage.rewrite(liar, |_, word| match &word {
-        Word::Note { note, .. } if note.header().purpose == Purpose::Disclosure => None,
+        Word::Note { note, .. } if note.header().purpose == Purpose::Fingerprints => None,
         _ => Some(word),
     });
-    let stage = survive(stage, vec![(2, vec![err(Purpose::Tributes, 0)])]);
+    let stage = survive(stage, vec![(2, vec![err(Purpose::Pieces, 0)])]);
     let mut plans = stage.wire.plans().into_iter().filter(|plan| plan.conductor == ranked(0));
     assert!(!plans.nth(1).unwrap().crew(&stage.sim.cast.task).contains(&liar));
     assert_eq!(stage.named(), []);

@@ -11,7 +11,6 @@ mod excess;
 mod holdings;
 mod kings;
 mod laggards;
-mod lots;
 mod once;
 mod restarts;
 mod slow;

@@ -63,10 +63,7 @@ fn kings_give_the_right_answer_whatever_is_sent_at_any_stage() {
         while siege.advance() {}
         stages.extend(siege.judge().stages);
     }
-    assert!(
-        [Purpose::Seeds, Purpose::Tributes, Purpose::Sums].iter().all(|stage| stages.contains(stage)),
-        "{stages:?}"
-    );
+    assert!([Purpose::Pieces, Purpose::Sums].iter().all(|stage| stages.contains(stage)), "{stages:?}");
 }
 
 #[test]

@@ -149,11 +149,11 @@ fn many_cells_are_searched_in_batches() {
 }
 
 #[test]
-fn the_main_job_takes_five_products_a_row_and_rejects_foreign_progress() {
+fn the_main_job_takes_three_products_a_row_and_rejects_foreign_progress() {
     let pool = pool(&oracle::schema(), &vec![(0, paying(2345, "oslo"))], 1);
     let job = |sql: &str| pool.job(&Question::Sql(sql.to_owned())).unwrap();
     let cost = job(MEDIAN_BY_CITY).cost();
-    assert_eq!((cost.rounds, cost.products_per_row, cost.products_per_run), (4, 5, 28));
+    assert_eq!((cost.rounds, cost.products_per_row, cost.products_per_run), (3, 3, 39));
 
     let progress: Vec<Progress> = run(&pool, MEDIAN_BY_CITY).progress;
     assert!(job(MEDIAN_BY_CITY).round(&progress[0]).is_ok());

@@ -1,16 +1,18 @@
 //! Products through kings, and the inquest.
 //!
-//! The corrupt come first in the crew, so they pick every seed that they know. A batch's name is a challenge, so with their
-//! coins and the challenges held still their veils are constants, and cannot pass for noise.
+//! The corrupt are kings when they come first in the crew, and it is a king whose pieces depend on the data.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_committee::note::Purpose;
 use ledgerline_lab::sim::Step;
+use ledgerline_sharing::packing::SEED;
 use ledgerline_sharing::{Field, Fp, Product, Shares};
 
 use crate::elements;
 use crate::likeness::Leak;
-use crate::scene::{ADD_ONE, Scene, Twist, ZERO, fixed_weight, load_dice};
-use crate::view::PADS;
+use crate::scene::{ADD_ONE, Scene, Twist, ZERO, fixed_weight};
 
 /// Multiplies the input's two halves. Nothing is opened, so any two inputs will do.
 const BATCH: Step<Shares, ()> = |input, cx| {
@@ -20,7 +22,7 @@ const BATCH: Step<Shares, ()> = |input, cx| {
     })
 };
 
-/// Two batches under one proof and one set of seeds. An error in the first is a factor of the second.
+/// Two batches under one proof. An error in the first is a factor of the second.
 const LAYERS: Step<Shares, ()> = |input, cx| {
     Box::pin(async move {
         let halves = input.pieces(2);
@@ -35,7 +37,7 @@ fn factors(products: usize) -> [Vec<Fp>; 2] {
 }
 
 #[test]
-fn a_king_learns_nothing_from_its_tributes_or_from_the_sums() {
+fn a_king_learns_nothing_from_its_pieces_or_from_the_sums() {
     assert_eq!(Scene::new(4, BATCH).compare(&factors(3)), Ok(()));
 }
 
@@ -53,48 +55,42 @@ fn after_an_inquest(run: Step<Shares, ()>, lie: &[(Purpose, Twist)], openings: u
     scene.compare(&inputs)
 }
 
-/// The error meets a secret in the second batch, and then every tribute of the first is disclosed.
+/// The error meets a secret in the second batch.
 #[test]
 fn a_wrong_sum_teaches_its_king_nothing() {
-    assert_eq!(after_an_inquest(LAYERS, &[(Purpose::Sums, ADD_ONE)], 0), Ok(()));
+    assert_eq!(after_an_inquest(LAYERS, &[(Purpose::Sums, ADD_ONE)], 1), Ok(()));
 }
 
 #[test]
-fn a_wrong_tribute_teaches_nothing_though_all_tributes_are_disclosed_and_the_veils_compared() {
-    assert_eq!(after_an_inquest(LAYERS, &[(Purpose::Tributes, ADD_ONE)], 1), Ok(()));
+fn a_wrong_piece_teaches_nothing_though_all_accounts_are_compared() {
+    assert_eq!(after_an_inquest(LAYERS, &[(Purpose::Pieces, ADD_ONE)], 1), Ok(()));
 }
 
-/// The liar moves the weight of its error onto its veil with the next of the crew. Challenge 0 is the batch's name.
+/// The liar, who is the first king, says that its error came in a piece from the next of the crew, and has to show that.
 #[test]
-fn lifting_a_veil_shows_nothing() {
-    const COVER_UP: Twist = |veils| {
-        let weight = fixed_weight(1);
-        (veils[2], veils[3]) = (veils[2] + weight.re, veils[3] + weight.im);
-    };
-    assert_eq!(after_an_inquest(BATCH, &[(Purpose::Tributes, ADD_ONE), (Purpose::Fingerprints, COVER_UP)], 2), Ok(()));
-}
-
-/// What comes of it if the honest do this.
-fn with(flaw: (Purpose, Twist)) -> Result<(), Leak> {
-    Scene { flaw: &[flaw], ..Scene::new(4, BATCH) }.compare(&factors(3))
-}
-
-#[test]
-fn tributes_without_veils_between_the_honest_are_a_leak() {
-    assert_eq!(with((Purpose::Seeds, ZERO)), Err(Leak::Equation(1)));
-}
-
-#[test]
-fn sums_without_a_random_sharing_are_a_leak() {
-    assert_eq!(with((Purpose::Randoms, |randoms| load_dice(randoms, Fp::ZERO))), Err(Leak::Equation(1)));
-}
-
-#[test]
-fn one_random_sharing_for_two_outputs_is_a_leak() {
-    const TWICE: Twist = |randoms| {
-        if randoms.len() < PADS {
-            randoms[1] = randoms[0];
+fn showing_a_piece_shows_nothing() {
+    const COVER_UP: Twist = |account| {
+        static IS_RECEIVER: AtomicBool = AtomicBool::new(false);
+        // It accounts for what it sent, and then for what it got.
+        if IS_RECEIVER.fetch_xor(true, Relaxed) {
+            let weight = fixed_weight(0);
+            (account[2], account[3]) = (account[2] + weight.re, account[3] + weight.im);
         }
     };
-    assert_eq!(with((Purpose::Randoms, TWICE)), Err(Leak::Equation(1)));
+    assert_eq!(after_an_inquest(BATCH, &[(Purpose::Sums, ADD_ONE), (Purpose::Fingerprints, COVER_UP)], 2), Ok(()));
+}
+
+/// What comes of it if the honest do this to their seeds.
+fn with(n: usize, flaw: Twist) -> Result<(), Leak> {
+    Scene { flaw: &[(Purpose::Seeds, flaw)], ..Scene::new(n, BATCH) }.compare(&factors(n / 3 + 1))
+}
+
+#[test]
+fn pieces_without_streams_are_a_leak() {
+    assert_eq!(with(4, ZERO), Err(Leak::Equation(1)));
+}
+
+#[test]
+fn one_stream_for_two_maskers_is_a_leak() {
+    assert_eq!(with(7, |seeds| seeds.copy_within(3 * SEED..4 * SEED, 4 * SEED)), Err(Leak::Equation(1)));
 }

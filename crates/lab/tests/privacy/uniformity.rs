@@ -35,8 +35,8 @@ fn all_that_a_comparison_opens_is_uniform_and_so_are_the_coins_behind_it() {
                 gadget::is_negative(cx, values, 20, &mut masks).await.map(drop)
             })
         });
-        // Kings state the bits' squares, and later some products plus their r.
-        let stated = run.stated(Purpose::Sums);
+        // The crew state the sums that pack the bits' squares.
+        let stated = run.stated(Purpose::PublicSums);
         assert!(stated[0].len() >= 64 * 2 * COUNT && stated.iter().all(|step| looks_uniform(step)));
         // The test of the masks' range, and the values under each of two masks.
         let opened = run.opened(Purpose::Values);

@@ -10,17 +10,18 @@ use std::ops::Range;
 use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Message, Word};
 use ledgerline_committee::note::{Note, Purpose};
-use ledgerline_committee::{Evidence, Place, Plan};
+use ledgerline_committee::{Evidence, Place, Plan, Task};
 use ledgerline_lab::sim::Cast;
 use ledgerline_sharing::dealing::{self, Commitment};
+use ledgerline_sharing::packing::Packing;
 use ledgerline_sharing::polynomial::{Point, Polynomial, interpolate};
 use ledgerline_sharing::vector::Fingerprint;
 use ledgerline_sharing::{Digest, Ext, Fp, Prg, Seed, Shares};
 
-/// The elements in a statement of a proof, in a pad for one, or in a pair of blinds.
+/// The elements in a pair of blinds.
 const PAIR: usize = 4;
 /// A kit begins with this many elements of pads, and ends with a pair of blinds for each of the crew.
-pub const PADS: usize = PAIR * 32;
+pub const PADS: usize = 256;
 
 /// The length of what each dealer adds to its first products for their proof.
 pub fn kit_len(n: usize) -> usize {
@@ -154,9 +155,10 @@ impl Wiretap {
 
     /// The view. Most of a kit is pads for rounds that no proof of the run has; unless `whole`, they are left out.
     pub fn view(&self, whole: bool) -> View {
-        let halvings = BTreeSet::from_iter(self.of_kind(Purpose::Halving).map(|(key, _)| key.1)).len();
+        let foldings =
+            BTreeMap::from_iter(self.of_kind(Purpose::Folding).map(|(key, it)| (key.1, it.elements().len())));
         let longest_proof = self.of_kind(Purpose::Proof).map(|(_, spoken)| spoken.elements().len()).max();
-        let used = PAIR * halvings + longest_proof.unwrap_or(0);
+        let used = foldings.values().sum::<usize>() + longest_proof.unwrap_or(0);
         let (mut view, mut kit_dealt_in) = (View::default(), None);
         for (&(attempt, step, _), spoken) in &self.spoken {
             let purpose = spoken.note.header().purpose;
@@ -164,7 +166,7 @@ impl Wiretap {
             let has_kit =
                 purpose == Purpose::Products && *kit_dealt_in.get_or_insert((attempt, step)) == (attempt, step);
             if purpose.scatters() {
-                view.extend(purpose, spoken.exposed_pieces());
+                view.extend(purpose, spoken.exposed_pieces(&self.cast.task, &self.plans[attempt].1));
                 continue;
             }
             let Some(dealt) = spoken.dealt() else {
@@ -218,12 +220,16 @@ impl Spoken {
         Fp::from_bytes(&self.note.body).expect("a note holds a commitment or elements")
     }
 
-    /// A follower's piece is empty, and so fails as one of the crew's.
-    fn exposed_pieces(&self) -> Vec<Fp> {
+    /// A masker's piece is a seed, and is read as its stream. A king's salt is left out, like the hash that it is for.
+    fn exposed_pieces(&self, task: &Task, plan: &Plan) -> Vec<Fp> {
         let (commitment, context) = (self.note.commitment().expect("it scatters"), self.note.header().context());
-        let exposed = self.parcels.iter().filter(|(_, parcel)| parcel.1);
-        let pieces = exposed.filter_map(|(&seat, parcel)| commitment.piece(&context, seat, true, &parcel.0).ok());
-        Shares::concat(pieces).into_vec()
+        let (t, slice) = (task.committee.t(), commitment.len as usize);
+        let packing = Packing::new(t, (t + 1) * slice);
+        let read = |(&seat, parcel): (_, &(Bytes, bool))| {
+            let piece = commitment.piece(&context, seat, plan.piece_len(task, seat, slice), &parcel.0).unwrap();
+            Some(packing.sum(plan.rank(task, seat)?, &[piece]))
+        };
+        Shares::concat(self.parcels.iter().filter(|(_, parcel)| parcel.1).filter_map(read)).into_vec()
     }
 
     fn dealt(&self) -> Option<Dealt> {

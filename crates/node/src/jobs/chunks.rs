@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ledgerline_committee::{Context, Halt, Input, Place, Program, one_of_each_and_extra};
+use ledgerline_committee::{Context, Halt, Input, Place, Program, one_of_each, one_of_each_and_extra};
 use ledgerline_engine::{Chunk, ChunkLimit, Gathered, Portion, Round, Run, Summed};
 use ledgerline_ledger::{Ranges, Snapshot};
 use ledgerline_sharing::Digest;
@@ -12,7 +12,6 @@ use ledgerline_store::{BatchId, Error};
 use super::excuses::Excuses;
 use super::scattered::Scattered;
 use super::slot::Slot;
-use super::stock::Reserved;
 use crate::seat::{LOGBOOKS, Seat, Selection, TRIPS, Tenure};
 
 /// Where a chunk lies. It may begin and end anywhere, even inside a run, or be some drivers' runs from all over.
@@ -68,7 +67,7 @@ pub(super) fn name(cuts: &[Cut]) -> Digest {
 }
 
 /// The task of summing one chunk. Its first input is the sharings of the chunk's batches, named together, and then come any
-/// pieces that it closes. Next is what the round before made of the chunk, and last some stock; each unless somebody lacks it.
+/// pieces that it closes. Last is what the round before made of the chunk, unless somebody lacks it.
 #[derive(Clone)]
 pub(super) struct SumChunk {
     pub seat: Arc<Seat>,
@@ -76,7 +75,6 @@ pub(super) struct SumChunk {
     pub cut: Arc<Cut>,
     pub pieces: Vec<Arc<Slot<Summed>>>,
     pub before: Arc<Slot<Summed>>,
-    pub lots: Arc<Reserved>,
     pub excuses: Arc<Excuses>,
 }
 
@@ -126,8 +124,7 @@ impl Program for SumChunk {
 
     fn holdings(&self) -> Vec<Input> {
         let pieces = self.pieces.iter().zip(1..).flat_map(|(piece, slot)| piece.offers(slot));
-        let extras = self.before.offers(self.needed()).into_iter().chain(self.lots.offer(self.needed() + 1));
-        self.held().map(|held| held.0).into_iter().chain(pieces).chain(extras).collect()
+        self.held().map(|held| held.0).into_iter().chain(pieces).chain(self.before.offers(self.needed())).collect()
     }
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
@@ -137,7 +134,7 @@ impl Program for SumChunk {
         // Of a piece that was summed again, the result that most hold is taken, so that whoever asked for it can join.
         let widest = if self.pieces.is_empty() { quorum } else { offers.len() };
         let without_before = || (quorum..=widest).rev().find_map(|it| one_of_each_and_extra(self.needed(), offers, it));
-        one_of_each_and_extra(self.needed() + 1, offers, enough).or_else(without_before)
+        one_of_each(self.needed() + 1, offers, enough).or_else(without_before)
     }
 
     fn excuses(&self, left_out: Place) -> bool {
@@ -150,20 +147,19 @@ impl Program for SumChunk {
 
     async fn run(&self, cx: &mut Context) -> Result<Summed, Halt> {
         let (batches, ids) = self.held().ok_or(Halt::Abstained)?;
-        let (mut before, inputs) = (None, cx.inputs().to_vec());
-        if inputs.first() != Some(&batches) || !inputs.is_sorted_by(|a, b| a.slot < b.slot) {
+        let inputs = cx.inputs().to_vec();
+        if inputs.first() != Some(&batches) {
             return Err(Halt::Abstained);
         }
         let piece = |(piece, slot): (&Arc<Slot<_>>, _)| piece.chosen(slot, inputs.get(slot)?);
         let pieces: Vec<_> = self.pieces.iter().zip(1..).map(piece).collect::<Option<_>>().ok_or(Halt::Abstained)?;
-        for extra in &inputs[self.needed()..] {
-            match extra.slot - self.needed() {
-                1 => self.lots.take(&extra.name).ok_or(Halt::Abstained)?.into_iter().for_each(|lot| cx.supply(lot)),
-                _ => before = Some(self.before.chosen(self.needed(), extra).ok_or(Halt::Abstained)?),
-            }
-        }
-        let (members, extras) = (cx.members().len(), Vec::from_iter(inputs[1..].iter().map(|extra| extra.slot)));
-        tracing::debug!(batches = ?self.cut.batches, members, ?extras, "summing a chunk");
+        let before = match &inputs[self.needed()..] {
+            [] => None,
+            [before] => Some(self.before.chosen(self.needed(), before).ok_or(Halt::Abstained)?),
+            _ => return Err(Halt::Abstained),
+        };
+        let (members, resumes) = (cx.members().len(), before.is_some());
+        tracing::debug!(batches = ?self.cut.batches, members, resumes, "summing a chunk");
         let chunk = self.load(&ids, before.as_deref()).inspect_err(|error| {
             tracing::warn!(%error, "cannot read a chunk");
             self.seat.doubt();

@@ -8,7 +8,8 @@ use ledgerline_committee::{Committee, Context, Halt, Place, Program};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::timeout;
 
-use super::stock::{MakeLot, Shelf, Stock};
+use super::shelf::{MakeLot, Shelf};
+use super::stock::Stock;
 use super::work::{Duty, Leg, Work};
 use crate::tasks::Report;
 

@@ -19,6 +19,7 @@ mod partition;
 mod post;
 mod pulse;
 mod scattered;
+mod shelf;
 mod slot;
 mod stock;
 mod summing;
@@ -180,16 +181,15 @@ impl Jobs {
         pace: Pace,
         playing: &mut JoinSet<()>,
     ) -> Role {
-        let stock = self.stocks.of(&custody.committee);
         match part {
             Part::Home => {
+                let stock = self.stocks.of(&custody.committee);
                 let ballot = Arc::new(Ballot::new(work.node.clone(), work.id, custody.committee.clone()));
                 let playing = playing.spawn(home::play(work.clone(), ballot.clone(), stock, pace));
                 Role { mailbox: Mailbox::Home(ballot), playing }
             }
             Part::Partition => {
-                let (post, (orders, inbox)) =
-                    (Post::new(work.clone(), partition, custody, stock), mpsc::channel(ORDERS));
+                let (post, (orders, inbox)) = (Post::new(work.clone(), partition, custody), mpsc::channel(ORDERS));
                 let playing = playing.spawn(post.clone().play(self.seating.clone(), inbox, pace));
                 Role { mailbox: Mailbox::Partition(post, orders), playing }
             }

@@ -15,7 +15,6 @@ use super::chunks::{self, Cut};
 use super::cover::{Baton, Sums};
 use super::excuses::Excuses;
 use super::slot::Slot;
-use super::stock::Stock;
 use super::work::Work;
 use crate::seat::{Seat, Seating};
 use crate::{blocking, lock};
@@ -30,7 +29,6 @@ pub(super) struct Post {
     pub tenure: u64,
     pub committee: Committee,
     pub place: Place,
-    pub stock: Arc<Stock>,
     pub excuses: Arc<Excuses>,
     /// Whether the job was running before the committee sat, so that another may have summed some of it.
     pub is_heir: bool,
@@ -51,7 +49,7 @@ pub(super) struct Rows {
 }
 
 impl Post {
-    pub fn new(work: Arc<Work>, partition: &Partition, custody: &Custody, stock: Arc<Stock>) -> Arc<Self> {
+    pub fn new(work: Arc<Work>, partition: &Partition, custody: &Custody) -> Arc<Self> {
         let (committee, tenure) = (custody.committee.clone(), custody.tenure);
         let place = committee.seat_of(&work.node.id()).expect("the log gave the node this seat");
         let ((rows, batons, results), is_heir) = (Default::default(), tenure != partition.tenure);
@@ -62,7 +60,6 @@ impl Post {
             excuses: Excuses::new(&committee).into(),
             committee,
             place,
-            stock,
             is_heir,
             rows,
             batons,

@@ -51,9 +51,8 @@ impl Summing {
         let sums = post.sums(rows, leg.number);
         let chunk = |(index, (cut, before)): (_, (Arc<Cut>, _))| {
             let pieces = sums.chunks[cut.portion.pieces(index)].to_vec();
-            let lots = post.stock.rack.reserve(leg.round.products(&cut.runs));
             let (seat, round, excuses) = (rows.seat.clone(), leg.round.clone(), post.excuses.clone());
-            SumChunk { seat, round, cut, pieces, before, lots, excuses }
+            SumChunk { seat, round, cut, pieces, before, excuses }
         };
         let before = post.results_before(rows, leg.number);
         let chunks = rows.cuts.iter().cloned().zip(before.iter().cloned()).enumerate().map(chunk).collect();

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ledgerline_committee::{Committee, one_of_each, rescue, transfer};
+use ledgerline_committee::{Committee, one_of_each, rescue, rescue_through_kings, transfer};
 use ledgerline_committee::{Context, Halt, Input, Place, Program, SealKey, SealedTable};
 use ledgerline_sharing::{Digest, Field, Fp, Shares};
 
@@ -163,7 +163,7 @@ pub struct Carry {
     pub method: Method,
     /// The only conductor. What a leader learns of who takes part is worth nothing if another chose the plan.
     pub leader: Place,
-    /// Whether the leader has had no cause to doubt any sender.
+    /// Whether the leader has had no cause to doubt anybody.
     pub is_hopeful: bool,
     /// A sender's shares, with the hash of their sharings' names.
     pub held: Option<(Digest, Shares)>,
@@ -184,7 +184,7 @@ impl Program for Carry {
         fewest_senders(source, matches!(self.method, Method::Rescue(_)))
     }
 
-    /// Every sender of a rescue deals all that it has, and the seal shows whether the fewest have sufficed.
+    /// Every sender of a rescue sends all that it has, and the seal shows whether the fewest have sufficed.
     fn is_thrifty(&self) -> bool {
         self.is_hopeful && matches!(self.method, Method::Rescue(_))
     }
@@ -193,19 +193,19 @@ impl Program for Carry {
         Some(self.leader)
     }
 
-    /// A dealer of a whole part sends 18 MB at n = 13, which takes 3 s at 50 Mbit/s. A complaint would have it send more.
+    /// A sender that deals a whole part sends 18 MB at n = 13, which takes 3 s at 50 Mbit/s. A complaint would have it send more.
     fn leisure(&self) -> u32 {
         1 + (5 * self.method.elements() / PART) as u32
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Shares, Halt> {
         let held = self.held.as_ref().filter(|_| cx.inputs() == self.holdings()).map(|(_, shares)| &shares[..]);
-        match &self.method {
-            Method::Transfer(len) => transfer(cx, *len, held).await,
-            Method::Rescue(tables) => {
-                Ok(Shares::concat(rescue(cx, tables, held).await?.iter().map(SealedTable::flatten)))
-            }
-        }
+        let tables = match &self.method {
+            Method::Transfer(len) => return transfer(cx, *len, held).await,
+            Method::Rescue(tables) if self.is_hopeful => rescue_through_kings(cx, tables, held).await?,
+            Method::Rescue(tables) => rescue(cx, tables, held).await?,
+        };
+        Ok(Shares::concat(tables.iter().map(SealedTable::flatten)))
     }
 }
 

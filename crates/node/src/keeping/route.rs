@@ -47,6 +47,7 @@ impl Keeper {
         let (source, senders) = best_source(&sources, first)?;
         let is_short = |batch| holders((source, senders), batch) < source.committee.quorum();
         let rescue = rescue || is_short(first);
+        let is_hopeful = !crate::lock(&self.leading).doubts_senders;
         let is_alike = |batch: u64| {
             failed.contains(batch) == failed.contains(first)
                 && is_short(batch) == is_short(first)
@@ -57,7 +58,17 @@ impl Keeper {
         let (from, to, mut coins) = (source.tenure, own.tenure, Prg::new(&Seed::fresh()));
         let errand = |batches| {
             let nonce = u64::from_le_bytes(coins.bytes());
-            Errand { partition: partition.id, from, to, previous: own.reshared, batches, rescue, lane: 0, nonce }
+            Errand {
+                partition: partition.id,
+                from,
+                to,
+                previous: own.reshared,
+                batches,
+                rescue,
+                is_hopeful,
+                lane: 0,
+                nonce,
+            }
         };
         let errands = self.pack(stretches, (source, senders), rescue).into_iter().map(errand).collect();
         Some(Route { errands, senders, receivers })

@@ -107,8 +107,7 @@ impl Keeper {
         if !sending && seat != self.seat.place {
             lock(&self.rivals).hear(leader, errand.previous, Instant::now());
         }
-        let is_hopeful = !lock(&self.leading).doubts_senders;
-        let carry = Carry { method: cargo.method(part), leader: seat, is_hopeful, held: None };
+        let carry = Carry { method: cargo.method(part), leader: seat, is_hopeful: errand.is_hopeful, held: None };
         let task = Arc::new(Task {
             network: self.seat.node.network().id(),
             work: Digest::of("errand", &(leader, &errand, part as u64)),

@@ -64,7 +64,7 @@ impl Status {
         let (current, mut stock) = (node.replica().current(), 0);
         let seats = posts(node, &current);
         for seat in seats.iter().filter(|seat| seat.stage == "sitting") {
-            stock += jobs.inventory(Inventory(seat.partition)).await.products;
+            stock += jobs.inventory(Inventory(seat.partition)).await.masks;
         }
         let (condition, figures) = (condition(node, &current), figures(node, &current, &seats, stock));
         Self { id: node.id().to_string(), network: node.network().id().to_string(), condition, figures, seats }
@@ -130,7 +130,7 @@ fn figures(node: &Node, Snapshot { tip, state }: &Snapshot, seats: &[Post], stoc
         ("council_seats", "Seats on the council", state.council().has(node.network(), &node.id()).into()),
         ("disk_used_bytes", "Disk used", used.disk_bytes),
         ("disk_free_bytes", "Disk left for it", node.free_bytes().unwrap_or(0)),
-        ("stocked_products", "Products in stock", stock),
+        ("stocked_masks", "Masks in stock", stock),
         ("month_bytes", "Traffic this month", used.month.bytes),
         ("sent_bytes_total", "Sent since it started", traffic.sent),
         ("received_bytes_total", "Received since it started", traffic.received),

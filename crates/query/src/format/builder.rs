@@ -53,8 +53,7 @@ impl Builder {
         let span = attribute.span(platforms);
         match storage {
             Storage::Plain => self.plain(attribute, span),
-            Storage::Indexed(tiers) => self.indexed(attribute, span, tiers, false),
-            Storage::Both(tiers) => self.indexed(attribute, span, tiers, true),
+            Storage::Indexed(tiers) => self.indexed(attribute, span, tiers),
         }
     }
 
@@ -76,7 +75,7 @@ impl Builder {
         (Column { attribute, value, limbs, known, index: None }, Spelling::Plain { known: known_at, bits })
     }
 
-    fn indexed(&mut self, attribute: Attribute, span: u64, tiers: &[Tier], with_value: bool) -> (Column, Spelling) {
+    fn indexed(&mut self, attribute: Attribute, span: u64, tiers: &[Tier]) -> (Column, Spelling) {
         let min = *attribute.range().start();
         let capacity: u64 = tiers.iter().map(Tier::capacity).sum();
         let (lead, places, uploaded) = self.upload_index(tiers);
@@ -85,7 +84,7 @@ impl Builder {
         if let Some(slack) = slack {
             self.encoding.zeros.push(slack.value().plus(1, &spelt).plus(-((min + slack.max) as i64), &present()));
         }
-        let mut index = match &uploaded.tiers[..] {
+        let index = match &uploaded.tiers[..] {
             [(tier, digits)] => {
                 let lead = self.keep_digit(&uploaded.lead);
                 Index { lead, tiers: vec![(tier.clone(), digits.iter().map(|digit| self.keep_digit(digit)).collect())] }
@@ -93,7 +92,6 @@ impl Builder {
             _ => Index { lead: self.keep_digit(&uploaded.lead), tiers: self.overlay(&places) },
         };
         let value = match tiers {
-            [_] if with_value => self.trade_for_value(&mut index, min, &spelt),
             [_] => index.value(min),
             _ => self.keep(spelt.clone()),
         };
@@ -149,18 +147,6 @@ impl Builder {
         let mut digit: Vec<_> = uploaded[1..].iter().map(|form| self.keep(form.clone())).collect();
         digit.insert(0, present().plus(-1, &Form::sum(&digit)));
         digit
-    }
-
-    /// Stores the value in place of the one element that has weight 1 in it, which the value and the others then imply.
-    /// The index has one tier, and is the last thing that was stored.
-    fn trade_for_value(&mut self, index: &mut Index, min: u64, spelt: &Form) -> Form {
-        let by_digits = index.value(min);
-        let last = index.tiers[0].1.last_mut().unwrap_or(&mut index.lead);
-        let (at, value) = (self.encoding.stored.len() + 1 - last.len(), last[1].clone());
-        let others = by_digits.plus(-1, &value);
-        self.encoding.stored[at].1 = spelt.clone();
-        (last[0], last[1]) = (last[0].clone().plus(1, &others), value.clone().plus(-1, &others));
-        value
     }
 
     /// A wide number also keeps its high limb, made of the high parts of its bits' weights.

@@ -24,7 +24,7 @@ impl Cheat {
             Attribute::Year | Attribute::Day => (attribute, Storage::Indexed(vec![tier(7, &[5])])),
             Attribute::Month | Attribute::Weekday => (attribute, Storage::Indexed(vec![tier(13, &[])])),
             Attribute::Duration => (attribute, Storage::Indexed(vec![tier(5, &[2, 60]), tier(3, &[32, 32, 32])])),
-            Attribute::Tip => (attribute, Storage::Both(vec![tier(9, &[25, 25, 25])])),
+            Attribute::Tip => (attribute, Storage::Indexed(vec![tier(9, &[25, 25, 25])])),
             Attribute::HourlyPay => (attribute, Storage::Plain),
             _ => (attribute, standard),
         };

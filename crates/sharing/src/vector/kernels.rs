@@ -163,36 +163,6 @@ impl Weight {
     }
 }
 
-/// Which of two vectors is scaled before they are added.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Scaled {
-    First,
-    Second,
-}
-
-/// Replaces a vector over the extension by its sum with another of its length, one of them times `r`.
-#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-pub(crate) fn mix(re: &mut [Fp], im: &mut [Fp], other_re: &[Fp], other_im: &[Fp], r: Ext, scaled: Scaled) {
-    assert!([im.len(), other_re.len(), other_im.len()] == [re.len(); 3]);
-    let simd = target_cfg_f!(target_feature = "avx2");
-    let [r_re, r_im, r_wrapped] = [r.re, r.im, r.im * Ext::X_SQUARED].map(|factor| (factor, Weight::new(factor)));
-    for ((re, im), (&other_re, &other_im)) in re.iter_mut().zip(im).zip(other_re.iter().zip(other_im)) {
-        let (first, second) = (Ext { re: *re, im: *im }, Ext { re: other_re, im: other_im });
-        let (x, plain) = if scaled == Scaled::First { (first, second) } else { (second, first) };
-        (*re, *im) = (plain.re + weigh_parts(x, r_re, r_wrapped, simd), plain.im + weigh_parts(x, r_im, r_re, simd));
-    }
-}
-
-/// The weighted sum of an element's two parts. Each weight comes whole for the scalar form, and cut for SIMD.
-#[inline(always)]
-fn weigh_parts(x: Ext, of_re: (Fp, Weight), of_im: (Fp, Weight), simd: bool) -> Fp {
-    if !simd {
-        return scalar_dot([(of_re.0, x.re), (of_im.0, x.im)].into_iter());
-    }
-    let sum = |limb| of_re.1.term(limb, x.re).wrapping_add(of_im.1.term(limb, x.im));
-    Weight::total([sum(0), sum(1), sum(2)])
-}
-
 /// Sums one or more vectors of one length under each row of `weights`, reading them from memory only once. The sums go
 /// to `sink` in order, a few elements at a time, with the number of their row.
 pub(crate) fn combine_into(weights: &[Vec<Fp>], vectors: &[&[Fp]], mut sink: impl FnMut(usize, &[Fp])) {
@@ -300,15 +270,9 @@ mod tests {
         let all = vectors(77);
         let all = Vec::from_iter((0..16).map(|k| ExtVec { re: all[k / 4].clone(), im: all[k % 4].clone() }));
         for (a, b) in all.iter().flat_map(|a| all.iter().map(move |b| (a, b))) {
-            let (r, [mut products, mut first, mut second]) = (b.at(0), [a, a, a].map(Clone::clone));
+            let mut products = a.clone();
             multiply_ext(&mut products.re, &mut products.im, &b.re, &b.im);
-            mix(&mut first.re, &mut first.im, &b.re, &b.im, r, Scaled::First);
-            mix(&mut second.re, &mut second.im, &b.re, &b.im, r, Scaled::Second);
-            for (k, (a, b)) in (0..77).map(|k| (a.at(k), b.at(k))).enumerate() {
-                assert_eq!([products.at(k), first.at(k), second.at(k)], [a * b, r * a + b, a + r * b]);
-                let [of_re, of_im] = [b.re, b.im].map(|factor| (factor, Weight::new(factor)));
-                assert_eq!(weigh_parts(a, of_re, of_im, true), weigh_parts(a, of_re, of_im, false));
-            }
+            (0..77).for_each(|k| assert_eq!(products.at(k), a.at(k) * b.at(k)));
         }
     }
 

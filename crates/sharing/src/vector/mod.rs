@@ -4,8 +4,8 @@
 mod ifma;
 mod kernels;
 
-pub(crate) use kernels::{Scaled, add_products, combine_into, mix, multiply, multiply_ext, square};
 pub use kernels::{add, dot, dots, subtract};
+pub(crate) use kernels::{add_products, combine_into, multiply, multiply_ext, square};
 
 use crate::{Ext, Field, Fp, Prg};
 
@@ -50,6 +50,20 @@ pub fn spread(by_run: &[Fp], lengths: &[usize]) -> Vec<Fp> {
     let mut by_row = Vec::with_capacity(lengths.iter().sum());
     by_run.iter().zip(lengths).for_each(|(&value, &rows)| by_row.resize(by_row.len() + rows, value));
     by_row
+}
+
+/// Adds to each sum its row's element times its run's factor.
+pub(crate) fn add_products_by_run(sums: &mut [Fp], by_row: &[Fp], by_run: &[Fp], lengths: &[usize]) {
+    let (mut factors, mut done) = (Vec::with_capacity(2 * CACHED), 0);
+    for (run, (&factor, &rows)) in by_run.iter().zip(lengths).enumerate() {
+        factors.resize(factors.len() + rows, factor);
+        if factors.len() >= CACHED || run + 1 == lengths.len() {
+            let block = done..done + factors.len();
+            done = block.end;
+            add_products(&mut sums[block.clone()], &by_row[block], &factors);
+            factors.clear();
+        }
+    }
 }
 
 /// The sum of each run of rows.
@@ -106,6 +120,17 @@ impl ExtVec {
         }
     }
 
+    /// Puts the inner product of two vectors within each run of rows onto the end.
+    pub(crate) fn append_dots_by_run(&mut self, a: &Self, b: &[Fp], lengths: &[usize]) {
+        let mut start = 0;
+        for &rows in lengths {
+            let dot = a.dot_from(start, &b[start..][..rows]);
+            self.re.push(dot.re);
+            self.im.push(dot.im);
+            start += rows;
+        }
+    }
+
     /// Makes room for `more` elements.
     pub(crate) fn reserve(&mut self, more: usize) {
         self.re.reserve(more);
@@ -139,7 +164,12 @@ impl ExtVec {
 
     /// The inner product with a base vector, which may be shorter.
     pub fn dot(&self, other: &[Fp]) -> Ext {
-        let [re, im] = dots(other, [&self.re[..other.len()], &self.im[..other.len()]]);
+        self.dot_from(0, other)
+    }
+
+    /// The same, for the elements from `start` on.
+    pub fn dot_from(&self, start: usize, other: &[Fp]) -> Ext {
+        let [re, im] = dots(other, [&self.re, &self.im].map(|part| &part[start..][..other.len()]));
         Ext { re, im }
     }
 
@@ -176,6 +206,12 @@ impl Fingerprint {
     /// Applies the map.
     pub fn of(&self, vector: &[Fp]) -> Ext {
         assert_eq!(vector.len().div_ceil(Self::BLOCK), self.between.len(), "the map was drawn for another length");
+        self.of_start(vector)
+    }
+
+    /// Applies the map to a vector that begins so, and ends in zeros.
+    pub fn of_start(&self, vector: &[Fp]) -> Ext {
+        assert!(vector.len() <= Self::BLOCK * self.between.len(), "the map was drawn for a shorter vector");
         vector.chunks(Self::BLOCK).zip(&self.between).map(|(block, &weight)| self.within.dot(block) * weight).sum()
     }
 

@@ -10,7 +10,7 @@ const LOTS_A_SHELF: usize = 2;
 
 /// Lots, each under the name of the attempt that made it.
 #[derive(Default)]
-pub(in crate::jobs) struct Shelf(watch::Sender<Vec<(Digest, Stock)>>);
+pub(super) struct Shelf(watch::Sender<Vec<(Digest, Stock)>>);
 
 impl Shelf {
     pub fn offers(&self, slot: usize) -> Vec<Input> {
@@ -45,7 +45,7 @@ impl Shelf {
 }
 
 /// Makes so many masks.
-pub(in crate::jobs) struct MakeLot(pub usize);
+pub(super) struct MakeLot(pub usize);
 
 impl Program for MakeLot {
     type Output = Stock;
