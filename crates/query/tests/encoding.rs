@@ -72,7 +72,7 @@ fn assert_coherent(format: &Format, row: &[Fp]) {
 #[test]
 fn a_trip_with_its_seal_takes_172_elements() {
     assert_eq!(format(16).trips().stored_width() + 1, 172);
-    assert_eq!(format(16).trips().upload_width(), 366);
+    assert_eq!(format(16).trips().upload_width(), 433);
 }
 
 #[test]

@@ -225,7 +225,7 @@ mod tests {
 
     /// Batches of so many runs and rows, each sealed under its own key, with headers of three strips.
     fn sealed(sizes: &[(usize, usize)]) -> (Vec<Shape>, Vec<Fp>) {
-        let cities = (0..300).map(|city| format!("city-{city}")).collect();
+        let cities = (0..400).map(|city| format!("city-{city}")).collect();
         let format = Format::new(&Schema::new(cities, vec!["app".into()]).unwrap());
         let (mut coins, width) = (Prg::new(&Seed([1; 32])), format.trips().stored_width());
         let batches = Vec::from_iter(sizes.iter().map(|&(runs, rows)| {

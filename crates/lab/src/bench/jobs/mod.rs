@@ -127,7 +127,7 @@ fn run_jobs(options: &Options, network: &Network, schema: &Schema) -> anyhow::Re
     let mut dice = Prg::new(&Seed([1; 32]).derive(&options.seed));
     let pause = || network.watch(|| std::thread::sleep(Duration::from_secs(options.pause)));
     for run in 1..=options.runs.get() {
-        for kind in Kind::ALL.into_iter().filter(|kind| options.only.is_empty() || options.only.contains(kind)) {
+        for &kind in if options.only.is_empty() { &Kind::USUAL[..] } else { &options.only } {
             let asked = kind.ask(schema, &mut coins);
             let (done, usage) = answer(network, &asked.arguments)?;
             eprintln!("{kind}, run {run}: {:.2} s", usage.seconds);

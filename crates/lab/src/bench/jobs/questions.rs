@@ -15,9 +15,8 @@ use super::pool::{Pool, Version};
 const MIN_DRIVERS: usize = 10;
 const FORMULA: &str =
     "base_pay_cents ~ distance_m + duration_s + wait_s + surge_pct + tip_cents + bonus_cents + factor(service)";
-const DRIVER_MEDIAN: &str = "SELECT city, median(net) FROM (SELECT driver_id, city, \
-    18 * sum(1000 * (base_pay_cents + tip_cents + bonus_cents) - 42 * distance_m) // (5 * sum(duration_s + wait_s)) AS net \
-    FROM trips GROUP BY driver_id, city) GROUP BY city";
+const NET_PAY: &str =
+    "18 * sum(1000 * (base_pay_cents + tip_cents + bonus_cents) - 42 * distance_m) // (5 * sum(duration_s + wait_s))";
 
 type Filter = Box<dyn Fn(&Trip) -> bool + Send>;
 type Term = (&'static str, fn(&Trip) -> u32);
@@ -45,12 +44,24 @@ pub enum Kind {
     FilteredMedian,
     /// The same, from a day that is drawn afresh each time.
     DatedMedian,
+    /// The same, on one platform and between two days.
+    WindowedMedian,
+    /// The same, without trips under some minutes.
+    TrimmedMedian,
     /// The median driver's hourly pay by city, after 42 cents a kilometre and with waiting time.
     DriverMedian,
+    /// The same, from a day.
+    DatedDriverMedian,
     /// A regression of ten terms.
     Regression,
     /// The same, without one platform.
     FilteredRegression,
+    /// The same, from a day.
+    DatedRegression,
+    /// How many trips are longer than some distance, which has no index.
+    ComparisonCount,
+    /// Median base pay for a kilometre, by city.
+    RatioMedian,
 }
 
 impl fmt::Display for Kind {
@@ -67,7 +78,8 @@ pub(super) struct Asked {
 }
 
 impl Kind {
-    pub(super) const ALL: [Self; 6] = [
+    /// Those that are asked unless others are named. The rest take minutes.
+    pub(super) const USUAL: [Self; 6] = [
         Self::Median,
         Self::Regression,
         Self::FilteredMedian,
@@ -77,33 +89,62 @@ impl Kind {
     ];
 
     pub(super) fn ask(self, schema: &Schema, coins: &mut Prg) -> Asked {
-        let platform = schema.platforms()[coins.below(schema.platforms().len() as u64) as usize].clone();
-        let day = format!("2025-{:02}-{:02}", 1 + coins.below(12), 2 + coins.below(27));
-        let (condition, selects): (_, Filter) = match self {
-            Self::Median | Self::DriverMedian | Self::Regression => (None, Box::new(|_| true)),
-            Self::FilteredMedian | Self::FilteredRegression => {
-                (Some(format!("platform <> '{platform}'")), Box::new(move |trip| trip.platform != platform))
+        let (condition, selects) = self.condition(schema, coins);
+        let filter = condition.as_ref().map(|condition| format!(" WHERE {condition}")).unwrap_or_default();
+        let query = |sql: String| vec!["query".into(), sql];
+        let arguments = match self {
+            Self::Regression | Self::FilteredRegression | Self::DatedRegression => {
+                let filter = condition.into_iter().flat_map(|condition| ["--where".into(), condition]);
+                ["regress".into(), FORMULA.into()].into_iter().chain(filter).collect()
             }
-            Self::DatedMedian => {
-                let first = day.parse().expect("it is a date");
-                let is_since = move |trip: &Trip| trip.started_at.local().date().cmp(&first).is_ge();
-                (Some(format!("started_at >= '{day}'")), Box::new(is_since))
+            Self::DriverMedian | Self::DatedDriverMedian => query(format!(
+                "SELECT city, median(net) FROM (SELECT driver_id, city, {NET_PAY} AS net FROM trips{filter} \
+                 GROUP BY driver_id, city) GROUP BY city"
+            )),
+            Self::ComparisonCount => query(format!("SELECT count(*) FROM trips{filter}")),
+            Self::RatioMedian => {
+                query("SELECT city, median(1000 * base_pay_cents // (distance_m + 1)) FROM trips GROUP BY city".into())
             }
-        };
-        let arguments = if self.is_regression() {
-            let filter = condition.into_iter().flat_map(|condition| ["--where".into(), condition]);
-            ["regress".into(), FORMULA.into()].into_iter().chain(filter).collect()
-        } else if self == Self::DriverMedian {
-            vec!["query".into(), DRIVER_MEDIAN.into()]
-        } else {
-            let filter = condition.map(|condition| format!(" WHERE {condition}")).unwrap_or_default();
-            vec!["query".into(), format!("SELECT city, median(hourly_pay) FROM trips{filter} GROUP BY city")]
+            _ => query(format!("SELECT city, median(hourly_pay) FROM trips{filter} GROUP BY city")),
         };
         Asked { kind: self, arguments, selects }
     }
 
-    fn is_regression(self) -> bool {
-        matches!(self, Self::Regression | Self::FilteredRegression)
+    /// Draws its filter, as SQL and as a function.
+    fn condition(self, schema: &Schema, coins: &mut Prg) -> (Option<String>, Filter) {
+        let platform = schema.platforms()[coins.below(schema.platforms().len() as u64) as usize].clone();
+        let (month, day) = (1 + coins.below(12), 2 + coins.below(27));
+        let first = format!("2025-{month:02}-{day:02}");
+        let is_since = |day: &str| {
+            let day = day.parse().expect("it is a date");
+            move |trip: &Trip| trip.started_at.local().date().cmp(&day).is_ge()
+        };
+        match self {
+            Self::Median | Self::DriverMedian | Self::Regression | Self::RatioMedian => (None, Box::new(|_| true)),
+            Self::FilteredMedian | Self::FilteredRegression => {
+                (Some(format!("platform <> '{platform}'")), Box::new(move |trip| trip.platform != platform))
+            }
+            Self::DatedMedian | Self::DatedDriverMedian | Self::DatedRegression => {
+                (Some(format!("started_at >= '{first}'")), Box::new(is_since(&first)))
+            }
+            Self::WindowedMedian => {
+                // The first platforms are the commonest. A window may cross the new year, which costs more.
+                let platform = schema.platforms()[coins.below(schema.platforms().len().min(3) as u64) as usize].clone();
+                let months = month + 2 + coins.below(4);
+                let end = format!("{}-{:02}-{:02}", 2025 + months / 12, 1 + months % 12, 2 + coins.below(27));
+                let sql = format!("platform = '{platform}' AND started_at >= '{first}' AND started_at < '{end}'");
+                let [has_begun, has_ended] = [&first, &end].map(|day| is_since(day));
+                (Some(sql), Box::new(move |trip| trip.platform == platform && has_begun(trip) && !has_ended(trip)))
+            }
+            Self::TrimmedMedian => {
+                let least = 60 * (1 + coins.below(5) as u32);
+                (Some(format!("duration_s >= {least}")), Box::new(move |trip| trip.duration_s >= least))
+            }
+            Self::ComparisonCount => {
+                let metres = 2000 + coins.below(8000) as u32;
+                (Some(format!("distance_m > {metres}")), Box::new(move |trip| trip.distance_m > metres))
+            }
+        }
     }
 }
 
@@ -116,18 +157,25 @@ impl Asked {
 
     fn check(&self, done: &Value, version: &Version) -> anyhow::Result<()> {
         let drivers = version.iter().enumerate();
-        let selected = drivers
+        let mut selected = drivers
             .flat_map(|(driver, trips)| trips.iter().map(move |trip| (driver, trip)))
             .filter(|row| (self.selects)(row.1));
-        if self.kind.is_regression() {
-            check_fit(done, selected.map(|row| row.1))
-        } else if self.kind == Kind::DriverMedian {
-            check_medians(done, net_pay(selected))
-        } else {
-            check_medians(
-                done,
-                selected.map(|(driver, trip)| (driver, &trip.city[..], pay(trip) * 3600 / i64::from(trip.duration_s))),
-            )
+        let medians_of = |selected: &mut dyn Iterator<Item = (usize, &Trip)>, value: fn(&Trip) -> i64| {
+            check_medians(done, selected.map(|(driver, trip)| (driver, &trip.city[..], value(trip))))
+        };
+        match self.kind {
+            Kind::Regression | Kind::FilteredRegression | Kind::DatedRegression => {
+                check_fit(done, selected.map(|row| row.1))
+            }
+            Kind::DriverMedian | Kind::DatedDriverMedian => check_medians(done, net_pay(selected)),
+            Kind::ComparisonCount => {
+                ensure!(done["rows"] == json!([[selected.count()]]), "the counts differ");
+                Ok(())
+            }
+            Kind::RatioMedian => {
+                medians_of(&mut selected, |trip| 1000 * i64::from(trip.base_pay_cents) / i64::from(trip.distance_m + 1))
+            }
+            _ => medians_of(&mut selected, |trip| pay(trip) * 3600 / i64::from(trip.duration_s)),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use clap::ValueEnum;
 use serde::Serialize;
 
 use super::network::Usage;
@@ -95,7 +96,7 @@ impl Report {
             Some(Line { kind, wait_seconds, during: cost(|sample| sample.usage)?, after: cost(|sample| sample.after)? })
         };
         let (jobs, cores) = (
-            Kind::ALL.into_iter().filter_map(line).collect(),
+            Kind::value_variants().iter().copied().filter_map(line).collect(),
             std::thread::available_parallelism().map_or(1, usize::from),
         );
         let acknowledgement_seconds = Spread::of(acknowledged.iter().copied());

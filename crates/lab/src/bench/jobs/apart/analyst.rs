@@ -19,7 +19,7 @@ pub struct Options {
     /// What the report calls this
     #[arg(long, default_value = "steady")]
     phase: String,
-    /// The kinds of job, which take turns [default: all]
+    /// The kinds of job, which take turns [default: the usual six]
     #[arg(long, value_enum, value_delimiter = ',')]
     only: Vec<Kind>,
     /// How many jobs in all
@@ -51,7 +51,7 @@ impl Options {
             eprintln!("{kind}: {seconds:.2} s {}", last["error"].as_str().unwrap_or_default());
             Line::Job(Job { phase: self.phase.clone(), kind, coins, at, seconds, last }).print();
         };
-        let kinds = if self.only.is_empty() { &Kind::ALL[..] } else { &self.only };
+        let kinds = if self.only.is_empty() { &Kind::USUAL[..] } else { &self.only };
         std::thread::scope(|scope| {
             for &kind in kinds.iter().cycle().take(self.jobs) {
                 if self.burst {
