@@ -38,13 +38,16 @@ struct Entry {
 }
 
 impl Entry {
-    /// Each number comes as its limbs' numbers and bounds.
-    fn new(left: &[(usize, u64)], right: &[(usize, u64)], rows: u64) -> Self {
-        let mut places = vec![(0, Vec::new()); left.len() + right.len() - 1];
-        for (i, &(a, left)) in left.iter().enumerate() {
-            for (j, &(b, right)) in right.iter().enumerate() {
-                places[i + j].0 += u128::from(left) * u128::from(right) * u128::from(rows);
-                places[i + j].1.push([a, b]);
+    /// Each number comes as its limbs' numbers and bounds. The products of several pairs are added.
+    fn new(pairs: &[[&[(usize, u64)]; 2]], rows: u64) -> Self {
+        let mut places =
+            vec![(0, Vec::new()); pairs.iter().map(|[left, right]| left.len() + right.len() - 1).max().unwrap_or(0)];
+        for [left, right] in pairs {
+            for (i, &(a, left)) in left.iter().enumerate() {
+                for (j, &(b, right)) in right.iter().enumerate() {
+                    places[i + j].0 += u128::from(left) * u128::from(right) * u128::from(rows);
+                    places[i + j].1.push([a, b]);
+                }
             }
         }
         let bound = places.iter().rev().fold(0, |sum: u128, (bound, _)| (sum.min(1 << 64) << LIMB_BITS) + bound);
@@ -67,7 +70,12 @@ fn spell(places: impl DoubleEndedIterator<Item = Fp>) -> Fp {
     places.rev().fold(Fp::new(0), |sum, place| sum * Fp::new(1 << LIMB_BITS) + place)
 }
 
-/// How to sum the products of each number with itself and each later one.
+/// Each of so many numbers with itself and each later one.
+pub(crate) fn triangle(numbers: usize) -> Vec<Vec<[usize; 2]>> {
+    (0..numbers).flat_map(|a| (a..numbers).map(move |b| vec![[a, b]])).collect()
+}
+
+/// How to sum some products of numbers.
 pub(crate) struct CrossProducts {
     /// Each number's limbs.
     numbers: Vec<Range<usize>>,
@@ -77,14 +85,16 @@ pub(crate) struct CrossProducts {
 }
 
 impl CrossProducts {
-    /// `numbers` gives each one's limbs' bounds.
-    pub fn new(numbers: &[Vec<u64>], rows: u64) -> Self {
+    /// `numbers` gives each one's limbs' bounds, and `entries` the pairs of them whose products go into each sum.
+    pub fn new(numbers: &[Vec<u64>], entries: &[Vec<[usize; 2]>], rows: u64) -> Self {
         let mut next = 0..;
         let limbs = Vec::from_iter(
             numbers.iter().map(|own| Vec::from_iter(own.iter().zip(&mut next).map(|(&most, at)| (at, most)))),
         );
-        let pairs = (0..limbs.len()).flat_map(|a| (a..limbs.len()).map(move |b| (a, b)));
-        let entries = Vec::from_iter(pairs.map(|(a, b)| Entry::new(&limbs[a], &limbs[b], rows)));
+        let entry = |pairs: &Vec<[usize; 2]>| {
+            Entry::new(&Vec::from_iter(pairs.iter().map(|pair| pair.map(|at| &limbs[at][..]))), rows)
+        };
+        let entries = Vec::from_iter(entries.iter().map(entry));
         let reach = |entry: &Entry| {
             entry.places.len() + usize::from(entry.places.last().is_some_and(|top| top.stripes.is_some()))
         };
@@ -226,7 +236,7 @@ mod tests {
 
     #[test]
     fn however_a_partition_is_cut_no_stripe_gets_a_whole_row_more_than_its_share() {
-        let shape = CrossProducts::new(&[vec![1 << 20]], 1 << 26);
+        let shape = CrossProducts::new(&[vec![1 << 20]], &triangle(1), 1 << 26);
         assert_eq!((shape.stripes(), shape.splits()), (32, 32));
         for chunk in [1, 7, 32, 45, 1000] {
             let mut taken = [0; 32];
@@ -250,7 +260,7 @@ mod tests {
         let limbs = numbers.concat();
         let of_a_row = |place: &Place| place.pairs.iter().map(|&[a, b]| u128::from(limbs[a] * limbs[b])).sum::<u128>();
         for rows in (0..=32).flat_map(|bits| [(1 << bits) - 1, 1 << bits, (3 << bits) / 4]) {
-            let shape = CrossProducts::new(&numbers, rows);
+            let shape = CrossProducts::new(&numbers, &triangle(numbers.len()), rows);
             for entry in shape.entries.iter().filter(|entry| entry.is_wide) {
                 let mut sums = vec![0; shape.places];
                 for (at, place) in entry.places.iter().enumerate() {

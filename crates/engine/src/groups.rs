@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use ledgerline_query::{Grouping, Scale};
+use ledgerline_query::Grouping;
 
 use crate::tally::{Axis, Block, Tallies};
 use crate::wire::Wire;
@@ -23,10 +23,10 @@ pub(crate) struct Groups {
 impl Groups {
     pub fn new(tallies: &mut Tallies, grouping: &Grouping) -> Self {
         let (keys, circuit) = (grouping.keys(), &mut tallies.circuit);
-        let widest = (0..keys.len()).max_by_key(|&i| (keys[i].is_city(), keys[i].levels.len()));
+        let widest = (0..keys.len()).max_by_key(|&i| (keys[i].cities().is_some(), keys[i].levels.len()));
         let axis = match widest.map(|i| &keys[i]) {
             None => Axis::Wires(vec![Wire::present()]),
-            Some(key) => key.positions(Scale::City).map_or_else(|| Axis::Wires(circuit.levels(key)), Axis::Cities),
+            Some(key) => key.cities().map_or_else(|| Axis::Wires(circuit.levels(key)), Axis::Cities),
         };
         let others = || keys.iter().enumerate().filter(|&(i, _)| Some(i) != widest);
         let one_hots: Vec<_> = others().map(|(_, key)| circuit.levels(key)).collect();

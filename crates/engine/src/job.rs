@@ -137,7 +137,7 @@ impl Job {
             }
             (_, Analysis::Regression(regression)) if *progress == Progress::default() => {
                 let (pass, home) = RegressionRound::first(self.trips(), regression, self.terms);
-                (pass, Home::Regression(home))
+                (pass, Home::Regression(home.into()))
             }
             (_, Analysis::Regression(regression)) if progress.round == 1 => {
                 return Ok(
@@ -165,7 +165,7 @@ impl Job {
         Round {
             job: self.clone(),
             pass,
-            home: Home::Regression(home),
+            home: Home::Regression(home.into()),
             progress,
             recap: OnceLock::new(),
             loads: OnceLock::new(),
@@ -235,7 +235,7 @@ pub struct Round {
 
 enum Home {
     Table(Box<TableRound>),
-    Regression(RegressionRound),
+    Regression(Box<RegressionRound>),
 }
 
 impl Round {

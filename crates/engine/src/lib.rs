@@ -39,6 +39,7 @@ mod tally;
 mod tests;
 mod values;
 mod wire;
+mod within;
 
 pub use chunk::{Chunk, Run, Summed};
 pub use cost::Cost;

@@ -19,7 +19,7 @@ use crate::{Chunk, Portion, Summed};
 pub(crate) struct Pass {
     pub preparation: Arc<Preparation>,
     pub tallies: Tallies,
-    /// For counting distinct drivers: the prepared rows summed by driver, and tallies of those. Their sums come last.
+    /// For counting distinct drivers, and for their fixed effects: the prepared rows summed by driver, and tallies of those. Their sums come last.
     pub distinct: Option<(Rollup, Tallies)>,
 }
 
@@ -47,7 +47,7 @@ impl Rollup {
 
 impl Tallies {
     pub fn cities(&self) -> BTreeSet<usize> {
-        self.circuit.city_sets.iter().flatten().chain(self.list.iter().flat_map(Tally::cities)).copied().collect()
+        self.circuit.city_sets.iter().chain(self.list.iter().flat_map(Tally::cities)).flatten().copied().collect()
     }
 }
 

@@ -11,13 +11,14 @@ use ledgerline_sharing::{Fp, Shares};
 
 use crate::circuit::{Circuit, Subject};
 use crate::enough::{have_enough, witness};
-use crate::exact::CrossProducts;
+use crate::exact::{CrossProducts, triangle};
 use crate::groups::{ByCell, Groups};
 use crate::pass::Pass;
 use crate::prepare::Preparation;
 use crate::reading::fits;
 use crate::tally::{Axis, Block, Tallies};
 use crate::wire::Wire;
+use crate::within::Levels;
 use crate::{Conclusion, Progress, Terms};
 
 /// Where the home finds a regression's sums.
@@ -26,9 +27,45 @@ pub(crate) struct RegressionRound {
     drivers: ByCell,
     /// Their sums.
     sums: ByCell,
+    products: Products,
+    /// For fixed effects whose levels stay secret, or will if any is thin.
+    levels: Option<Levels>,
+}
+
+/// Where some sums of products lie.
+pub(crate) struct Products {
     cross: Range<usize>,
     stripes: Range<usize>,
-    shape: Arc<CrossProducts>,
+    pub shape: Arc<CrossProducts>,
+}
+
+impl Products {
+    /// Takes some sums of products of some numbers. Also gives the numbers, as zero on the rows that are not chosen, and
+    /// their sums in each of some levels.
+    pub fn new(
+        tallies: &mut Tallies,
+        chosen: &Wire,
+        (of, entries): (&[Expr], &[Vec<[usize; 2]>]),
+        levels: Vec<Wire>,
+        rows: u64,
+    ) -> (Self, Vec<Wire>, Block) {
+        let (mut limbs, mut numbers, mut bounds) = (Vec::new(), Vec::new(), Vec::new());
+        for number in of {
+            let (own, most): (Vec<_>, Vec<_>) = tallies.circuit.limbs(number).into_iter().unzip();
+            let own = Vec::from_iter(own.iter().map(|limb| tallies.circuit.times(chosen, limb)));
+            numbers.push(own.iter().rev().fold(Wire::ZERO, |sum, limb| &sum * Fp::new(1 << LIMB_BITS) + limb));
+            bounds.push(most);
+            limbs.extend(own);
+        }
+        let shape = Arc::new(CrossProducts::new(&bounds, entries, rows));
+        let [cross, by_level, stripes] = tallies.cross(limbs, levels, &shape);
+        (Self { cross: cross.entry(0), stripes: stripes.entry(0), shape }, numbers, by_level)
+    }
+
+    /// The sums, in places that may be opened.
+    pub async fn carried(&self, cx: &mut Context, total: &[Fp], masks: &mut Masks) -> Result<Shares, Halt> {
+        self.shape.carry(cx, &total[self.cross.clone()], &total[self.stripes.clone()], masks).await
+    }
 }
 
 /// The sums of the first round, which are all the progress that a regression makes.
@@ -53,8 +90,9 @@ impl RegressionRound {
         );
         let levels =
             groups.iter().flat_map(|(groups, summed)| summed_levels(groups, *summed)).flatten().cloned().collect();
-        let (mut round, numbers, by_level) =
-            Self::of_products(&mut tallies, &chosen, &regression.numbers, levels, terms.rows);
+        let all = (&regression.numbers[..], &triangle(regression.numbers.len())[..]);
+        let (products, numbers, by_level) = Products::new(&mut tallies, &chosen, all, levels, terms.rows);
+        let mut round = Self { drivers: Vec::new(), sums: Vec::new(), products, levels: None };
         let circuit = &mut tallies.circuit;
         circuit.is_too_wide |= !regression.numbers.iter().all(|number| fits(circuit.bounds(number).summed(terms.rows)));
         let mut by_level = (0..).map(|level| by_level.entry(level));
@@ -66,42 +104,25 @@ impl RegressionRound {
                 None => round.sums.extend(groups.sums(&mut tallies, &Wire::present(), &numbers[..summed])),
             }
         }
-        (Pass::new(Preparation::new(trips, None).into(), tallies), round)
+        let mut pass = Pass::new(Preparation::new(trips, None).into(), tallies);
+        let place = |(cell, number): (usize, Option<usize>)| {
+            number.map_or(round.drivers[cell].start, |at| round.sums[cell].start + at)
+        };
+        round.levels = Levels::new(&mut pass, regression, place, terms.rows);
+        (pass, round)
     }
 
     pub fn second(trips: Subject, scores: &Scores, terms: Terms) -> (Pass, Self) {
         let preparation = Preparation::new(trips, scores.subquery.as_ref());
         let mut tallies = Tallies::new(Circuit::new(preparation.circuit.subject.clone()), 0);
         let chosen = tallies.circuit.filter(&scores.filter);
-        let (round, ..) = Self::of_products(&mut tallies, &chosen, &scores.numbers, Vec::new(), terms.rows);
-        (Pass::new(preparation.into(), tallies), round)
-    }
-
-    /// Takes the sums of products of some numbers. Also gives the numbers, as zero on the rows that are not chosen, and
-    /// their sums in each of some levels.
-    fn of_products(
-        tallies: &mut Tallies,
-        chosen: &Wire,
-        of: &[Expr],
-        levels: Vec<Wire>,
-        rows: u64,
-    ) -> (Self, Vec<Wire>, Block) {
-        let (mut limbs, mut numbers, mut bounds) = (Vec::new(), Vec::new(), Vec::new());
-        for number in of {
-            let (own, most): (Vec<_>, Vec<_>) = tallies.circuit.limbs(number).into_iter().unzip();
-            let own = Vec::from_iter(own.iter().map(|limb| tallies.circuit.times(chosen, limb)));
-            numbers.push(own.iter().rev().fold(Wire::ZERO, |sum, limb| &sum * Fp::new(1 << LIMB_BITS) + limb));
-            bounds.push(most);
-            limbs.extend(own);
-        }
-        let shape = Arc::new(CrossProducts::new(&bounds, rows));
-        let [cross, by_level, stripes] = tallies.cross(limbs, levels, &shape);
-        let (cross, stripes) = (cross.entry(0), stripes.entry(0));
-        (Self { drivers: Vec::new(), sums: Vec::new(), cross, stripes, shape }, numbers, by_level)
+        let all = (&scores.numbers[..], &triangle(scores.numbers.len())[..]);
+        let (products, ..) = Products::new(&mut tallies, &chosen, all, Vec::new(), terms.rows);
+        (Pass::new(preparation.into(), tallies), Self { drivers: Vec::new(), sums: Vec::new(), products, levels: None })
     }
 
     pub fn masks(&self) -> usize {
-        self.shape.masks()
+        self.products.shape.masks() + self.levels.as_ref().map_or(0, Levels::masks)
     }
 
     pub async fn conclude(
@@ -111,23 +132,33 @@ impl RegressionRound {
         total: &[Fp],
         masks: &mut Masks,
     ) -> Result<Conclusion, Halt> {
-        let thin = self.thin_cells(cx, total).await?;
-        if !thin.is_empty() {
-            return Ok(Conclusion::Done(Outputs::Thin(thin)));
+        let (thin, absorbed) = (self.thin_cells(cx, total).await?, regression.absorbed_cells());
+        let levels = self.levels.as_ref().filter(|_| regression.absorbs_drivers || !thin.is_empty());
+        let is_secret = |cell: usize| levels.is_some() && absorbed[cell];
+        let refused = Vec::from_iter(thin.iter().copied().filter(|&cell| !is_secret(cell as usize)));
+        if !refused.is_empty() {
+            return Ok(Conclusion::Done(Outputs::Thin(refused)));
         }
-        let by_cell = self.drivers.iter().zip(&self.sums);
-        let plain = by_cell.flat_map(|(powers, sums)| [powers.start].into_iter().chain(sums.clone()));
+        let shown = (0..self.sums.len()).filter(|&cell| !is_secret(cell));
+        let plain = shown.flat_map(|cell| [self.drivers[cell].start].into_iter().chain(self.sums[cell].clone()));
         let plain: Shares = plain.map(|at| total[at]).collect();
-        let cross = self.shape.carry(cx, &total[self.cross.clone()], &total[self.stripes.clone()], masks).await?;
-        let opened = cx.open(&Shares::concat([&plain, &cross])).await?;
-        let (plain, cross) = opened.split_at(plain.len());
+        let cross = self.products.carried(cx, total, masks).await?;
+        let between = match levels {
+            Some(levels) => levels.between(cx, total, masks).await?,
+            None => Shares::default(),
+        };
+        let opened = cx.open(&Shares::concat([&plain, &cross, &between])).await?;
+        let (plain, rest) = opened.split_at(plain.len());
+        let (cross, between) = rest.split_at(cross.len());
         let mut sums = first_sums(progress);
-        sums.extend(plain.iter().map(|sum| u128::from(sum.value())).chain(self.shape.read(cross)));
-        if progress.round > 0 || regression.scores(&sums).is_none() {
-            return Ok(Conclusion::Done(Outputs::CrossProducts(sums)));
+        sums.extend(plain.iter().map(|sum| u128::from(sum.value())).chain(self.products.shape.read(cross)));
+        sums.extend(levels.into_iter().flat_map(|levels| levels.products.shape.read(between)));
+        if progress.round == 0 && regression.scores(&sums).is_some() {
+            let cells = vec![Some(sums.into_iter().map(u128::cast_signed).collect())];
+            return Ok(Conclusion::Next { progress: Progress { round: 1, cells }, kept: Shares::default() });
         }
-        let cells = vec![Some(sums.into_iter().map(u128::cast_signed).collect())];
-        Ok(Conclusion::Next { progress: Progress { round: 1, cells }, kept: Shares::default() })
+        let is_within = levels.is_some() || regression.absorbs_drivers;
+        Ok(Conclusion::Done(if is_within { Outputs::Within(sums) } else { Outputs::CrossProducts(sums) }))
     }
 
     async fn thin_cells(&self, cx: &mut Context, total: &[Fp]) -> Result<Vec<u32>, Halt> {

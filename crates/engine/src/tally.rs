@@ -11,8 +11,8 @@ use crate::wire::{Basis, Wire};
 /// A one-hot vector that sorts rows into entries.
 #[derive(Clone)]
 pub(crate) enum Axis {
-    /// These cities. Rows are summed by logbook first, so the wide vector is paid for once a run.
-    Cities(Vec<usize>),
+    /// These cities, or sets of them. Rows are summed by logbook first, so the wide vector is paid for once a run.
+    Cities(Vec<Vec<usize>>),
     Wires(Vec<Wire>),
 }
 
@@ -27,7 +27,7 @@ impl Axis {
     /// Some of its entries.
     pub fn only(&self, entries: impl Iterator<Item = usize>) -> Self {
         match self {
-            Self::Cities(cities) => Self::Cities(entries.map(|entry| cities[entry]).collect()),
+            Self::Cities(cities) => Self::Cities(entries.map(|entry| cities[entry].clone()).collect()),
             Self::Wires(wires) => Self::Wires(entries.map(|entry| wires[entry].clone()).collect()),
         }
     }
@@ -35,7 +35,7 @@ impl Axis {
     /// 1 on the rows that are in any entry.
     pub fn any(self, circuit: &mut Circuit) -> Wire {
         match self {
-            Self::Cities(cities) => circuit.in_cities(cities),
+            Self::Cities(cities) => circuit.in_cities(cities.concat()),
             Self::Wires(wires) => wires.iter().sum(),
         }
     }
@@ -46,7 +46,7 @@ pub(crate) enum Tally {
     /// Each of `left` times each of `right`.
     Matrix { left: Vec<Wire>, right: Vec<Wire> },
     /// For each city, `weight` times each of `values`.
-    ByCity { cities: Vec<usize>, weight: Wire, values: Vec<Wire> },
+    ByCity { cities: Vec<Vec<usize>>, weight: Wire, values: Vec<Wire> },
     /// For each entry, `weight` times each power of the driver's point.
     Drivers { axis: Axis, weight: Wire },
     /// The products of some limbs with each other, regrouped so that they can be added up without wrapping; and then
@@ -70,7 +70,7 @@ impl Tally {
         }
     }
 
-    pub fn cities(&self) -> &[usize] {
+    pub fn cities(&self) -> &[Vec<usize>] {
         match self {
             Self::ByCity { cities, .. } | Self::Drivers { axis: Axis::Cities(cities), .. } => cities,
             _ => &[],

@@ -122,15 +122,24 @@ impl<'a> Values<'a> {
 
     /// For each run, whether its city is in one of the circuit's sets.
     fn in_set(&self, set: usize) -> Shares {
-        Shares::sum(&self.cities(&self.circuit.city_sets[set]))
+        self.in_any(&self.circuit.city_sets[set])
     }
 
     pub fn wires<'w>(&self, wires: impl IntoIterator<Item = &'w Wire>) -> Vec<Column<'_>> {
         wires.into_iter().map(|wire| self.wire(wire)).collect()
     }
 
-    pub fn cities(&self, cities: &[usize]) -> Vec<Column<'_>> {
-        cities.iter().map(|city| Column::Borrowed(&self.rows.chunk.cities[city])).collect()
+    /// For each set of cities, whether each run is in it.
+    pub fn cities(&self, sets: &[Vec<usize>]) -> Vec<Column<'_>> {
+        let column = |set: &Vec<usize>| match set[..] {
+            [city] => Column::Borrowed(&self.rows.chunk.cities[&city]),
+            _ => self.in_any(set).into_vec().into(),
+        };
+        sets.iter().map(column).collect()
+    }
+
+    fn in_any(&self, cities: &[usize]) -> Shares {
+        Shares::sum(&Vec::from_iter(cities.iter().map(|city| Column::Borrowed(&self.rows.chunk.cities[city]))))
     }
 
     /// Gives each row its run's element.

@@ -19,6 +19,8 @@ pub enum Outputs {
     /// A regression was refused. The cells of its groupings, numbered through, that are neither empty nor have enough
     /// drivers; or cell 0 alone, if the whole selection has too few.
     Thin(Vec<u32>),
+    /// The sums of a regression whose absorbed levels have stayed secret.
+    Within(Vec<u128>),
 }
 
 /// A finished job. As JSON it is the fields of the `done` event.

@@ -47,7 +47,7 @@ pub(crate) fn formula(formula: &Formula) -> Vec<String> {
         print(&formula.variables[0]),
         if terms.is_empty() { "a constant".to_owned() } else { terms.join("; ") },
         String::from_iter(
-            formula.absorbed.iter().map(|key| format!(", comparing only trips of the same {}", print(key)))
+            formula.absorbed.iter().map(|key| format!(", with an intercept for {}", key.print(Style::Words)))
         ),
     );
     query(&formula.selection).into_iter().chain([fits]).collect()
@@ -107,6 +107,15 @@ fn of_regression(regression: &Regression) -> Vec<String> {
         0 => format!("Publishes the number of trips by {}.", keys(grouping)),
         _ => format!("Publishes the number of trips, and those sums, by {}.", keys(grouping)),
     }));
+    if regression.absorbs_drivers {
+        lines.push("Finds each driver's means, in secret, and publishes the number of drivers and the sums of products within drivers, added over all.".to_owned());
+    } else if regression.between().is_some() {
+        lines.push(
+            "But if only levels of the absorbed factor have too few, it does not refuse. It then publishes no count or sum by that \
+             factor, but the sums of products within its levels, added over all."
+                .to_owned(),
+        );
+    }
     lines.extend(match regression.errors {
         StandardErrors::Classical => None,
         StandardErrors::Hc1 => Some("Then publishes the sums, and sums of products, of each residual times each column."),

@@ -2,13 +2,15 @@
 
 mod terms;
 
+use std::ops::Range;
+
 use sqlparser::ast;
 
 pub(crate) use self::terms::Term;
 use self::terms::{Expansion, split};
 use crate::bind::{self, Call, Scope};
 use crate::check::{self, Input, Type};
-use crate::tree::{Named, Style, Tree, trip_columns};
+use crate::tree::{Named, Relation, Scalar, Style, Tree, trip_columns};
 use crate::{Refusal, Schema, StandardErrors, sql};
 
 /// A regression, with its names resolved.
@@ -20,46 +22,81 @@ pub(crate) struct Formula {
     pub terms: Vec<Term>,
     pub has_intercept: bool,
     pub absorbed: Option<Variable>,
+    pub text: String,
+    pub filter: Option<String>,
     pub errors: StandardErrors,
 }
 
 pub(crate) struct Variable {
     pub of: Named,
     pub is_factor: bool,
+    /// The constants that name the levels which are made one.
+    pub pooled: Vec<Scalar>,
+    /// Where the formula has it.
+    pub places: Vec<Range<usize>>,
 }
 
 impl Variable {
-    /// Text and conditions are factors, as in R.
-    fn new(schema: &Schema, text: &str, is_absorbed: bool) -> Result<Self, Refusal> {
+    /// `text` is a part of the formula. Text and conditions are factors, as in R.
+    fn new(schema: &Schema, formula: &str, text: &str, is_absorbed: bool) -> Result<Self, Refusal> {
         let unsupported = || Refusal::Term(if text.is_empty() { "an empty term" } else { text }.to_owned());
         let expr = sql::variable(text).map_err(|_| unsupported())?;
         let call = Call::new(&expr).filter(Call::is_plain);
+        let mut pooled: &[_] = &[];
         let (inner, is_factor) = match call.as_ref().map(|call| (call.name.as_str(), &call.arguments[..])) {
             Some(("factor" | "c", [inner])) => (*inner, true),
+            Some(("pool", [inner, levels @ ..])) if !levels.is_empty() => {
+                pooled = levels;
+                (*inner, true)
+            }
             Some(("i", [inner])) => (*inner, is_absorbed),
             _ if call.is_some() || matches!(expr, ast::Expr::Identifier(_)) => (&expr, is_absorbed),
             _ => return Err(unsupported()),
         };
         // R puts no spaces around a power or a quotient.
         let is_power = text.contains('^') || text.contains("**");
-        let name = if is_power { text.to_owned() } else { expr.to_string().replace(" / ", "/") };
+        let name = match pooled {
+            [_, ..] => format!("pool({inner})"),
+            _ if is_power => text.to_owned(),
+            _ => expr.to_string().replace(" / ", "/"),
+        };
         let (types, texts) = (Type::of_trips(), trip_columns());
-        let scalar = Scope::of_formula(schema, &texts).scalar(inner)?;
-        match (Input { schema, types: &types, texts: &texts }).value(&scalar)? {
-            Type::Fraction if is_factor => Err(Refusal::Key(name)),
-            other => Ok(Self { of: Named { name, scalar }, is_factor: is_factor || !other.is_number() }),
-        }
+        let (scope, input) = (Scope::of_formula(schema, &texts), Input { schema, types: &types, texts: &texts });
+        let scalar = scope.scalar(inner)?;
+        let pooled = pooled.iter().map(|level| scope.scalar(level)).collect::<Result<Vec<_>, _>>()?;
+        pooled.iter().all(|level| matches!(level, Scalar::Constant(_))).then_some(()).ok_or_else(unsupported)?;
+        input.compare(&scalar, Relation::Equal, pooled.iter())?;
+        let is_factor = match input.passed_on(&scalar)? {
+            Type::Driver if !is_absorbed => {
+                return Err(Refusal::expression(
+                    name,
+                    "write `| driver_id` at the end, which gives no driver a coefficient",
+                ));
+            }
+            Type::Fraction if is_factor => return Err(Refusal::Key(name)),
+            other => is_factor || !other.is_number(),
+        };
+        let start = text.as_ptr().addr() - formula.as_ptr().addr();
+        Ok(Self {
+            of: Named { name, scalar },
+            is_factor,
+            pooled,
+            places: Vec::from_iter(std::iter::once(start..start + text.len())),
+        })
     }
 
     /// R tells variables apart by name: `x:I(x)` is a square, where `x:x` is `x`.
     fn is(&self, other: &Self) -> bool {
         let name = |of: &Self| of.of.name.to_lowercase().replace([' ', '"'], "");
-        self.of.scalar == other.of.scalar && name(self) == name(other)
+        self.of.scalar == other.of.scalar && self.pooled == other.pooled && name(self) == name(other)
     }
 
-    fn print(&self, style: Style) -> String {
+    pub fn print(&self, style: Style) -> String {
         let text = self.of.scalar.print(&trip_columns(), style);
+        let pooled = Vec::from_iter(self.pooled.iter().map(|level| level.print(&[], style))).join(", ");
         match (self.is_factor, style) {
+            (true, Style::Words) if !pooled.is_empty() => format!("each value of {text}, with {pooled} taken as one"),
+            (true, _) if !pooled.is_empty() => format!("pool({text}, ?)"),
             (true, Style::Words) => format!("each value of {text}"),
             (true, _) => format!("factor({text})"),
             (false, Style::Words) => text,
@@ -72,21 +109,24 @@ impl Formula {
     pub fn new(schema: &Schema, text: &str, filter: Option<&str>, errors: StandardErrors) -> Result<Self, Refusal> {
         let malformed = || Refusal::Term(text.to_owned());
         let [(_, left), (_, right)] = split(text, &['~'])[..] else { return Err(malformed()) };
-        let mut variables = vec![Variable::new(schema, left, false)?];
+        let mut variables = vec![Variable::new(schema, text, left, false)?];
         if variables[0].is_factor {
             return Err(Refusal::Term(format!("{left} as the response")));
         }
         let (right, absorbed) = match split(right, &['|'])[..] {
             [(_, right)] => (right, None),
-            [(_, right), (_, absorbed)] => (right, Some(Variable::new(schema, absorbed, true)?)),
+            [(_, right), (_, absorbed)] => (right, Some(Variable::new(schema, text, absorbed, true)?)),
             _ => return Err(malformed()),
         };
-        let number = |text: &str| {
-            let new = Variable::new(schema, text, false)?;
+        let number = |part: &str| {
+            let new = Variable::new(schema, text, part, false)?;
             crate::budget::spend(8 * variables.len());
-            let known = variables.iter().position(|it| it.is(&new));
-            variables.extend(known.is_none().then_some(new));
-            Ok(known.unwrap_or(variables.len() - 1))
+            let at = variables.iter().position(|it| it.is(&new)).unwrap_or(variables.len());
+            match variables.get_mut(at) {
+                Some(known) => known.places.extend(new.places),
+                None => variables.push(new),
+            }
+            Ok(at)
         };
         let mut expansion = Expansion { variable: number, has_intercept: true };
         let mut terms = expansion.terms(right)?;
@@ -95,7 +135,16 @@ impl Formula {
 
         let selection = bind::selection(schema, filter.map(sql::expression).transpose()?.as_ref())?;
         check::tree(schema, &selection)?;
-        Ok(Self { selection, variables, terms, has_intercept, absorbed, errors })
+        Ok(Self {
+            selection,
+            variables,
+            terms,
+            has_intercept,
+            absorbed,
+            text: text.to_owned(),
+            filter: filter.map(str::to_owned),
+            errors,
+        })
     }
 
     /// Each term, with its variables joined by some sign.

@@ -60,6 +60,18 @@ impl Key {
         self.positions(Scale::City).is_some()
     }
 
+    /// The cities of each level, if it is the city, or the city with some levels pooled.
+    pub fn cities(&self) -> Option<Vec<Vec<usize>>> {
+        spend(COPY * self.levels.len());
+        let own = |level: &Level| match &level.rows {
+            Filter::Within(Scale::City, set) if set.flips().len().is_multiple_of(2) => {
+                Some(Vec::from_iter(set.flips().chunks(2).flat_map(|stretch| stretch[0] as usize..stretch[1] as usize)))
+            }
+            _ => None,
+        };
+        self.levels.iter().map(own).collect()
+    }
+
     /// The key as a column of the cells, of which it is key number `at`.
     pub(crate) fn of_cells(&self, at: usize) -> Expr {
         labelled(Scale::Level(at), 1, self.levels.iter().map(|level| level.label.clone()))
@@ -96,7 +108,7 @@ impl Grouping {
         let grouping = Self(keys);
         Refusal::at_most(MAX_CELLS, grouping.cells(), "cells")?;
         // Each costs a product a trip.
-        let cities = grouping.0.iter().find(|key| key.is_city()).map_or(1, |city| city.levels.len());
+        let cities = grouping.0.iter().filter_map(Key::cities).map(|sets| sets.len()).max().unwrap_or(1);
         Refusal::at_most(
             MAX_CHOICES + 1,
             grouping.cells() / cities,

@@ -51,7 +51,7 @@ pub use layout::{Attribute, Layout, Storage, Tier};
 pub use plan::{Analysis, Plan};
 pub use question::{Question, StandardErrors};
 pub use refusal::{Refusal, Unsupported};
-pub use regression::{Regression, Scores};
+pub use regression::{Between, Regression, Scores, Thin};
 pub use schema::{MAX_CITIES, MAX_PLATFORMS, Schema, SchemaError};
 pub use table::{Measure, Quantile, Subquery, Table};
 pub use time::Timestamp;

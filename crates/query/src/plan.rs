@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use crate::budget::{FOR_A_PLAN, metered};
 use crate::formula::Formula;
+use crate::regression::Wording;
 use crate::{Answer, Class, Measure, Outputs, Question, Refusal, Regression, Schema, StandardErrors, Table};
 use crate::{bind, check, disclosure, explain, lower, sql};
 
@@ -18,6 +19,8 @@ pub struct Plan {
     template: String,
     /// What the question asks, in words.
     asks: Vec<String>,
+    /// A regression's.
+    wording: Wording,
 }
 
 /// The two kinds of plan.
@@ -36,21 +39,22 @@ impl Plan {
     }
 
     fn unmetered(schema: &Schema, question: &Question) -> Result<Self, Refusal> {
-        let (analysis, template, asks) = match question {
+        let (analysis, template, asks, wording) = match question {
             Question::Sql(text) => {
                 Refusal::at_most(MAX_TEXT_BYTES, text.len(), "bytes")?;
                 let tree = bind::query(schema, &*sql::query(text)?)?;
                 check::tree(schema, &tree)?;
-                (Analysis::Table(lower::table(schema, &tree)?.into()), tree.template(), explain::query(&tree))
+                let table = lower::table(schema, &tree)?;
+                (Analysis::Table(table.into()), tree.template(), explain::query(&tree), Wording::default())
             }
             Question::Regression { formula, filter, errors } => {
                 Refusal::at_most(MAX_TEXT_BYTES, formula.len() + filter.as_ref().map_or(0, String::len), "bytes")?;
                 let formula = Formula::new(schema, formula, filter.as_deref(), *errors)?;
-                let regression = lower::regression(schema, &formula)?;
-                (Analysis::Regression(regression.into()), formula.template(), explain::formula(&formula))
+                let (regression, wording) = lower::regression(schema, &formula)?;
+                (Analysis::Regression(regression.into()), formula.template(), explain::formula(&formula), wording)
             }
         };
-        Ok(Self { class: disclosure::classify(schema, &analysis), analysis, template, asks })
+        Ok(Self { class: disclosure::classify(schema, &analysis), analysis, template, asks, wording })
     }
 
     /// Whether the question is a standard one, or needs review.
@@ -85,7 +89,9 @@ impl Plan {
             Analysis::Table(table) => {
                 table.subquery.is_some() || table.measures.iter().any(|measure| matches!(measure, Measure::Drivers(_)))
             }
-            Analysis::Regression(regression) => regression.errors == StandardErrors::Cluster,
+            Analysis::Regression(regression) => {
+                regression.errors == StandardErrors::Cluster || regression.absorbs_drivers
+            }
         }
     }
 
@@ -94,9 +100,12 @@ impl Plan {
         match (&self.analysis, outputs) {
             (Analysis::Table(table), Outputs::Cells(cells)) => table.finish(cells).map(Answer::Rows),
             (Analysis::Regression(regression), Outputs::CrossProducts(sums)) => {
-                regression.finish(sums).map(Answer::Fit)
+                regression.finish(sums, false).map(Answer::Fit)
             }
-            (Analysis::Regression(regression), Outputs::Thin(cells)) => Err(regression.refusal(cells)),
+            (Analysis::Regression(regression), Outputs::Within(sums)) => regression.finish(sums, true).map(Answer::Fit),
+            (Analysis::Regression(regression), Outputs::Thin(cells)) => {
+                Err(Refusal::TooFewDrivers(regression.thin(&self.wording, cells)))
+            }
             _ => Err(Refusal::ForeignOutputs),
         }
     }

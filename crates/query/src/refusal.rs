@@ -1,5 +1,7 @@
 //! Why a question gets no answer.
 
+use crate::Thin;
+
 /// A reason, in words that tell the analyst what would work.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
@@ -42,7 +44,7 @@ pub enum Refusal {
     Extreme(String),
     #[error(
         "{0} is not supported; a formula is `response ~ term + term`, where a term is a column, factor(key), I(SQL), \
-         log(x), or a product of those with : or *, and `| key` at the end absorbs a factor"
+         log(x), or a product of those with : or *, and `| key` at the end absorbs a factor or driver_id"
     )]
     Term(String),
     #[error("the question has {found} {what}, and at most {max} are supported")]
@@ -51,8 +53,8 @@ pub enum Refusal {
         "the question takes too many steps to plan; nest functions less deeply, list fewer values, or ask it in parts"
     )]
     TooIntricate,
-    #[error("too few drivers have trips in {0}; filter those trips out, or widen the selection")]
-    TooFewDrivers(String),
+    #[error("{0}")]
+    TooFewDrivers(Thin),
     #[error("the outputs are not those of this question")]
     ForeignOutputs,
 }

@@ -3,6 +3,8 @@
 mod design;
 mod moments;
 mod robust;
+mod thin;
+mod within;
 
 use dashu_ratio::RBig;
 
@@ -12,6 +14,11 @@ pub(crate) use self::moments::Shifted;
 use self::moments::{Moments, Variable};
 pub use self::robust::Scores;
 pub(crate) use self::robust::{MAX_SCORES, WIDEST};
+pub use self::thin::Thin;
+pub(crate) use self::thin::Wording;
+pub use self::within::Between;
+pub(crate) use self::within::MAX_WITHIN;
+use self::within::Within;
 use crate::least_squares::{self, Estimate, Solution};
 use crate::{Expr, Filter, Fit, Fraction, Grouping, Refusal, StandardErrors};
 
@@ -20,6 +27,9 @@ use crate::{Expr, Filter, Fit, Fraction, Grouping, Refusal, StandardErrors};
 /// It opens, in this order: for each cell of each grouping, its count and, unless the grouping has two keys, its sum of
 /// each number; and then the sum of `numbers[i] * numbers[j]` for each `i`, and each `j` from `i` on. Robust errors take a
 /// second pass, whose [`Scores`] come last.
+///
+/// Where levels stay secret, it leaves out the [absorbed factor's cells](Self::absorbed_cells), and the entries of [`Between`]
+/// come before the scores.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Regression {
     /// Which trips count. It leaves out those with a NULL in any term, as R does.
@@ -31,11 +41,13 @@ pub struct Regression {
     pub groupings: Vec<Grouping>,
     /// The kind of standard errors.
     pub errors: StandardErrors,
+    /// Whether each driver has an intercept of their own.
+    pub absorbs_drivers: bool,
     pub(crate) shifts: Vec<Shifted>,
     /// What the response has been multiplied by.
     pub(crate) scale: i128,
     pub(crate) has_intercept: bool,
-    /// The factor that stands in for the intercept, and whose coefficients are not reported.
+    /// The factor that stands in for the intercept, and whose coefficients are not reported. It is the first.
     pub(crate) absorbed: Option<usize>,
     pub(crate) blocks: Vec<Block>,
 }
@@ -43,6 +55,8 @@ pub struct Regression {
 /// Least squares, solved.
 struct Solved {
     moments: Moments,
+    /// If the absorbed levels stay secret. The design then has no columns for them.
+    within: Option<Within>,
     /// The design, with `None` for an aliased column.
     columns: Vec<(Column, Option<Estimate>)>,
     /// The sum of the squares of the residuals.
@@ -58,7 +72,8 @@ impl Solved {
 
     /// The trips, less the coefficients.
     fn freedom(&self) -> RBig {
-        self.moments.trips() - RBig::from(self.estimated().count())
+        let secret = self.within.as_ref().map_or(RBig::ZERO, |within| within.levels.clone());
+        self.moments.trips() - RBig::from(self.estimated().count()) - secret
     }
 }
 
@@ -69,20 +84,34 @@ impl Regression {
     }
 
     /// Reads the first pass's sums off the front of a list.
-    fn solve(&self, sums: &mut impl Iterator<Item = u128>) -> Option<Solved> {
-        let moments = Moments::read(self, sums).filter(|moments| !moments.trips().is_zero())?;
-        let design = self.design(|factor, level| !moments.get(Variable::Level(factor, level), Variable::One).is_zero());
-        let with = |a| Vec::from_iter(design.iter().map(|column| moments.get(a, column.variable)));
-        let gram = Vec::from_iter(design.iter().map(|column| with(column.variable)));
-        let Solution { estimates, explained } = least_squares::solve(&gram, &with(RESPONSE));
-        let residual = moments.get(RESPONSE, RESPONSE) - explained;
-        Some(Solved { columns: design.into_iter().zip(estimates).collect(), residual, moments })
+    fn solve(&self, sums: &mut impl Iterator<Item = u128>, is_secret: bool) -> Option<Solved> {
+        let moments = Moments::read(self, sums, is_secret).filter(|moments| !moments.trips().is_zero())?;
+        let within = if is_secret { Some(Within::read(self, &moments, sums)?) } else { None };
+        let mut design =
+            self.design(|factor, level| !moments.get(Variable::Level(factor, level), Variable::One).is_zero());
+        design.retain(|column| column.name.is_some() || !is_secret);
+        let variables = Vec::from_iter(design.iter().map(|column| column.variable));
+        let aliased =
+            within.as_ref().map_or(vec![false; design.len()], |within| within.aliased(&variables, &moments.trips()));
+
+        let product = |a, b| within.as_ref().map_or_else(|| moments.get(a, b), |within| within.get(a, b));
+        let kept =
+            Vec::from_iter(variables.iter().zip(&aliased).filter(|(_, is_aliased)| !**is_aliased).map(|(of, _)| *of));
+        let with = |a| Vec::from_iter(kept.iter().map(|&b| product(a, b)));
+        let Solution { estimates, explained } =
+            least_squares::solve(&Vec::from_iter(kept.iter().copied().map(with)), &with(RESPONSE));
+        let (residual, mut estimates) = (product(RESPONSE, RESPONSE) - explained, estimates.into_iter());
+        let estimates =
+            aliased.into_iter().map(|is_aliased| if is_aliased { None } else { estimates.next().flatten() });
+        Some(Solved { columns: design.into_iter().zip(estimates).collect(), residual, moments, within })
     }
 
-    pub(crate) fn finish(&self, sums: &[u128]) -> Result<Fit, Refusal> {
+    /// `is_secret` says whether the absorbed levels have stayed so.
+    pub(crate) fn finish(&self, sums: &[u128], is_secret: bool) -> Result<Fit, Refusal> {
         let mut sums = sums.iter().copied();
-        let solved = self.solve(&mut sums).ok_or(Refusal::ForeignOutputs)?;
-        let (Solved { moments, columns, residual }, float) = (&solved, |exact: RBig| exact.to_f64().value());
+        let is_possible = if is_secret { self.between().is_some() } else { !self.absorbs_drivers };
+        let solved = is_possible.then(|| self.solve(&mut sums, is_secret)).flatten().ok_or(Refusal::ForeignOutputs)?;
+        let (Solved { moments, columns, residual, .. }, float) = (&solved, |exact: RBig| exact.to_f64().value());
         let mean = if self.has_intercept { moments.get(RESPONSE, Variable::One) } else { RBig::ZERO };
         let total = moments.get(RESPONSE, RESPONSE) - mean.sqr() / moments.trips();
         let r2 = (!total.is_zero()).then(|| float(RBig::ONE - residual / total));
@@ -107,23 +136,5 @@ impl Regression {
             fit.se.push((name, variance.map(|variance| variance.sqrt() * float(unit))));
         }
         Ok(fit)
-    }
-
-    /// Names the first few thin cells as R would name their terms.
-    pub(crate) fn refusal(&self, thin: &[u32]) -> Refusal {
-        const SHOWN: usize = 5;
-        let name = |&at: &u32| {
-            let mut cells = self.groupings.iter().flat_map(|it| (0..it.cells()).map(move |cell| (it, cell)));
-            match cells.nth(at as usize) {
-                Some((grouping, cell)) if at > 0 => grouping.name(cell),
-                _ => "the selection".to_owned(),
-            }
-        };
-        let mut names = Vec::from_iter(thin.iter().take(SHOWN).map(name));
-        names.dedup();
-        if thin.len() > SHOWN {
-            names.push(format!("and {} more", thin.len() - SHOWN));
-        }
-        Refusal::TooFewDrivers(names.join(", "))
     }
 }

@@ -152,6 +152,7 @@ fn whatever_could_tell_of_one_trips_amounts_or_time_needs_review() {
             "SELECT sum(n) FROM (SELECT count(*) AS n FROM trips GROUP BY driver_id)",
             "tip_cents ~ wait_s + city",
             "tip_cents ~ wait_s | city",
+            "tip_cents ~ wait_s | driver_id",
             "tip_cents ~ wait_s:distance_m",
             "tip_cents ~ log(wait_s)",
             "tip_cents ~ hour(started_at)",

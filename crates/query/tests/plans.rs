@@ -184,7 +184,8 @@ fn a_factor_of_512_cities_is_solved() {
 fn a_thin_level_is_named() {
     let plan = Plan::new(&schema(), &regression("tip_cents ~ factor(platform) + service")).unwrap();
     let thin = plan.finish(&Outputs::Thin(vec![2, 16]));
-    assert_eq!(thin, Err(Refusal::TooFewDrivers("factor(platform)lyft, factor(platform)uber:servicedelivery".into())));
+    let Err(Refusal::TooFewDrivers(thin)) = thin else { panic!("{thin:?}") };
+    assert_eq!(thin.names, "factor(platform)lyft, factor(platform)uber:servicedelivery");
 }
 
 /// The last column of a query's only row, given the measures.

@@ -3,8 +3,11 @@
     cargo build --workspace --bins --examples
     checks/python crates/lab/examples/against_duckdb target/debug/examples/rehearse SEED QUESTIONS [KIND...]
     checks/python crates/lab/examples/against_duckdb target/debug/ledgerline SEED QUESTIONS [KIND...]
+
+The kind `effects` is asked alone, and needs `.venv/bin/pip install statsmodels`.
 """
 import csv
+import importlib
 import json
 import random
 import subprocess
@@ -12,25 +15,21 @@ import sys
 import tempfile
 from pathlib import Path
 
-import careless
 import duckdb
-import queries
-import regressions
-from dice import CITIES, NUMBERS, PLATFORMS, pick, trip
+from dice import CITIES, NUMBERS, PLATFORMS, THIN_CITY, pick, trip
 
-KINDS = {"queries": queries, "careless": careless, "regressions": regressions}
-USUAL = [*KINDS, "queries", "queries"]
+USUAL = ["queries"] * 3 + ["careless", "regressions"]
 
 
-def simulate(program, file, questions):
-    command = [program, file, "--cities", "4", "--min-drivers", "1"]
+def simulate(program, file, questions, min_drivers):
+    command = [program, file, "--cities", "4", "--min-drivers", min_drivers]
     return map(json.loads, subprocess.check_output(command, input="\n".join(map(json.dumps, questions)), text=True).splitlines())
 
 
-def on_nodes(program, file, questions):
+def on_nodes(program, file, questions, min_drivers):
     network = file.parent / "network"
-    options = ["--nodes", "10", "--committee", "4", "--min-drivers", "1", "--version-gap", "0"]
-    for name, slugs in [("cities", CITIES), ("platforms", PLATFORMS)]:
+    options = ["--nodes", "10", "--committee", "4", "--min-drivers", min_drivers, "--version-gap", "0"]
+    for name, slugs in [("cities", [*CITIES, THIN_CITY]), ("platforms", PLATFORMS)]:
         (file.parent / name).write_text("\n".join(slugs))
         options += [f"--{name}", file.parent / name]
     try:
@@ -62,9 +61,10 @@ def main(program, seed, count, *kinds):
         db.execute(f"""CREATE TABLE trips AS SELECT * REPLACE (started_at[:19]::TIMESTAMP AS started_at, {wide}),
             (base_pay_cents + tip_cents + bonus_cents)::HUGEINT * 3600 // duration_s AS hourly_pay
             FROM read_csv('{file}', types = {types})""")
-        checks = [KINDS[pick(kinds or USUAL)].check(db) for _ in range(int(count))]
+        kinds = [importlib.import_module(kind) for kind in kinds or USUAL]
+        checks = [pick(kinds).check(db) for _ in range(int(count))]
         questions = [next(check) for check in checks]
-        answers = list((simulate if "rehearse" in program else on_nodes)(program, file, questions))
+        answers = list((simulate if "rehearse" in program else on_nodes)(program, file, questions, str(getattr(kinds[0], "MIN_DRIVERS", 1))))
     outcomes = []
     for check, question, answer in zip(checks, questions, answers, strict=True):
         try:

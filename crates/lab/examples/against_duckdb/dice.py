@@ -2,6 +2,7 @@
 import random
 
 CITIES = ["new-york", "los-angeles", "chicago"]
+THIN_CITY = "houston"
 PLATFORMS = ["uber", "lyft", "doordash"]
 SERVICES = ["ride", "delivery", "grocery", "parcel"]
 # Least, usual and greatest values.
@@ -27,7 +28,7 @@ def moment():
 
 def trip(driver):
     row = {"driver_id": f"d{driver}", "started_at": moment() + pick(["Z", "-08:00", "+05:30"])}
-    row |= {"city": pick(CITIES), "platform": pick(PLATFORMS), "service": pick(SERVICES)}
+    row |= {"city": pick(CITIES + [THIN_CITY] * (driver < 2)), "platform": pick(PLATFORMS), "service": pick(SERVICES)}
     row |= {name: number(name) for name in NUMBERS}
     return row | {"rider_fare_cents": pick([row["rider_fare_cents"]] * 2 + [""])}
 

@@ -82,6 +82,11 @@ fn the_largest_questions_of_a_study_are_within_the_budget() {
         "SELECT city, median(hourly_pay) FROM trips GROUP BY city".to_owned(),
         "SELECT city, hour(started_at), count(*), median(hourly_pay) FROM trips GROUP BY ALL".to_owned(),
         "SELECT date_trunc('month', started_at), median(hourly_pay) FROM trips GROUP BY ALL".to_owned(),
+        "SELECT date_trunc('week', started_at), quantile_disc(hourly_pay, [0.25, 0.5]) FROM trips GROUP BY ALL"
+            .to_owned(),
+        format!(
+            "SELECT w, median(net) FROM (SELECT date_trunc('week', started_at) AS w, {net} AS net FROM trips GROUP BY driver_id, w) GROUP BY w"
+        ),
         "SELECT least(hourly_pay // 25, 400), count(*) FROM trips GROUP BY ALL".to_owned(),
         format!("SELECT city, avg(tip_cents) FROM trips WHERE city IN ({cities}) GROUP BY city"),
         format!(
@@ -91,7 +96,14 @@ fn the_largest_questions_of_a_study_are_within_the_budget() {
     let formula =
         "log(base_pay_cents) ~ log(distance_m) + log(duration_s) + surge_pct * platform + service | city".to_owned();
     let regression = Question::Regression { formula, filter: None, errors: StandardErrors::Cluster };
-    for question in queries.map(Question::Sql).into_iter().chain([regression]) {
+    let within = ["city", "driver_id"].map(|absorbed| Question::Regression {
+        formula: format!(
+            "hourly_pay ~ log(distance_m) + wait_s + platform + service + C(month(started_at)) | {absorbed}"
+        ),
+        filter: None,
+        errors: StandardErrors::Classical,
+    });
+    for question in queries.map(Question::Sql).into_iter().chain([regression]).chain(within) {
         let (result, steps) = plan(&question);
         assert_eq!(result, Ok(()), "{steps} steps: {question:?}");
     }

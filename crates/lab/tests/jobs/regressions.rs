@@ -176,6 +176,7 @@ fn a_pair_of_levels_with_too_few_drivers_is_named_though_each_level_has_enough()
     trips.push((0, trip("uber", "lima")));
     let pool = pool(&oracle::schema(), &trips, 3);
     let job = pool.job(&model.question()).unwrap();
-    assert_eq!(pool.run(&job).answer, Err(Refusal::TooFewDrivers("factor(platform)uber:factor(city)lima".into())));
+    let Err(Refusal::TooFewDrivers(thin)) = pool.run(&job).answer else { panic!("it is not refused") };
+    assert_eq!(thin.names, "factor(platform)uber:factor(city)lima");
     assert_eq!((job.cost().products_per_row, job.cost().products_per_run), (0, 0));
 }

@@ -93,3 +93,16 @@ fn an_aggregate_that_is_withheld_alone_shows_nothing_and_nor_does_what_is_made_o
     let world = |pays: &[u32]| seen(&question, [&in_oslo(pays), &in_oslo(&[1]), &in_oslo(&[1])]);
     assert_eq!(world(&[1, 2]), world(&[777, 120_000]));
 }
+
+/// Lima and Pune have a driver each. Exchanging the two cities changes every sum by city, and no sum over all of them.
+#[test]
+fn fixed_effects_show_no_levels_own_sums() {
+    let trips = |city, pays: [u32; 2]| pays.map(|cents| Trip { tip_cents: cents % 7, ..paying(cents, city) });
+    for absorbed in ["city", "driver_id"] {
+        let formula = format!("base_pay_cents ~ tip_cents | {absorbed}");
+        let question = Question::Regression { formula, filter: None, errors: StandardErrors::Classical };
+        let world = |[a, b]: [[u32; 2]; 2]| seen(&question, [&trips("lima", a), &trips("pune", b), &[]]);
+        assert_eq!(world([[100, 130], [701, 900]]), world([[701, 900], [100, 130]]));
+        assert_ne!(world([[100, 130], [701, 900]]), world([[100, 701], [130, 900]]));
+    }
+}

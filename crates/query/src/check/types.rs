@@ -214,7 +214,7 @@ impl Input<'_> {
         }
     }
 
-    fn compare<'s>(
+    pub fn compare<'s>(
         &self,
         subject: &Scalar,
         relation: Relation,

@@ -120,7 +120,9 @@ pub(super) fn of_regression(regression: &Regression) -> Result<Sums, Review> {
             "use the columns as they are, or scaled as in I(distance_m / 1000), with factors of platform, service and month",
         ))?;
     }
-    if *errors != StandardErrors::Classical {
+    if regression.absorbs_drivers {
+        return Err(Review::new("it compares each driver's own trips", "leave `| driver_id` out"));
+    } else if *errors != StandardErrors::Classical {
         return Err(Review::new(
             "robust errors open sums of fourth powers, in which one outlying trip can stand out",
             "ask for classical errors",

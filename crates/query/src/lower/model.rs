@@ -1,10 +1,12 @@
 //! A formula, as the sums that least squares needs.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use super::Rows;
 use crate::formula::{self, Formula, Term};
 use crate::key::MAX_CELLS;
 use crate::ratio::Ratio;
-use crate::regression::{Block, MAX_SCORES, Part, Shifted, WIDEST};
+use crate::regression::{Block, MAX_SCORES, MAX_WITHIN, Part, Shifted, WIDEST, Wording};
 use crate::tree::Operator;
 use crate::{Expr, Filter, Grouping, Key, Level, Refusal, Regression, Schema, StandardErrors, Value};
 
@@ -21,30 +23,57 @@ struct Variable {
 }
 
 impl Variable {
-    fn new(rows: &Rows, formula::Variable { of, is_factor }: &formula::Variable) -> Result<Self, Refusal> {
+    fn new(rows: &Rows, formula::Variable { of, is_factor, pooled, .. }: &formula::Variable) -> Result<Self, Refusal> {
         let name = of.name.clone();
         if *is_factor {
-            return rows.key(of).map(|(value, key)| Self { name, value: value.into(), key: Some(key) });
+            let (value, key) = rows.key(of)?;
+            let labels = pooled.iter().map(|level| Ok(rows.value(level)?.above.sample().to_string()));
+            let key = pool(key, &labels.collect::<Result<_, Refusal>>()?);
+            return Ok(Self { name, value: value.into(), key: Some(key) });
         }
         let value = rows.value(&of.scalar)?;
         if value.scale().is_some() { Ok(Self { name, value, key: None }) } else { Err(Refusal::Fraction(name)) }
     }
 }
 
-pub(crate) fn regression(schema: &Schema, formula: &Formula) -> Result<Regression, Refusal> {
+/// Makes some levels one, which comes last.
+fn pool(Key { name, levels }: Key, labels: &BTreeSet<String>) -> Key {
+    let (pooled, mut levels): (Vec<_>, Vec<_>) =
+        levels.into_iter().partition(|level| labels.contains(&level.label.to_string()));
+    if !pooled.is_empty() {
+        levels.push(Level {
+            label: Value::Text("(other)".to_owned()),
+            rows: Filter::any(pooled.into_iter().map(|level| level.rows)),
+        });
+    }
+    Key { name, levels }
+}
+
+pub(crate) fn regression(schema: &Schema, formula: &Formula) -> Result<(Regression, Wording), Refusal> {
     let (mut rows, errors) = (Rows::trips(schema), formula.errors);
     if let Operator::Filter(condition) = &formula.selection.operator {
         rows.narrow(condition)?;
     }
     let variables = formula.variables.iter().map(|it| Variable::new(&rows, it)).collect::<Result<Vec<_>, _>>()?;
-    let absorbed = formula.absorbed.as_ref().map(|it| Variable::new(&rows, it)).transpose()?;
+    let absorbs_drivers = formula.absorbed.as_ref().is_some_and(|it| rows.is_driver(&it.of.scalar));
+    let absorbed =
+        formula.absorbed.as_ref().filter(|_| !absorbs_drivers).map(|it| Variable::new(&rows, it)).transpose()?;
     // As in R, this counts a variable whose terms were all taken out.
     let known = variables.iter().chain(&absorbed).map(|variable| variable.value.known());
-    let filter = Filter::all([rows.filter].into_iter().chain(known));
+    let filter = Filter::all([rows.filter.clone()].into_iter().chain(known));
     let mut model = Model::default();
     model.number(variables[0].value.above.clone());
-    let absorbed = absorbed.and_then(|variable| variable.key).map(|key| model.factor(key));
+    let absorbed_factor = absorbed.as_ref().and_then(|variable| variable.key.clone()).map(|key| model.factor(key));
     let blocks = model.blocks(&variables, &formula.terms, formula.has_intercept)?;
+    let mut factors = BTreeMap::new();
+    for (written, lowered) in formula.variables.iter().zip(&variables).chain(formula.absorbed.iter().zip(&absorbed)) {
+        if let Some(factor) =
+            lowered.key.as_ref().and_then(|key| model.known(key)).filter(|_| written.pooled.is_empty())
+        {
+            let (_, places) = factors.entry(factor).or_insert((rows.text(&written.of.scalar), Vec::new()));
+            places.extend(written.places.clone());
+        }
+    }
     let regression = Regression {
         filter,
         numbers: model.numbers.iter().map(|number| number.shifted()).collect(),
@@ -53,16 +82,28 @@ pub(crate) fn regression(schema: &Schema, formula: &Formula) -> Result<Regressio
         shifts: model.numbers,
         scale: variables[0].value.scale().unwrap_or(1),
         has_intercept: formula.has_intercept,
-        absorbed,
+        absorbs_drivers,
+        absorbed: absorbed_factor,
         blocks,
     };
-    if errors != StandardErrors::Classical {
+    check_size(&regression)?;
+    Ok((regression, Wording { formula: formula.text.clone(), filter: formula.filter.clone(), errors, factors }))
+}
+
+fn check_size(regression: &Regression) -> Result<(), Refusal> {
+    if regression.absorbs_drivers {
+        Refusal::at_most(MAX_WITHIN, regression.demeaned().len(), "numeric columns and levels beside driver effects")?;
+        if regression.errors == StandardErrors::Hc1 {
+            return Err(Refusal::expression("--se hc1 with driver effects", "use --se cluster"));
+        }
+    }
+    if regression.errors != StandardErrors::Classical {
         Refusal::at_most(MAX_SCORES, regression.most_columns(), "coefficients with robust errors, unless absorbed")?;
         if regression.shifts.iter().any(|number| number.of.bounds(1).magnitude() >> WIDEST != 0) {
             return Err(Refusal::TooWide);
         }
     }
-    Ok(regression)
+    Ok(())
 }
 
 /// What the terms need summed.
@@ -78,8 +119,12 @@ impl Model {
         self.numbers.len() - 1
     }
 
+    fn known(&self, key: &Key) -> Option<usize> {
+        self.factors.iter().position(|earlier| earlier.levels == key.levels)
+    }
+
     fn factor(&mut self, key: Key) -> usize {
-        self.factors.iter().position(|earlier| earlier.levels == key.levels).unwrap_or_else(|| {
+        self.known(&key).unwrap_or_else(|| {
             self.factors.push(key);
             self.factors.len() - 1
         })
@@ -124,7 +169,7 @@ impl Model {
     /// No key, each factor, and each pair of them.
     fn groupings(&self) -> Result<Vec<Grouping>, Refusal> {
         let (keys, count) = (&self.factors, self.factors.len());
-        let levels = keys.iter().filter(|key| !key.is_city()).map(|key| key.levels.len()).sum();
+        let levels = keys.iter().filter(|key| key.cities().is_none()).map(|key| key.levels.len()).sum();
         Refusal::at_most(MAX_LEVELS_BESIDE_CITY, levels, "levels of factors other than city")?;
         Refusal::at_most(MAX_KEYS, count, "factors")?;
         let pairs = (0..count).flat_map(|a| (a + 1..count).map(move |b| vec![a, b]));

@@ -2,7 +2,7 @@
 //! only once the counts are opened.
 
 use super::moments::Variable;
-use crate::{Key, Regression, Value};
+use crate::{Grouping, Key, Regression, Value};
 
 /// One variable of a term.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +39,20 @@ impl Regression {
         &self.groupings[1 + number].keys()[0]
     }
 
+    pub(super) fn factors(&self) -> usize {
+        self.groupings.iter().filter(|grouping| grouping.keys().len() == 1).count()
+    }
+
+    /// The numbers of a grouping's factors.
+    pub(super) fn factors_of(&self, grouping: &Grouping) -> Vec<usize> {
+        let number = |key| (0..self.factors()).position(|factor| self.factor(factor) == key);
+        grouping.keys().iter().filter_map(number).collect()
+    }
+
+    pub(super) fn has_absorbed(&self, grouping: &Grouping) -> bool {
+        self.absorbed.is_some_and(|factor| grouping.keys().first() == Some(self.factor(factor)))
+    }
+
     /// The columns, given which levels of which factors have trips.
     pub(super) fn design(&self, is_present: impl Fn(usize, usize) -> bool) -> Vec<Column> {
         let plain = |name, variable| Column { name, variable, scale: 1 };
@@ -47,6 +61,7 @@ impl Regression {
                 let levels = (0..self.factor(factor).levels.len()).filter(|&level| is_present(factor, level));
                 levels.map(|level| plain(None, Variable::Level(factor, level))).collect()
             }
+            None if self.absorbs_drivers => Vec::new(),
             None => Vec::from_iter(self.has_intercept.then(|| plain(Some("(Intercept)".to_owned()), Variable::One))),
         };
         constants.into_iter().chain(self.blocks.iter().flat_map(|block| block.columns(&is_present))).collect()

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use dashu_ratio::RBig;
 
-use crate::{Expr, Grouping, MAX_DRIVER_ROWS, Op, Regression};
+use crate::{Expr, MAX_DRIVER_ROWS, Op, Regression};
 
 /// A number, which is summed with enough added to keep it from being negative.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Shifted {
     pub of: Expr,
-    by: i128,
+    pub by: i128,
 }
 
 impl Shifted {
@@ -25,7 +25,7 @@ impl Shifted {
 
 /// A column of the design matrix, or the response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Variable {
+pub(crate) enum Variable {
     One,
     Number(usize),
     /// The indicator of a level, by its factor's number.
@@ -49,16 +49,30 @@ impl Moments {
         self.get(of, level) / self.get(level, level)
     }
 
+    /// The sum of the squares of a weighted sum.
+    pub fn squares(&self, terms: &[(Variable, RBig)]) -> RBig {
+        let with = |a| terms.iter().fold(RBig::ZERO, |sum, (b, weight)| sum + weight * self.get(a, *b));
+        terms.iter().fold(RBig::ZERO, |sum, (a, weight)| sum + weight * with(*a))
+    }
+
+    /// A weighted sum, less its mean.
+    pub fn centred(&self, mut terms: Vec<(Variable, RBig)>) -> Vec<(Variable, RBig)> {
+        let mean = terms.iter().fold(RBig::ZERO, |sum, (of, weight)| sum + weight * self.mean(*of, Variable::One));
+        terms.push((Variable::One, -mean));
+        terms
+    }
+
     fn set(&mut self, a: Variable, b: Variable, sum: RBig) {
         self.0.insert((a.min(b), a.max(b)), sum);
     }
 
     /// Takes them from the front of a list, and undoes the shifts.
-    pub fn read(regression: &Regression, sums: &mut impl Iterator<Item = u128>) -> Option<Self> {
+    pub fn read(regression: &Regression, sums: &mut impl Iterator<Item = u128>, is_secret: bool) -> Option<Self> {
         let (mut moments, mut next) = (Self(BTreeMap::new()), || sums.next().map(RBig::from));
         let shift = |number: usize| RBig::from(regression.shifts[number].by);
-        for grouping in &regression.groupings {
-            let factors = factors(regression, grouping);
+        for grouping in regression.groupings.iter().filter(|grouping| !(is_secret && regression.has_absorbed(grouping)))
+        {
+            let factors = regression.factors_of(grouping);
             for cell in 0..grouping.cells() {
                 let mut levels =
                     factors.iter().zip(grouping.coordinates(cell)).map(|(&of, at)| Variable::Level(of, at));
@@ -79,10 +93,4 @@ impl Moments {
         }
         Some(moments)
     }
-}
-
-/// The numbers of a grouping's factors.
-fn factors(regression: &Regression, grouping: &Grouping) -> Vec<usize> {
-    let number = |key| regression.groupings[1..].iter().position(|alone| alone.keys().first() == Some(key));
-    grouping.keys().iter().filter_map(number).collect()
 }

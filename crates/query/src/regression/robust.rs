@@ -72,7 +72,9 @@ impl Regression {
     /// The second pass that follows some sums of the first, if one does.
     pub fn scores(&self, sums: &[u128]) -> Option<Scores> {
         (self.errors != StandardErrors::Classical).then_some(())?;
-        let solved = self.solve(&mut sums.iter().copied()).filter(|solved| solved.freedom() > RBig::ZERO)?;
+        let solved = self
+            .solve(&mut sums.iter().copied(), self.absorbs_drivers)
+            .filter(|solved| solved.freedom() > RBig::ZERO)?;
         Some(self.sandwich(&solved)?.scores)
     }
 
@@ -85,7 +87,7 @@ impl Regression {
         Some(self.pass(self.coarse(residual.with(Op::Add, self.value(RESPONSE)), COLUMN as u32), reported.collect()))
     }
 
-    fn value(&self, variable: Variable) -> Expr {
+    pub(super) fn value(&self, variable: Variable) -> Expr {
         match variable {
             Variable::One => Expr::ONE,
             Variable::Number(number) => self.shifts[number].of.clone(),
@@ -121,14 +123,23 @@ impl Regression {
     }
 
     fn pass(&self, residual: Expr, columns: Vec<Expr>) -> Scores {
-        let scores = columns.into_iter().map(|column| residual.clone().with(Op::Multiply, column));
+        let scores = columns.iter().map(|column| residual.clone().with(Op::Multiply, column.clone()));
         let with_one = |rest: Vec<Expr>| [Expr::ONE].into_iter().chain(rest.into_iter().map(lifted)).collect();
         if self.errors != StandardErrors::Cluster {
             return Scores { subquery: None, filter: self.filter.clone(), numbers: with_one(scores.collect()) };
         }
-        let sums = Vec::from_iter([Expr::ONE].into_iter().chain(scores));
+        let (count, mut sums) = (columns.len(), Vec::from_iter([Expr::ONE].into_iter().chain(scores)));
+        let mut scores = Vec::from_iter((1..=count).map(|sum| Expr::Total(sum, [0, 0])));
+        if self.absorbs_drivers {
+            // The driver's own intercept is the mean of their residuals. It has digits enough to be rounded to a whole number.
+            let most = residual.bounds(1).magnitude();
+            let mean = Expr::Total(1 + 2 * count, [-most, most]).with(Op::Divide, Expr::Total(0, [1, 1]));
+            let taken = (1..=count).map(|sum| mean.clone().with(Op::Multiply, Expr::Total(count + sum, [0, 0])));
+            scores = scores.into_iter().zip(taken).map(|(score, taken)| score.with(Op::Subtract, taken)).collect();
+            sums.extend(columns.into_iter().chain([residual]));
+        }
         Scores {
-            numbers: with_one((1..sums.len()).map(|sum| Expr::Total(sum, [0, 0])).collect()),
+            numbers: with_one(scores),
             filter: Expr::Total(0, [1, 1]).positive(),
             subquery: Some(Subquery {
                 filter: self.filter.clone(),
@@ -146,34 +157,39 @@ impl Regression {
         }
         let (reported, absorbed): (Vec<_>, Vec<_>) =
             solved.estimated().map(|it| it.0).partition(|it| it.name.is_some());
-        let [reported, absorbed] = [reported, absorbed].map(|all| Vec::from_iter(all.iter().map(|it| it.variable)));
+        let [reported, mut absorbed] = [reported, absorbed].map(|all| Vec::from_iter(all.iter().map(|it| it.variable)));
+        // A driver's means are not known on each trip. There, only the means of all trips are taken out.
+        absorbed.extend(solved.within.as_ref().map(|_| Variable::One));
         let centred = |a, b| {
             let moments = &solved.moments;
             absorbed
                 .iter()
                 .fold(moments.get(a, b), |rest, &level| rest - moments.mean(a, level) * moments.get(b, level))
         };
-        let gram = Vec::from_iter(reported.iter().map(|&a| Vec::from_iter(reported.iter().map(|&b| centred(a, b)))));
-        let column = |(at, &of): (usize, _)| self.column(&solved.moments, of, &absorbed, &gram[at][at]);
-        let (mut columns, mut taken) = (Vec::from_iter(reported.iter().enumerate().map(column)), Vec::new());
+        let product = |a, b| solved.within.as_ref().map_or_else(|| centred(a, b), |within| within.get(a, b));
+        let gram = Vec::from_iter(reported.iter().map(|&a| Vec::from_iter(reported.iter().map(|&b| product(a, b)))));
+        let column = |&of| self.column(&solved.moments, of, &absorbed, &centred(of, of));
+        let (mut columns, mut taken) = (Vec::from_iter(reported.iter().map(column)), Vec::new());
 
         // An entangled column gives way to what the others do not explain of it, which can be rounded safely.
         let estimates = Vec::from_iter(solved.estimated().filter(|it| it.0.name.is_some()).map(|it| it.1));
-        let inflation = |at: usize| gram[at][at].to_f64().value() * estimates[at].unit_variance;
+        let inflation = |at: usize| centred(reported[at], reported[at]).to_f64().value() * estimates[at].unit_variance;
         let (entangled, mut others): (Vec<_>, Vec<_>) =
             (0..columns.len()).partition(|&at| columns[at].is_rounded && inflation(at) > MOST_INFLATION);
         for at in entangled {
             let (weights, squares) = explain(&gram, at, &others);
             let terms = weights.iter().map(|(other, weight)| (reported[*other], -weight));
-            let terms = terms.chain([(reported[at], RBig::ONE)]).collect();
+            let terms = Vec::from_iter(terms.chain([(reported[at], RBig::ONE)]));
+            let squares = solved.pooled(terms.clone()).map_or(squares, |(_, squares)| squares);
             columns[at] = self.remainder(&solved.moments, terms, &absorbed, &squares);
             taken.push((at, weights));
             others.push(at);
         }
 
         let terms = solved.estimated().map(|(column, it)| (column.variable, -&it.coefficient));
-        let (residual, bits) =
-            self.finely(&solved.moments, terms.chain([(RESPONSE, RBig::ONE)]).collect(), &solved.residual);
+        let terms = Vec::from_iter(terms.chain([(RESPONSE, RBig::ONE)]));
+        let (terms, squares) = solved.pooled(terms.clone()).unwrap_or((terms, solved.residual.clone()));
+        let (residual, bits) = self.finely(&solved.moments, terms, &squares);
         let dropped = columns.iter().map(|column| column.length).fold(1, i32::max) + 1;
         let (columns, scales) =
             columns.into_iter().map(|column| (column.of, column.scale + bits + 1 - dropped)).unzip();
@@ -228,6 +244,15 @@ impl Regression {
         // Rounding moves no trip's value by more than 2, and (a + b)² is at most 5/4 a² + 5 b².
         let most = squares * two_to(2 * scale) * RBig::from(5) / RBig::from(4) + moments.trips() * RBig::from(20);
         Scaled { of, scale, length: length(&most), is_rounded: !absorbed.is_empty() || wanted < -2 }
+    }
+}
+
+impl Solved {
+    /// If levels stay secret, a weighted sum less its mean over all trips, and the sum of the squares of that.
+    fn pooled(&self, terms: Vec<(Variable, RBig)>) -> Option<(Vec<(Variable, RBig)>, RBig)> {
+        let terms = self.within.as_ref().map(|_| self.moments.centred(terms))?;
+        let squares = self.moments.squares(&terms);
+        Some((terms, squares))
     }
 }
 

@@ -98,7 +98,7 @@ impl Literal {
                 let (sign, places) = (if *above < 0 { "-" } else { "" }, below.ilog10() as usize);
                 format!("{sign}{}.{:0places$}", above.abs() / below, above.abs() % below)
             }
-            Self::Text(text) => format!("'{}'", text.escape_debug()),
+            Self::Text(text) => format!("'{}'", text.replace('\'', "''").replace(char::is_control, "\u{fffd}")),
             Self::Moment(moment) => format!("'{}'", moment.to_string().trim_end_matches(" 00:00:00")),
         }
     }

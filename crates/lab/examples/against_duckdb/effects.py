@@ -1,0 +1,64 @@
+"""Fixed effects whose levels stay secret, and thin levels that are pooled, against statsmodels with a dummy for each level.
+
+Both are given the same formula. A cell needs three drivers here, and one city has only two.
+"""
+import math
+import random
+import re
+import warnings
+from fractions import Fraction
+
+import patsy
+import statsmodels.formula.api as statsmodels
+from dice import NUMBERS, THIN_CITY, pick
+from regressions import log
+
+MIN_DRIVERS = 3
+FACTORS = ["C(platform)", "C(service)"]
+
+
+def variable(name):
+    return pick([name] * 4 + [f"I({name} / 1000)", f"np.log({name} + 1)", f"I({name} - wait_s * 3)", f"I({name} + 9000000)"])
+
+
+class FixedPoint:
+    """Stands in for numpy in a formula."""
+
+    @staticmethod
+    def log(column):
+        return column.map(lambda x: float(log(int(x))) if x == x else x)
+
+
+def check(db):
+    response, *numbers = map(variable, random.sample([*NUMBERS, "hourly_pay"], pick([2, 3, 4])))
+    terms = numbers + random.sample(FACTORS, pick([0, 0, 1, 2]))
+    absorbed = pick(["driver_id", "driver_id", "city", "pool"])
+    errors = {"driver_id": pick(["classical", "cluster"]), "city": "classical", "pool": pick(["classical", "hc1", "cluster"])}[absorbed]
+    terms += [f"{numbers[0]}:C(platform)"] * (absorbed == "driver_id" and random.random() < 0.2)
+    where = pick(["true", "true", "surge_pct < 500", "hour(started_at) > 3"])
+    key = f"pool(city, '{THIN_CITY}', 'chicago')" if absorbed == "pool" else absorbed
+    formula = f"{response} ~ {' + '.join(terms)}"
+    found = yield {"regression": {"formula": f"{formula} | {key}", "filter": where, "errors": errors}}
+    if "refused" in found:
+        assert re.search(r"too few drivers have trips in \S*C\((platform|service)", found["refused"]), found
+        yield "effects refused for another factor's thin levels"
+
+    trips = db.execute(f"SELECT *, if(city = '{THIN_CITY}', 'chicago', city) AS pool FROM trips WHERE {where}").df()
+    trips = trips.dropna(subset=["rider_fare_cents"] if "fare" in formula else []).astype({name: float for name in [*NUMBERS, "hourly_pay"]})
+    options = {"classical": {}, "hc1": {"cov_type": "HC1"}, "cluster": {"cov_type": "cluster", "cov_kwds": {"groups": trips.driver_id.factorize()[0]}}}
+    with warnings.catch_warnings(action="ignore"):
+        model = statsmodels.ols(f"{formula} + C({absorbed})", trips, eval_env=patsy.EvalEnvironment([{"np": FixedPoint}]))
+        # Its own solver takes columns of very different sizes for collinear ones.
+        sizes = (model.exog**2).sum(axis=0) ** 0.5
+        theirs = type(model)(model.endog, model.exog / sizes).fit(method="qr", **options[errors])
+    fit = found["answer"]
+    assert fit["n"] == theirs.nobs and not fit["aliased"] and math.isclose(fit["r2"], theirs.rsquared, abs_tol=1e-6), (fit, theirs.rsquared)
+    plain = lambda name: frozenset(re.sub(r"\[T\.(.*?)\]", r"\1", name).replace(" ", "").split(":"))
+    places = {plain(name): at for at, name in enumerate(model.exog_names)}
+    assert len(fit["coef"]) == len(places) - trips[absorbed].nunique(), (fit, places)
+    for name, coefficient in fit["coef"].items():
+        at = places[plain(name)]
+        expected, error = theirs.params[at] / sizes[at], theirs.bse[at] / sizes[at]
+        assert math.isclose(Fraction(coefficient), expected, rel_tol=1e-6, abs_tol=1e-6 * error), (name, float(Fraction(coefficient)), expected)
+        assert math.isclose(fit["se"][name], error, rel_tol=1e-5), (name, fit["se"][name], error)
+    yield f"effects of {absorbed} with {errors} errors"

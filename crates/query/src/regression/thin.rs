@@ -1,0 +1,120 @@
+//! The refusal of a regression that has thin levels, and the questions that would do without them.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+
+use crate::{Question, Regression, StandardErrors, Value};
+
+/// How many thin cells a refusal names.
+const SHOWN: usize = 5;
+
+/// How a regression was written, so that it can be written again.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Wording {
+    pub formula: String,
+    pub filter: Option<String>,
+    pub errors: StandardErrors,
+    /// For each factor that is one plain variable, its key as SQL, and where the formula has the variable.
+    pub factors: BTreeMap<usize, (String, Vec<Range<usize>>)>,
+}
+
+/// The cells of a regression that have too few drivers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Thin {
+    /// The first few, as R would name their terms.
+    pub names: String,
+    /// The question with each factor's thin levels made one, if it has any.
+    pub pooled: Option<Box<Question>>,
+    /// The question without the trips of its thin levels and pairs of levels.
+    pub dropped: Option<Box<Question>>,
+}
+
+impl fmt::Display for Thin {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let remedy = match (&self.pooled, &self.dropped) {
+            (Some(_), _) => {
+                "pool such levels into one with --thin pool, or drop their trips with --thin drop; a factor that is absorbed, \
+                 as in `| city`, may have thin levels if the errors are classical"
+            }
+            (None, Some(_)) => "drop those trips with --thin drop, or leave a factor out",
+            (None, None) => "filter those trips out, or widen the selection",
+        };
+        write!(f, "too few drivers have trips in {}; {remedy}", self.names)
+    }
+}
+
+/// Some levels of a factor, by its number.
+type Levels = (usize, Vec<Value>);
+
+impl Regression {
+    /// Given the thin cells, numbered through all the groupings.
+    pub(crate) fn thin(&self, wording: &Wording, thin: &[u32]) -> Thin {
+        let all = Vec::from_iter(self.groupings.iter().flat_map(|it| (0..it.cells()).map(move |cell| (it, cell))));
+        let cells = Vec::from_iter(thin.iter().filter(|&&at| at > 0).filter_map(|&at| all.get(at as usize).copied()));
+        let mut names = Vec::from_iter(cells.iter().take(SHOWN).map(|(grouping, cell)| grouping.name(*cell)));
+        names.extend(cells.is_empty().then(|| "the selection".to_owned()));
+        names.extend((cells.len() > SHOWN).then(|| format!("and {} more", cells.len() - SHOWN)));
+
+        // A pair is filed under its second level, and left out if either level is thin by itself.
+        let mut levels = BTreeMap::<usize, Vec<Value>>::new();
+        let mut pairs = BTreeMap::<_, Vec<Value>>::new();
+        for (grouping, cell) in cells {
+            let own = Vec::from_iter(self.factors_of(grouping).into_iter().zip(grouping.labels(cell)));
+            let is_thin =
+                |(factor, label): &(usize, Value)| levels.get(factor).is_some_and(|thin| thin.contains(label));
+            match &own[..] {
+                [(factor, label)] => levels.entry(*factor).or_default().push(label.clone()),
+                [first, second] if !own.iter().any(is_thin) => {
+                    pairs.entry((second.clone(), first.0)).or_default().push(first.1.clone())
+                }
+                _ => {}
+            }
+        }
+        let pairs =
+            pairs.into_iter().map(|(((second, label), first), labels)| vec![(first, labels), (second, vec![label])]);
+        let sets = Vec::from_iter(levels.clone().into_iter().map(|level| vec![level]).chain(pairs));
+        Thin {
+            names: names.join(", "),
+            pooled: wording.pooled(&levels).map(Box::new),
+            dropped: wording.dropped(&sets).map(Box::new),
+        }
+    }
+}
+
+impl Wording {
+    fn pooled(&self, levels: &BTreeMap<usize, Vec<Value>>) -> Option<Question> {
+        let Self { formula, filter, factors, errors } = self;
+        let mut edits = BTreeMap::new();
+        for (factor, labels) in levels {
+            let (key, places) = factors.get(factor)?;
+            edits.extend(
+                places.iter().map(|place| (place.start, (place.clone(), format!("pool({key}, {})", listed(labels))))),
+            );
+        }
+        let mut formula = (!edits.is_empty()).then(|| formula.clone())?;
+        edits.into_values().rev().for_each(|(place, pooled)| formula.replace_range(place, &pooled));
+        Some(Question::Regression { formula, filter: filter.clone(), errors: *errors })
+    }
+
+    /// Without each of some sets of trips, which are those in all of some levels.
+    fn dropped(&self, sets: &[Vec<Levels>]) -> Option<Question> {
+        let Self { formula, filter, factors, errors } = self;
+        let inside = |(factor, labels): &Levels| Some(format!("({}) IN ({})", factors.get(factor)?.0, listed(labels)));
+        let outside = |set: &Vec<Levels>| {
+            Some(format!("NOT ({})", set.iter().map(inside).collect::<Option<Vec<_>>>()?.join(" AND ")))
+        };
+        let conditions = filter.iter().map(|filter| Some(format!("({filter}\n)"))).chain(sets.iter().map(outside));
+        let filter = conditions.collect::<Option<Vec<_>>>().filter(|_| !sets.is_empty())?.join(" AND ");
+        Some(Question::Regression { formula: formula.clone(), filter: Some(filter), errors: *errors })
+    }
+}
+
+fn listed(labels: &[Value]) -> String {
+    let constant = |label: &Value| match label {
+        Value::Text(text) => format!("'{}'", text.replace('\'', "''")),
+        Value::Date(date) => format!("DATE '{date}'"),
+        other => other.to_string(),
+    };
+    Vec::from_iter(labels.iter().map(constant)).join(", ")
+}

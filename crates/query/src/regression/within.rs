@@ -1,0 +1,153 @@
+//! Fixed effects whose levels stay secret: drivers, or an absorbed factor of which some levels are thin.
+//! `journal/fixed-effects.md` has the options.
+//!
+//! The within estimator needs the sums of products of the variables less their levels' means. Those are the pooled sums of
+//! products, less a part that lies *between* the levels. Each level's means are found in secret, rounded down to a fixed
+//! point, and only that part is opened, added over all levels. With `m` a level's mean and `t = 2 * sum - trips * m`, a
+//! level adds `(m_a * t_b + m_b * t_a) / 2` to it. So the result is exactly that of subtracting the rounded means.
+
+use std::collections::BTreeMap;
+
+use dashu_ratio::RBig;
+
+use super::moments::{Moments, Variable};
+use crate::least_squares::times;
+use crate::{Expr, Filter, MAX_DRIVER_ROWS, Op, Regression, StandardErrors};
+
+/// Each costs a division for each level.
+pub(crate) const MAX_WITHIN: usize = 48;
+/// A mean has so many binary places, if the field has room.
+const FRACTION_BITS: u32 = 16;
+/// A level's sum, with its binary places, is below 2^this.
+const ROOM: u32 = 60;
+/// Room is left for a factor's level to have 2^this trips.
+const LEVEL_BITS: u32 = 28;
+
+/// What to work out from each level's sums, and add up over the levels.
+pub struct Between {
+    /// What is summed in each level, which its [`Expr::Total`]s read. The first counts its trips.
+    pub sums: Vec<Expr>,
+    /// The levels that have trips.
+    pub filter: Filter,
+    /// None is negative.
+    pub numbers: Vec<Expr>,
+    /// Each thing that is opened is the sum of the products of these pairs of numbers. The first counts the levels.
+    pub entries: Vec<Vec<[usize; 2]>>,
+}
+
+/// The sums of products within levels.
+pub(super) struct Within {
+    /// How many have trips.
+    pub levels: RBig,
+    products: BTreeMap<(Variable, Variable), RBig>,
+    /// How far each variable's means may be from the true ones.
+    errors: BTreeMap<Variable, RBig>,
+}
+
+impl Regression {
+    /// The variables whose means are taken, each with the binary places of those.
+    pub(crate) fn demeaned(&self) -> Vec<(Variable, u32)> {
+        let trips = if self.absorbs_drivers { MAX_DRIVER_ROWS.ilog2() + 1 } else { LEVEL_BITS };
+        let places = |of: &Expr| (ROOM - trips).saturating_sub(of.bounds(1).high.max(1).ilog2() + 1).min(FRACTION_BITS);
+        let numbers = self.numbers.iter().enumerate().map(|(at, of)| (Variable::Number(at), places(of)));
+        let factors = (0..self.factors()).filter(|&factor| Some(factor) != self.absorbed);
+        let levels = factors
+            .flat_map(|of| (0..self.factor(of).levels.len()).map(move |at| (Variable::Level(of, at), FRACTION_BITS)));
+        numbers.chain(levels).collect()
+    }
+
+    /// What to do for drivers, or for the absorbed factor if some of its levels are thin. `None` if that cannot be done:
+    /// robust errors need a factor's means on each trip, and a term's own coefficients would give its levels away.
+    pub fn between(&self) -> Option<Between> {
+        let (variables, is_unused) = (self.demeaned(), |of| self.blocks.iter().all(|block| block.factor != Some(of)));
+        let can_hide = self.absorbed.is_some_and(is_unused) && self.errors == StandardErrors::Classical;
+        ((self.absorbs_drivers || can_hide) && variables.len() <= MAX_WITHIN).then_some(())?;
+        let summed = |of| if let Variable::Number(at) = of { self.numbers[at].clone() } else { self.value(of) };
+        let sums = Vec::from_iter([Expr::ONE].into_iter().chain(variables.iter().map(|(of, _)| summed(*of))));
+
+        let (trips, mut numbers) = (Expr::Total(0, [1, 1]), vec![Expr::ONE]);
+        for (at, (_, places)) in variables.iter().enumerate() {
+            let sum =
+                Expr::Total(1 + at, [0, sums[1 + at].bounds(1).high]).with(Op::Multiply, Expr::integer(1 << places));
+            let [mean, rest] = [Op::Divide, Op::Remainder].map(|op| sum.clone().with(op, trips.clone()));
+            numbers.extend([mean, sum.with(Op::Add, rest)]);
+        }
+        let entry = |(a, b): (usize, usize)| vec![[1 + 2 * a, 2 + 2 * b], [1 + 2 * b, 2 + 2 * a]];
+        let entries = [vec![[0, 0]]].into_iter().chain(pairs(variables.len()).map(entry)).collect();
+        Some(Between { sums, filter: trips.positive(), numbers, entries })
+    }
+
+    /// For each cell of each grouping, whether it lies in one level of the absorbed factor.
+    pub fn absorbed_cells(&self) -> Vec<bool> {
+        self.groupings.iter().flat_map(|it| std::iter::repeat_n(self.has_absorbed(it), it.cells())).collect()
+    }
+
+    /// For each level of the absorbed factor, where each of its [sums](Between::sums) lies: in which of all the cells,
+    /// and whether it is the count there or the sum of one of the numbers.
+    pub fn absorbed_sums(&self) -> Vec<Vec<(usize, Option<usize>)>> {
+        // The absorbed factor is the first, and so are its pairs.
+        let start = |grouping: usize| self.groupings[..grouping].iter().map(|it| it.cells()).sum::<usize>();
+        let variables = self.demeaned();
+        let place = |level: usize, of: Variable| match of {
+            Variable::One => (start(1) + level, None),
+            Variable::Number(number) => (start(1) + level, Some(number)),
+            Variable::Level(other, at) => {
+                (start(self.factors() + other) + level * self.factor(other).levels.len() + at, None)
+            }
+        };
+        let all = || [Variable::One].into_iter().chain(variables.iter().map(|(of, _)| *of));
+        (0..self.factor(0).levels.len()).map(|level| all().map(|of| place(level, of)).collect()).collect()
+    }
+}
+
+fn pairs(count: usize) -> impl Iterator<Item = (usize, usize)> {
+    (0..count).flat_map(move |a| (a..count).map(move |b| (a, b)))
+}
+
+impl Within {
+    /// Takes the [entries](Between::entries) from the front of a list.
+    pub fn read(regression: &Regression, moments: &Moments, sums: &mut impl Iterator<Item = u128>) -> Option<Self> {
+        let (variables, levels) = (regression.demeaned(), RBig::from(sums.next()?));
+        let shift = |of| RBig::from(if let Variable::Number(at) = of { regression.shifts[at].by } else { 0 });
+        let mut products = BTreeMap::new();
+        for ((a, a_places), (b, b_places)) in pairs(variables.len()).map(|(a, b)| (variables[a], variables[b])) {
+            let sum = |of| moments.get(of, Variable::One);
+            let shifted =
+                moments.get(a, b) + shift(a) * sum(b) + shift(b) * sum(a) + shift(a) * shift(b) * moments.trips();
+            products.insert((a, b), shifted - RBig::from(sums.next()?) / RBig::from(2u64 << (a_places + b_places)));
+        }
+        let errors = variables.into_iter().map(|(of, places)| (of, RBig::ONE / RBig::from(1u32 << places))).collect();
+        Some(Self { levels, products, errors })
+    }
+
+    pub fn get(&self, a: Variable, b: Variable) -> RBig {
+        self.products.get(&(a.min(b), a.max(b))).cloned().unwrap_or_default()
+    }
+
+    /// Whether each column is a combination of earlier ones, as far as the rounding of the means can have hidden that.
+    pub fn aliased(&self, columns: &[Variable], trips: &RBig) -> Vec<bool> {
+        // Gram and Schmidt: what the earlier columns leave of each that is kept, as weights on all, with its sum of squares.
+        let mut kept = Vec::<(Vec<RBig>, RBig)>::new();
+        let is_aliased = |(at, &own): (usize, &Variable)| {
+            let with_own = |weights: &[RBig]| {
+                weights
+                    .iter()
+                    .zip(columns)
+                    .fold(RBig::ZERO, |sum, (weight, &other)| sum + times(weight, &self.get(own, other)))
+            };
+            let mut weights = Vec::from_iter((0..=at).map(|other| RBig::from(u8::from(other == at))));
+            for (earlier, squares) in &kept {
+                let part = with_own(earlier) / squares;
+                weights.iter_mut().zip(earlier).for_each(|(weight, taken)| *weight -= times(&part, taken));
+            }
+            let size = |weight: &RBig| if *weight < RBig::ZERO { -weight } else { weight.clone() };
+            let error =
+                weights.iter().zip(columns).fold(RBig::ZERO, |sum, (weight, of)| sum + size(weight) * &self.errors[of]);
+            let squares = with_own(&weights);
+            let is_aliased = squares <= trips * error.sqr();
+            kept.extend((!is_aliased).then_some((weights, squares)));
+            is_aliased
+        };
+        columns.iter().enumerate().map(is_aliased).collect()
+    }
+}
