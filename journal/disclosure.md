@@ -1,5 +1,7 @@
 # Guarding the inside of a cell
 
+The rules on branches, pairs, products and makeweights that this tells of have since given way to [standard questions and review](planner-passes.md).
+
 **The problem.** With `FILTER`, `CASE` and arithmetic, a cell of a thousand drivers can hold an aggregate about one.
 
 | Option | Against it |

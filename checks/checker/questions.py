@@ -158,14 +158,15 @@ def regression(rng):
 def wide_regression(rng):
     response, *terms = rng.sample(list(trips.RANGES), rng.randint(2, 4))
     terms += rng.sample(["platform", "service"], rng.choice([0, 1, 1]))
+    absorbed = rng.choice([None, None, "city", "driver_id"])
     return Regression(
         response,
         terms,
         where=rng.choice([None, "city IN ('tulsa', 'akron', 'st-paul')", "tip_cents < distance_m"]),
         crossed=[terms[0], terms[-1]] if len(terms) > 1 and rng.random() < 0.5 else None,
         squared=rng.choice([None, None, terms[0]]),
-        absorbed=rng.choice([None, None, "city"]),
-        errors=rng.choice([None, "hc1", "cluster"]),
+        absorbed=absorbed,
+        errors=rng.choice([None, "cluster"] + ["hc1"] * (absorbed != "driver_id")),
     )
 
 

@@ -38,7 +38,7 @@ def ratio(fraction):
 
 def printed(value):
     if isinstance(value, list):
-        return ratio(Fraction(*value))
+        return ratio(Fraction(*value)) if value[1] else None
     return f"{value}/1" if isinstance(value, int) and not -(2**63) <= value < 2**64 else value
 
 
@@ -162,10 +162,13 @@ class Reference:
     def _regression(self, regression, selection, outcome):
         terms = [regression.response, *regression.terms, *filter(None, [regression.absorbed])]
         known = " AND ".join(f"{term} IS NOT NULL" for term in terms)
-        rows = self._rows(f"SELECT driver, {', '.join(terms)} {selection} AND {known}")
+        rows = self._rows(f"SELECT driver, {', '.join(terms)} {selection} AND {known}".replace("driver_id", "driver"))
         values = {term: [row[at] for row in rows] for at, term in enumerate(["driver", *terms])}
 
-        factors = [term for term in terms if term not in NUMERIC]
+        factors = [term for term in terms if term not in (*NUMERIC, "driver_id")]
+        is_secret = regression.absorbed == "driver_id"
+        if regression.absorbed == "city" and not regression.errors and self._thin(factors, values):
+            factors, is_secret = [factor for factor in factors if factor != "city"], True
         if thin := self._thin(factors, values):
             same("the outcome", outcome["event"], "refused")
             reason = outcome["reason"]
@@ -179,6 +182,8 @@ class Reference:
         reported = [term for term in fit.coefficients if not term.startswith(ABSORBED)]
         same("n", outcome["n"], len(rows))
         same("aliased", outcome["aliased"], fit.aliased)
+        if is_secret:
+            return self._within(outcome, fit, reported)
         same("coef", outcome["coef"], {term: ratio(fit.coefficients[term]) for term in reported})
         close("r2", outcome["r2"], fit.r2)
         for term in reported:
@@ -186,6 +191,16 @@ class Reference:
             close(f"se of {term}", outcome["se"].get(term), error, within=1e-5 if clusters else 1e-12)
         cases = {"fits": True, "fits with aliased terms": fit.aliased, "sums past 2^64": fit.greatest_sum >= 2**64}
         return cases | {"fits with robust errors": clusters}
+
+    def _within(self, outcome, fit, reported):
+        """Secret means are rounded, so the fit is held to the exact one within a thousandth of each standard error."""
+        same("terms", sorted(outcome["coef"]), sorted(reported))
+        for term in reported:
+            if error := fit.variances[term] and math.sqrt(fit.variances[term]):
+                close(f"se of {term}", outcome["se"][term], error, within=1e-3)
+                if abs(Fraction(outcome["coef"][term]) - fit.coefficients[term]) > error / 1000:
+                    same(term, outcome["coef"][term], ratio(fit.coefficients[term]))
+        return {"fits with secret fixed effects": True}
 
     def _thin(self, factors, values):
         """The cells of a regression that have too few drivers, each as the names of its levels."""

@@ -35,6 +35,9 @@ def aggregate(rng, operand):
         ("count({0})" + tail, None, None),
         (f"quantile_disc({{0}}, {fraction})" + tail, None, fraction),
     ]
+    if operand.sql in expressions.NARROW:
+        n, total, squares = (f"{of}{tail}" for of in ["count({0})", "sum({0})", "sum({0} * {0})"])
+        forms += [("variance({0})" + tail, f"[{n} * {squares} - {total} * {total}, {n} * ({n} - 1)]", None)] * 3
     if counted:
         operand, forms = plain(1), [("count(*)" + tail, None, None), ("count(DISTINCT driver_id)" + tail, None, None)]
     form, reference, fraction = rng.choice(forms)
@@ -51,7 +54,7 @@ def quotient(rng):
 
 def by_driver(rng, where):
     key = rng.choice([None, "city", "platform"])
-    inner = rng.choice(["count(*)", "sum({})", "sum({}) * 3600 // sum(duration_s)"])
+    inner = rng.choice(["count(*)", "sum({})", "sum({}) * 3600 // sum(duration_s)", "count(DISTINCT platform)"])
     grouped = ", ".join(filter(None, ["driver_id", key]))
     having = rng.choice(["", "", " HAVING count(*) >= 2"])
     form = f"(SELECT {grouped}, {inner.replace('{}', '{0}')} AS x FROM trips WHERE {{1}} GROUP BY {grouped}{having})"
@@ -66,6 +69,9 @@ def query(rng):
         operands = [plain("x")] * rng.randint(1, 2)
     else:
         source, keys = combine("trips WHERE {}", where), [expressions.key(rng) for _ in range(rng.choice([0, 1, 1]))]
+        if keys and rng.random() < 0.2:
+            source = combine("{} AND year(started_at) = 2024 AND month(started_at) < 4", source)
+            keys = [expressions.period(rng.choice(["week", "month"]))]
         operands = [expressions.number(rng) for _ in range(rng.randint(1, 2))]
     selected = [aggregate(rng, operand) for operand in operands]
     if operands[0].sql != "x" and rng.random() < 0.2:

@@ -109,7 +109,7 @@ def test_a_replayed_file_counts_once(network):
         "SELECT tip_cents FROM trips",
         "SELECT max(tip_cents) FROM trips",
         "SELECT quantile_disc(hourly_pay, 1) FROM trips",
-        "SELECT stddev(tip_cents) FROM trips",
+        "SELECT mode(tip_cents) FROM trips",
         "SELECT count(DISTINCT city) FROM trips",
         "SELECT driver_id, count(*) FROM trips GROUP BY driver_id",
         "SELECT count(*) FROM trips WHERE driver_id = 'good-1'",

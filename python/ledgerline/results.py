@@ -14,7 +14,7 @@ if TYPE_CHECKING:
     from matplotlib.axes import Axes
     from pandas import DataFrame
 
-Value = int | Fraction | str | bool | None
+Value = int | Fraction | float | str | bool | list[Any] | None
 
 #: A 95% interval reaches this many standard errors each way, by the normal distribution.
 REACH = 1.959963984540054
@@ -45,6 +45,8 @@ class Table(Result):
         self.columns: list[str] = answer["columns"]
         self.rows: list[tuple[Value, ...]] = [tuple(map(_exact, row)) for row in answer["rows"]]
         self.withheld: list[tuple[Value, ...]] = [tuple(map(_exact, keys)) for keys in answer["withheld"]]
+        #: The row and the column of each value that too few drivers feed. It is None, or a list with None in it.
+        self.withheld_values: list[tuple[int, int]] = [(row, column) for row, column in answer["withheld_values"]]
 
     def to_pandas(self, *, exact: bool = False) -> DataFrame:
         """The rows, with averages as floats unless `exact`."""
@@ -135,10 +137,14 @@ class Summary(str):
 
 
 def _exact(value: Value) -> Value:
+    if isinstance(value, list):
+        return list(map(_exact, value))
     return Fraction(value) if isinstance(value, str) and re.fullmatch(r"-?\d+/\d+", value) else value
 
 
-def _rounded(value: Value) -> Value | float:
+def _rounded(value: Value) -> Value:
+    if isinstance(value, list):
+        return list(map(_rounded, value))
     return float(value) if isinstance(value, Fraction) else value
 
 

@@ -1,7 +1,7 @@
 //! `ledgerline query`, `regress` and `result`
 
+use std::cell::Cell;
 use std::collections::HashSet;
-use std::sync::OnceLock;
 use std::time::Duration;
 
 use clap::{Args, ValueEnum};
@@ -40,6 +40,9 @@ pub struct Regress {
     /// The kind of standard errors
     #[arg(long, value_enum, default_value_t = Errors::Classical)]
     se: Errors,
+    /// If it is refused for levels with too few drivers, ask again of the same version, without them
+    #[arg(long, value_enum, conflicts_with = "detach")]
+    thin: Option<Remedy>,
     #[command(flatten)]
     asking: Asking,
 }
@@ -49,6 +52,25 @@ enum Errors {
     Classical,
     Hc1,
     Cluster,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Remedy {
+    /// Make each factor's thin levels one
+    Pool,
+    /// Leave out the trips of thin levels, and of thin pairs of levels
+    Drop,
+}
+
+impl Remedy {
+    /// The question to ask in place of one that was refused.
+    fn reworded(self, why: &Refused) -> Option<Question> {
+        let Refused::Planned(Refusal::TooFewDrivers(thin)) = why else { return None };
+        match self {
+            Self::Pool => thin.pooled.as_deref().cloned(),
+            Self::Drop => thin.dropped.as_deref().cloned(),
+        }
+    }
 }
 
 #[derive(Args)]
@@ -72,6 +94,8 @@ pub(crate) struct Asking {
     /// Show what the job would do, publish and cost, and do not run it
     #[arg(long)]
     explain: bool,
+    #[arg(skip)]
+    thin: Option<Remedy>,
 }
 
 impl Query {
@@ -88,7 +112,7 @@ impl Regress {
             Errors::Cluster => StandardErrors::Cluster,
         };
         let question = Question::Regression { formula: self.formula, filter: self.filter, errors };
-        self.asking.ask(options, &options.home()?, question).await
+        Asking { thin: self.thin, ..self.asking }.ask(options, &options.home()?, question).await
     }
 }
 
@@ -99,7 +123,8 @@ impl Rejoin {
         let work = async {
             client.ready().await;
             let unknown = || Failure::BadInput(format!("{} is neither open nor among the recent jobs", self.job));
-            follow(&client, self.job, Some(&client.question(self.job).await.ok_or_else(unknown)?), output).await
+            let question = client.question(self.job).await.ok_or_else(unknown)?;
+            follow(&client, self.job, Some(&question), output).await.map_err(|why| refuse(why, output))
         };
         finish(options, &home, &client, Some(self.job), options.within(PATIENCE, "", work).await).await
     }
@@ -108,17 +133,14 @@ impl Rejoin {
 impl Asking {
     pub(crate) async fn ask(&self, options: &Options, home: &Home, question: Question) -> anyhow::Result<()> {
         let (output, key) = (options.output(), home.key("analyst")?);
-        let (client, version, asked) = (home.client(&key), self.version.map(Position), OnceLock::new());
+        let (client, version, asked) = (home.client(&key), self.version.map(Position), Cell::new(None));
         let work = async {
             // A mistake in the question is told before anything else is waited for.
             Plan::new(client.format(version).await.schema(), &question).map_err(|why| refuse(why.into(), output))?;
             if self.explain {
                 return explain(&client, &question, output).await.map_err(|refusal| refuse(refusal.into(), output));
             }
-            let scope = Scope { version, without_lost: self.without_lost };
-            let job = client.ask(&key, question.clone(), scope).await.map_err(|why| refuse(why, output))?;
-            _ = asked.set(job);
-            follow(&client, job, (!self.detach).then_some(&question), output).await
+            self.submit(&client, &key, question, &asked, output).await.map_err(|why| refuse(why, output))
         };
         let ended = tokio::select! {
             ended = options.within(PATIENCE, "", work) => ended,
@@ -127,28 +149,50 @@ impl Asking {
         if let Some(stranded) = if ended.is_err() { client.stranded().await } else { None } {
             return Err(give_up(&client, &key, asked.get(), stranded, output).await.into());
         }
-        finish(options, home, &client, asked.get().copied(), ended).await
+        finish(options, home, &client, asked.get(), ended).await
+    }
+
+    /// Asks and follows the question, and then any that does without its thin levels. `asked` has the latest job.
+    async fn submit(
+        &self,
+        client: &Client,
+        key: &SigningKey,
+        mut question: Question,
+        asked: &Cell<Option<JobId>>,
+        output: Output,
+    ) -> Result<(), Refused> {
+        let mut version = self.version.map(Position);
+        loop {
+            let job = client.ask(key, question.clone(), Scope { version, without_lost: self.without_lost }).await?;
+            asked.set(Some(job));
+            let Err(why) = follow(client, job, (!self.detach).then_some(&question), output).await else {
+                return Ok(());
+            };
+            question = self.thin.and_then(|remedy| remedy.reworded(&why)).ok_or(why)?;
+            version = Some(client.admission(job).await?);
+            output.record(&json!({"event": "reworded", "question": question}));
+            output.say("Some levels have too few drivers, so it is asked again without them.");
+        }
     }
 }
 
 /// Refuses a job whose trips are out of reach, and takes it out of the log, if that still moves.
-async fn give_up(client: &Client, key: &SigningKey, job: Option<&JobId>, why: Holdup, output: Output) -> Failure {
-    if let Some(&job) = job {
+async fn give_up(client: &Client, key: &SigningKey, job: Option<JobId>, why: Holdup, output: Output) -> Failure {
+    if let Some(job) = job {
         _ = tokio::time::timeout(CANCELLING, client.cancel(key, job)).await;
     }
     refuse(Refused::Stranded(why), output)
 }
 
 /// Reports a job's admission and then, given its question, its answer.
-async fn follow(client: &Client, job: JobId, question: Option<&Question>, output: Output) -> Result<(), Failure> {
-    let version = client.admission(job).await.map_err(|why| refuse(why, output))?;
+async fn follow(client: &Client, job: JobId, question: Option<&Question>, output: Output) -> Result<(), Refused> {
+    let version = client.admission(job).await?;
     let excluded = excluded(&client.replica().current().state, version);
     output.record(&json!({"event": "admitted", "job": job.to_string(), "version": version.0, "excluded": excluded}));
     output.say(format!("Job {job} is admitted at version {version}."));
     let Some(question) = question else { return Ok(()) };
     let mut waiting = Waiting::new(output, job);
-    let answer = client.answer(job, question, move |headway| waiting.show(headway)).await;
-    let answer = answer.map_err(|why| refuse(why, output))?;
+    let answer = client.answer(job, question, move |headway| waiting.show(headway)).await?;
     show(json!({"event": "done", "job": job.to_string(), "version": version.0}), &answer, &excluded, output);
     Ok(())
 }

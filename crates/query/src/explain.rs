@@ -2,7 +2,7 @@
 
 use crate::formula::Formula;
 use crate::tree::{Named, Operator, Style, Tree, trip_columns};
-use crate::{Analysis, Filter, Grouping, Measure, Regression, StandardErrors, Table};
+use crate::{Analysis, Filter, Grouping, Key, Level, Measure, Regression, StandardErrors, Table, Value};
 
 /// What a query asks, a sentence a line.
 pub(crate) fn query(tree: &Tree) -> Vec<String> {
@@ -84,10 +84,21 @@ fn of_table(table: &Table) -> Vec<String> {
     if table.measures.iter().zip(&table.opened).any(|(measure, name)| name.is_none() && !measure.is_a_test()) {
         lines.push("The aggregates that these are made of stay secret.".to_owned());
     }
+    let groupings = table.subquery.iter().map(|subquery| &subquery.grouping).chain([&table.grouping]);
+    if let Some(key) = groupings.flat_map(Grouping::keys).find(|key| has_every_period(key)) {
+        lines.push(format!(
+            "{} has every period up to 2041. Bounding started_at on both sides would cost far less.",
+            key.name
+        ));
+    }
     if table.offset > 0 || table.limit < usize::MAX || table.having != Filter::EVERYTHING {
         lines.push("HAVING, LIMIT and OFFSET shorten the answer, but every cell is published in the log.".to_owned());
     }
     lines
+}
+
+fn has_every_period(key: &Key) -> bool {
+    matches!(key.levels.last(), Some(Level { label: Value::Date(start), .. }) if start.starts_with("2041"))
 }
 
 fn of_regression(regression: &Regression) -> Vec<String> {

@@ -127,6 +127,8 @@ impl Grouped {
 /// What comes after the outermost grouping, in terms of its measures.
 #[derive(Default)]
 struct Presentation {
+    names: Vec<String>,
+    /// Each as a description calls it.
     columns: Vec<(String, Shown)>,
     /// The text of HAVING.
     having: String,
@@ -154,7 +156,9 @@ pub(crate) fn table(schema: &Schema, tree: &Tree) -> Result<Table, Refusal> {
                 rows.columns = items.iter().map(column).collect::<Result<_, _>>()?;
             }
             Operator::Project(items) => {
-                let column = |Named { name, scalar }: &Named| Ok((name.clone(), rows.shown(scalar)?));
+                let column =
+                    |Named { name, scalar }: &Named| Ok((described(name, rows.text(scalar)), rows.shown(scalar)?));
+                shown.names = items.iter().map(|item| item.name.clone()).collect();
                 shown.columns = items.iter().map(column).collect::<Result<_, Refusal>>()?;
             }
             Operator::Sort(order) => {
@@ -173,6 +177,12 @@ pub(crate) fn table(schema: &Schema, tree: &Tree) -> Result<Table, Refusal> {
     publish(groups.pop().map(Grouped::into_subquery), outermost, rows.filter, shown)
 }
 
+/// An alias could mislead, so what it stands for goes with it.
+fn described(name: &str, text: String) -> String {
+    let is_alias = name != text && name.chars().all(|symbol| symbol.is_alphanumeric() || symbol == '_');
+    if is_alias { format!("{name}, which is {text}") } else { text }
+}
+
 /// Decides what is opened, and what must first be tested.
 fn publish(
     subquery: Option<Subquery>,
@@ -182,8 +192,8 @@ fn publish(
 ) -> Result<Table, Refusal> {
     let Grouped { filter, grouping, cells, .. } = grouped;
     let mut opening = Opening::new(cells, &shown.columns);
-    let columns = shown.columns.into_iter().map(|(name, column)| Ok((name.clone(), opening.column(column, &name)?)));
-    let columns = columns.collect::<Result<_, Refusal>>()?;
+    let columns = shown.columns.into_iter().map(|(text, column)| opening.column(column, &text));
+    let columns = shown.names.into_iter().zip(columns.collect::<Result<Vec<_>, _>>()?).collect();
     let having = opening.condition(having, &shown.having)?;
     let order = shown.order.into_iter().map(|(name, sort)| Ok(Sort { by: opening.already(sort.by, &name)?, ..sort }));
     let order = order.collect::<Result<_, Refusal>>()?;

@@ -36,22 +36,28 @@ const FUNCTIONS: [&str; 24] = [
     "year",
 ];
 
-/// The known name that some text is most likely a slip for, if it is near any.
+/// The known name that some text is most likely a slip, a part or the initials of, if any.
 pub(crate) fn name<'a>(text: &str, known: impl IntoIterator<Item = &'a str>) -> Option<&'a str> {
-    let words = |text: &str| {
-        Vec::from_iter(
-            text.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty()).map(str::to_lowercase),
-        )
-    };
     let typed = words(text);
+    let joined = (!typed.is_empty()).then(|| typed.concat())?;
     let distance = |name: &'a str| {
         spend(32 + text.len() * name.len());
         let own = words(name);
-        let (slips, allowed) = (strsim::osa_distance(&typed.concat(), &own.concat()), 1 + text.len() / 10);
-        let is_part = !typed.is_empty() && (own.starts_with(&typed) || typed.starts_with(&own));
-        (slips <= allowed && slips < text.len() / 2 || is_part).then_some((slips, name))
+        let slips = strsim::osa_distance(&joined, &own.concat());
+        let is_slip = slips <= 1 + text.len() / 10 && slips < text.len() / 2;
+        let is_part = own.windows(typed.len()).any(|part| part == typed) || typed.starts_with(&own);
+        // As in NYC.
+        let initials = String::from_iter(own.iter().filter_map(|word| word.chars().next()));
+        let is_short = own.len() > 1 && [initials.clone(), initials + "c"].contains(&text.to_lowercase());
+        (is_slip || is_part || is_short).then_some((slips, name))
     };
     known.into_iter().filter_map(distance).min().map(|(_, name)| name)
+}
+
+/// In lower case, and in the singular.
+fn words(text: &str) -> Vec<String> {
+    let words = text.split(|symbol: char| !symbol.is_alphanumeric()).filter(|word| !word.is_empty());
+    words.map(|word| word.strip_suffix('s').filter(|stem| stem.len() > 2).unwrap_or(word).to_lowercase()).collect()
 }
 
 /// What to write for a column that there is not.

@@ -110,6 +110,38 @@ fn refusals_say_what_is_wrong() {
 }
 
 #[test]
+fn a_refusal_names_the_nearest_thing_that_works() {
+    let schema = Schema::new(vec!["new-york".into(), "st-paul".into()], vec!["doordash".into()]).unwrap();
+    for (asked, nearest) in [
+        ("count_if(city = 'New York')", "'new-york'"),
+        ("count_if(city IN ('st-paul', 'NYC'))", "'new-york'"),
+        ("count_if('st-pual' <> city)", "'st-paul'"),
+        ("count_if(platform = 'DoorDash')", "'doordash'"),
+        ("count_if(service = 'rides')", "'ride'"),
+        ("count_if(platform = \"doordash\")", "single quotes"),
+        ("count_if(city LIKE 'new%')", "city IN"),
+        ("avg(tips)", "tip_cents is meant"),
+        ("meidan(hourly_pay)", "median is meant"),
+        ("percentile_cont(0.5) WITHIN GROUP (ORDER BY hourly_pay)", "quantile_disc"),
+        ("sum(floor(wait_s / 60))", "a // b"),
+        ("count(week(started_at))", "date_trunc('week'"),
+    ] {
+        let refusal = Plan::new(&schema, &Question::Sql(format!("SELECT {asked} FROM trips"))).unwrap_err().to_string();
+        assert!(refusal.contains(nearest), "{asked}: {refusal}");
+    }
+}
+
+#[test]
+fn statsmodels_spellings_mean_what_rs_do() {
+    let [theirs, ours] = [
+        "np.log(tip_cents) ~ np.log1p(wait_s) + I(wait_s ** 2) + C(city)",
+        "log(tip_cents) ~ log1p(wait_s) + I(wait_s^2) + factor(city)",
+    ];
+    let template = |formula| Plan::new(&schema(), &regression(formula)).unwrap().template().to_owned();
+    assert_eq!(template(theirs), template(ours));
+}
+
+#[test]
 fn the_deepest_text_that_fits_does_not_overflow_the_stack() {
     for (link, end) in [("1+", "1"), ("true OR ", "true"), ("(", "true"), ("NOT ", "true"), ("-", "1")] {
         let result = filter(&(link.repeat(16_000 / link.len()) + end));

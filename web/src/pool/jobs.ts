@@ -15,12 +15,14 @@ export type Errors = (typeof ERRORS)[number];
 export type Question = { sql: string } | { regression: { formula: string; filter: string | null; errors: Errors } };
 
 /** An exact fraction is text, "p/q", and so is a whole number that a float would round. */
-export type Value = string | number | boolean | null;
+export type Value = string | number | boolean | null | Value[];
 
 export interface Rows {
   columns: string[];
   rows: Value[][];
   withheld: Value[][];
+  /** The row and the column of each value that too few drivers feed. */
+  withheld_values: [number, number][];
 }
 
 export interface Fit {

@@ -30,7 +30,9 @@ function approximate(value: Value): number {
   return Number((above * 10n ** 60n) / below) / 1e60;
 }
 
-function shown({ columns, meanings }: Shown, value: Value, column: number): string {
+function shown(answer: Shown, value: Value, column: number): string {
+  const { columns, meanings } = answer;
+  if (Array.isArray(value)) return value.map((item) => shown(answer, item, column) || t("withheld")).join(", ");
   if (value === null || !isNumber(value)) return meanings ? named(String(value ?? "")) : String(value ?? "");
   const name = meanings?.[column] ?? columns[column];
   if (/cents|hourly_pay/i.test(name) && !/count|var/i.test(name)) return money(approximate(value));
@@ -48,6 +50,7 @@ function Cells(answer: Shown) {
   const texts = columns.findLastIndex((_, column) => rows.some((row) => !isNumber(row[column]))) + 1;
   const keys = Math.min(columns.length - 1, Math.max(texts, withheld[0]?.length ?? 0, rows.length > 1 ? 1 : 0));
   const cells = rows.slice(0, MOST_ROWS).map((row) => row.map((value, column) => shown(answer, value, column)));
+  for (const [row, column] of answer.withheld_values) if (cells[row]) cells[row][column] ||= t("withheld");
   const table = (
     <Table
       label={t("The answer")}

@@ -48,9 +48,10 @@ def check(db):
     options = {"classical": {}, "hc1": {"cov_type": "HC1"}, "cluster": {"cov_type": "cluster", "cov_kwds": {"groups": trips.driver_id.factorize()[0]}}}
     with warnings.catch_warnings(action="ignore"):
         model = statsmodels.ols(f"{formula} + C({absorbed})", trips, eval_env=patsy.EvalEnvironment([{"np": FixedPoint}]))
-        # Its own solver takes columns of very different sizes for collinear ones.
-        sizes = (model.exog**2).sum(axis=0) ** 0.5
-        theirs = type(model)(model.endog, model.exog / sizes).fit(method="qr", **options[errors])
+        # It works in floats, which lose digits on columns of different sizes, or far from zero. This changes no slope.
+        columns = model.exog - model.exog.mean(axis=0) * [name != "Intercept" for name in model.exog_names]
+        sizes = (columns**2).sum(axis=0) ** 0.5
+        theirs = type(model)(model.endog, columns / sizes).fit(method="qr", **options[errors])
     fit = found["answer"]
     assert fit["n"] == theirs.nobs and not fit["aliased"] and math.isclose(fit["r2"], theirs.rsquared, abs_tol=1e-6), (fit, theirs.rsquared)
     plain = lambda name: frozenset(re.sub(r"\[T\.(.*?)\]", r"\1", name).replace(" ", "").split(":"))

@@ -8,6 +8,7 @@ mod oracle;
 mod queries;
 mod regressions;
 mod secrecy;
+mod statistics;
 
 use ledgerline_lab::rehearsal::Rehearsal;
 use ledgerline_query::Schema;

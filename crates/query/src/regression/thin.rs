@@ -34,8 +34,9 @@ impl fmt::Display for Thin {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let remedy = match (&self.pooled, &self.dropped) {
             (Some(_), _) => {
-                "pool such levels into one with --thin pool, or drop their trips with --thin drop; a factor that is absorbed, \
-                 as in `| city`, may have thin levels if the errors are classical"
+                "pool such levels into one with --thin pool, which writes pool(key, 'a', 'b'), or drop their trips with \
+                 --thin drop; a factor that is absorbed, as in `| city`, may have thin levels if the errors \
+                 are classical"
             }
             (None, Some(_)) => "drop those trips with --thin drop, or leave a factor out",
             (None, None) => "filter those trips out, or widen the selection",
