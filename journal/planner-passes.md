@@ -28,4 +28,5 @@ the same rows feed every aggregate there is one test, as before, and the main jo
 multiplied in the limbs that are stored for regressions: three gates, and the home carries.
 
 **Calendar keys** have only the periods that `WHERE` allows. A period that is left out goes with its neighbour, since the engine relies on each row having exactly one level.
+At first a filter that allowed no year gave a key whose one level was NULL, and the checker caught that.
 The planner cannot know which years have trips, so weeks with no bound on `started_at` are still 1,671 cells.

@@ -125,10 +125,7 @@ class Reference:
         same("columns", outcome["columns"], names)
         # By their text, since 7.0 must not pass for 7.
         same("rows", arrange(map(str, outcome["rows"])), arrange(map(str, rows)))
-        # A year in which the condition allows no trip is no cell, and need not be listed.
-        years = [at for at, (name, _) in enumerate(query.keys) if name == "year" and "started_at" in (query.where or "")]
-        listed = {cell[at] for cell in [*counts, *outcome["withheld"]] for at in years}
-        same("withheld", sorted(outcome["withheld"]), sorted(cell for cell in withheld if all(cell[at] in listed for at in years)))
+        same("withheld", sorted(outcome["withheld"]), sorted(withheld))
         nulls = [[row, column] for row, values in enumerate(outcome["rows"]) for column, value in enumerate(values) if value is None]
         same("withheld_values", outcome["withheld_values"], nulls)
         return {

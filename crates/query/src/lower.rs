@@ -81,12 +81,13 @@ impl Rows {
     fn group(&mut self, keys: &[Named], aggregates: &[Aggregate], city: Option<&Expr>) -> Result<Grouped, Refusal> {
         let is_subquery = keys.iter().any(|key| self.is_driver(&key.scalar));
         let (mut columns, mut distinct, mut by_city) = (Vec::new(), Vec::<(Expr, Key)>::new(), false);
-        for key in keys {
-            if self.is_driver(&key.scalar) {
+        let mut year = None;
+        for named in keys {
+            if self.is_driver(&named.scalar) {
                 columns.push(Column::Driver);
                 continue;
             }
-            let (value, key) = self.key(key)?;
+            let (value, key) = self.key(named)?;
             if is_subquery && Some(&value) == city {
                 by_city = true;
                 columns.push(value.into());
@@ -94,6 +95,7 @@ impl Rows {
             }
             let at = distinct.iter().position(|(earlier, _)| *earlier == value).unwrap_or(distinct.len());
             columns.push(key.of_cells(at).into());
+            year = year.or(calendar::is_year(&named.scalar).then_some(at));
             distinct.extend((at == distinct.len()).then_some((value, key)));
         }
         let grouping = Grouping::new(distinct.into_iter().map(|(_, key)| key).collect())?;
@@ -103,7 +105,7 @@ impl Rows {
             columns.push(Column::Shown(cells.aggregate(self, aggregate)?));
         }
         self.columns = columns;
-        Ok(Grouped { filter: replace(&mut self.filter, is_there), by_city, grouping, cells })
+        Ok(Grouped { filter: replace(&mut self.filter, is_there), by_city, grouping, year, cells })
     }
 }
 
@@ -113,12 +115,14 @@ struct Grouped {
     filter: Filter,
     by_city: bool,
     grouping: Grouping,
+    /// Which key is the year, if any.
+    year: Option<usize>,
     cells: Cells,
 }
 
 impl Grouped {
     fn into_subquery(self) -> Subquery {
-        let Self { filter, by_city, grouping, cells } = self;
+        let Self { filter, by_city, grouping, cells, .. } = self;
         let sum = |(measure, _)| if let Measure::Sum(of) = measure { of } else { unreachable!("a subquery only sums") };
         Subquery { filter, by_city, grouping, sums: cells.measures.into_iter().map(sum).collect() }
     }
@@ -190,7 +194,7 @@ fn publish(
     having: Filter,
     shown: Presentation,
 ) -> Result<Table, Refusal> {
-    let Grouped { filter, grouping, cells, .. } = grouped;
+    let Grouped { filter, grouping, year, cells, .. } = grouped;
     let mut opening = Opening::new(cells, &shown.columns);
     let columns = shown.columns.into_iter().map(|(text, column)| opening.column(column, &text));
     let columns = shown.names.into_iter().zip(columns.collect::<Result<Vec<_>, _>>()?).collect();
@@ -206,7 +210,21 @@ fn publish(
     let aggregates = measures.iter().filter(|measure| !measure.is_a_test()).count();
     Refusal::at_most(4 * MAX_CELLS, grouping.cells() * aggregates, "aggregates over all cells")?;
     let (offset, limit) = shown.window.unwrap_or((0, usize::MAX));
-    Ok(Table { subquery, filter, grouping, guard, measures, needs, opened, columns, having, order, offset, limit })
+    Ok(Table {
+        subquery,
+        filter,
+        grouping,
+        year,
+        guard,
+        measures,
+        needs,
+        opened,
+        columns,
+        having,
+        order,
+        offset,
+        limit,
+    })
 }
 
 /// The rows on which something is 1.

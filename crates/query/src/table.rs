@@ -8,7 +8,7 @@ use crate::budget::spend;
 use crate::expr::is_too_large;
 use crate::ratio::Ratio;
 use crate::shown::Shown;
-use crate::{Expr, Filter, Fraction, Grouping, Ranges, Refusal, Rows, Scale, Value};
+use crate::{Attribute, Expr, Filter, Fraction, Grouping, Ranges, Refusal, Rows, Scale, Value};
 
 /// A number that each cell has.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -88,6 +88,8 @@ pub struct Table {
     pub filter: Filter,
     /// The cells.
     pub grouping: Grouping,
+    /// Which key is the year, if any. It has a level only for each year that the filter allows.
+    pub(crate) year: Option<usize>,
     /// A cell is published if enough drivers have a row in it that meets this.
     pub guard: Filter,
     /// What is worked out for each. The tests come last.
@@ -111,6 +113,22 @@ impl Table {
         self.needs[measure].iter().all(|&test| cell[test] == 1)
     }
 
+    /// The keys of the cells that were not computed, since the filter rules their year out. They are empty, so withheld.
+    fn other_years(&self) -> Vec<Vec<Value>> {
+        let Some(key) = self.year else { return Vec::new() };
+        let years = Attribute::Year.range().map(|year| Value::Integer(year.into()));
+        let others = years.filter(|year| self.grouping.keys()[key].levels.iter().all(|level| level.label != *year));
+        let of_one_year = (0..self.grouping.cells()).filter(|&cell| self.grouping.coordinates(cell)[key] == 0);
+        let in_other_years = |cell| {
+            others.clone().map(move |year| {
+                let mut labels = self.grouping.labels(cell);
+                labels[key] = year;
+                labels
+            })
+        };
+        of_one_year.flat_map(in_other_years).collect()
+    }
+
     pub(crate) fn finish(&self, cells: &[Option<Vec<i128>>]) -> Result<Rows, Refusal> {
         if cells.len() != self.grouping.cells() || cells.iter().flatten().any(|cell| cell.len() != self.measures.len())
         {
@@ -128,6 +146,8 @@ impl Table {
                 Some(_) => {}
             }
         }
+        withheld.extend(self.other_years());
+        withheld.sort();
         published.sort_by(|(a, _), (b, _)| {
             a.iter()
                 .zip(b)

@@ -244,6 +244,8 @@ fn a_description_says_what_is_asked_whatever_the_question_calls_it() {
             "Asks for city; the median of each driver's sum(tip_cents).",
         ]
     );
+    let disguised = plan("SELECT sum(tip_cents) AS \"median(hourly_pay)\" FROM trips").description();
+    assert!(disguised.iter().all(|line| !line.contains("median")), "{disguised:?}");
     assert!(
         plan(sql)
             .explain()

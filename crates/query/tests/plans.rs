@@ -132,6 +132,23 @@ fn a_refusal_names_the_nearest_thing_that_works() {
 }
 
 #[test]
+fn every_year_is_a_cell_though_only_those_that_the_filter_allows_are_computed() {
+    for (condition, computed) in
+        [("started_at < '2009-01-01'", 1), ("false", 1), ("year(started_at) IN (2020, 2025)", 2)]
+    {
+        let plan =
+            sql(&format!("SELECT count(*) FROM trips WHERE {condition} GROUP BY year(started_at), city")).unwrap();
+        let Ok(Answer::Rows(answer)) = plan.finish(&Outputs::Cells(vec![None; 3 * computed])) else {
+            panic!("no rows")
+        };
+        let cells = (2010..=2041).flat_map(|year| ["lima", "oslo", "pune"].map(|city| json!([year, city])));
+        assert_eq!(json!(answer.withheld), json!(Vec::from_iter(cells)), "{condition}");
+    }
+    let plan = sql("SELECT count(*) FROM trips WHERE false GROUP BY date_trunc('month', started_at)").unwrap();
+    assert_eq!(json!(plan.finish(&Outputs::Cells(vec![None])).unwrap())["withheld"], json!([["2010-01-01"]]));
+}
+
+#[test]
 fn statsmodels_spellings_mean_what_rs_do() {
     let [theirs, ours] = [
         "np.log(tip_cents) ~ np.log1p(wait_s) + I(wait_s ** 2) + C(city)",

@@ -84,14 +84,15 @@ impl Rows {
         matches!(scalar, Scalar::Column(at) if matches!(self.columns[*at], Column::Moment))
     }
 
-    /// The first day of each period in which the filter allows a trip.
+    /// The first day of each period in which the filter allows a trip. If it allows none, a key still needs a level.
     fn starts(&self, period: Period) -> Vec<NaiveDate> {
         let (first, last) = Attribute::Year.range().into_inner();
         let [first, end] = [first, last + 1].map(|year| NaiveDate::from_yo_opt(year as i32, 1).expect("it is a year"));
         let (allowed, all) =
             (allowed(&self.filter), std::iter::successors(Some(period.start(first)), |it| Some(period.after(*it))));
         let all = all.take_while(|start| *start < end).inspect(|_| spend(8));
-        all.filter(|&start| allowed.meets(position(start), position(period.after(start)))).collect()
+        let starts = Vec::from_iter(all.filter(|&start| allowed.meets(position(start), position(period.after(start)))));
+        if starts.is_empty() { vec![period.start(first)] } else { starts }
     }
 
     /// The first day of a trip's period. It is right only on the trips that count.
@@ -103,10 +104,14 @@ impl Rows {
 
     /// If a key is the year, and the filter rules some out, the same for that.
     pub fn year_allowed(&self, key: &Scalar) -> Option<Expr> {
-        let starts = matches!(key, Scalar::Call(Function::Part(Part::Year), _)).then(|| self.starts(Period::Year))?;
+        let starts = is_year(key).then(|| self.starts(Period::Year))?;
         (starts.len() < Attribute::Year.range().count())
             .then(|| by_period(&starts, |start| Value::Integer(start.year().into())))
     }
+}
+
+pub(super) fn is_year(key: &Scalar) -> bool {
+    matches!(key, Scalar::Call(Function::Part(Part::Year), _))
 }
 
 /// A label for each period. Every row must have one, so a period that is left out goes with its neighbour.
