@@ -229,10 +229,10 @@ impl Tasks {
         }
     }
 
-    /// Opens a pouch, if it is from one of a task's senders to a worker that is here.
+    /// Opens a pouch, if it is from somebody in a task to a worker of it that is here.
     pub fn open(&self, from: &PublicKey, pouch: &Pouch) -> Option<Envelope> {
         let task = lock(&self.routes).get(&(pouch.task, pouch.to))?.task.clone();
-        task.source().seat_of(from)?;
+        task.source().seat_of(from).or(task.committee.seat_of(from))?;
         pouch.open(&self.node.keys().behind(&task.member(pouch.to)?.epoch_key)?.epoch)
     }
 

@@ -29,12 +29,14 @@ impl Context {
     /// Shares the `len` values at zero of the polynomials on which the senders have points. A sender passes its own.
     ///
     /// `sums` is [`Purpose::Sums`], or [`Purpose::PublicSums`] if the crew are to state theirs, and so open the values.
+    /// Senders of another committee leave after the first step, unless both are `overheard`.
     pub(super) async fn reshare(
         &mut self,
         senders: &[Place],
         len: usize,
         points: Option<Shares>,
         sums: Purpose,
+        overheard: bool,
     ) -> Result<(Shares, Reshared), Halt> {
         let packing = Packing::new(self.task().committee.t(), len);
         let seats = senders.iter().map(|&sender| Point::seat(self.task().sender_seat(sender).unwrap_or(sender)));
@@ -46,8 +48,6 @@ impl Context {
             Arc::from(packing.pack(weight, self.uttered(Purpose::Pieces, points.into_vec()).into(), &seeds))
         });
 
-        // Senders of another committee stay to hear the sums fixed, since the check's challenge must come after that.
-        let overheard = !self.task().computes(senders[0]);
         let round = Round { overheard, ..Round::new(Purpose::Pieces, senders, packing.slice()) };
         let (got, scattered) = self.scatter(round, sent.clone()).await;
         let sum = self.rank().map(|rank| self.uttered(sums, packing.sum(rank, &got).into_vec()));

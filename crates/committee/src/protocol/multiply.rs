@@ -44,7 +44,7 @@ impl Context {
     /// Returns all the outputs, end to end, and keeps what their proof needs.
     async fn reshare_products(&mut self, products: &[Product<'_>], sums: Purpose) -> Result<Shares, Halt> {
         let own = self.rank().map(|_| Shares::from(evaluate(products)));
-        let (results, reshared) = self.reshare(&self.crew(), outputs(products), own.clone(), sums).await?;
+        let (results, reshared) = self.reshare(&self.crew(), outputs(products), own.clone(), sums, false).await?;
         let mut challenge = self.challenge();
         let unproved = self.unproved.get_or_insert_default();
         let weights = products.iter().map(|product| product.fold(&mut challenge, &mut unproved.claimed));

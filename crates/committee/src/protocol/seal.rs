@@ -116,7 +116,7 @@ pub async fn rescue_through_kings(
         return Err(Halt::Abstained);
     }
     let own = holding(cx, len, held)?.map(Shares::from);
-    let (shares, _) = cx.reshare(&senders, len, own, Purpose::Sums).await?;
+    let (shares, _) = cx.reshare(&senders, len, own, Purpose::Sums, false).await?;
     // It is tested as the dealing of a lone sender would be, whose seat makes no difference.
     find_sealed(cx, shapes, &[0], &[shares], 1).await
 }

@@ -49,7 +49,8 @@ pub async fn transfer_through_kings(cx: &mut Context, len: usize, held: Option<&
     let (senders, held) = (quorum(cx)?, holding(cx, len, held)?);
     let first = &senders[..=cx.task().source().t()];
     let own = held.filter(|_| first.contains(&cx.place())).map(Shares::from);
-    let (shares, reshared) = cx.reshare(first, len, own, Purpose::Sums).await?;
+    // The senders stay to hear the sums fixed, since the challenge must come after that.
+    let (shares, reshared) = cx.reshare(first, len, own, Purpose::Sums, true).await?;
 
     let (mut challenge, slice, crew) = (cx.challenge(), reshared.packing.slice(), reshared.packing.receivers());
     let fingerprints = (0..=cx.task().committee.t()).map(|_| Fingerprint::new(slice, &mut challenge));
