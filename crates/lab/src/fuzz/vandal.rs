@@ -68,6 +68,12 @@ impl Siege {
         Self::of(n, Workload::Kings { rows: dice.below(12) }, dice)
     }
 
+    /// The same, against a transfer through kings.
+    pub fn of_transfer_through_kings(n: usize, choices: &[u8]) -> Self {
+        let mut dice = Dice::new(choices);
+        Self::of(n, Workload::KingTransfer { len: dice.below(12) }, dice)
+    }
+
     fn of(n: usize, workload: Workload, mut dice: Dice) -> Self {
         let committees = if matches!(workload, Workload::Products { .. } | Workload::Kings { .. }) { 1 } else { 2 };
         let firsts: Vec<_> = (0..committees).map(|_| dice.below(n)).collect();

@@ -20,12 +20,14 @@ pub struct Script<S, O> {
     pub input: Option<Digest>,
     /// Whether t+1 holders will do.
     pub rescuing: bool,
+    /// Whether no more senders are called on than will do.
+    pub thrifty: bool,
 }
 
 impl<S, O> Script<S, O> {
     /// A script for a member that holds the same input as all the others.
     pub fn new(state: S, run: Step<S, O>) -> Self {
-        Self { state, run, input: Some(Digest::default()), rescuing: false }
+        Self { state, run, input: Some(Digest::default()), rescuing: false, thrifty: false }
     }
 }
 
@@ -42,6 +44,10 @@ impl<S: Send + Sync + 'static, O: Send + 'static> Program for Script<S, O> {
 
     fn fewest_holders(&self, source: &Committee) -> usize {
         if self.rescuing { source.t() + 1 } else { source.quorum() }
+    }
+
+    fn is_thrifty(&self) -> bool {
+        self.thrifty
     }
 
     async fn run(&self, cx: &mut Context) -> Result<O, Halt> {

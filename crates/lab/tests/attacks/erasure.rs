@@ -1,8 +1,10 @@
 //! Rule 8, as far as it lies within a committee: what is stolen later adds nothing to what was stolen before.
 
+use std::collections::BTreeSet;
+
 use ledgerline_committee::message::{Message, Pouch, Word};
-use ledgerline_committee::note::Protest;
-use ledgerline_committee::{EpochSecret, Keys, SigningKey, Upload, transfer};
+use ledgerline_committee::note::{Protest, Purpose};
+use ledgerline_committee::{EpochSecret, Keys, SigningKey, Upload, transfer, transfer_through_kings};
 use ledgerline_lab::sim::{Cast, calmly};
 use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::{Digest, Prg, Seed, dealing};
@@ -54,6 +56,22 @@ fn what_a_sender_deals_is_useless_to_whoever_takes_a_seat_once_its_epoch_key_is_
         dealt += 1;
     }
     assert_eq!(dealt, 4 * 4);
+}
+
+/// The crew's dealings spell the data as well as the senders' pieces do.
+#[test]
+fn every_parcel_of_a_transfer_through_kings_needs_a_pouch() {
+    let cast = Cast::with_senders(4, 4, &SEED);
+    let mut stage = Stage::new(&cast, &[SECRET], |held, cx| Box::pin(transfer_through_kings(cx, 1, Some(held))));
+    assert!(stage.finishes_despite(&[]));
+    let mut purposes = BTreeSet::new();
+    for envelope in stage.wire.sent() {
+        let Message::Step { word, .. } = &envelope.message else { continue };
+        let Word::Note { note, parcel: Some(_) } = &**word else { continue };
+        assert!(Pouch::is_needed(&cast.task, &envelope) && cast.task.computes(envelope.to));
+        purposes.insert(note.header().purpose);
+    }
+    assert_eq!(purposes, [Purpose::Pieces, Purpose::Sums, Purpose::Fingerprints].into());
 }
 
 /// A dealer refutes a rejection by publishing the parcel, and one parcel more than their own t is all that liars need.

@@ -1,15 +1,14 @@
 //! Every way through an inquest ends at a liar, and every lie to a king or as one begins an inquest.
 
-use std::sync::{Arc, Mutex};
-
 use ledgerline_committee::message::Word;
 use ledgerline_committee::note::Purpose;
-use ledgerline_committee::{Conduct, Moment, Offence, Place};
+use ledgerline_committee::{Offence, Place};
 use ledgerline_lab::sim::Cast;
 use ledgerline_sharing::polynomial::{Point, lagrange};
 use ledgerline_sharing::vector::ExtVec;
-use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg, Product, Seed, Shares};
+use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg, Product};
 
+use crate::schemer::{End, Known, Lie, add, end, err, lie, scheme, spread_by_masker};
 use crate::stage::{SEED, Stage, usual_roll};
 
 const N: usize = 7;
@@ -42,22 +41,15 @@ fn ranked(rank: usize) -> Place {
     usual_roll(&Cast::new(N, &SEED))[rank]
 }
 
-/// What a liar does to its utterance of a purpose and a number, given what it knows.
-type Lie = (Purpose, usize, Box<dyn Fn(&Known, &mut [Fp]) + Send + Sync>);
-
-fn lie(purpose: Purpose, number: usize, change: impl Fn(&Known, &mut [Fp]) + Send + Sync + 'static) -> Lie {
-    (purpose, number, Box::new(change))
-}
-
-/// Adds one to the first element.
-fn err(purpose: Purpose, number: usize) -> Lie {
-    lie(purpose, number, |_, values| values[0] += Fp::ONE)
+/// The weight of the first output in the fold that followed the first step of this kind.
+fn weight(known: &Known, after: Purpose) -> Ext {
+    ExtVec::random(OUTPUTS, &mut known.challenge(after)).at(0)
 }
 
 /// Changes what one of the liar's accounts says of `other` by so many times the weight of the first output through kings.
 fn shift(account: usize, other: usize, times: Fp) -> Lie {
     lie(Purpose::Fingerprints, account, move |known, pieces| {
-        add(&mut pieces[2 * other..], known.weight(Purpose::Sums) * times);
+        add(&mut pieces[2 * other..], weight(known, Purpose::Sums) * times);
     })
 }
 
@@ -66,86 +58,16 @@ fn lagrange_weight(rank: usize) -> Fp {
     lagrange(&Vec::from_iter((0..CREW).map(ranked).map(Point::seat)), Point::SECRET)[rank]
 }
 
-fn add(pair: &mut [Fp], amount: Ext) {
-    (pair[0], pair[1]) = (pair[0] + amount.re, pair[1] + amount.im);
-}
-
-#[derive(Default)]
-struct Known {
-    first_attempt: Option<Digest>,
-    uttered: Vec<(Purpose, Vec<Fp>)>,
-    last_heard: Option<Purpose>,
-    /// Each with the kind of step that it followed.
-    challenges: Vec<(Option<Purpose>, Seed)>,
-}
-
-impl Known {
-    /// The weight of the first output in the fold that followed the first step of this kind.
-    fn weight(&self, after: Purpose) -> Ext {
-        let (_, seed) = self.challenges.iter().find(|challenge| challenge.0 == Some(after)).unwrap();
-        ExtVec::random(OUTPUTS, &mut Prg::new(seed)).at(0)
-    }
-
-    fn uttered(&self, purpose: Purpose) -> impl Iterator<Item = &[Fp]> {
-        self.uttered.iter().filter(move |said| said.0 == purpose).map(|said| &said.1[..])
-    }
-}
-
-/// Lies in the first attempt only.
-struct Schemer {
-    lies: Vec<Lie>,
-    known: Mutex<Known>,
-}
-
-impl Conduct for Schemer {
-    fn uttering(&self, at: Moment, values: &mut [Fp]) {
-        let mut known = self.known.lock().unwrap();
-        if *known.first_attempt.get_or_insert(at.attempt) == at.attempt {
-            let now = (at.purpose, known.uttered(at.purpose).count());
-            self.lies.iter().filter(|lie| (lie.0, lie.1) == now).for_each(|lie| lie.2(&known, values));
-            known.uttered.push((at.purpose, values.to_vec()));
-        }
-    }
-
-    fn challenged(&self, challenge: &mut Seed) {
-        let Known { challenges, last_heard, .. } = &mut *self.known.lock().unwrap();
-        challenges.push((*last_heard, challenge.clone()));
-    }
-
-    fn heard(&self, at: Moment, _: &[Shares]) {
-        self.known.lock().unwrap().last_heard = Some(at.purpose);
-    }
-}
-
 /// Runs to the end with liars of these ranks, and checks that the honest have the right powers.
 fn survive(mut stage: Stage, liars: Vec<(usize, Vec<Lie>)>) -> Stage {
     let places = Vec::from_iter(liars.iter().map(|liar| ranked(liar.0)));
     for (&place, (_, lies)) in places.iter().zip(liars) {
-        stage.sim.set_conduct(place, Arc::new(Schemer { lies, known: Mutex::default() }));
+        scheme(&mut stage, place, lies);
     }
     assert!(stage.finishes_despite(&places));
     let right = Vec::from_iter(input().iter().map(|x| x.pow(4)));
     assert!(stage.wire.opened(Purpose::Values).iter().all(|opened| *opened == right), "a wrong output was opened");
     stage
-}
-
-/// Where the first attempt ends.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum End {
-    Proof,
-    Accounts,
-    FalsePiece,
-    Dispute,
-}
-
-fn end(stage: &Stage) -> End {
-    let is_shown = stage.wire.notes().iter().any(|(_, note, _)| note.header().purpose == Purpose::Disclosure);
-    match (stage.wire.opened(Purpose::Finding).len(), stage.wire.opened(Purpose::Discrepancies).len()) {
-        (0, _) => End::Proof,
-        (_, 1) if is_shown => End::FalsePiece,
-        (_, 1) => End::Accounts,
-        _ => End::Dispute,
-    }
 }
 
 fn assert_named(liars: Vec<(usize, Vec<Lie>)>, rank: usize, at: End) {
@@ -184,6 +106,18 @@ fn a_king_that_hides_its_lie_in_any_piece_does_not_frame_the_sender() {
     }
 }
 
+/// Its error reaches every king's slice, and what it has to show is a seed.
+#[test]
+fn a_masker_that_hides_its_lie_in_any_seed_does_not_frame_the_sender() {
+    for sender in 0..CREW {
+        let cover_up = lie(Purpose::Fingerprints, GOT, move |known, pieces| {
+            let weights = ExtVec::random(OUTPUTS, &mut known.challenge(Purpose::Sums));
+            add(&mut pieces[2 * sender..], weights.dot(&spread_by_masker(3, OUTPUTS)));
+        });
+        assert_named(vec![(3, vec![err(Purpose::Sums, 0), cover_up])], 3, End::Dispute);
+    }
+}
+
 /// The piece that it shows bears out its account, and would make the sender's look wrong.
 #[test]
 fn showing_another_piece_than_was_sent_does_not_frame_its_sender() {
@@ -217,20 +151,37 @@ fn an_inquest_shows_no_piece_between_two_honest_members() {
     }
 }
 
+/// Nothing has been proved when the squares are stated, and a wrong one would make a bit that is neither 0 nor 1.
+#[test]
+fn a_wrong_square_is_never_used_and_names_whoever_spoilt_it() {
+    for (rank, purpose) in [(0, Purpose::PublicSums), (4, Purpose::PublicSums), (2, Purpose::Pieces)] {
+        let mut stage = Stage::new(&Cast::new(N, &SEED), &[], |_, cx| {
+            Box::pin(async move {
+                let (roots, squares) = cx.random_with_squares(OUTPUTS).await?;
+                assert_eq!(Vec::from_iter(cx.open(&roots).await?.iter().map(|root| root.pow(2))), squares);
+                Ok(roots)
+            })
+        });
+        scheme(&mut stage, ranked(rank), vec![err(purpose, 0)]);
+        assert!(stage.finishes_despite(&[ranked(rank)]));
+        assert_eq!((stage.named(), end(&stage)), (vec![(ranked(rank), Offence::WrongProduct)], End::Accounts));
+    }
+}
+
 /// One claim holds both, so the proof passes. The gap does not.
 #[test]
 fn a_wrong_dealt_product_cannot_be_made_up_for_in_the_proved_fold() {
-    let make_up = lie(Purpose::Products, 1, |known, fold| add(fold, Ext::ZERO - known.weight(Purpose::Products)));
+    let make_up = lie(Purpose::Products, 1, |known, fold| add(fold, Ext::ZERO - weight(known, Purpose::Products)));
     assert_named(vec![(2, vec![err(Purpose::Products, 0), make_up])], 2, End::Accounts);
 }
 
 /// The gap is zero. The proof does not pass.
 #[test]
 fn a_wrong_piece_cannot_be_made_up_for_in_the_proved_fold() {
-    let make_up = lie(Purpose::Products, 1, |known, fold| add(fold, known.weight(Purpose::Sums)));
+    let make_up = lie(Purpose::Products, 1, |known, fold| add(fold, weight(known, Purpose::Sums)));
     let stage = survive(fourth_powers(), vec![(2, vec![err(Purpose::Pieces, 0), make_up])]);
     assert!(stage.wire.opened(Purpose::ProofCheck)[0].ends_with(&[Fp::ZERO; 2]), "the liar has closed the gap");
-    assert_eq!((stage.named(), end(&stage)), (vec![(ranked(2), Offence::WrongProduct)], End::Proof));
+    assert_eq!((stage.named(), end(&stage)), (vec![(ranked(2), Offence::WrongProduct)], End::Check));
 }
 
 #[test]

@@ -55,15 +55,24 @@ fn seven_members_get_the_right_answer_whatever_two_send() {
     assert!(vandalised(7, 60).forged > 1000);
 }
 
-#[test]
-fn kings_give_the_right_answer_whatever_is_sent_at_any_stage() {
+fn through_kings(besiege: fn(usize, &[u8]) -> Siege) {
     let mut stages = BTreeSet::new();
     for (n, seed) in (0..120).map(|seed| (if seed < 100 { 4 } else { 7 }, seed)) {
-        let mut siege = Siege::of_kings(n, &coins("vandals of kings", seed).bytes::<3000>());
+        let mut siege = besiege(n, &coins("vandals of kings", seed).bytes::<3000>());
         while siege.advance() {}
         stages.extend(siege.judge().stages);
     }
     assert!([Purpose::Pieces, Purpose::Sums].iter().all(|stage| stages.contains(stage)), "{stages:?}");
+}
+
+#[test]
+fn kings_give_the_right_answer_whatever_is_sent_at_any_stage() {
+    through_kings(Siege::of_kings);
+}
+
+#[test]
+fn a_transfer_through_kings_is_exact_whatever_is_sent_at_any_stage() {
+    through_kings(Siege::of_transfer_through_kings);
 }
 
 #[test]

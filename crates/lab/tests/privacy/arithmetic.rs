@@ -23,7 +23,7 @@ fn factors() -> [Vec<Fp>; 2] {
     [elements(&[0, 0]), elements(&[0, 41])]
 }
 
-/// Both inner products are 12, and their proofs take one halving.
+/// Both inner products are 12, and their proofs take one round.
 fn vectors() -> [Vec<Fp>; 2] {
     [elements(&[0, 3, 0, 4]), elements(&[1, 2, 2, 5])]
 }

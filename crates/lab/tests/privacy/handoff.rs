@@ -54,7 +54,7 @@ fn an_opened_fingerprint_is_a_leak() {
 }
 
 /// Tables of one cell under different keys: the key, the random row, its seal, the cell and its seal.
-fn tables() -> [Vec<Fp>; 2] {
+pub fn tables() -> [Vec<Fp>; 2] {
     [[11, 13, 0], [17, 19, 23]].map(|[key, random, cell]| elements(&[key, random, key * random, cell, key * cell]))
 }
 

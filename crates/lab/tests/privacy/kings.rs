@@ -2,17 +2,17 @@
 //!
 //! The corrupt are kings when they come first in the crew, and it is a king whose pieces depend on the data.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::cell::Cell;
 
 use ledgerline_committee::note::Purpose;
 use ledgerline_lab::sim::Step;
 use ledgerline_sharing::packing::SEED;
+use ledgerline_sharing::vector::ExtVec;
 use ledgerline_sharing::{Field, Fp, Product, Shares};
 
 use crate::elements;
 use crate::likeness::Leak;
-use crate::scene::{ADD_ONE, Scene, Twist, ZERO, fixed_weight};
+use crate::scene::{ADD_ONE, Scene, Seated, Twist, ZERO, first_challenge};
 
 /// Multiplies the input's two halves. Nothing is opened, so any two inputs will do.
 const BATCH: Step<Shares, ()> = |input, cx| {
@@ -43,7 +43,14 @@ fn a_king_learns_nothing_from_its_pieces_or_from_the_sums() {
 
 #[test]
 fn two_kings_of_seven_learn_nothing() {
-    assert_eq!(Scene::new(7, BATCH).compare(&factors(1)), Ok(()));
+    assert_eq!(Scene::new(7, BATCH).compare(&factors(3)), Ok(()));
+}
+
+#[test]
+fn maskers_learn_nothing_with_kings_or_without() {
+    for (n, corrupt) in [(4, &[2][..]), (7, &[2, 3])] {
+        assert_eq!(Scene { members: Seated::At(corrupt), ..Scene::new(n, BATCH) }.compare(&factors(3)), Ok(()));
+    }
 }
 
 /// Whether the corrupt learn anything from a lie, the inquest that names them after so many openings, and the retry.
@@ -66,31 +73,58 @@ fn a_wrong_piece_teaches_nothing_though_all_accounts_are_compared() {
     assert_eq!(after_an_inquest(LAYERS, &[(Purpose::Pieces, ADD_ONE)], 1), Ok(()));
 }
 
-/// The liar, who is the first king, says that its error came in a piece from the next of the crew, and has to show that.
-#[test]
-fn showing_a_piece_shows_nothing() {
-    const COVER_UP: Twist = |account| {
-        static IS_RECEIVER: AtomicBool = AtomicBool::new(false);
+/// The first king errs, says that its error came in a piece from the next of the crew, and has to show that.
+const COVER_UP: &[(Purpose, Twist)] = &[
+    (Purpose::Sums, ADD_ONE),
+    (Purpose::Fingerprints, |account| {
+        thread_local!(static IS_RECEIVER: Cell<bool> = const { Cell::new(false) });
         // It accounts for what it sent, and then for what it got.
-        if IS_RECEIVER.fetch_xor(true, Relaxed) {
-            let weight = fixed_weight(0);
+        if IS_RECEIVER.replace(!IS_RECEIVER.get()) {
+            let weight = ExtVec::random(1, &mut first_challenge()).at(0);
             (account[2], account[3]) = (account[2] + weight.re, account[3] + weight.im);
         }
-    };
-    assert_eq!(after_an_inquest(BATCH, &[(Purpose::Sums, ADD_ONE), (Purpose::Fingerprints, COVER_UP)], 2), Ok(()));
+    }),
+];
+
+#[test]
+fn showing_a_piece_shows_nothing() {
+    assert_eq!(after_an_inquest(BATCH, COVER_UP, 2), Ok(()));
+}
+
+fn covering_up(n: usize, corrupt: &'static [usize]) -> Result<(), Leak> {
+    let scene = Scene { members: Seated::At(corrupt), liar: Some(0), ..Scene::new(n, BATCH) };
+    let scene = Scene { lie: COVER_UP, ends_in_a_verdict: true, ..scene };
+    assert_eq!(scene.once(&factors(1)[1]).opened(Purpose::Discrepancies).len(), 2);
+    scene.compare(&factors(1))
+}
+
+#[test]
+fn showing_a_piece_shows_nothing_to_its_king_and_a_masker() {
+    assert_eq!(covering_up(7, &[0, 4]), Ok(()));
+}
+
+/// It is all that maskers lack.
+#[test]
+fn showing_maskers_a_piece_between_two_others_is_a_leak() {
+    assert_eq!(covering_up(4, &[2]), Err(Leak::Equation(1)));
 }
 
 /// What comes of it if the honest do this to their seeds.
-fn with(n: usize, flaw: Twist) -> Result<(), Leak> {
-    Scene { flaw: &[(Purpose::Seeds, flaw)], ..Scene::new(n, BATCH) }.compare(&factors(n / 3 + 1))
+fn with(n: usize, corrupt: &'static [usize], flaw: Twist) -> Result<(), Leak> {
+    let scene = Scene { members: Seated::At(corrupt), ..Scene::new(n, BATCH) };
+    Scene { flaw: &[(Purpose::Seeds, flaw)], ..scene }.compare(&factors(n / 3 + 1))
 }
+
+/// In a committee of seven.
+pub const ONE_STREAM: Twist = |seeds| seeds.copy_within(3 * SEED..4 * SEED, 4 * SEED);
 
 #[test]
 fn pieces_without_streams_are_a_leak() {
-    assert_eq!(with(4, ZERO), Err(Leak::Equation(1)));
+    assert_eq!(with(4, &[0], ZERO), Err(Leak::Equation(1)));
 }
 
 #[test]
 fn one_stream_for_two_maskers_is_a_leak() {
-    assert_eq!(with(7, |seeds| seeds.copy_within(3 * SEED..4 * SEED, 4 * SEED)), Err(Leak::Equation(1)));
+    assert_eq!(with(7, &[0, 1], ONE_STREAM), Err(Leak::Equation(1)));
+    assert_eq!(with(7, &[2, 3], ONE_STREAM), Err(Leak::Equation(1)));
 }

@@ -11,6 +11,7 @@ mod gadgets;
 mod handoff;
 mod kings;
 mod likeness;
+mod packing;
 mod scene;
 mod span;
 mod uniformity;

@@ -13,8 +13,7 @@ use ledgerline_committee::{Conduct, Moment, Place};
 use ledgerline_lab::liar::{Attack, Liar, LyingTap};
 use ledgerline_lab::sim::{Cast, Script, Sim, Step, TIMEOUT, Tap};
 use ledgerline_sharing::polynomial::{Point, interpolate};
-use ledgerline_sharing::vector::ExtVec;
-use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg, Seed, Shares};
+use ledgerline_sharing::{Digest, Field, Fp, Prg, Seed, Shares};
 
 use crate::likeness::{Leak, Lens, compare};
 use crate::view::{PADS, Wiretap};
@@ -27,9 +26,9 @@ pub type Twist = fn(&mut [Fp]);
 pub const ADD_ONE: Twist = |values| values[0] += Fp::ONE;
 pub const ZERO: Twist = |values| values.fill(Fp::ZERO);
 
-/// The weight of the first output in a fold under a run's challenge of this number.
-pub fn fixed_weight(challenge: usize) -> Ext {
-    ExtVec::random(1, &mut Prg::new(&SEED.derive(&Some(challenge)))).at(0)
+/// A run's first challenge.
+pub fn first_challenge() -> Prg {
+    Prg::new(&SEED.derive(&Some(0usize)))
 }
 
 /// Where on the first plan's roll the corrupt of a committee are.
@@ -39,6 +38,8 @@ pub enum Seated {
     First,
     /// Outside the crew; or senders who deal only fingerprints.
     Last,
+    /// At these t positions. The crew's first t+1 are kings, and its others maskers.
+    At(&'static [usize]),
 }
 
 /// Sets the numbers that a program draws, and leaves the kits alone, which are much longer.
@@ -58,8 +59,12 @@ pub struct Scene<'a> {
     pub senders: Option<Seated>,
     /// Whether t senders are gone, and t+1 holders will do.
     pub rescuing: bool,
+    /// Whether only t+1 of them are called on.
+    pub thrifty: bool,
     /// What the corrupt do to what they utter.
     pub lie: &'a [(Purpose, Twist)],
+    /// The position on the first plan's roll of the only one who does so. If that is not corrupt, the liars are too many.
+    pub liar: Option<usize>,
     /// Whether they also say that their parcels never came, and then that they are unusable.
     pub accusing: bool,
     /// Whether they demand, as witnesses, every parcel of every dealing.
@@ -73,10 +78,17 @@ pub struct Scene<'a> {
     pub whole: bool,
 }
 
+/// Whose view is tested, and who lie.
+#[derive(Default)]
+struct Roles {
+    corrupt: Vec<Place>,
+    liars: Vec<Place>,
+}
+
 impl Scene<'_> {
     /// A committee in which t of the crew are curious.
     pub fn new(n: usize, run: Step<Shares, ()>) -> Self {
-        let (lie, flaw, rescuing, accusing, demanding, ends_in_a_verdict, whole) = Default::default();
+        let (lie, liar, flaw, rescuing, thrifty, accusing, demanding, ends_in_a_verdict, whole) = Default::default();
         let (members, lens) = (Seated::First, Lens::LINEAR);
         Self {
             n,
@@ -84,7 +96,9 @@ impl Scene<'_> {
             members,
             senders: None,
             rescuing,
+            thrifty,
             lie,
+            liar,
             accusing,
             demanding,
             ends_in_a_verdict,
@@ -101,10 +115,10 @@ impl Scene<'_> {
 
     /// The same, where the second input is played in another scene.
     pub fn compare_with(&self, other: &Self, inputs: &[Vec<Fp>; 2]) -> Result<(), Leak> {
-        let (cast, corrupt) = self.cast(&inputs[0]);
-        let shares = inputs.each_ref().map(|input| share(&cast, &corrupt, input));
+        let (cast, roles) = self.cast(&inputs[0]);
+        let shares = inputs.each_ref().map(|input| share(&cast, &roles.corrupt, input));
         compare(self.lens, |input, salt| {
-            let (wiretap, traffic) = [self, other][input].play(&cast, &corrupt, &shares[input], salt);
+            let (wiretap, traffic) = [self, other][input].play(&cast, &roles, &shares[input], salt);
             let mut view = wiretap.view(self.whole);
             view.traffic = traffic;
             view
@@ -113,31 +127,41 @@ impl Scene<'_> {
 
     /// The record of one run.
     pub fn once(&self, input: &[Fp]) -> Wiretap {
-        let (cast, corrupt) = self.cast(input);
-        self.play(&cast, &corrupt, &share(&cast, &corrupt, input), 0).0
+        let (cast, roles) = self.cast(input);
+        self.play(&cast, &roles, &share(&cast, &roles.corrupt, input), 0).0
     }
 
     /// The cast and its corrupt places, which a rehearsal finds.
-    fn cast(&self, input: &[Fp]) -> (Cast, Vec<Place>) {
+    fn cast(&self, input: &[Fp]) -> (Cast, Roles) {
         let cast = Cast::with_senders(self.n, self.senders.map_or(0, |_| self.n), &SEED);
-        let rehearsal = self.play(&cast, &[], &cast.share(input, &mut Prg::new(&SEED)), 0).0;
+        let rehearsal = self.play(&cast, &Roles::default(), &cast.share(input, &mut Prg::new(&SEED)), 0).0;
         let (plan, t) = (&rehearsal.plans[0].1, cast.task.committee.t());
         let pick = |seated, roll: Vec<Place>| match seated {
             Seated::First => roll[..t].to_vec(),
             Seated::Last => roll[roll.len() - t..].to_vec(),
+            Seated::At(positions) => positions.iter().map(|&position| roll[position]).collect(),
         };
         let senders = self.senders.map(|seated| pick(seated, plan.senders(&cast.task))).unwrap_or_default();
         let corrupt = [pick(self.members, plan.members(&cast.task)), senders].concat();
-        (cast, corrupt)
+        let liars = self.liar.map_or_else(|| corrupt.clone(), |position| vec![plan.roll[position].0]);
+        (cast, Roles { corrupt, liars })
     }
 
-    fn play(&self, cast: &Cast, corrupt: &[Place], shares: &[Shares], salt: u64) -> (Wiretap, Digest) {
-        let (shares, Self { run, rescuing, n, .. }) = (shares.to_vec(), *self);
-        let mut sim =
-            Sim::new(cast.clone(), &SEED, move |place| Script { rescuing, ..Script::new(shares[place].clone(), run) });
+    fn play(&self, cast: &Cast, roles: &Roles, shares: &[Shares], salt: u64) -> (Wiretap, Digest) {
+        let Roles { corrupt, liars } = roles;
+        let (shares, Self { run, rescuing, thrifty, n, .. }) = (shares.to_vec(), *self);
+        let mut sim = Sim::new(cast.clone(), &SEED, move |place| Script {
+            rescuing,
+            thrifty,
+            ..Script::new(shares[place].clone(), run)
+        });
         let challenges = Arc::<Mutex<_>>::default();
         for place in 0..cast.task.places() {
-            let twists = if corrupt.contains(&place) { self.lie } else { self.flaw }.to_vec();
+            let twists = match (liars.contains(&place), corrupt.contains(&place)) {
+                (true, _) => self.lie.to_vec(),
+                (false, true) => Vec::new(),
+                (false, false) => self.flaw.to_vec(),
+            };
             sim.set_conduct(place, Arc::new(Actor { twists, challenges: challenges.clone() }));
             if !corrupt.contains(&place) {
                 sim.reseed(place, salt);
@@ -153,7 +177,7 @@ impl Scene<'_> {
         let tapping = wiretap.clone();
         sim.watch(move |_, envelope| tapping.borrow_mut().hear(envelope));
 
-        let honest = Vec::from_iter((0..n).filter(|place| !corrupt.contains(place)));
+        let honest = Vec::from_iter((0..n).filter(|place| !corrupt.contains(place) && !liars.contains(place)));
         assert!(sim.finish(&honest, TIMEOUT * 1000));
         sim.run_for(TIMEOUT / 4);
         assert_eq!(!sim.record.verdicts.is_empty(), self.ends_in_a_verdict && !corrupt.is_empty());

@@ -1,0 +1,142 @@
+//! Transfer and rescue through kings, with t corrupt among the first t+1 senders and t more in every part of the crew.
+//!
+//! That leaves one honest sender, whose shares are all that the corrupt lack.
+
+use ledgerline_committee::note::Purpose;
+use ledgerline_committee::{rescue_through_kings, transfer_through_kings};
+use ledgerline_sharing::vector::Fingerprint;
+use ledgerline_sharing::{Field, Fp};
+
+use crate::elements;
+use crate::handoff::tables;
+use crate::kings::ONE_STREAM;
+use crate::likeness::{Leak, Lens};
+use crate::scene::{ADD_ONE, Scene, Seated, Twist, ZERO, first_challenge};
+
+/// A king, a masker and a follower of four; and of seven two kings, two maskers, and each mix of the three.
+const COALITIONS: [(usize, &[usize]); 9] = [
+    (4, &[0]),
+    (4, &[2]),
+    (4, &[3]),
+    (7, &[0, 2]),
+    (7, &[3, 4]),
+    (7, &[0, 3]),
+    (7, &[2, 4]),
+    (7, &[1, 5]),
+    (7, &[4, 6]),
+];
+
+/// Every king has a slice with an element in it.
+fn secrets() -> [Vec<Fp>; 2] {
+    [elements(&[0, 0, 0]), elements(&[5, 1 << 40, 77])]
+}
+
+fn transferring(n: usize, corrupt: &'static [usize]) -> Scene<'static> {
+    let scene =
+        Scene::new(n, |held, cx| Box::pin(async move { transfer_through_kings(cx, 3, Some(held)).await.map(drop) }));
+    Scene { senders: Some(Seated::First), members: Seated::At(corrupt), ..scene }
+}
+
+#[test]
+fn a_transfer_shows_nothing_to_t_senders_and_any_t_receivers() {
+    for (n, corrupt) in COALITIONS {
+        assert_eq!(transferring(n, corrupt).compare(&secrets()), Ok(()), "{corrupt:?} of {n}");
+    }
+}
+
+#[test]
+fn a_transfer_shows_nothing_to_senders_who_only_check_it() {
+    assert_eq!(Scene { senders: Some(Seated::Last), ..transferring(4, &[0]) }.compare(&secrets()), Ok(()));
+}
+
+#[test]
+fn a_transfer_without_a_stream_for_each_masker_is_a_leak() {
+    for (n, corrupt, flaw) in [(4, &[0][..], ZERO), (7, &[0, 2], ONE_STREAM), (7, &[2, 4], ONE_STREAM)] {
+        let scene = Scene { flaw: &[(Purpose::Seeds, flaw)], ..transferring(n, corrupt) };
+        assert_eq!(scene.compare(&secrets()), Err(Leak::Equation(1)), "{corrupt:?} of {n}");
+    }
+}
+
+/// Whether the corrupt learn anything from a lie by whoever is at some position, the inquest with so many openings, and
+/// the retry.
+fn after_an_inquest(scene: Scene, liar: usize, lie: &[(Purpose, Twist)], openings: usize) -> Result<(), Leak> {
+    let scene = Scene { lie, liar: Some(liar), ends_in_a_verdict: true, ..scene };
+    let rehearsal = scene.once(&secrets()[1]);
+    assert_eq!(rehearsal.opened(Purpose::Finding).len(), 1);
+    assert_eq!(rehearsal.opened(Purpose::Discrepancies).len(), openings);
+    scene.compare(&secrets())
+}
+
+#[test]
+fn a_wrong_piece_or_sum_in_a_transfer_teaches_nothing() {
+    for (n, corrupt) in [(4, &[0][..]), (4, &[2]), (7, &[3, 1])] {
+        let scene = transferring(n, corrupt);
+        assert_eq!(after_an_inquest(scene, corrupt[0], &[(Purpose::Sums, ADD_ONE)], 1), Ok(()));
+        assert_eq!(after_an_inquest(scene, n, &[(Purpose::Pieces, ADD_ONE)], 1), Ok(()));
+    }
+}
+
+/// The first king errs, and blames the last of the first t+1 senders, who is the honest one.
+const COVER_UP: &[(Purpose, Twist)] = &[
+    (Purpose::Sums, ADD_ONE),
+    (Purpose::Fingerprints, |account| {
+        let weight = Fingerprint::new(3usize.div_ceil(account.len() / 2), &mut first_challenge()).of_start(&[Fp::ONE]);
+        let [.., re, im] = account else { unreachable!() };
+        (*re, *im) = (*re + weight.re, *im + weight.im);
+    }),
+];
+
+#[test]
+fn showing_the_honest_senders_piece_shows_nothing() {
+    for (n, corrupt) in [(4, &[0][..]), (7, &[0, 1]), (7, &[0, 4])] {
+        assert_eq!(after_an_inquest(transferring(n, corrupt), 0, COVER_UP, 2), Ok(()), "{corrupt:?} of {n}");
+    }
+}
+
+#[test]
+fn showing_t_receivers_the_piece_of_another_is_a_leak() {
+    for (n, corrupt) in [(4, &[2][..]), (7, &[3, 4]), (7, &[1, 3])] {
+        let outcome = after_an_inquest(transferring(n, corrupt), 0, COVER_UP, 2);
+        assert_eq!(outcome, Err(Leak::Equation(1)), "{corrupt:?} of {n}");
+    }
+}
+
+fn rescuing(n: usize, corrupt: &'static [usize]) -> Scene<'static> {
+    let scene = Scene::new(n, |held, cx| {
+        Box::pin(async move {
+            // An inconclusive one would be tried for ever.
+            _ = rescue_through_kings(cx, &[(1, 1)], Some(held)).await;
+            Ok(())
+        })
+    });
+    Scene { senders: Some(Seated::First), members: Seated::At(corrupt), rescuing: true, thrifty: true, ..scene }
+}
+
+#[test]
+fn a_rescue_shows_a_king_or_a_masker_nothing_of_the_rows_or_the_key() {
+    for corrupt in [&[0], &[2]] {
+        assert_eq!(rescuing(4, corrupt).compare(&tables()), Ok(()));
+    }
+}
+
+#[test]
+fn a_rescue_shows_nothing_to_a_king_and_a_masker_of_seven() {
+    assert_eq!(rescuing(7, &[1, 3]).compare(&tables()), Ok(()));
+}
+
+/// Its error falls on the key. Bare, the gap would be an equation in the rows.
+#[test]
+fn a_wrong_sum_in_a_rescue_teaches_its_king_nothing() {
+    let lens = Lens { degree: 2, on: &[Purpose::Values] };
+    let scene = Scene { lie: &[(Purpose::Sums, ADD_ONE)], lens, ..rescuing(4, &[0]) };
+    assert_ne!(scene.once(&tables()[0]).opened(Purpose::Values), [[Fp::ZERO]]);
+    assert_eq!(scene.compare(&tables()), Ok(()));
+}
+
+#[test]
+fn a_rescue_without_a_stream_for_each_masker_is_a_leak() {
+    for (n, corrupt, flaw) in [(4, &[0][..], ZERO), (7, &[1, 3], ONE_STREAM)] {
+        let scene = Scene { flaw: &[(Purpose::Seeds, flaw)], ..rescuing(n, corrupt) };
+        assert_eq!(scene.compare(&tables()), Err(Leak::Equation(1)), "{corrupt:?} of {n}");
+    }
+}
