@@ -13,7 +13,9 @@ And five jobs that never finished held every lane, even after their analyst was 
 | in the state | a version's list is a function of the state, for nodes, clients and exhibits alike | about 80 bytes each: 1.6 MB if one in a hundred of two million drivers withdraws |
 
 We took the state. Every answer has to list them anyway. A withdrawal names positions and not uploads, so the log needs no list of
-drivers to check it. Its price is that the log cannot tell whether the driver had anything to withdraw.
+drivers to check it. At first the log took the driver's word for the first of them, which let anybody who was enrolled have every
+version refused, or count among the ten with nothing to withdraw. Now the entry carries that batch's record and its Merkle path, which
+members serve anyway. The signatures of t+1 members would have been shorter, and needed a call of their own.
 
 ## Erasing by zeros
 

@@ -72,6 +72,23 @@ The signatures travel with the node's own answer, so nobody's word *against* a n
 minutes and are renewed in the background: dialling at each muster would make a slow signer into an absent node, just when a storm
 has made everybody slow.
 
+## A second attack
+
+Somebody who had written none of this found no way to cut a wait short or to choose among draws, but several to put things off for good
+within the rules. The first five were mounted in `crates/ledger/tests/rules`, and the last was found by reading.
+
+| Who | Did what | Now |
+| --- | --- | --- |
+| a group with many nodes | gave up its seat in each incoming committee and won it back, so that every handoff began again | it begins again once, and then only without a quorum or at an epoch |
+| the same | gave up a seat just before each epoch, so that no committee was ever drawn afresh | the next repair makes up for it |
+| f councillors | idled in each resharing behind f members who were leaving, and who used up the f changes | whoever has held up most goes first |
+| a group and a relay | put its own vouch with a stranger's first entry, and could then revoke that node | a node signs which group it joins |
+| one member, with half the nodes silenced | called 256 musters, so that the silent were forgotten and the turnout fell from 21 to 11 in an epoch | nobody is forgotten while the turnout misses them |
+| a group with most of the roster, or a muster that nobody answered | left a node with nobody to ask who would dial it | groups are asked in turn, and then the absent |
+
+For the first, a group's vacated seats could have counted against it in the refill. That fails where there are no more groups than seats.
+The fresh committee of the second is drawn from all candidates: the reserve is where colluders who sat out the epoch's muster would be.
+
 ## Measured
 
 Once each, on six cores of a machine with a load of over 100. There is no run of the earlier code beside them.

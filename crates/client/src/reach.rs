@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, stream};
+use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Dialled, Reached, Signed, Statement, Vouch};
 use ledgerline_net::Peer;
 
 use crate::follower::shuffled;
 use crate::{Follower, wire};
 
-/// So many nodes are asked at most, and so many at once.
+/// So many of the nodes that are present are asked at most, and so many at once.
 const ASKED: usize = 12;
 const AT_ONCE: usize = 3;
 
@@ -46,32 +47,30 @@ pub async fn check(follower: &Follower, vouch: &Signed<Vouch>, address: SocketAd
     let (current, node) = (follower.replica().current(), vouch.statement.key);
     let dialled = Dialled { node, address, made_ms: current.tip.moment.time_ms };
     let (roster, digest) = (current.state.roster(), dialled.digest(follower.replica().network()));
-    // Before the founders have joined, they are all that there is.
-    let is_there = |peer: &Peer| match roster.node(&peer.key) {
-        Some(_) => !roster.is_absent(&peer.key),
-        None => follower.replica().network().is_founder(&peer.key),
-    };
+    let may_sign = |key: &PublicKey| roster.node(key).is_some() || follower.replica().network().is_founder(key);
     let mut peers = shuffled(follower.everybody());
-    peers.retain(|peer| peer.key != node && is_there(peer));
-    peers.truncate(ASKED);
+    peers.retain(|peer| peer.key != node && may_sign(&peer.key));
+    let [present, absent] = Reached::whom_to_ask(roster, &Vec::from_iter(peers.iter().map(|peer| peer.key)), ASKED);
+    let peer = |key: &PublicKey| peers.iter().find(|peer| peer.key == *key).copied();
+    let peers = Vec::from_iter(present.iter().chain(&absent).filter_map(peer));
 
     let ask = |peer: Peer| {
         let call = DialBack { vouch: vouch.clone(), dialled };
         async move { (peer.key, wire::call(follower.endpoint(), peer, call, 2 * DialBack::PATIENCE).await) }
     };
-    let (asked, mut replies) = (peers.len(), stream::iter(peers).map(ask).buffer_unordered(AT_ONCE));
+    let mut replies = stream::iter(peers).map(ask).buffer_unordered(AT_ONCE);
     let (mut reached, mut failed) = (Reached { made_ms: dialled.made_ms, ..Reached::default() }, 0);
     while let Some((signer, reply)) = replies.next().await {
         match reply {
             Ok(Some(signature)) if signer.signed(&digest, &signature) => {
                 _ = reached.signatures.insert(signer, signature)
             }
-            Ok(_) => failed += 1,
+            Ok(_) => failed += usize::from(present.contains(&signer)),
             Err(_) => {}
         }
         if reached.signatures.len() == Reached::SIGNERS {
             return Reachability::Reached(reached);
         }
     }
-    if 2 * failed > asked { Reachability::Unreachable } else { Reachability::Unknown }
+    if 2 * failed > present.len() { Reachability::Unreachable } else { Reachability::Unknown }
 }

@@ -10,7 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 
 use crate::{
-    Abort, Enrolment, Job, Moment, Network, PartitionId, Position, Ranges, Rejection, Resolved, Signed, Statement,
+    Abort, Batch, Enrolment, Event, Job, Moment, Network, PartitionId, Position, Proved, Ranges, Rejection, Resolved,
+    Signed, State, Statement,
 };
 
 /// How long an exclusion waits for others to take effect with.
@@ -20,6 +21,7 @@ const WITHDRAWAL_LIFE_MS: u64 = 3_600_000;
 
 /// The entry that excludes uploads.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "entries are decoded and used one at a time")]
 pub enum Exclusion {
     /// A driver withdraws its own, whose shares are then erased.
     ByDriver(Signed<Withdrawal>),
@@ -32,8 +34,10 @@ pub enum Exclusion {
 pub struct Withdrawal {
     /// Its signer's.
     pub enrolment: Enrolment,
-    /// The position of the first upload that it takes back. The versions before that outlive the erasure.
-    pub from: Position,
+    /// The number of the batch with the first upload that it takes back. The versions before that outlive the erasure.
+    pub batch: u64,
+    /// That batch's record. Without it a driver could have versions refused that hold nothing of its own.
+    pub receipt: Proved,
     /// When it was made, in Unix time.
     pub made_ms: u64,
 }
@@ -41,6 +45,11 @@ pub struct Withdrawal {
 impl Withdrawal {
     /// A driver's withdrawal of this number also ends its enrolment, which bounds what one driver can add to the state.
     pub const LAST: usize = 16;
+
+    /// The position of the first upload that it takes back.
+    pub fn first_saved(&self) -> Position {
+        self.receipt.record.position
+    }
 }
 
 impl Statement for Withdrawal {
@@ -48,13 +57,22 @@ impl Statement for Withdrawal {
 }
 
 impl Signed<Withdrawal> {
-    pub(crate) fn check(&self, network: &Network, now: Moment) -> Result<(), Rejection> {
-        if self.statement.enrolment.driver != self.signer {
+    /// A receipt's proof goes out of date as the history grows, the sooner the younger it is. The driver then gets another.
+    pub(crate) fn check(&self, network: &Network, state: &State, now: Moment) -> Result<(), Rejection> {
+        let (driver, Withdrawal { enrolment, batch, receipt, made_ms }) = (self.signer, &self.statement);
+        let is_its = |it: &Batch| it.uploads.iter().any(|upload| upload.driver == driver);
+        if enrolment.driver != driver {
             return Err(Rejection::NotEnrolled);
-        } else if self.statement.made_ms.abs_diff(now.time_ms) > WITHDRAWAL_LIFE_MS {
+        } else if made_ms.abs_diff(now.time_ms) > WITHDRAWAL_LIFE_MS {
             return Err(Rejection::Expired);
+        } else if state.exclusions().withdrawals(&driver).any(|it| receipt.record.position <= *it.saved.end()) {
+            return Err(Rejection::Repeated);
+        } else if !matches!(&receipt.record.event, Event::Saved { batch, .. } if is_its(batch)) {
+            return Err(Rejection::Malformed);
+        } else if !receipt.holds(&state.partition_of(&driver)?.history, *batch) {
+            return Err(Rejection::Outdated);
         }
-        self.statement.enrolment.verify(network).and_then(|()| self.verify(network))
+        enrolment.verify(network).and_then(|()| self.verify(network))
     }
 }
 
@@ -201,21 +219,9 @@ impl Exclusions {
         self.removals(driver).filter(|removal| removal.ground == Ground::Withdrawn)
     }
 
-    pub(crate) fn withdraw(
-        &mut self,
-        at: Position,
-        now: Moment,
-        driver: PublicKey,
-        from: Position,
-    ) -> Result<(), Rejection> {
-        if from >= at {
-            return Err(Rejection::Premature);
-        } else if self.withdrawals(&driver).any(|earlier| from <= *earlier.saved.end()) {
-            return Err(Rejection::Repeated);
-        }
+    pub(crate) fn withdraw(&mut self, at: Position, now: Moment, driver: PublicKey, from: Position) {
         let through = if self.withdrawals(&driver).count() + 1 < Withdrawal::LAST { at } else { FOR_GOOD };
         self.add(now, driver, Ground::Withdrawn, from..=through);
-        Ok(())
     }
 
     pub(crate) fn revoke(&mut self, now: Moment, driver: PublicKey) -> Result<(), Rejection> {

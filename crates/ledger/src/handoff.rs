@@ -51,6 +51,8 @@ pub(crate) struct Succession {
     pub outgoing: Vec<(Custody, bool)>,
     /// When the sitting committee took its seat, or last got a batch that was new to it.
     pub stocked_ms: u64,
+    /// Whether an epoch's draw found it in a handoff, and it has had no fresh committee since.
+    pub missed_renewal: bool,
 }
 
 impl Succession {

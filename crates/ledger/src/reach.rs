@@ -42,6 +42,25 @@ impl Reached {
     /// How long the signatures count. A node renews them beforehand, so that a muster need not wait for any dialling.
     pub const LIFE_MS: u64 = 600_000;
 
+    /// Whom a node should ask, of `peers` in random order: so many of those who are present, and half as many of the absent.
+    ///
+    /// Member groups take turns, or one with many nodes could keep anybody out by refusing. The absent may be back, and after
+    /// a muster that nobody answered there are no others.
+    pub fn whom_to_ask(roster: &Roster, peers: &[PublicKey], count: usize) -> [Vec<PublicKey>; 2] {
+        [(false, count), (true, count / 2)].map(|(absent, count)| {
+            // Before the founders have joined, they are all that there is.
+            let is_absent = |id: &PublicKey| roster.node(id).is_some() && roster.is_absent(id);
+            let (mut turns, mut asked) = (BTreeMap::<_, usize>::new(), Vec::new());
+            for id in peers.iter().filter(|id| is_absent(id) == absent) {
+                let turn = turns.entry(roster.node(id).map(|node| node.group)).or_default();
+                *turn += 1;
+                asked.push((*turn, *id));
+            }
+            asked.sort_by_key(|&(turn, _)| turn);
+            asked.into_iter().take(count).map(|(_, id)| id).collect()
+        })
+    }
+
     pub(crate) fn verify(&self, network: &Network, roster: &Roster, node: &Node, now: Moment) -> Result<(), Rejection> {
         let digest = Dialled { node: node.id, address: node.contact.address, made_ms: self.made_ms }.digest(network);
         let is_genuine = |(signer, signature): (&PublicKey, _)| {

@@ -22,8 +22,16 @@ impl Partition {
 
     /// Whether a handoff goes on although its incoming committee has lost so many. Other members would need all dealt
     /// afresh, so one that is past halfway and has a member to spare takes its seat first, and is repaired from there.
-    fn carries_on(&self, gone: usize) -> bool {
-        self.incoming().is_some_and(|it| gone < it.committee.t() && 2 * it.unshared().count() < self.extent.batches)
+    ///
+    /// So does one that has been begun anew already, while it has a quorum. Or else a member group with many nodes, which wins
+    /// back every seat that it gives up, could see to it that none ever ends. That does not hold at a draw that `renews`, since
+    /// idle members may be keeping that quorum from its work.
+    fn carries_on(&self, gone: usize, renews: bool) -> bool {
+        let (latest, t) = (self.incoming().unwrap_or(self), self.committee.t());
+        let is_past_halfway = self.incoming().is_some_and(|it| 2 * it.unshared().count() < self.extent.batches);
+        let is_begun_anew = (self.incoming().is_some() || !latest.unshared().is_empty())
+            && self.custodies().any(|custody| custody.tenure + 1 < latest.tenure);
+        (is_past_halfway && gone < t) || (is_begun_anew && gone <= t && !renews)
     }
 }
 
@@ -31,6 +39,7 @@ impl Partition {
 pub(crate) fn depleted(
     partitions: &[Arc<Partition>],
     roster: &Roster,
+    renews: bool,
     stays: impl Fn(&PublicKey) -> bool,
 ) -> Vec<usize> {
     let gone = |partition: &Arc<Partition>| partition.latest().members.iter().filter(|it| !stays(&it.id)).count();
@@ -41,7 +50,7 @@ pub(crate) fn depleted(
         let committee = partitions[index].latest();
         let leaves = committee.members.iter().any(|member| roster.is_leaving(&member.id) && !stays(&member.id));
         let vacancies = if storm || leaves { 1 } else { vacancies_to_repair(committee) };
-        gone[index] >= vacancies && !partitions[index].carries_on(gone[index])
+        gone[index] >= vacancies && !partitions[index].carries_on(gone[index], renews)
     };
     let mut depleted: Vec<_> = (0..partitions.len()).filter(is_depleted).collect();
     depleted.sort_by_key(|&index| std::cmp::Reverse(gone[index]));
@@ -65,7 +74,8 @@ pub(crate) struct Plan {
     /// How many partitions to make, at the first draw.
     founded: usize,
     split: Vec<usize>,
-    /// At an epoch, every partition that is not in a handoff gets a fresh committee.
+    /// At an epoch, every partition that is not in a handoff gets a fresh committee. One that is gets it at its next repair,
+    /// or a member could keep its fellows in their seats for ever, by leaving just before each epoch.
     renewed: Vec<usize>,
     /// Any other that is depleted keeps its survivors, so that forcing a draw wins an attacker only the vacant seats.
     repaired: Vec<usize>,
@@ -89,14 +99,18 @@ impl Plan {
         if !census.fills(size, cap) {
             return Self { renews, ..Self::default() };
         }
-        let is_renewed = |&index: &usize| renews && partitions[index].custodies().count() == 1;
         let ids = BTreeSet::from_iter(candidates.iter().map(|node| node.id));
-        let depleted = depleted(partitions, roster, |id| ids.contains(id));
+        let depleted = depleted(partitions, roster, renews, |id| ids.contains(id));
+        let is_renewed = |index: &usize| {
+            let partition = &partitions[*index];
+            (renews && partition.custodies().count() == 1)
+                || (partition.succession.missed_renewal && depleted.contains(index))
+        };
         Self {
             founded: if partitions.is_empty() { census.partitions(size, cap, 0) } else { 0 },
             split: ripe(partitions, roster, if renews { room } else { 0 }),
             renewed: (0..partitions.len()).filter(is_renewed).collect(),
-            repaired: depleted.into_iter().filter(|index| !is_renewed(index)).collect(),
+            repaired: depleted.iter().copied().filter(|index| !is_renewed(index)).collect(),
             candidates,
             cap,
             renews,
@@ -117,13 +131,10 @@ impl Plan {
             let committees = draw(&self.candidates, size, self.founded, self.cap, seed).into_iter().enumerate();
             return partitions.extend(committees.map(|(index, it)| Partition::new(index, self.founded, it).into()));
         }
-        let mut drawn = BTreeMap::new();
         if self.renews {
             vacated.clear();
-            let halves = Vec::from_iter(self.split.iter().map(|&index| split(partitions, index)));
-            drawn.extend(draw(&self.candidates, size, partitions.len(), self.cap, seed).into_iter().enumerate());
-            drawn.retain(|index, _| self.renewed.contains(index) || halves.contains(index));
         }
+        let drawn = self.renew(size, partitions, seed);
         let by_id: BTreeMap<_, _> = self.candidates.iter().map(|node| (node.id, *node)).collect();
         let survivors = |(index, partition): (usize, &Arc<Partition>)| {
             let members = &drawn.get(&index).unwrap_or(partition.latest()).members;
@@ -136,6 +147,17 @@ impl Plan {
         for (index, committee) in drawn.into_iter().chain(self.repaired.iter().copied().zip(refilled)) {
             Arc::make_mut(&mut partitions[index]).appoint(committee);
         }
+    }
+
+    /// Makes the splits, and returns the fresh committees by their partitions.
+    fn renew(&self, size: usize, partitions: &mut Vec<Arc<Partition>>, seed: Digest) -> BTreeMap<usize, Committee> {
+        let halves = Vec::from_iter(self.split.iter().map(|&index| split(partitions, index)));
+        let is_fresh = |index: &usize| self.renewed.contains(index) || halves.contains(index);
+        for (index, partition) in partitions.iter_mut().enumerate().filter(|it| self.renews || is_fresh(&it.0)) {
+            Arc::make_mut(partition).succession.missed_renewal = !is_fresh(&index);
+        }
+        let committees = draw(&self.candidates, size, partitions.len(), self.cap, seed);
+        committees.into_iter().enumerate().filter(|(index, _)| is_fresh(index)).collect()
     }
 }
 

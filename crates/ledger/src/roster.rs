@@ -57,6 +57,8 @@ pub struct Contact {
     pub leaving: bool,
     /// Counts up, so that nobody can bring back an old contact.
     pub serial: u64,
+    /// The member group that it joins as one of. A group can vouch for any key, and must not get hold of another's node.
+    pub voucher: PublicKey,
 }
 
 impl Statement for Contact {
@@ -198,6 +200,7 @@ impl Roster {
     pub(crate) fn admits(&self, node: &Node) -> Result<(), Rejection> {
         match self.nodes.get(&node.id) {
             Some(known) if node.contact.serial <= known.contact.serial => Err(Rejection::Repeated),
+            None if node.contact.voucher != node.group => Err(Rejection::WrongVouch),
             None if self.groups.has_revoked(node.group, node.id) => Err(Rejection::Revoked),
             // Or anybody could bring back a node that has been forgotten.
             None if node.contact.muster < self.counted => Err(Rejection::Repeated),

@@ -25,6 +25,12 @@ impl Turnout {
     pub fn is_met(&self) -> bool {
         self.present >= self.needed
     }
+
+    /// Whether earlier draws ask for more than a majority of those who are present now. Until they no longer do, the absent
+    /// must stay on the roster: any member can call musters, and so could have them forgotten within an epoch.
+    pub(crate) fn misses_some(&self) -> bool {
+        self.needed > majority(self.present)
+    }
 }
 
 /// What the draws so far ask of the next.

@@ -60,7 +60,7 @@ async fn announce(node: &Arc<Node>, current: &Snapshot, vouch: &Signed<Vouch>, l
         }
     };
     let serial = listed.map_or(0, |contact| contact.serial) + 1;
-    let contact =
-        Signed::new(node.network(), &node.keys().signing, Contact { address, epoch_key, muster, leaving, serial });
+    let contact = Contact { address, epoch_key, muster, leaving, serial, voucher: vouch.signer };
+    let contact = Signed::new(node.network(), &node.keys().signing, contact);
     node.submit(&Entry::Node { vouch: vouch.clone(), contact, reached }).await.map(drop)
 }

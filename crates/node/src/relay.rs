@@ -146,8 +146,8 @@ mod tests {
     }
 
     fn contact(network: &Network, group: u32, node: u32, serial: u64) -> Entry {
-        let (id, address) = (key(node).public(), ([127, 0, 0, 1], 1).into());
-        let contact = Contact { address, epoch_key: EpochKey([0; 32]), muster: 0, leaving: false, serial };
+        let (id, address, voucher) = (key(node).public(), ([127, 0, 0, 1], 1).into(), key(group).public());
+        let contact = Contact { address, epoch_key: EpochKey([0; 32]), muster: 0, leaving: false, serial, voucher };
         let digest = Dialled { node: id, address, made_ms: 0 }.digest(network);
         Entry::Node {
             vouch: Signed::new(network, &key(group), Vouch { key: id, role: Role::Node }),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ledgerline_council::MAX_ENTRY_BYTES;
 use ledgerline_ledger::{Accepted, Entry, Rejection};
+use ledgerline_net::Peer;
 use ledgerline_sharing::Digest;
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::{RecvError, TryRecvError};
@@ -25,6 +26,10 @@ impl Follower {
         if widely || peers.is_empty() {
             peers.extend(shuffled(self.council()).into_iter().take(2));
         }
+        self.post_to(peers, entry);
+    }
+
+    pub(crate) fn post_to(&self, peers: impl IntoIterator<Item = Peer>, entry: &Entry) {
         let message = wire::encode(&Message::Post(entry.clone()));
         peers.into_iter().for_each(|peer| self.endpoint.send(peer, message.clone()));
     }

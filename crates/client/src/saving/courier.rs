@@ -8,7 +8,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
-use ledgerline_ledger::{Enrolment, Entry, Exclusion, PartitionId, Position, Rejection, Signed, Snapshot, Withdrawal};
+use ledgerline_ledger::{
+    Enrolment, Entry, Exclusion, History, Partition, PartitionId, Position, Rejection, Signed, Snapshot, Withdrawal,
+};
 use ledgerline_query::{Trip, TripError};
 use ledgerline_sharing::Seed;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -108,30 +110,49 @@ impl Courier {
 
     /// Withdraws all that the driver has saved, and says whether there was anything. It may then send those trips again.
     pub async fn withdraw(&self, driver: &mut Driver) -> Result<bool, Rejection> {
-        let (pseudonym, replica) = (driver.pseudonym(), self.client.replica());
-        loop {
+        let (pseudonym, replica, mut had_any) = (driver.pseudonym(), self.client.replica(), false);
+        let outcome = loop {
             let partition = replica.until(|current| current.state.partition_of(&pseudonym).ok().cloned()).await;
-            let recall = async {
+            let attempt = async {
                 let uploads = self.count_uploads(&partition.committee, pseudonym).await;
                 self.recall(partition.id, &partition.committee, driver, uploads).await;
+                driver.forget(replica.current().state.exclusions());
+                let Some(batch) = driver.first_batch() else { return Ok(()) };
+                had_any = true;
+                self.withdraw_from(&partition, driver, batch).await
             };
             let reseated = |current: &Arc<Snapshot>| {
                 (current.state.partition_of(&pseudonym).ok()?.tenure > partition.tenure).then_some(())
             };
             tokio::select! {
-                () = recall => break,
+                outcome = attempt => if outcome != Err(Rejection::Outdated) { break outcome },
                 () = replica.until(reseated) => {}
             }
-        }
-        driver.forget(replica.current().state.exclusions());
-        let Some(from) = driver.first_saved() else { return Ok(false) };
-        let withdrawal = Withdrawal { enrolment: driver.enrolment, from, made_ms: now_ms() };
-        let withdrawal = Signed::new(self.client.network(), &driver.key, withdrawal);
-        match self.client.submit(&Entry::Exclusion(Exclusion::ByDriver(withdrawal))).await {
+        };
+        outcome.map(|()| had_any)
+    }
+
+    /// Withdraws the driver's uploads from a batch on.
+    async fn withdraw_from(&self, partition: &Partition, driver: &Driver, batch: u64) -> Result<(), Rejection> {
+        let (follower, replica, history) =
+            (self.client.follower(), self.client.replica(), History::Partition(partition.id));
+        let against = || replica.until(|current| current.state.history(history).ok().cloned());
+        let receipt = follower.proofs(history, batch, 1, against).await.swap_remove(0);
+        let withdrawal = Withdrawal { enrolment: driver.enrolment, batch, receipt, made_ms: now_ms() };
+        let (pseudonym, from) = (driver.pseudonym(), withdrawal.first_saved());
+        let entry = Entry::Exclusion(Exclusion::ByDriver(Signed::new(self.client.network(), &driver.key, withdrawal)));
+        let post = |again| {
+            follower.post(&entry, again);
+            // A full batch's record is more than nodes take from a stranger, and only these have seen an enrolment.
+            let members = self.depot.links.likeliest(&partition.committee);
+            follower.post_to(members.iter().take(2).filter_map(|member| follower.peer(member)), &entry);
+        };
+        match follower.settle(&entry, post).await {
             Ok(_) | Err(Rejection::Repeated) => {}
             Err(rejection) => return Err(rejection),
         }
-        Ok(replica.until(|current| current.state.exclusions().is_withdrawn(&pseudonym, from).then_some(true)).await)
+        replica.until(|current| current.state.exclusions().is_withdrawn(&pseudonym, from).then_some(())).await;
+        Ok(())
     }
 
     /// A count of a driver's uploads that lies between two honest members' counts. No upload follows a withdrawal to show

@@ -29,6 +29,8 @@ pub struct Driver {
     pub(super) previous: Digest,
     /// The position that saved each of their trips.
     saved: HashMap<Tag, Position>,
+    /// The number of the batch at each of those positions.
+    batches: HashMap<Position, u64>,
 }
 
 impl Driver {
@@ -36,7 +38,15 @@ impl Driver {
     pub fn new(secret: &Seed, enrol: impl FnOnce(PublicKey) -> Enrolment) -> Self {
         let (key, tagging) = (SigningKey::new(secret), secret.derive(&"tags"));
         let previous = Digest(key.public().0);
-        Self { enrolment: enrol(key.public()), key, tagging, uploads: 0, previous, saved: HashMap::new() }
+        Self {
+            enrolment: enrol(key.public()),
+            key,
+            tagging,
+            uploads: 0,
+            previous,
+            saved: HashMap::new(),
+            batches: HashMap::new(),
+        }
     }
 
     /// Its pseudonym.
@@ -66,6 +76,7 @@ impl Driver {
         if let Some(papers) = &filing.papers {
             let tags = self.cipher(papers.manifest.nonce, papers.tags.as_chunks().0.iter());
             self.saved.extend(tags.filter(|tag| *tag != PADDING).map(|tag| (tag, filing.position)));
+            self.batches.insert(filing.position, filing.record);
         }
         self.uploads += 1;
         self.previous = filing.link();
@@ -77,9 +88,9 @@ impl Driver {
         self.saved.retain(|_, position| !exclusions.is_withdrawn(&pseudonym, *position));
     }
 
-    /// The first position that saved a trip of its own.
-    pub(super) fn first_saved(&self) -> Option<Position> {
-        self.saved.values().min().copied()
+    /// The number of the first batch that has a trip of its own.
+    pub(super) fn first_batch(&self) -> Option<u64> {
+        self.saved.values().min().map(|position| self.batches[position])
     }
 
     /// AES in counter mode, under a key for this upload alone. The log vouches for the ciphertext.

@@ -9,7 +9,7 @@ mod decree;
 mod nominate;
 mod rotation;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -73,8 +73,8 @@ pub struct Council {
     rotation: Rotation,
     /// How many resharings in a row have run out of time.
     overruns: u32,
-    /// Nominees that have held up a resharing during this term. They are nominated again only for want of others.
-    benched: BTreeSet<PublicKey>,
+    /// Nominees that have held up a resharing during this term, and how often. They are nominated again only for want of others.
+    benched: BTreeMap<PublicKey, u32>,
 }
 
 impl Council {

@@ -65,7 +65,8 @@ impl Nomination<'_> {
     }
 
     /// The sitting members, with at most f changes. Those who have not answered go first, so 2f+1 must have. Then whoever has
-    /// the worst [rank](Self::rank) makes way, if anybody has a better. No group gains a seat beyond its cap.
+    /// held up most resharings makes way, since no other change can be made while it does, and then whoever has the worst
+    /// [rank](Self::rank), if anybody has a better. No group gains a seat beyond its cap.
     ///
     /// The council never shrinks, or delaying honest nodes' answers would raise the liars' part of it.
     pub fn choose(&self) -> Option<Vec<Councillor>> {
@@ -75,7 +76,8 @@ impl Nomination<'_> {
         let (cap, mut seated) = (Census::of(fit).cap(size, self.groups()), self.members());
         for _ in 0..self.network.council_faults() {
             let survivors = seated.iter().copied().filter(|node| seated.len() == size && sitting.contains(&node.id));
-            let worst = survivors.max_by_key(|node| self.rank(&sitting, &seated, node));
+            let worst =
+                survivors.max_by_key(|node| (self.council.benched.get(&node.id), self.rank(&sitting, &seated, node)));
             let mut next = Vec::from_iter(seated.iter().copied().filter(|&node| Some(node) != worst));
             let is_eligible =
                 |node: &&Node| !sitting.contains(&node.id) && !next.contains(node) && fellows(&next, node) < cap;
@@ -114,9 +116,9 @@ impl Nomination<'_> {
     /// A group's second benched node benches all its newcomers, or one with many could spoil every attempt.
     fn blemishes(&self, node: &Node) -> (bool, bool) {
         let (roster, benched) = (self.state.roster(), &self.council.benched);
-        let of_its_group = benched.iter().filter_map(|id| roster.node(id)).filter(|other| other.group == node.group);
+        let of_its_group = benched.keys().filter_map(|id| roster.node(id)).filter(|other| other.group == node.group);
         let is_shunned = of_its_group.count() >= 2 && !self.council.has(self.network, &node.id);
-        (!roster.is_candidate(&node.id), benched.contains(&node.id) || is_shunned)
+        (!roster.is_candidate(&node.id), benched.contains_key(&node.id) || is_shunned)
     }
 
     fn claim(&self, sitting: &[PublicKey], node: &Node) -> Claim {

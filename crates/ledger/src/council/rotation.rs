@@ -214,8 +214,8 @@ impl Council {
             None => Vec::new(),
         };
         let mut next = self.calling_the_roll();
-        next.overruns += u32::from(late || benched.iter().any(|id| self.benched.contains(id)));
-        next.benched.extend(benched);
+        next.overruns += u32::from(late || benched.iter().any(|id| self.benched.contains_key(id)));
+        benched.into_iter().for_each(|id| *next.benched.entry(id).or_default() += 1);
         Some(next)
     }
 

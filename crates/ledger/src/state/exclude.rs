@@ -12,8 +12,8 @@ impl State {
         let at = self.next();
         match exclusion {
             Exclusion::ByDriver(signed) => {
-                signed.check(network, now)?;
-                Arc::make_mut(&mut self.exclusions).withdraw(at, now, signed.signer, signed.statement.from)?;
+                signed.check(network, self, now)?;
+                Arc::make_mut(&mut self.exclusions).withdraw(at, now, signed.signer, signed.statement.first_saved());
             }
             Exclusion::ByGroups(resolved) => {
                 let (roster, groups) = (self.roster.clone(), self.roster.groups());

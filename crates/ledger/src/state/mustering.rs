@@ -76,7 +76,7 @@ impl State {
     }
 
     fn needs_repair(&self, network: &Network) -> bool {
-        !depleted(&self.partitions, &self.roster, |id| self.roster.is_candidate(id)).is_empty()
+        !depleted(&self.partitions, &self.roster, false, |id| self.roster.is_candidate(id)).is_empty()
             && self.could_draw(network)
     }
 

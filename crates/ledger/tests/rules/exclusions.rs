@@ -12,9 +12,19 @@ fn driver(index: u32) -> PublicKey {
     key("driver", index).public()
 }
 
+/// The number of the batch that was saved at a position, and its record.
+fn receipt(log: &Log, saved: Position) -> (u64, Proved) {
+    let (mut tree, batches) =
+        (Tree::default(), || log.filed.iter().filter(|it| it.history == History::Partition(FIRST)));
+    batches().for_each(|filed| tree.push(filed.record.leaf()));
+    let Filed { index, record, .. } = batches().find(|filed| filed.record.position == saved).unwrap().clone();
+    (index, Proved { record, path: tree.path(index, tree.count()).unwrap() })
+}
+
 fn withdrawal(log: &Log, signer: u32, enrolled: u32, from: Position) -> Entry {
     let enrolment = Enrolment::new(&log.network, &key("enrolment", 0), driver(enrolled));
-    let withdrawal = Withdrawal { enrolment, from, made_ms: log.now.time_ms };
+    let (batch, receipt) = receipt(log, from);
+    let withdrawal = Withdrawal { enrolment, batch, receipt, made_ms: log.now.time_ms };
     Entry::Exclusion(Exclusion::ByDriver(Signed::new(&log.network, &key("driver", signer), withdrawal)))
 }
 
@@ -74,6 +84,22 @@ fn only_its_enrolled_driver_withdraws_an_upload_and_a_replay_takes_no_later_one(
     log.wait(DAY_MS);
     assert_eq!(log.apply(&held_back), Err(Rejection::Expired));
     assert_eq!([(0, saved), (0, again), (1, saved)].map(|(who, at)| is_excluded(&log, who, at)), [true, false, false]);
+}
+
+#[test]
+fn a_driver_cannot_have_versions_refused_that_hold_nothing_of_its_own() {
+    let mut log = Log::founded(4, 0);
+    let (others, old) = (log.save(0..1, ALL), version(&mut log));
+    let saved = log.save(1..2, ALL);
+    assert_eq!(log.apply(&withdrawal(&log, 1, 1, others)), Err(Rejection::Malformed));
+    let Entry::Exclusion(Exclusion::ByDriver(mut signed)) = withdrawal(&log, 1, 1, saved) else { unreachable!() };
+    signed.statement.receipt.record.position = others;
+    let backdated = Signed::new(&log.network, &key("driver", 1), signed.statement);
+    assert_eq!(log.apply(&Entry::Exclusion(Exclusion::ByDriver(backdated))), Err(Rejection::Outdated));
+
+    withdraw(&mut log, 1, saved);
+    log.epoch(0..4);
+    ask(&mut log, Some(old), false).unwrap();
 }
 
 #[test]

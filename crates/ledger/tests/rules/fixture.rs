@@ -107,6 +107,7 @@ impl Log {
             muster,
             leaving: false,
             serial,
+            voucher: key("group", (self.grouping)(index)).public(),
         };
         Signed::new(&self.network, &key("node", index), contact)
     }

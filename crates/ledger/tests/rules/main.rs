@@ -8,6 +8,7 @@ mod handoffs;
 mod jobs;
 mod membership;
 mod minorities;
+mod obstruction;
 mod resolutions;
 mod schedule;
 mod snapshots;

@@ -87,7 +87,9 @@ fn a_round_that_is_never_revealed_gives_way_to_a_later_one() {
     let mut log = Log::empty(4, 0);
     (0..4).for_each(|index| _ = log.apply(&log.join(index, 0)).unwrap());
     log.now.round = 20;
-    log.tick(10_000);
+    log.tick(9_999);
+    assert_eq!(log.state.draw().awaited_round(), Some(3));
+    log.tick(1);
     assert_eq!(log.apply(&reveal(3)), Err(Rejection::DrawNotDue));
     log.apply(&reveal(22)).unwrap();
 }

@@ -13,30 +13,33 @@ const SEATS: usize = 13;
 const F: usize = 4;
 const GROUPS: u32 = 20;
 /// The nodes from this number on are all of the first group.
-const SYBILS: u32 = 100;
+pub const SYBILS: u32 = 100;
 
 impl Log {
     /// Twenty groups, whose first nodes sit on the council.
-    fn of_thirteen(nodes: u32) -> Self {
+    pub fn of_thirteen(nodes: u32) -> Self {
+        Self::grouped(nodes, |index| if index < SYBILS { index % GROUPS } else { 0 })
+    }
+
+    pub fn grouped(nodes: u32, grouping: fn(u32) -> u32) -> Self {
         let mut charter = charter(nodes, 0);
         charter.parameters.committee_size = SEATS as u32;
         charter.groups = (0..GROUPS).map(|group| key("group", group).public()).collect();
         let seat = |index| CouncilSeat { id: key("node", index).public(), ..charter.council[0] };
         charter.council = (0..SEATS as u32).map(seat).collect();
-        let grouping = |index| if index < SYBILS { index % GROUPS } else { 0 };
         let mut log = Self { network: Network::new(charter).unwrap(), grouping, ..Self::empty(nodes, 0) };
         log.muster_of(0..nodes, &[]);
         log.go_round();
         log
     }
 
-    fn answer_roll(&mut self, nodes: impl IntoIterator<Item = u32>) {
+    pub fn answer_roll(&mut self, nodes: impl IntoIterator<Item = u32>) {
         for node in nodes {
             _ = self.say(node, Speech::Present(([127, 0, 0, 1], 9).into()));
         }
     }
 
-    fn ask_to_leave(&mut self, node: u32) {
+    pub fn ask_to_leave(&mut self, node: u32) {
         let (key, serial) = (key("node", node), self.state.position().0);
         let listed = self.state.roster().node(&key.public()).unwrap().contact;
         let contact = Signed::new(&self.network, &key, Contact { leaving: true, serial, ..listed });
@@ -52,7 +55,7 @@ impl Log {
     }
 
     /// Opens an epoch's muster, which only `nodes` answer, and takes it as far as it will go.
-    fn epoch_of(&mut self, nodes: impl IntoIterator<Item = u32>) {
+    pub fn epoch_of(&mut self, nodes: impl IntoIterator<Item = u32>) {
         self.wait(EPOCH_MS);
         self.chime();
         nodes.into_iter().for_each(|node| _ = self.apply(&self.join(node, self.state.position().0)).unwrap());
@@ -76,7 +79,7 @@ impl Log {
     }
 
     /// A roll call that a member has opened by asking to leave.
-    fn rolling(nodes: u32) -> Self {
+    pub fn rolling(nodes: u32) -> Self {
         let mut log = Self::of_thirteen(nodes);
         log.ask_to_leave(0);
         log.end_block_of(0);
@@ -84,7 +87,7 @@ impl Log {
         log
     }
 
-    fn all_ready(&mut self, nominees: &[u32]) {
+    pub fn all_ready(&mut self, nominees: &[u32]) {
         let ready = Speech::Ready(Readiness { sharing: Digest::default(), exposed: Vec::new() });
         nominees.iter().for_each(|&node| _ = self.say(node, ready.clone()).unwrap());
     }
@@ -288,6 +291,27 @@ fn the_turnout_cannot_be_worn_down_by_halves() {
     log.epoch_of(0..51);
     log.epoch_of(0..26);
     assert_eq!(log.state.epoch(), 2);
+}
+
+#[test]
+fn nor_by_calling_so_many_musters_that_the_silent_are_forgotten() {
+    let mut log = Log::founded(40, 0);
+    let say = |log: &mut Log, node, leaving| {
+        let contact = Contact { leaving, ..log.contact(node, log.state.position().0).statement };
+        let contact = Signed::new(&log.network, &key("node", node), contact);
+        log.apply(&log.announce(log.vouch(node % 4, contact.signer, Role::Node), contact)).unwrap();
+    };
+    for _ in 0..260 {
+        // A member opens one by asking to leave, and thinks better of it.
+        let member = (0..21).find(|&node| log.state.seats_of(key("node", node).public()).next().is_some()).unwrap();
+        say(&mut log, member, true);
+        log.wait(GRACE_MS / 4);
+        log.chime().unwrap();
+        say(&mut log, member, false);
+        log.muster_of(0..21, &[]);
+        log.hand_over_the_drawn(&[0, 1, 2, 3]);
+    }
+    assert_eq!((log.state.epoch(), log.state.turnout(&log.network).needed), (2, 18));
 }
 
 #[test]

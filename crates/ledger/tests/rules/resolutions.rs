@@ -15,7 +15,8 @@ fn public(kind: &str, index: u32) -> PublicKey {
 #[test]
 fn it_takes_a_majority_of_todays_groups_to_admit_one_whose_vouches_then_count() {
     let (mut log, admit) = (Log::founded(4, 0), |group| Resolution::Admit(public("group", group)));
-    let joining = log.announce(log.vouch(9, public("node", 7), Role::Node), log.contact(7, 0));
+    log.grouping = |_| 9;
+    let joining = log.join(7, 0);
     assert_eq!(log.apply(&joining), Err(Rejection::UnknownGroup));
     assert_eq!(resolve(&mut log, admit(9), &[0, 1]), Err(Rejection::TooFewSignatures { given: 2, needed: 3 }));
     assert_eq!(resolve(&mut log, admit(9), &[0, 1, 9]), Err(Rejection::UnknownGroup));

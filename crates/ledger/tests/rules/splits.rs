@@ -23,7 +23,12 @@ impl Log {
     }
 
     pub fn hand_all_over_with(&mut self, seats: &[u8]) {
-        for partition in Vec::from_iter(self.state.partitions().cloned()) {
+        assert!(self.state.partitions().all(|partition| partition.incoming().is_some()));
+        self.hand_over_the_drawn(seats);
+    }
+
+    pub fn hand_over_the_drawn(&mut self, seats: &[u8]) {
+        for partition in Vec::from_iter(self.state.partitions().filter(|it| it.incoming().is_some()).cloned()) {
             let (id, tenure) = (partition.id, partition.incoming().unwrap().tenure);
             (0..partition.extent.batches).for_each(|batch| self.carry_in(id, tenure, batch, seats));
             for stride in [Stride::Seat, Stride::Release(partition.tenure)] {
