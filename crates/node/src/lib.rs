@@ -33,7 +33,7 @@ pub use config::Config;
 pub use folder::{Folder, Lock};
 pub use keyring::Keyring;
 pub use limits::Limits;
-pub use memory::{Allocator, share_one_heap};
+pub use memory::share_one_heap;
 pub use node::Node;
 pub use run::{NodeError, found, run, run_tapped};
 pub use tap::{Tap, Untapped};

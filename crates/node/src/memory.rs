@@ -1,49 +1,8 @@
-//! Fits the allocator to a node, whose many short-lived threads pass large vectors to each other.
+//! Fits glibc's allocator to a node, whose many short-lived threads pass large vectors to each other.
 //!
-//! Those come from glibc, in one heap that is kept. A heap for each thread would leave a node at twice what it ever used at
-//! once, and mapping each vector anew costs a page fault for every 4 kB. But small blocks would break that heap up, and
-//! searching it for each TLS record took a tenth of a job's time. So they come from mimalloc.
-#![expect(unsafe_code, reason = "an allocator that only passes calls on, and two calls into libc")]
-
-use std::alloc::{GlobalAlloc, Layout, System};
-
-use mimalloc::MiMalloc;
-
-/// The size from which a block is large.
-const LARGE: usize = 32 << 10;
-
-/// The global allocator for a program that runs a node.
-pub struct Allocator;
-
-// SAFETY: each call goes to the allocator that the block's size picks, and a caller must give the size that a block has.
-unsafe impl GlobalAlloc for Allocator {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { if layout.size() < LARGE { MiMalloc.alloc(layout) } else { System.alloc(layout) } }
-    }
-
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { if layout.size() < LARGE { MiMalloc.alloc_zeroed(layout) } else { System.alloc_zeroed(layout) } }
-    }
-
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { if layout.size() < LARGE { MiMalloc.dealloc(block, layout) } else { System.dealloc(block, layout) } }
-    }
-
-    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        match (layout.size() < LARGE, size < LARGE) {
-            (true, true) => unsafe { MiMalloc.realloc(block, layout, size) },
-            (false, false) => unsafe { System.realloc(block, layout, size) },
-            _ => unsafe {
-                let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
-                if !moved.is_null() {
-                    moved.copy_from_nonoverlapping(block, size.min(layout.size()));
-                    self.dealloc(block, layout);
-                }
-                moved
-            },
-        }
-    }
-}
+//! Left alone it keeps a heap for each thread, so that a node stays at twice what it ever used at once, and it maps and
+//! unmaps each large vector, which costs a page fault for every 4 kB. With other allocators this module does nothing.
+#![cfg_attr(all(target_os = "linux", target_env = "gnu"), expect(unsafe_code, reason = "two calls into libc"))]
 
 /// Has all threads share one heap, and reuse it. Call it before there are other threads.
 pub fn share_one_heap() {
