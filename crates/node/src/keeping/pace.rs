@@ -15,8 +15,6 @@ const SLUGGISH: Duration = Duration::from_millis(800);
 const LONGEST_REST: Duration = Duration::from_secs(3);
 /// For how long a repair gives way to jobs. A small one is over by then, and a large one would take twice as long.
 const REPAIR_YIELDS: Duration = Duration::from_secs(120);
-/// All jobs wait for a partition without its quorum, and one lane spends most of its time on round trips.
-const LANES_OF_A_RESCUE: usize = 3;
 
 /// How soon a partition needs its errands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +41,12 @@ impl Urgency {
         } else {
             Self::Repair
         }
+    }
+
+    /// Senders and kings take turns to wait for each other, so one lane leaves every link idle for half the time. And all
+    /// jobs wait for a partition without its quorum.
+    fn fewest_lanes(self) -> usize {
+        if self == Self::Rescue { Errand::LANES } else { 2 }
     }
 
     /// How many times as long as it works a leader should now rest, in a handoff of some `age`. It never stops, so nothing
@@ -95,9 +99,7 @@ impl Pace {
         } else if took < BRISK {
             self.lanes = Errand::LANES.min(self.lanes + 1);
         }
-        if urgency == Urgency::Rescue {
-            self.lanes = self.lanes.max(LANES_OF_A_RESCUE);
-        }
+        self.lanes = self.lanes.max(urgency.fewest_lanes());
         LONGEST_REST.min(took * deference)
     }
 }
@@ -122,10 +124,10 @@ mod tests {
         };
         assert_eq!(after(10, brisk, 0), (Errand::LANES, Duration::ZERO));
         assert_eq!(after(1, 2 * SLUGGISH, 0), (Errand::LANES / 2, Duration::ZERO));
-        assert_eq!(after(10, 2 * SLUGGISH, 0), (1, Duration::ZERO));
+        assert_eq!(after(10, 2 * SLUGGISH, 0), (2, Duration::ZERO));
         assert_eq!(after(10, brisk, 0).0, Errand::LANES);
         assert_eq!(after(1, brisk, 3), (1, 3 * brisk));
-        for (urgency, lanes) in [(Urgency::Peril, 1), (Urgency::Rescue, LANES_OF_A_RESCUE)] {
+        for (urgency, lanes) in [(Urgency::Peril, 2), (Urgency::Rescue, Errand::LANES)] {
             pace.note(2 * SLUGGISH, urgency, 0);
             assert_eq!(pace.lanes(), lanes);
         }

@@ -73,13 +73,21 @@ impl Sums {
     #[target_feature(enable = "avx512f")]
     fn lanes(self) -> [Fp; LANES] {
         let three = |at: usize| _mm512_add_epi64(_mm512_add_epi64(self.0[at], self.0[at + 1]), self.0[at + 2]);
-        let [low, middle, high]: [[u64; LANES]; 3] = [self.0[0], three(1), three(4)].map(bytemuck::cast);
-        let mut lanes = [Fp::ZERO; LANES];
-        for (k, lane) in lanes.iter_mut().enumerate() {
-            // 2^104 = -2^8.
-            *lane = Fp::reduce(middle[k] << 52, middle[k] >> 12) + Fp::new(low[k]) - Fp::new(high[k] << 8);
-        }
-        lanes
+        let [low, middle, high] = [self.0[0], three(1), three(4)];
+        // With 2^64 = 2^32 - 1 and 2^96 = -1, what `middle` has beyond 64 bits comes back as two halves.
+        let halves = _mm512_set1_epi64(u32::MAX.into());
+        let (at_64, at_96) = (_mm512_and_si512(_mm512_srli_epi64::<12>(middle), halves), _mm512_srli_epi64::<44>(middle));
+        let folded = _mm512_sub_epi64(_mm512_slli_epi64::<32>(at_64), at_64);
+        // And 2^104 = -2^8.
+        let lost = _mm512_add_epi64(_mm512_slli_epi64::<8>(high), at_96);
+        let modulus = _mm512_set1_epi64(Fp::MODULUS.cast_signed());
+        let terms = [folded, low, _mm512_sub_epi64(modulus, lost)];
+        let sum = terms.into_iter().fold(_mm512_slli_epi64::<52>(middle), |sum, term| {
+            // Each term is at most p, so making up for a carry cannot carry again.
+            let sum = _mm512_add_epi64(sum, term);
+            _mm512_mask_add_epi64(sum, _mm512_cmplt_epu64_mask(sum, term), sum, halves)
+        });
+        bytemuck::cast::<_, [u64; LANES]>(sum).map(Fp::new)
     }
 }
 
