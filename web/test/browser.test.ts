@@ -22,8 +22,8 @@ afterEach(() => Promise.all(stage.browser.contexts().map((context) => context.cl
 after(() => Promise.all([stage.browser?.close(), stage.network?.stop()]));
 
 describe("a driver", () => journeys(stage));
-describe("a driver who reads English", () => flows(stage, "en-US", "Seattle"));
-describe("a driver who reads Spanish", () => flows(stage, "es-US", "Phoenix"));
+describe("a driver who reads English", () => flows(stage, "en-US", ["Seattle", "Atlanta"]));
+describe("a driver who reads Spanish", () => flows(stage, "es-US", ["Phoenix", "Detroit"]));
 describe("a gateway that lies", () => lies(stage));
 describe("a city that is added", () => cities(stage));
 describe("everybody else", () => others(stage));

@@ -3,8 +3,8 @@
 //! Nobody trusts a gateway. It carries parcels that it cannot read, and brings back what the council or t+1 members of
 //! a committee have signed. It speaks to members as its node, so it relays only the calls that anybody may make.
 
+mod entries;
 pub mod http;
-mod jobs;
 mod relay;
 mod status;
 
@@ -43,7 +43,8 @@ pub async fn serve(listener: TcpListener, host: Arc<dyn Host>) -> Infallible {
         .route("/v1/members/{member}/offer", post(relay::offer))
         .route("/v1/members/{member}/inquire", post(relay::inquire))
         .route("/v1/testimony", post(relay::testimony))
-        .route("/v1/jobs", post(jobs::ask))
+        .route("/v1/jobs", post(entries::ask))
+        .route("/v1/withdrawals", post(entries::withdraw))
         .layer(CorsLayer::permissive());
     http::serve(listener, routes.with_state(Arc::new(Gateway { host, remembered: Default::default() }))).await
 }

@@ -104,7 +104,12 @@ function Opened({
       {trips.length > 0 && <Compare pool={own.pool} trips={trips} />}
       {imported && imported.skipped.length > 0 && <LeftOut {...imported} />}
       {trips.length > 0 && (
-        <Contribute key={JSON.stringify([recipe, trips.length])} {...own} trips={trips} onSending={onSending} />
+        <Contribute
+          key={JSON.stringify([recipe, trips.length, own.wallet.withdrawn])}
+          {...own}
+          trips={trips}
+          onSending={onSending}
+        />
       )}
     </>
   );

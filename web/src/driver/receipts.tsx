@@ -1,21 +1,25 @@
 // Checking, at any later time, that what was acknowledged is still in the pool.
 
 import { useState } from "preact/hooks";
-import { Courier, type Receipt, bearsOut } from "../saving/courier.ts";
+import { Courier, type Receipt, bearsOut, hasLapsed } from "../saving/courier.ts";
+import type { Driver } from "../saving/driver.ts";
 import { tolerated } from "../sharing/dealing.ts";
 import { t } from "../ui/language.ts";
 import { Download, Figures } from "../ui/parts.tsx";
 import { moment, whole } from "../ui/words.ts";
 import { Doing, useLoaded } from "../ui/work.tsx";
 import { type Own, driverOf } from "./wallet.ts";
+import { Withdraw, Withdrawn } from "./withdraw.tsx";
 
-export function Receipts({ pool, wallet }: Own) {
+export function Receipts(own: Own) {
+  const { pool, wallet } = own;
+  const [hasWithdrawn, setWithdrawn] = useState(false);
   const [checks, setChecks] = useState(0);
   const [held, work] = useLoaded(async (watch) => {
     const driver = driverOf(wallet);
     await pool.persist(watch, () => pool.bulletin(0));
     return { driver, partition: await new Courier(pool, driver, watch).recall() };
-  }, checks);
+  }, `${checks} ${wallet.withdrawn}`);
   const seats = pool.charter.committee_size;
   const holders = held?.partition.holds.filter(Boolean).length ?? 0;
   return (
@@ -40,15 +44,22 @@ export function Receipts({ pool, wallet }: Own) {
           <button onClick={() => setChecks(checks + 1)}>{t("Check again")}</button>
         </p>
       </section>
+      {hasWithdrawn ? (
+        <Withdrawn {...own} />
+      ) : (
+        !!held?.driver.saved.size && <Withdraw {...own} driver={held.driver} onDone={() => setWithdrawn(true)} />
+      )}
       {!wallet.receipts && <p class="faint">{t("This device has no receipts yet.")}</p>}
       {wallet.receipts?.map((receipt) => (
-        <Kept receipt={receipt} borneOut={held && bearsOut(held.driver, receipt)} />
+        <Kept receipt={receipt} driver={held?.driver} />
       ))}
     </>
   );
 }
 
-function Kept({ receipt, borneOut }: { receipt: Receipt; borneOut?: boolean }) {
+function Kept({ receipt, driver }: { receipt: Receipt; driver?: Driver }) {
+  const lapsed = driver && hasLapsed(driver, receipt);
+  const borneOut = driver && !lapsed ? bearsOut(driver, receipt) : undefined;
   return (
     <article class="card">
       <div>
@@ -57,6 +68,9 @@ function Kept({ receipt, borneOut }: { receipt: Receipt; borneOut?: boolean }) {
       </div>
       <div role="status">
         {borneOut && <p class="notice good">{t("Still saved. The volunteers signed for it again just now.")}</p>}
+        {lapsed && (
+          <p class="notice warn">{t("These were taken back, or the volunteers lost some. You can send them again.")}</p>
+        )}
         {borneOut === false && (
           <p class="notice bad">
             {t(

@@ -12,6 +12,8 @@ export interface Wallet {
   enrolment?: string;
   backedUp?: boolean;
   receipts?: Receipt[];
+  /** How many of the first uploads were taken back from this device. */
+  withdrawn?: number;
 }
 
 export type Amend = (change: (wallet: Wallet) => Wallet) => void;
@@ -28,7 +30,8 @@ export function useWallet(network: string): [Wallet, Amend] {
   return [wallet, amend];
 }
 
-export const driverOf = ({ secret, enrolment }: Wallet) => new Driver(unhex(secret!), unhex(enrolment!));
+export const driverOf = ({ secret, enrolment, withdrawn }: Wallet) =>
+  new Driver(unhex(secret!), unhex(enrolment!), withdrawn);
 
 /** What each part of the driver's page is given. */
 export interface Own {

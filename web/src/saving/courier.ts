@@ -9,7 +9,7 @@ import { hex } from "../sharing/borsh.ts";
 import type { Trip } from "../trips/trip.ts";
 import { Delivery } from "./delivery.ts";
 import { draft, portion } from "./draft.ts";
-import type { Driver, Saved } from "./driver.ts";
+import { type Driver, type Saved, isGone } from "./driver.ts";
 
 /** How long the log is watched for an upload before it is pressed again, through another gateway. */
 const WATCH_MS = 8000;
@@ -151,3 +151,7 @@ export const bearsOut = ({ uploads }: Driver, receipt: Receipt) =>
   receipt.uploads.every(({ sequence, nonce, position }) => {
     return uploads[sequence]?.nonce === nonce && uploads[sequence].position === position;
   });
+
+/** Whether the log says that some of a receipt's uploads have been withdrawn or lost. */
+export const hasLapsed = ({ uploads }: Driver, receipt: Receipt) =>
+  receipt.uploads.some(({ sequence }) => sequence < uploads.length && isGone(uploads[sequence]));

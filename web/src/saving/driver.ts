@@ -19,6 +19,9 @@ export interface Saved {
   link: string;
 }
 
+/** Whether it has been withdrawn, or lost. */
+export const isGone = (upload: Saved) => upload.nonce === "";
+
 export class Driver {
   readonly pseudonym: Bytes;
   /** The uploads that it has learnt of, by sequence number. */
@@ -31,6 +34,8 @@ export class Driver {
     readonly secret: Bytes,
     /** The cooperative's signature on the pseudonym. */
     readonly enrolment: Bytes,
+    /** How many of its first uploads it knows to be withdrawn. Members who are a moment behind would vouch for them. */
+    private readonly withdrawn = 0,
   ) {
     this.pseudonym = publicKey(secret);
     this.tagging = derive(secret, text("tags"));
@@ -52,7 +57,8 @@ export class Driver {
   }
 
   /** Takes note of its next upload. */
-  learn(upload: Saved) {
+  learn(told: Saved) {
+    const upload = this.uploads.length < this.withdrawn ? { ...told, nonce: "", tags: "" } : told;
     const tags = this.cipher(unhex(upload.nonce), unhex(upload.tags));
     for (let at = 0; at < tags.length; at += TAG_BYTES) {
       this.saved.set(hex(tags.subarray(at, at + TAG_BYTES)), this.uploads.length);

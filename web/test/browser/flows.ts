@@ -12,7 +12,8 @@ import { type Stage, twoOthers } from "./stage.ts";
 
 const EXPORTS = "../crates/trips/tests/exports";
 
-export function flows(stage: Stage, language: string, city: string) {
+/** The cities must be no other test's. */
+export function flows(stage: Stage, language: string, [city, otherCity]: string[]) {
   const file = `languages/${language}.json`;
   beforeEach(() => speak(language, existsSync(file) ? JSON.parse(readFileSync(file, "utf8")).texts : {}));
   const look = (page: Page, name: string) => inspect(page, `${language}-${name}`);
@@ -106,6 +107,38 @@ export function flows(stage: Stage, language: string, city: string) {
     await see(page, t("the pay is not in US dollars"));
     await look(page, "table");
     await contribute(page, 2);
+  });
+
+  it("takes their trips back, though a gateway drops that, and a corrected file counts in their place", async () => {
+    const { network } = stage;
+    const [page, wrong, right] = [await joined(), uberExport(otherCity, 5), uberExport(otherCity, 3)];
+    const sql = `SELECT count(*), sum(base_pay_cents) FROM trips WHERE city = '${otherCity.toLowerCase()}'`;
+    const pooled = async () => (await network.run("query", sql)).at(-1).rows;
+    await twoOthers(stage, otherCity.toLowerCase());
+    await pick(page, network.write("wrong.zip", wrong.zip));
+    await contribute(page, 5);
+    assert.deepEqual(await pooled(), [[7, wrong.cents + 2000]]);
+
+    await page.route("**/v1/withdrawals", (route) => route.fulfill({ json: {} }));
+    await press(page, t("Receipts"));
+    await page.getByText(t("Take back or correct my trips")).click();
+    await press(page, t("Take back {0} {0|trip|trips}", 5));
+    await look(page, "withdraw");
+    await press(page, t("Yes, take them back"));
+    await see(page, t("Too few volunteers are answering just now. This page keeps trying."));
+    assert.equal(await page.getByText(t("Your trips have been taken back")).count(), 0);
+    await page.unroute("**/v1/withdrawals");
+    await see(page, t("Your trips have been taken back"));
+    await see(page, t("These were taken back, or the volunteers lost some. You can send them again."));
+    await look(page, "withdrawn");
+
+    await press(page, t("Add trips"));
+    await pick(page, network.write("right.zip", right.zip));
+    await contribute(page, 3);
+    assert.deepEqual(await pooled(), [[5, right.cents + 2000]]);
+    await press(page, t("Findings"));
+    await page.getByText(t("What is excluded")).click();
+    await see(page, `: ${t("withdrawn")}.`);
   });
 
   it("asks for a city that is not listed, by its name alone", async () => {

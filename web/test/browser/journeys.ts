@@ -93,14 +93,14 @@ export function journeys(stage: Stage) {
     await page.locator(":focus", { hasText: "4 trips saved" }).waitFor();
 
     // The command line, told the same, finds that it has sent these very trips.
-    const { position } = JSON.parse(await download(page, "Download the receipt"));
+    const { position, pseudonym } = JSON.parse(await download(page, "Download the receipt"));
     await press(page, "My key");
     const key = stage.network.write("own.key", await download(page, "Download the key file"));
     const told = "--timezone America/New_York --set city=new-york --set service=delivery --set currency=usd";
     const lines = await stage.network.run("contribute", `${EXPORTS}/own.csv`, "--key", key, ...told.split(" "));
     assert.deepEqual(lines.slice(-2), [
       { event: "read", trips: 4, skipped: 5 },
-      { driver_id: "", first_row: 0, rows: 4, position },
+      { driver_id: "", first_row: 0, rows: 4, position, pseudonym },
     ]);
   });
 
