@@ -1,7 +1,7 @@
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 SEED ?= 1
 
-.PHONY: demo pages test test-web lint release check check-planted
+.PHONY: demo pages test test-web lint package release check check-planted
 
 demo:
 	cargo build --release --locked -p ledgerline-cli
@@ -28,6 +28,12 @@ lint:
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	web/setup
 	cd web && npm run --silent lint
+
+# The stripped program, a Debian package and the Python wheel. It needs Debian's dpkg-dev.
+package: pages
+	cargo build --release --locked -p ledgerline-cli
+	packaging/build $(TARGET)/release/ledgerline web/dist $(TARGET)/package
+	python3 -m pip wheel --no-deps --wheel-dir $(TARGET)/package ./python
 
 # The long form of checks/: see docs/promises.md. `make -j4 check` runs its parts side by side.
 check:
