@@ -20,7 +20,8 @@ code was changed to check the sums. Both importers gave the same trips and reaso
 For the two files of rides, a separate script added up the payments' lines at those rides' times, in decimals. Pay, tips and
 commission agree to the cent. For all three, what is imported, passed on and left out adds up to the whole payments file: 3,137.10,
 58,581.63 and 19,566.20. Los Angeles has payments for deliveries and no list of them, which is most of what it leaves out.
-The Lyft notes needed no column mapped: only the city, app, kind of work, currency, time zone, and the unit of "Distance".
+The Lyft notes needed no column mapped: only the city, app, kind of work, currency, time zone, the unit of "Distance",
+and whether pay includes tips.
 
 ## Decisions
 
@@ -33,11 +34,13 @@ The Lyft notes needed no column mapped: only the city, app, kind of work, curren
 - **The platform's cut.** In Paris, fares less pay is the commission, to the cent. In Los Angeles the riders' prices are 43,393.73
   and the payments' fares only 24,721.48, since Uber bills riders for fees and insurance that never reach the driver's statement.
   `rider_fare_cents` is what the customer paid, so there the price is taken, and the cut is 26,983.13. The page shows the commission too.
+  I first told the two apart by the whole file's totals. One more trip could tip that, change every earlier trip, and have all count
+  twice. Now a trip's own VAT decides. For the same reason an open order of dates is asked for, and not assumed.
 - **An unknown kind of line leaves its trip out.** It might be a car's lease as well as a fee.
 - **Plausibility is of the median,** and has no override. A wrong unit moves every trip, and whoever can press "send anyway" will.
   Euros pass it, which is why the currency must also be stated.
 
-Times in Uber's files are subtracted on the local clock, since some have no other. A ride across a change of the clocks is an hour
-out, or is left out. I took two rides that ended before their request for such, but they were reserved: the request then bears the
+Times in Uber's files are subtracted on the local clock, since some have no other. A ride near a change of the clocks is
+left out. I took two rides that ended before their request for such, but they were reserved: the request then bears the
 booked time, so work starts at the pickup if that is earlier. `wait_duration_minutes` is the wait for the rider, which is now within
 the working time. The wait for work is in a third file, which only some exports have, and is not read.

@@ -52,7 +52,7 @@ function City({ trips, rows }: { trips: Trip[]; rows: Published["rows"] }) {
   const city = named(trips[0].city);
   const theirs = Number(rows.find(([name]) => name === trips[0].city)?.[1]);
   if (!(theirs > 0))
-    return <p>{t("No figure for {0} has been published yet. Your trips can help to make one.", city)}</p>;
+    return <p>{t("This page found no recent figure for {0}. Your trips can help to make one.", city)}</p>;
   const yours = median(trips.map(hourlyPay));
   const gap = Math.round((100 * (yours - theirs)) / theirs);
   const bar = (name: string, cents: number, kind?: string) => (

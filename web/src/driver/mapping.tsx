@@ -17,12 +17,13 @@ const names = (): Record<Field, string> => ({
   duration_s: t("Length of the trip"),
   added_s: t("Time to add, such as the drive to the pickup"),
   distance_m: t("Distance"),
-  base_pay_cents: t("Pay without tips"),
+  base_pay_cents: t("Pay"),
   currency: t("Currency"),
   city: t("City"),
   platform: t("App"),
   service: t("Kind of work"),
   tip_cents: t("Tip"),
+  pay_has_tips: t("Whether the pay includes the tip"),
   bonus_cents: t("Bonus"),
   rider_fare_cents: t("What the customer paid"),
   wait_s: t("Unpaid wait before it"),
@@ -60,18 +61,27 @@ export function Mapping({ table, known, ...editing }: Editing & { table: Table; 
   );
 }
 
+/** The values that a field may be given for all rows, each with its name. */
+function answers(field: Field, schema: Charter): string[][] {
+  if (field === "currency")
+    return [
+      ["usd", t("US dollars")],
+      ["other", t("Another currency")],
+    ];
+  if (field === "pay_has_tips")
+    return [
+      ["no", t("No, the tip is extra")],
+      ["yes", t("Yes, it is included")],
+    ];
+  return [...(choicesOf(field, schema) ?? [])].sort().map((value) => [value, t("Always {0}", named(value))]);
+}
+
 function Origin({ schema, recipe, onChange, table, field }: Editing & { table: Table; field: Field }) {
   const [source, usual] = [recipe.fields[field] ?? {}, OTHER.fields[field]];
   const set = (next: Source) => onChange({ ...recipe, fields: { ...recipe.fields, [field]: next } });
-  const choices =
-    field === "currency"
-      ? [
-          ["usd", t("US dollars")],
-          ["other", t("Another currency")],
-        ]
-      : [...(choicesOf(field, schema) ?? [])].sort().map((value) => [value, t("Always {0}", named(value))]);
+  const choices = answers(field, schema);
   const sample = (column: string) => filled(table, column)[0]?.slice(0, 24) ?? "";
-  const columns = recipe.guessed || recipe.marks ? table.header.filter(Boolean) : [];
+  const columns = (recipe.guessed || recipe.marks) && field !== "pay_has_tips" ? table.header.filter(Boolean) : [];
   const isNeeded = lacking({ ...recipe, fields: { ...recipe.fields, [field]: usual } }, table).includes(field);
   const options = [
     ["", isNeeded ? t("Choose…") : t("Not in this file")],

@@ -38,6 +38,15 @@ export const wallSeconds = (text: string) => read(text).wall / 1000;
 
 export const wallText = (wallSeconds: number) => seconds(wallSeconds * 1000);
 
+/** Whether a span on the clock touches 1:00 to 3:00 on a night when the United States changes its clocks. */
+export function nearsChangeOfClocks(from: number, to: number): boolean {
+  const midnight = Math.floor(to / 86_400) * 86_400;
+  const day = new Date(midnight * 1000);
+  const [month, week] = [day.getUTCMonth() + 1, Math.ceil(day.getUTCDate() / 7)];
+  const changes = day.getUTCDay() === 0 && ((month === 3 && week === 2) || (month === 11 && week === 1));
+  return changes && from < midnight + 3 * 3600 && to >= midnight + 3600;
+}
+
 function read(text: string, dayFirst = false): Reading {
   const [, date, minute, second = ":00", fraction = "", offset] = TIME.exec(yearFirst(text, dayFirst) ?? text) ?? [];
   const clock = `${date}T${minute}${second}`;

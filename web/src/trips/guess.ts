@@ -45,9 +45,10 @@ export function sourceOf(table: Table, field: Field, column: string): Source {
   return { column, unit: called.map((word) => unitCalled(field, word)).find(Boolean)?.name ?? usual };
 }
 
-/** The month comes first, as in the United States, unless more dates rule that out than bear it out. */
+/** Empty unless the dates allow just one order. */
 function dateOrder(cells: string[]): string | undefined {
   const pairs = cells.map((cell) => /^(\d\d?)[/-](\d\d?)[/-]/.exec(cell)).filter((it) => it !== null);
-  const beyond = (at: number) => pairs.filter((pair) => Number(pair[at]) > 12).length;
-  return pairs.length === 0 ? undefined : beyond(1) > beyond(2) ? "day-first" : "month-first";
+  const beyond = (at: number) => pairs.some((pair) => Number(pair[at]) > 12);
+  if (pairs.length === 0) return undefined;
+  return beyond(1) === beyond(2) ? "" : beyond(1) ? "day-first" : "month-first";
 }

@@ -73,7 +73,7 @@ class Reader {
       duration_s: this.duration(started_at),
       wait_s: this.number("wait_s"),
       distance_m: this.number("distance_m"),
-      base_pay_cents: this.number("base_pay_cents"),
+      base_pay_cents: this.basePay(),
       tip_cents: this.number("tip_cents"),
       bonus_cents: this.number("bonus_cents"),
       rider_fare_cents: this.text(this.recipe.fields.rider_fare_cents!) ? this.number("rider_fare_cents") : null,
@@ -107,6 +107,13 @@ class Reader {
     } catch (error) {
       throw error instanceof Unusable ? new Unusable(`${source.column ?? name}: ${error.message}`) : error;
     }
+  }
+
+  private basePay(): number {
+    const pay = this.number("base_pay_cents");
+    const tip = this.recipe.fields.pay_has_tips?.value === "yes" ? this.number("tip_cents") : 0;
+    if (tip > pay) throw new Unusable(t("its tip is more than the pay that includes it"));
+    return pay - tip;
   }
 
   private start(): string {

@@ -7,7 +7,7 @@ import { guess } from "./guess.ts";
 import { type Table, find } from "./table.ts";
 import type { Trip } from "./trip.ts";
 
-const OPTIONAL = ["started_on", "ended_at", "added_s"] as const;
+const OPTIONAL = ["started_on", "ended_at", "added_s", "pay_has_tips"] as const;
 
 export type Field = keyof Trip | "currency" | (typeof OPTIONAL)[number];
 
@@ -45,9 +45,10 @@ export const recipeOf = (table: Table): Recipe =>
   [canonical, argyle].find(({ marks }) => marks.every((mark) => find(table, mark) >= 0)) ?? guess(table, OTHER);
 
 /** The fields that have neither a column in this table nor a value, or whose unit or zone is not known. */
-export function lacking({ fields }: Recipe, table: Table): Field[] {
+export function lacking({ fields, guessed }: Recipe, table: Table): Field[] {
   const isLacking = (field: Field) => {
     const { column, value, unit, zone } = fields[field] ?? {};
+    if (field === "pay_has_tips") return !!guessed && fields.tip_cents?.column !== undefined && value === undefined;
     if (column !== undefined && find(table, column) >= 0) return unit === "" || zone === "";
     const isDerived = field === "duration_s" && fields.ended_at?.column !== undefined;
     return value === undefined && !isDerived && (column !== undefined || NEEDED.includes(field));

@@ -75,5 +75,5 @@ function among(filter: string): string {
 /** Whether it asks for the median hourly pay of all trips, city by city, and nothing else. */
 export function asksPayByCity(question: Question): boolean {
   const { meanings, filter, groups } = parse(question) ?? {};
-  return `${meanings} ${groups}` === "city,median(hourly_pay) city" && filter === undefined;
+  return `${meanings}` === "city,median(hourly_pay)" && ["city", "1"].includes(`${groups}`) && filter === undefined;
 }

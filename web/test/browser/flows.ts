@@ -46,7 +46,7 @@ export function flows(stage: Stage, language: string, [city, otherCity]: string[
     const [page, week] = [await joined(), uberExport(city, 9)];
     await pick(page, network.write("week.zip", week.zip));
     await see(page, t("The app's cut: {0}%", 25));
-    await see(page, t("No figure for {0} has been published yet. Your trips can help to make one.", city));
+    await see(page, t("This page found no recent figure for {0}. Your trips can help to make one.", city));
     await contribute(page, 9);
     await look(page, "saved");
 
@@ -67,7 +67,7 @@ export function flows(stage: Stage, language: string, [city, otherCity]: string[
     await page.getByText(t("Check it against Uber's payments")).click();
     await see(page, money(-week.cut));
     await look(page, "pay");
-    const unpublished = t("No figure for {0} has been published yet. Your trips can help to make one.", "Boston");
+    const unpublished = t("This page found no recent figure for {0}. Your trips can help to make one.", "Boston");
     assert.deepEqual(await asked(page, network.write("boston.zip", uberExport("Boston", 9).zip), unpublished), here);
 
     await press(page, t("Findings"));
@@ -99,6 +99,7 @@ export function flows(stage: Stage, language: string, [city, otherCity]: string[
       [t("City"), "chicago"],
       [t("App"), "lyft"],
       [t("Kind of work"), "ride"],
+      [t("Whether the pay includes the tip"), "no"],
     ]) {
       await page.getByRole("combobox", { name, exact: true }).selectOption(`value ${value}`);
     }

@@ -77,9 +77,11 @@ export function journeys(stage: Stage) {
       page.title().then(() => keyboard(page, "Your export", "Space")),
     ]);
     const answers = {
+      "Start time: its unit": "month",
       Currency: "US dollars",
       City: "Always New York",
       "Kind of work": "Always Delivery",
+      "Whether the pay includes the tip": "No",
     };
     for (const [label, option] of Object.entries(answers)) {
       await keyboard(page, label);
@@ -96,7 +98,9 @@ export function journeys(stage: Stage) {
     const { position, pseudonym } = JSON.parse(await download(page, "Download the receipt"));
     await press(page, "My key");
     const key = stage.network.write("own.key", await download(page, "Download the key file"));
-    const told = "--timezone America/New_York --set city=new-york --set service=delivery --set currency=usd";
+    const told =
+      "--timezone America/New_York --set city=new-york --set service=delivery --set currency=usd " +
+      "--map started_at=When:month-first --set pay_has_tips=no";
     const lines = await stage.network.run("contribute", `${EXPORTS}/own.csv`, "--key", key, ...told.split(" "));
     assert.deepEqual(lines.slice(-2), [
       { event: "read", trips: 4, skipped: 5 },

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use chrono::{DateTime, FixedOffset, NaiveDateTime, Offset, TimeZone};
+use chrono::{DateTime, Datelike, FixedOffset, NaiveDateTime, Offset, TimeZone, Weekday};
 use chrono_tz::Tz;
 use ledgerline_query::Timestamp;
 use regex_lite::Regex;
@@ -54,6 +54,14 @@ pub fn wall_seconds(text: &str) -> Result<i64, String> {
 
 pub fn wall_text(wall_seconds: i64) -> String {
     format!("{:?}", DateTime::from_timestamp(wall_seconds, 0).unwrap_or_default().naive_utc())
+}
+
+/// Whether a span on the clock touches 1:00 to 3:00 on a night when the United States changes its clocks.
+pub fn nears_change_of_clocks(from: i64, to: i64) -> bool {
+    let midnight = to - to.rem_euclid(86_400);
+    let day = DateTime::from_timestamp(midnight, 0).unwrap_or_default();
+    let changes = day.weekday() == Weekday::Sun && matches!((day.month(), day.day()), (3, 8..=14) | (11, 1..=7));
+    changes && from < midnight + 3 * 3600 && to >= midnight + 3600
 }
 
 /// The clock's reading, and the minutes by which it says that it is ahead of UTC.

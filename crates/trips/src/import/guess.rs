@@ -76,9 +76,13 @@ fn unit(field: &str, heading: &str, cell: &str) -> &'static str {
     named.map_or(if field.ends_with("_cents") { "dollars" } else { "" }, |unit| &unit.name)
 }
 
-/// The month comes first, as in the United States, unless more dates rule that out than bear it out.
+/// Empty unless the dates allow just one order. A default could be overturned by a longer file, which would then count twice.
 fn date_order(cells: &[&str]) -> Option<&'static str> {
     let pairs: Vec<_> = cells.iter().filter_map(|cell| YEAR_LAST.captures(cell)).collect();
-    let beyond = |at: usize| pairs.iter().filter(|pair| pair[at].parse().is_ok_and(|it: u8| it > 12)).count();
-    (!pairs.is_empty()).then(|| if beyond(1) > beyond(2) { DAY_FIRST } else { "month-first" })
+    let beyond = |at: usize| pairs.iter().any(|pair| pair[at].parse().is_ok_and(|it: u8| it > 12));
+    (!pairs.is_empty()).then(|| match (beyond(1), beyond(2)) {
+        (true, false) => DAY_FIRST,
+        (false, true) => "month-first",
+        _ => "",
+    })
 }

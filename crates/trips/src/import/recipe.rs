@@ -12,8 +12,9 @@ use crate::columns::{COLUMNS, STARTED_AT};
 const MARKED: [&str; 2] = [include_str!("../../recipes/canonical.json"), include_str!("../../recipes/argyle.json")];
 
 /// Beside a trip's own fields and its `currency`, a recipe may give: the date, where `started_at` is only a time of day;
-/// the end, in place of `duration_s`; and time that the duration leaves out, such as the drive to the pickup.
-const OPTIONAL: [&str; 3] = ["started_on", "ended_at", "added_s"];
+/// the end, in place of `duration_s`; and time that the duration leaves out, such as the drive to the pickup. A guessed
+/// recipe with a column of tips must also say, yes or no, whether the column of pay includes them.
+const OPTIONAL: [&str; 4] = ["started_on", "ended_at", "added_s", "pay_has_tips"];
 
 /// The unit of a date such as 31/1/2024.
 pub(super) const DAY_FIRST: &str = "day-first";
@@ -83,6 +84,11 @@ impl Recipe {
         self.fields.get(field)?.column.as_deref()
     }
 
+    pub(super) fn pay_has_tips(&self) -> Option<bool> {
+        let said = self.fields.get("pay_has_tips")?.value.as_deref()?;
+        ["yes", "no"].contains(&said).then_some(said == "yes")
+    }
+
     pub(super) fn has(&self, field: &str) -> bool {
         self.fields.get(field).is_some_and(|it| it.column.is_some() || it.value.is_some())
     }
@@ -96,6 +102,9 @@ impl Recipe {
         }
         let is_mapped = |field| self.has(field) || (field == "duration_s" && self.column("ended_at").is_some());
         let mut unsaid: Vec<_> = needed.into_iter().filter(|&field| !is_mapped(field)).map(String::from).collect();
+        if self.guessed && self.column("tip_cents").is_some() && self.pay_has_tips().is_none() {
+            unsaid.push("pay_has_tips (yes or no)".into());
+        }
         for (field, source) in &self.fields {
             let Some(column) = &source.column else { continue };
             if table.find(column).is_none() && source.value.is_none() {

@@ -45,7 +45,14 @@ impl RowReader<'_> {
         with_numbers(
             others,
             || Ok(!self.text(&self.recipe.fields["rider_fare_cents"]).is_empty()),
-            |it| if it == Attribute::Duration { self.duration(start) } else { self.number(it) },
+            |it| match it {
+                Attribute::Duration => self.duration(start),
+                Attribute::BasePay if self.recipe.pay_has_tips() == Some(true) => {
+                    let pay = self.number(it)?.checked_sub(self.number(Attribute::Tip)?);
+                    pay.ok_or_else(|| "its tip is more than the pay that includes it".to_owned())
+                }
+                _ => self.number(it),
+            },
         )
     }
 

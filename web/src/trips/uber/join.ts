@@ -4,7 +4,7 @@ import FILES from "../../../../crates/trips/recipes/uber-files.json";
 import UBER from "../../../../crates/trips/recipes/uber.json";
 import { t } from "../../ui/language.ts";
 import { amount } from "../amount.ts";
-import { wallSeconds, wallText } from "../clock.ts";
+import { nearsChangeOfClocks, wallSeconds, wallText } from "../clock.ts";
 import type { Export, Skipped } from "../export.ts";
 import type { Recipe } from "../recipe.ts";
 import { type Row, type Table, Unusable, attempt, checkWidth, filled } from "../table.ts";
@@ -31,7 +31,6 @@ export function joinUbers(tables: Table[]): Export {
   const skipped: Skipped[] = [];
   const payments = readPayments(paying[0]);
   const jobs = match(readLegs(trips, skipped), payments);
-  const pricesApart = chargesRidersApart(jobs);
 
   const table: Table = { header: HEADER, rows: [], decimalComma: false };
   const byRow: Sums[] = [];
@@ -42,7 +41,7 @@ export function joinUbers(tables: Table[]): Export {
     busyUntil = work.end;
     if (reason) skipped.push(...job.legs.map(({ place }) => ({ ...place, reason })));
     else {
-      table.rows.push({ place: job.legs[0].place, cells: cellsOf(job, work, pricesApart) });
+      table.rows.push({ place: job.legs[0].place, cells: cellsOf(job, work) });
       byRow.push(sumOf(job.payments));
     }
   }
@@ -78,6 +77,8 @@ function legOf({ table, has, cell }: Sheet, row: Row): Leg {
   const pickedUp = wallSeconds(cell(row, "picked_up"));
   const droppedOff = wallSeconds(cell(row, "dropped_off"));
   const began = Math.min(requested, pickedUp);
+  if (nearsChangeOfClocks(began, droppedOff))
+    throw new Unusable(t("the clocks changed that night, so its length is not known"));
   if (droppedOff <= began) throw new Unusable(t("it ends before it begins"));
   const [utc, price] = [cell(row, "requested_utc"), cell(row, "price")];
   return {
@@ -118,21 +119,17 @@ function workOf(legs: Leg[], busyUntil: number) {
   return work;
 }
 
-const priceOf = ({ legs }: Job) =>
-  legs.every(({ price }) => price !== undefined) ? legs.reduce((sum, { price }) => sum + price!, 0) : undefined;
-
-/** Whether riders' prices are over a fifth above the fares in the payments. */
-function chargesRidersApart(jobs: Job[]): boolean {
-  const priced = jobs.filter((job) => job.isMatched && priceOf(job) !== undefined);
-  const prices = priced.reduce((sum, job) => sum + priceOf(job)!, 0);
-  return 5 * prices > 6 * sumOf(priced.flatMap(({ payments }) => payments)).fares;
+/** A driver who charges VAT bills the rider, so the payment holds the whole fare. */
+function riderFare({ legs, payments }: Job, fares: number): number | undefined {
+  if (payments.some((it) => it.hasVat)) return fares;
+  return legs.every(({ price }) => price !== undefined) ? legs.reduce((sum, { price }) => sum + price!, 0) : undefined;
 }
 
-function cellsOf(job: Job, { start, seconds, metres }: Work, pricesApart: boolean): string[] {
+function cellsOf(job: Job, { start, seconds, metres }: Work): string[] {
   const [[leg], [payment]] = [job.legs, job.payments];
   const { fares, commission, tips, bonuses } = sumOf(job.payments);
   const isDelivery = job.payments.some((it) => it.isDelivery);
-  const fare = isDelivery ? undefined : pricesApart ? priceOf(job) : fares;
+  const fare = isDelivery ? undefined : riderFare(job, fares);
   const utc = leg.offset === undefined ? "" : wallText(start - leg.offset);
   const numbers = [seconds, metres, fares + commission, tips, bonuses, fare ?? ""].map(String);
   return [wallText(start), utc, leg.city || payment.city, leg.product, payment.currency, ...numbers, leg.surge];

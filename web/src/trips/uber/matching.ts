@@ -36,9 +36,9 @@ export function match(legs: Leg[], payments: Payment[]): Job[] {
   const rides = legs
     .filter((leg) => !leg.isDelivery)
     .map((leg) => {
-      const payment = unclaimed.get(leg.requested) ?? unclaimed.get(leg.requested - 1);
-      if (payment) unclaimed.delete(payment.at);
-      return { legs: [leg], payments: payment ? [payment] : [], isMatched: payment !== undefined };
+      const payments = [leg.requested - 1, leg.requested].flatMap((at) => unclaimed.get(at) ?? []);
+      for (const { at } of payments) unclaimed.delete(at);
+      return { legs: [leg], payments, isMatched: payments.length > 0 };
     });
   const orders = [...unclaimed.values()].filter((payment) => payment.isDelivery);
   const delivered = deliveries(

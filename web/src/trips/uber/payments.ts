@@ -29,6 +29,7 @@ export interface Payment {
   city: string;
   currency: string;
   isDelivery: boolean;
+  hasVat?: boolean;
   /** The name of a line that might or might not be pay. */
   stranger?: string;
 }
@@ -52,6 +53,7 @@ export function readPayments({ table, cell }: Sheet): Payment[] {
     payments.set(line.at, payment);
     payment.sums[kind] += line.cents;
     payment.isDelivery ||= DELIVERY.test(label);
+    payment.hasVat ||= label.endsWith(".vat");
     if ((kind === "unknown" && line.cents !== 0) || currency !== payment.currency) payment.stranger ??= name;
   }
   return [...payments.values()].sort((a, b) => a.at - b.at);

@@ -46,8 +46,9 @@ pub fn jobs<'a>(legs: Vec<Leg<'a>>, mut unclaimed: BTreeMap<i64, Payment<'a>>) -
     let (delivered, rides): (Vec<_>, Vec<_>) = legs.into_iter().partition(|leg| leg.is_delivery);
     let ride = |leg: Leg<'a>| {
         // The two files round the same moment differently.
-        let payment = unclaimed.remove(&leg.requested).or_else(|| unclaimed.remove(&(leg.requested - 1)));
-        Job { legs: vec![leg], payments: Vec::from_iter(payment), is_matched: payment.is_some() }
+        let payments: Vec<_> =
+            [leg.requested - 1, leg.requested].iter().filter_map(|at| unclaimed.remove(at)).collect();
+        Job { legs: vec![leg], is_matched: !payments.is_empty(), payments }
     };
     let mut jobs: Vec<_> = rides.into_iter().map(ride).collect();
     jobs.extend(deliveries(delivered, unclaimed.into_values().filter(|payment| payment.is_delivery)));

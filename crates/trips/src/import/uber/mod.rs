@@ -14,7 +14,7 @@ use self::payments::Payment;
 pub use self::payments::Sums;
 use self::sheet::{FILES, Sheet, signed_cents};
 use super::amount::amount;
-use super::clock::{wall_seconds, wall_text};
+use super::clock::{nears_change_of_clocks, wall_seconds, wall_text};
 use super::table::Row;
 use super::{Export, ImportError, Recipe, Skipped, Table, embedded, pattern};
 
@@ -41,7 +41,6 @@ pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
     let all = payments.values().filter(|it| it.currency.eq_ignore_ascii_case("usd")).map(|it| it.sums).sum();
     let mut skipped = Vec::new();
     let jobs = matching::jobs(read_legs(&trips, &mut skipped), payments);
-    let prices_apart = charges_riders_apart(&jobs);
 
     let mut table =
         Table { header: HEADER.split(' ').map(String::from).collect(), rows: Vec::new(), decimal_comma: false };
@@ -53,7 +52,7 @@ pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
         if let Some(reason) = objection(job) {
             skipped.extend(job.legs.iter().map(|leg| Skipped { place: leg.place.clone(), reason: reason.clone() }));
         } else {
-            table.rows.push(Row { place: job.legs[0].place.clone(), cells: cells(job, &work, prices_apart) });
+            table.rows.push(Row { place: job.legs[0].place.clone(), cells: cells(job, &work) });
             by_row.push(sum(&job.payments));
         }
     }
@@ -93,6 +92,9 @@ fn leg<'a>(sheet: &Sheet<'a>, row: &'a Row) -> Result<Leg<'a>, String> {
     let picked_up = wall_seconds(cell("picked_up"))?;
     let dropped_off = wall_seconds(cell("dropped_off"))?;
     let began = requested.min(picked_up);
+    if nears_change_of_clocks(began, dropped_off) {
+        return Err("the clocks changed that night, so its length is not known".into());
+    }
     if dropped_off <= began {
         return Err("it ends before it begins".into());
     }
@@ -147,24 +149,22 @@ impl Work {
     }
 }
 
-fn price(job: &Job) -> Option<i128> {
-    job.legs.iter().map(|leg| leg.price).sum()
+/// A driver who charges VAT bills the rider, so the payment holds the whole fare. In the United States it holds about
+/// half of the price. Each trip is judged alone, or a longer export could change it, and it would count twice.
+fn rider_fare(job: &Job, fares: i128) -> Option<i128> {
+    if job.payments.iter().any(|payment| payment.has_vat) {
+        Some(fares)
+    } else {
+        job.legs.iter().map(|leg| leg.price).sum()
+    }
 }
 
-/// Whether riders' prices are over a fifth above the fares in the payments. In Europe the driver bills the rider, and
-/// the payments hold the whole fare. In the United States they hold about half of it.
-fn charges_riders_apart(jobs: &[Job]) -> bool {
-    let priced =
-        jobs.iter().filter(|job| job.is_matched).filter_map(|job| Some((price(job)?, sum(&job.payments).fares)));
-    priced.map(|(price, fares)| 5 * price - 6 * fares).sum::<i128>() > 0
-}
-
-fn cells(job: &Job, work: &Work, prices_apart: bool) -> Vec<String> {
+fn cells(job: &Job, work: &Work) -> Vec<String> {
     let (leg, payment) = (&job.legs[0], &job.payments[0]);
     let Sums { fares, commission, tips, bonuses, .. } = sum(&job.payments);
     // What a customer paid for a delivery is in neither file.
     let is_ride = job.payments.iter().all(|payment| !payment.is_delivery);
-    let fare = if prices_apart { price(job) } else { Some(fares) }.filter(|_| is_ride);
+    let fare = rider_fare(job, fares).filter(|_| is_ride);
     vec![
         wall_text(work.start),
         leg.offset.map(|offset| wall_text(work.start - offset)).unwrap_or_default(),

@@ -76,6 +76,7 @@ pub struct Payment<'a> {
     pub city: &'a str,
     pub currency: &'a str,
     pub is_delivery: bool,
+    pub has_vat: bool,
     /// The name of a line that might or might not be pay.
     pub stranger: Option<&'a str>,
 }
@@ -99,6 +100,7 @@ pub fn read<'a>(sheet: &Sheet<'a>) -> Result<BTreeMap<i64, Payment<'a>>, ImportE
         let payment = payments.entry(at).or_insert(Payment { at, city: cell("city"), currency, ..Payment::default() });
         *payment.sums.of_kind(kind) += cents;
         payment.is_delivery |= delivery.is_match(&label);
+        payment.has_vat |= label.ends_with(".vat");
         if (kind == Kind::Unknown && cents != 0) || currency != payment.currency {
             payment.stranger.get_or_insert(name);
         }
