@@ -24,3 +24,6 @@ ordinary one that a reviewer can read, and no job changes its plan half way.
 
 **What I guessed wrong.** One of the first 150 fits differed from statsmodels in the fifth digit of a clustered error, with a column of nine million plus the surge.
 The fault was in its floats: with the columns centred first, it agrees.
+
+Two later ones were ours. Means had 16 binary places, and an indicator beside its product with that same column has its rounding magnified nine million
+times: one fit was off, and the other lost two terms as aliased. `year * platform` would have been off in the third digit (calculated). Means now have up to 32.

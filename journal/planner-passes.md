@@ -17,6 +17,7 @@ It lists what is allowed, and everything else needs review, so a new function is
 | A key, or a quantile's `FILTER`, is standard if each of its levels would be as a `WHERE` | the analyst could ask for them one by one |
 | A count by city must be `round(n, -2)`, or `-1` for drivers, and nothing else | `n // 100` beside `round` would break at every 50 |
 | Variances and correlations are sums | they open no more than a regression does |
+| `hourly_pay` is no plain column | at first it was. One trip of 2 s was planted among 3,023, and one question's sums of products gave its base pay and distance to within 7% |
 | Robust errors need review | they open fourth powers, where one outlier stands out, and rounded residuals are not linear in anything |
 | Whether the fare is known is a key of a sum that reads it | `sum(tip_cents)` beside `sum(tip_cents + 0 * rider_fare_cents)` differ by the trips without one |
 | A template and a description print aliases as what they stand for | `sum(tip_cents) AS hourly_pay` must not fool a reviewer |

@@ -19,5 +19,8 @@ A plan has 2^24 steps, and its circuits, for all rounds, 2^26. A stranger who as
 **What I guessed wrong.** With 2^24 for both, two honest questions were refused: a list of 256 cities, since each comparison listed
 all 512 anew, and a histogram of 1,000 bins. The first is now cheap. A test holds the largest questions of a study within the budget.
 
+**Fuzzing.** Under libFuzzer, with the planner and the engine instrumented, 58,950 questions in 3 × 300 s gave no panic, none that took a second, and
+225 MB at most for the whole process.
+
 **Not metered.** The exact solution of a regression, at its home and at the analyst's own machine. Only an admitted job brings that
 about, and the number of columns bounds it.

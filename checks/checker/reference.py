@@ -149,11 +149,12 @@ class Reference:
         trips = f"SELECT * REPLACE ({unbounded}), driver AS driver_id FROM saved WHERE position <= {version}"
         cells = wide.cells(query, lambda sql: self._rows(f"WITH trips AS ({trips}) {sql}"), self.min_drivers)
         withheld, rows = {tuple(cell) for cell in outcome["withheld"]}, []
-        for cell, (row, is_withheld) in cells.items():
+        for cell, (row, thin, is_withheld) in cells.items():
             same(f"whether {cell} is withheld", cell in withheld, is_withheld)
             if row and not is_withheld:
-                rows.append([printed(value) for value in row])
-        same("rows", sorted(map(str, outcome["rows"])), sorted(map(str, rows)))
+                rows.append(([printed(value) for value in row], thin))
+        found = [(row, [column for at, column in outcome["withheld_values"] if at == own]) for own, row in enumerate(outcome["rows"])]
+        same("rows, each with its withheld columns", sorted(map(str, found)), sorted(map(str, rows)))
         return {"wide queries with rows": rows, "wide queries with an aggregate withheld alone": outcome["withheld_values"]}
 
     def _regression(self, regression, selection, outcome):
@@ -190,13 +191,16 @@ class Reference:
         return cases | {"fits with robust errors": clusters}
 
     def _within(self, outcome, fit, reported):
-        """Secret means are rounded, so the fit is held to the exact one within a thousandth of each standard error."""
+        """Secret means are rounded, so a coefficient is held to the exact one within a thousandth of its standard error, or
+        a millionth of itself."""
         same("terms", sorted(outcome["coef"]), sorted(reported))
+        close("r2", outcome["r2"], fit.r2, within=1e-6)
         for term in reported:
-            if error := fit.variances[term] and math.sqrt(fit.variances[term]):
-                close(f"se of {term}", outcome["se"][term], error, within=1e-3)
-                if abs(Fraction(outcome["coef"][term]) - fit.coefficients[term]) > error / 1000:
-                    same(term, outcome["coef"][term], ratio(fit.coefficients[term]))
+            exact, error = fit.coefficients[term], math.sqrt(fit.variances[term] or 0)
+            if abs(Fraction(outcome["coef"][term]) - exact) > max(error / 1000, abs(exact) / 10**6):
+                same(term, outcome["coef"][term], ratio(exact))
+            if fit.variances[term] != 0:
+                close(f"se of {term}", outcome["se"][term], fit.variances[term] and error, within=1e-3)
         return {"fits with secret fixed effects": True}
 
     def _thin(self, factors, values):

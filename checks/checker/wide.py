@@ -99,7 +99,7 @@ def rows_beyond(feeder, fraction):
 
 
 def cells(query, run, least):
-    """For each cell that has rows: its row, or None if HAVING drops it, and whether it is withheld."""
+    """For each cell that has rows: its row, or None if HAVING drops it; the columns that are withheld alone; and whether it is withheld."""
 
     def is_fed(feeder, fraction=None):
         tails = f"{rows_beyond(feeder, fraction)} >= {(least - 1) // 2}" if fraction else "true"
@@ -109,6 +109,8 @@ def cells(query, run, least):
     values = [f"if({enough}, {value}, NULL)" for enough, value in zip(fed, query.values)]
     # The count in a HAVING is an aggregate too.
     has_row = " OR ".join(fed + [is_fed("true")] * (query.having != "true"))
-    columns = ", ".join([*query.keys, *values, query.having, has_row])
-    rows = run(f"SELECT {columns} FROM {query.source} GROUP BY ({', '.join(query.keys)})")
-    return {tuple(row[: len(query.keys)]): (row if kept else None, not has_row) for *row, kept, has_row in rows}
+    columns, width = ", ".join([*query.keys, *values, f"[{', '.join(fed)}]", query.having, has_row]), len(query.keys)
+    return {
+        tuple(row[:width]): (row if kept else None, [width + at for at, enough in enumerate(each) if not enough], not has_row)
+        for *row, each, kept, has_row in run(f"SELECT {columns} FROM {query.source} GROUP BY ({', '.join(query.keys)})")
+    }

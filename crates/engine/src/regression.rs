@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use ledgerline_committee::gadget::{Masks, open_is_zero, power_sums_needed};
 use ledgerline_committee::{Context, Halt};
+use ledgerline_query::budget::Memo;
 use ledgerline_query::{Expr, LIMB_BITS, Outputs, Regression, Scores};
 use ledgerline_sharing::{Fp, Shares};
 
-use crate::circuit::{Circuit, Subject};
+use crate::circuit::{Circuit, Number, Subject};
 use crate::enough::{have_enough, witness};
 use crate::exact::{CrossProducts, triangle};
 use crate::groups::{ByCell, Groups};
@@ -78,9 +79,31 @@ fn summed_levels(groups: &Groups, summed: usize) -> Option<&[Wire]> {
     if let (Axis::Wires(levels), 1..) = (&groups.axis, summed) { Some(levels) } else { None }
 }
 
+/// Driver effects read the trips with two circuits. So the filter and the numbers, which may take masks, are worked out
+/// first, once. Gives that, and a way to make circuits that have them.
+fn prepared(trips: Subject, regression: &Regression) -> (Preparation, impl Fn() -> Circuit + use<>) {
+    let mut preparation = Preparation::new(trips.clone(), None);
+    let (mut filters, mut numbers) = (Memo::default(), Memo::default());
+    if regression.absorbs_drivers {
+        let chosen = preparation.circuit.filter(&regression.filter);
+        filters.insert(regression.filter.clone(), preparation.export(&chosen));
+        for of in &regression.numbers {
+            let Number { value, known } = preparation.circuit.number(of);
+            numbers.insert(of.clone(), Number { value: preparation.export(&value), known: preparation.export(&known) });
+        }
+    }
+    let circuit = move || {
+        let mut circuit = Circuit::new(trips.clone());
+        (circuit.filters, circuit.numbers) = (filters.clone(), numbers.clone());
+        circuit
+    };
+    (preparation, circuit)
+}
+
 impl RegressionRound {
     pub fn first(trips: Subject, regression: &Regression, terms: Terms) -> (Pass, Self) {
-        let mut tallies = Tallies::new(Circuit::new(trips.clone()), power_sums_needed(terms.min_drivers));
+        let (preparation, circuits) = prepared(trips, regression);
+        let mut tallies = Tallies::new(circuits(), power_sums_needed(terms.min_drivers));
         let chosen = tallies.circuit.filter(&regression.filter);
         let groups = Vec::from_iter(
             regression
@@ -104,11 +127,11 @@ impl RegressionRound {
                 None => round.sums.extend(groups.sums(&mut tallies, &Wire::present(), &numbers[..summed])),
             }
         }
-        let mut pass = Pass::new(Preparation::new(trips, None).into(), tallies);
+        let mut pass = Pass::new(preparation.into(), tallies);
         let place = |(cell, number): (usize, Option<usize>)| {
             number.map_or(round.drivers[cell].start, |at| round.sums[cell].start + at)
         };
-        round.levels = Levels::new(&mut pass, regression, place, terms.rows);
+        round.levels = Levels::new(&mut pass, circuits(), regression, place, terms.rows);
         (pass, round)
     }
 

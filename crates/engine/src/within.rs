@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use ledgerline_committee::gadget::Masks;
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::{Between, Grouping, PRESENT, Regression, Subquery};
+use ledgerline_query::{Between, Grouping, PRESENT, Regression};
 use ledgerline_sharing::{Digest, Field, Fp, Shares};
 
 use crate::circuit::{Circuit, Subject};
@@ -30,24 +30,27 @@ enum Holder {
 }
 
 impl Levels {
-    /// `place` finds a cell's count, or its sum of a number, in the total. `None` if the levels cannot be kept secret.
+    /// `trips` is a circuit to use on those. `place` finds a cell's count, or its sum of a number, in the total.
+    /// `None` if the levels cannot be kept secret.
     pub fn new(
         pass: &mut Pass,
+        mut trips: Circuit,
         regression: &Regression,
         place: impl Fn((usize, Option<usize>)) -> usize,
         rows: u64,
     ) -> Option<Self> {
-        let (between, trips) = (regression.between()?, pass.tallies.circuit.subject.clone());
+        let between = regression.between()?;
         if regression.absorbs_drivers {
-            let (filter, sums) = (regression.filter.clone(), between.sums.clone());
-            let rollup = Rollup::of(trips, &Subquery { filter, by_city: false, grouping: Grouping::default(), sums });
+            let (chosen, sums) =
+                (trips.filter(&regression.filter), between.sums.iter().map(|of| trips.number(of).value).collect());
+            let rollup = Rollup::new(trips, &chosen, false, Grouping::default(), sums);
             let (tallies, products) = over_levels(rollup.subject.clone(), &between, rows);
             pass.distinct = Some((rollup, tallies));
             return Some(Self { holder: Holder::Partitions(pass.tallies.len), products });
         }
         let places =
             Vec::from_iter(regression.absorbed_sums().into_iter().map(|own| own.into_iter().map(&place).collect()));
-        let levels = Subject { cells: Some((Grouping::default().into(), rows)), ..trips };
+        let levels = Subject { cells: Some((Grouping::default().into(), rows)), ..trips.subject };
         let (tallies, products) = over_levels(levels, &between, places.len() as u64);
         let is_possible = !tallies.circuit.is_too_wide && !tallies.circuit.is_hopeless();
         is_possible.then(|| Self { holder: Holder::Home(tallies.into(), places), products })

@@ -64,7 +64,8 @@ fn quantiles_of_hourly_pay_are_standard_under_every_usual_filter() {
             WHERE year(started_at) = 2025 GROUP BY ALL",
         "SELECT city, median(hourly_pay) FILTER (WHERE platform = 'uber'), median(hourly_pay) FROM trips GROUP BY city",
         "SELECT city, round(count(*), -2), round(count(DISTINCT driver_id), -1), median(hourly_pay) FROM trips GROUP BY city",
-        "SELECT median(36 * (1000 * PAY - 42 * distance_m) // (10 * duration_s)) FROM trips",
+        "SELECT city, round(count(*), -2) AS n FROM trips GROUP BY city HAVING n >= 100",
+            "SELECT median(36 * (1000 * PAY - 42 * distance_m) // (10 * duration_s)) FROM trips",
         &format!("SELECT platform, median(r), round(count(*), -2) FROM (SELECT platform, {NET} AS r FROM trips GROUP BY driver_id, 1) GROUP BY 1"),
         &format!("SELECT median(r), round(count(*), -1) FROM (SELECT {NET} AS r FROM trips GROUP BY driver_id)"),
     ]);
@@ -77,7 +78,7 @@ fn totals_and_regressions_of_plain_columns_are_standard() {
         [
             "SELECT count(*) FROM trips",
             "SELECT platform, count(*), avg(tip_cents), sum(PAY) / sum(duration_s) FROM trips GROUP BY platform",
-            "SELECT date_trunc('month', started_at), stddev(hourly_pay), corr(tip_cents, rider_fare_cents) FROM trips
+            "SELECT date_trunc('month', started_at), stddev(base_pay_cents), corr(tip_cents, rider_fare_cents) FROM trips
             WHERE service = 'ride' AND started_at >= '2025-01-01' AND started_at::DATE <= '2025-02-28' GROUP BY 1",
             "SELECT platform, 100 - 100 * sum(base_pay_cents) // sum(rider_fare_cents) FROM trips WHERE rider_fare_cents IS NOT NULL GROUP BY 1",
             "base_pay_cents ~ distance_m + duration_s + wait_s + surge_pct + tip_cents + bonus_cents + factor(service) WHERE platform <> 'uber'",
@@ -147,6 +148,10 @@ fn whatever_could_tell_of_one_trips_amounts_or_time_needs_review() {
             "SELECT sum(tip_cents) FILTER (WHERE platform = 'uber') FROM trips",
             "SELECT sum(tip_cents * (distance_m // 900000)) FROM trips",
             "SELECT sum(pow(tip_cents, 3)) FROM trips",
+            "SELECT sum(hourly_pay) FROM trips",
+            "SELECT corr(tip_cents, hourly_pay) FROM trips",
+            "hourly_pay ~ tip_cents",
+            "tip_cents ~ hourly_pay:platform",
             "SELECT stddev(tip_cents * wait_s) FROM trips",
             "SELECT sum(tip_cents * hour(started_at)) FROM trips",
             "SELECT sum(n) FROM (SELECT count(*) AS n FROM trips GROUP BY driver_id)",

@@ -307,6 +307,7 @@ fn what_duckdb_would_read_another_way_is_refused() {
         "SELECT count(*) FROM trips WHERE (wait_s > 9) > (tip_cents > 9) IN (false)",
         "SELECT count(*) FROM trips WHERE (wait_s > 9) = (tip_cents > 9) BETWEEN false AND true",
         "SELECT 1 FROM trips GROUP BY ALL",
+        "SELECT count(*), city AS trips FROM trips GROUP BY trips",
         "SELECT sum(rider_fare_cents) ISNULL FROM trips",
     ];
     assert_eq!(Vec::from_iter(ambiguous.into_iter().filter(|query| sql(query).is_ok())), [""; 0]);

@@ -57,7 +57,7 @@ fn first_coefficient(fit: &Fit) -> RBig {
 #[test]
 fn driver_effects_are_exact_for_the_rounded_means_however_drivers_are_cut_and_however_many_there_are() {
     let trips = Dice::new(20).trips(12, 150);
-    let expected = slope(&trips, |row| row.0.to_string(), [16, 16]);
+    let expected = slope(&trips, |row| row.0.to_string(), [24, 21]);
     let mut pool = pool(&oracle::schema(), &trips, 10);
     for (chunk_rows, copies) in [(usize::MAX, 1), (7, 1), (usize::MAX, MAX_ROWS / 4096)] {
         (pool.chunk_rows, pool.copies) = (chunk_rows, copies);

@@ -52,8 +52,9 @@ impl<'a> Scope<'a> {
         }
     }
 
+    /// To DuckDB the table's own name is one too: the whole row.
     pub(super) fn is_column(self, expr: &ast::Expr) -> bool {
-        column_name(expr).is_some_and(|(_, name)| self.position(&name).is_some())
+        column_name(expr).is_some_and(|(_, name)| self.position(&name).is_some() || name == self.table)
     }
 
     fn position(self, name: &str) -> Option<usize> {
@@ -69,8 +70,8 @@ impl<'a> Scope<'a> {
                 Err(Refusal::Clause(format!("HAVING on {name}, which is both a column and an alias,")))
             }
             (Some(at), _) => Ok(Scalar::Column(at)),
-            (None, Some(item)) => self.scalar(item.expr),
-            (None, None) => Err(Refusal::UnknownColumn {
+            (None, Some(item)) if name != self.table => self.scalar(item.expr),
+            (None, _) => Err(Refusal::UnknownColumn {
                 name: name.to_owned(),
                 instead: nearest::column(self.schema, name, self.columns),
             }),

@@ -7,7 +7,7 @@ use super::rates::ROUNDED_COUNTS;
 use super::topic::{Topic, conjuncts, degree, topics};
 use crate::{Attribute, Expr, Filter, Grouping, Key, Measure, Regression, StandardErrors, Table};
 
-/// The sets of trips over which a question opens sums. Whatever it opens follows from the sums of the numeric columns,
+/// The sets of trips over which a question opens sums. Whatever it opens follows from the sums of the plain columns,
 /// and of their products in pairs, over these.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sums {
@@ -56,10 +56,17 @@ fn check_topics(found: Vec<Topic>) -> Result<(), Review> {
     })
 }
 
-fn not_plain() -> Review {
+fn not_plain(of: &Expr) -> Review {
+    if !of.visit(&mut |part| !matches!(part, Expr::Column(Attribute::HourlyPay, _))) {
+        return Review::new(
+            "it sums hourly_pay, which one very short trip can dominate",
+            "ask for quantiles of hourly_pay, or for sum(base_pay_cents + tip_cents + bonus_cents) * 3600 / sum(duration_s)",
+        );
+    }
     Review::new(
-        "it sums something other than plain columns, such as a FILTER, a CASE, a quotient or a logarithm",
-        "use the columns as they are, and put a condition on platform, service or month in WHERE or GROUP BY",
+        "it sums something other than plain columns, such as a FILTER, a CASE, a quotient, a logarithm or a power",
+        "use the columns as they are, or scaled as in distance_m / 1000, and put conditions on platform, service or month in WHERE, GROUP BY \
+         or a factor",
     )
 }
 
@@ -79,7 +86,8 @@ pub(super) fn of_table(table: &Table) -> Result<Sums, Review> {
             _ => continue,
         };
         let degrees: Option<usize> = factors.iter().map(degree_by_fare).sum();
-        degrees.filter(|&degree| degree <= 2).ok_or_else(not_plain)?;
+        let culprit = || factors.iter().find(|of| degree_by_fare(of).is_none()).unwrap_or(&factors[0]);
+        degrees.filter(|&degree| degree <= 2).ok_or_else(|| not_plain(culprit()))?;
         reads_fare |= factors.iter().any(|of| of.is_nullable() || degree(of).is_none());
     }
     let (mut keys, known) = (table.grouping.keys().to_vec(), Attribute::RiderFare.expr().known());
@@ -111,14 +119,11 @@ pub(super) fn of_regression(regression: &Regression) -> Result<Sums, Review> {
                 {
                     inside
                 }
-                _ => return Err(not_plain()),
+                _ => return Err(not_plain(&number.of)),
             },
             other => other,
         };
-        degree(plain).filter(|&degree| degree <= 1).ok_or_else(|| Review::new(
-            "a variable is not a plain column, but a product, a power, a logarithm or the like",
-            "use the columns as they are, or scaled as in I(distance_m / 1000), with factors of platform, service and month",
-        ))?;
+        degree(plain).filter(|&degree| degree <= 1).ok_or_else(|| not_plain(plain))?;
     }
     if regression.absorbs_drivers {
         return Err(Review::new("it compares each driver's own trips", "leave `| driver_id` out"));

@@ -36,7 +36,9 @@ impl Topic {
                 "it tells trips apart by the time of day",
                 "keep to whole days, as in started_at >= '2024-03-01' AND started_at < '2024-04-01'",
             )),
-            Filter::Among(of, set, _) if *set == Ranges::from(0) && degree(of).is_some() => Ok(Self::Fare),
+            Filter::Among(of, set, _) if *set == Ranges::from(0) && degree(of).is_some() && of.is_nullable() => {
+                Ok(Self::Fare)
+            }
             Filter::Among(Expr::Column(Attribute::Duration, _), set, true) if is_least_duration(set) => {
                 Ok(Self::LeastDuration)
             }
@@ -80,12 +82,14 @@ pub(super) fn topics<'a>(
     conditions.into_iter().map(Topic::of).chain(keys).collect()
 }
 
-/// Its degree, if it is a polynomial in a trip's numeric columns.
+/// Its degree, if it is a polynomial in a trip's plain columns. Hourly pay is a quotient, and not one of them.
 pub(super) fn degree(of: &Expr) -> Option<usize> {
     crate::budget::spend(1);
     match of {
         Expr::Constant(_) => Some(0),
-        Expr::Column(column, _) => Attribute::NUMBERS.contains(column).then_some(1),
+        Expr::Column(column, _) => {
+            (Attribute::NUMBERS.contains(column) && *column != Attribute::HourlyPay).then_some(1)
+        }
         Expr::Binary(Op::Add | Op::Subtract, sides) => Some(degree(&sides[0])?.max(degree(&sides[1])?)),
         Expr::Binary(Op::Multiply, sides) => Some(degree(&sides[0])? + degree(&sides[1])?),
         _ => None,

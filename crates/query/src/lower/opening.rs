@@ -76,8 +76,13 @@ impl Opening {
     /// Of a HAVING, only whether it holds is opened.
     pub fn condition(&mut self, filter: Filter, text: &str) -> Result<Filter, Refusal> {
         let parts = if let Filter::All(parts) = filter { parts } else { vec![filter] };
-        let (plain, secret): (Vec<_>, Vec<_>) =
-            parts.into_iter().partition(|it| self.is_open(&Expr::indicator(it.clone())));
+        let (mut plain, mut secret) = (Vec::new(), Vec::new());
+        for part in parts {
+            match self.testable(&part) {
+                Some(readable) => plain.push(readable),
+                None => secret.push(part),
+            }
+        }
         let holds = self.open(&Expr::indicator(Filter::all(secret)), format!("whether {text}"))?;
         Ok(Filter::all(plain.into_iter().chain([is_one(&holds)])))
     }
@@ -86,6 +91,17 @@ impl Opening {
     pub fn already(&self, by: Shown, name: &str) -> Result<Shown, Refusal> {
         let side = |side: Expr| self.readable(&side).ok_or_else(|| Refusal::Unselected(name.to_owned()));
         by.map(&mut |Ratio { above, below }| Ok(Ratio { above: side(above)?, below: below.map(side).transpose()? }))
+    }
+
+    /// The same condition in terms of what is opened, if it compares nothing else.
+    fn testable(&self, filter: &Filter) -> Option<Filter> {
+        let each = |parts: &[Filter]| parts.iter().map(|part| self.testable(part)).collect::<Option<_>>();
+        match filter {
+            Filter::All(parts) => each(parts).map(Filter::All),
+            Filter::Any(parts) => each(parts).map(Filter::Any),
+            Filter::Within(..) => Some(filter.clone()),
+            Filter::Among(of, set, inside) => Some(Filter::Among(self.readable(of)?, set.clone(), *inside)),
+        }
     }
 
     fn readable(&self, expr: &Expr) -> Option<Expr> {

@@ -16,8 +16,9 @@ use crate::{Expr, Filter, MAX_DRIVER_ROWS, Op, Regression, StandardErrors};
 
 /// Each costs a division for each level.
 pub(crate) const MAX_WITHIN: usize = 48;
-/// A mean has so many binary places, if the field has room.
-const FRACTION_BITS: u32 = 16;
+/// A mean has so many binary places, if the field has room. An indicator needs them: beside its product with a column that
+/// is far from zero, such as the year, its rounding is magnified by that distance.
+const FRACTION_BITS: u32 = 32;
 /// A level's sum, with its binary places, is below 2^this.
 const ROOM: u32 = 60;
 /// Room is left for a factor's level to have 2^this trips.
@@ -51,8 +52,9 @@ impl Regression {
         let places = |of: &Expr| (ROOM - trips).saturating_sub(of.bounds(1).high.max(1).ilog2() + 1).min(FRACTION_BITS);
         let numbers = self.numbers.iter().enumerate().map(|(at, of)| (Variable::Number(at), places(of)));
         let factors = (0..self.factors()).filter(|&factor| Some(factor) != self.absorbed);
-        let levels = factors
-            .flat_map(|of| (0..self.factor(of).levels.len()).map(move |at| (Variable::Level(of, at), FRACTION_BITS)));
+        let levels = factors.flat_map(|of| {
+            (0..self.factor(of).levels.len()).map(move |at| (Variable::Level(of, at), places(&Expr::ONE)))
+        });
         numbers.chain(levels).collect()
     }
 
@@ -114,9 +116,9 @@ impl Within {
             let sum = |of| moments.get(of, Variable::One);
             let shifted =
                 moments.get(a, b) + shift(a) * sum(b) + shift(b) * sum(a) + shift(a) * shift(b) * moments.trips();
-            products.insert((a, b), shifted - RBig::from(sums.next()?) / RBig::from(2u64 << (a_places + b_places)));
+            products.insert((a, b), shifted - RBig::from(sums.next()?) / RBig::from(2u128 << (a_places + b_places)));
         }
-        let errors = variables.into_iter().map(|(of, places)| (of, RBig::ONE / RBig::from(1u32 << places))).collect();
+        let errors = variables.into_iter().map(|(of, places)| (of, RBig::ONE / RBig::from(1u64 << places))).collect();
         Some(Self { levels, products, errors })
     }
 

@@ -1,0 +1,29 @@
+//! Regressions on a pool in which some cities have too few drivers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::harness::Cooperative;
+use crate::trips::UNGUARDED;
+
+#[test]
+fn thin_cities_are_absorbed_pooled_or_dropped_where_they_would_be_refused() {
+    let network = Cooperative::up(&format!(
+        "{} --nodes 4 --committee 4",
+        UNGUARDED.replace("--min-drivers 1", "--min-drivers 5")
+    ));
+    let rows = network.synthesize(1_500, 1);
+    network.load(&rows).ok();
+    let mut drivers = BTreeMap::<_, BTreeSet<_>>::new();
+    rows.iter().for_each(|(driver, trip)| _ = drivers.entry(&trip.city).or_default().insert(driver));
+    let in_large_cities = rows.iter().filter(|(_, trip)| drivers[&trip.city].len() >= 5).count();
+    assert!((1..rows.len()).contains(&in_large_cities));
+
+    let regress = |formula, more: &[&str]| network.run(&[&["regress", formula, "--timeout", "600s"], more].concat());
+    let trips = |formula, more: &[&str]| regress(formula, more).ok().pop().unwrap()["n"].clone();
+    let by_city = "base_pay_cents ~ distance_m + C(city)";
+    regress(by_city, &[]).fails(3, "--thin pool");
+    assert_eq!(trips(by_city, &["--thin", "pool"]), rows.len());
+    assert_eq!(trips(by_city, &["--thin", "drop"]), in_large_cities);
+    assert_eq!(trips("base_pay_cents ~ distance_m | city", &[]), rows.len());
+    assert_eq!(trips("base_pay_cents ~ distance_m | driver_id", &["--se", "cluster"]), rows.len());
+}
