@@ -7,7 +7,7 @@ trap '"$ledgerline" local down "$folder/network" >/dev/null; rm -rf "$folder"' E
 ask() { printf '\n== %s\n' "$1" && "$ledgerline" --network "$folder/network" "${@:2}"; }
 
 "$ledgerline" synth --rows "${ROWS:-10000}" --seed 1 --out "$folder/trips.csv"
-"$ledgerline" local up "$folder/network" --nodes 7 --committee 4 --version-gap 0
+"$ledgerline" local up "$folder/network" --nodes 7 --committee 4 --version-gap 0 --reviewers 0
 ask "Drivers contribute" load "$folder/trips.csv"
 
 # Cents an hour online, after 42 cents a kilometre. Summing first leaves one division for each driver.

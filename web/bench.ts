@@ -6,7 +6,7 @@ import { uberExport } from "./test/support/week.ts";
 
 const [RUNS, TRIPS, SLOWDOWN] = [7, 50, 4];
 
-const [browser, network] = await Promise.all([launch(), startNetwork("--nodes 15 --committee 13")]);
+const [browser, network] = await Promise.all([launch(), startNetwork("--nodes 15 --committee 13 --reviewers 0")]);
 try {
   const file = network.write("week.zip", uberExport("Chicago", TRIPS).zip);
   const status = await device(browser, DESKTOP);

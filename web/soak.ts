@@ -11,7 +11,7 @@ const TRIPS = 5000;
 /** Slows each parcel, so that the export outlasts several epochs. */
 const DELAY_MS = 700;
 
-const options = "--nodes 10 --committee 4 --epoch 20s --min-drivers 1 --version-gap 0";
+const options = "--nodes 10 --committee 4 --epoch 20s --min-drivers 1 --version-gap 0 --reviewers 0";
 const [browser, network] = await Promise.all([launch(), startNetwork(options)]);
 /** How many parcels the page has sent, and how many it had by the last kill. */
 const offers = { sent: 0, beforeKill: 0 };

@@ -1,6 +1,6 @@
 """A network on other machines, where the checker only runs clients, and somebody else strikes.
 
-1. Found it with the lists of `checker lists`, a `--min-drivers` of 3 and a `--version-gap` of 0.
+1. Found it with the lists of `checker lists`, a `--min-drivers` of 3, and a `--version-gap` and `--reviewers` of 0.
 2. Run `checker drive` on a machine that no fault hits, and note each fault as a JSON line, with times in Unix seconds:
    `{"name": "power-loss", "began": 1799071200.5, "ended": 1799071215.0, "standstill": true}`. A standstill is a time in
    the whole of which nothing could be saved. Keep each fault well under 180 s, since no command is excused from finishing.

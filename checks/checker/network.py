@@ -30,6 +30,7 @@ class Settings:
     epoch: str | None = None  # by default, longer than the run
     min_drivers: int = 3
     version_gap: int = 0
+    reviewers: int = 0
     spare_cities: int = 0
 
 
@@ -112,6 +113,7 @@ class Network(Remote):
             "epoch": self.settings.epoch or "1000h",
             "min-drivers": self.settings.min_drivers,
             "version-gap": self.settings.version_gap,
+            "reviewers": self.settings.reviewers,
             "spare-cities": self.settings.spare_cities,
         }
         options |= self.write_lists(self.folder)

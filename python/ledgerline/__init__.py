@@ -6,7 +6,7 @@
 """
 
 from ._native import Refused
-from .connection import Connection, Job, connect
+from .connection import Connection, Held, Job, connect
 from .results import Fit, Result, Table
 
-__all__ = ["Connection", "Fit", "Job", "Refused", "Result", "Table", "connect"]
+__all__ = ["Connection", "Fit", "Held", "Job", "Refused", "Result", "Table", "connect"]

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import sys
+import warnings
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -19,6 +20,10 @@ PATIENCE, ANSWER_PATIENCE = 60.0, 3600.0
 
 #: Told the share of a job that is done, and the seconds left if they can be guessed.
 Progress = Callable[[float, float | None], None]
+
+
+class Held(UserWarning):
+    """A job waits for new trips, or for member groups to approve it. Make it an error with `warnings` so as not to wait."""
 
 
 def connect(network: str | PathLike[str], *, timeout: float = PATIENCE) -> Connection:
@@ -91,9 +96,16 @@ class Job:
     _session: Session = field(repr=False, compare=False)
 
     def result(self, *, timeout: float = ANSWER_PATIENCE, progress: Progress | None = None) -> Table | Fit:
-        """Waits for the answer. Raises `Refused` if there is none, and `TimeoutError` if it is late."""
+        """Waits for the answer. Raises `Refused` if there is none, and `TimeoutError` if it is late.
+
+        While the job is held it warns with `Held`, which says why, and goes on waiting.
+        """
+
+        def held(reason: str) -> None:
+            warnings.warn(f"job {self.id} is held: {reason}", Held, stacklevel=3)
+
         with _bar() as bar:
-            version, text, excluded = self._session.answer(self.id, progress or bar, timeout)
+            version, text, excluded = self._session.answer(self.id, progress or bar, held, timeout)
         kind = Table if "sql" in self.question else Fit
         result = kind(self.id, version, self.question, json.loads(text), lambda: self._session.exhibit(self.id, PATIENCE))
         result.excluded = json.loads(excluded)

@@ -1,6 +1,7 @@
 //! The Rust client as a Python module. Questions and answers cross as JSON; `ledgerline/` makes them pleasant.
 
 use std::path::PathBuf;
+use std::sync::mpsc;
 use std::time::Duration;
 
 use ledgerline_cli::Home;
@@ -63,14 +64,17 @@ impl Session {
     }
 
     /// Waits for a job's version, answer and exclusions. `report` is told the share that is done, and the seconds left if known.
+    /// `held` is told why the job is held, whenever that changes.
     fn answer(
         &self,
         py: Python<'_>,
         job: &str,
         report: Bound<'_, PyAny>,
+        held: Bound<'_, PyAny>,
         seconds: f64,
     ) -> PyResult<(u64, String, String)> {
         let (job, client, (tell, headway)) = (parse(job)?, &self.client, watch::channel((0.0, None)));
+        let (tell_hold, holds) = mpsc::channel();
         let answering = async {
             let question: Question =
                 client.question(job).await.ok_or_else(|| bad_input("no recent job has this name"))?;
@@ -90,10 +94,14 @@ impl Session {
         let ended = async {
             tokio::select! {
                 ended = answering => ended,
+                never = client.report_holds(job, move |reason| _ = tell_hold.send(reason)) => match never {},
                 stranded = client.outage() => Err(refused(stranded)),
             }
         };
-        self.wait(py, seconds, ended, || report.call1(*headway.borrow()).map(drop))?
+        self.wait(py, seconds, ended, || {
+            holds.try_iter().try_for_each(|reason| held.call1((reason,)).map(drop))?;
+            report.call1(*headway.borrow()).map(drop)
+        })?
     }
 
     fn cancel(&self, py: Python<'_>, job: &str, seconds: f64) -> PyResult<()> {

@@ -25,7 +25,7 @@ def run(*arguments, code=0):
 def folder(tmp_path_factory):
     folder = tmp_path_factory.mktemp("study")
     try:
-        run("local", "up", folder / "pool", "--nodes", 4, "--committee", 4, "--version-gap", 0, "--spare-cities", 1)
+        run("local", "up", folder / "pool", "--nodes", 4, "--committee", 4, "--version-gap", 0, "--reviewers", 0, "--spare-cities", 1)
         run("synth", "--rows", 6000, "--seed", 3, "--out", folder / "trips.csv")
         run("--network", folder / "pool", "load", folder / "trips.csv")
         yield folder
@@ -113,3 +113,17 @@ def test_an_added_city_is_in_later_versions_only(pool, folder):
     assert pool.cities() == [*pool.cities(version=before.version), "tulsa"]
     assert after.rows == before.rows and set(after.withheld) - set(before.withheld) == {("tulsa",)}
     assert (again.rows, again.withheld) == (before.rows, before.withheld)
+
+
+def test_a_held_job_says_why_and_is_answered_once_it_is_approved(folder, trips):
+    reviewed = folder / "reviewed"
+    try:
+        run("local", "up", reviewed, "--nodes", 4, "--committee", 4, "--reviewers", 1)
+        run("--network", reviewed, "load", folder / "trips.csv")
+        job = ledgerline.connect(reviewed, **PATIENT).submit("SELECT count(*) FROM trips WHERE tip_cents > 0")
+        with pytest.warns(ledgerline.Held, match="tip_cents"), pytest.raises(TimeoutError):
+            job.result(timeout=5)
+        run("--network", reviewed, "group", "--key", reviewed / "keys" / "group-0.key", "approve", job.id)
+        assert job.result(**PATIENT).rows == [((trips.tip_cents > 0).sum(),)]
+    finally:
+        run("local", "down", reviewed)

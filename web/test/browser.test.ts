@@ -6,6 +6,7 @@ import { flows } from "./browser/flows.ts";
 import { journeys } from "./browser/journeys.ts";
 import { lies } from "./browser/lies.ts";
 import { others } from "./browser/others.ts";
+import { review } from "./browser/review.ts";
 import type { Stage } from "./browser/stage.ts";
 import { launch } from "./support/browser.ts";
 import { startNetwork } from "./support/network.ts";
@@ -14,7 +15,9 @@ const stage = {} as Stage;
 
 before(async () => {
   stage.browser = await launch();
-  stage.network = await startNetwork("--nodes 5 --committee 4 --min-drivers 3 --version-gap 0 --spare-cities 4");
+  stage.network = await startNetwork(
+    "--nodes 5 --committee 4 --min-drivers 3 --version-gap 0 --reviewers 0 --spare-cities 4",
+  );
 });
 
 afterEach(() => Promise.all(stage.browser.contexts().map((context) => context.close())));
@@ -26,4 +29,5 @@ describe("a driver who reads English", () => flows(stage, "en-US", ["Seattle", "
 describe("a driver who reads Spanish", () => flows(stage, "es-US", ["Phoenix", "Detroit"]));
 describe("a gateway that lies", () => lies(stage));
 describe("a city that is added", () => cities(stage));
+describe("a reviewer", () => review(stage));
 describe("everybody else", () => others(stage));

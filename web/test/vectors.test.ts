@@ -66,7 +66,15 @@ test("testimony and job requests are signed alike", () => {
   assert.equal(hex(sworn(terms.network, "{}")), vectors.testimony);
   for (const { question, version, signed } of vectors.jobs) {
     const withoutLost = version !== null;
-    const request = { question: question as Question, version, madeMs: 13, nonce: u64(14), weight: 16, withoutLost };
+    const request = {
+      question: question as Question,
+      version,
+      madeMs: 13,
+      nonce: u64(14),
+      weight: 16,
+      declaration: "00".repeat(33),
+      withoutLost,
+    };
     assert.equal(hex(signRequest(terms.network, filled(0x22), request).signed), signed);
   }
 });

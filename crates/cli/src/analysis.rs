@@ -184,9 +184,17 @@ async fn give_up(client: &Client, key: &SigningKey, job: Option<JobId>, why: Hol
     refuse(Refused::Stranded(why), output)
 }
 
-/// Reports a job's admission and then, given its question, its answer.
+/// Reports why a job is held, its admission and then, given its question, its answer.
 async fn follow(client: &Client, job: JobId, question: Option<&Question>, output: Output) -> Result<(), Refused> {
-    let version = client.admission(job).await?;
+    let held = |reason: String| {
+        output.record(&json!({"event": "held", "job": job.to_string(), "reason": reason}));
+        output
+            .say(format!("Job {job} is held: {}.\n`ledgerline review {job}` shows it to a reviewer.", plain(&reason)));
+    };
+    let version = tokio::select! {
+        admitted = client.admission(job) => admitted?,
+        never = client.report_holds(job, held) => match never {},
+    };
     let excluded = excluded(&client.replica().current().state, version);
     output.record(&json!({"event": "admitted", "job": job.to_string(), "version": version.0, "excluded": excluded}));
     output.say(format!("Job {job} is admitted at version {version}."));

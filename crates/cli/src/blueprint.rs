@@ -34,6 +34,9 @@ pub struct Blueprint {
     /// How many distinct drivers must contribute between two versions; 0 lets a job run however little has changed
     #[arg(long, default_value_t = 10)]
     pub version_gap: u32,
+    /// How many member groups must approve a question that is not standard; 0 lets any question run unreviewed
+    #[arg(long, default_value_t = 2)]
+    pub reviewers: u32,
     /// How many of the nodes serve browsers
     #[arg(long, default_value_t = 0)]
     pub gateways: usize,
@@ -59,6 +62,7 @@ impl Blueprint {
             grace_ms: self.grace.unwrap_or(usual_grace).as_millis().try_into().unwrap_or(u64::MAX),
             min_drivers: self.min_drivers,
             version_gap: self.version_gap,
+            reviewers: self.reviewers,
             founding_nodes: self.nodes,
         }
     }

@@ -36,7 +36,7 @@ pub enum Command {
         #[arg(long = "founder", required = true, value_name = "CARD", conflicts_with = "council")]
         founders: Vec<Card>,
         #[command(flatten)]
-        plan: Blueprint,
+        plan: Box<Blueprint>,
     },
     /// Print what a charter or a draft says
     Show { file: PathBuf },
@@ -97,13 +97,15 @@ fn show(charter: &Charter, network: Option<String>, output: Output) {
 
 /// The parameters, for a founder to read before agreeing to them.
 fn rules(parameters: Parameters) -> String {
-    let Parameters { committee_size, epoch_ms, grace_ms, min_drivers, version_gap, founding_nodes } = parameters;
+    let Parameters { committee_size, epoch_ms, grace_ms, min_drivers, version_gap, reviewers, founding_nodes } =
+        parameters;
     let [epoch, grace] = [epoch_ms, grace_ms].map(|ms| humantime::format_duration(Duration::from_millis(ms)));
     let t = committee_size / 3;
     format!(
         "Committees have {committee_size} seats, of which {t} may lie. The first are drawn when {founding_nodes} nodes have joined.\n\
          They are drawn again every {epoch}. A node may be away for {grace} before it counts as absent.\n\
-         A published figure needs {min_drivers} drivers, and {version_gap} must contribute between two versions."
+         A published figure needs {min_drivers} drivers, and {version_gap} must contribute between two versions.\n\
+         Member groups that must approve a question that is not standard: {reviewers}."
     )
 }
 

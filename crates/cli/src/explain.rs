@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use indicatif::{DecimalBytes, HumanCount};
-use ledgerline_client::{Client, Listed, Standing};
+use ledgerline_client::{Client, Listed, Standing, explanation};
 use ledgerline_engine::{Estimate, Job, Pool, Terms};
 use ledgerline_ledger::{Answer, Extent, State};
 use ledgerline_query::{Plan, Question, Refusal};
@@ -22,7 +22,7 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
     let current = client.ready().await;
     let (state, extent) = (&current.state, current.state.extent());
     let (job, estimate) = estimate(client, state, question, extent)?;
-    let (lines, cost, pace) = (job.plan().explain(), job.cost(), pace(client, state).await);
+    let (lines, cost, pace) = (explanation(client.network(), job.plan()), job.cost(), pace(client, state).await);
     let (seconds, [products, masks, bytes]) = (
         estimate.seconds * pace.unwrap_or(1.0),
         [estimate.products, estimate.masks, estimate.bytes].map(|it| it as u64),

@@ -7,12 +7,15 @@ use borsh::BorshDeserialize;
 use clap::{Args, Subcommand};
 use ledgerline_client::{Client, files, wire};
 use ledgerline_committee::{PublicKey, SigningKey};
-use ledgerline_ledger::{Entry, PartitionId, Rejection, Resolution, Resolved, Role, Signed, Statement, Target, Vouch};
+use ledgerline_ledger::{
+    Entry, JobId, PartitionId, Rejection, Resolution, Resolved, Role, Signed, Statement, Target, Vouch,
+};
 
 use serde_json::json;
 
+use crate::analysis::parse_job;
 use crate::withdraw::waiting;
-use crate::{Failure, Options, Output, key};
+use crate::{Failure, Options, Output, key, review};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -38,6 +41,19 @@ enum Act {
     VouchAnalyst {
         /// The key that `ledgerline charter adopt` printed
         analyst: PublicKey,
+    },
+    /// Sign for a held job, once `ledgerline review JOB` has satisfied you. The last signature needed admits it
+    Approve {
+        #[arg(value_parser = parse_job)]
+        job: JobId,
+        /// Sign for every question that differs from it only in its constants, now and later, whoever asks
+        #[arg(long)]
+        template: bool,
+    },
+    /// Take back for good this group's approval of a job's template
+    Retract {
+        #[arg(value_parser = parse_job)]
+        job: JobId,
     },
     /// Withdraw this group's vouch for good. A node then hands over its shares; an analyst's jobs end
     Revoke {
@@ -97,6 +113,8 @@ impl Command {
                 Act::VouchAnalyst { analyst } => {
                     admit_analyst(&client, &own, analyst).await.map(|()| "The analyst may now ask questions.".into())
                 }
+                Act::Approve { job, template } => review::approve(&client, &own, job, template, output).await,
+                Act::Retract { job } => review::retract(&client, &own, job).await,
                 Act::Revoke { subject } => revoke(&client, &own, subject).await,
                 Act::Admit { group, petition } => {
                     sign(&client, &own, Resolution::Admit(group), &petition, output).await
@@ -204,7 +222,7 @@ pub async fn admit_analyst(client: &Client, group: &SigningKey, key: PublicKey) 
 }
 
 /// Puts an entry in the log, unless it is there already.
-async fn post(client: &Client, entry: &Entry) -> Result<(), Failure> {
+pub(crate) async fn post(client: &Client, entry: &Entry) -> Result<(), Failure> {
     client.ready().await;
     match client.submit(entry).await {
         Ok(_) | Err(Rejection::Repeated) => Ok(()),

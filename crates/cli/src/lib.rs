@@ -22,6 +22,7 @@ mod plan;
 mod progress;
 mod recheck;
 mod recover;
+mod review;
 mod status;
 mod synth;
 mod web;
@@ -82,7 +83,7 @@ enum Command {
     /// Found a real network, or take up one that exists
     #[command(subcommand)]
     Charter(charter::Command),
-    /// As a member group, say who takes part
+    /// As a member group, say who takes part, and approve questions
     Group(group::Command),
     /// Run a volunteer's node
     #[command(subcommand)]
@@ -95,6 +96,8 @@ enum Command {
     Result(analysis::Rejoin),
     /// List what has been asked of the trips, by whom, and what became of it
     Jobs(jobs::List),
+    /// Show held questions in plain words, beside the earlier ones from which they differ little
+    Review(review::Show),
     /// Give up a job of yours that has not ended
     Cancel(jobs::Cancel),
     /// Write a job's question and answer to a file that proves them
@@ -156,6 +159,7 @@ impl Command {
             Self::Regress(command) => command.run(options).await,
             Self::Result(command) => command.run(options).await,
             Self::Jobs(command) => command.run(options).await,
+            Self::Review(command) => command.run(options).await,
             Self::Cancel(command) => command.run(options).await,
             Self::Export(command) => command.run(options).await,
             Self::Verify(command) => command.run(options),

@@ -48,6 +48,14 @@ pub enum Matter {
         /// In lower case, and without spaces.
         text: String,
     },
+    /// The questions that wait for review.
+    Held,
+    /// What a reviewer should know of one.
+    Brief {
+        /// Its job.
+        #[serde(with = "hex")]
+        job: [u8; 32],
+    },
 }
 
 /// JSON: the [`Testify`] as `asked`, and what the log says as `found`. Honest nodes write the same bytes.

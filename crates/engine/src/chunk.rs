@@ -14,6 +14,8 @@ pub struct Run {
     pub rows: usize,
     /// A hash of the driver's pseudonym.
     pub driver: Digest,
+    /// In a sums test, whether they were saved by the version that gains are counted from. In a job, never.
+    pub is_old: bool,
 }
 
 /// One member's shares of what a round reads from a chunk. [`Round::chunk`](crate::Round::chunk) loads it.

@@ -13,7 +13,7 @@ use crate::groups::ByCell;
 const TEST_STEP: usize = 1 << 18;
 
 /// The power sums of some cells, in batches: for each exponent, every cell's.
-fn batches(total: &[Fp], cells: &[Range<usize>]) -> Vec<Vec<Shares>> {
+pub(crate) fn batches(total: &[Fp], cells: &[Range<usize>]) -> Vec<Vec<Shares>> {
     let powers = cells.first().map_or(1, Range::len);
     let batch = |batch: &[Range<usize>]| {
         (0..powers).map(|exponent| batch.iter().map(|sums| total[sums.start + exponent]).collect()).collect()

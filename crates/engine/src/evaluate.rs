@@ -18,20 +18,24 @@ pub(crate) async fn sum_rows(
 ) -> Result<(Shares, Vec<Shares>), Halt> {
     let counts_drivers = tallies.list.iter().any(|tally| matches!(tally, Tally::Drivers { .. }));
     let powers = powers(seed, rows.chunk, if counts_drivers { tallies.powers } else { 0 });
+    let buckets =
+        tallies.list.iter().find_map(|it| if let Tally::Buckets { count, .. } = it { Some(*count) } else { None });
+    let buckets = self::buckets(seed, rows.chunk, buckets.unwrap_or(0));
     let values = Values::new(cx, &tallies.circuit, rows, &mut Masks::from_stock(cx, None)).await?;
     let stripes =
         tallies.list.iter().find_map(|tally| if let Tally::Stripes { shape, .. } = tally { Some(shape) } else { None });
     let stripes = stripes.map(|shape| shape.stripe_lengths(rows.chunk.place())).unwrap_or_default();
 
     let over_rows =
-        perform(cx, tallies.list.iter().map(|tally| values.over_rows(tally, &powers, &stripes)).collect()).await?;
+        perform(cx, tallies.list.iter().map(|tally| values.over_rows(tally, [&powers, &buckets], &stripes)).collect())
+            .await?;
     let over_runs = tallies.list.iter().zip(over_rows).map(|(tally, sums)| values.over_runs(tally, sums));
     let sums = perform(cx, over_runs.collect()).await?;
     let kept = tallies.keeps.iter().map(|wire| values.wire(wire).into_owned().into()).collect();
     Ok((Shares::concat(sums), kept))
 }
 
-/// For each exponent, that power of each run's driver's point.
+/// For each exponent, that power of each run's driver's point. It is zero for an old run.
 fn powers(seed: Digest, chunk: &Chunk, count: usize) -> Vec<Vec<Fp>> {
     if count == 0 {
         return Vec::new();
@@ -42,8 +46,18 @@ fn powers(seed: Digest, chunk: &Chunk, count: usize) -> Vec<Vec<Fp>> {
         Fp::new(u64::from_le_bytes(std::array::from_fn(|i| hash[i])))
     };
     let points: Vec<_> = chunk.runs.iter().map(|run| point(run.driver)).collect();
-    let ones = vec![Fp::ONE; points.len()];
+    let ones = Vec::from_iter(chunk.runs.iter().map(|run| Fp::from(!run.is_old)));
     std::iter::successors(Some(ones), |last| Some(vector::times(last, &points))).take(count).collect()
+}
+
+/// For each bucket, whether each run is new and its driver's is that one.
+fn buckets(seed: Digest, chunk: &Chunk, count: usize) -> Vec<Vec<Fp>> {
+    let (key, mut buckets) = (Digest::of("drivers' buckets", &seed), vec![vec![Fp::ZERO; chunk.runs.len()]; count]);
+    for (at, run) in chunk.runs.iter().enumerate().filter(|(_, run)| count > 0 && !run.is_old) {
+        let [low, high, ..] = key.keyed(&run.driver.0).0;
+        buckets[usize::from(u16::from_le_bytes([low, high])) % count][at] = Fp::ONE;
+    }
+    buckets
 }
 
 /// One tally's part in a step.
@@ -73,7 +87,7 @@ async fn perform(cx: &mut Context, works: Vec<Work<'_>>) -> Result<Vec<Shares>, 
 
 impl Values<'_> {
     /// The step that sums rows. For a tally by city it leaves a sum for each run.
-    fn over_rows<'a>(&'a self, tally: &Tally, powers: &'a [Vec<Fp>], stripes: &'a [usize]) -> Work<'a> {
+    fn over_rows<'a>(&'a self, tally: &Tally, [powers, buckets]: [&'a [Vec<Fp>]; 2], stripes: &'a [usize]) -> Work<'a> {
         match tally {
             Tally::Matrix { left, right } => Work::Matrix(self.wires(left), self.wires(right), Runs::Whole),
             Tally::Cross { limbs, levels, .. } => {
@@ -97,6 +111,9 @@ impl Values<'_> {
                 Work::Done(
                     basis.expand(trips.iter().flat_map(|trips| powers.iter().map(|p| vector::dot(trips, p))).collect()),
                 )
+            }
+            Tally::Buckets { entries, weight, .. } => {
+                Work::Matrix(self.wires([weight]), self.wires(entries), Runs::Weighted(&self.lengths, buckets))
             }
             Tally::Drivers { axis: Axis::Wires(entries), weight } => {
                 Work::Matrix(self.wires([weight]), self.wires(entries), Runs::Weighted(&self.lengths, powers))

@@ -47,6 +47,11 @@ impl Groups {
         self.by_lane(tallies, chosen, |tallies, weight| tallies.drivers(&self.axis, weight))
     }
 
+    /// Counts each cell's chosen new rows, in so many buckets of drivers.
+    pub fn buckets(&self, tallies: &mut Tallies, chosen: &Wire, count: usize) -> ByCell {
+        self.by_lane(tallies, chosen, |tallies, weight| tallies.buckets(&self.axis, weight, count))
+    }
+
     fn by_lane(&self, tallies: &mut Tallies, chosen: &Wire, tally: impl Fn(&mut Tallies, &Wire) -> Block) -> ByCell {
         let blocks = Vec::from_iter(self.lanes.iter().map(|lane| {
             let weight = tallies.circuit.times(chosen, lane);

@@ -7,12 +7,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::gadget::{Masks, Stock};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::budget::{FOR_CIRCUITS, metered};
-use ledgerline_query::{Analysis, Format, Outputs, Plan, Refusal, Scores};
+use ledgerline_query::{Analysis, Class, Format, Outputs, Plan, Refusal, Scores};
 use ledgerline_sharing::{Digest, Shares};
 
 use crate::chunk::Left;
 use crate::circuit::{MOST_GATES, Subject};
 use crate::cost::Loads;
+use crate::gain::GainRound;
 use crate::pass::Pass;
 use crate::reading::Reading;
 use crate::regression::{RegressionRound, first_sums};
@@ -80,6 +81,8 @@ pub struct Job {
     plan: Arc<Plan>,
     /// If the plan is a table's.
     query: Option<Arc<Query>>,
+    /// If this is the plan's sums test, how many drivers each cell must have gained.
+    gain: Option<usize>,
     limit: Arc<OnceLock<ChunkLimit>>,
     pub(crate) terms: Terms,
 }
@@ -88,20 +91,28 @@ impl Job {
     /// The plan must have been made for the format's schema.
     pub fn new(format: Arc<Format>, plan: Plan, terms: Terms) -> Result<Self, Refusal> {
         // Finding the limit works out every round, so none of them is left to take for ever later.
-        metered(FOR_CIRCUITS, || Self::checked(format, plan, terms).inspect(|job| _ = job.limit()))
+        metered(FOR_CIRCUITS, || Self::checked(format, plan, terms, None).inspect(|job| _ = job.limit()))
     }
 
-    fn checked(format: Arc<Format>, plan: Plan, terms: Terms) -> Result<Self, Refusal> {
+    /// The sums test of a plan: whether its cells have gained the trips of so many drivers. If the plan is no standard
+    /// question about sums, it fails.
+    pub fn sums_test(format: Arc<Format>, plan: Plan, terms: Terms, drivers: usize) -> Result<Self, Refusal> {
+        metered(FOR_CIRCUITS, || Self::checked(format, plan, terms, Some(drivers)).inspect(|job| _ = job.limit()))
+    }
+
+    fn checked(format: Arc<Format>, plan: Plan, terms: Terms, gain: Option<usize>) -> Result<Self, Refusal> {
         let too_large =
             |what, found, max| if found > max { Err(Refusal::TooLarge { what, found, max }) } else { Ok(()) };
         too_large("rows to read", terms.rows as usize, MAX_ROWS as usize)?;
-        too_large("drivers to tell apart in a cell", terms.min_drivers, MAX_SUMS.isqrt())?;
+        too_large("drivers to tell apart in a cell", terms.min_drivers.max(gain.unwrap_or(0)), MAX_SUMS.isqrt())?;
         let query =
-            if let Analysis::Table(table) = plan.analysis() { Some(table.clone()) } else { None }.map(|table| {
-                let reading = Reading::new(Subject { format: format.clone(), cells: None }, &table, terms.rows);
-                Arc::new(Query { table, reading, terms })
-            });
-        let job = Self { format, plan: plan.into(), query, limit: Arc::default(), terms };
+            if let (Analysis::Table(table), None) = (plan.analysis(), gain) { Some(table.clone()) } else { None }.map(
+                |table| {
+                    let reading = Reading::new(Subject { format: format.clone(), cells: None }, &table, terms.rows);
+                    Arc::new(Query { table, reading, terms })
+                },
+            );
+        let job = Self { format, plan: plan.into(), query, gain, limit: Arc::default(), terms };
         let first = job.round(&Progress::default()).expect("every job has a first round");
         let at_home =
             if let Home::Table(round) = &first.home { round.first.as_ref().map(|it| &it.1.circuit) } else { None };
@@ -132,6 +143,12 @@ impl Job {
     /// Works out the round that follows some progress.
     pub fn round(&self, progress: &Progress) -> Result<Round, ForeignProgress> {
         let (pass, home) = match (&self.query, self.plan.analysis()) {
+            _ if let Some(drivers) = self.gain => {
+                (*progress == Progress::default()).then_some(()).ok_or(ForeignProgress)?;
+                let sums = if let Class::Sums(sums) = self.plan.class() { Some(sums) } else { None };
+                let (pass, home) = GainRound::new(self.trips(), sums, drivers, self.terms.rows);
+                (pass, Home::Gain(home.into()))
+            }
             (Some(query), _) => {
                 TableRound::new(query, progress).map(|(pass, home)| (pass, Home::Table(home.into())))?
             }
@@ -208,7 +225,7 @@ impl Job {
         std::iter::successors(self.round(&Progress::default()).ok(), |round| {
             match (&round.home, self.plan.analysis()) {
                 (Home::Table(table), _) => self.round(&table.plausible_progress()).ok(),
-                (_, Analysis::Regression(regression)) if round.progress.round == 0 => {
+                (Home::Regression(_), Analysis::Regression(regression)) if round.progress.round == 0 => {
                     Some(self.second(&regression.plausible_scores()?, Progress { round: 1, cells: Vec::new() }))
                 }
                 _ => None,
@@ -236,6 +253,7 @@ pub struct Round {
 enum Home {
     Table(Box<TableRound>),
     Regression(Box<RegressionRound>),
+    Gain(Box<GainRound>),
 }
 
 impl Round {
@@ -244,6 +262,7 @@ impl Round {
         match &self.home {
             Home::Table(round) => round.masks(),
             Home::Regression(round) => round.masks(),
+            Home::Gain(round) => round.masks(),
         }
     }
 
@@ -303,6 +322,11 @@ impl Round {
         if chunk.runs.is_empty() {
             return Ok(Summed { sums: Shares::zeros(self.sums()), left: Left::default() });
         }
+        if let Home::Gain(round) = &self.home
+            && chunk.runs.iter().all(|run| run.is_old)
+        {
+            return Ok(Summed { sums: round.sum_old(cx, chunk, self.sums()).await?, left: Left::default() });
+        }
         self.pass.run(cx, self.job.terms.seed, chunk, if chunk.left.is_some() { &[] } else { self.recap() }).await
     }
 
@@ -324,6 +348,7 @@ impl Round {
             (Home::Regression(round), Analysis::Regression(regression)) => {
                 round.conclude(cx, (regression, &self.progress), total, masks).await
             }
+            (Home::Gain(round), _) => round.conclude(cx, total, masks).await.map(Conclusion::Done),
             _ => Err(Halt::Abstained),
         }
     }

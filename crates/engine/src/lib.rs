@@ -20,6 +20,7 @@ mod enough;
 mod estimate;
 mod evaluate;
 mod exact;
+mod gain;
 mod gather;
 mod groups;
 mod job;

@@ -103,8 +103,12 @@ impl Measures {
                 );
             }
         }
-        let chunk =
-            Chunk { runs: vec![Run { rows: count, driver: Digest::default() }], columns, cells, ..Chunk::default() };
+        let chunk = Chunk {
+            runs: vec![Run { rows: count, driver: Digest::default(), is_old: false }],
+            columns,
+            cells,
+            ..Chunk::default()
+        };
         let values = Values::new(cx, &self.circuit, (&chunk).into(), masks).await?;
         let passed = |output: &Output| {
             let flags = Vec::from_iter(measures.iter().map(|own| Fp::from(table.passes(output.measure, own))));

@@ -97,7 +97,8 @@ impl Probing {
         let rows = columns[0].len();
         let mut columns = BTreeMap::from_iter((1..).zip(columns));
         columns.insert(PRESENT, Shares::constant(Fp::ONE, rows));
-        let chunk = Chunk { runs: vec![Run { rows, driver: Digest::default() }], columns, ..Chunk::default() };
+        let chunk =
+            Chunk { runs: vec![Run { rows, driver: Digest::default(), is_old: false }], columns, ..Chunk::default() };
         let values = Values::new(cx, &self.circuit, (&chunk).into(), masks).await?;
         cx.open(&Shares::concat(values.wires(&self.is_above))).await
     }

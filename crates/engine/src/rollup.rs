@@ -63,7 +63,7 @@ impl Rollup {
     pub fn frame(&self, chunk: &Chunk) -> Chunk {
         let (drivers, lanes) = (self.drivers(chunk), self.lanes.len());
         let slots = || drivers.iter().flat_map(|(runs, slots)| (0..*slots).map(move |slot| (runs, *slots, slot)));
-        let runs = Vec::from_iter(slots().map(|(runs, ..)| Run { rows: lanes, driver: chunk.runs[runs.start].driver }));
+        let runs = Vec::from_iter(slots().map(|(runs, ..)| Run { rows: lanes, ..chunk.runs[runs.start] }));
         let city = |(&city, by_run): (&usize, &Shares)| {
             let own = |(runs, slots, slot): (&Range<usize>, _, _)| {
                 if runs.len() == slots { by_run[runs.start + slot] } else { Fp::from(slot == city) }

@@ -49,6 +49,8 @@ pub(crate) enum Tally {
     ByCity { cities: Vec<Vec<usize>>, weight: Wire, values: Vec<Wire> },
     /// For each entry, `weight` times each power of the driver's point.
     Drivers { axis: Axis, weight: Wire },
+    /// For each entry, `weight` over the new rows of the drivers who hash to each of so many buckets.
+    Buckets { entries: Vec<Wire>, weight: Wire, count: usize },
     /// The products of some limbs with each other, regrouped so that they can be added up without wrapping; and then
     /// each of `levels` times each number that the limbs spell.
     Cross { limbs: Vec<Wire>, levels: Basis, shape: Arc<CrossProducts> },
@@ -62,9 +64,9 @@ impl Tally {
             Self::Matrix { left, right } | Self::Cross { limbs: left, levels: Basis { wires: right, .. }, .. } => {
                 left.iter().chain(right).collect()
             }
-            Self::ByCity { weight, values: wires, .. } | Self::Drivers { axis: Axis::Wires(wires), weight } => {
-                wires.iter().chain([weight]).collect()
-            }
+            Self::ByCity { weight, values: wires, .. }
+            | Self::Buckets { entries: wires, weight, .. }
+            | Self::Drivers { axis: Axis::Wires(wires), weight } => wires.iter().chain([weight]).collect(),
             Self::Drivers { axis: Axis::Cities(_), weight } => vec![weight],
             Self::Stripes { limbs, .. } => limbs.iter().collect(),
         }
@@ -163,6 +165,12 @@ impl Tallies {
             _ => Tally::Drivers { axis: axis.clone(), weight: weight.clone() },
         };
         self.push(tally, axis.len(), self.powers)
+    }
+
+    /// For each entry of an axis that is not the cities, how many new rows of weight 1 are in each bucket of drivers.
+    pub fn buckets(&mut self, axis: &Axis, weight: &Wire, count: usize) -> Block {
+        let Axis::Wires(entries) = axis.clone() else { unreachable!("no standard question sums by city") };
+        self.push(Tally::Buckets { entries, weight: weight.clone(), count }, axis.len(), count)
     }
 
     /// The sums of the products of some numbers, given as their limbs; those of each level with each number; and those

@@ -36,7 +36,7 @@ def main(program, count="270000"):
         trips = list(csv.DictReader(open(file)))
         pay = lambda trip: sum(int(trip[f"{part}_cents"]) for part in ["base_pay", "tip", "bonus"]) * 3600 // int(trip["duration_s"])
         tips = [int(trip["tip_cents"]) for trip in trips if pay(trip) in VALUES]
-        run("local", "up", network, "--nodes", "20", "--committee", "4", "--version-gap", "0", "--epoch", "3m")
+        run("local", "up", network, "--nodes", "20", "--committee", "4", "--version-gap", "0", "--reviewers", "0", "--epoch", "3m")
         try:
             ask("load", file)
             products, before, began = ask("query", LONG, "--explain")[0]["products"], handoffs(), time.time()

@@ -11,7 +11,7 @@ use ledgerline_committee::{Conduct, Moment};
 use ledgerline_engine::{
     ChunkLimit, Conclusion, Estimate, Gathered, Job, Pool, Portion, Progress, Round, Run, Summed, Terms,
 };
-use ledgerline_query::{Answer, Format, Plan, Question, Refusal, Schema, Trip, TripError};
+use ledgerline_query::{Answer, Format, Outputs, Plan, Question, Refusal, Schema, Trip, TripError};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
 use crate::sim::{Cast, Script, Sim, Step, TIMEOUT};
@@ -45,6 +45,8 @@ type Cut = (Vec<usize>, Runs, Portion);
 pub struct Outcome {
     /// The answer, or the refusal of a regression on too few drivers.
     pub answer: Result<Answer, Refusal>,
+    /// What the answer is made from.
+    pub outputs: Outputs,
     /// What was public after each round but the last.
     pub progress: Vec<Progress>,
     /// Every value that was opened to the members, masked or not.
@@ -82,7 +84,7 @@ impl Rehearsal {
         }
         for (city, trips) in by_city {
             let stored = self.format.trips().store(&self.format.encode_run(trips)?);
-            self.runs.push((Run { rows: stored[0].len(), driver: Digest::of("driver", driver) }, city));
+            self.runs.push((Run { rows: stored[0].len(), driver: Digest::of("driver", driver), is_old: false }, city));
             self.columns.iter_mut().zip(stored).for_each(|(column, more)| column.extend(more));
         }
         Ok(())
@@ -90,7 +92,7 @@ impl Rehearsal {
 
     /// Stores a run that is all padding, as only a hostile driver would send.
     pub fn pad(&mut self, driver: &str, rows: usize) {
-        self.runs.push((Run { rows, driver: Digest::of("driver", driver) }, 0));
+        self.runs.push((Run { rows, driver: Digest::of("driver", driver), is_old: false }, 0));
         self.columns.iter_mut().for_each(|column| column.resize(column.len() + rows, Fp::new(0)));
     }
 
@@ -109,6 +111,19 @@ impl Rehearsal {
         let (rows, seed) = (self.rows() as u64 * self.copies, Digest::of("job", question));
         let plan = Plan::new(self.format.schema(), question)?;
         Job::new(self.format.clone(), plan, Terms { min_drivers: self.min_drivers, rows, seed })
+    }
+
+    /// Makes all the trips so far old ones, for a [sums test](Self::sums_test). No other job may follow.
+    pub fn age(&mut self) {
+        self.runs.iter_mut().for_each(|(run, _)| run.is_old = true);
+    }
+
+    /// Runs a question's sums test.
+    pub fn sums_test(&self, question: &Question) -> Result<Outcome, Refusal> {
+        let job = self.job(question)?;
+        let terms =
+            Terms { min_drivers: self.min_drivers, rows: self.rows() as u64, seed: Digest::of("job", question) };
+        Ok(self.run(&Job::sums_test(self.format.clone(), job.plan().clone(), terms, self.min_drivers)?))
     }
 
     /// Runs a job to its end.
@@ -147,7 +162,15 @@ impl Rehearsal {
                     Conclusion::Done(outputs) => {
                         let answer = job.plan().finish(&outputs);
                         let Stage { opened, products, .. } = stage;
-                        return Outcome { answer, progress: history, opened, partition_bytes, home_bytes, products };
+                        return Outcome {
+                            answer,
+                            outputs,
+                            progress: history,
+                            opened,
+                            partition_bytes,
+                            home_bytes,
+                            products,
+                        };
                     }
                     Conclusion::Next { progress, kept: own } => {
                         history.extend(kept.is_empty().then_some(progress));

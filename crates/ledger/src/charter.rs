@@ -23,6 +23,8 @@ pub struct Parameters {
     pub min_drivers: u32,
     /// How many distinct drivers must contribute between two versions that differ.
     pub version_gap: u32,
+    /// How many member groups must sign for a question that is not standard. With none, every question is let through.
+    pub reviewers: u32,
     /// The roster is fixed for the first draw when it has this many nodes.
     pub founding_nodes: u32,
 }
@@ -65,6 +67,8 @@ pub enum CharterError {
     CouncilTooSmall(u32),
     #[error("the charter names no member group")]
     NoGroups,
+    #[error("{reviewers} member groups cannot review a question, since there are only {groups}")]
+    TooFewGroups { reviewers: u32, groups: usize },
     #[error("an epoch must last at least a second")]
     EpochTooShort,
     #[error("the grace period must last at least a second")]
@@ -91,6 +95,12 @@ impl Parameters {
             Ok(())
         }
     }
+
+    /// Checks that so many member groups are enough to approve a question.
+    pub fn check_reviewers(&self, groups: usize) -> Result<(), CharterError> {
+        let reviewers = self.reviewers;
+        if reviewers as usize > groups { Err(CharterError::TooFewGroups { reviewers, groups }) } else { Ok(()) }
+    }
 }
 
 /// A charter that has been checked, with its hash. Every signature covers that hash, so none is good elsewhere.
@@ -111,6 +121,7 @@ impl Network {
         if charter.groups.is_empty() {
             return Err(CharterError::NoGroups);
         }
+        charter.parameters.check_reviewers(BTreeSet::from_iter(&charter.groups).len())?;
         Ok(Self { id: Digest::of("charter", &charter), charter })
     }
 

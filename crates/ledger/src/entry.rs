@@ -5,9 +5,9 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Abort, Accusation, Alarm, Attested, Batch, Cancellation, Chime, Contact, Endorsed, Exclusion, Handover, Holding,
-    JobId, JobRequest, Milestone, Motion, Outcome, PartitionId, Reached, Resharing, Resolved, Reveal, Signed, Target,
-    Vouch,
+    Abort, Accusation, Alarm, Approval, Attested, Batch, Cancellation, Chime, Contact, Endorsed, Exclusion, Handover,
+    Holding, JobId, JobRequest, Milestone, Motion, Outcome, PartitionId, Reached, Resharing, Resolved, Reveal, Signed,
+    Target, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -110,6 +110,8 @@ pub enum Entry {
     Resolution(Resolved),
     /// A driver, or a majority of the groups, leaves some uploads out of later versions.
     Exclusion(Exclusion),
+    /// A member group signs for a held job, or for a template.
+    Approval(Signed<Approval>),
 }
 
 impl From<Resolved> for Entry {
@@ -200,6 +202,8 @@ pub enum Rejection {
     NotLost,
     #[error(transparent)]
     Barred(Abort),
+    #[error("the member group has retracted its approval of that template for good")]
+    Retracted,
 }
 
 impl Rejection {

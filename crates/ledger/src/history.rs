@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::Digest;
 
 use crate::{
-    Abort, Accumulator, Accusation, Batch, JobId, JobRequest, Outcome, PartitionId, Position, Resharing, Seats, Signed,
+    Abort, Accumulator, Accusation, Approval, Batch, JobId, JobRequest, Outcome, PartitionId, Position, Resharing,
+    Seats, Signed,
 };
 
 /// Names a list of [`Record`]s.
@@ -41,6 +42,7 @@ pub enum Event {
     Named(Accusation),
     Cancelled { job: JobId, version: Option<Position> },
     Aborted { job: JobId, version: Option<Position>, why: Abort },
+    Approved(Signed<Approval>),
 }
 
 /// An event, and when it happened.

@@ -1,13 +1,17 @@
 //! Jobs: their admission, their versions and their outcomes.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 
+use crate::review::{Reviewers, Templates};
+use crate::sums::{Step, SumsLine, Tested};
+use crate::version::Versions;
 use crate::{
-    Abort, Accounts, Extent, JobId, JobRequest, Lane, Milestone, Moment, PartitionId, Position, Rejection, Signed,
+    Abort, Accounts, Approval, Class, JobId, JobRequest, Lane, Milestone, Moment, PartitionId, Position, Rejection,
+    Signed, Version,
 };
 
 /// How far a request's time may be from the log's. A job is remembered for as long, and so cannot be replayed.
@@ -25,18 +29,23 @@ const MAX_MILESTONE_BYTES: usize = 1 << 20;
 /// far beyond what a job needs: a median over 730,000 trips a partition is charged for two minutes.
 const LEAST_RUN_MS: u64 = 4 * 3_600_000;
 
-/// A state of the data: exactly the batches whose position is at most this one, less what is [excluded](crate::Exclusions).
+/// How long a job is held before the log refuses it.
+const LONGEST_HOLD_MS: u64 = 30 * 86_400_000;
+
+/// What a job is held for. Enough approvals end either.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Version {
-    /// The position at which it was made.
-    pub position: Position,
-    /// Its size, over all partitions.
-    pub extent: Extent,
+pub enum Hold {
+    /// Its cells must gain enough new trips to pass the sums test.
+    NewTrips,
+    /// Member groups must sign for it.
+    Review,
 }
 
 /// How far an open job has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Stage {
+    /// It may not run yet.
+    Held(Hold),
     /// Too few drivers have contributed since the last version.
     Waiting,
     /// Admitted at this version, but its [`Lane`] is full.
@@ -54,7 +63,7 @@ impl Stage {
     /// The job's version, once it is admitted.
     pub fn version(self) -> Option<Version> {
         match self {
-            Self::Waiting => None,
+            Self::Held(_) | Self::Waiting => None,
             Self::Queued(version) | Self::Running { version, .. } => Some(version),
         }
     }
@@ -75,8 +84,14 @@ pub struct Job {
     pub stage: Stage,
     /// The [`Milestone::progress`] after each of its first rounds.
     pub milestones: Vec<Arc<Vec<u8>>>,
-    /// When the log will refuse it. The clock starts when it begins to run, so a queue costs it nothing.
+    /// When the log will refuse it. The clock runs while it is held, and afresh once it begins, so a queue costs it nothing.
     pub deadline_ms: Option<u64>,
+    /// Set if this is the sums test of a held job: the version since which that one's cells must have gained.
+    pub tests_gain_since: Option<Position>,
+    /// The member groups that have signed for this very job.
+    pub(crate) approvals: BTreeSet<PublicKey>,
+    pub(crate) tested: Option<Tested>,
+    pub(crate) asked_ms: u64,
     /// Why it can no longer have an outcome. Nobody works on it then, and it only waits for [`crate::Entry::Abort`].
     pub(crate) aborted: Option<Abort>,
     pub(crate) charge_ms: u64,
@@ -90,7 +105,8 @@ impl Job {
 
     /// Why the log should refuse it now, if it should.
     fn abort(&self, now: Moment) -> Option<Abort> {
-        self.aborted.or(self.deadline_ms.filter(|&deadline| now.time_ms >= deadline).map(|_| Abort::Overdue))
+        let late = if let Stage::Held(_) = self.stage { Abort::Unapproved } else { Abort::Overdue };
+        self.aborted.or(self.deadline_ms.filter(|&deadline| now.time_ms >= deadline).map(|_| late))
     }
 }
 
@@ -111,11 +127,9 @@ pub struct Finished {
 pub struct Jobs {
     open: Vec<Job>,
     finished: VecDeque<Finished>,
-    /// The last of each run of versions that have the same batches, by the position of the first. So they grow with the data,
-    /// and not with the jobs.
-    versions: BTreeMap<Position, Version>,
-    /// Who has contributed since the last version. It stops growing at the gap.
-    contributors: BTreeSet<PublicKey>,
+    versions: Versions,
+    templates: Templates,
+    sums: SumsLine,
     accounts: Accounts,
 }
 
@@ -135,11 +149,11 @@ impl Jobs {
         &self.open
     }
 
-    /// Those that are running, each with its version and its home.
+    /// Those that are running, and any sums test, each with its version and its home.
     pub fn under_way(&self) -> impl Iterator<Item = (&Job, Version, PartitionId)> {
-        self.open.iter().filter(|job| job.aborted.is_none()).filter_map(|job| match job.stage {
+        self.open.iter().chain(self.sums.test()).filter(|job| job.aborted.is_none()).filter_map(|job| match job.stage {
             Stage::Running { version, home } => Some((job, version, home)),
-            Stage::Waiting | Stage::Queued(_) => None,
+            Stage::Held(_) | Stage::Waiting | Stage::Queued(_) => None,
         })
     }
 
@@ -161,18 +175,30 @@ impl Jobs {
 
     /// The version at a position, if one was made there, or on both sides of it with no batch between.
     pub fn version(&self, position: Position) -> Option<Version> {
-        let (_, last) = self.versions.range(..=position).next_back()?;
-        (position <= last.position).then_some(Version { position, ..*last })
+        self.versions.get(position)
     }
 
     /// The last version made.
     pub fn last_version(&self) -> Option<Version> {
-        self.versions.values().next_back().copied()
+        self.versions.last()
     }
 
     /// How many distinct drivers have contributed since the last version, counted only up to the charter's gap.
     pub fn contributors(&self) -> usize {
-        self.contributors.len()
+        self.versions.contributors()
+    }
+
+    /// What a job is held for, unless it only waits for the result of its first sums test.
+    pub fn hold(&self, job: &Job) -> Option<Hold> {
+        let is_first_test = self.sums.is_testing(&job.id) && job.tested.is_some_and(|tested| tested.failures == 0);
+        if let (Stage::Held(hold), false) = (job.stage, is_first_test) { Some(hold) } else { None }
+    }
+
+    /// Those of some member groups that have signed for a job, or for its template.
+    pub fn approvers(&self, job: &Job, groups: &BTreeSet<PublicKey>) -> Vec<PublicKey> {
+        let template = &job.request.declaration.template;
+        let approves = |group: &PublicKey| job.approvals.contains(group) || self.templates.approves(group, template);
+        groups.iter().copied().filter(approves).collect()
     }
 
     /// The analysts' budgets.
@@ -184,60 +210,156 @@ impl Jobs {
         &mut self,
         id: JobId,
         request: &Signed<JobRequest>,
-        now: Moment,
+        reviewers: &Reviewers,
         present: Present,
     ) -> Result<(), Rejection> {
         let (analyst, request) = (request.signer, &request.statement);
         if self.get(&id).is_some() || self.finished(&id).is_some() {
             return Err(Rejection::Repeated);
-        } else if request.made_ms.abs_diff(now.time_ms) > REQUEST_LIFE_MS {
+        } else if request.made_ms.abs_diff(present.time_ms) > REQUEST_LIFE_MS {
             return Err(Rejection::Expired);
         } else if !borsh::object_length(&request.question).is_ok_and(|length| length <= MAX_QUESTION_BYTES) {
             return Err(Rejection::TooLarge);
         }
-        // Counted apart, so that an analyst whose jobs all wait for drivers can still ask about an earlier version.
-        let alike = |job: &&Job| job.analyst == analyst && job.request.version.is_some() == request.version.is_some();
+        // Counted apart, so that an analyst whose jobs all wait can still ask about rates, or about an earlier version.
+        let kind = |request: &JobRequest| (request.version.is_some(), request.declaration.class == Class::Rates);
+        let alike = |job: &&Job| job.analyst == analyst && kind(&job.request) == kind(request);
         if self.open.iter().filter(alike).count() >= MAX_OPEN_JOBS_OF_AN_ANALYST {
             return Err(Rejection::TooManyJobs);
         }
-        let stage = match request.version {
-            Some(named) => Stage::Queued(self.version(named).ok_or(Rejection::UnknownVersion(named))?),
-            None => Stage::Waiting,
-        };
-        let rows = stage.version().unwrap_or(present.version).extent.rows;
+        let named = request.version.map(|named| self.version(named).ok_or(Rejection::UnknownVersion(named)));
+        let rows = named.transpose()?.unwrap_or(present.version).extent.rows;
         let charge_ms = Accounts::charge_ms(request.weight, rows, present.partitions);
-        self.accounts.charge(analyst, charge_ms, now.time_ms)?;
-        let (request, asked) = (request.clone(), present.version.position);
-        let (milestones, deadline_ms, aborted) = Default::default();
-        self.open.push(Job { id, analyst, request, asked, stage, milestones, deadline_ms, aborted, charge_ms });
+        self.accounts.charge(analyst, charge_ms, present.time_ms)?;
+        let hold = if let Class::Sums(_) = request.declaration.class { Hold::NewTrips } else { Hold::Review };
+        self.open.push(Job {
+            id,
+            analyst,
+            request: request.clone(),
+            asked: present.version.position,
+            stage: Stage::Held(hold),
+            milestones: Vec::new(),
+            deadline_ms: Some(present.time_ms + LONGEST_HOLD_MS),
+            tests_gain_since: None,
+            approvals: BTreeSet::new(),
+            tested: None,
+            asked_ms: present.time_ms,
+            aborted: None,
+            charge_ms,
+        });
+        self.release(self.open.len() - 1, reviewers, present);
         self.admit_waiting(present);
-        self.fill_places(present);
         Ok(())
     }
 
-    pub(crate) fn note_contributors(&mut self, drivers: &[PublicKey], present: Present) {
-        for &driver in drivers {
-            if self.contributors.len() < present.gap {
-                self.contributors.insert(driver);
+    /// Takes a member group's signature.
+    pub(crate) fn approve(
+        &mut self,
+        group: PublicKey,
+        approval: Approval,
+        reviewers: &Reviewers,
+        present: Present,
+    ) -> Result<(), Rejection> {
+        match approval {
+            Approval::Template(template) => self.templates.sign(group, template, true)?,
+            Approval::Retraction(template) => self.templates.sign(group, template, false)?,
+            Approval::Job(id) => {
+                self.named(&id)?;
+                let held = self.open.iter_mut().find(|job| job.id == id && matches!(job.stage, Stage::Held(_)));
+                held.is_some_and(|job| job.approvals.insert(group)).then_some(()).ok_or(Rejection::Repeated)?;
             }
         }
+        (0..self.open.len()).for_each(|index| self.release(index, reviewers, present));
         self.admit_waiting(present);
+        Ok(())
+    }
+
+    /// Ends a job's hold, if it has its approvals or needs none.
+    fn release(&mut self, index: usize, reviewers: &Reviewers, present: Present) {
+        let job = &self.open[index];
+        let is_free = || match job.request.declaration.class {
+            Class::Rates => true,
+            Class::Sums(_) if present.gap == 0 => true,
+            Class::Sums(_) | Class::Review => self.approvers(job, &reviewers.groups).len() >= reviewers.needed,
+        };
+        if matches!(job.stage, Stage::Held(_)) && job.aborted.is_none() && is_free() {
+            match job.request.version.and_then(|named| self.version(named)) {
+                Some(named) => self.admit(index, named),
+                None => (self.open[index].stage, self.open[index].deadline_ms) = (Stage::Waiting, None),
+            }
+        }
+    }
+
+    /// Reviewers judge a job beside the earlier ones, so later sums must not cancel it. A template is judged beside any.
+    fn admit(&mut self, index: usize, version: Version) {
+        let job = &mut self.open[index];
+        (job.stage, job.deadline_ms) = (Stage::Queued(version), None);
+        if !job.approvals.is_empty() {
+            self.sums.raise_baseline(version);
+        }
+    }
+
+    pub(crate) fn note_contributors(&mut self, drivers: &[PublicKey], present: Present) {
+        self.versions.note_contributors(drivers, present.gap);
+        self.admit_waiting(present);
+    }
+
+    /// Makes a version for the waiting jobs, if one may be made.
+    fn admit_waiting(&mut self, present: Present) {
+        for index in 0..self.open.len() {
+            let job = &self.open[index];
+            if job.stage == Stage::Waiting && job.aborted.is_none() && self.versions.may_make(present.gap) {
+                self.versions.make(present.version);
+                self.admit(index, present.version);
+            }
+        }
         self.fill_places(present);
     }
 
-    /// Makes a version for the waiting jobs, unless its difference from the last would be the work of a few drivers.
-    fn admit_waiting(&mut self, present: Present) {
-        if !self.versions.is_empty() && (1..present.gap).contains(&self.contributors.len()) {
-            return;
-        }
-        for index in 0..self.open.len() {
-            if self.open[index].stage == Stage::Waiting && self.open[index].aborted.is_none() {
-                self.open[index].stage = Stage::Queued(present.version);
-                let alike = self.versions.last_key_value().filter(|(_, last)| last.extent == present.version.extent);
-                self.versions.insert(alike.map_or(present.version.position, |(&first, _)| first), present.version);
-                self.contributors.clear();
+    /// What the line of sums jobs has to do now.
+    pub(crate) fn next_step(&self, present: Present) -> Option<Step> {
+        self.sums.next_step(&self.open, &self.versions, present)
+    }
+
+    pub(crate) fn take_step(&mut self, step: Step, present: Present) {
+        self.sums.end_test();
+        self.versions.forget_provisional();
+        self.admit_waiting(present);
+        match step {
+            Step::Test(index, version, baseline) => {
+                if self.open[index].request.version.is_none() {
+                    self.versions.make_provisional(version);
+                }
+                self.sums.begin_test(&mut self.open[index], version, baseline, present);
             }
+            Step::Review(index) => {
+                self.sums.leave(&self.open[index], &self.open, present.time_ms);
+                self.open[index].stage = Stage::Held(Hold::Review);
+            }
+            Step::Abandon => {}
         }
+    }
+
+    /// Whether a name is that of the running sums test.
+    pub(crate) fn is_test(&self, id: &JobId) -> bool {
+        self.sums.test().is_some_and(|test| test.id == *id)
+    }
+
+    /// Takes the running test's result, and returns the job that it was for, if that is still held.
+    pub(crate) fn conclude_test(&mut self, has_passed: bool, present: Present) -> Option<JobId> {
+        let (subject, version) = (self.sums.subject(&self.open), self.sums.end_test()?);
+        match subject {
+            Some(index) if has_passed => {
+                self.versions.confirm_provisional();
+                self.sums.pass(&self.open[index], version, present.time_ms);
+                self.admit(index, version);
+            }
+            Some(index) => self.open[index].tested.iter_mut().for_each(Tested::fail),
+            None => {}
+        }
+        self.versions.forget_provisional();
+        self.admit_waiting(present);
+        subject.map(|index| self.open[index].id)
     }
 
     /// Begins queued jobs while their lanes have room. Partitions take turns to be home.
@@ -256,7 +378,7 @@ impl Jobs {
 
     /// The version and the home of a running job.
     pub(crate) fn running(&self, id: &JobId) -> Result<(Position, PartitionId), Rejection> {
-        match self.named(id)? {
+        match self.sums.test().filter(|test| test.id == *id).map_or_else(|| self.named(id), Ok)? {
             Job { stage: Stage::Running { version, home }, aborted: None, .. } => Ok((version.position, *home)),
             _ => Err(Rejection::NotRunning),
         }
@@ -277,11 +399,11 @@ impl Jobs {
         Ok(())
     }
 
-    /// Checks that `analyst` may cancel a job, and gives back its charge if it has not begun. Returns its version.
+    /// Checks that `analyst` may cancel a job, and gives back its charge if no work has been done for it. Returns its version.
     pub(crate) fn withdraw(&mut self, id: &JobId, analyst: PublicKey) -> Result<Option<Position>, Rejection> {
         let job = Some(self.named(id)?).filter(|job| job.analyst == analyst).ok_or(Rejection::NotTheAnalyst)?;
         let version = job.stage.version().map(|version| version.position);
-        if !matches!(job.stage, Stage::Running { .. }) {
+        if !matches!(job.stage, Stage::Running { .. }) && job.tested.is_none() {
             self.accounts.refund(analyst, job.charge_ms);
         }
         Ok(version)
@@ -289,7 +411,7 @@ impl Jobs {
 
     /// Stops the open jobs for which there is a reason to.
     pub(crate) fn stop(&mut self, why: impl Fn(&Job) -> Option<Abort>) {
-        self.open.iter_mut().for_each(|job| job.aborted = job.aborted.or_else(|| why(job)));
+        self.open.iter_mut().chain(self.sums.test_mut()).for_each(|job| job.aborted = job.aborted.or_else(|| why(job)));
     }
 
     /// Checks that a job is to be refused, and treats it as if it were cancelled. Returns its version, and the reason.
@@ -301,7 +423,10 @@ impl Jobs {
 
     /// Closes a job, and gives its place to the next.
     pub(crate) fn finish(&mut self, id: JobId, record: u64, now: Moment, present: Present) {
-        for job in self.open.extract_if(.., |job| job.id == id) {
+        if let Some(job) = self.open.iter().position(|job| job.id == id).map(|index| self.open.remove(index)) {
+            if job.stage == Stage::Held(Hold::NewTrips) {
+                self.sums.leave(&job, &self.open, now.time_ms);
+            }
             let version = job.stage.version().map(|version| version.position);
             self.finished.push_back(Finished { id, version, record, made_ms: job.request.made_ms });
         }

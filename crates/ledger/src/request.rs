@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_query::Question;
 use ledgerline_sharing::Digest;
 
-use crate::{Network, Position, Signed, Statement};
+use crate::{Declaration, Network, Position, Signed, Statement};
 
 /// What an analyst signs.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,6 +22,8 @@ pub struct JobRequest {
     /// What it costs for each row, in products. The log cannot plan a question, so it queues and charges the job by this,
     /// and the home refuses a job that is heavier.
     pub weight: u32,
+    /// Its class and template. The log holds the job by these, and the home refuses it if they are not its plan's.
+    pub declaration: Declaration,
     /// Whether it may go on without batches that the member groups have given up as lost.
     pub without_lost: bool,
 }
@@ -84,6 +86,8 @@ pub enum Abort {
     Lost,
     #[error("some trips have been lost; pass --without-lost for an answer that leaves them out, and says so")]
     Incomplete,
+    #[error("it was held for a month, and too few member groups approved it")]
+    Unapproved,
 }
 
 /// What became of a job.

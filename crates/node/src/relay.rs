@@ -103,6 +103,7 @@ fn sole_signer(entry: &Entry) -> Option<PublicKey> {
         Entry::Job(request) => Some(request.signer),
         Entry::Council(motion) => Some(motion.signer),
         Entry::Cancel(cancellation) => Some(cancellation.signer),
+        Entry::Approval(approval) => Some(approval.signer),
         Entry::Resolution(resolved) => resolved.signatures.keys().next().copied(),
         _ => None,
     }
@@ -132,6 +133,7 @@ mod tests {
             grace_ms: 1000,
             min_drivers: 1,
             version_gap: 0,
+            reviewers: 0,
             founding_nodes: 9999,
         };
         let charter = Charter {

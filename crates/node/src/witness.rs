@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use ledgerline_client::saving::{Filing, Recall};
 use ledgerline_client::testimony::{Account, Matter, Testify, Testimony};
-use ledgerline_client::{Weighed, excluded, weigh};
+use ledgerline_client::{Brief, Weighed, excluded, explanation, held_because, weigh, wire};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{
-    Answer, Event, Finished, JobId, JobRequest, Record, Signed, Snapshot, Stage, Statement, Volumes,
+    Answer, Event, Finished, Hold, JobId, JobRequest, Record, Signed, Snapshot, Stage, Statement, Volumes,
 };
 use ledgerline_query::budget::metered;
 use ledgerline_query::{Plan, Question, Refusal, Schema};
@@ -22,6 +22,8 @@ use crate::{Node, blocking};
 const LISTED: usize = 20;
 /// How far back in the public history one call looks.
 const SEARCHED: usize = 1024;
+/// With how many templates a held question is compared.
+const COMPARED: usize = 32;
 
 /// The steps that a stranger may have spent on solving a regression, or on filling a table in.
 const FINISHING: u64 = 1 << 27;
@@ -35,6 +37,8 @@ pub async fn testify(node: &Arc<Node>, intake: &Intake, asked: Testify) -> Optio
         Matter::Cost { question } => cost(node.clone(), question).await,
         Matter::Questions => questions(node, |_| true).await?,
         Matter::Search { text } => questions(node, |question| mentions(question, &text)).await?,
+        Matter::Held => held(node),
+        Matter::Brief { job } => brief(node, JobId(Digest(job))).await?,
         Matter::Job { job } => self::job(node, JobId(Digest(job))).await?,
     };
     let account = Account(json!({"asked": asked, "found": found}).to_string());
@@ -58,8 +62,9 @@ async fn cost(node: Arc<Node>, question: Question) -> Value {
     let describe = move || {
         let format = node.replica().format(None);
         let plan = Plan::new(format.schema(), &question)?;
-        let Weighed { weight, rounds } = weigh(node.network(), format, &question)?;
-        Ok::<_, Refusal>(json!({"plan": plan.explain(), "weight": weight, "rounds": rounds}))
+        let Weighed { weight, rounds, declaration } = weigh(node.network(), format, &question)?;
+        let (lines, declaration) = (explanation(node.network(), &plan), hex::encode(wire::encode(&declaration)));
+        Ok::<_, Refusal>(json!({"plan": lines, "weight": weight, "rounds": rounds, "declaration": declaration}))
     };
     let turn = TURN.acquire().await;
     blocking(move || (describe(), turn).0).await.unwrap_or_else(|refusal| json!({"refused": refusal.to_string()}))
@@ -79,6 +84,22 @@ async fn questions(node: &Arc<Node>, wanted: impl Fn(&Question) -> bool) -> Opti
     Some(asked_before(node, end, LISTED, |it| wanted(&it.statement.question)).await.into_iter().map(describe).collect())
 }
 
+/// The oldest jobs that wait for review.
+fn held(node: &Node) -> Value {
+    let current = node.replica().current();
+    let held = current.state.jobs().open().iter().filter(|job| job.stage == Stage::Held(Hold::Review));
+    held.take(LISTED).map(|job| json!({"job": job.id.to_string(), "question": job.request.question})).collect()
+}
+
+/// A stranger gets only the recent history searched, and a few of its questions planned.
+async fn brief(node: &Arc<Node>, id: JobId) -> Option<Value> {
+    let _turn = TURN.acquire().await;
+    let current = node.replica().current();
+    let asked = asked_before(node, current.state.public().count(), SEARCHED, |_| true).await;
+    let others = asked.into_iter().map(|(request, _)| (request.id(node.network()), request.statement));
+    Some(json!(Brief::new(node.replica(), &current, id, others.collect(), COMPARED).await))
+}
+
 async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
     let current = node.replica().current();
     let jobs = current.state.jobs();
@@ -86,6 +107,10 @@ async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
         return Some(match open.stage {
             Stage::Running { version, .. } => {
                 json!({"stage": "running", "version": version.position.0, "rounds_done": open.milestones.len()})
+            }
+            Stage::Held(_) => {
+                let _turn = TURN.acquire().await;
+                json!({"stage": "held", "reason": held_because(node.replica(), &current, open).await})
             }
             Stage::Queued(_) => json!({"stage": "queued"}),
             Stage::Waiting => {

@@ -10,7 +10,7 @@ mod topic;
 
 use std::fmt;
 
-pub use self::sums::Sums;
+pub use self::sums::{Products, Sums};
 use crate::{Analysis, Measure, Schema};
 
 /// How a question may come to run.

@@ -40,6 +40,7 @@ export type Excluded =
 
 export type Job =
   | { stage: "unknown" }
+  | { stage: "held"; reason: string | null }
   | { stage: "waiting"; last_version: number | null }
   | { stage: "queued" }
   | { stage: "running"; version: number; rounds_done: number }
@@ -58,6 +59,8 @@ export interface Cost {
   rounds: number;
   /** The work for each row, by which the job is queued and charged. */
   weight: number;
+  /** Its class and template, encoded, in hex. If they are false, the job is only held or refused. */
+  declaration: string;
   /** Padding included. */
   rows: number;
 }
@@ -68,13 +71,22 @@ export interface JobRequest {
   madeMs: number;
   nonce: Bytes;
   weight: number;
+  declaration: string;
   withoutLost: boolean;
 }
 
 /** The page encodes a request itself, so that it never signs what it has not read. */
 export function signRequest(network: string, key: Bytes, asked: JobRequest) {
-  const { question, version, madeMs, nonce, weight, withoutLost } = asked;
-  const request = join(encode(question), option(version, u64), u64(madeMs), nonce, u32(weight), u8(+withoutLost));
+  const { question, version, madeMs, nonce, weight, declaration, withoutLost } = asked;
+  const request = join(
+    encode(question),
+    option(version, u64),
+    u64(madeMs),
+    nonce,
+    u32(weight),
+    unhex(declaration),
+    u8(+withoutLost),
+  );
   const statement = digest("job request", unhex(network), request);
   return {
     job: hex(digest("job", publicKey(key), statement)),
@@ -120,3 +132,24 @@ export async function follow(pool: Pool, watch: Watch, job: string, report: (job
 }
 
 export const latestQuestions = (pool: Pool) => pool.askAny<Listed[]>({ about: "questions" });
+
+/** What a reviewer should know of a held job: crates/client/src/analyst/review.rs. */
+export interface Brief {
+  job: string;
+  analyst: string;
+  question: Question;
+  version: number | null;
+  reason: string | null;
+  description: string[];
+  template: string;
+  is_truthful: boolean;
+  approvers: string[];
+  needed: number;
+  similar: { job: string; question: Question; difference: string }[];
+  more_similar: number;
+}
+
+export const heldQuestions = (pool: Pool) => pool.askAny<Pick<Listed, "job" | "question">[]>({ about: "held" });
+
+/** Nothing, if the job is held no longer. */
+export const brief = (pool: Pool, job: string) => pool.askAny<Brief | null>({ about: "brief", job });

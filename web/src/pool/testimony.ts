@@ -10,9 +10,9 @@ import { Trouble } from "./trouble.ts";
 export type Matter =
   | { about: "uploads"; driver: string; from: number }
   | { about: "cost"; question: object }
-  | { about: "questions" }
+  | { about: "questions" | "held" }
   | { about: "search"; text: string }
-  | { about: "job"; job: string };
+  | { about: "job" | "brief"; job: string };
 
 export interface Asked {
   matter: Matter;

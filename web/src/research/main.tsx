@@ -10,8 +10,9 @@ import { whole } from "../ui/words.ts";
 import { Doing, useTerms, useWork } from "../ui/work.tsx";
 import { Editor } from "./editor.tsx";
 import { KeyPicker, useKey } from "./key.tsx";
+import { Review } from "./review.tsx";
 
-const TABS = ["Ask", "Earlier questions"] as const;
+const TABS = ["Ask", "Earlier questions", "For reviewers"] as const;
 
 start("research.html", ({ pool }: { pool: Pool }) => {
   const [tab, setTab] = useState<(typeof TABS)[number]>(TABS[0]);
@@ -24,6 +25,7 @@ start("research.html", ({ pool }: { pool: Pool }) => {
         <Asking pool={pool} />
       </div>
       {tab === "Earlier questions" && <Questions pool={pool} />}
+      {tab === "For reviewers" && <Review pool={pool} />}
     </>
   );
 });
@@ -37,7 +39,7 @@ function Asking({ pool }: { pool: Pool }) {
       setPlan(undefined);
       const cost = await explain(pool, watch, question);
       setPlan({ question, cost });
-      const request = { question, version, weight: cost.weight, withoutLost };
+      const request = { question, version, weight: cost.weight, declaration: cost.declaration, withoutLost };
       if (run && key) setPlan({ question, cost, job: await ask(pool, watch, key, request) });
     });
   return (

@@ -24,7 +24,7 @@ export function Questions({ pool }: { pool: Pool }) {
   );
 }
 
-function wording(question: Question): string {
+export function wording(question: Question): string {
   if ("sql" in question) return question.sql;
   const { formula, filter } = question.regression;
   return filter ? `${formula} where ${filter}` : formula;
@@ -117,6 +117,8 @@ export function Outcome({
 
 function doing({ charter }: Pool, job?: Job): string {
   switch (job?.stage) {
+    case "held":
+      return job.reason ? t("Held, to protect drivers: {0}.", job.reason) : t("Checking that it singles nobody out…");
     case "waiting":
       return t(
         "Waiting until {0} {0|driver has|drivers have} added trips since the last answer, so that nobody's stand out.",

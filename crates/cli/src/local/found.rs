@@ -25,6 +25,7 @@ impl Blueprint {
     /// Checks all that can be wrong with founding this network in `dir`, before anything is written.
     pub fn check(&self, dir: &Path) -> Result<(), Failure> {
         self.parameters().check().map_err(Failure::bad_input)?;
+        self.parameters().check_reviewers(self.committee as usize).map_err(Failure::bad_input)?;
         Site::check(self.nodes as usize)?;
         self.lists.schema()?;
         if !(self.committee..=self.nodes).contains(&self.council_size()) {

@@ -37,7 +37,7 @@ fn strangers_found_a_network_without_showing_each_other_a_secret() {
     };
     let nodes: Vec<_> = (0..).zip(&volunteers).map(init).collect();
     let new_key = |party, name| text(&run(party, &format!("key new {}", at(party, name)))["key"]).to_owned();
-    let mut line = format!("charter draft {draft} --nodes 4 --committee 4 --version-gap 0");
+    let mut line = format!("charter draft {draft} --nodes 4 --committee 4 --version-gap 0 --reviewers 0");
     line += &format!(" --enrolment {}", new_key(&groups[0], "enrolment.key"));
     for (group, node) in groups.iter().zip(&nodes) {
         line += &format!(" --group {} --founder {}", new_key(group, "group.key"), text(&node["card"]));

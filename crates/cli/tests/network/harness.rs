@@ -54,10 +54,12 @@ impl Cooperative {
         Self { dir, janitor }
     }
 
-    /// With a network that `local up` made from `options`, such as `"--nodes 5 --committee 4"`.
+    /// With a network that `local up` made from `options`, such as `"--nodes 5 --committee 4"`. It has no reviewers unless
+    /// they are asked for.
     pub fn up(options: &str) -> Self {
         let cooperative = Self::empty();
-        cooperative.local("up", options).ok();
+        let unreviewed = if options.contains("--reviewers") { "" } else { "--reviewers 0" };
+        cooperative.local("up", &format!("{options} {unreviewed}")).ok();
         cooperative
     }
 

@@ -27,7 +27,15 @@ fn request(client: &Client, analyst: &SigningKey, nonce: u64) -> Signed<JobReque
     Signed::new(
         client.network(),
         analyst,
-        JobRequest { question, version: None, made_ms: now_ms(), nonce, weight: 1, without_lost: false },
+        JobRequest {
+            question,
+            version: None,
+            made_ms: now_ms(),
+            nonce,
+            weight: 1,
+            declaration: Default::default(),
+            without_lost: false,
+        },
     )
 }
 

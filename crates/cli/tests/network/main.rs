@@ -15,6 +15,7 @@ mod liars;
 mod local;
 mod log;
 mod remains;
+mod review;
 mod saving;
 mod scheduling;
 mod splitting;

@@ -1,8 +1,8 @@
 //! Many jobs at once, and the commands that list and cancel them.
 
 use ledgerline_client::{Refused, now_ms};
-use ledgerline_ledger::{Entry, JobRequest, Signed};
-use ledgerline_query::Question;
+use ledgerline_ledger::{Declaration, Entry, JobRequest, Signed};
+use ledgerline_query::{Plan, Question};
 use serde_json::{Value, json};
 
 use crate::harness::{Cooperative, eventually, in_time};
@@ -54,6 +54,7 @@ async fn a_job_that_understates_its_weight_is_refused() {
         made_ms: now_ms(),
         nonce: 0,
         weight: 1,
+        declaration: Declaration::of(&Plan::new(&client.network().charter().schema, &question).unwrap()),
         without_lost: false,
     };
     let request = Signed::new(client.network(), &network.home().key("analyst").unwrap(), request);

@@ -73,7 +73,7 @@ impl Client {
 
 fn ahead_of(current: &Snapshot, job: &Job) -> usize {
     let older = current.state.jobs().open().iter().take_while(|other| other.id != job.id);
-    older.filter(|other| other.lane() == job.lane() && other.stage != Stage::Waiting).count()
+    older.filter(|other| other.lane() == job.lane() && other.stage.version().is_some()).count()
 }
 
 fn left((since, at_first): (Instant, f64), done: f64) -> Option<Duration> {

@@ -12,7 +12,7 @@ use ledgerline_ledger::{JobId, Partition, PartitionId, Position, Ranges, Seats, 
 use tokio::time::timeout;
 
 use crate::wire::{self, Health, Probe};
-use crate::{Client, is_fresh};
+use crate::{Client, held_because, is_fresh};
 
 /// How long trips may be out of reach before a job is refused, once the log has waited its grace for their holders.
 const OUTAGE: Duration = Duration::from_secs(10);
@@ -45,6 +45,8 @@ pub enum Holdup {
          to rescue them; ask again when more are back, or when the member groups have excluded them as lost"
     )]
     Stranded { partition: PartitionId, holding: usize, needed: usize },
+    #[error("it is held: {0}")]
+    Held(String),
     #[error("it is queued behind other jobs")]
     Queue,
     #[error("it is still being worked on")]
@@ -60,6 +62,10 @@ impl Client {
         let stage = job.and_then(|job| Some(jobs.get(&job)?.stage));
         if !is_fresh(current.tip) {
             return Holdup::Council;
+        } else if let Some(open) = job.and_then(|job| jobs.get(&job))
+            && let Some(reason) = held_because(self.replica(), &current, open).await
+        {
+            return Holdup::Held(reason);
         } else if let (Some(Stage::Waiting), Some(last)) = (stage, jobs.last_version()) {
             let needed = self.network().parameters().version_gap as usize;
             return Holdup::Gap { contributed: jobs.contributors(), needed, last: last.position };

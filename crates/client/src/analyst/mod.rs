@@ -6,14 +6,15 @@ mod exhibit;
 mod headway;
 mod holdup;
 mod listing;
+mod review;
 
 use std::sync::Arc;
 
 use ledgerline_committee::SigningKey;
 use ledgerline_engine::{Cost, Job, Terms};
 use ledgerline_ledger::{
-    self as ledger, Abort, Cancellation, Entry, Event, JobId, JobRequest, Network, Position, Rejection, Signed,
-    Snapshot,
+    self as ledger, Abort, Cancellation, Declaration, Entry, Event, JobId, JobRequest, Network, Position, Rejection,
+    Signed, Snapshot,
 };
 use ledgerline_query::{Answer, Format, Plan, Question, Refusal};
 use ledgerline_sharing::{Digest, Prg, Seed};
@@ -23,6 +24,7 @@ pub use self::exhibit::{BadExhibit, Exhibit, Shown};
 pub use self::headway::Headway;
 pub use self::holdup::Holdup;
 pub use self::listing::{Listed, Standing};
+pub use self::review::{Brief, Similar, explanation, held_because};
 use crate::{Client, blocking, now_ms};
 
 /// What reading a row and tallying it weighs, in products.
@@ -62,22 +64,25 @@ pub struct Scope {
     pub without_lost: bool,
 }
 
-/// What a question costs, on any version.
+/// What a question costs on any version, and what else its request must say of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Weighed {
     /// For [`JobRequest::weight`].
     pub weight: u32,
     /// How many rounds it usually takes.
     pub rounds: usize,
+    /// For [`JobRequest::declaration`].
+    pub declaration: Declaration,
 }
 
 /// Weighs a question as its home will. This computes for some milliseconds.
 pub fn weigh(network: &Network, format: Arc<Format>, question: &Question) -> Result<Weighed, Refusal> {
     let terms = Terms { min_drivers: network.parameters().min_drivers as usize, rows: 1, seed: Digest::default() };
     let plan = Plan::new(format.schema(), question)?;
+    let declaration = Declaration::of(&plan);
     let Cost { rounds, products_per_row, products_per_run, .. } = Job::new(format, plan, terms)?.cost();
     let weight = A_ROUND * rounds + products_per_row + products_per_run / ROWS_A_RUN;
-    Ok(Weighed { weight: weight.try_into().unwrap_or(u32::MAX), rounds })
+    Ok(Weighed { weight: weight.try_into().unwrap_or(u32::MAX), rounds, declaration })
 }
 
 impl Client {
@@ -89,10 +94,10 @@ impl Client {
         Scope { version, without_lost }: Scope,
     ) -> Result<JobId, Refused> {
         let (network, format, asked) = (self.network().clone(), self.format(version).await, question.clone());
-        let weight = blocking(move || weigh(&network, format, &asked)).await?.weight;
+        let Weighed { weight, declaration, .. } = blocking(move || weigh(&network, format, &asked)).await?;
         self.ready().await;
         let nonce = u64::from_le_bytes(Prg::new(&Seed::fresh()).bytes());
-        let request = JobRequest { question, version, made_ms: now_ms(), nonce, weight, without_lost };
+        let request = JobRequest { question, version, made_ms: now_ms(), nonce, weight, declaration, without_lost };
         let request = Signed::new(self.network(), analyst, request);
         let id = request.id(self.network());
         match self.submit(&Entry::Job(request)).await {
@@ -114,7 +119,10 @@ impl Client {
         };
         match self.replica().until(version).await {
             Some(version) => Ok(version),
-            None => Err(self.logged_answer(job).await.err().unwrap_or(Refused::Cancelled)),
+            None => Err(match self.logged_answer(job).await? {
+                ledger::Answer::Refused(reason) => Refused::AtHome(reason),
+                ledger::Answer::Published(_) => Refusal::ForeignOutputs.into(),
+            }),
         }
     }
 

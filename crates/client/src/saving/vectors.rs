@@ -117,6 +117,7 @@ fn job(question: Question, version: Option<u64>) -> Value {
         made_ms: 13,
         nonce: 14,
         weight: 16,
+        declaration: Default::default(),
         without_lost: version.is_some(),
     };
     let key = SigningKey::new(&SECRET);

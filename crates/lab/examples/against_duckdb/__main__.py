@@ -28,7 +28,7 @@ def simulate(program, file, questions, min_drivers):
 
 def on_nodes(program, file, questions, min_drivers):
     network = file.parent / "network"
-    options = ["--nodes", "10", "--committee", "4", "--min-drivers", min_drivers, "--version-gap", "0"]
+    options = ["--nodes", "10", "--committee", "4", "--min-drivers", min_drivers, "--version-gap", "0", "--reviewers", "0"]
     for name, slugs in [("cities", [*CITIES, THIN_CITY]), ("platforms", PLATFORMS)]:
         (file.parent / name).write_text("\n".join(slugs))
         options += [f"--{name}", file.parent / name]

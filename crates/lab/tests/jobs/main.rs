@@ -3,6 +3,7 @@
 mod disclosure;
 mod effects;
 mod estimates;
+mod gains;
 mod general;
 mod oracle;
 mod queries;

@@ -23,7 +23,7 @@ pub struct Accepted {
 }
 
 /// What an entry adds to a history.
-type Filing = Option<(History, Event)>;
+pub(super) type Filing = Option<(History, Event)>;
 
 impl State {
     /// Applies the next entry of the log. After an error the state is exactly as it was: each step below makes all of
@@ -58,6 +58,7 @@ impl State {
             Entry::Abort(job) => self.abort(network, now, *job),
             Entry::Resolution(resolved) => self.resolve(network, resolved),
             Entry::Exclusion(exclusion) => self.exclude(network, now, exclusion).map(|()| None),
+            Entry::Approval(approval) => self.approve(network, now, approval),
         }?;
         let position = self.next();
         (self.position, self.changed_ms) = (position, now.time_ms);
@@ -75,6 +76,7 @@ impl State {
         if self.musters.end_block(network, &self.clock, now) {
             self.changed_ms = now.time_ms;
         }
+        self.test_sums(network, now);
         let council = match last {
             Some(last) => self.council.succeeded(network, self, last),
             None => self.council.advanced(network, self, now.time_ms),
@@ -217,8 +219,8 @@ impl State {
         if let Some(why) = self.exclusions.bars(version.unwrap_or(self.next()), without_lost) {
             return Err(Rejection::Barred(why));
         }
-        let present = self.present(network, now);
-        Arc::make_mut(&mut self.jobs).ask(request.id(network), request, now, present)?;
+        let (reviewers, present) = (self.reviewers(network), self.present(network, now));
+        Arc::make_mut(&mut self.jobs).ask(request.id(network), request, &reviewers, present)?;
         Ok(self.publish(Event::Asked(request.clone())))
     }
 
@@ -226,6 +228,8 @@ impl State {
         let outcome = &attested.statement;
         if self.check_at_home(network, &outcome.job, attested)? != outcome.version {
             return Err(Rejection::NotRunning);
+        } else if self.jobs.is_test(&outcome.job) {
+            return Ok(self.conclude_test(network, now, outcome));
         }
         Ok(self.close(network, now, outcome.job, Event::Answered(outcome.clone())))
     }
@@ -247,7 +251,7 @@ impl State {
         Ok(self.close(network, now, job, Event::Aborted { job, version, why }))
     }
 
-    fn close(&mut self, network: &Network, now: Moment, job: JobId, end: Event) -> Filing {
+    pub(super) fn close(&mut self, network: &Network, now: Moment, job: JobId, end: Event) -> Filing {
         let present = self.present(network, now);
         Arc::make_mut(&mut self.jobs).finish(job, self.public.count(), now, present);
         self.publish(end)
@@ -264,7 +268,7 @@ impl State {
         Ok(self.publish(Event::Named(accusation.clone())))
     }
 
-    fn publish(&self, event: Event) -> Filing {
+    pub(super) fn publish(&self, event: Event) -> Filing {
         Some((Volumes::locate(self.public.count()).0, event))
     }
 
@@ -273,7 +277,7 @@ impl State {
         Position(self.position.0 + 1)
     }
 
-    fn present(&self, network: &Network, now: Moment) -> Present {
+    pub(super) fn present(&self, network: &Network, now: Moment) -> Present {
         let version = Version { position: self.next(), extent: self.extent() };
         let gap = network.parameters().version_gap as usize;
         Present { version, partitions: self.partitions.len(), gap, time_ms: now.time_ms }

@@ -61,7 +61,7 @@ impl State {
     fn stop_barred_jobs(&mut self) {
         let next = self.next();
         Arc::make_mut(&mut self.jobs).stop(|job| {
-            let version = job.stage.version().map_or(next, |version| version.position);
+            let version = job.stage.version().map(|version| version.position).or(job.request.version).unwrap_or(next);
             self.exclusions.bars(version, job.request.without_lost)
         });
     }

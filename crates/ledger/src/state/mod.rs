@@ -2,6 +2,7 @@
 
 mod apply;
 mod exclude;
+mod holding;
 mod mustering;
 
 use std::sync::Arc;

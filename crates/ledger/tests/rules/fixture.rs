@@ -23,6 +23,7 @@ pub fn charter(nodes: u32, version_gap: u32) -> Charter {
         grace_ms: GRACE_MS,
         min_drivers: 10,
         version_gap,
+        reviewers: 2,
         founding_nodes: nodes,
     };
     let seat = |index| CouncilSeat { id: key("node", index).public(), address: ([127, 0, 0, 1], 1).into() };

@@ -17,6 +17,7 @@ pub fn weighing(log: &Log, analyst: u32, version: Option<Position>, weight: u32)
         made_ms: log.now.time_ms,
         nonce: log.state.position().0,
         weight,
+        declaration: Declaration::default(),
         without_lost: false,
     };
     Signed::new(&log.network, &key("analyst", analyst), request)
@@ -30,7 +31,7 @@ fn ask(log: &mut Log, version: Option<Position>) -> JobId {
 
 fn admission(log: &Log, job: JobId) -> Option<(Version, PartitionId)> {
     match log.state.jobs().get(&job).unwrap().stage {
-        Stage::Waiting | Stage::Queued(_) => None,
+        Stage::Held(_) | Stage::Waiting | Stage::Queued(_) => None,
         Stage::Running { version, home } => Some((version, home)),
     }
 }

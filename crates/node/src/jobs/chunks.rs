@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_committee::{Context, Halt, Input, Place, Program, one_of_each, one_of_each_and_extra};
 use ledgerline_engine::{Chunk, ChunkLimit, Gathered, Portion, Round, Run, Summed};
-use ledgerline_ledger::{Ranges, Snapshot};
+use ledgerline_ledger::{Position, Ranges, Snapshot};
 use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error};
 
@@ -27,15 +27,19 @@ pub(super) struct Cut {
     first: usize,
 }
 
-/// Cuts the runs that a version counts into chunks within `limit`.
-pub(super) fn cut(Selection { batches: version, excluded }: &Selection, limit: ChunkLimit) -> Vec<Cut> {
+/// Cuts the runs that a version counts into chunks within `limit`. Those saved by `since` are old.
+pub(super) fn cut(
+    Selection { batches: version, excluded }: &Selection,
+    since: Option<Position>,
+    limit: ChunkLimit,
+) -> Vec<Cut> {
     // For each run its batch, its first row and its header, and for each batch its first row and its first header.
     let (mut runs, mut places, mut starts, mut rows, mut headers) = (Vec::new(), Vec::new(), Vec::new(), 0, 0);
     for (batch, saved) in version.iter().enumerate() {
         starts.push((rows, headers));
         for &(driver, length) in saved.runs.iter() {
             if !excluded.contains(&(saved.number, driver)) {
-                runs.push(Run { rows: length, driver: Digest(driver.0) });
+                runs.push(Run { rows: length, driver: Digest(driver.0), is_old: Some(saved.position) <= since });
                 places.push((batch, rows, headers));
             }
             (rows, headers) = (rows + length, headers + 1);
@@ -172,7 +176,6 @@ impl Program for SumChunk {
 #[cfg(test)]
 mod tests {
     use ledgerline_committee::PublicKey;
-    use ledgerline_ledger::Position;
 
     use super::*;
     use crate::seat::Saved;
@@ -192,7 +195,7 @@ mod tests {
         let owners: Vec<_> = flat.iter().enumerate().flat_map(|(run, &rows)| vec![run; rows]).collect();
         for (rows, runs) in [(1, 1), (7, 3), (16, 100), (1000, 2), (1000, 100)] {
             let mut covered = Vec::new();
-            for cut in cut(&version, ChunkLimit { rows, runs, drivers: None, cities: 1 }) {
+            for cut in cut(&version, None, ChunkLimit { rows, runs, drivers: None, cities: 1 }) {
                 let [Range { start, end }] = *cut.batches.as_slice() else { panic!("no batch is lost") };
                 let before = lengths[..start as usize].concat();
                 assert_eq!(before.iter().sum::<usize>() + cut.rows.windows[0].start, covered.len());

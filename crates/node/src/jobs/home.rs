@@ -52,13 +52,16 @@ pub(super) async fn play(work: Arc<Work>, ballot: Arc<Ballot>, stock: Arc<Stock>
     home.work.whenever(|current| home.work.tree(current), answer).await;
 }
 
-/// Checks that the job has a plan, and is no heavier than the log was told.
+/// Checks that the job has a plan, is of the class and template that the log was told, and is no heavier.
 async fn vet(work: &Arc<Work>) -> Result<(), String> {
     let own = work.clone();
     let weighing = blocking(move || weigh(own.node.network(), own.format.clone(), &own.request.question));
     let (planned, weighed) = tokio::join!(work.plan(), weighing);
     let weighed = planned.map_err(ToString::to_string).and(weighed.map_err(|refusal| refusal.to_string()))?;
     work.gauge.expect(weighed.rounds);
+    if weighed.declaration != work.request.declaration {
+        return Err("its request declares a class or a template that is not its question's".into());
+    }
     match (weighed.weight, work.request.weight) {
         (weight, declared) if weight > declared => {
             Err(format!("it has weight {weight}, and its request says {declared}"))

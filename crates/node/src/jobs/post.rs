@@ -108,8 +108,9 @@ impl Post {
                 continue;
             };
             let (version, job) = (seat.version(self.work.version.position).await, job.clone());
+            let since = self.work.tests_gain_since;
             let rows = blocking(move || {
-                let cuts = chunks::cut(&version, job.limit());
+                let cuts = chunks::cut(&version, since, job.limit());
                 Rows { seat, name: chunks::name(&cuts), cuts: cuts.into_iter().map(Arc::new).collect() }
             });
             self.rows.send_replace(Some(rows.await.into()));

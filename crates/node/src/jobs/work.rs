@@ -6,7 +6,9 @@ use std::sync::{Arc, Mutex};
 
 use ledgerline_committee::{Committee, Task};
 use ledgerline_engine::{Job, Progress, Round, Terms};
-use ledgerline_ledger::{self as ledger, Attested, JobId, JobRequest, Outcome, PartitionId, Snapshot, Version};
+use ledgerline_ledger::{
+    self as ledger, Attested, JobId, JobRequest, Outcome, PartitionId, Position, Snapshot, Version,
+};
 use ledgerline_query::{Format, Plan, Refusal};
 use ledgerline_sharing::Digest;
 use tokio::sync::{OnceCell, watch};
@@ -26,6 +28,8 @@ pub(super) struct Work {
     pub request: JobRequest,
     pub version: Version,
     pub home: PartitionId,
+    /// If this is a held job's sums test, the version that it counts gains from.
+    pub tests_gain_since: Option<Position>,
     /// When this node saw it begin.
     pub began: Instant,
     pub gauge: Gauge,
@@ -66,6 +70,7 @@ impl Work {
             request,
             version,
             home,
+            tests_gain_since: job.tests_gain_since,
             began: Instant::now(),
             gauge,
             outcome,
@@ -83,7 +88,11 @@ impl Work {
                 rows: work.version.extent.rows,
                 seed: Digest::of("drivers' points", &(work.id, work.version)),
             };
-            Job::new(work.format.clone(), Plan::new(work.format.schema(), &work.request.question)?, terms)
+            let (format, plan) = (work.format.clone(), Plan::new(work.format.schema(), &work.request.question)?);
+            match work.tests_gain_since {
+                Some(_) => Job::sums_test(format, plan, terms, work.node.network().parameters().version_gap as usize),
+                None => Job::new(format, plan, terms),
+            }
         };
         self.plan.get_or_init(|| blocking(plan)).await.as_ref()
     }

@@ -68,7 +68,7 @@ impl Network {
 
         let (home, cities) = (network.file("network"), network.file("cities"));
         fs::write(&cities, schema.cities().join("\n"))?;
-        let sizes = format!("--nodes {nodes} --committee {committee} --version-gap 0");
+        let sizes = format!("--nodes {nodes} --committee {committee} --version-gap 0 --reviewers 0");
         let up = [OsStr::new("local"), "up".as_ref(), home.as_ref(), "--cities".as_ref(), cities.as_ref()];
         network.run(up.into_iter().chain(sizes.split(' ').map(OsStr::new)))?;
         network.find_nodes()?;

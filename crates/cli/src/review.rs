@@ -1,0 +1,141 @@
+//! `ledgerline review`, and a member group's `approve` and `retract`
+
+use std::time::Duration;
+
+use clap::Args;
+use ledgerline_client::{Brief, Client};
+use ledgerline_committee::SigningKey;
+use ledgerline_ledger::{Approval, Declaration, Entry, Hold, JobId, Jobs, Signed, Stage};
+use ledgerline_query::Plan;
+use ledgerline_sharing::Digest;
+use serde_json::json;
+use tokio::time::timeout;
+
+use crate::analysis::parse_job;
+use crate::group::post;
+use crate::home::anonymous;
+use crate::jobs::words;
+use crate::output::plain;
+use crate::{Failure, Options, Output};
+
+const PATIENCE: Duration = Duration::from_secs(300);
+const HEARING: Duration = Duration::from_secs(3);
+
+#[derive(Args)]
+pub struct Show {
+    /// A held job [default: all that wait for review, oldest first]
+    #[arg(value_parser = parse_job)]
+    job: Option<JobId>,
+    /// How many of the latest questions to compare with
+    #[arg(long, default_value_t = 10_000)]
+    search: usize,
+}
+
+impl Show {
+    /// Needs no key, so any driver can see what is up for review.
+    pub async fn run(self, options: &Options) -> anyhow::Result<()> {
+        let (home, output) = (options.home()?, options.output());
+        let client = home.client(&anonymous());
+        let reading = async {
+            if let Some(job) = self.job {
+                hear_of(&client, job).await;
+            }
+            let current = client.ready().await;
+            let waiting = current.state.jobs().open().iter().filter(|job| job.stage == Stage::Held(Hold::Review));
+            let jobs = self.job.map_or_else(|| waiting.map(|job| job.id).collect(), |job| vec![job]);
+            client.briefs(&jobs, self.search).await
+        };
+        let briefs = options.within(PATIENCE, "the log could not be read; is the network running?", reading).await?;
+        home.remember(&client);
+        match (self.job, &briefs[..]) {
+            (Some(job), []) => return Err(not_held(job).into()),
+            (None, []) => output.say("No question waits for review."),
+            _ => briefs.iter().for_each(|brief| show(brief, output)),
+        }
+        Ok(())
+    }
+}
+
+fn show(brief: &Brief, output: Output) {
+    let Brief { job, analyst, needed, .. } = brief;
+    let item = |line: &str| output.say(format!("  {}", plain(line)));
+    output.record(&json!(brief));
+    output.say(format!("Job {job}\nAsked by {analyst}:\n  {}", words(&brief.question)));
+    brief.version.iter().for_each(|version| output.say(format!("It names version {version}.")));
+    brief.reason.iter().for_each(|reason| output.say(format!("It is held: {}.", plain(reason))));
+    if !brief.is_truthful {
+        return output.say("Its request is false, and it would be refused. Do not approve it.\n");
+    }
+    output.say("\nWhat it asks, and would publish for good:");
+    brief.description.iter().for_each(|line| item(line));
+    output.say(match brief.similar.len() {
+        0 => "\nNo other question that was searched is much like it.",
+        _ => "\nQuestions from which it differs little. Could two answers differ by a few drivers' trips?",
+    });
+    for similar in &brief.similar {
+        output.say(format!(
+            "  {}\n    {}\n    Job {}",
+            words(&similar.question),
+            plain(&similar.difference),
+            similar.job
+        ));
+    }
+    if brief.more_similar > 0 {
+        item(&format!("And {} more.", brief.more_similar));
+    }
+    output.say("\nIts template. Approving that lets any analyst put anything for each `?`, as often as they like:");
+    brief.template.lines().for_each(item);
+    output.say(format!("\nApprovals: {} of {needed}.", brief.approvers.len()));
+    output.say(format!("To add yours: ledgerline group --key FILE approve {job}\n"));
+}
+
+/// Whether the log has a job among its open and recent ones. It may have been asked a moment ago.
+async fn hear_of(client: &Client, job: JobId) -> bool {
+    client.ready().await;
+    let has_it = |jobs: &Jobs| jobs.get(&job).is_some() || jobs.finished(&job).is_some();
+    timeout(HEARING, client.replica().until(|current| has_it(current.state.jobs()).then_some(()))).await.is_ok()
+}
+
+fn not_held(job: JobId) -> Failure {
+    Failure::BadInput(format!("{job} is not a held job; `ledgerline review` lists those"))
+}
+
+pub(crate) async fn approve(
+    client: &Client,
+    group: &SigningKey,
+    job: JobId,
+    template: bool,
+    output: Output,
+) -> Result<String, Failure> {
+    let is_known = hear_of(client, job).await;
+    if !is_known && !template {
+        return Err(not_held(job));
+    }
+    let approval = if template { Approval::Template(template_of(client, job).await?) } else { Approval::Job(job) };
+    post(client, &Entry::Approval(Signed::new(client.network(), group, approval))).await?;
+
+    let (current, needed) = (client.replica().current(), client.network().parameters().reviewers as usize);
+    let (jobs, groups) = (current.state.jobs(), current.state.roster().groups().members(client.network()));
+    let held = jobs.get(&job).filter(|job| matches!(job.stage, Stage::Held(_)));
+    let signatures = held.map_or(needed, |job| jobs.approvers(job, &groups).len());
+    output.record(&json!({"job": job.to_string(), "signatures": signatures, "needed": needed, "held": held.is_some()}));
+    Ok(match held {
+        Some(_) => format!("Signatures: {signatures}, of the {needed} that are needed."),
+        None => "The job is held no longer.".into(),
+    })
+}
+
+pub(crate) async fn retract(client: &Client, group: &SigningKey, job: JobId) -> Result<String, Failure> {
+    client.ready().await;
+    let retraction = Approval::Retraction(template_of(client, job).await?);
+    post(client, &Entry::Approval(Signed::new(client.network(), group, retraction))).await?;
+    Ok("This group no longer approves that template. Jobs that it has let through go on.".into())
+}
+
+/// It is worked out from the question, which is what the reviewer has read, and not taken from the request.
+async fn template_of(client: &Client, job: JobId) -> Result<Digest, Failure> {
+    let listed = client.jobs(1, |listed| listed.id == job).await.pop();
+    let question = listed.ok_or(Failure::BadInput(format!("the log has no job {job}")))?.question;
+    let plan = Plan::new(client.format(None).await.schema(), &question).map_err(Failure::bad_input)?;
+    Ok(Declaration::of(&plan).template)
+}

@@ -1,0 +1,222 @@
+//! Held jobs: why one is held, and what a reviewer needs in order to judge it. All of it is public.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+
+use ledgerline_ledger::{Declaration, Event, Hold, Job, JobId, JobRequest, Network, Snapshot, Stage};
+use ledgerline_query::{Class, Plan, Question, Review, Schema, Sums};
+use ledgerline_sharing::Digest;
+use serde::Serialize;
+
+use super::backwards::Backwards;
+use crate::{Client, Replica, blocking};
+
+/// How many similar questions a brief shows.
+const SHOWN: usize = 8;
+
+/// What a question asks and would publish, and how it would come to run on this network, a sentence a line.
+pub fn explanation(network: &Network, plan: &Plan) -> Vec<String> {
+    let parameters = network.parameters();
+    let class = match plan.class() {
+        _ if parameters.reviewers == 0 => "This network runs every question without review.".into(),
+        Class::Sums(_) if parameters.version_gap == 0 => {
+            "It is a standard question about sums, and needs no review.".into()
+        }
+        class => class.to_string(),
+    };
+    plan.description().into_iter().chain([class]).collect()
+}
+
+/// Why a job is held, if it is, and what would end that.
+pub async fn held_because(replica: &Replica, current: &Snapshot, job: &Job) -> Option<String> {
+    let (hold, parameters) = (current.state.jobs().hold(job)?, replica.network().parameters());
+    let drivers = u64::from(parameters.version_gap);
+    let gain = format!("{} new trips of {drivers} drivers or more", drivers * Sums::TRIPS_A_DRIVER);
+    if hold == Hold::NewTrips {
+        return Some(format!(
+            "each of its cells must gain {gain} since the last question about sums, so that no two answers can be \
+             subtracted; with the WHERE and cells of an earlier job, it can name that job's version instead"
+        ));
+    }
+    let (format, question) = (replica.format(job.request.version), job.request.question.clone());
+    let why = match blocking(move || Plan::new(format.schema(), &question).map(|plan| plan.class().clone())).await {
+        Ok(Class::Review(Review { reason, .. })) => reason,
+        Ok(Class::Sums(_)) if job.request.version.is_some() => {
+            format!("in the version that it names, not every cell has {gain} that no other sums have counted")
+        }
+        Ok(Class::Sums(_)) => format!("not every cell, or every column in it, gained {gain} within a minute"),
+        Ok(Class::Rates) => "its request says so".into(),
+        Err(refusal) => format!("it cannot be planned ({refusal})"),
+    };
+    Some(format!("it needs the approval of {} member groups, because {why}", parameters.reviewers))
+}
+
+/// A held job, as a reviewer should see it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Brief {
+    /// Its name.
+    pub job: String,
+    /// Who asked.
+    pub analyst: String,
+    /// In the analyst's words.
+    pub question: Question,
+    /// The version that it names, if any.
+    pub version: Option<u64>,
+    /// Why it is held.
+    pub reason: Option<String>,
+    /// What it asks and would publish, in plain words.
+    pub description: Vec<String>,
+    /// The question with its constants taken out.
+    pub template: String,
+    /// Whether its request tells the truth about its class and template. If not, its home will refuse it.
+    pub is_truthful: bool,
+    /// The member groups that have signed for it, or for its template.
+    pub approvers: Vec<String>,
+    /// How many must.
+    pub needed: u32,
+    /// The other questions from which it differs least, nearest first.
+    pub similar: Vec<Similar>,
+    /// How many more are like it.
+    pub more_similar: usize,
+}
+
+/// A question whose answer could perhaps be subtracted from a held one's.
+#[derive(Clone, Debug, Serialize)]
+pub struct Similar {
+    /// The latest job that asked it.
+    pub job: String,
+    /// In its analyst's words.
+    pub question: Question,
+    /// How it differs.
+    pub difference: String,
+}
+
+impl Brief {
+    /// That of a held job, given the other requests, latest first. Only so many of their templates are `compared`.
+    pub async fn new(
+        replica: &Replica,
+        current: &Snapshot,
+        id: JobId,
+        others: Vec<(JobId, JobRequest)>,
+        compared: usize,
+    ) -> Option<Self> {
+        let (jobs, network) = (current.state.jobs(), replica.network());
+        let job = jobs.get(&id).filter(|job| matches!(job.stage, Stage::Held(_)))?;
+        let (format, question) = (replica.format(job.request.version), job.request.question.clone());
+        let (plan, mut similar) = blocking(move || {
+            let plan = Plan::new(format.schema(), &question);
+            let others = others.into_iter().filter(|(other, _)| *other != id);
+            let similar = plan.as_ref().map(|plan| similar(format.schema(), (&question, plan), others, compared));
+            let similar = similar.unwrap_or_default();
+            (plan.ok(), similar)
+        })
+        .await;
+        let approvers = jobs.approvers(job, &current.state.roster().groups().members(network));
+        Some(Self {
+            job: id.to_string(),
+            analyst: job.analyst.to_string(),
+            question: job.request.question.clone(),
+            version: job.request.version.map(|version| version.0),
+            reason: held_because(replica, current, job).await,
+            description: plan.as_ref().map(Plan::description).unwrap_or_default(),
+            template: plan.as_ref().map_or("", Plan::template).into(),
+            is_truthful: plan.is_some_and(|plan| Declaration::of(&plan) == job.request.declaration),
+            approvers: approvers.iter().map(ToString::to_string).collect(),
+            needed: network.parameters().reviewers,
+            more_similar: similar.drain(similar.len().min(SHOWN)..).count(),
+            similar,
+        })
+    }
+}
+
+/// Templates are compared, and not the analysts' own words, so that aliases, case and spacing hide nothing.
+fn similar(
+    schema: &Schema,
+    (question, plan): (&Question, &Plan),
+    others: impl Iterator<Item = (JobId, JobRequest)>,
+    compared: usize,
+) -> Vec<Similar> {
+    let mut templates = HashMap::<Digest, String>::from([(Declaration::of(plan).template, plan.template().into())]);
+    let (mut seen, mut planned, mut found) = (HashSet::new(), 0, Vec::new());
+    for (job, JobRequest { question: other, declaration, .. }) in others {
+        if !templates.contains_key(&declaration.template) && planned < compared {
+            // Filed under its true template, so that a false declaration cannot hide the honest ones.
+            let plan = Plan::new(schema, &other).ok();
+            templates.extend(plan.map(|plan| (Declaration::of(&plan).template, plan.template().into())));
+            planned += 1;
+        }
+        let Some(template) = templates.get(&declaration.template) else { continue };
+        let distance = distance(plan.template(), template);
+        if distance <= 0.5 && seen.insert(other.clone()) {
+            let difference = if other == *question {
+                "It is the same question, perhaps on another version.".into()
+            } else {
+                difference(plan.template(), template)
+            };
+            found.push((distance, Similar { job: job.to_string(), question: other, difference }));
+        }
+    }
+    found.sort_by(|a, b| a.0.total_cmp(&b.0));
+    found.into_iter().map(|(_, similar)| similar).collect()
+}
+
+/// From 0 to 1: the mean of how much of the smaller template's words the other lacks, and how much of all their words either does.
+/// So a question is near any other that is it with conditions added.
+fn distance(one: &str, other: &str) -> f64 {
+    let words = |template: &'_ str| -> BTreeSet<String> {
+        let words = template.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+        words.filter(|word| !word.is_empty()).map(String::from).collect()
+    };
+    let (one, other) = (words(one), words(other));
+    let lacking = |of: usize| 1.0 - one.intersection(&other).count() as f64 / of.max(1) as f64;
+    (lacking(one.len().min(other.len())) + lacking(one.union(&other).count())) / 2.0
+}
+
+fn difference(own: &str, other: &str) -> String {
+    let only_in = |one: &str, other: &str| {
+        let lines = one.lines().filter(|line| !other.lines().any(|it| it == *line));
+        Vec::from_iter(lines.map(str::trim)).join("; ")
+    };
+    match (only_in(own, other).as_str(), only_in(other, own).as_str()) {
+        ("", "") => "It differs only in its constants.".into(),
+        (own, "") => format!("It lacks: {own}"),
+        ("", other) => format!("It adds: {other}"),
+        (own, other) => format!("It has: {other}. In place of: {own}"),
+    }
+}
+
+impl Client {
+    /// Tells why a job is held, and again whenever that changes. It never ends.
+    pub async fn report_holds(&self, job: JobId, mut report: impl FnMut(String)) -> std::convert::Infallible {
+        let mut told = None;
+        loop {
+            let changed = |current: &Arc<Snapshot>| {
+                let open = current.state.jobs().get(&job)?;
+                let hold = current.state.jobs().hold(open).filter(|&hold| Some(hold) != told)?;
+                Some((current.clone(), open.clone(), hold))
+            };
+            let (current, open, hold) = self.replica().until(changed).await;
+            held_because(self.replica(), &current, &open).await.into_iter().for_each(&mut report);
+            told = Some(hold);
+        }
+    }
+
+    /// The briefs of those of some jobs that are held. Each is compared with the latest `searched` questions.
+    pub async fn briefs(&self, jobs: &[JobId], searched: usize) -> Vec<Brief> {
+        let current = self.replica().current();
+        let (mut records, mut asked) = (Backwards::new(self.follower(), &current.state), Vec::new());
+        while !jobs.is_empty()
+            && asked.len() < searched
+            && let Some((_, record)) = records.next().await
+        {
+            if let Event::Asked(request) = record.event {
+                asked.push((request.id(self.network()), request.statement));
+            }
+        }
+        let mut briefs = Vec::new();
+        for &job in jobs {
+            briefs.extend(Brief::new(self.replica(), &current, job, asked.clone(), searched).await);
+        }
+        briefs
+    }
+}
