@@ -80,22 +80,18 @@ These came with [the review of kings](review-of-kings.md). One build had every c
 
 | Test | What was changed | What the failure said |
 | --- | --- | --- |
-| every test in `kings.rs` that needs an inquest | `prove` ignores the gap | "a wrong output was opened" |
-| `a_wrong_tribute_cannot_be_made_up_for_in_the_proved_fold` | no dealer fails its proof | the same |
-| `disclosing_another_tribute_than_was_sent_does_not_frame_its_king` | disclosures are not held to their commitments | the honest king was named |
-| `an_accomplice_cannot_take_a_wrong_sum_upon_itself_unnamed` | the same | the disclosure was believed |
-| `a_wrong_sum_in_either_batch_names_its_king` | the sums are not compared; only the first batch is disclosed | nobody was named; an honest member was |
-| `a_wrong_tribute_in_either_batch_…`, `a_wrong_dealt_product_cannot_be_made_up_for_…` | veils need not account for a tribute | both: nobody was named |
-| `a_lie_cannot_be_hidden_in_a_veil_with_oneself` | a member's "pair" with itself is not opened | nobody was named |
-| `a_lie_hidden_in_a_veil_names_the_liar_if_it_picked_the_seed` | the second of a pair is always guilty | the honest second was named |
-| `a_lie_hidden_in_a_veil_names_the_liar_if_the_other_picked_the_seed` | the first always is | the honest first was named |
-| `a_lie_hidden_in_a_veil_between_two_liars_names_one_of_them` | each of those two | an honest member was named |
-| `a_false_seed_does_not_frame_the_other_of_its_pair` | the seed is not held to its commitment | the honest second was named |
-| `an_inquest_shows_no_seed_of_two_honest_members` | everybody states a seed, and not zeros | "whether the seed of 0 and 4 was shown" |
-| `a_lot_that_is_named_in_two_attempts_draws_honest_tributes_in_one_at_most` | honest members keep a second copy | "a lot was paid under twice" |
-| `a_lot_that_its_disk_has_damaged_costs_an_attempt_and_names_nobody` | `redeem` checks no hash | "a member was named for its disk" |
-| privacy: `a_wrong_sum_teaches_its_king_nothing`, `a_wrong_tribute_teaches_nothing_…` | all batches have one name; `take` leaves the sharings in the supplies | both, each time: `Equation(1)` |
-| privacy: `a_king_learns_nothing_…`, `two_kings_of_seven_learn_nothing` | the fold of r is opened with the gap | both: `Equation(1)` |
+| every test in `kings.rs` and `transfers.rs` that needs an inquest | the gap is ignored | "a wrong output was opened"; "a wrong vector was taken" |
+| `errors_in_two_slices_do_not_cancel` | one fingerprint for all slices | "a wrong vector was taken" |
+| `a_wrong_piece_cannot_be_made_up_for_in_the_senders_fingerprint`, `a_sender_cannot_make_up_for_…` | a sender that is off the polynomial spoils nothing | the same |
+| `a_wrong_piece_…_names_its_sender…`, `a_wrong_dealt_product_cannot_be_made_up_for_…` | senders' accounts need not add up | "the liar alone is to be named" |
+| `a_wrong_sum_…_names_its_king_or_masker` | the crew's need not | the same |
+| `a_sender_that_hides_its_lie_…`, `a_lie_hidden_in_a_piece_between_…` | in a dispute the receiver is always guilty | the same |
+| `a_king_…` and `a_masker_that_hides_its_lie_…` | the sender always is | the same |
+| `showing_another_piece_…` | a shown piece is not held to its commitment | the same |
+| `the_maskers_cannot_test_a_guess_…` | salts are zero | "the right guess was confirmed" |
+| `every_parcel_of_a_transfer_through_kings_needs_a_pouch` | only senders' parcels need one | a parcel of the crew's needed none |
+| `the_seal_stops_…`, `those_who_spoil_a_rescue_through_kings_…` | any subset passes | members had a result, and a wrong one |
+| `the_senders_leave_once_they_have_sent_their_pieces` | they overhear the sums, as at first | a panic, "mid > len" |
 | node: `a_member_that_was_away_keeps_the_rest_of_a_load_…` | a load counts only while its first batch is current, as before | it held nothing |
 | node: `a_load_that_arrives_late_does_not_cover_a_newer_sharing` | a load is committed whatever the store has, as before | "a sharing that the member signed for is gone" |
 

@@ -1,8 +1,10 @@
 # A hostile review of kings, batons, splitting and convoys
 
-Somebody who wrote none of them attacked them as t liars with restarts, racing conductors and control of the schedule. No way
-was found to a wrong output or to an honest member's being named. Convoys could lose data in two ways, both now mended. One
-narrow leak is closed for transfers, and bounded for products. Kings and their lots were attacked with tests; all else was only read.
+Somebody who wrote none of them attacked them as t liars with restarts, racing conductors and control of the schedule. Another did
+so again once [kings dealt their sums](#kings-who-deal-again), and carried transfers and rescues too. No way was found to a wrong
+output, to a leak through kings, or to an honest member's being named. Convoys could lose data in two ways, and the new transfers
+had two faults that needed no liar; all are mended. One narrow leak is closed for transfers, and bounded for products. Kings were
+attacked with tests; all else was only read.
 
 ## What broke
 
@@ -32,16 +34,6 @@ at every step, and for a node that needs one key for two seats. The tests hold t
 
 ## What held
 
-- **Every lie to a king or as one opens a gap,** since each output has a challenge of its own that is drawn after it is fixed.
-  A dealer's claim and its fold K are added with no fresh weight, so it can move an error from one to the other. Then the proof
-  passes, and the gap catches it; or the gap is zero, and the proof catches it.
-- **Every branch of the inquest ends at a liar.** An honest member's tribute, sum, folds and seed each match something that it
-  committed to. A stream is the same whether it is read in blocks or whole, even past a word of p or more, so a seed that is
-  ground to hold such a word frames nobody. The gap is the sum of what steps 2 and 3 open, so one of those is not zero.
-- **A wrong sum teaches nothing in the next layer,** which is the known attack on unchecked kings. It needs spare points of a
-  polynomial of degree 2t. Here there are just 2t+1, and a king learns only their sum.
-- **A lot hides one sum.** Sums come before any endorsement, so the argument for masks does not carry over. But no tribute is
-  paid until the whole crew has scattered seeds, and the honest member that two crews share does so in only one.
 - **Chunks and partitions count once.** Senders check a cover against their own cut; a baton is of use only under the cut's name,
   which commits to its runs; and each transfer and conclusion commits to the tree, ranges included.
 - **Milestones** need t+1 signatures of the sitting home, and what it opens is a function of the version. A stale member can only
@@ -49,44 +41,62 @@ at every step, and for a node that needs one key for two seats. The tests hold t
 - **A split** gives a new tenure, so no signature carries over. One committee is never forked twice, so no estate is forgotten.
 - **Release** needs 2t+1 fresh signatures on every batch that the released committee ever had, each after a look at the disk.
 
-## Squares in the open
+## Kings who deal again
 
-`random_with_squares` came later, and was attacked by reading only. No way was found to learn or bias a bit, or to frame anybody.
+Both faults lay where the simulator's tests did not reach.
 
-- **A king learns r² and no more.** The t+1 honest tributes are uniform but for their sum. Knowing r² and t shares leaves both roots
-  equally likely. So whatever the liars then do, be it a wrong sum or an abort, cannot depend on the bit.
-- **Split views give noise.** A batch's name comes from the view, which covers the dealing of the roots. Honest members who hold
-  different dealings so have veils that do not cancel, and each sends one tribute for a step. Stocked roots have an endorsed name.
-- **No earlier lie gets in.** The roots come from a dealing or a lot, never from a product. That alone is why no r is needed, and
-  so `pay_tribute` must stay private: zeros under any other product would open it, unproved.
-- **A root is never also an r.** That would be the real danger, since r² and xy + r give xy away. Within an attempt `take` removes
-  it. Across attempts, whoever conducts, the honest member that two crews share gives the lot up before it signs, and the other
-  attempt stops at its seeds. Each lot has a name of its own, and the plan fixes their order.
-- **A wrong square is never used.** `prove` comes before the return, and opens its gap under an endorsed view, so the honest agree
-  on the squares. A king may lie in the padding, which nothing reads.
-- **The inquest is unchanged,** with zero for the fold of r. The tributes that it shows add up to the squares, and the roots die with
-  the attempt.
+| Fault | What came of it | What holds it now |
+| --- | --- | --- |
+| A node opened only pouches from a transfer's senders, though the crew's parcels now travel in them too. | Between two committees each dealt sum was dropped, and came by way of a witness after a timeout. A handoff moved over 40 elements for each one stored, and now moves 20.6. | the handoff's test of bytes. It asked for 40 to 50, and so had passed; it now asks for 19 to 22 |
+| The senders of a rescue overheard the sums, as a transfer's must, and so ran on into the seal's test with no shares. | Each one's worker panicked. No test in the simulator had run a rescue through kings. | `attacks/rescues.rs` |
 
-No test has a liar in this very step; they lie in `pay_tribute` by way of products.
+What held:
+
+- **Pieces hide whatever the views are.** A sender's streams are its own and serve once, so nothing that it is told bears on them.
+  t corrupt senders leave one honest one, and t receivers have t of its pieces.
+- **A lie is an error that its teller knows.** Whatever a king does with a piece, such as dropping or scaling it, it does with a
+  vector that it has seen, and that is uniform. So neither a gap nor the seal's test can depend on the data.
+- **Every lie opens a gap,** since each output's weight is drawn after the sums are fixed. A liar can move an error between a claim
+  and its fold K, or from a king's sum into a sender's K. Then the gap is zero, and the proof or the differences catch it. Padding
+  has no weight in the gap or in any account, so a lie there does nothing.
+- **Senders with different challenges are never compared.** Their fingerprints are signed under their views, and a king that
+  splits those is named before anything is opened.
+- **Every branch of the inquest ends at a liar.** An honest member's pieces, sum and accounts each match something that it committed
+  to. A transfer's senders have left by then, but need say nothing more: the receiver shows the piece, and the commitment binds both.
+- **Public sums show r² and no more.** An honest member states its sum only if the whole crew has scattered under its own view,
+  which covers the dealing of the roots. The roots come from a dealing and never from a product, so no earlier lie gets in. That
+  is why `PublicSums` must serve nothing else: it would open an unproved product.
+- **Folding by eight** states 14 coefficients a round, each under a pad of its own, and 128 pads reach 2^27 elements.
+- **The home's probes** each open whether a digit is above a value that earlier probes fix, so the digit tells them all.
+- **The allocator** picks by size alone, and moves a block that grows or shrinks across the line.
+
+What is left:
+
+- A liar that spoils a rescue through kings is not named. It costs each leader one errand, and that leader's rescues then go by
+  dealing for as long as it holds the seat.
+- An inquest names one liar, so 2t liars cost a transfer 2t attempts.
+- A shown piece travels in no pouch. A liar had it already.
 
 ## The tests
 
-`attacks/kings.rs` and `attacks/lots.rs` have a liar for each branch, and each was [seen to go red](attacks.md).
-`privacy/kings.rs` compares the ranks of views, with three planted leaks: no veils, no r, and one r for two outputs.
+`attacks/{kings,transfers}.rs` have a liar for each branch of an inquest, and were [seen to go red](attacks.md). `privacy/{kings,packing}.rs`
+compare the ranks of views, for kings, maskers, followers and their mixes, among 4 and among 7. Three leaks are planted: no streams,
+one stream for two maskers, and a piece shown for a liar outside the coalition. Inquests among 7 take minutes, and are not in `make test`.
 
-A veil is a stream, so to a test of ranks any veil looks like noise, even one whose seed the liars have. Their own must be
-held still. They come first in the crew and so pick those seeds, and a batch's name is now a challenge, which the test already
-holds still, in place of the bare view. For the same reason ranks cannot tell that a seed has been shown, so a test looks for
-the honest members' seeds on the wire. Not tested: views that liars have split, and corrupt members later in the crew.
+To a test of ranks any stream looks like noise, even one whose seed the liars have. So a masker's piece is read as its stream, and other
+tests look for honest members' pieces on the wire, and try a guess against a salted hash. Not tested by ranks: views that liars have split.
+
+Of the tests that changed with the protocol, `attacks/lots.rs` went with the stock that it held, and `attacks/stock.rs` holds the same
+rule for masks. The network's `stock.rs` no longer sees that a job drew on stock, since no count of that is kept. The rest ask what they did before.
 
 ## Silence in an inquest
 
 A liar that falls silent during an inquest is struck, and not named. We looked for a proof against it, and believe that there is none.
 
-- **Silence is no evidence.** Let a king K and a member A both say nothing more. Either A paid a wrong tribute and K is slow, or K
-  stated a wrong sum and A is slow. All others have seen the same in both cases, so naming either names an honest member in one.
-- **Elimination leaks.** If only one is silent, the others could show its tributes and all the seeds that they share with it, and find
-  whether it lied. But that lifts its veil, and if it is honest and slow, publishes its product. Rule 6 forbids just that.
+- **Silence is no evidence.** Let a king K and a member A both say nothing more. Either A sent a wrong piece and K is slow, or K
+  dealt a wrong sum and A is slow. All others have seen the same in both cases, so naming either names an honest member in one.
+- **Elimination leaks.** If only one is silent, the others could show all the pieces that it sent and got, and find
+  whether it lied. But if it is honest and slow, that publishes its product. Rule 6 forbids just that.
 
 It gains no more than a staller does: one attempt of each conductor. `a_liar_that_falls_silent_at_the_inquest_loses_its_place_in_the_crew`
 holds that.

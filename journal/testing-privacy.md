@@ -67,7 +67,7 @@ the check polynomial either. The table is from a run both ways, which took 253 C
 
 ## Leaks that fail it
 
-Sixteen tests plant one each, and are named `..._is_a_leak` or `..._are_a_leak`. One is there to justify the monomials: x·r
+Some tests plant one each, and are named `..._is_a_leak` or `..._are_a_leak`. One is there to justify the monomials: x·r
 beside r² passes the linear check and fails the cubic one. These changes to the core itself were made once, one at a time,
 and run against the 26 or 27 other tests:
 

@@ -228,7 +228,7 @@ fn killing_a_dealer_and_pausing_a_receiver_and_a_council_member_at_each_step_of_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_handoff_between_committees_of_thirteen_moves_at_most_fifty_elements_for_each_one_stored() {
+async fn a_handoff_between_committees_of_thirteen_moves_at_most_twenty_two_elements_for_each_one_stored() {
     let network = Cooperative::up("--nodes 13 --min-drivers 1");
     let mut books = Books::default();
     books.load(&network, 10_000);
@@ -249,6 +249,7 @@ async fn a_handoff_between_committees_of_thirteen_moves_at_most_fifty_elements_f
     let width = Format::new(&client.network().charter().schema).trips().stored_width() as u64 + 1;
     let moved = (sent().await - before) as f64 / (8 * width * state.extent().rows) as f64;
     println!("{moved:.1} elements moved for each one stored");
-    assert!((40.0..=50.0).contains(&moved), "{moved}");
+    // The protocol alone sends 19.4. Parcels that have to go by way of witnesses more than double that.
+    assert!((19.0..=22.0).contains(&moved), "{moved}");
     books.check(&network);
 }

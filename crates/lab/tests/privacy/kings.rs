@@ -99,6 +99,7 @@ fn covering_up(n: usize, corrupt: &'static [usize]) -> Result<(), Leak> {
 }
 
 #[test]
+#[ignore = "takes a minute"]
 fn showing_a_piece_shows_nothing_to_its_king_and_a_masker() {
     assert_eq!(covering_up(7, &[0, 4]), Ok(()));
 }

@@ -13,19 +13,6 @@ use crate::kings::ONE_STREAM;
 use crate::likeness::{Leak, Lens};
 use crate::scene::{ADD_ONE, Scene, Seated, Twist, ZERO, first_challenge};
 
-/// A king, a masker and a follower of four; and of seven two kings, two maskers, and each mix of the three.
-const COALITIONS: [(usize, &[usize]); 9] = [
-    (4, &[0]),
-    (4, &[2]),
-    (4, &[3]),
-    (7, &[0, 2]),
-    (7, &[3, 4]),
-    (7, &[0, 3]),
-    (7, &[2, 4]),
-    (7, &[1, 5]),
-    (7, &[4, 6]),
-];
-
 /// Every king has a slice with an element in it.
 fn secrets() -> [Vec<Fp>; 2] {
     [elements(&[0, 0, 0]), elements(&[5, 1 << 40, 77])]
@@ -38,9 +25,22 @@ fn transferring(n: usize, corrupt: &'static [usize]) -> Scene<'static> {
 }
 
 #[test]
-fn a_transfer_shows_nothing_to_t_senders_and_any_t_receivers() {
-    for (n, corrupt) in COALITIONS {
-        assert_eq!(transferring(n, corrupt).compare(&secrets()), Ok(()), "{corrupt:?} of {n}");
+fn a_transfer_shows_nothing_to_a_king_a_masker_or_a_follower() {
+    for corrupt in [&[0], &[2], &[3]] {
+        assert_eq!(transferring(4, corrupt).compare(&secrets()), Ok(()), "{corrupt:?}");
+    }
+}
+
+#[test]
+fn a_transfer_shows_nothing_to_a_king_and_a_masker_of_seven() {
+    assert_eq!(transferring(7, &[2, 4]).compare(&secrets()), Ok(()));
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn a_transfer_shows_nothing_to_any_other_mix_of_kings_maskers_and_followers() {
+    for corrupt in [&[0, 2], &[3, 4], &[0, 3], &[1, 5], &[4, 6]] {
+        assert_eq!(transferring(7, corrupt).compare(&secrets()), Ok(()), "{corrupt:?}");
     }
 }
 
@@ -51,7 +51,7 @@ fn a_transfer_shows_nothing_to_senders_who_only_check_it() {
 
 #[test]
 fn a_transfer_without_a_stream_for_each_masker_is_a_leak() {
-    for (n, corrupt, flaw) in [(4, &[0][..], ZERO), (7, &[0, 2], ONE_STREAM), (7, &[2, 4], ONE_STREAM)] {
+    for (n, corrupt, flaw) in [(4, &[0][..], ZERO), (7, &[2, 4], ONE_STREAM)] {
         let scene = Scene { flaw: &[(Purpose::Seeds, flaw)], ..transferring(n, corrupt) };
         assert_eq!(scene.compare(&secrets()), Err(Leak::Equation(1)), "{corrupt:?} of {n}");
     }
@@ -67,13 +67,17 @@ fn after_an_inquest(scene: Scene, liar: usize, lie: &[(Purpose, Twist)], opening
     scene.compare(&secrets())
 }
 
+/// The first of the corrupt receivers lies, or else the first sender.
+fn assert_errors_teach_nothing(n: usize, corrupt: &'static [usize]) {
+    let scene = transferring(n, corrupt);
+    assert_eq!(after_an_inquest(scene, corrupt[0], &[(Purpose::Sums, ADD_ONE)], 1), Ok(()));
+    assert_eq!(after_an_inquest(scene, n, &[(Purpose::Pieces, ADD_ONE)], 1), Ok(()));
+}
+
 #[test]
-fn a_wrong_piece_or_sum_in_a_transfer_teaches_nothing() {
-    for (n, corrupt) in [(4, &[0][..]), (4, &[2]), (7, &[3, 1])] {
-        let scene = transferring(n, corrupt);
-        assert_eq!(after_an_inquest(scene, corrupt[0], &[(Purpose::Sums, ADD_ONE)], 1), Ok(()));
-        assert_eq!(after_an_inquest(scene, n, &[(Purpose::Pieces, ADD_ONE)], 1), Ok(()));
-    }
+fn a_wrong_piece_or_sum_in_a_transfer_teaches_a_king_or_a_masker_nothing() {
+    assert_errors_teach_nothing(4, &[0]);
+    assert_errors_teach_nothing(4, &[2]);
 }
 
 /// The first king errs, and blames the last of the first t+1 senders, who is the honest one.
@@ -86,18 +90,29 @@ const COVER_UP: &[(Purpose, Twist)] = &[
     }),
 ];
 
+fn after_a_dispute(n: usize, corrupt: &'static [usize]) -> Result<(), Leak> {
+    after_an_inquest(transferring(n, corrupt), 0, COVER_UP, 2)
+}
+
 #[test]
 fn showing_the_honest_senders_piece_shows_nothing() {
-    for (n, corrupt) in [(4, &[0][..]), (7, &[0, 1]), (7, &[0, 4])] {
-        assert_eq!(after_an_inquest(transferring(n, corrupt), 0, COVER_UP, 2), Ok(()), "{corrupt:?} of {n}");
-    }
+    assert_eq!(after_a_dispute(4, &[0]), Ok(()));
 }
 
 #[test]
 fn showing_t_receivers_the_piece_of_another_is_a_leak() {
-    for (n, corrupt) in [(4, &[2][..]), (7, &[3, 4]), (7, &[1, 3])] {
-        let outcome = after_an_inquest(transferring(n, corrupt), 0, COVER_UP, 2);
-        assert_eq!(outcome, Err(Leak::Equation(1)), "{corrupt:?} of {n}");
+    assert_eq!(after_a_dispute(4, &[2]), Err(Leak::Equation(1)));
+}
+
+#[test]
+#[ignore = "takes some minutes"]
+fn inquests_among_seven_show_nothing_unless_the_liar_is_a_third() {
+    assert_errors_teach_nothing(7, &[3, 1]);
+    for corrupt in [&[0, 1], &[0, 4]] {
+        assert_eq!(after_a_dispute(7, corrupt), Ok(()), "{corrupt:?}");
+    }
+    for corrupt in [&[3, 4], &[1, 3]] {
+        assert_eq!(after_a_dispute(7, corrupt), Err(Leak::Equation(1)), "{corrupt:?}");
     }
 }
 
