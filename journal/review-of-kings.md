@@ -68,7 +68,6 @@ What held:
   is why `PublicSums` must serve nothing else: it would open an unproved product.
 - **Folding by eight** states 14 coefficients a round, each under a pad of its own, and 128 pads reach 2^27 elements.
 - **The home's probes** each open whether a digit is above a value that earlier probes fix, so the digit tells them all.
-- **The allocator** picks by size alone, and moves a block that grows or shrinks across the line.
 
 What is left:
 

@@ -110,9 +110,7 @@ impl Audit {
                     crew.contains(a) && went_on.iter().any(|(b, other)| task.computes(**b) && its != other)
                 });
                 let spoilt = running.sim.record.verdicts.iter().any(|(_, v)| v.plan == *plan && v.culprit != liar);
-                let senders_speak_next =
-                    task.senders.is_some() && matches!(lie.at.purpose, Purpose::Shares | Purpose::Sums);
-                let crew_speaks_next = !lie.at.purpose.opens() && !senders_speak_next;
+                let crew_speaks_next = !lie.at.purpose.opens() && lie.at.purpose != Purpose::Shares;
                 split && crew_speaks_next && !spoilt && undisturbed(*planned_at)
             }
             Attack::FalseAccuser => seen.rejected.get(&(attempt, liar)).is_some_and(|&at| undisturbed(at + TIMEOUT)),
