@@ -34,9 +34,23 @@ pub fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
 
 /// Runs work that computes or waits for the disk, off the threads that serve links.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
+    match spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
         Ok(done) => done,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         Err(Err(_shutting_down)) => std::future::pending().await,
     }
+}
+
+/// Starts such work, which is finished whether or not anybody waits for it. Nothing else may start a thread: in the simulator
+/// there is only one.
+pub fn spawn_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> tokio::task::JoinHandle<T> {
+    let Some(simulator) = ledgerline_net::simulator::installed() else { return tokio::task::spawn_blocking(work) };
+    // Boxed, or every kind of work would have a second kind of task compiled for it.
+    let work: Box<dyn FnOnce() -> T + Send> = Box::new(work);
+    tokio::spawn(async move {
+        simulator.before_work().await;
+        let done = work();
+        simulator.after_work().await;
+        done
+    })
 }

@@ -166,6 +166,12 @@ impl Council {
     }
 }
 
+impl From<mpsc::Receiver<CertifiedBlock>> for Blocks {
+    fn from(blocks: mpsc::Receiver<CertifiedBlock>) -> Self {
+        Self(blocks)
+    }
+}
+
 impl Blocks {
     /// The next block, or `None` once the member has stopped. No block is lost if this is cancelled.
     pub async fn next(&mut self) -> Option<CertifiedBlock> {

@@ -20,7 +20,7 @@ use crate::config::Seats;
 use crate::keys::Keys;
 use crate::mesh::{Receiver, Sender};
 
-const NAMESPACE: &[u8] = b"ledgerline council endorsement";
+pub const NAMESPACE: &[u8] = b"ledgerline council endorsement";
 /// How many of each member's latest parts are kept.
 const KEPT: usize = 4;
 /// A part goes out this many times, this far apart, before its member gives up.

@@ -92,7 +92,6 @@ pub fn erase(folder: &Path) -> io::Result<()> {
 }
 
 /// The keys of a whole council, from a trusted dealer.
-#[cfg(test)]
 pub fn dealt(size: u64) -> Vec<Keys> {
     use commonware_cryptography::bls12381::{dkg::feldman_desmedt::deal, primitives::sharing::Mode};
     use commonware_cryptography::{Signer, ed25519};

@@ -1,5 +1,7 @@
 //! One program's end of all its links.
 
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -12,6 +14,7 @@ use crate::host::Nobody;
 use crate::outbound::{Link, Links};
 use crate::outbox::Outgoing;
 use crate::shared::Shared;
+use crate::simulator::{self, Arrivals};
 use crate::{CallError, Config, Host, Peer, inbound, lock};
 
 /// Totals since the endpoint started. Bytes include frame headers, and not those of TLS and TCP.
@@ -23,6 +26,30 @@ pub struct Traffic {
     pub received: u64,
     /// Messages, outgoing or incoming, that this endpoint threw away.
     pub dropped: u64,
+}
+
+/// A port that has been taken.
+pub enum Listener {
+    /// A real one.
+    Tcp(TcpListener),
+    /// One of the simulator's.
+    Simulated(Arrivals),
+}
+
+impl Listener {
+    /// Takes a port.
+    pub async fn bind(address: SocketAddr) -> io::Result<Self> {
+        match simulator::installed() {
+            None => TcpListener::bind(address).await.map(Self::Tcp),
+            Some(simulator) => Ok(Self::Simulated(simulator.bind(address))),
+        }
+    }
+}
+
+impl From<TcpListener> for Listener {
+    fn from(listener: TcpListener) -> Self {
+        Self::Tcp(listener)
+    }
 }
 
 /// Sends, calls and listens under one key. Its links close when its last clone is dropped.
@@ -54,8 +81,12 @@ impl Endpoint {
     }
 
     /// Takes links from `listener`, and gives the host what arrives on them.
-    pub fn listen(&self, listener: TcpListener) {
-        self.shared.spawn(inbound::listen(self.shared.clone(), listener));
+    pub fn listen(&self, listener: impl Into<Listener>) {
+        let shared = self.shared.clone();
+        match listener.into() {
+            Listener::Tcp(listener) => self.shared.spawn(inbound::listen(shared, listener)),
+            Listener::Simulated(arrivals) => self.shared.spawn(inbound::listen_simulated(shared, arrivals)),
+        }
     }
 
     /// Sends a message, without waiting. It is lost if the peer is unreachable or too far behind, and otherwise arrives

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::io::AsyncRead;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
@@ -19,8 +19,8 @@ use crate::party::{Owner, Party};
 use crate::reader::{Incoming, Reader, Shed};
 use crate::seats::Seats;
 use crate::shared::Shared;
-use crate::tls::Stream;
-use crate::{Cap, Standing};
+use crate::simulator::Arrivals;
+use crate::{Cap, Config, Peer, Standing};
 
 /// Accepting fails when descriptors run out; trying again at once would spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -32,8 +32,7 @@ const MOST_CHARGED: usize = 4 << 20;
 pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener) {
     let config = &shared.config;
     let handshakes = Seats::new(Cap { each: config.handshakes, all: config.handshakes });
-    let standings = [Standing::Node, Standing::Client, Standing::Stranger];
-    let links = Arc::new(standings.map(|standing| Seats::new(config.limits(standing).links)));
+    let links = Arc::new(seats_by_standing(config));
     loop {
         let Ok((socket, address)) = listener.accept().await else {
             sleep(ACCEPT_PAUSE).await;
@@ -42,12 +41,7 @@ pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener) {
         let (seat, links, task) = (handshakes.take(Owner::at(address.ip()), None), links.clone(), shared.clone());
         shared.spawn(async move {
             match seat.hold(timeout(task.config.connect, Box::pin(task.tls.accept(socket)))).await {
-                Some(Ok(Ok((peer, stream)))) => {
-                    let (party, standing) = (Party { key: peer, address: address.ip() }, task.host.standing(&peer));
-                    let seat = links[standing as usize].take(party.owner(standing), Some(peer));
-                    let ended = seat.hold(serve(task, party, stream)).await;
-                    tracing::trace!(?peer, ?ended, "link closed");
-                }
+                Some(Ok(Ok((key, stream)))) => admit(task, links, Party { key, address: address.ip() }, stream).await,
                 Some(Ok(Err(error))) => tracing::debug!(%address, %error, "handshake failed"),
                 Some(Err(_)) | None => tracing::debug!(%address, "handshake too slow"),
             }
@@ -55,7 +49,26 @@ pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener) {
     }
 }
 
-async fn serve(shared: Arc<Shared>, peer: Party, stream: Stream) -> io::Result<()> {
+pub(crate) async fn listen_simulated(shared: Arc<Shared>, mut arrivals: Arrivals) {
+    let links = Arc::new(seats_by_standing(&shared.config));
+    while let Some((Peer { key, address }, socket)) = arrivals.recv().await {
+        shared.spawn(admit(shared.clone(), links.clone(), Party { key, address: address.ip() }, socket));
+    }
+}
+
+fn seats_by_standing(config: &Config) -> [Seats; 3] {
+    [Standing::Node, Standing::Client, Standing::Stranger].map(|standing| Seats::new(config.limits(standing).links))
+}
+
+/// Serves a link whose peer has proved its key, for as long as it keeps its place among the `links`.
+async fn admit(shared: Arc<Shared>, links: Arc<[Seats; 3]>, party: Party, stream: impl AsyncRead + AsyncWrite) {
+    let standing = shared.host.standing(&party.key);
+    let seat = links[standing as usize].take(party.owner(standing), Some(party.key));
+    let ended = seat.hold(serve(shared, party, stream)).await;
+    tracing::trace!(peer = ?party.key, ?ended, "link closed");
+}
+
+async fn serve(shared: Arc<Shared>, peer: Party, stream: impl AsyncRead + AsyncWrite) -> io::Result<()> {
     let (read, mut write) = tokio::io::split(stream);
     let outbox = Arc::<Outbox>::default();
     let server =

@@ -22,11 +22,12 @@ mod quota;
 mod reader;
 mod seats;
 mod shared;
+pub mod simulator;
 mod tls;
 mod turnstile;
 
 pub use config::{Cap, Config, Limits, Standing};
-pub use endpoint::{Endpoint, Traffic};
+pub use endpoint::{Endpoint, Listener, Traffic};
 pub use error::CallError;
 pub use host::{BoxFuture, Host};
 pub use peer::Peer;

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::io::AsyncRead;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -16,7 +16,7 @@ use crate::outbox::{Outbox, Outgoing};
 use crate::party::Party;
 use crate::reader::{Reader, Shed};
 use crate::shared::Shared;
-use crate::{CallError, Peer, Standing, lock};
+use crate::{CallError, Peer, Standing, lock, simulator};
 
 /// The pause after a failure. It does not grow: a restarted peer should be found at once, and a dead one is dialled
 /// only while somebody keeps sending to it.
@@ -101,7 +101,19 @@ impl Link {
 
     /// One connection, from dialling until it is idle or broken.
     async fn connection(&self, shared: &Shared, peer: Peer) -> Result<(), CallError> {
-        let stream = timeout(shared.config.connect, shared.tls.connect(peer)).await;
+        match simulator::installed() {
+            None => self.connection_by(shared, peer, || shared.tls.connect(peer)).await,
+            Some(simulator) => self.connection_by(shared, peer, || simulator.connect(shared.key, peer)).await,
+        }
+    }
+
+    async fn connection_by<S: AsyncRead + AsyncWrite, F: Future<Output = Result<S, CallError>>>(
+        &self,
+        shared: &Shared,
+        peer: Peer,
+        dial: impl FnOnce() -> F,
+    ) -> Result<(), CallError> {
+        let stream = timeout(shared.config.connect, dial()).await;
         let (read, mut write) = tokio::io::split(stream.map_err(|_| CallError::Unreachable(io::ErrorKind::TimedOut))??);
         tokio::select! {
             ended = self.outbox.drain(&mut write, shared, || lock(&self.calls).waiting.is_empty()) => ended,

@@ -30,6 +30,7 @@ mod witness;
 use ledgerline_client::{blocking, lock};
 
 pub use config::Config;
+pub use council::Engine;
 pub use folder::{Folder, Lock};
 pub use keyring::Keyring;
 pub use limits::Limits;

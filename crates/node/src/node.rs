@@ -65,7 +65,7 @@ impl Node {
 
     /// Its seat in the sitting term of the council.
     pub fn council_seat(&self) -> Option<ledgerline_council::Council> {
-        self.chamber.seat()
+        self.chamber.council()
     }
 
     /// Waits for a state from the last few seconds. What a node finds on its disk may be old, so it signs nothing before.

@@ -2,8 +2,12 @@
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::Instant;
 
-use governor::{DefaultKeyedRateLimiter, Quota};
+use governor::clock::MonotonicClock;
+use governor::middleware::NoOpMiddleware;
+use governor::state::keyed::HashMapStateStore;
+use governor::{Quota, RateLimiter};
 use ledgerline_client::Replica;
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Entry, Snapshot, State};
@@ -68,16 +72,19 @@ impl Rehearsal {
     }
 }
 
+/// On the system's clock. The default one counts the processor's cycles, which do not stop for the simulator.
+type Limiter = RateLimiter<PublicKey, HashMapStateStore<PublicKey>, MonotonicClock, NoOpMiddleware<Instant>>;
+
 /// Only keys that a member group has vouched for get this far.
 struct Rations {
-    signers: DefaultKeyedRateLimiter<PublicKey>,
+    signers: Limiter,
     /// For the contacts of each group's nodes together, since a group can make any number of signers.
-    groups: DefaultKeyedRateLimiter<PublicKey>,
+    groups: Limiter,
 }
 
 impl Rations {
     fn new() -> Self {
-        let limiter = || DefaultKeyedRateLimiter::keyed(Quota::per_second(RATE).allow_burst(BURST));
+        let limiter = || Limiter::hashmap_with_clock(Quota::per_second(RATE).allow_burst(BURST), MonotonicClock);
         Self { signers: limiter(), groups: limiter() }
     }
 

@@ -10,7 +10,7 @@ use ledgerline_client::files::{self, FileError};
 use ledgerline_client::{Follower, Replica};
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::{Councillor, Rejection};
-use ledgerline_net::Endpoint;
+use ledgerline_net::{Endpoint, Listener};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -75,7 +75,7 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     let node = open(folder, dispatch.clone(), tap)?;
     node.tap.started(&node);
     let address = node.config.listens_on();
-    let listener = TcpListener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;
+    let listener = Listener::bind(address).await.map_err(|error| NodeError::Listen(address, error))?;
 
     let seating = Arc::new(Seating::new(node.clone()));
     let workers = Tasks::new(node.clone(), node.tap.conduct());

@@ -8,7 +8,7 @@ use ledgerline_committee::{Conduct, Honest, Keys, Place, PublicKey, Task};
 use ledgerline_ledger::Entry;
 use ledgerline_net::BoxFuture;
 
-use crate::Node;
+use crate::{Engine, Node};
 
 /// Sits between a node and the others. Every method changes nothing by default.
 pub trait Tap: Send + Sync {
@@ -19,6 +19,11 @@ pub trait Tap: Send + Sync {
 
     /// The node is about to listen.
     fn started(&self, _node: &Arc<Node>) {}
+
+    /// What stands in for the node's engine in a term that never ends, and its blocks from a height on.
+    fn engine(&self, _from_height: u64) -> Option<(Arc<dyn Engine>, ledgerline_council::Blocks)> {
+        None
+    }
 
     /// The node is about to start its engine for a term of the council.
     fn convening(&self, _config: &mut ledgerline_council::Config) {}

@@ -4,16 +4,18 @@
 //! council ports: the next is up before the last block, and the old stays until the next has made its first.
 
 mod duties;
+mod engine;
 mod seats;
 
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use ledgerline_council::{Config, Convened, Council, Member, Successor};
 use ledgerline_ledger::Councillor;
 use tokio::sync::watch;
 
 pub(crate) use self::duties::read_letter;
+pub use self::engine::Engine;
 pub(crate) use self::seats::run;
 use crate::{Folder, NodeError, lock};
 
@@ -21,6 +23,7 @@ use crate::{Folder, NodeError, lock};
 #[derive(Default)]
 pub(crate) struct Chamber {
     sitting: Mutex<Option<Council>>,
+    stand_in: OnceLock<Arc<dyn Engine>>,
     /// This node as a nominee, by term: while it reads its letters, and then once it has its share.
     successor: Arc<tokio::sync::Mutex<Option<(u32, Successor)>>>,
     incoming: Mutex<Option<(u32, Convened)>>,
@@ -30,7 +33,12 @@ pub(crate) struct Chamber {
 
 impl Chamber {
     /// This node's seat in the sitting term.
-    pub fn seat(&self) -> Option<Council> {
+    pub fn seat(&self) -> Option<Arc<dyn Engine>> {
+        self.council().map(|council| Arc::new(council) as _).or_else(|| self.stand_in.get().cloned())
+    }
+
+    /// The same, unless it is a stand-in.
+    pub fn council(&self) -> Option<Council> {
         lock(&self.sitting).clone()
     }
 }

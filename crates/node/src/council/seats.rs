@@ -22,6 +22,11 @@ const ROOM: u64 = 4 * ledgerline_council::MAX_BLOCK_BYTES as u64;
 /// Keeps this node's engines and duties in step with the state, for ever. A seat that fails, as on a damaged or full
 /// disk, costs the council a vote for a while, and the rest of the node nothing.
 pub async fn run(node: Arc<Node>) -> Result<(), NodeError> {
+    if let Some((engine, blocks)) = node.tap.engine(node.replica().current().tip.height + 1) {
+        node.chamber.stand_in.get_or_init(|| engine);
+        feed(node, 0, blocks).await;
+        return Err(Error::Crashed.into());
+    }
     let (mut states, mut secured) = (node.replica().watch(), node.log.secured.subscribe());
     let mut usher = Usher::default();
     loop {
@@ -79,7 +84,7 @@ impl Usher {
         self.feed.shutdown().await;
         self.dismiss().await;
         (self.failures, self.setback) = (0, None);
-        self.outgoing = node.chamber.seat();
+        self.outgoing = node.chamber.council();
         let seated = council.has(node.network(), &node.id());
         tracing::info!(term = council.term(), height = current.tip.height, seated, "a council sits");
         match seated {
@@ -163,7 +168,7 @@ impl Usher {
         let council = current.state.council();
         let step = (council.issued(), discriminant(council.rotation()));
         if let Rotation::Closing { .. } = council.rotation() {
-            return node.chamber.seat().iter().for_each(Council::close);
+            return node.chamber.council().iter().for_each(Council::close);
         } else if self.step.replace(step) == Some(step) {
             return;
         }

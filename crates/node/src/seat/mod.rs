@@ -294,7 +294,7 @@ impl Seat {
             let seat = self.clone();
             blocking(move || seat.take(records, resharings)).await;
             let store = self.store.clone();
-            tokio::task::spawn_blocking(move || {
+            ledgerline_client::spawn_blocking(move || {
                 store.tidy().inspect_err(|error| tracing::warn!(%error, "cannot merge"))
             });
         }
