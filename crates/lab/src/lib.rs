@@ -11,3 +11,4 @@ pub mod rehearsal;
 pub mod sim;
 pub mod sweep;
 pub mod trial;
+pub mod world;

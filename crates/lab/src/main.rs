@@ -1,5 +1,7 @@
 //! The lab's commands.
 
+mod interpose;
+
 use std::ffi::OsString;
 use std::fmt::Display;
 use std::num::NonZero;
@@ -12,9 +14,9 @@ use clap::Parser;
 use ledgerline_cli::LINK_THREADS;
 use ledgerline_lab::bench::{core, jobs};
 use ledgerline_lab::corrupt::Orders;
-use ledgerline_lab::flood;
 use ledgerline_lab::sweep::Sweep;
 use ledgerline_lab::trial::Trial;
+use ledgerline_lab::{flood, world};
 use serde::Serialize;
 
 /// Attacks and measures Ledgerline.
@@ -57,6 +59,8 @@ enum Command {
         /// The seed
         seed: u64,
     },
+    /// Simulate whole networks with their clients and faults, one for each seed, and check the promises
+    World(world::Options),
     /// Contribute and ask while nodes fail, and check the clients' record against docs/promises.md
     #[command(disable_help_flag = true)]
     Soak {
@@ -150,6 +154,7 @@ fn run(command: Command) -> anyhow::Result<()> {
             println!("{trial:?}");
             println!("{:?}", trial.run()?);
         }
+        Command::World(options) => options.run()?,
         Command::Soak { options } => soak(&options)?,
         Command::Bench { part: Some(BenchPart::Core(options)), json, .. } => {
             print(&core::Report::measure(&options)?, json)?

@@ -1,8 +1,8 @@
 //! Lying about what is held.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::path::Path;
+use std::fs::{self, DirEntry, File};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,16 +16,29 @@ const MEMORY: Duration = Duration::from_millis(500);
 
 /// Empties every segment under a node's data folder, soon after it is written.
 pub fn keep_losing(data: &Path) {
-    let list = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
     loop {
-        for file in list(&data.join("seats")).flat_map(|seat| list(&seat.path().join("shares"))) {
+        for file in segments(data) {
             let age = file.metadata().ok().filter(|it| it.len() > 0).and_then(|it| it.modified().ok()?.elapsed().ok());
-            if age > Some(MEMORY) && file.file_name() != "key" {
+            if age > Some(MEMORY) {
                 _ = File::options().write(true).truncate(true).open(file.path());
             }
         }
         std::thread::sleep(MEMORY / 4);
     }
+}
+
+/// The same in the simulator, where files' times are not the clock's.
+pub async fn keep_losing_in_virtual_time(data: PathBuf) {
+    loop {
+        let seen = Vec::from_iter(segments(&data).flat_map(|file| File::options().write(true).open(file.path())));
+        tokio::time::sleep(MEMORY).await;
+        seen.iter().for_each(|file| _ = file.set_len(0));
+    }
+}
+
+fn segments(data: &Path) -> impl Iterator<Item = DirEntry> {
+    let list = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten();
+    list(data.join("seats")).flat_map(move |seat| list(seat.path().join("shares"))).filter(|it| it.file_name() != "key")
 }
 
 /// Finds out what others hold by calling the roll itself, and offers the same.

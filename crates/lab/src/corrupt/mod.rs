@@ -21,7 +21,7 @@ use ledgerline_node::Folder;
 use serde::{Deserialize, Serialize};
 
 pub use self::council::Treason;
-use self::rogue::Rogue;
+pub(crate) use self::rogue::Rogue;
 use crate::liar::Attack;
 
 /// The file in a node's folder that tells this program how to lie. `ledgerline` never reads it.
@@ -38,7 +38,7 @@ pub enum Kind {
     Council(Treason),
 }
 
-/// A way to misbehave that the simulator knows nothing of.
+/// A way to misbehave outside any one task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 pub enum Vice {
     /// Signs for shares, loses them, and never says so.
@@ -110,6 +110,12 @@ pub struct Orders {
 }
 
 impl Orders {
+    /// What `corrupt` would give, with no options, to a node that is in no folder of a local network.
+    pub(crate) fn usual(kind: Kind) -> Self {
+        let (dir, index, with) = Default::default();
+        Self { dir, index, kind, one_in: 1, every: 1_000_000, with, delay: Duration::from_millis(900) }
+    }
+
     /// Stops the node if it runs, and starts it again as a liar. It stays one until it is killed.
     pub async fn carry_out(mut self) -> anyhow::Result<()> {
         self.dir = std::path::absolute(&self.dir)?;

@@ -24,6 +24,7 @@ use super::values::{Colluder, LastWord, Needle};
 use super::{Kind, Orders, Vice, home};
 use crate::liar::{Liar, LyingTap};
 use crate::sim;
+use crate::world::system;
 
 /// How many of its latest places in tasks a liar remembers. In older ones it is honest.
 const PLACES: usize = 4096;
@@ -58,6 +59,11 @@ impl Rogue {
         };
         let (node, places, gateway, traitor) = Default::default();
         Arc::new_cyclic(|this| Self { orders, accomplices, liar, node, places, gateway, traitor, this: this.clone() })
+    }
+
+    /// What keeps a record of its lies, if they are a member's.
+    pub fn liar(&self) -> Option<&Liar> {
+        self.liar.as_deref()
     }
 
     fn is(&self, vice: Vice) -> bool {
@@ -124,7 +130,9 @@ impl Tap for Rogue {
 
     fn started(&self, node: &Arc<Node>) {
         _ = self.node.set(node.clone());
-        if self.forgets() {
+        if self.forgets() && system::is_simulated() {
+            tokio::spawn(holdings::keep_losing_in_virtual_time(node.folder().data()));
+        } else if self.forgets() {
             let data = node.folder().data();
             std::thread::spawn(move || holdings::keep_losing(&data));
         } else if let Kind::Council(treason) = self.orders.kind {

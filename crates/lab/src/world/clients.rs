@@ -1,0 +1,151 @@
+//! Drivers and an analyst, who use the real client, and the record of what they sent and got back.
+
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use ledgerline_client::saving::{Courier, Driver};
+use ledgerline_client::{Client, Scope, lock};
+use ledgerline_committee::SigningKey;
+use ledgerline_ledger::{Enrolment, Entry, Position, Role, Signed, Vouch};
+use ledgerline_net::Peer;
+use ledgerline_query::{Answer, Question, Trip};
+use ledgerline_sharing::Seed;
+
+use super::kernel;
+use super::links::{self, Line};
+use super::nodes::Nodes;
+use super::promises::Query;
+use super::system::now;
+
+/// How many machines the drivers use.
+const PHONES: usize = 2;
+
+#[derive(Default)]
+pub struct Record {
+    pub contributions: Vec<Contribution>,
+    pub jobs: Vec<Job>,
+}
+
+/// When something ended and how, once it has.
+type Outcome<T> = Option<(Duration, Result<T, String>)>;
+
+pub struct Contribution {
+    pub driver: usize,
+    pub trips: Vec<Trip>,
+    pub sent: Duration,
+    /// Its receipt's position.
+    pub outcome: Outcome<Position>,
+}
+
+pub struct Job {
+    pub query: Query,
+    pub asked: Duration,
+    /// The version that was asked for, if any.
+    pub named: Option<Position>,
+    /// Its version and answer.
+    pub outcome: Outcome<(Position, Answer)>,
+    /// The longest chain of messages that led to its answer. It counts from the last time that a job was asked with none open.
+    pub hops: u32,
+}
+
+impl Record {
+    /// How many contributions and jobs have not ended.
+    pub fn open(&self) -> (usize, usize) {
+        let contributions = self.contributions.iter().filter(|it| it.outcome.is_none()).count();
+        (contributions, self.jobs.iter().filter(|it| it.outcome.is_none()).count())
+    }
+
+    pub fn receipts(&self) -> impl Iterator<Item = (&Contribution, Duration, Position)> {
+        self.contributions
+            .iter()
+            .filter_map(|it| Some((it, it.outcome.as_ref()?.0, *it.outcome.as_ref()?.1.as_ref().ok()?)))
+    }
+}
+
+/// A machine with a client on it.
+#[derive(Clone)]
+struct Device {
+    machine: usize,
+    key: SigningKey,
+    client: Arc<OnceLock<(Client, Courier)>>,
+}
+
+impl Device {
+    fn start(nodes: &Nodes, line: Line) -> Self {
+        let (machine, key) = (kernel::with(|kernel| kernel.add(line)), SigningKey::new(&Seed::fresh()));
+        let device = Self { machine, key, client: Arc::default() };
+        let (own, network) = (device.clone(), nodes.network.clone());
+        let enrolment = Enrolment::new(&network, &nodes.founders.enrolment, own.key.public());
+        let hints = vec![Peer { key: nodes.all[0].id, address: links::address(0) }];
+        kernel::start(machine, async move {
+            let client = Client::start(network, &own.key, None, hints);
+            own.client.get_or_init(|| (client.clone(), Courier::new(client, enrolment)));
+        });
+        kernel::run_until(now(), || false);
+        device
+    }
+
+    fn parts(&self) -> &(Client, Courier) {
+        self.client.get().expect("it has started")
+    }
+}
+
+pub struct Clients {
+    pub record: Arc<Mutex<Record>>,
+    analyst: Device,
+    phones: [Device; PHONES],
+    enrolment: SigningKey,
+    secrets: Seed,
+}
+
+impl Clients {
+    /// Starts the machines, and has a member group vouch for the analyst.
+    pub fn start(nodes: &Nodes, line: Line) -> Self {
+        let analyst = Device::start(nodes, line);
+        let vouch = Vouch { key: analyst.key.public(), role: Role::Analyst };
+        let (entry, client) =
+            (Entry::Analyst(Signed::new(&nodes.network, &nodes.founders.groups[0], vouch)), analyst.parts().0.clone());
+        kernel::spawn(analyst.machine, async move {
+            client.ready().await;
+            _ = client.submit(&entry).await;
+        });
+        let (phones, enrolment) =
+            (std::array::from_fn(|_| Device::start(nodes, line)), nodes.founders.enrolment.clone());
+        Self { record: Arc::default(), analyst, phones, enrolment, secrets: Seed::fresh() }
+    }
+
+    /// Has a driver contribute, from a phone that remembers nothing of it. Its last contribution may still be under way.
+    pub fn contribute(&self, driver: usize, trips: Vec<Trip>) {
+        let (record, index) = (self.record.clone(), lock(&self.record).contributions.len());
+        lock(&record).contributions.push(Contribution { driver, trips: trips.clone(), sent: now(), outcome: None });
+        let (phone, secret) = (self.phones[index % PHONES].clone(), self.secrets.derive(&driver));
+        let mut driver =
+            Driver::new(&secret, |pseudonym| Enrolment::new(phone.parts().0.network(), &self.enrolment, pseudonym));
+        kernel::spawn(phone.machine, async move {
+            let (client, courier) = phone.parts();
+            client.ready().await;
+            let outcome = courier.contribute(&mut driver, trips).await.map(|receipt| receipt.position);
+            lock(&record).contributions[index].outcome = Some((now(), outcome.map_err(|error| error.to_string())));
+        });
+    }
+
+    pub fn ask(&self, query: Query, named: Option<Position>) {
+        let (record, index, analyst) = (self.record.clone(), lock(&self.record).jobs.len(), self.analyst.clone());
+        if lock(&record).open().1 == 0 {
+            kernel::with(links::forget_hops);
+        }
+        lock(&record).jobs.push(Job { query, asked: now(), named, outcome: None, hops: 0 });
+        kernel::spawn(analyst.machine, async move {
+            let (client, question) = (&analyst.parts().0, Question::Sql(query.sql().into()));
+            let outcome = async {
+                let job =
+                    client.ask(&analyst.key, question.clone(), Scope { version: named, ..Scope::default() }).await?;
+                anyhow::Ok((client.admission(job).await?, client.answer(job, &question, drop).await?))
+            };
+            let outcome = outcome.await.map_err(|error| error.to_string());
+            let job = &mut lock(&record).jobs[index];
+            job.outcome = Some((now(), outcome));
+            job.hops = kernel::with(|kernel| kernel.machines[analyst.machine].line.hops - kernel.meter.hops_before);
+        });
+    }
+}

@@ -1,0 +1,23 @@
+//! Whole networks in one thread and in virtual time, from a seed: real nodes and real clients, on simulated machines.
+//!
+//! A [`Scenario`] says what the network is, what its clients do and what goes wrong. Running it checks the promises against
+//! the clients' record, and gives a [`Report`]. A process can run only one, and must be `ledgerline-lab`, which puts
+//! [`system`] beneath the standard library. See `docs/simulator.md`.
+
+mod clients;
+mod command;
+mod council;
+mod disk;
+mod kernel;
+mod links;
+mod nodes;
+mod promises;
+mod report;
+mod run;
+mod scenario;
+pub mod system;
+mod tap;
+
+pub use self::command::Options;
+pub use self::report::Report;
+pub use self::scenario::Scenario;

@@ -1,0 +1,164 @@
+//! Founding a simulated network, and starting and stopping its nodes. A node's machine has the node's number.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use ledgerline_client::lock;
+use ledgerline_committee::{PublicKey, SigningKey};
+use ledgerline_council::Notary;
+use ledgerline_ledger::{Charter, CouncilSeat, Network, Parameters, Role, Signed, Vouch};
+use ledgerline_node::{Config, Folder, Tap, Untapped};
+use ledgerline_query::Schema;
+use ledgerline_sharing::Seed;
+
+use super::council::Council;
+use super::disk::{Disk, Image};
+use super::links::{self, Line};
+use super::system::now;
+use super::tap::{Sightings, Watcher};
+use super::{Scenario, kernel};
+use crate::corrupt::{Kind, Orders, Rogue};
+
+/// How often Linux writes out what nobody has synced.
+const WRITE_BACK: Duration = Duration::from_secs(30);
+
+/// The keys of the cooperative.
+pub struct Founders {
+    pub groups: Vec<SigningKey>,
+    pub enrolment: SigningKey,
+}
+
+pub struct Nodes {
+    pub network: Arc<Network>,
+    pub founders: Founders,
+    pub council: Arc<Council>,
+    pub sightings: Arc<Mutex<Sightings>>,
+    pub all: Vec<Volunteer>,
+    /// Noting every sync is slow, and of no use unless the power may fail.
+    loses_power: bool,
+}
+
+pub struct Volunteer {
+    pub id: PublicKey,
+    pub lies: Option<Kind>,
+    /// The tap on its present process, if it lies.
+    pub rogue: Option<Arc<Rogue>>,
+    path: PathBuf,
+    /// Its folder, while it is not running.
+    at_rest: Option<Image>,
+    backup: Image,
+}
+
+impl Nodes {
+    /// Makes the charter, and a folder under `root` for each node. The first nodes are the council.
+    pub fn found(scenario: &Scenario, root: &Path) -> anyhow::Result<Self> {
+        let key = || SigningKey::new(&Seed::fresh());
+        let founders = Founders { groups: (0..scenario.committee).map(|_| key()).collect(), enrolment: key() };
+        let folders = Vec::from_iter((0..scenario.lines.len()).map(|index| Folder::new(root.join(index.to_string()))));
+        let ids: Vec<_> = folders.iter().map(Folder::create).collect::<Result<_, _>>()?;
+        let notary = Notary::fresh();
+        let network = Arc::new(Network::new(charter(scenario, &founders, &ids, &notary)?)?);
+
+        let mut all = Vec::new();
+        for (index, (folder, id)) in folders.into_iter().zip(ids).enumerate() {
+            let (round_trip, mbit_s) = scenario.lines[index];
+            let machine = kernel::with(|kernel| kernel.add(Line::new(round_trip, mbit_s)));
+            folder.configure(&Config { council_ports: None, ..Config::at(links::address(machine)) })?;
+            let group = &founders.groups[index % founders.groups.len()];
+            folder.enlist(&network, &Signed::new(&network, group, Vouch { key: id, role: Role::Node }))?;
+            let (path, lies) = (folder.path().to_owned(), scenario.liars.get(&index).copied());
+            all.push(Volunteer {
+                id,
+                lies,
+                rogue: None,
+                at_rest: Some(Image::of(&path)),
+                backup: Image::default(),
+                path,
+            });
+        }
+        let (council, loses_power) = (Council::convene(notary, network.clone()), scenario.loses_power());
+        write_back();
+        Ok(Self { network, founders, council, sightings: Arc::default(), all, loses_power })
+    }
+
+    /// Starts a node, unless it is running.
+    pub fn start(&mut self, index: usize) {
+        let accomplices = self.all.iter().filter(|node| node.lies.is_some()).map(|node| node.id).collect();
+        let node = &mut self.all[index];
+        let Some(image) = node.at_rest.take() else { return };
+        std::fs::remove_dir_all(&node.path).expect("the folder is there");
+        image.write(&node.path);
+        let disk = self.loses_power.then(|| Disk::new(node.path.clone()));
+        kernel::with(|kernel| kernel.machines[index].disk = disk);
+
+        node.rogue = node.lies.map(|kind| Rogue::new(accomplices, Orders::usual(kind)));
+        let inner = node.rogue.clone().map_or(Arc::new(Untapped) as Arc<dyn Tap>, |rogue| rogue);
+        let (folder, sightings) = (Folder::new(node.path.clone()), self.sightings.clone());
+        let tap = Watcher { machine: index, inner, council: self.council.clone(), sightings: sightings.clone() };
+        kernel::start(index, async move {
+            let Err(error) = ledgerline_node::run_tapped(folder, Arc::new(tap)).await;
+            lock(&sightings).failures.push(format!("node {index} stopped: {:#}", anyhow::Error::from(error)));
+        });
+    }
+
+    /// Kills a node's process. All that it wrote stays, unless the power has failed.
+    pub fn kill(&mut self, index: usize) {
+        let node = &mut self.all[index];
+        // Before the process is dropped, since a killed one tidies nothing.
+        node.at_rest.get_or_insert_with(|| {
+            kernel::with(|kernel| match (kernel.machines[index].has_power, &mut kernel.machines[index].disk) {
+                (false, Some(disk)) => disk.cut_power(&mut kernel.coins).clone(),
+                _ => Image::of(&node.path),
+            })
+        });
+        kernel::kill(index);
+        lock(&self.sightings).caught.remove(&index);
+    }
+
+    pub fn cut_power(&mut self, index: usize) {
+        kernel::with(|kernel| kernel.machines[index].has_power = false);
+        self.kill(index);
+    }
+
+    /// Copies all that a node has learnt.
+    pub fn back_up(&mut self, index: usize) {
+        let node = &mut self.all[index];
+        node.backup = node.at_rest.clone().unwrap_or_else(|| Image::of(&node.path)).entry("data").clone();
+    }
+
+    /// Kills a node, and gives it the data of its last backup, or none if it has had none.
+    pub fn restore(&mut self, index: usize) {
+        self.kill(index);
+        let node = &mut self.all[index];
+        *node.at_rest.as_mut().expect("it was just killed").entry("data") = node.backup.clone();
+    }
+}
+
+fn charter(scenario: &Scenario, founders: &Founders, ids: &[PublicKey], notary: &Notary) -> anyhow::Result<Charter> {
+    let names = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect();
+    let seat = |machine: usize| CouncilSeat { id: ids[machine], address: links::address(machine) };
+    Ok(Charter {
+        schema: Schema::new(names(&["accra", "lima", "oslo"]), names(&["bolt", "uber"]))?,
+        parameters: Parameters {
+            committee_size: scenario.committee as u32,
+            epoch_ms: scenario.epoch.as_millis() as u64,
+            grace_ms: (scenario.epoch / 3).min(Duration::from_secs(20)).as_millis() as u64,
+            min_drivers: 1,
+            version_gap: 0,
+            founding_nodes: scenario.founding_nodes as u32,
+        },
+        groups: founders.groups.iter().map(SigningKey::public).collect(),
+        enrolment: founders.enrolment.public(),
+        council: (0..scenario.council).map(seat).collect(),
+        council_key: notary.group_key().0,
+    })
+}
+
+fn write_back() {
+    kernel::with(|kernel| {
+        let powered = kernel.machines.iter_mut().filter(|machine| machine.has_power);
+        powered.filter_map(|machine| machine.disk.as_mut()).for_each(Disk::write_back);
+        kernel.at(now() + WRITE_BACK, write_back);
+    });
+}

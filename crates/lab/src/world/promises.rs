@@ -1,0 +1,120 @@
+//! The promises of `docs/promises.md`, as far as the clients' record and the log can show them.
+
+use std::collections::{BTreeMap, HashSet};
+
+use ledgerline_ledger::{Position, State};
+use ledgerline_query::{Answer, Trip, Value};
+
+use super::clients::{Job, Record};
+use super::nodes::Nodes;
+
+/// How a run failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Violation {
+    #[error("job {job}, at version {version}, answered {got:?} where the receipts give {wanted:?}")]
+    WrongAnswer { job: usize, version: Position, got: Vec<Vec<Value>>, wanted: Vec<Vec<Value>> },
+    #[error("job {job} has version {version}, but {wanted} was asked for or already acknowledged")]
+    WrongVersion { job: usize, version: Position, wanted: Position },
+    #[error("{0} was refused: {1}")]
+    Refused(String, String),
+    #[error("node {0} is honest, and was named")]
+    HonestNamed(usize),
+    #[error("node {0} was caught lying, or lied provably on a calm network, and was never named")]
+    NotNamed(usize),
+    #[error("no progress on a healed network: {0}")]
+    Stuck(String),
+    #[error("{0}")]
+    Crashed(String),
+}
+
+/// A question whose meaning is written out here, without the planner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Query {
+    /// Any trip that is missing, extra or changed shows in it.
+    Totals,
+    Medians,
+    FilteredMedian,
+}
+
+impl Query {
+    pub const ALL: [Self; 3] = [Self::Totals, Self::Medians, Self::FilteredMedian];
+
+    pub fn sql(self) -> &'static str {
+        match self {
+            Self::Totals => "SELECT count(*), sum(distance_m), sum(base_pay_cents) FROM trips",
+            Self::Medians => "SELECT city, median(hourly_pay) FROM trips GROUP BY city",
+            Self::FilteredMedian => {
+                "SELECT median(hourly_pay) FROM trips WHERE platform = 'bolt' AND duration_s >= 300"
+            }
+        }
+    }
+
+    fn rows(self, trips: &[&Trip]) -> Vec<Vec<Value>> {
+        let mut cells = BTreeMap::<_, Vec<&Trip>>::new();
+        for &trip in
+            trips.iter().filter(|it| self != Self::FilteredMedian || (it.platform == "bolt" && it.duration_s >= 300))
+        {
+            cells.entry((self == Self::Medians).then(|| Value::Text(trip.city.clone()))).or_default().push(trip);
+        }
+        let row = |(key, cell): (Option<Value>, Vec<&Trip>)| {
+            let sum = |column: fn(&Trip) -> u32| Value::Integer(cell.iter().map(|trip| i128::from(column(trip))).sum());
+            let mut rates = Vec::from_iter(cell.iter().map(|trip| trip.hourly_pay()));
+            rates.sort_unstable();
+            match self {
+                Self::Totals => vec![sum(|_| 1), sum(|trip| trip.distance_m), sum(|trip| trip.base_pay_cents)],
+                _ => key.into_iter().chain([Value::Integer(rates[(rates.len() - 1) / 2].into())]).collect(),
+            }
+        };
+        cells.into_iter().map(row).collect()
+    }
+}
+
+/// Checks a record in which everything has ended: nothing was refused, each version has all that was acknowledged before its
+/// job was asked, and each answer is exactly that of the receipts up to its version.
+pub fn check_record(record: &Record) -> Result<(), Violation> {
+    for (index, contribution) in record.contributions.iter().enumerate() {
+        if let Some((_, Err(why))) = &contribution.outcome {
+            return Err(Violation::Refused(format!("contribution {index}"), why.clone()));
+        }
+    }
+    record.jobs.iter().enumerate().try_for_each(|(index, job)| check_job(record, index, job))
+}
+
+fn check_job(record: &Record, index: usize, job: &Job) -> Result<(), Violation> {
+    let (version, answer) = match &job.outcome {
+        Some((_, Ok((version, answer)))) => (*version, answer),
+        Some((_, Err(why))) => return Err(Violation::Refused(format!("job {index}"), why.clone())),
+        None => return Ok(()),
+    };
+    let acknowledged = record.receipts().filter(|receipt| receipt.1 <= job.asked).map(|receipt| receipt.2).max();
+    if let Some(wanted) =
+        job.named.map_or(acknowledged.filter(|&it| it > version), |it| Some(it).filter(|&it| it != version))
+    {
+        return Err(Violation::WrongVersion { job: index, version, wanted });
+    }
+    let saved = record.receipts().filter(|receipt| receipt.2 <= version);
+    let distinct: HashSet<_> = saved.flat_map(|(it, ..)| it.trips.iter().map(|trip| (it.driver, trip))).collect();
+    let wanted = job.query.rows(&Vec::from_iter(distinct.into_iter().map(|(_, trip)| trip)));
+    let mut got = if let Answer::Rows(table) = answer { table.rows.clone() } else { Vec::new() };
+    got.sort();
+    if got == wanted { Ok(()) } else { Err(Violation::WrongAnswer { job: index, version, got, wanted }) }
+}
+
+/// The nodes that the log has named, which must all be liars.
+pub fn check_verdicts(nodes: &Nodes, state: &State) -> Result<Vec<usize>, Violation> {
+    let named = Vec::from_iter(
+        (0..nodes.all.len()).filter(|&index| state.verdicts().iter().any(|it| it.node == nodes.all[index].id)),
+    );
+    named
+        .iter()
+        .find(|&&index| nodes.all[index].lies.is_none())
+        .map_or(Ok(named.clone()), |&index| Err(Violation::HonestNamed(index)))
+}
+
+/// The first partition whose sitting committee has no quorum of serving members who hold everything, if there is one.
+pub fn short_of_holders(state: &State) -> Option<u32> {
+    let mut partitions = state.partitions();
+    let short =
+        partitions.find(|it| it.holders().among(state.roster().serving(&it.committee)).count() < it.committee.quorum());
+    short.map(|partition| partition.id.0)
+}

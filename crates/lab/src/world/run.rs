@@ -1,0 +1,238 @@
+//! Playing a scenario: found the network, take its steps, heal it, and demand that everything ends as promised.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::Duration;
+
+use ledgerline_client::lock;
+use ledgerline_query::Trip;
+
+use super::clients::Clients;
+use super::links::Line;
+use super::nodes::Nodes;
+use super::promises::{self, Query, Violation};
+use super::report::{Counts, Phase, Report};
+use super::scenario::Step;
+use super::system::now;
+use super::{Scenario, kernel};
+use crate::liar::{Attack, Lie};
+
+/// How long a healed network may take over anything.
+const PATIENCE: Duration = Duration::from_secs(600);
+/// How often it is looked at meanwhile.
+const GLANCE: Duration = Duration::from_millis(100);
+const RECEIPT_WAIT: Duration = Duration::from_secs(5);
+/// Any one attempt may be given up before it comes to its check, but not so many on a calm network.
+const LIES_FOR_A_VERDICT: usize = 3;
+
+pub struct Run {
+    nodes: Nodes,
+    clients: Clients,
+    /// Made up, and never used twice.
+    trips: Box<dyn Iterator<Item = Trip>>,
+    vanished: BTreeSet<usize>,
+    /// Each with the counts when it began.
+    phases: Vec<(&'static str, Counts)>,
+}
+
+impl Run {
+    /// Plays a scenario on the simulator's thread, with the nodes' folders under `root`.
+    pub fn play(scenario: &Scenario, seed: u64, root: &Path) -> anyhow::Result<Report> {
+        let mut nodes = Nodes::found(scenario, root)?;
+        (0..scenario.founding_nodes).for_each(|node| nodes.start(node));
+        let clients = Clients::start(&nodes, Line::new(scenario.lines[0].0, scenario.lines[0].1));
+        let drivers = ledgerline_trips::synthesize(&nodes.network.charter().schema, u64::MAX, seed);
+        let (trips, phases) = (Box::new(drivers.flat_map(|it| it.trips)), vec![("founding", Counts::default())]);
+        let mut run = Self { nodes, clients, trips, vanished: BTreeSet::new(), phases };
+        let ended = run.take_steps(scenario).and_then(|()| run.heal(scenario));
+        let state = run.nodes.council.current();
+        let named = promises::check_verdicts(&run.nodes, &state.state);
+        Ok(Report {
+            seed,
+            trace: kernel::with(|kernel| kernel.meter.trace()),
+            liars: scenario.liars.len(),
+            named: named.as_ref().map_or(0, Vec::len),
+            handoffs: state.state.partitions().map(|partition| partition.handoffs).sum(),
+            phases: run.phases(),
+            violation: named.and(ended).err().map(|violation| violation.to_string()),
+        })
+    }
+
+    fn take_steps(&mut self, scenario: &Scenario) -> Result<(), Violation> {
+        self.demand(|run| match run.nodes.council.current().state.epoch() {
+            0 => Err(Violation::Stuck("no committees are drawn".into())),
+            _ => Ok(()),
+        })?;
+        self.phases.push(("steps", self.counts()));
+        let mut last = Duration::ZERO;
+        for (time, step) in &scenario.steps {
+            kernel::run_until(now() + (*time - std::mem::replace(&mut last, *time)), || false);
+            self.take(step)?;
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, step: &Step) -> Result<(), Violation> {
+        match *step {
+            Step::Contribute { driver, trips, repeats } => self.contribute(driver, trips, repeats),
+            Step::Ask(query) => self.clients.ask(query, None),
+            Step::Settle => self.settle()?,
+            Step::AwaitReceipt => {
+                let open = || lock(&self.clients.record).open().0;
+                let before = open();
+                kernel::run_until(now() + RECEIPT_WAIT, || open() < before);
+            }
+            Step::Phase(name) => self.phases.push((name, self.counts())),
+            Step::Start(node) if self.vanished.contains(&node) => {}
+            Step::Start(node) => self.nodes.start(node),
+            Step::Kill(node) => self.nodes.kill(node),
+            Step::CutPower(node) => self.nodes.cut_power(node),
+            Step::Fuse(node, syncs) => {
+                kernel::with(|it| it.machines[node].disk.iter_mut().for_each(|disk| disk.fail_after(syncs)))
+            }
+            Step::Pause(node, is_paused) => kernel::with(|kernel| {
+                kernel.machines[node].is_paused = is_paused;
+                kernel.wake(node);
+            }),
+            Step::BackUp(node) => self.nodes.back_up(node),
+            Step::Restore(node) => self.nodes.restore(node),
+            Step::Vanish(node) => {
+                self.vanished.insert(node);
+                self.nodes.cut_power(node);
+            }
+            Step::Decimate(count) => self.decimate(count)?,
+            Step::Partition(ref apart) => kernel::with(|kernel| {
+                kernel
+                    .machines
+                    .iter_mut()
+                    .enumerate()
+                    .for_each(|(index, it)| it.line.side = apart.contains(&index).into());
+            }),
+        }
+        Ok(())
+    }
+
+    /// Only trips that have a receipt are sent again. Otherwise the record could not say which contribution saved them.
+    fn contribute(&mut self, driver: usize, new: usize, repeats: usize) {
+        let record = lock(&self.clients.record);
+        let saved = record.receipts().filter(|receipt| receipt.0.driver == driver).flat_map(|receipt| &receipt.0.trips);
+        let trips = saved.take(repeats).cloned().chain(self.trips.by_ref().take(new)).collect();
+        drop(record);
+        self.clients.contribute(driver, trips);
+    }
+
+    fn decimate(&mut self, count: usize) -> Result<(), Violation> {
+        let current = self.nodes.council.current();
+        let committee = &current.state.partitions().next().expect("committees have been drawn").committee;
+        let outside_council = self.nodes.network.council_size()..self.nodes.all.len();
+        let members =
+            Vec::from_iter(outside_council.filter(|&node| committee.seat_of(&self.nodes.all[node].id).is_some()));
+        members.into_iter().take(count).try_for_each(|node| self.take(&Step::Vanish(node)))
+    }
+
+    /// Brings back every node that has not vanished. Liars go on lying.
+    fn heal(&mut self, scenario: &Scenario) -> Result<(), Violation> {
+        self.phases.push(("healing", self.counts()));
+        self.take(&Step::Partition(Vec::new()))?;
+        for node in 0..scenario.founding_nodes {
+            // A fuse may have outlived the step that was meant to end it.
+            if !kernel::with(|kernel| kernel.machines[node].is_running()) {
+                self.nodes.kill(node);
+            }
+            kernel::with(|kernel| kernel.machines[node].disk = None);
+            self.take(&Step::Start(node))?;
+        }
+        self.settle()?;
+        self.demand(|run| match promises::short_of_holders(&run.nodes.council.current().state) {
+            Some(partition) => Err(Violation::Stuck(format!("partition {partition} has no quorum of holders"))),
+            None => Ok(()),
+        })?;
+
+        self.phases.push(("healed", self.counts()));
+        let lies_before = self.provable_lies();
+        self.contribute(0, 3, 3);
+        self.settle()?;
+        let first_version =
+            lock(&self.clients.record).jobs.iter().find_map(|job| Some(job.outcome.as_ref()?.1.as_ref().ok()?.0));
+        self.clients.ask(Query::Totals, None);
+        self.clients.ask(Query::Totals, first_version);
+        self.settle()?;
+        self.demand_verdicts(&lies_before)
+    }
+
+    /// Whoever an honest node has caught must be named, and so must whoever keeps telling lies that every check catches.
+    fn demand_verdicts(&self, lies_before: &BTreeMap<usize, Vec<Lie>>) -> Result<(), Violation> {
+        let mut owed = BTreeSet::new();
+        for (node, lies) in self.provable_lies() {
+            let attempts = BTreeSet::from_iter(lies[lies_before[&node].len()..].iter().map(|lie| lie.at.attempt));
+            owed.extend((attempts.len() >= LIES_FOR_A_VERDICT).then_some(node));
+        }
+        for (_, caught) in
+            lock(&self.nodes.sightings).caught.iter().filter(|(by, _)| self.nodes.all[**by].lies.is_none())
+        {
+            owed.extend((0..self.nodes.all.len()).filter(|&node| caught.contains(&self.nodes.all[node].id)));
+        }
+        self.demand(|run| {
+            let named = promises::check_verdicts(&run.nodes, &run.nodes.council.current().state)?;
+            owed.iter().find(|node| !named.contains(node)).map_or(Ok(()), |&node| Err(Violation::NotNamed(node)))
+        })
+    }
+
+    fn provable_lies(&self) -> BTreeMap<usize, Vec<Lie>> {
+        let is_provable =
+            |lie: &Lie| matches!(lie.attack, Attack::WrongProduct | Attack::WrongProof | Attack::WrongOpening);
+        let liars =
+            self.nodes.all.iter().enumerate().filter_map(|(node, it)| Some((node, it.rogue.as_ref()?.liar()?.told())));
+        liars.map(|(node, lies)| (node, lies.into_iter().filter(is_provable).collect())).collect()
+    }
+
+    /// Waits for every contribution and job to end, and checks them.
+    fn settle(&self) -> Result<(), Violation> {
+        self.demand(|run| match lock(&run.clients.record).open() {
+            (0, 0) => Ok(()),
+            (contributions, jobs) => {
+                Err(Violation::Stuck(format!("{contributions} contributions and {jobs} jobs never ended")))
+            }
+        })?;
+        promises::check_record(&lock(&self.clients.record))
+    }
+
+    /// Runs the network until a check passes, or has failed for too long.
+    fn demand(&self, check: impl Fn(&Self) -> Result<(), Violation>) -> Result<(), Violation> {
+        let deadline = now() + PATIENCE;
+        loop {
+            if let Some(failure) = lock(&self.nodes.sightings).failures.first() {
+                return Err(Violation::Crashed(failure.clone()));
+            }
+            match check(self) {
+                Err(_) if now() < deadline => _ = kernel::run_until(now() + GLANCE, || false),
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn counts(&self) -> Counts {
+        let sightings = lock(&self.nodes.sightings);
+        Counts {
+            time: now(),
+            bytes: kernel::with(|kernel| kernel.meter.bytes),
+            messages: sightings.messages,
+            tasks: sightings.attempts.len(),
+            attempts: sightings.attempts.values().map(BTreeSet::len).sum(),
+        }
+    }
+
+    fn phases(&self) -> Vec<Phase> {
+        let (record, ends) =
+            (lock(&self.clients.record), self.phases.iter().skip(1).map(|phase| phase.1).chain([self.counts()]));
+        let phase = |(&(name, start), end): (&(&str, Counts), Counts)| {
+            let took =
+                |began: Duration, ended: Duration| (start.time..end.time).contains(&began).then(|| ended - began);
+            let mut receipts = Vec::from_iter(record.receipts().filter_map(|(it, ended, _)| took(it.sent, ended)));
+            receipts.sort();
+            let jobs = record.jobs.iter().filter_map(|job| Some((took(job.asked, job.outcome.as_ref()?.0)?, job.hops)));
+            Phase { name: name.into(), counts: end - start, receipts, jobs: jobs.collect() }
+        };
+        self.phases.iter().zip(ends).map(phase).filter(|phase| !phase.counts.time.is_zero()).collect()
+    }
+}

@@ -1,0 +1,263 @@
+//! What a network is, what its clients do, and what goes wrong with it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use ledgerline_sharing::{Prg, Seed};
+
+use super::promises::Query;
+use crate::corrupt::{Kind, Vice};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// A volunteer's line, as a round trip and Mbit/s, and that of the tenth who are much slower.
+const HOME_LINE: (Duration, u64) = (Duration::from_millis(60), 50);
+const SLOW_LINE: (Duration, u64) = (Duration::from_millis(240), 5);
+
+/// One run's plan.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub(super) committee: usize,
+    pub(super) council: usize,
+    /// The nodes that are started at once. The others wait for a step.
+    pub(super) founding_nodes: usize,
+    pub(super) epoch: Duration,
+    /// Each node's round trip and Mbit/s. Clients have the first node's.
+    pub(super) lines: Vec<(Duration, u64)>,
+    pub(super) liars: BTreeMap<usize, Kind>,
+    /// In order, by the time since the first committees were drawn. The network is healed after the last.
+    pub(super) steps: Vec<(Duration, Step)>,
+}
+
+/// Something that is done to a network.
+#[derive(Clone, Debug)]
+pub(super) enum Step {
+    /// A driver sends so many new trips, and so many of its last ones again.
+    Contribute {
+        driver: usize,
+        trips: usize,
+        repeats: usize,
+    },
+    Ask(Query),
+    /// Later steps are put off until every contribution and job has ended.
+    Settle,
+    /// Later steps are put off until the next receipt, for a few seconds at most.
+    AwaitReceipt,
+    /// The report counts what follows under this name.
+    Phase(&'static str),
+    Start(usize),
+    Kill(usize),
+    CutPower(usize),
+    /// A node's power fails in the middle of writing, after so many more syncs.
+    Fuse(usize, u64),
+    Pause(usize, bool),
+    BackUp(usize),
+    /// A node is killed, and gets its backup's data, or none if it has no backup.
+    Restore(usize),
+    /// A node's power goes for good.
+    Vanish(usize),
+    /// That happens to so many members of the first partition's sitting committee, none of them on the council.
+    Decimate(usize),
+    /// These machines reach only each other.
+    Partition(Vec<usize>),
+}
+
+/// A family of scenarios, of which a seed picks one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Family {
+    /// A small network with up to t liars or lost disks, and any number of crashes, power cuts and partitions.
+    Faults,
+    /// Committees of 13 on volunteers' lines. One loses its quorum under jobs.
+    Storm,
+    /// One committee of 13 on volunteers' lines, a tenth of them slow. It runs the same job again and again.
+    Tail,
+    /// Many nodes with little data go through epochs and churn, and lose an eighth at once.
+    Crowd,
+}
+
+struct Dice(Prg);
+
+impl Dice {
+    fn below(&mut self, bound: usize) -> usize {
+        self.0.below(bound as u64) as usize
+    }
+
+    fn pick<T: Copy>(&mut self, options: &[T]) -> T {
+        options[self.below(options.len())]
+    }
+
+    fn up_to(&mut self, most: Duration) -> Duration {
+        Duration::from_millis(self.0.below(most.as_millis() as u64))
+    }
+
+    /// Distinct numbers below a bound.
+    fn some(&mut self, count: usize, bound: usize) -> Vec<usize> {
+        let mut all = Vec::from_iter(0..bound);
+        (0..count).map(|_| all.swap_remove(self.below(all.len()))).collect()
+    }
+}
+
+impl Scenario {
+    /// `nodes` is for the families that have no size of their own.
+    pub(super) fn new(family: Family, seed: u64, nodes: usize) -> Self {
+        let dice = &mut Dice(Prg::new(&Seed([0; 32]).derive(&("scenario", seed))));
+        let mut scenario = match family {
+            Family::Faults => Self::faults(dice),
+            Family::Storm => Self::storm(dice),
+            Family::Tail => Self::tail(),
+            Family::Crowd => Self::crowd(nodes, dice),
+        };
+        scenario.steps.sort_by_key(|step| step.0);
+        scenario
+    }
+
+    pub(super) fn loses_power(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step.1, Step::CutPower(_) | Step::Fuse(..)))
+    }
+
+    fn calm(committee: usize, lines: Vec<(Duration, u64)>, epoch: Duration) -> Self {
+        let (liars, steps) = Default::default();
+        Self { committee, council: committee, founding_nodes: lines.len(), epoch, lines, liars, steps }
+    }
+
+    fn at(&mut self, time: Duration, steps: impl IntoIterator<Item = Step>) {
+        self.steps.extend(steps.into_iter().map(|step| (time, step)));
+    }
+
+    fn faults(dice: &mut Dice) -> Self {
+        const SPAN: Duration = Duration::from_secs(30);
+        let (committee, nodes) = dice.pick(&[(4, 5), (4, 6), (4, 7), (4, 9), (4, 10), (7, 9)]);
+        let usual = dice.pick(&[(Duration::from_millis(2), 1000), (Duration::from_millis(20), 100), HOME_LINE]);
+        let lines = (0..nodes).map(|node| if node > 0 && dice.below(10) == 0 { SLOW_LINE } else { usual }).collect();
+        let mut scenario = Self::calm(committee, lines, SECOND * dice.pick(&[20, 45, 3600]));
+
+        for _ in 0..6 + dice.below(10) {
+            let (driver, trips, repeats) = (dice.below(8), 1 + dice.below(20), dice.pick(&[0, 0, 3]));
+            scenario.at(dice.up_to(SPAN), [Step::Contribute { driver, trips, repeats }]);
+        }
+        for _ in 0..1 + dice.below(3) {
+            scenario.at(dice.up_to(SPAN), [Step::Ask(dice.pick(&Query::ALL))]);
+        }
+        // Any committee may draw all of these, so there are t at most.
+        for node in dice.some(committee / 3, nodes) {
+            scenario.spoil(node, dice.up_to(SPAN), dice);
+        }
+        for _ in 0..dice.below(5) {
+            scenario.interrupt(dice.up_to(SPAN), dice);
+        }
+        scenario
+    }
+
+    /// Has a node lie from the start, or lose what it holds at some time.
+    fn spoil(&mut self, node: usize, time: Duration, dice: &mut Dice) {
+        let is_simulated = |kind: &Kind| !matches!(kind, Kind::Council(_) | Kind::Node(Vice::Twin));
+        let kinds = Vec::from_iter(Kind::value_variants().iter().copied().filter(is_simulated));
+        match dice.below(10) {
+            0 => {}
+            1 => self.at(time, [Step::Vanish(node)]),
+            2 => self.at(time, [Step::Restore(node), Step::Start(node)]),
+            3 => {
+                self.at(time / 2, [Step::BackUp(node)]);
+                self.at(time, [Step::Restore(node), Step::Start(node)]);
+            }
+            _ => _ = self.liars.insert(node, dice.pick(&kinds)),
+        }
+    }
+
+    /// Adds a fault that loses nothing durable, to any number of nodes.
+    fn interrupt(&mut self, time: Duration, dice: &mut Dice) {
+        let (nodes, longest) = (self.lines.len(), SECOND * dice.pick(&[1, 5, 30]));
+        let count = dice.pick(&[1, 1, 2, nodes / 2, nodes]);
+        let (end, victims) = (time + dice.up_to(longest), dice.some(count, nodes));
+        let each = |step: fn(usize) -> Step| victims.iter().copied().map(step);
+        match dice.below(6) {
+            0 => self.at(time, each(Step::Kill)),
+            1 => self.at(time, each(Step::CutPower)),
+            2 => {
+                self.at(time, [Step::Contribute { driver: dice.below(8), trips: 5, repeats: 0 }, Step::AwaitReceipt]);
+                self.at(time, each(Step::CutPower));
+            }
+            3 => {
+                self.at(time, victims.iter().map(|&node| Step::Fuse(node, dice.0.below(6))));
+                self.at(time, [Step::Contribute { driver: dice.below(8), trips: 5, repeats: 0 }]);
+                self.at(end, each(Step::CutPower));
+            }
+            4 => {
+                self.at(time, each(|node| Step::Pause(node, true)));
+                return self.at(end, each(|node| Step::Pause(node, false)));
+            }
+            _ => {
+                self.at(time, [Step::Partition(victims.clone())]);
+                return self.at(end, [Step::Partition(Vec::new())]);
+            }
+        }
+        self.at(end, each(Step::Start));
+    }
+
+    /// So many drivers with so many trips each, all saved before anything else.
+    fn load(&mut self, drivers: usize, trips: usize) {
+        self.at(Duration::ZERO, [Step::Phase("load")]);
+        self.at(Duration::ZERO, (0..drivers).map(|driver| Step::Contribute { driver, trips, repeats: 0 }));
+        self.at(Duration::ZERO, [Step::Settle]);
+    }
+
+    /// A job every ten seconds and a contribution every two, for half a minute.
+    fn traffic(&mut self, start: Duration, dice: &mut Dice) {
+        for second in (0..30).step_by(2) {
+            self.at(
+                start + SECOND * second,
+                [Step::Contribute { driver: 1000 + dice.below(1000), trips: 12, repeats: 0 }],
+            );
+            self.at(start + SECOND * second, (second % 10 == 0).then_some(Step::Ask(Query::Medians)));
+        }
+        self.at(start + SECOND * 30, [Step::Settle]);
+    }
+
+    fn storm(dice: &mut Dice) -> Self {
+        let mut scenario = Self { council: 13, ..Self::calm(13, volunteers(45), SECOND * 3600) };
+        scenario.load(150, 20);
+        scenario.at(SECOND, [Step::Phase("calm")]);
+        scenario.traffic(SECOND, dice);
+        scenario.at(SECOND * 32, [Step::Phase("storm")]);
+        scenario.traffic(SECOND * 32, dice);
+        scenario.at(SECOND * 35, [Step::Decimate(5)]);
+        scenario
+    }
+
+    fn tail() -> Self {
+        let mut scenario = Self::calm(13, volunteers(13), SECOND * 3600);
+        scenario.load(250, 20);
+        scenario.at(SECOND, [Step::Phase("jobs")]);
+        (0..5).for_each(|_| scenario.at(SECOND, [Step::Ask(Query::Medians), Step::Settle]));
+        scenario
+    }
+
+    fn crowd(nodes: usize, dice: &mut Dice) -> Self {
+        const EPOCH: Duration = Duration::from_secs(120);
+        // Far more than 5% an hour, since the run is short.
+        let churn = nodes.div_ceil(100);
+        let mut scenario = Self { founding_nodes: nodes, ..Self::calm(13, volunteers(nodes + churn), EPOCH) };
+        scenario.load(nodes / 4, 4);
+        let mut leavers = dice.some(churn + nodes / 8, nodes - scenario.council).into_iter().map(|node| 13 + node);
+        scenario.at(SECOND, [Step::Phase("churn"), Step::Ask(Query::Totals)]);
+        for (joiner, leaver) in (nodes..nodes + churn).zip(&mut leavers) {
+            scenario.at(SECOND + dice.up_to(EPOCH), [Step::Vanish(leaver), Step::Start(joiner)]);
+        }
+        scenario.at(EPOCH * 3 / 2, [Step::Settle, Step::Phase("loss"), Step::Ask(Query::Totals)]);
+        scenario.at(EPOCH * 3 / 2, leavers.map(Step::Vanish));
+        scenario
+    }
+}
+
+fn volunteers(nodes: usize) -> Vec<(Duration, u64)> {
+    (0..nodes).map(|node| if node % 10 == 9 { SLOW_LINE } else { HOME_LINE }).collect()
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { committee, epoch, lines, liars, .. } = self;
+        write!(f, "committees of {committee}, epochs of {epoch:?}, lines {lines:?}, liars {liars:?}")?;
+        self.steps.iter().try_for_each(|(time, step)| write!(f, "\n  {time:>8.3?} {step:?}"))
+    }
+}

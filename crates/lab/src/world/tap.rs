@@ -1,0 +1,85 @@
+//! The tap on every simulated node. It seats the council's stand-in, and counts what the node does. A liar's own tap is within.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use ledgerline_client::lock;
+use ledgerline_client::wire::Message;
+use ledgerline_committee::message::{self, Envelope};
+use ledgerline_committee::{Conduct, Keys, Place, PublicKey, Task};
+use ledgerline_council::Blocks;
+use ledgerline_ledger::Entry;
+use ledgerline_net::BoxFuture;
+use ledgerline_node::{Engine, Node, Tap};
+use ledgerline_sharing::Digest;
+
+use super::council::Council;
+
+/// What the nodes have done.
+#[derive(Default)]
+pub struct Sightings {
+    /// Messages that nodes have sent, and calls that they have answered.
+    pub messages: u64,
+    /// The plans of each task that has had any.
+    pub attempts: BTreeMap<Digest, BTreeSet<Digest>>,
+    /// By machine, the nodes that its present process has announced a verdict on.
+    pub caught: BTreeMap<usize, BTreeSet<PublicKey>>,
+    /// Why nodes have stopped by themselves.
+    pub failures: Vec<String>,
+}
+
+pub struct Watcher {
+    pub machine: usize,
+    pub inner: Arc<dyn Tap>,
+    pub council: Arc<Council>,
+    pub sightings: Arc<Mutex<Sightings>>,
+}
+
+impl Tap for Watcher {
+    fn engine(&self, from_height: u64) -> Option<(Arc<dyn Engine>, Blocks)> {
+        self.council.seat(self.machine, from_height)
+    }
+
+    fn lets_out(&self, to: &PublicKey, message: &Message) -> bool {
+        let mut sightings = lock(&self.sightings);
+        // What goes in a pouch is shown twice.
+        sightings.messages += u64::from(!matches!(message, Message::Pouch(_)));
+        match message {
+            Message::Task(Envelope { task, message: message::Message::Plan(plan), .. }) => {
+                sightings.attempts.entry(*task).or_default().insert(Digest::of("sighted plan", plan));
+            }
+            Message::Task(Envelope { message: message::Message::Verdict(verdict), .. }) => {
+                let culprit = verdict.task.member(verdict.culprit).map(|member| member.id);
+                sightings.caught.entry(self.machine).or_default().extend(culprit);
+            }
+            _ => {}
+        }
+        self.inner.lets_out(to, message)
+    }
+
+    fn reply(self: Arc<Self>, request: Bytes, reply: BoxFuture<'static, Bytes>) -> BoxFuture<'static, Bytes> {
+        lock(&self.sightings).messages += 1;
+        self.inner.clone().reply(request, reply)
+    }
+
+    fn conduct(&self) -> Arc<dyn Conduct> {
+        self.inner.conduct()
+    }
+
+    fn started(&self, node: &Arc<Node>) {
+        self.inner.started(node);
+    }
+
+    fn joined(&self, task: &Arc<Task>, place: Place, keys: &Arc<Keys>) {
+        self.inner.joined(task, place, keys);
+    }
+
+    fn lets_in(&self, from: &PublicKey, message: &Message) -> bool {
+        self.inner.lets_in(from, message)
+    }
+
+    fn lets_post(&self, entry: &Entry) -> bool {
+        self.inner.lets_post(entry)
+    }
+}

@@ -1,0 +1,34 @@
+//! Whole networks in the simulator. Each run is a process of `ledgerline-lab`.
+
+use std::process::Command;
+
+use ledgerline_lab::world::Report;
+
+/// About two minutes' worth.
+const SEEDS_A_CORE: usize = 20;
+
+fn world(options: &str) -> Vec<Report> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_ledgerline-lab"));
+    let output = command.args(["world", "--json"]).args(options.split(' ')).output().unwrap();
+    assert!(output.status.success(), "world {options}: {}", String::from_utf8_lossy(&output.stderr));
+    serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect()
+}
+
+#[test]
+fn every_promise_is_kept_under_random_faults() {
+    let seeds = SEEDS_A_CORE * std::thread::available_parallelism().unwrap().get().clamp(2, 32);
+    let reports = world(&format!("--seeds {seeds}"));
+    assert_eq!(reports.len(), seeds);
+    assert!(reports.iter().any(|report| report.named > 0), "no liar was named");
+    assert!(reports.iter().any(|report| report.handoffs > 0), "nothing was handed over");
+}
+
+#[test]
+fn a_seed_replays_byte_for_byte_and_at_the_same_times() {
+    let swept = world("--seeds 4");
+    for report in &swept {
+        // Looking must not change what happens.
+        assert_eq!(world(&format!("--seed {} --log debug", report.seed)), std::slice::from_ref(report));
+    }
+    assert!(swept.windows(2).all(|pair| pair[0].trace != pair[1].trace));
+}
