@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use ledgerline_client::files::{self, FileError};
 use ledgerline_committee::{EpochKey, EpochSecret, Keys, SigningKey};
 use ledgerline_sharing::Seed;
+use ledgerline_store::make_durably;
 
 use crate::lock;
 
@@ -26,7 +27,7 @@ pub struct Keyring {
 
 impl Keyring {
     pub(crate) fn open(signing: SigningKey, folder: PathBuf) -> Result<Self, FileError> {
-        let list = || fs::create_dir_all(&folder).and_then(|()| fs::read_dir(&folder)?.collect::<io::Result<Vec<_>>>());
+        let list = || make_durably(&folder).and_then(|()| fs::read_dir(&folder)?.collect::<io::Result<Vec<_>>>());
         let mut epochs = BTreeMap::new();
         for file in list().map_err(FileError::at(&folder))? {
             if let Some(muster) = file.file_name().to_str().and_then(|name| name.parse().ok()) {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::Error;
@@ -48,14 +48,21 @@ impl Folder {
     }
 }
 
-/// A synced file is still lost if a folder above it was never synced into its own parent.
-fn make_durably(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent() else { return Ok(()) };
-    if !parent.exists() {
-        make_durably(parent)?;
-    }
+/// Makes a private folder, if need be, and waits until the way to it is on disk.
+///
+/// A synced file is still lost if any folder above it was never synced into its own parent. That a folder exists does not
+/// show that it was, so all are synced, up to the top of the file system or to one that this user may not read.
+pub fn make_durably(path: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-    File::open(parent)?.sync_all()
+    let (device, path) = (fs::metadata(path)?.dev(), fs::canonicalize(path)?);
+    for above in path.ancestors().skip(1) {
+        match File::open(above) {
+            Ok(folder) if folder.metadata()?.dev() == device => folder.sync_all()?,
+            Err(error) if error.kind() != io::ErrorKind::PermissionDenied => return Err(error),
+            _ => break,
+        }
+    }
+    Ok(())
 }
 
 /// Takes "there is no such file" for an answer.

@@ -26,6 +26,7 @@ mod vault;
 mod writer;
 
 pub use batch::{BatchId, Held, Shape, Table};
+pub use disk::make_durably;
 pub use error::Error;
 pub use snapshot::{Columns, Selection, Snapshot};
 pub use store::Store;
