@@ -79,6 +79,7 @@ hour := soak --minutes 60 --rounds 0 --nodes 200 --committee 13 --council 31 --e
 # Five bugs, planted in real nodes, must each be caught under the right name.
 check-planted:
 	checks/planted/build
+	checks/planted/simulate $(TARGET)/planted
 	checks/python -m checker planted $(TARGET)/planted
 
 check-web: release pages

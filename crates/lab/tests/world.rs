@@ -23,6 +23,13 @@ fn every_promise_is_kept_under_random_faults() {
     assert!(reports.iter().any(|report| report.handoffs > 0), "nothing was handed over");
 }
 
+/// In this seed every node loses power soon after the first receipt. Their epoch keys used to go, with a folder that had
+/// never been synced into its parent.
+#[test]
+fn a_new_network_outlives_a_power_cut() {
+    world("--seed 4");
+}
+
 #[test]
 fn a_seed_replays_byte_for_byte_and_at_the_same_times() {
     let swept = world("--seeds 4");

@@ -10,7 +10,6 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
-use clap::ValueEnum;
 use ledgerline_client::lock;
 use ledgerline_sharing::Seed;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -19,7 +18,7 @@ use tracing_subscriber::fmt::format::Writer;
 
 use super::links::Meter;
 use super::run::Run;
-use super::scenario::Family;
+use super::scenario::{Family, Recipe};
 use super::{Report, Scenario, kernel, system};
 
 /// Where the nodes' folders are. It must be a file system in memory.
@@ -41,12 +40,8 @@ pub struct Options {
     /// How many to run at once [default: one for each core]
     #[arg(long, conflicts_with = "seed")]
     threads: Option<NonZero<usize>>,
-    /// What kind of run
-    #[arg(long, value_enum, default_value_t = Family::Faults)]
-    scenario: Family,
-    /// The size of a crowd
-    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(20..))]
-    nodes: u16,
+    #[command(flatten)]
+    recipe: Recipe,
     /// Show the nodes' and clients' logs down to this level, each line with its virtual time and its machine
     #[arg(long, requires = "seed", value_name = "LEVEL")]
     log: Option<LevelFilter>,
@@ -75,8 +70,8 @@ impl Options {
     }
 
     fn simulate(&self, seed: u64) -> anyhow::Result<Report> {
-        let scenario = Scenario::new(self.scenario, seed, self.nodes.into());
-        if !self.json && self.scenario == Family::Faults {
+        let scenario = Scenario::new(self.recipe, seed);
+        if !self.json && self.recipe.family == Family::Faults {
             println!("{scenario}");
         }
         let most = getrlimit(Resource::Nofile).maximum;
@@ -133,15 +128,11 @@ impl Options {
     }
 
     fn replay(&self, seed: u64) -> String {
-        let family = self.scenario.to_possible_value().expect("none is skipped");
-        match self.scenario {
-            Family::Faults => format!("world --seed {seed}"),
-            _ => format!("world --seed {seed} --scenario {} --nodes {}", family.get_name(), self.nodes),
-        }
+        format!("world --seed {seed} {}", self.recipe)
     }
 
     fn summarise(&self, reports: &[Report]) {
-        if self.scenario != Family::Faults {
+        if self.recipe.family != Family::Faults {
             reports.iter().for_each(|report| println!("{report}"));
         }
         let phases = || reports.iter().flat_map(|report| &report.phases);

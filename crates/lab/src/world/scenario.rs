@@ -76,6 +76,48 @@ pub enum Family {
     Crowd,
 }
 
+/// All that goes into a scenario but its seed.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Recipe {
+    /// What kind of run
+    #[arg(long = "scenario", value_enum, default_value_t = Family::Faults)]
+    pub family: Family,
+    /// Among faults: t nodes lie in this way, in place of those that the seed would have lie or lose their disks
+    #[arg(long, value_name = "KIND", hide_possible_values = true, value_parser = simulated_liar)]
+    liar: Option<Kind>,
+    /// The trips that are loaded before a storm or a tail
+    #[arg(long, default_value_t = 4000)]
+    trips: usize,
+    /// The size of a crowd
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(20..))]
+    nodes: u16,
+}
+
+/// As the options that give it.
+impl fmt::Display for Recipe {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "--scenario {}", name(&self.family))?;
+        match self.family {
+            Family::Faults => self.liar.iter().try_for_each(|kind| write!(f, " --liar {}", name(kind))),
+            Family::Storm | Family::Tail => write!(f, " --trips {}", self.trips),
+            Family::Crowd => write!(f, " --nodes {}", self.nodes),
+        }
+    }
+}
+
+fn name(value: &impl ValueEnum) -> String {
+    value.to_possible_value().expect("none is skipped").get_name().into()
+}
+
+/// The others need a real council, or a second machine.
+fn is_simulated(kind: &Kind) -> bool {
+    !matches!(kind, Kind::Council(_) | Kind::Node(Vice::Twin))
+}
+
+fn simulated_liar(text: &str) -> Result<Kind, String> {
+    Some(Kind::from_str(text, false)?).filter(is_simulated).ok_or("that liar needs a real network".into())
+}
+
 struct Dice(Prg);
 
 impl Dice {
@@ -99,14 +141,13 @@ impl Dice {
 }
 
 impl Scenario {
-    /// `nodes` is for the families that have no size of their own.
-    pub(super) fn new(family: Family, seed: u64, nodes: usize) -> Self {
+    pub(super) fn new(Recipe { family, liar, trips, nodes }: Recipe, seed: u64) -> Self {
         let dice = &mut Dice(Prg::new(&Seed([0; 32]).derive(&("scenario", seed))));
         let mut scenario = match family {
-            Family::Faults => Self::faults(dice),
-            Family::Storm => Self::storm(dice),
-            Family::Tail => Self::tail(),
-            Family::Crowd => Self::crowd(nodes, dice),
+            Family::Faults => Self::faults(liar, dice),
+            Family::Storm => Self::storm(trips, dice),
+            Family::Tail => Self::tail(trips),
+            Family::Crowd => Self::crowd(nodes.into(), dice),
         };
         scenario.steps.sort_by_key(|step| step.0);
         scenario
@@ -125,7 +166,7 @@ impl Scenario {
         self.steps.extend(steps.into_iter().map(|step| (time, step)));
     }
 
-    fn faults(dice: &mut Dice) -> Self {
+    fn faults(liar: Option<Kind>, dice: &mut Dice) -> Self {
         const SPAN: Duration = Duration::from_secs(30);
         let (committee, nodes) = dice.pick(&[(4, 5), (4, 6), (4, 7), (4, 9), (4, 10), (7, 9)]);
         let usual = dice.pick(&[(Duration::from_millis(2), 1000), (Duration::from_millis(20), 100), HOME_LINE]);
@@ -141,7 +182,10 @@ impl Scenario {
         }
         // Any committee may draw all of these, so there are t at most.
         for node in dice.some(committee / 3, nodes) {
-            scenario.spoil(node, dice.up_to(SPAN), dice);
+            match liar {
+                Some(kind) => _ = scenario.liars.insert(node, kind),
+                None => scenario.spoil(node, dice.up_to(SPAN), dice),
+            }
         }
         for _ in 0..dice.below(5) {
             scenario.interrupt(dice.up_to(SPAN), dice);
@@ -151,7 +195,6 @@ impl Scenario {
 
     /// Has a node lie from the start, or lose what it holds at some time.
     fn spoil(&mut self, node: usize, time: Duration, dice: &mut Dice) {
-        let is_simulated = |kind: &Kind| !matches!(kind, Kind::Council(_) | Kind::Node(Vice::Twin));
         let kinds = Vec::from_iter(Kind::value_variants().iter().copied().filter(is_simulated));
         match dice.below(10) {
             0 => {}
@@ -214,9 +257,9 @@ impl Scenario {
         self.at(start + SECOND * 30, [Step::Settle]);
     }
 
-    fn storm(dice: &mut Dice) -> Self {
+    fn storm(trips: usize, dice: &mut Dice) -> Self {
         let mut scenario = Self { council: 13, ..Self::calm(13, volunteers(45), SECOND * 3600) };
-        scenario.load(150, 20);
+        scenario.load(trips / 20, 20);
         scenario.at(SECOND, [Step::Phase("calm")]);
         scenario.traffic(SECOND, dice);
         scenario.at(SECOND * 32, [Step::Phase("storm")]);
@@ -225,9 +268,9 @@ impl Scenario {
         scenario
     }
 
-    fn tail() -> Self {
+    fn tail(trips: usize) -> Self {
         let mut scenario = Self::calm(13, volunteers(13), SECOND * 3600);
-        scenario.load(250, 20);
+        scenario.load(trips / 20, 20);
         scenario.at(SECOND, [Step::Phase("jobs")]);
         (0..5).for_each(|_| scenario.at(SECOND, [Step::Ask(Query::Medians), Step::Settle]));
         scenario
