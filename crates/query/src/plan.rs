@@ -54,7 +54,10 @@ impl Plan {
                 (Analysis::Regression(regression.into()), formula.template(), explain::formula(&formula), wording)
             }
         };
-        Ok(Self { class: disclosure::classify(schema, &analysis), analysis, template, asks, wording })
+        let class = disclosure::classify(schema, &analysis);
+        // Other constants can make a standard question a prying one, which must not share its approval.
+        let template = format!("{template}\nCLASS {}", class.name());
+        Ok(Self { analysis, class, template, asks, wording })
     }
 
     /// Whether the question is a standard one, or needs review.
@@ -63,7 +66,7 @@ impl Plan {
     }
 
     /// The question with its constants taken out, a clause a line. Two questions have the same one if they differ only in
-    /// their constants, aliases, spacing and the like.
+    /// their constants, aliases, spacing and the like, and agree in their class and in how precise each time is.
     pub fn template(&self) -> &str {
         &self.template
     }

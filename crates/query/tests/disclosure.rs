@@ -217,7 +217,7 @@ fn a_template_leaves_out_constants_and_spelling_and_nothing_else() {
     let sql = "SELECT city, avg(tip_cents) AS tip FROM trips WHERE distance_m > 5000 AND service = 'ride' GROUP BY 1";
     assert_eq!(
         template(sql),
-        "FROM trips\nWHERE (distance_m > ?) AND (service = ?)\nGROUP BY (city)\nSELECT city, avg(tip_cents)"
+        "FROM trips\nWHERE (distance_m > ?) AND (service = ?)\nGROUP BY (city)\nSELECT city, avg(tip_cents)\nCLASS review"
     );
     let same =
         "SELECT CITY AS c, mean(trips.tip_cents) FROM trips WHERE (distance_m>-1.5) and service='parcel' GROUP BY c";
@@ -234,6 +234,18 @@ fn a_template_leaves_out_constants_and_spelling_and_nothing_else() {
     let distinct =
         std::collections::BTreeSet::from_iter(formulas.map(|terms| template(&format!("tip_cents ~ {terms}"))));
     assert_eq!(distinct.len(), formulas.len());
+}
+
+#[test]
+fn a_template_does_not_cover_a_finer_time_or_a_question_of_another_class() {
+    let distinct = |form: &str, constants: &[&str]| {
+        let template = |constant| plan(&form.replace('#', constant)).template().to_owned();
+        std::collections::BTreeSet::from_iter(constants.iter().copied().map(template)).len()
+    };
+    let since = "SELECT city, sum(tip_cents) FROM trips WHERE started_at >= # GROUP BY city";
+    assert_eq!(distinct(since, &["'2024-03-01'", "'2024-03-05'", "'2024-03-01 10:59:57'"]), 3);
+    assert_eq!(distinct(since, &["'2024-03-01'", "DATE '2025-07-01'"]), 1);
+    assert_eq!(distinct("SELECT median(hourly_pay) FROM trips WHERE duration_s >= #", &["60", "120", "61"]), 2);
 }
 
 #[test]

@@ -1,8 +1,11 @@
 //! Trees as text. A column of cells is printed as what it is made of, never by its alias, which could mislead a reviewer.
 
+use chrono::{Datelike, NaiveTime};
+
 use super::{
     Aggregate, Function, Literal, Operator, Population, Relation, Scalar, Sign, Statistic, Tree, trip_columns,
 };
+use crate::bind::parse_moment;
 use crate::budget::spend;
 
 /// How to print.
@@ -68,7 +71,7 @@ impl Scalar {
     pub fn print(&self, columns: &[String], style: Style) -> String {
         let text = match self {
             Self::Constant(Literal::Null) => "NULL".to_owned(),
-            Self::Constant(_) if style == Style::Template => "?".to_owned(),
+            Self::Constant(literal) if style == Style::Template => literal.placeholder().to_owned(),
             Self::Constant(literal) => literal.print(),
             Self::Column(at) => columns[*at].clone(),
             Self::Aggregate(aggregate) => aggregate.print(columns, style),
@@ -89,6 +92,21 @@ impl Scalar {
 }
 
 impl Literal {
+    /// A time keeps its precision, so that approving whole months does not approve seconds.
+    fn placeholder(&self) -> &'static str {
+        let moment = match self {
+            Self::Moment(moment) => Some(*moment),
+            Self::Text(text) => parse_moment(text).ok(),
+            _ => None,
+        };
+        match moment {
+            None => "?",
+            Some(moment) if moment.time() != NaiveTime::MIN => "?time",
+            Some(moment) if moment.day() != 1 => "?day",
+            Some(_) => "?month",
+        }
+    }
+
     fn print(&self) -> String {
         match self {
             Self::Null => "NULL".to_owned(),

@@ -76,7 +76,8 @@ impl Sums {
         let [low, middle, high] = [self.0[0], three(1), three(4)];
         // With 2^64 = 2^32 - 1 and 2^96 = -1, what `middle` has beyond 64 bits comes back as two halves.
         let halves = _mm512_set1_epi64(u32::MAX.into());
-        let (at_64, at_96) = (_mm512_and_si512(_mm512_srli_epi64::<12>(middle), halves), _mm512_srli_epi64::<44>(middle));
+        let (at_64, at_96) =
+            (_mm512_and_si512(_mm512_srli_epi64::<12>(middle), halves), _mm512_srli_epi64::<44>(middle));
         let folded = _mm512_sub_epi64(_mm512_slli_epi64::<32>(at_64), at_64);
         // And 2^104 = -2^8.
         let lost = _mm512_add_epi64(_mm512_slli_epi64::<8>(high), at_96);
