@@ -5,6 +5,7 @@
 import csv
 import itertools
 import json
+import random
 import statistics
 import subprocess
 import sys
@@ -17,6 +18,7 @@ from pathlib import Path
 
 A_SECOND, TRIPS = 14, 12
 REGRESSION = ["regress", "base_pay_cents ~ distance_m + duration_s + surge_pct + factor(platform)"]
+PLAIN = ["regress", "base_pay_cents ~ distance_m + duration_s + surge_pct"]
 RATES = ["query", "SELECT city, median(hourly_pay) FROM trips GROUP BY city"]
 COUNT = ["query", "SELECT count(*) FROM trips"]
 # Only the first load has trips from before 2020.
@@ -73,12 +75,11 @@ def contributions(file):
 def main(folder):
     home, rival = folder / "pool", folder / "rival"
     run(home, "synth", "--rows", 400_000, "--out", folder / "made-up.csv")
-    # A made-up driver keeps to a city, and drivers follow one another, so a second's contributions are taken from all over.
-    supply = list(itertools.islice(contributions(folder / "made-up.csv"), 400_000 // TRIPS))
-    supply, files = (supply[at * 7919 % len(supply)] for at in range(len(supply))), itertools.count()
+    supply, files = list(itertools.islice(contributions(folder / "made-up.csv"), 400_000 // TRIPS)), itertools.count()
+    random.Random(1).shuffle(supply)
 
     def load(count, change=lambda row: row):
-        rows, path = [change(row) for rows in itertools.islice(supply, count) for row in rows], folder / f"{next(files)}.csv"
+        rows, path = [change(row) for _ in range(count) for row in supply.pop()], folder / f"{next(files)}.csv"
         with open(path, "w") as file:
             writer = csv.DictWriter(file, rows[0].keys())
             writer.writeheader(), writer.writerows(rows)
@@ -93,7 +94,8 @@ def main(folder):
     with ThreadPoolExecutor(64) as pool:
         with meanwhile(lambda: (pool.submit(load, A_SECOND), time.sleep(1))):
             report("rates, alone", spaced(home, RATES, 5, 1))
-            report("regressions, one straight after another", spaced(home, REGRESSION, 4))
+            report("regressions with no factor, one straight after another", spaced(home, PLAIN, 6))
+            report("regressions by platform, likewise", spaced(home, REGRESSION, 4))
             with meanwhile(lambda: wait(rival, COUNT)):
                 report("regressions, beside an analyst who loops", spaced(home, REGRESSION, 3))
                 report("rates, beside that", spaced(home, RATES, 5, 1))

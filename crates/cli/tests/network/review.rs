@@ -9,7 +9,7 @@ use ledgerline_ledger::{Approval, Class, Declaration, Entry, JobRequest, Signed}
 use ledgerline_query::{Plan, Question, Trip};
 use serde_json::{Value, json};
 
-use crate::harness::{Cooperative, Ran, in_time};
+use crate::harness::{Cooperative, Ran, eventually, in_time};
 use crate::log::connect;
 use crate::trips::Row;
 
@@ -121,6 +121,24 @@ fn all_platforms_and_all_but_a_small_one_differ_by_a_crowd_of_new_trips() {
     let mut rest = Asking::new(&network, &["query", ALL_BUT_LYFT]);
     rest.held();
     network.load(&network.tipped(140..180, 12, "uber")).ok();
+    let count = rest.done()["rows"][0][0].as_u64().unwrap();
+    assert!(count >= 480 + 200, "{count}");
+}
+
+#[test]
+fn old_trips_stay_old_across_a_handoff_and_the_sums_test_outlives_a_member() {
+    let network = Cooperative::up("--nodes 10 --committee 4 --epoch 10s --reviewers 2");
+    let handoffs = || Vec::from_iter((0..2).map(|at| network.status()["partitions"][at]["handoffs"].as_u64().unwrap()));
+    network.load(&network.tipped(0..40, 12, "uber")).ok();
+    Asking::new(&network, &["query", ALL]).done();
+    let before = handoffs();
+    eventually("both partitions have handed over", || handoffs().iter().zip(&before).all(|(now, then)| now > then));
+
+    network.load(&network.tipped(40..80, 12, "lyft")).ok();
+    let mut rest = Asking::new(&network, &["query", ALL_BUT_LYFT]);
+    network.kill(&network.members(0)[..1]);
+    rest.held();
+    network.load(&network.tipped(80..120, 12, "uber")).ok();
     let count = rest.done()["rows"][0][0].as_u64().unwrap();
     assert!(count >= 480 + 200, "{count}");
 }
