@@ -83,7 +83,10 @@ fn show(brief: &Brief, output: Output) {
     if brief.more_similar > 0 {
         item(&format!("And {} more.", brief.more_similar));
     }
-    output.say("\nIts template. Approving that lets any analyst put anything for each `?`, as often as they like:");
+    output.say(
+        "\nIts template. Approving that lets any analyst choose each `?`, as often as they like and with no wait for new \
+         trips.\nTwo such questions can often be subtracted down to one trip.",
+    );
     brief.template.lines().for_each(item);
     output.say(format!("\nApprovals: {} of {needed}.", brief.approvers.len()));
     output.say(format!("To add yours: ledgerline group --key FILE approve {job}\n"));

@@ -138,6 +138,8 @@ pub struct Jobs {
 pub(crate) struct Present {
     /// The version that would be made now.
     pub version: Version,
+    /// The last that was made, unless some of its trips are gone.
+    pub last_version: Option<Version>,
     pub partitions: usize,
     pub gap: usize,
     pub time_ms: u64,
@@ -327,7 +329,7 @@ impl Jobs {
         self.admit_waiting(present);
         match step {
             Step::Test(index, version, baseline) => {
-                if self.open[index].request.version.is_none() {
+                if self.versions.get(version.position).is_none() {
                     self.versions.make_provisional(version);
                 }
                 self.sums.begin_test(&mut self.open[index], version, baseline, present);

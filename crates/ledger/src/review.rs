@@ -20,7 +20,8 @@ const MAX_TEMPLATES_OF_A_GROUP: usize = 1024;
 pub struct Declaration {
     /// How it may come to run.
     pub class: Class,
-    /// The hash of its [template](Plan::template).
+    /// The hash of its [template](Plan::template) and its class. So the approval of sums by month does not let through sums by
+    /// the second, which differ only in their constants.
     pub template: Digest,
 }
 
@@ -44,7 +45,7 @@ impl Declaration {
             query::Class::Sums(sums) => Class::Sums(sums.digest()),
             query::Class::Review(_) => Class::Review,
         };
-        Self { class, template: Digest::of("template", &plan.template()) }
+        Self { class, template: Digest::of("template", &(plan.class().name(), plan.template())) }
     }
 }
 

@@ -133,13 +133,17 @@ impl SumsLine {
     fn step_of_first(&self, index: usize, job: &Job, versions: &Versions, present: Present) -> Option<Step> {
         let since_ms = job.asked_ms.max(self.passed_ms);
         let last_ms = since_ms + PATIENCE_MS;
-        let is_due_again = |Tested { extent, began_ms, has_failed, .. }| {
-            let due_ms = last_ms.min(began_ms + began_ms.saturating_sub(since_ms) / 3);
-            !has_failed || (extent != present.version.extent && began_ms < last_ms && present.time_ms >= due_ms)
+        let is_due = |version: &Version| {
+            job.tested.is_none_or(|Tested { extent, began_ms, has_failed, .. }| {
+                let due_ms = last_ms.min(began_ms + began_ms.saturating_sub(since_ms) / 3);
+                !has_failed || (extent != version.extent && began_ms < last_ms && present.time_ms >= due_ms)
+            })
         };
-        let may_pass = versions.may_make(present.gap) && self.may_have_gained(present.version, present.gap);
-        if may_pass && job.tested.is_none_or(is_due_again) {
-            return Some(Step::Test(index, present.version, self.baseline.position));
+        // Other jobs may take each new version the moment that it can be made.
+        let others = present.last_version.filter(|last| last.position >= job.asked);
+        let latest = if versions.may_make(present.gap) { Some(present.version) } else { others };
+        if let Some(version) = latest.filter(|&version| self.may_have_gained(version, present.gap)).filter(is_due) {
+            return Some(Step::Test(index, version, self.baseline.position));
         }
         (present.time_ms >= last_ms).then_some(Step::Review(index))
     }

@@ -280,7 +280,8 @@ impl State {
     pub(super) fn present(&self, network: &Network, now: Moment) -> Present {
         let version = Version { position: self.next(), extent: self.extent() };
         let gap = network.parameters().version_gap as usize;
-        Present { version, partitions: self.partitions.len(), gap, time_ms: now.time_ms }
+        let last_version = self.jobs.last_version().filter(|last| self.exclusions.bars(last.position, true).is_none());
+        Present { version, last_version, partitions: self.partitions.len(), gap, time_ms: now.time_ms }
     }
 
     fn file(&mut self, history: History, record: Record) -> Filed {

@@ -1,7 +1,7 @@
 use std::ops::Range;
 
 use ledgerline_ledger::*;
-use ledgerline_query::Outputs;
+use ledgerline_query::{Outputs, Plan, Question};
 use ledgerline_sharing::Digest;
 
 use crate::fixture::*;
@@ -239,6 +239,30 @@ fn an_analyst_whose_jobs_never_pass_holds_the_others_up_only_once() {
             log.let_pass(5);
         }
     }
+}
+
+#[test]
+fn a_job_is_tested_before_it_goes_to_review_though_others_take_every_new_version() {
+    let mut log = founded();
+    let (_hopeless, job) = (log.ask(0, SUMS, None), log.ask(1, OTHER_SUMS, None));
+    log.conclude(false);
+    let rates = log.ask(0, Class::Rates, None);
+    log.contribute(8..9);
+    log.let_pass(60);
+    log.conclude(true);
+    assert!(log.admitted(job).is_some() && log.admitted(job) == log.admitted(rates));
+    assert_eq!(log.state.jobs().contributors(), 1);
+}
+
+#[test]
+fn the_template_of_a_standard_question_is_not_that_of_a_finer_one() {
+    let schema = charter(4, 0).schema;
+    let since = |time: &str| {
+        let question = Question::Sql(format!("SELECT sum(tip_cents) FROM trips WHERE started_at >= '{time}'"));
+        Declaration::of(&Plan::new(&schema, &question).unwrap()).template
+    };
+    assert_eq!(since("2024-03-01"), since("2024-04-01"));
+    assert_ne!(since("2024-03-01"), since("2024-03-05 10:59:57"));
 }
 
 #[test]
