@@ -123,7 +123,7 @@ class Audit:
                 self.violate("commands", run["at"], f"no answer, yet {story}")
             elif any("erased" in line.get("reason", "") for line in lines):
                 self.report.counts["old versions refused after an erasure"] += 1
-                if run["version"] is None or not self.exclusions.may_be_erased(run, run["version"], self.receipts):
+                if run["exit"] != 3 or not self.exclusions.may_be_erased(run, self.receipts):
                     self.violate("exclusions", run["at"], story)
             elif run["expected"] == REFUSE:
                 self.report.counts["jobs refused for want of holders"] += 1

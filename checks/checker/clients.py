@@ -55,9 +55,10 @@ class Clients:
         pinned = [] if version is None else [f"--version={version}"]
         run = self._run(["result", job] if job else question.arguments() + pinned, **how)
         asked = {"question": questions.encode(question), "version": version, "collects": job}
-        self.record.add("job", expected=expected, **asked, **run)
         events = {line.get("event"): line for _, line in run["lines"]}
         refusal = events.get("refused", {}).get("reason")
+        tenures = self.network.tenures(timeout=2) if "erased" in (refusal or "") else None
+        self.record.add("job", expected=expected, tenures=tenures, **asked, **run)
         ended = "done" in events or "too few drivers" in (refusal or "")
         with self._lock:
             if "done" in events:

@@ -73,6 +73,11 @@ class Remote:
     def status(self):
         return self.lines("status")[0]
 
+    def tenures(self, **how):
+        """Of each partition's newest committee, so any draw changes them. None if the log cannot be read in time."""
+        with suppress(RuntimeError):
+            return [(it["incoming"] or it)["tenure"] for it in self.lines("status", **how)[0]["partitions"]]
+
     def device(self, name):
         """Another client's folder, with the same keys and nothing else in common."""
         return shutil.copytree(self.home, self.folder / name, ignore=shutil.ignore_patterns("nodes"))

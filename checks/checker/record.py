@@ -6,7 +6,7 @@
 | load, job | what was sent, each line that came back with its time, the exit code, and what was `expected` of it |
 | fault, strike | a fault's name, and then each thing that it did to some nodes |
 | city | one that was added, between two positions of the log |
-| exclusion | a driver who withdrew or was revoked, by some position of the log, and whether that waits for others |
+| exclusion | a driver who withdrew or was revoked, between two positions of the log, and the tenures until then |
 | standstill | a time in which no contribution could reach 2t+1 members and the log |
 | holders | the partitions that did not return to n holders in time |
 | liars, repented | the nodes that began to lie, and that stopped |

@@ -48,10 +48,10 @@ class Stage:
         ranked = [sorted(members, key=lambda node: (node in council, self.rng.random())) for members in committees]
         return {node for members in ranked for node in members[: self.network.t + 1]}
 
-    def contributions(self, count):
+    def contributions(self, count, most_trips=4):
         """From new drivers. With a dozen, one time in 2,048 they all fall in one of two partitions."""
         drivers = [f"{leaks.DRIVER}-{next(self._drivers)}" for _ in range(count)]
-        return [trips.Contribution(driver, trips.some_trips(self.rng, self.rng.randint(1, 4))) for driver in drivers]
+        return [trips.Contribution(driver, trips.some_trips(self.rng, self.rng.randint(1, most_trips))) for driver in drivers]
 
     def demand_progress(self):
         if not self.clients.load(self.contributions(12)):

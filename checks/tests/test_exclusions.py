@@ -3,7 +3,7 @@
 import pytest
 
 from checker import record, runs
-from checker.audit import audit
+from checker.audit import Audit, audit
 from checker.network import Settings
 
 
@@ -45,3 +45,47 @@ def test_a_withdrawal_that_has_no_effect(entries):
     first_load = next(entry for entry in entries if entry["kind"] == "load")
     entries.append(made | {"driver": first_load["contributions"][0][0]})
     assert "exclusions" in broken(entries)
+
+
+@pytest.fixture
+def erased(entries):
+    """A job on the last version before the first withdrawal, which is refused as erased once committees have changed."""
+    made = next(entry for entry in entries if entry["kind"] == "exclusion")
+    last = [entry for entry in entries if entry["kind"] == "job"][-1]
+    lines = [[last["at"], {"event": "refused", "reason": "its trips are erased"}]]
+    entries.append(job := last | {"version": made["after"], "collects": None, "lines": lines, "exit": 3, "tenures": [99]})
+    assert broken(entries) == set()
+    return job
+
+
+def test_an_erasure_before_any_draw(entries, erased):
+    for entry in entries:
+        entry["tenures"] = erased["tenures"]
+    assert broken(entries) == {"exclusions"}
+
+
+def test_an_erasure_that_is_reported_as_a_timeout(entries, erased):
+    erased["exit"] = 4
+    assert broken(entries) == {"exclusions"}
+
+
+def test_an_erasure_that_ends_a_job_which_named_no_version(entries, erased):
+    asked = (entry for entry in entries if entry["kind"] == "job" and entry["version"] is None and entry["exit"] == 0)
+    erased["collects"] = next(asked)["lines"][-1][1]["job"]
+    assert broken(entries) == {"exclusions"}
+
+
+def test_exclusions_and_an_erasure_that_do_not_wait_for_other_drivers(entries, erased):
+    entries[0]["version_gap"] = 10
+    details = [violation.detail for violation in audit(entries).violations]
+    assert any("nobody asked for" in detail for detail in details) and any("ended with 3" in detail for detail in details)
+
+
+@pytest.mark.parametrize("gap, since, is_allowed", [(10, 1, True), (10, 0, False), (0, 1, False)])
+def test_only_what_follows_a_waiting_withdrawal_is_a_replacement(entries, gap, since, is_allowed):
+    entries[0]["version_gap"] = gap
+    exclusions = Audit(entries).exclusions
+    made = exclusions.made[0]
+    pseudonym = next(pseudonym for pseudonym, driver in exclusions.drivers.items() if driver == made["driver"])
+    item = {"reason": "replacement", "pseudonym": pseudonym, "from": made["after"] + since, "through": made["until"]}
+    assert exclusions.allows(made, item, made["until"], made["at"]) == is_allowed

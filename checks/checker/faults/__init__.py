@@ -23,9 +23,10 @@ CUTS = named(cuts.cut_t, cuts.cut_t_outward, cuts.cut_t_inward, cuts.mute_t, cut
 CHURN = named(membership.replace, membership.leave, membership.grow, crashes.storm)
 LIARS = {f"corrupt-{kind}": partial(liars.corrupt, kind) for kind in liars.OFFENCES}
 CRASHES_AMID_LIARS = {f"crash-amid-{kind}": partial(liars.crash_amid, kind) for kind in liars.OFFENCES}
+BULK = {f"bulk-amid-{kind}": partial(liars.bulk_amid, kind) for kind in ["wrong-product", "wrong-transfer", "needle"]}
 
 GROUPS = {"crashes": CRASHES, "losses": LOSSES, "full-disks": FULL_DISKS, "cuts": CUTS, "churn": CHURN}
-GROUPS |= {"liars": LIARS, "crashes-amid-liars": CRASHES_AMID_LIARS}
+GROUPS |= {"liars": LIARS, "crashes-amid-liars": CRASHES_AMID_LIARS, "bulk-amid-liars": BULK}
 MENU = {name: strike for group in GROUPS.values() for name, strike in group.items()}
 MENU |= named(losses.pull_the_plug, crashes.strand, liars.flood, cities.add_city, withdrawals.withdraw)
 

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from ..network import GRACE, eventually
+from ..questions import Query
 from .crashes import kill_while_recovering, killed
 
 # These lie only on the council.
@@ -30,6 +31,7 @@ OFFENCES = {
 }
 # This one spoils a dealing of made-up values. If its victim's complaint comes late, the others find those values wrong.
 BESIDES = {"bad-parcel": ["wrong-transfer", "wrong-product"]}
+MEDIANS = Query([["median", "hourly_pay"]], [["hour", "hour(started_at)"]], group_by="GROUP BY 1")
 
 
 @contextmanager
@@ -101,6 +103,16 @@ def crash_amid(kind, stage):
         kill_while_recovering(stage, spared=liars)
         with killed(stage, stage.tolerable(among=stage.alive() - liars)):
             stage.try_progress()
+        demand_justice(stage, kind, liars)
+
+
+def bulk_amid(kind, stage):
+    """A liar's first work has vectors long enough to go through kings: large uploads, and medians of them."""
+    uploads = [stage.contributions(12, most_trips=800) for _ in range(2)]
+    stage.clients.load(uploads[0])
+    with watching_verdicts(stage), lying(stage, kind) as liars, ThreadPoolExecutor(2) as pool:
+        for running in [pool.submit(stage.clients.ask, MEDIANS), pool.submit(stage.clients.load, uploads[1])]:
+            running.result()
         demand_justice(stage, kind, liars)
 
 

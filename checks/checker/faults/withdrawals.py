@@ -1,7 +1,5 @@
 """Drivers take their trips back, and the groups revoke one, while others contribute and ask."""
 
-import json
-
 from ..trips import Contribution
 from .crashes import kill_while_recovering, killed
 
@@ -25,12 +23,13 @@ def withdraw(stage):
 
 
 def exclude(stage, driver, by):
-    network, began = stage.network, stage.record.now()
+    network = stage.network
+    before = {"after": network.status()["position"], "tenures": network.tenures(), "began": stage.record.now()}
     if by == "driver":
-        pending = json.loads(stage.demand_command("withdraw", f"--driver-id={driver}"))["pending"]
+        stage.demand_command("withdraw", f"--driver-id={driver}")
     else:
-        groups, pending = sorted(network.home.glob("keys/group-*.key")), network.settings.version_gap > 1
+        groups = sorted(network.home.glob("keys/group-*.key"))
         target = f"--driver={stage.clients.pseudonyms[driver]}", network.folder / f"{driver}.petition"
         for key in groups[: len(groups) // 2 + 1]:
             stage.demand_command("group", "--key", key, "exclude", *target)
-    stage.record.add("exclusion", driver=driver, by=by, began=began, pending=pending, until=network.status()["position"])
+    stage.record.add("exclusion", driver=driver, by=by, **before, until=network.status()["position"])
