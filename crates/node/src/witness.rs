@@ -53,7 +53,7 @@ async fn uploads(node: &Node, intake: &Intake, driver: PublicKey, from: u64) -> 
         let papers = filing.papers.as_ref().filter(|_| !current.state.exclusions().is_withdrawn(&driver, position));
         let (nonce, tags) =
             papers.map(|it| (hex::encode(it.manifest.nonce), hex::encode(&it.tags))).unwrap_or_default();
-        json!({"position": position.0, "nonce": nonce, "tags": tags, "link": filing.link().to_string()})
+        json!({"position": position.0, "batch": filing.record, "nonce": nonce, "tags": tags, "link": filing.link().to_string()})
     });
     Some(json!({"count": recalled.uploads, "uploads": Vec::from_iter(uploads)}))
 }

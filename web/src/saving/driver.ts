@@ -12,6 +12,7 @@ const PADDING = hex(new Uint8Array(TAG_BYTES));
 /** One of the driver's uploads that the log has. */
 export interface Saved {
   position: number;
+  batch: number;
   nonce: string;
   /** A tag for each row, encrypted. */
   tags: string;

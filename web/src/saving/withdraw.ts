@@ -1,17 +1,22 @@
 // Taking back all that a driver has saved: crates/ledger/src/exclusion.rs, and docs/exclusions.md.
 
+import { partitionOf } from "../pool/bulletin.ts";
 import { json } from "../pool/gateways.ts";
 import type { Pool } from "../pool/pool.ts";
 import { Trouble, type Watch } from "../pool/trouble.ts";
-import { type Bytes, join, u64, unhex } from "../sharing/borsh.ts";
+import { join, u32, u64, unhex } from "../sharing/borsh.ts";
 import { digest } from "../sharing/digest.ts";
 import { sign } from "../sharing/keys.ts";
 import { Courier } from "./courier.ts";
 import { Driver, type Saved, isGone } from "./driver.ts";
 
-function signWithdrawal(network: string, { pseudonym, enrolment, secret }: Driver, from: number): Bytes {
-  const withdrawal = join(pseudonym, enrolment, u64(from), u64(Date.now()));
-  return join(withdrawal, pseudonym, sign(secret, digest("withdrawal", unhex(network), withdrawal)));
+/** The page signs the receipt unread. It names the batch itself, and the log takes no receipt but that batch's. */
+async function post(pool: Pool, { pseudonym, enrolment, secret }: Driver, batch: number) {
+  const partition = partitionOf(await pool.bulletin(), pseudonym);
+  const receipt = await pool.gateways.call("receipts", join(u32(partition.id), u64(batch)), (bytes) => bytes);
+  const withdrawal = join(pseudonym, enrolment, u64(batch), receipt, u64(Date.now()));
+  const signature = sign(secret, digest("withdrawal", unhex(pool.charter.network), withdrawal));
+  await pool.gateways.call("withdrawals", join(withdrawal, pseudonym, signature), json);
 }
 
 /**
@@ -30,9 +35,8 @@ export async function withdraw(pool: Pool, watch: Watch, driver: Driver): Promis
   let uploads = driver.uploads;
   const firstKept = () => uploads.slice(0, count).find((upload) => !isGone(upload));
   return pool.persist(watch, async () => {
-    const from = firstKept()?.position;
-    if (from !== undefined)
-      await pool.gateways.call("withdrawals", signWithdrawal(pool.charter.network, driver, from), json);
+    const first = firstKept();
+    if (first) await post(pool, driver, first.batch);
     uploads = await recall();
     if (uploads.length < count || firstKept()) throw new Trouble("waiting");
     const kept = uploads.findIndex((upload) => !isGone(upload));

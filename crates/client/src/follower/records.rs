@@ -22,7 +22,7 @@ impl Follower {
     }
 
     /// The same with their proofs, against what `against` gives for each try.
-    pub(crate) async fn proofs<F: Future<Output = Accumulator>>(
+    pub async fn proofs<F: Future<Output = Accumulator>>(
         &self,
         history: History,
         from: u64,
