@@ -24,5 +24,9 @@ all uploads are charged on the way in, to a bucket that is deep enough for hones
 
 Of sixteen in a random order, 1.3 are expected to come first after the first four, so the wait is rare.
 
-**Left.** A driver can hold the room of one long upload by sending a piece a minute, which keeps other long uploads waiting. Short ones
-have room of their own. Many enrolled drivers who act together each have a quota.
+**A second reader found two more,** by reading. A piece for a later sequence number was expanded, and then waited ten seconds for the
+log: 1 kB held 4 MB, a thousand times over. Now a parcel is opened last, when its upload has room. And a piece a minute held the room
+for long uploads for ever, since only entering the pool was charged. Now each minute is. Only the second has a test.
+
+**Left.** Many enrolled drivers who act together each have a quota, and ten could fill the room for long uploads. Short ones have room
+of their own.

@@ -161,7 +161,11 @@ impl Pool {
         let Some(entry) = entries.find(|entry| entry.manifest == manifest) else { return false };
         if let Stage::Arriving { papers, pieces } = &mut entry.stage
             && papers.dealings.len() == index
+            && (index == 0 || !self.pooled.is_exhausted(&driver, now))
         {
+            // Each piece prolongs the hold on all the room, or one a minute would keep every other long upload out.
+            let prolonged = (now + LIFE).saturating_duration_since(entry.until).div_duration_f64(LIFE);
+            self.pooled.charge(driver, (entry.room.num_permits() as f64 * prolonged) as usize, now);
             papers.dealings.push(dealing);
             pieces.push(shares);
             entry.until = now + LIFE;
@@ -254,11 +258,15 @@ mod tests {
 
     /// Offers the first element of an upload of so many.
     fn offer(pool: &mut Pool, manifest: &Manifest, elements: usize, now: Instant) -> bool {
+        offer_piece(pool, manifest, 0, elements, now)
+    }
+
+    fn offer_piece(pool: &mut Pool, manifest: &Manifest, index: usize, elements: usize, now: Instant) -> bool {
         let commitment = Commitment { len: 1, hashes: Vec::new(), check: Vec::new() };
         let dealing = Upload { driver: DRIVER, manifest: Digest::default(), commitment, signature: Signature([0; 64]) };
         let papers = Papers { manifest: manifest.clone(), tags: Default::default(), dealings: Vec::new() };
         let room = Arc::new(Semaphore::new(elements)).try_acquire_many_owned(elements as u32).ok();
-        pool.add(Piece { index: 0, papers, dealing, shares: vec![Fp::ZERO].into() }, room, now)
+        pool.add(Piece { index, papers, dealing, shares: vec![Fp::ZERO].into() }, room, now)
     }
 
     #[test]
@@ -287,6 +295,20 @@ mod tests {
             pool.prune(now, |_| false);
         }
         assert!((60..=70).contains(&minutes_held), "{minutes_held}");
+    }
+
+    #[test]
+    fn nor_can_it_keep_the_room_by_sending_a_piece_a_minute() {
+        let (mut pool, mut now, mut minutes_held) = (Pool::default(), Instant::now(), 0);
+        let manifest = &rivals(1)[0];
+        for _ in 0..600 {
+            let next = pool.pieces(manifest);
+            offer_piece(&mut pool, manifest, next, 1 << 26, now);
+            now += LIFE - Duration::from_secs(1);
+            pool.prune(now, |_| false);
+            minutes_held += usize::from(!pool.is_empty());
+        }
+        assert!(minutes_held <= 70, "{minutes_held}");
     }
 
     #[test]

@@ -21,7 +21,8 @@ pub(super) struct Quota {
 }
 
 impl Quota {
-    /// For all that enters the pool. Five times what a driver may ever save can come at once, for races and retries.
+    /// For all that enters the pool, and again for each minute that it takes to arrive.
+    /// Five times what a driver may ever save can come at once, for races and retries.
     pub fn pooled() -> Self {
         Self::new(Duration::from_mins(10), Duration::ZERO, Duration::from_mins(80))
     }

@@ -4,8 +4,8 @@
 //! drawn, in case its members were all away. Re-sharings go with their committee at Release. Old volumes of the
 //! public history are left to [`super::volumes`].
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
@@ -91,12 +91,20 @@ pub struct Histories {
     books: Mutex<BTreeMap<Title, Book>>,
     /// What was kept when the folder was last swept.
     swept: Mutex<Vec<Title>>,
+    /// The volumes that are known to be whole on disk. One that is fetched again is no longer among them.
+    safe: Mutex<BTreeSet<Title>>,
     grown: watch::Sender<()>,
 }
 
 impl Histories {
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder, books: Mutex::default(), swept: Mutex::default(), grown: watch::Sender::default() }
+        Self {
+            folder,
+            books: Mutex::default(),
+            swept: Mutex::default(),
+            safe: Mutex::default(),
+            grown: watch::Sender::default(),
+        }
     }
 
     /// Wakes when any history grows.
@@ -109,6 +117,7 @@ impl Histories {
         let held = self.with_book(title, |book| {
             if index == book.end() {
                 book.push(record)?;
+                lock(&self.safe).remove(&title);
                 self.grown.send_replace(());
             }
             Ok(index < book.end())
@@ -148,10 +157,18 @@ impl Histories {
     pub fn prove(&self, title: Title, request: Records) -> Vec<Proved> {
         let mut proofs = self.with_book(title, |book| book.prove(request)).unwrap_or_default();
         let ends_volume = title.is_volume() && request.from.saturating_add(proofs.len() as u64) == Volumes::RECORDS;
-        if ends_volume && !proofs.is_empty() && !(self.scrub(title) && self.sync_file(title).is_ok()) {
+        if ends_volume && !proofs.is_empty() && !self.is_safe(title) {
             proofs.pop();
         }
         proofs
+    }
+
+    /// Whether a finished volume has been read back and synced. Anybody may ask, so that is done once.
+    fn is_safe(&self, volume: Title) -> bool {
+        if !lock(&self.safe).contains(&volume) && self.scrub(volume) && self.sync_file(volume).is_ok() {
+            lock(&self.safe).insert(volume);
+        }
+        lock(&self.safe).contains(&volume)
     }
 
     /// Reads a finished volume back, and says whether it is all there. One that has rotted is emptied, to be fetched again.
