@@ -12,8 +12,8 @@ use crate::tally::{Axis, Tallies, Tally};
 /// What one attempt may hold for its rows, and for its runs, in elements: 64 MB and 32 MB.
 const ROW_BUDGET: usize = 8 << 20;
 const RUN_BUDGET: usize = 4 << 20;
-/// With masks an attempt has many steps, each with its signatures. It may hold 128 MB, to spread them over more rows.
-const BUDGET_WITH_MASKS: usize = 16 << 20;
+/// With masks an attempt has many steps, each with its signatures. It may hold 88 MB, to spread them over more rows.
+const BUDGET_WITH_MASKS: usize = 11 << 20;
 /// Roughly what a king holds for an output until its proof: the pieces and the sums that it got, and the fold's weights.
 const HELD_FOR_AN_OUTPUT: usize = 9;
 /// Of that, what it holds until the attempt ends: the result, and what it sent, in case a latecomer asks.
