@@ -78,7 +78,8 @@ impl Effort {
         let (n, t) = (committee as f64, (committee / 3) as f64);
         let (dealt, opened) = ((2.0 * t + 1.0) * 2.0 * t, n * (n - 1.0));
         let a_product = if self.products < WORTH_KINGS as f64 * attempts { dealt } else { 2.0 * t + dealt / (t + 1.0) };
-        let elements = self.products * a_product + self.masks * 2.0 * opened;
+        let elements =
+            self.products * a_product + self.masks * (3.0 * opened + 64.0 * (2.0 * t + 1.0) * 3.0 * t / (t + 1.0));
         estimate.bytes += 8.0 * elements + self.steps * (2.0 * t + 1.0) * (n - 1.0) * (300.0 + 20.0 * n);
         let each_member = self.elements * AN_ELEMENT + self.products * A_PRODUCT + self.masks * A_MASK;
         let cpu = each_member * (n / 13.0).powf(1.3) + self.steps * A_STEP * (n / 13.0).powi(2);

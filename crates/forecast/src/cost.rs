@@ -3,14 +3,16 @@
 use serde::Serialize;
 
 use crate::Scenario;
-use crate::errands::{CPU_SECONDS_A_PARCEL, ELEMENT_BYTES, PART, mbit, seconds_a_part};
+use crate::errands::{
+    CPU_SECONDS_A_PARCEL, ELEMENT_BYTES, PART, dealt_by_the_crew, mbit, seconds_a_part, sent_for_each,
+};
 
 /// Stored elements, with their seals.
-const ROW: f64 = 128.0;
-const HEADER: f64 = 517.0;
-const SEAL_KEY: f64 = 255.0;
+const ROW: f64 = 172.0;
+const HEADER: f64 = 515.0;
+const SEAL_KEY: f64 = 343.0;
 /// Elements as a driver deals them.
-const DEALT_ROW: f64 = 366.0;
+const DEALT_ROW: f64 = 433.0;
 const DEALT_HEADER: f64 = 513.0;
 /// Rows for each trip, on synthetic trips.
 const PADDING: f64 = 1.11;
@@ -19,9 +21,9 @@ const ROUNDING_ROWS: f64 = 1.5;
 const TAG_BYTES: f64 = 16.0;
 const PAPERS_BYTES: f64 = 750.0;
 /// A handoff's measured bytes over those of its parcels alone, at n = 13.
-const HANDOFF_OVERHEAD: f64 = 45.9 / 45.0;
-/// A median's measured bytes a trip at n = 13, over the 72 elements that one product sends there.
-const MEDIAN_BYTES: f64 = 5_000.0 / 72.0;
+const HANDOFF_OVERHEAD: f64 = 1.02;
+/// A median's measured bytes a trip at n = 13, over the 22.4 elements that one product sends there.
+const MEDIAN_BYTES: f64 = 1_500.0 / 22.4;
 
 /// What a node needs. Traffic is what it sends, averaged over all nodes, and it receives as much.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -61,8 +63,7 @@ impl Cost {
         let (contributions, elements) = (trips / each / partitions, rows * ROW + HEADER + SEAL_KEY);
         let disk_bytes = contributions * (elements * ELEMENT_BYTES + rows * TAG_BYTES + PAPERS_BYTES);
 
-        // t+1 members deal, and t of each dealing's parcels are only seeds.
-        let (parcels, parts) = ((t + 1.0) * (n - t), contributions * elements / PART);
+        let (parcels, parts) = (sent_for_each(scenario), contributions * elements / PART);
         let handoff_bytes = parts * PART * parcels * ELEMENT_BYTES * HANDOFF_OVERHEAD;
         let seconds = |deference| {
             let speed = |deference| 1.0 / seconds_a_part(scenario, deference);
@@ -82,7 +83,7 @@ impl Cost {
             handoff_cores: parts * parcels * CPU_SECONDS_A_PARCEL * each_second,
             handoff_mbit: mbit(handoff_bytes) * each_second,
             intake_mbit: mbit(dealt_bytes) * scenario.intake / 3600.0 / nodes,
-            median_bytes: trips * MEDIAN_BYTES * (2.0 * t + 1.0) * (n - t - 1.0) / nodes,
+            median_bytes: trips * MEDIAN_BYTES * (2.0 * t + dealt_by_the_crew(t)) / nodes,
         }
     }
 }
