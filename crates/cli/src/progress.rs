@@ -6,7 +6,7 @@ use std::time::Duration;
 use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
 use ledgerline_client::Headway;
 use ledgerline_ledger::JobId;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::Output;
 
@@ -42,8 +42,8 @@ pub(crate) struct Waiting {
     output: Output,
     job: JobId,
     bar: ProgressBar,
-    /// How many jobs were ahead, or else how much was done.
-    shown: Option<Result<f64, usize>>,
+    /// What the last line for scripts said, but for the time left.
+    shown: Option<Value>,
 }
 
 impl Waiting {
@@ -55,21 +55,24 @@ impl Waiting {
 
     pub fn show(&mut self, headway: Headway) {
         let mut line = json!({"event": "progress", "job": self.job.to_string()});
-        let now = match headway {
+        match headway {
             Headway::Queued { ahead } => {
                 self.bar.set_message(format!("queued; {ahead} older jobs like it are open"));
                 line["ahead"] = json!(ahead);
-                Err(ahead)
+            }
+            Headway::Waiting(backlog) => {
+                self.bar.set_message(backlog.to_string());
+                line["waiting_for"] = json!({"partition": backlog.partition.0, "batches_to_come": backlog.to_come});
             }
             Headway::Running { done, left } => {
                 self.bar.set_position((done * 1000.0) as u64);
                 self.bar
                     .set_message(left.map(|left| format!("about {} to go", HumanDuration(left))).unwrap_or_default());
                 (line["done"], line["seconds_left"]) = (json!(done), json!(left.as_ref().map(Duration::as_secs)));
-                Ok(done)
             }
-        };
-        if self.shown.replace(now) != Some(now) {
+        }
+        let now = json!([line["ahead"], line["waiting_for"], line["done"]]);
+        if self.shown.replace(now.clone()) != Some(now) {
             self.output.record(&line);
         }
     }

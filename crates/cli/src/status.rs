@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use ledgerline_client::wire::{self, Inventory, Stocked};
-use ledgerline_client::{Client, age, is_fresh};
+use ledgerline_client::{Backlog, Client, age, is_fresh};
 use ledgerline_ledger::{Custody, Partition, Roster, Seats, Snapshot};
 use serde_json::{Value, json};
 
@@ -48,6 +48,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
     let (nodes, jobs) = (state.roster().nodes().len(), state.jobs().open().len());
     output.say(format!("Network {:?}: epoch {}, position {}", home.network().id(), state.epoch(), state.position()));
     output.say(format!("{nodes} nodes, {} of them on the council; {jobs} jobs open", council.len()));
+    state.partitions().filter_map(Backlog::of).for_each(|backlog| output.say(format!("Jobs wait: {backlog}")));
     if !turnout.is_met() {
         output.say(format!(
             "No committee is drawn or repaired: {} nodes count as present, and it takes {}. Bring nodes back, add some, or see \
@@ -130,6 +131,7 @@ fn partition_record(partition: &Partition, roster: &Roster, stock: Option<Stocke
         "incoming": partition.incoming().map(custody_record),
         "outgoing": partition.outgoing().map(custody_record).collect::<Vec<_>>(),
         "batches": partition.extent.batches,
+        "batches_to_come": Backlog::of(partition).map_or(0, |backlog| backlog.to_come),
         "uploads": partition.extent.uploads,
         "padded_rows": partition.extent.rows,
         "stock": stock.map(|stock| json!({"masks": stock.masks})),

@@ -149,6 +149,7 @@ fn with_too_few_holders_contributions_go_on_and_jobs_wait_until_one_more_is_back
     books.load(&network, 300);
     let late = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "3s"]);
     assert!(matches!(late.code, Some(3 | 4)), "{late:#?}");
+    assert!(network.status()["partitions"][0]["batches_to_come"].as_u64() > Some(0));
 
     // The new committee is itself replaced before the old one is heard from.
     network.local("add", "1 --no-council").ok();

@@ -1,8 +1,9 @@
 //! How far a job has come. One member of its home says so, which proves nothing and only moves a progress bar.
 
+use std::fmt;
 use std::time::Duration;
 
-use ledgerline_ledger::{Answer, Job, JobId, Snapshot, Stage};
+use ledgerline_ledger::{Answer, Job, JobId, Partition, PartitionId, Snapshot, Stage};
 use ledgerline_sharing::{Prg, Seed};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,6 +21,8 @@ pub enum Headway {
         /// How many older jobs of its lane are running or queued.
         ahead: usize,
     },
+    /// It has begun, and cannot go on until some trips have reached their committee.
+    Waiting(Backlog),
     /// It is being worked on.
     Running {
         /// How much is done, from 0 to 1.
@@ -27,6 +30,37 @@ pub enum Headway {
         /// How long the rest will take at the pace so far, once there is a pace.
         left: Option<Duration>,
     },
+}
+
+/// How much of a partition has yet to reach the committee that has taken it over, as in a rescue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Backlog {
+    /// Which partition.
+    pub partition: PartitionId,
+    /// Its batches that are still to come.
+    pub to_come: u64,
+    /// All its batches.
+    pub batches: u64,
+}
+
+impl Backlog {
+    /// That of one partition, if it has any.
+    pub fn of(partition: &Partition) -> Option<Self> {
+        let to_come = partition.custody(partition.tenure)?.unshared().count();
+        (to_come > 0).then_some(Self { partition: partition.id, to_come, batches: partition.extent.batches })
+    }
+
+    /// The one that jobs will wait for longest.
+    pub(super) fn longest(current: &Snapshot) -> Option<Self> {
+        current.state.partitions().filter_map(Self::of).max_by_key(|backlog| backlog.to_come)
+    }
+}
+
+impl fmt::Display for Backlog {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { partition, to_come, batches } = self;
+        write!(f, "partition {partition} is being rescued, and {to_come} of its {batches} batches are still to come")
+    }
 }
 
 impl Client {
@@ -60,7 +94,12 @@ impl Client {
                 }
                 Some(News::Done { thousandths }) if asked.elapsed() >= Watch::WAIT / 2 => {
                     let done = f64::from(thousandths.min(999)) / 1000.0;
-                    report(Headway::Running { done, left: left(*first.get_or_insert((Instant::now(), done)), done) });
+                    let running =
+                        Headway::Running { done, left: left(*first.get_or_insert((Instant::now(), done)), done) };
+                    let backlog = Backlog::longest(&current);
+                    // The wait says nothing of the pace.
+                    first = first.filter(|_| backlog.is_none());
+                    report(backlog.map_or(running, Headway::Waiting));
                 }
                 _ => {
                     seat += 1;

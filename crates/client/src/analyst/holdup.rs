@@ -11,6 +11,7 @@ use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{JobId, Partition, PartitionId, Position, Ranges, Seats, Snapshot, Stage};
 use tokio::time::timeout;
 
+use super::Backlog;
 use crate::wire::{self, Health, Probe};
 use crate::{Client, held_because, is_fresh};
 
@@ -45,6 +46,8 @@ pub enum Holdup {
          to rescue them; ask again when more are back, or when the member groups have excluded them as lost"
     )]
     Stranded { partition: PartitionId, holding: usize, needed: usize },
+    #[error("{0}")]
+    Rescue(Backlog),
     #[error("it is held: {0}")]
     Held(String),
     #[error("it is queued behind other jobs")]
@@ -74,8 +77,9 @@ impl Client {
             let healths = join_all(partition.committee.members.iter().map(|it| self.probe(it.id, PATIENCE))).await;
             let (answering, needed) = (healths.iter().flatten().count(), partition.committee.quorum());
             let keeps_up = |&seat: &usize| healths[seat].is_some_and(|health| is_fresh(health.tip));
+            let rescue = job.and(Backlog::of(partition)).map(Holdup::Rescue);
             let (holding, partition) = (partition.holders().iter().filter(keeps_up).count(), partition.id);
-            let unheld = (holding < needed).then_some(Holdup::Holders { partition, holding, needed });
+            let unheld = rescue.or((holding < needed).then_some(Holdup::Holders { partition, holding, needed }));
             (answering < needed).then_some(Holdup::Quorum { partition, answering, needed }).or(unheld)
         });
         let otherwise = if let Some(Stage::Queued(_)) = stage { Holdup::Queue } else { Holdup::Working };

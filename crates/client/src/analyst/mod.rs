@@ -21,7 +21,7 @@ use ledgerline_sharing::{Digest, Prg, Seed};
 
 pub use self::excluded::excluded;
 pub use self::exhibit::{BadExhibit, Exhibit, Shown};
-pub use self::headway::Headway;
+pub use self::headway::{Backlog, Headway};
 pub use self::holdup::Holdup;
 pub use self::listing::{Listed, Standing};
 pub use self::review::{Brief, Similar, explanation, held_because};
