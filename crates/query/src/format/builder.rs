@@ -84,12 +84,14 @@ impl Builder {
         if let Some(slack) = slack {
             self.encoding.zeros.push(slack.value().plus(1, &spelt).plus(-((min + slack.max) as i64), &present()));
         }
+        let is_cut = Attribute::CLOCK.contains(&attribute) || attribute == Attribute::Duration;
+        let keep = if is_cut { Self::keep_thresholds } else { Self::keep_digit };
         let index = match &uploaded.tiers[..] {
             [(tier, digits)] => {
-                let lead = self.keep_digit(&uploaded.lead);
-                Index { lead, tiers: vec![(tier.clone(), digits.iter().map(|digit| self.keep_digit(digit)).collect())] }
+                let lead = keep(self, &uploaded.lead);
+                Index { lead, tiers: vec![(tier.clone(), digits.iter().map(|digit| keep(self, digit)).collect())] }
             }
-            _ => Index { lead: self.keep_digit(&uploaded.lead), tiers: self.overlay(&places) },
+            _ => Index { lead: keep(self, &uploaded.lead), tiers: self.overlay(&places) },
         };
         let value = match tiers {
             [_] => index.value(min),
@@ -147,6 +149,14 @@ impl Builder {
         let mut digit: Vec<_> = uploaded[1..].iter().map(|form| self.keep(form.clone())).collect();
         digit.insert(0, present().plus(-1, &Form::sum(&digit)));
         digit
+    }
+
+    /// Stores instead whether the digit reaches each value but the first. A range of values then reads two elements, however
+    /// long it is, and so does a single value.
+    fn keep_thresholds(&mut self, uploaded: &Digit) -> Digit {
+        let reaches = (1..uploaded.len()).map(|value| self.keep(Form::sum(&uploaded[value..])));
+        let reaches = Vec::from_iter([present()].into_iter().chain(reaches).chain([Form::default()]));
+        reaches.windows(2).map(|pair| pair[0].clone().plus(-1, &pair[1])).collect()
     }
 
     /// A wide number also keeps its high limb, made of the high parts of its bits' weights.
