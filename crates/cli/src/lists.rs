@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use clap::Args;
 use ledgerline_client::files::FileError;
-use ledgerline_query::Schema;
+use ledgerline_query::{Layout, Schema};
 use ledgerline_trips::{default_cities, default_platforms};
 
 use crate::Failure;
@@ -24,6 +24,9 @@ pub struct Lists {
     /// Up to three costs of driving, in cents a kilometre, that a standard question may take from pay [default: 42]
     #[arg(long, value_name = "CENTS", value_delimiter = ',')]
     pub costs: Vec<u32>,
+    /// Store a trip in a quarter less room, at the price of slower quantiles and filters
+    #[arg(long)]
+    pub compact: bool,
 }
 
 impl Lists {
@@ -31,7 +34,8 @@ impl Lists {
     pub fn schema(&self) -> Result<Schema, Failure> {
         let cities = self.cities.as_deref().map_or_else(|| Ok(default_cities()), read)?;
         let platforms = self.platforms.as_deref().map_or_else(|| Ok(default_platforms()), read)?;
-        Schema::new(cities, platforms)
+        let layout = if self.compact { Layout::compact } else { Layout::standard }(platforms.len());
+        Schema::with_layout(cities, platforms, layout)
             .and_then(|schema| schema.with_spare(self.spare_cities))
             .and_then(|schema| if self.costs.is_empty() { Ok(schema) } else { schema.with_costs(self.costs.clone()) })
             .map_err(Failure::bad_input)

@@ -205,6 +205,24 @@ impl Layout {
         Self(Attribute::all().map(|attribute| (attribute, storage(attribute))).collect())
     }
 
+    /// Indexes the same in narrower digits, and so in 128 elements. Handoffs are cheaper, and quantiles and filters dearer.
+    pub fn compact(platforms: usize) -> Self {
+        let narrower = |(attribute, standard)| {
+            let storage = match attribute {
+                Attribute::Year | Attribute::Day => Storage::digits(2, &[4, 4]),
+                Attribute::Month => Storage::digits(4, &[3]),
+                Attribute::Duration => Storage::digits(2, &[2; 15]),
+                Attribute::HourlyPay => Storage::Indexed(vec![
+                    Tier { buckets: 9, radices: vec![11, 10, 10] },
+                    Tier { buckets: 1, radices: vec![2; 31] },
+                ]),
+                _ => standard,
+            };
+            (attribute, storage)
+        };
+        Self(Self::standard(platforms).0.into_iter().map(narrower).collect())
+    }
+
     pub(crate) fn check(&self, platforms: usize) -> Result<(), SchemaError> {
         if !self.0.iter().map(|(attribute, _)| *attribute).eq(Attribute::all()) {
             return Err(SchemaError::IncompleteLayout);

@@ -1,6 +1,8 @@
 //! The upload form, its rules, and what is stored of it.
 
-use ledgerline_query::{Attribute, Format, LIMB_BITS, Schema, SchemaError, Service, Trip, TripError, padded_rows};
+use ledgerline_query::{
+    Attribute, Format, LIMB_BITS, Layout, Schema, SchemaError, Service, Trip, TripError, padded_rows,
+};
 use ledgerline_sharing::{Field, Fp};
 
 fn names(prefix: &str, count: usize) -> Vec<String> {
@@ -73,6 +75,8 @@ fn assert_coherent(format: &Format, row: &[Fp]) {
 fn a_trip_with_its_seal_takes_172_elements() {
     assert_eq!(format(16).trips().stored_width() + 1, 172);
     assert_eq!(format(16).trips().upload_width(), 433);
+    let compact = Schema::with_layout(names("c", 1), names("p", 16), Layout::compact(16)).unwrap();
+    assert_eq!(Format::new(&compact).trips().stored_width() + 1, 128);
 }
 
 #[test]

@@ -28,7 +28,8 @@ impl Cheat {
             Attribute::HourlyPay => (attribute, Storage::Plain),
             _ => (attribute, standard),
         };
-        [Layout::standard(3), Layout(Layout::standard(3).0.into_iter().map(odd).collect())].map(Self::new)
+        [Layout::standard(3), Layout::compact(3), Layout(Layout::standard(3).0.into_iter().map(odd).collect())]
+            .map(Self::new)
     }
 
     fn new(layout: Layout) -> Self {

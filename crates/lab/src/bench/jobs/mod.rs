@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use ledgerline_query::Schema;
+use ledgerline_query::{Layout, Schema};
 use ledgerline_sharing::{Prg, Seed};
 use ledgerline_trips::{cities, default_platforms, synthesize};
 use serde_json::Value;
@@ -50,6 +50,9 @@ pub struct Options {
     /// How many cities
     #[arg(long, default_value_t = 512)]
     cities: usize,
+    /// Found the network with the compact layout
+    #[arg(long)]
+    compact: bool,
     /// How many jobs of each kind
     #[arg(long, default_value = "5")]
     runs: NonZero<usize>,
@@ -92,7 +95,8 @@ impl Report {
     pub fn measure(options: &Options) -> anyhow::Result<Self> {
         let seed = options.seed.unwrap_or_else(|| u32::from_le_bytes(Prg::new(&Seed::fresh()).bytes()));
         let options = Options { seed: Some(seed), ..options.clone() };
-        let schema = Schema::new(cities(options.cities), default_platforms())?;
+        let layout = if options.compact { Layout::compact } else { Layout::standard }(default_platforms().len());
+        let schema = Schema::with_layout(cities(options.cities), default_platforms(), layout)?;
         eprintln!("Starting {} nodes...", options.nodes);
         let network = Network::up(options.program.clone(), options.nodes, options.committee, &schema)?;
         let idle = network.watch(|| std::thread::sleep(CALM))?.1;

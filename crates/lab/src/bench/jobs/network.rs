@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use ledgerline_cli::{Home, Loader};
 use ledgerline_committee::PublicKey;
-use ledgerline_query::Schema;
+use ledgerline_query::{Layout, Schema};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use serde_json::Value;
@@ -68,7 +68,8 @@ impl Network {
 
         let (home, cities) = (network.file("network"), network.file("cities"));
         fs::write(&cities, schema.cities().join("\n"))?;
-        let sizes = format!("--nodes {nodes} --committee {committee} --version-gap 0 --reviewers 0");
+        let compact = if *schema.layout() == Layout::compact(schema.platforms().len()) { " --compact" } else { "" };
+        let sizes = format!("--nodes {nodes} --committee {committee} --version-gap 0 --reviewers 0{compact}");
         let up = [OsStr::new("local"), "up".as_ref(), home.as_ref(), "--cities".as_ref(), cities.as_ref()];
         network.run(up.into_iter().chain(sizes.split(' ').map(OsStr::new)))?;
         network.find_nodes()?;
