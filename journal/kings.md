@@ -1,5 +1,7 @@
 # Products through kings
 
+These kings have since been replaced by [kings who deal again](kings-who-deal.md).
+
 **The problem.** A median sent 4,900 bytes a trip against a target of 4,000, and four fifths of that was dealt products, at 576
 bytes each. On one machine bytes are cheap. Between machines a byte cost about 20 ns of CPU in tunnels, and on a volunteer's
 100 Mbit/s link dealing is most of the wait.

@@ -52,3 +52,24 @@ Report trips that did not happen, as any driver can. At first it could also make
 Bits are cheap to store and dear to compare: a bound on `duration_s` takes up to 15 products a row, in as many steps.
 The layout is part of the charter, and the engine's tests run under a second, quite different one, so this can be traded
 again. The standard layout assumes a currency in which medians are under 9,900 an hour.
+
+## Wider digits
+
+All the above is now the *compact* layout, less the stored value of a duration. Researchers nearly always filter, and it was cut for the
+plain median. The standard one spends 44 more elements.
+
+| Column | Compact | Standard | Elements | Products a row, by the planner's count |
+| --- | --- | --- | --- | --- |
+| hourly pay | 9·11·10·10 | 24·21·20 | +25 | a median: 5 become 3, in three rounds for four; but 28 a logbook become 39 |
+| year, month, day | eight digits | 4·8; 12; 4·8 | +12 | from a day: 7 become 4 |
+| duration | 16 bits | a leading digit that changes at each of the first five minutes | +7 | without short trips: about 15 become 0 |
+
+At full size the round that tests dates took twice as long as any other, and read 150 MB/s from each machine's disk: a bound on a one-hot
+digit reads every value on one side of it. So the clock's digits and the duration's are now stored as thresholds, "at least v", which is
+the same number of elements and a linear map of the same upload. A bound reads two. That came after the run, and is timed only on one machine.
+
+Durations begin at 1, so the first minute has 59 values. That is prime, and takes two tiers of 32 and 27. We did not unindex seconds to
+pay for this: that saves 11 elements, and needs the general path for times of day.
+
+It is a real trade-off, between the researcher's wait and every volunteer's disk, so a charter may have either (`--compact`).
+[The figures](job-time.md) are why the wider one is the default.
