@@ -18,7 +18,7 @@ struct Cheat {
 
 impl Cheat {
     /// One for the standard layout, and one for a layout whose every index can spell more than its range.
-    fn all() -> [Self; 2] {
+    fn all() -> [Self; 3] {
         let tier = |buckets, radices: &[u32]| Tier { buckets, radices: radices.to_vec() };
         let odd = |(attribute, standard)| match attribute {
             Attribute::Year | Attribute::Day => (attribute, Storage::Indexed(vec![tier(7, &[5])])),
@@ -144,7 +144,7 @@ fn trip(started_at: &str, duration_s: u32, cents: [u32; 3]) -> Trip {
 
 #[test]
 fn hourly_pay_must_follow_from_the_pay_and_the_duration() {
-    let [cheat, _] = Cheat::all();
+    let [cheat, ..] = Cheat::all();
     let claim = |trip: &Trip, cents| cheat.smuggle(cheat.forge(trip, &[(Attribute::HourlyPay, cents)])).is_some();
     for duration in [1, 900, 901, 65535] {
         let trip = trip("2024-03-03T06:00:00Z", duration, [800, 100, 50]);
@@ -165,7 +165,7 @@ fn a_duration_must_be_in_its_range_though_its_digits_spell_more() {
 
 #[test]
 fn a_date_must_be_in_the_calendar_and_have_its_own_weekday() {
-    let ([cheat, _], trip) = (Cheat::all(), trip("2024-03-03T06:00:00Z", 1, [0; 3]));
+    let ([cheat, ..], trip) = (Cheat::all(), trip("2024-03-03T06:00:00Z", 1, [0; 3]));
     for (year, month) in Attribute::Year.range().flat_map(|year| (1..=12).map(move |month| (year, month))) {
         // The weekday is linear in the day, so one day of each month stands for all.
         let days = [(1, false), (year % 28 + 1, true), (28, false), (29, false), (30, false), (31, false)];
@@ -184,7 +184,7 @@ fn a_date_must_be_in_the_calendar_and_have_its_own_weekday() {
 
 #[test]
 fn the_honest_client_passes_on_every_day() {
-    let [Cheat { format, .. }, _] = Cheat::all();
+    let [Cheat { format, .. }, ..] = Cheat::all();
     let days = NaiveDate::from_ymd_opt(2010, 1, 1).unwrap().iter_days();
     for (day, count) in days.take_while(|day| chrono::Datelike::year(day) <= 2041).zip(0..) {
         let trip = trip(&format!("{day}T23:59:59-05:00"), 65535 - 5 * count, [11 * count, count % 7, 131_071]);
