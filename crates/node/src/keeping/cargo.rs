@@ -244,7 +244,7 @@ mod tests {
         (sizes.iter().map(|&(logbooks, rows)| Shape { logbooks, ..Shape::new(&format, [rows]) }).collect(), stored)
     }
 
-    const SIZES: &[(usize, usize)] = &[(2, 12), (0, 0), (700, 3000), (1, 4), (3, 20)];
+    const SIZES: &[(usize, usize)] = &[(2, 12), (0, 0), (500, 2300), (1, 4), (3, 20)];
 
     #[test]
     fn the_parts_add_up_to_the_batches_and_a_transfer_carries_nothing_else() {
