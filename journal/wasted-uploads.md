@@ -25,8 +25,11 @@ all uploads are charged on the way in, to a bucket that is deep enough for hones
 Of sixteen in a random order, 1.3 are expected to come first after the first four, so the wait is rare.
 
 **A second reader found two more,** by reading. A piece for a later sequence number was expanded, and then waited ten seconds for the
-log: 1 kB held 4 MB, a thousand times over. Now a parcel is opened last, when its upload has room. And a piece a minute held the room
-for long uploads for ever, since only entering the pool was charged. Now each minute is. Only the second has a test.
+log: 1 kB held 4 MB, a thousand times over. Now a piece that has to wait is dropped, and opened again. And a piece a minute held the room for
+long uploads for ever, since only entering the pool was charged. Now so is each minute in which another waits. Only the second has a test.
+
+Both first fixes were wrong, as a third reader showed. Opening the parcel last let anybody who had seen an offer queue for room with it, since
+the signature does not cover the ciphertext. And charging every minute meant that 100,000 trips could never be saved at under 38 Mbit/s.
 
 **Left.** Many enrolled drivers who act together each have a quota, and ten could fill the room for long uploads. Short ones have room
-of their own.
+of their own. A driver who keeps asking for all that room can have another's slow upload of over 15,000 trips run out of quota.

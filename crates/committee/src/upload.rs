@@ -83,11 +83,6 @@ impl Upload {
         Digest::of("upload", &(Self::context(network, committee, &self.driver, &self.manifest), &self.commitment))
     }
 
-    /// Whether its driver signed it.
-    pub fn is_genuine(&self, network: &Digest, committee: &Committee) -> bool {
-        self.driver.signed(&self.name(network, committee), &self.signature)
-    }
-
     /// Checks the upload, which must have `len` elements, and opens the parcel of `seat`.
     pub fn unpack(
         &self,
@@ -98,7 +93,7 @@ impl Upload {
         secret: &EpochSecret,
         ciphertext: &[u8],
     ) -> Result<Shares, UploadError> {
-        if !self.is_genuine(network, committee) {
+        if !self.driver.signed(&self.name(network, committee), &self.signature) {
             return Err(UploadError::Forged);
         }
         if !self.commitment.fits(committee.n(), len) {

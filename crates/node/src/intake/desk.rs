@@ -1,8 +1,10 @@
 //! What drivers ask of one seat.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::poll_immediate;
 use ledgerline_client::saving::{
     DRIVERS_ROWS, DRIVERS_UPLOADS, Fate, Filing, MAX_ROWS, Manifest, Offer, PIECE, Papers, Recall, Recalled, Refusal,
     TAG_BYTES,
@@ -103,32 +105,38 @@ impl Desk {
         });
     }
 
-    /// A parcel may be a seed that stands for megabytes. So it is opened last, when nothing is left to wait for.
     async fn admit(self: &Arc<Self>, offer: Offer) -> Result<(), Fate> {
-        let (offer, elements) = self.compute(|desk| desk.check(&offer).map(|elements| (offer, elements))).await?;
-        let manifest = &offer.manifest;
-        timeout(WAIT, self.catch_up_with(manifest)).await.map_err(|_| Fate::Unknown)?;
-        if let fate @ (Fate::Spent { .. } | Fate::Refused(_)) = self.inquire(manifest) {
-            return Err(fate);
-        }
-        let is_new = offer.piece == 0 && self.pool.borrow().pieces(manifest) == 0;
-        if is_new && is_over_quota(&self.index.borrow(), manifest) {
-            return Err(Fate::Refused(Refusal::OverQuota));
-        }
-        let room = if is_new { Some(self.find_room(manifest).await?) } else { None };
-        let piece = self.compute(move |desk| desk.open(offer, elements)).await?;
+        let piece = self.open_in_turn(offer.clone()).await?;
+        let mut ready = pin!(self.get_ready_for(&offer));
+        let (room, piece) = match poll_immediate(&mut ready).await {
+            Some(room) => (room?, piece),
+            None => {
+                // A parcel may be a seed that stands for megabytes, so it waits unopened.
+                drop(piece);
+                (ready.await?, self.open_in_turn(offer.clone()).await?)
+            }
+        };
         let mut held = false;
         self.pool.send_modify(|pool| held = pool.add(piece, room, Instant::now()));
         held.then_some(()).ok_or(Fate::Unknown)
     }
 
-    /// Does some work on an offer, on one of a few threads.
-    async fn compute<T: Send + 'static>(
-        self: &Arc<Self>,
-        work: impl FnOnce(&Self) -> Result<T, Refusal> + Send + 'static,
-    ) -> Result<T, Fate> {
+    async fn open_in_turn(self: &Arc<Self>, offer: Offer) -> Result<Piece, Fate> {
         let (desk, opener) = (self.clone(), self.openers.clone().acquire_owned().await);
-        blocking(move || (work(&desk), opener).0).await.map_err(Fate::Refused)
+        blocking(move || (desk.open(offer), opener).0).await.map_err(Fate::Refused)
+    }
+
+    /// Waits until a piece can be taken. Returns the room for its upload, if it is the first.
+    async fn get_ready_for(&self, Offer { manifest, piece, .. }: &Offer) -> Result<Option<OwnedSemaphorePermit>, Fate> {
+        timeout(WAIT, self.catch_up_with(manifest)).await.map_err(|_| Fate::Unknown)?;
+        if let fate @ (Fate::Spent { .. } | Fate::Refused(_)) = self.inquire(manifest) {
+            return Err(fate);
+        }
+        let is_new = *piece == 0 && self.pool.borrow().pieces(manifest) == 0;
+        if is_new && is_over_quota(&self.index.borrow(), manifest) {
+            return Err(Fate::Refused(Refusal::OverQuota));
+        }
+        Ok(if is_new { Some(self.find_room(manifest).await?) } else { None })
     }
 
     /// Waits until the log has all that an upload takes it to have: the driver's earlier uploads, and so many cities.
@@ -140,9 +148,9 @@ impl Desk {
         in_turn.await.map(drop).expect("the seat keeps its index");
     }
 
-    /// Makes every check that needs only the offer, but not its parcel. Returns how many elements that should have.
-    fn check(&self, offer: &Offer) -> Result<usize, Refusal> {
-        let Offer { enrolment, manifest, piece, tags, dealing, .. } = offer;
+    /// Makes every check that needs only the offer, and opens its parcel.
+    fn open(&self, offer: Offer) -> Result<Piece, Refusal> {
+        let Offer { enrolment, manifest, piece, tags, dealing, parcel } = offer;
         let (seat, network) = (&self.seat, self.seat.node.network());
         if enrolment.driver != manifest.driver || enrolment.verify(network).is_err() {
             return Err(Refusal::NotEnrolled);
@@ -150,31 +158,24 @@ impl Desk {
             return Err(Refusal::Revoked);
         } else if manifest.rows() > MAX_ROWS || manifest.elements(&seat.format) > LARGE_ROOM {
             return Err(Refusal::TooLarge);
-        } else if (dealing.driver, dealing.manifest) != (manifest.driver, manifest.of_piece(*piece))
-            || !dealing.is_genuine(&network.id(), &seat.committee)
-        {
+        } else if (dealing.driver, dealing.manifest) != (manifest.driver, manifest.of_piece(piece)) {
             return Err(Refusal::Forged);
         }
         let tags_fit = match piece {
-            0 => tags.len() == manifest.rows() * TAG_BYTES && Manifest::hash_tags(tags) == manifest.tags,
+            0 => tags.len() == manifest.rows() * TAG_BYTES && Manifest::hash_tags(&tags) == manifest.tags,
             _ => tags.is_empty(),
         };
-        let elements = manifest.pieces(&seat.format).nth(*piece as usize);
+        let elements = manifest.pieces(&seat.format).nth(piece as usize);
         let elements =
             elements.filter(|_| tags_fit && manifest.is_well_formed(&seat.format)).ok_or(Refusal::Misshapen)?;
-        self.check_space(manifest)?;
-        Ok(elements.len())
-    }
-
-    fn open(&self, offer: Offer, elements: usize) -> Result<Piece, Refusal> {
-        let Offer { manifest, piece, tags, dealing, parcel, .. } = offer;
-        let (seat, network) = (&self.seat, self.seat.node.network().id());
-        let shares = dealing.unpack(&network, &seat.committee, elements, seat.place, &seat.keys.epoch, &parcel);
+        let secret = &seat.keys.epoch;
+        let shares = dealing.unpack(&network.id(), &seat.committee, elements.len(), seat.place, secret, &parcel);
         let shares = shares.map_err(|error| match error {
             UploadError::Forged => Refusal::Forged,
             UploadError::Misshapen => Refusal::Misshapen,
             UploadError::Parcel(_) => Refusal::BadParcel,
         })?;
+        self.check_space(&manifest)?;
         Ok(Piece { index: piece as usize, papers: Papers { manifest, tags, dealings: Vec::new() }, dealing, shares })
     }
 
@@ -187,15 +188,18 @@ impl Desk {
 
     /// Waits in line, which slows a bulk load to the committee's pace.
     async fn find_room(&self, manifest: &Manifest) -> Result<OwnedSemaphorePermit, Fate> {
+        let elements = manifest.elements(&self.seat.format);
         let mut is_welcome = false;
         self.pool.send_if_modified(|pool| {
             is_welcome = pool.make_way(manifest, Instant::now());
+            if is_welcome && elements > PIECE.max(self.large_room.available_permits()) {
+                pool.note_crowding(Instant::now());
+            }
             false
         });
         if !is_welcome {
             return Err(Fate::Unknown);
         }
-        let elements = manifest.elements(&self.seat.format);
         let room = if elements <= PIECE { &self.small_room } else { &self.large_room };
         let found = timeout(WAIT, room.clone().acquire_many_owned(elements as u32)).await;
         found.ok().and_then(Result::ok).ok_or(Fate::Unknown)

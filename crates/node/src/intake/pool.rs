@@ -69,11 +69,14 @@ pub(super) struct Pool {
     refused: VecDeque<(Digest, Refusal)>,
     pooled: Quota,
     invalid: Quota,
+    /// When a long upload last had to wait for room.
+    crowded: Option<Instant>,
 }
 
 impl Default for Pool {
     fn default() -> Self {
-        Self { drivers: HashMap::new(), refused: VecDeque::new(), pooled: Quota::pooled(), invalid: Quota::invalid() }
+        let (pooled, invalid) = (Quota::pooled(), Quota::invalid());
+        Self { drivers: HashMap::new(), refused: VecDeque::new(), pooled, invalid, crowded: None }
     }
 }
 
@@ -139,6 +142,11 @@ impl Pool {
         fits(self)
     }
 
+    /// Notes that a long upload has to wait for room.
+    pub fn note_crowding(&mut self, now: Instant) {
+        self.crowded = Some(now);
+    }
+
     /// Offers none of a driver's uploads any longer, and drops those that are still arriving.
     fn retire(&mut self, driver: &PublicKey, now: Instant) {
         let entries = self.drivers.get_mut(driver).into_iter().flatten();
@@ -157,15 +165,19 @@ impl Pool {
             let stage = Stage::Arriving { papers: papers.into(), pieces: Vec::new() };
             self.drivers.entry(driver).or_default().push(Entry { manifest, stage, room, until: now + LIFE });
         }
+        let is_in_the_way = index > 0 && self.crowded.is_some_and(|crowded| now < crowded + LIFE);
         let mut entries = self.drivers.get_mut(&driver).into_iter().flatten();
         let Some(entry) = entries.find(|entry| entry.manifest == manifest) else { return false };
         if let Stage::Arriving { papers, pieces } = &mut entry.stage
             && papers.dealings.len() == index
-            && (index == 0 || !self.pooled.is_exhausted(&driver, now))
+            && !(is_in_the_way && self.pooled.is_exhausted(&driver, now))
         {
-            // Each piece prolongs the hold on all the room, or one a minute would keep every other long upload out.
-            let prolonged = (now + LIFE).saturating_duration_since(entry.until).div_duration_f64(LIFE);
-            self.pooled.charge(driver, (entry.room.num_permits() as f64 * prolonged) as usize, now);
+            // A piece prolongs the hold on all the room, so one a minute would keep every other long upload out. But an
+            // honest driver's link may be as slow, so that is charged only while somebody waits.
+            if is_in_the_way {
+                let prolonged = (now + LIFE).saturating_duration_since(entry.until).div_duration_f64(LIFE);
+                self.pooled.charge(driver, (entry.room.num_permits() as f64 * prolonged) as usize, now);
+            }
             papers.dealings.push(dealing);
             pieces.push(shares);
             entry.until = now + LIFE;
@@ -303,12 +315,19 @@ mod tests {
         let manifest = &rivals(1)[0];
         for _ in 0..600 {
             let next = pool.pieces(manifest);
+            pool.note_crowding(now);
             offer_piece(&mut pool, manifest, next, 1 << 26, now);
             now += LIFE - Duration::from_secs(1);
             pool.prune(now, |_| false);
             minutes_held += usize::from(!pool.is_empty());
         }
         assert!(minutes_held <= 70, "{minutes_held}");
+    }
+
+    #[test]
+    fn a_slow_upload_that_keeps_nobody_waiting_may_take_hours() {
+        let (mut pool, start, manifest) = (Pool::default(), Instant::now(), &rivals(1)[0]);
+        assert!((0..128).all(|piece| offer_piece(&mut pool, manifest, piece, 1 << 26, start + LIFE * piece as u32)));
     }
 
     #[test]
