@@ -37,7 +37,7 @@ package: pages
 
 # The long form of checks/: see docs/promises.md. `make -j4 check` runs its parts side by side.
 check:
-	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web)
+	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web privacy)
 
 CHECKS := answers-4 answers-13 wide soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn cities withdrawals history \
 	liars-1 liars-2 liars-3 liars-epochs liars-crashes kings full-disks cuts-4 cuts-13
@@ -83,6 +83,10 @@ check-planted:
 	checks/planted/build
 	checks/planted/simulate $(TARGET)/planted
 	checks/python -m checker planted $(TARGET)/planted
+
+# The tests of privacy that take minutes each.
+check-privacy:
+	cargo test --workspace --locked --test privacy -- --ignored
 
 check-web: release pages
 	web/setup --browser

@@ -4,21 +4,26 @@
 //! drawn, in case its members were all away. Re-sharings go with their committee at Release. Old volumes of the
 //! public history are left to [`super::volumes`].
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Mutex;
+use std::time::Duration;
 
 use ledgerline_client::wire::Records;
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Custody, History, Network, PartitionId, Proved, Record, State, Volumes};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::book::Book;
 use crate::lock;
+
+/// For how long a volume that has read back is taken to be whole.
+const TRUSTED: Duration = Duration::from_secs(10);
 
 /// Names a book. A councillor that joins a committee has both, so that it need not give up one to fetch the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -91,8 +96,8 @@ pub struct Histories {
     books: Mutex<BTreeMap<Title, Book>>,
     /// What was kept when the folder was last swept.
     swept: Mutex<Vec<Title>>,
-    /// The volumes that are known to be whole on disk. One that is fetched again is no longer among them.
-    safe: Mutex<BTreeSet<Title>>,
+    /// When each volume was last found whole on disk, unless it has been fetched again since.
+    safe: Mutex<BTreeMap<Title, Instant>>,
     grown: watch::Sender<()>,
 }
 
@@ -163,12 +168,13 @@ impl Histories {
         proofs
     }
 
-    /// Whether a finished volume has been read back and synced. Anybody may ask, so that is done once.
+    /// Whether a finished volume has just been read back and synced. Anybody may ask, so that is not done each time.
     fn is_safe(&self, volume: Title) -> bool {
-        if !lock(&self.safe).contains(&volume) && self.scrub(volume) && self.sync_file(volume).is_ok() {
-            lock(&self.safe).insert(volume);
+        let is_known = || lock(&self.safe).get(&volume).is_some_and(|checked| checked.elapsed() < TRUSTED);
+        if !is_known() && self.scrub(volume) && self.sync_file(volume).is_ok() {
+            lock(&self.safe).insert(volume, Instant::now());
         }
-        lock(&self.safe).contains(&volume)
+        is_known()
     }
 
     /// Reads a finished volume back, and says whether it is all there. One that has rotted is emptied, to be fetched again.
