@@ -1,7 +1,7 @@
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 SEED ?= 1
 
-.PHONY: demo pages test test-web lint package release check check-planted
+.PHONY: demo pages test test-web lint package release check check-planted check-prying
 
 demo:
 	cargo build --release --locked -p ledgerline-cli
@@ -37,7 +37,7 @@ package: pages
 
 # The long form of checks/: see docs/promises.md. `make -j4 check` runs its parts side by side.
 check:
-	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web privacy)
+	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web privacy prying)
 
 CHECKS := answers-4 answers-13 wide soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn cities withdrawals history \
 	liars-1 liars-2 liars-3 liars-epochs liars-crashes kings full-disks cuts-4 cuts-13
@@ -87,6 +87,10 @@ check-planted:
 # The tests of privacy that take minutes each.
 check-privacy:
 	cargo test --workspace --locked --test privacy -- --ignored
+
+# An analyst tries to read one trip: see docs/privacy.md.
+check-prying: release
+	checks/python -m prying --seed $(SEED) --binary $(TARGET)/release/ledgerline
 
 check-web: release pages
 	web/setup --browser

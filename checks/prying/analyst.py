@@ -1,0 +1,62 @@
+"""Asks questions, and never waits for a reviewer."""
+
+import json
+import subprocess
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+from checker.network import PATIENCE
+
+
+class Held(Exception):
+    """The network would not answer unattended."""
+
+
+class Analyst:
+    def __init__(self, network, pool):
+        self.network, self.pool, self.counts = network, pool, Counter()
+        self.version = None  # of the last answer
+
+    def ask(self, *question, version=None):
+        """A question that cannot be parsed is a fault in the attack, and so is an error here, and not a refusal."""
+        command = self.network.command([*question, *[f"--version={version}"] * (version is not None)], None, PATIENCE)
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as client:
+            event = {}
+            for event in map(json.loads, client.stdout):
+                if event["event"] == "held":
+                    self.network.run("cancel", event["job"])
+                    client.kill()
+                    self.counts["held"] += 1
+                    raise Held(event["reason"])
+            if event.get("event") == "refused" and "drivers" in event["reason"]:
+                self.counts["refused"] += 1
+                raise Held(event["reason"])
+            if event.get("event") != "done":
+                raise RuntimeError(f"{question} ended with {event}: {client.stderr.read()}")
+        self.counts["answered"] += 1
+        self.version = event["version"]
+        return event
+
+    def ask_all(self, questions):
+        """Asks several at a time, each of its own version. None stands for one that was held."""
+
+        def answer(question, version):
+            with suppress(Held):
+                return self.ask(*question, version=version)
+
+        with ThreadPoolExecutor(12) as threads:
+            return list(threads.map(answer, *zip(*questions)))
+
+    def insist(self, *question):
+        """Tries the last answer's version, where a difference is exact. Failing that, waits for as few new trips as will do."""
+        try:
+            return self.ask(*question, version=self.version)
+        except Held:
+            if self.network.lines(*question, "--explain")[0]["class"] != "sums":
+                raise
+        self.pool.grow()
+        return self.ask(*question)
+
+    def row(self, sql):
+        return self.insist("query", sql)["rows"][0]
