@@ -54,10 +54,11 @@ fn quantiles_of_hourly_pay_are_standard_under_every_usual_filter() {
         "rates",
         filters.map(|it| format!("SELECT city, median(hourly_pay) FROM trips WHERE {it} GROUP BY city")),
     );
-    assert_all_are(
-        "rates",
-        filters.iter().flat_map(|it| rates.map(|rate| over_drivers(rate, &format!("WHERE {it}"), ""))),
-    );
+    let (of_days, others): (Vec<_>, Vec<_>) = filters.into_iter().partition(|filter| filter.contains("2025-03-17"));
+    for (class, filters) in [("rates", others), ("review", of_days)] {
+        let questions = filters.iter().flat_map(|it| rates.map(|rate| over_drivers(rate, &format!("WHERE {it}"), "")));
+        assert_all_are(class, questions);
+    }
     assert_all_are("rates", [
         "SELECT city, median(hourly_pay) / 100 AS dollars FROM trips GROUP BY city HAVING dollars > 5 ORDER BY 2 DESC LIMIT 3",
         "SELECT platform, date_trunc('week', started_at), quantile_disc(hourly_pay, [0.1, 0.25, 0.5, 0.75, 0.9]) FROM trips

@@ -51,7 +51,13 @@ pub(super) fn check(schema: &Schema, table: &Table) -> Result<(), Review> {
             [topics(conjuncts(&inner.filter), &inner.grouping)?, outer].concat()
         }
     };
-    if found.contains(&Topic::Fare) {
+    // A driver's rates on two days, and on both together, give the ratio of their durations.
+    if table.subquery.is_some() && found.contains(&Topic::Days) {
+        return Err(Review::new(
+            "it takes drivers' rates over parts of months",
+            "keep to whole months, or rank the hourly_pay of trips",
+        ));
+    } else if found.contains(&Topic::Fare) {
         return Err(Review::new("it chooses trips by whether their fare is known", "leave that condition out"));
     }
     Ok(())
