@@ -9,9 +9,9 @@ use crate::pass::Pass;
 use crate::rollup::Rollup;
 use crate::tally::{Axis, Tallies, Tally};
 
-/// What one attempt may hold for its rows, and for its runs, in elements: 64 MB and 32 MB.
-const ROW_BUDGET: usize = 8 << 20;
-const RUN_BUDGET: usize = 4 << 20;
+/// What one attempt may hold for its rows, and for its runs, in elements: 48 MB and 24 MB.
+const ROW_BUDGET: usize = 6 << 20;
+const RUN_BUDGET: usize = 3 << 20;
 /// With masks an attempt has many steps, each with its signatures. It may hold 88 MB, to spread them over more rows.
 const BUDGET_WITH_MASKS: usize = 11 << 20;
 /// Roughly what a king holds for an output until its proof: the pieces and the sums that it got, and the fold's weights.
