@@ -54,3 +54,7 @@ A held job could go to review untested, if another analyst's rates took every ve
 ([held-jobs.md](held-jobs.md)). Of 41 disguised questions put to `--explain`, none was called standard wrongly.
 
 **Not tried.** Withdrawals, losses, approved templates and hand-made requests were read, and not attacked on a network. Nor was averaging over thousands of answered sums.
+
+**We took the first.** A driver with one trip on some days is common, and one with one trip in some months much less so. It costs researchers something real: the
+median driver "from 17 March" waits for review, where "from 1 March" does not. It does not close the class. Only coarser rates would, and then the median driver is not exact.
+The attack was not run again afterwards; the planner's test holds that its questions are classed for review.
