@@ -5,7 +5,7 @@ use std::process::Command;
 use ledgerline_lab::world::Report;
 
 /// About two minutes' worth.
-const SEEDS_A_CORE: usize = 20;
+const SEEDS_A_CORE: usize = 40;
 
 fn world(options: &str) -> Vec<Report> {
     let mut command = Command::new(env!("CARGO_BIN_EXE_ledgerline-lab"));

@@ -288,7 +288,7 @@ impl Scenario {
             scenario.at(SECOND + dice.up_to(EPOCH), [Step::Vanish(leaver), Step::Start(joiner)]);
         }
         scenario.at(EPOCH * 3 / 2, [Step::Settle, Step::Phase("loss"), Step::Ask(Query::Totals)]);
-        scenario.at(EPOCH * 3 / 2, leavers.map(Step::Vanish));
+        scenario.at(EPOCH * 3 / 2, leavers.map(Step::Vanish).chain([Step::Settle]));
         scenario
     }
 }
