@@ -23,11 +23,10 @@ fn every_promise_is_kept_under_random_faults() {
     assert!(reports.iter().any(|report| report.handoffs > 0), "nothing was handed over");
 }
 
-/// In this seed every node loses power soon after the first receipt. Their epoch keys used to go, with a folder that had
-/// never been synced into its parent.
+/// Epoch keys and shares used to go, with folders that had never been synced into their parents.
 #[test]
-fn a_new_network_outlives_a_power_cut() {
-    world("--seed 4");
+fn receipts_outlive_a_power_cut_at_every_node() {
+    assert_eq!(world("--scenario blackout --seeds 8").len(), 8);
 }
 
 #[test]

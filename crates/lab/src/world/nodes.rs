@@ -89,6 +89,10 @@ impl Nodes {
         let Some(image) = node.at_rest.take() else { return };
         std::fs::remove_dir_all(&node.path).expect("the folder is there");
         image.write(&node.path);
+        if self.network.is_founder(&node.id) {
+            // A real engine leaves this, and by it the node knows that its snapshots must be durable.
+            std::fs::create_dir_all(node.path.join("data/council/0")).expect("there is room in memory");
+        }
         let disk = self.loses_power.then(|| Disk::new(node.path.clone()));
         kernel::with(|kernel| kernel.machines[index].disk = disk);
 

@@ -68,6 +68,8 @@ pub(super) enum Step {
 pub enum Family {
     /// A small network with up to t liars or lost disks, and any number of crashes, power cuts and partitions.
     Faults,
+    /// Every node loses power just after a receipt: once in a new network, and once soon after a handoff.
+    Blackout,
     /// Committees of 13 on volunteers' lines. One loses its quorum under jobs.
     Storm,
     /// One committee of 13 on volunteers' lines, a tenth of them slow. It runs the same job again and again.
@@ -99,6 +101,7 @@ impl fmt::Display for Recipe {
         write!(f, "--scenario {}", name(&self.family))?;
         match self.family {
             Family::Faults => self.liar.iter().try_for_each(|kind| write!(f, " --liar {}", name(kind))),
+            Family::Blackout => Ok(()),
             Family::Storm | Family::Tail => write!(f, " --trips {}", self.trips),
             Family::Crowd => write!(f, " --nodes {}", self.nodes),
         }
@@ -145,6 +148,7 @@ impl Scenario {
         let dice = &mut Dice(Prg::new(&Seed([0; 32]).derive(&("scenario", seed))));
         let mut scenario = match family {
             Family::Faults => Self::faults(liar, dice),
+            Family::Blackout => Self::blackout(),
             Family::Storm => Self::storm(trips, dice),
             Family::Tail => Self::tail(trips),
             Family::Crowd => Self::crowd(nodes.into(), dice),
@@ -236,6 +240,16 @@ impl Scenario {
             }
         }
         self.at(end, each(Step::Start));
+    }
+
+    fn blackout() -> Self {
+        const NODES: usize = 6;
+        let mut scenario = Self::calm(4, vec![HOME_LINE; NODES], SECOND * 20);
+        for (driver, time) in [Duration::ZERO, SECOND * 22].into_iter().enumerate() {
+            scenario.at(time, [Step::Contribute { driver, trips: 5, repeats: 0 }, Step::AwaitReceipt]);
+            scenario.at(time, (0..NODES).map(Step::CutPower).chain((0..NODES).map(Step::Start)));
+        }
+        scenario
     }
 
     /// So many drivers with so many trips each, all saved before anything else.
