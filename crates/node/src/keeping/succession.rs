@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use ledgerline_client::errands::Approve;
 use ledgerline_committee::{PublicKey, Signature};
-use ledgerline_ledger::{Alarm, Entry, Handover, Seats, Signed, Snapshot, Statement, Stride, vacancies_to_repair};
+use ledgerline_ledger::{
+    Alarm, Entry, Handover, History, Seats, Signed, Snapshot, Statement, Stride, vacancies_to_repair,
+};
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::audit::{Depth, lacking};
 use super::pace::is_routine;
 use super::{Keeper, TURN, custody_of};
+use crate::blocking;
 
 /// Jobs wait for what is left to move after Seat. So Seat waits, for a while, until that is no more batches than this.
 const TAIL: usize = 4;
@@ -128,6 +131,10 @@ impl Keeper {
         let (partition, _) = custody_of(&self.seat, &current)?;
         let (signers, batches) = partition.demands(handover.stride, current.state.roster())?;
         let holds = signers.tenure == handover.tenure && lacking(&self.seat, batches, Depth::Listing).await?.is_empty();
+        // The old committee and the council let go of the records on this word, and shares are of no use without them.
+        let (own, histories) =
+            (node.clone(), [History::Partition(partition.id), History::Custody(partition.id, signers.tenure)]);
+        let holds = holds && blocking(move || histories.into_iter().all(|it| own.log.histories.secure(it))).await;
         holds.then(|| node.keys().signing.sign(&handover.digest(node.network())))
     }
 }

@@ -182,6 +182,12 @@ impl Histories {
         self.read(volume.history(), 0..Volumes::RECORDS).len() as u64 == Volumes::RECORDS
     }
 
+    /// Waits until all that this node has of a history is on disk, and says whether it is.
+    pub fn secure(&self, history: History) -> bool {
+        let title = Title::Whole(history);
+        self.with_book(title, |_| Ok(())).is_some() && self.sync_file(title).is_ok()
+    }
+
     /// Waits until a book is on disk, and its name too.
     fn sync_file(&self, title: Title) -> io::Result<()> {
         File::open(self.folder.join(title.file_name()))?.sync_data()?;
