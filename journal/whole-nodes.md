@@ -35,6 +35,7 @@ The stand-in at first left no term's folder, so its members did not save snapsho
 
 After the first two fixes and before the third, in two builds: seeds 0 to 389 and 1,000 to 1,599, with no violation. That is 10.7 hours
 of virtual time, 12,077 receipts, 3,987 jobs, 733 handoffs, and 188 of 710 liars named. A seed takes about 2.5 s of a core.
+After the third, seeds 0 to 247 had none either.
 
 | Planted bug | Seeds that fail | As |
 | --- | --- | --- |
