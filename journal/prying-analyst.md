@@ -38,7 +38,7 @@ Those errors are raw differences. An analyst who subtracted the new trips' expec
 **We had also guessed** that rates hide amounts, because doubling every trip changes no rate. That is true, and does not protect: rates over drivers tie a driver's trips to one scale, and the
 least scale at which all are whole numbers is usually the true one. Solved offline from exact rates, all of a driver's trips came out right for 0 of 40 random drivers with two trips, 3 with three, 18 with five and 23 with seven.
 
-## Narrowing, none of which is built
+## Narrowing
 
 | Change | Stops | Costs |
 | --- | --- | --- |

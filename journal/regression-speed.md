@@ -5,7 +5,7 @@ the core's cross-products need 0.85. At full size a regression took 22 s, in 11 
 
 Figures are CPU-seconds of one job of ten terms, summed over 15 nodes with one committee of 13 and 730,000 trips (about 810,000 rows),
 which is a partition at full size. They are medians of three to seven jobs on a shared Xeon at a load of 40 to 110, by the kernel's counters.
-[Those of a quiet machine](../docs/performance.md#growth-with-the-rows) are elsewhere.
+[Those of a quiet machine](../journal/earlier-runs.md#growth-with-the-rows) are elsewhere.
 
 ## Where it went
 

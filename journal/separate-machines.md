@@ -1,7 +1,7 @@
 # The first runs on separate machines
 
 **The question** was what 800 nodes do that 200 on one machine had not shown. We rehearsed on 100 virtual machines of 2 cores,
-with a few million trips, before loading forty. [The figures at full size](../docs/performance.md) are elsewhere.
+with a few million trips, before loading forty. [The figures at full size](earlier-runs.md) are elsewhere.
 
 **The benchmark is in parts that only print.** One process cannot make 40 million contributions, and we wanted nothing that
 takes commands over the network. So loaders, the analyst and the watchers each print a record, and `report` later makes all the

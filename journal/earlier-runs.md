@@ -1,4 +1,6 @@
-# Performance
+# Earlier runs
+
+These are from before products went through [kings who deal again](kings-who-deal.md). [Today's figures](../docs/performance.md) are elsewhere.
 
 ## Whole jobs
 
@@ -26,8 +28,8 @@ while the job ran, and include the log and the contributions.
 | regression of ten terms | 0.65 to 0.84 s | 17.3 to 21.4 | 18 to 33 | 52 to 58 | **0.33 to 0.47 s** | 7.6 to 11.1 | 8 to 23 | 52 to 58 |
 | the same, without one platform | 2.0 to 2.3 s | 56 to 62 | 1,350 to 1,360 | 1,270 to 1,280 | **1.2 to 1.4 s** | 35 to 39 | 1,320 to 1,330 | 1,100 to 1,220 |
 
-A regression's wait [has halved](../journal/regression-speed.md). **The medians are no faster** at this size, and with the bytes that
-follow it a plain one sends 5% more. Those are mostly the [stock](../journal/stock.md) being refilled. No node held more than 282 MB
+A regression's wait [has halved](regression-speed.md). **The medians are no faster** at this size, and with the bytes that
+follow it a plain one sends 5% more. Those are mostly the [stock](stock.md) being refilled. No node held more than 282 MB
 (274 before). With no job running the contributions cost 3.0 to 3.1 cores (2.7 to 3.2). A second's worth of them had their receipts in
 0.30 to 0.38 s at the median and 0.81 to 0.87 s at p95 (0.28 to 0.46, and 0.83 to 0.93).
 
@@ -87,18 +89,18 @@ Loading took 28 and 175 s. No node held more than 361 MB.
 | at most 3 µs of that grows with the rows | 4.1 to 4.8, the slope between two sizes | **missed** |
 | cost grows no faster than the rows | a median of 8 times the rows took 4.6 times the CPU and 5.7 times the bytes; a regression of 7.3 times, 2.4 to 2.8 and 1.4 | met, on two sizes |
 | the median driver's pay: 5 times the median trip's wait | 4.3 times; 4.8 from the slowest to the fastest | met, at 250,000 trips of 20 a driver |
-| t stallers slow a job by at most 3 times | 1.4 times at the median, and 2.9 at worst, in 8 jobs; dawdlers 1.5, but 7.9 in their first job | [met, barely](../journal/stallers.md#on-a-quiet-machine); **missed** by the first job after members begin to dawdle |
+| t stallers slow a job by at most 3 times | 1.4 times at the median, and 2.9 at worst, in 8 jobs; dawdlers 1.5, but 7.9 in their first job | [met, barely](stallers.md#on-a-quiet-machine); **missed** by the first job after members begin to dawdle |
 | one lost member adds a few timeouts of 1 s | killed: 1.0 s at worst; silent: 1.3 s at the median and 1.6 at worst, or 3.9 on a busy machine | [met](#a-lost-member) |
-| one node in eight of 200 vanishes: waits within 3 times | jobs 1.6 to 2.5 times, a receipt's p99 1.8 and 2.5, and nothing lost | [met](../journal/handoffs.md#a-storm-on-a-quiet-machine) in two runs of `b1a2b0b`; receipts had **missed**, at 3.5, just before it |
+| one node in eight of 200 vanishes: waits within 3 times | jobs 1.6 to 2.5 times, a receipt's p99 1.8 and 2.5, and nothing lost | [met](handoffs.md#a-storm-on-a-quiet-machine) in two runs of `b1a2b0b`; receipts had **missed**, at 3.5, just before it |
 | 1,000 nodes start, save and answer on one machine | a median in 7.9 and 20 s, and a regression in 1.8 and 1.9 s | [met](#1000-nodes-on-one-machine), with 100,000 trips and no contributions meanwhile |
 | the wait falls nearly in step with added machines | 2.0 times as fast on four times the cores and committees | [**missed**](#added-machines), with one machine's cores standing in |
 
 - A median's CPU has no one cause. In a profile of `2e8c8bf` on this processor it took 122 CPU-seconds with no contributions:
   the kernel 26, inner products 18, allocating, copying and clearing 16, other vector arithmetic 14, Ed25519 11, and decrypting
   the store 9. Contributions add about 25. The 512 city columns, which all 13 members read in each of four rounds, come to about
-  a third. The journal has the trials: [kings](../journal/kings.md), [arithmetic](../journal/arithmetic-speed.md).
+  a third. The journal has the trials: [kings](kings.md), [arithmetic](arithmetic-speed.md).
 - A median from a given day has small chunks, which multiply the fixed cost of an attempt. That is mostly signatures.
-- Any filter costs a regression a product for each number of each row. [We found no way round that](../journal/regression-speed.md#a-filter).
+- Any filter costs a regression a product for each number of each row. [We found no way round that](regression-speed.md#a-filter).
 - A regression's slope is reading 11 columns at all 13 members, their products and one proof, and the fixed cost of an attempt for every
   390,000 rows. On a Xeon with AVX-512 it was 3.0 and 3.1 µs.
 
@@ -150,7 +152,7 @@ clients had another. Their links are tunnels that run on those same cores, and s
 
 Commit `84f65fd` loaded 40,000,015 new trips of 2,005,258 drivers in 512 uneven cities, in 10 minutes, with 8 more machines for
 the loaders. From there on 50,000 drivers an hour contributed, and 38 nodes in 66 minutes were killed, wiped and replaced. No epoch
-ended. We [worked on the median's tail](../journal/saturation.md#the-tail-of-a-round) on this network, restarting all nodes each time,
+ended. We [worked on the median's tail](saturation.md#the-tail-of-a-round) on this network, restarting all nodes each time,
 so the code was tuned on the data that it is measured on. The figures are of the code of `5bb9f3e`. "Before" is the first such run, at `15663a9`.
 
 | | Samples | Seen | Before | Target | |
@@ -171,7 +173,7 @@ With 60 ms a round trip and 800 Mbit/s a machine, which is 100 a node but shared
 and 6.5 s (2), and a receipt 1.4 s at the median and 4.4 s at p99 (1,034). In the first run the stock was refilled after a median in 10 to 20 s,
 at 15 million sharings a second or more. The target, extrapolated from 300 medians a day, is 3.4 million. That was not timed again.
 
-![Each job's wait, and the log during the burst](figures/full-size.svg)
+![Each job's wait, and the log during the burst](earlier-full-size.svg)
 
 The samples of jobs are too few for a p95. One of four regressions straight after loading took 5.5 s. Medians were 20 s apart, so each had
 its stock. Receipts are timed in a client that is already connected. Nothing caches a result. We stopped with 15 jobs open, the 12
@@ -295,7 +297,7 @@ cross-products cost more than the line above. These lines, from the same two inv
 | cross-products of 8 columns, a row | 65,536 | 8.1 | 1.5 | 18 |
 | a sum of 8 products in a row | 65,536 | 585 | 5.9 to 6.3 | 14 |
 | 8 sums over logbooks of 20 rows, a row | 65,536 | 238 | 1.8 | 11 |
-| a random bit, before [kings stated its square](../journal/kings.md) | 65,536 | 1,949 | 5.4 to 5.7 | |
+| a random bit, before [kings stated its square](kings.md) | 65,536 | 1,949 | 5.4 to 5.7 | |
 | opening one element | 65,536 | 1,249 | 1.3 to 1.4 | |
 
 What each figure includes:
@@ -303,7 +305,7 @@ What each figure includes:
 - **Ours** is a whole task, run by real workers: the roll call, commitments, every signature, check and proof, and encoding
   and decoding each message, with the kernel's time for page faults. A handover counts both committees. Members take turns
   on one thread of the simulator, whose own work is included, and was under 1% of a median's profile. It **leaves out TLS
-  and sockets**, the disk, and dealing the inputs. [Links](../journal/links.md) carry about 1 GB a CPU-second, both ends
+  and sockets**, the disk, and dealing the inputs. [Links](links.md) carry about 1 GB a CPU-second, both ends
   counted, so by estimate add 1 ns a byte: that makes the three ratios 1/38, 1/46 and 1/78 in the worse invocation.
 - **Plain** is the same arithmetic in the same field, once, in the clear, with the same vector code.
 - **MPyC** is 13 processes on loopback, with `--no-prss`, our field and our threshold of 4, on numpy arrays with gmpy2 and
@@ -313,4 +315,4 @@ What each figure includes:
 
 SIMD is chosen at run time. With our own loops held to AVX2 (the hash and the cipher still had AVX-512), the lines took
 up to 30% longer. No processor without AVX-512 has been measured, and on ARM the loops are scalar.
-[The journal](../journal/arithmetic-speed.md) says where the time goes.
+[The journal](arithmetic-speed.md) says where the time goes.
