@@ -20,9 +20,9 @@ use super::council::Traitor;
 use super::gateway::Gateway;
 use super::holdings::{self, Bragging};
 use super::usurper::Usurping;
-use super::values::{Colluder, LastWord, Needle};
+use super::values::{Colluder, LastWord, Needle, Specialist};
 use super::{Kind, Orders, Vice, home};
-use crate::liar::{Liar, LyingTap};
+use crate::liar::{Attack, Liar, LyingTap};
 use crate::sim;
 use crate::world::system;
 
@@ -44,6 +44,7 @@ pub struct Rogue {
     orders: Orders,
     accomplices: Vec<PublicKey>,
     liar: Option<Arc<Liar>>,
+    specialist: Option<Arc<Specialist>>,
     node: OnceLock<Arc<Node>>,
     places: Mutex<Places>,
     gateway: Gateway,
@@ -57,8 +58,23 @@ impl Rogue {
             Kind::Member(attack) => Some(Liar::new(attack, orders.one_in, Seed::fresh())),
             Kind::Node(_) | Kind::Council(_) => None,
         };
+        let specialist = liar.clone().and_then(|liar| match orders.kind {
+            Kind::Member(Attack::WrongProduct) => Some(Specialist::new(liar, false)),
+            Kind::Member(Attack::WrongTransfer) => Some(Specialist::new(liar, true)),
+            _ => None,
+        });
         let (node, places, gateway, traitor) = Default::default();
-        Arc::new_cyclic(|this| Self { orders, accomplices, liar, node, places, gateway, traitor, this: this.clone() })
+        Arc::new_cyclic(|this| Self {
+            orders,
+            accomplices,
+            liar,
+            specialist,
+            node,
+            places,
+            gateway,
+            traitor,
+            this: this.clone(),
+        })
     }
 
     /// What keeps a record of its lies, if they are a member's.
@@ -104,6 +120,15 @@ impl Rogue {
         true
     }
 
+    fn note_plan(&self, message: &Message, own_place: impl Fn(&Envelope) -> Place) {
+        if let Message::Task(envelope @ Envelope { message: message::Message::Plan(plan), .. }) = message
+            && let Some(specialist) = &self.specialist
+            && let Some(meddling) = lock(&self.places).meddling.get(&(envelope.task, own_place(envelope)))
+        {
+            specialist.note(&meddling.0, plan);
+        }
+    }
+
     async fn usurp(self: Arc<Self>) {
         loop {
             sleep(USURPATION.0).await;
@@ -118,6 +143,9 @@ impl Rogue {
 
 impl Tap for Rogue {
     fn conduct(&self) -> Arc<dyn Conduct> {
+        if let Some(specialist) = &self.specialist {
+            return specialist.clone();
+        }
         match self.orders.kind {
             Kind::Node(Vice::Needle) => Arc::new(Needle { every: self.orders.every, uttered: 0.into() }),
             Kind::Node(Vice::LastWord) => Arc::new(LastWord),
@@ -167,6 +195,7 @@ impl Tap for Rogue {
     }
 
     fn lets_out(&self, to: &PublicKey, message: &Message) -> bool {
+        self.note_plan(message, |envelope| envelope.from);
         match message {
             Message::Task(Envelope { message: message::Message::Verdict(_), .. }) => {}
             Message::Task(Envelope { message: message::Message::Call { .. } | message::Message::Plan(_), .. })
@@ -184,6 +213,7 @@ impl Tap for Rogue {
     }
 
     fn lets_in(&self, from: &PublicKey, message: &Message) -> bool {
+        self.note_plan(message, |envelope| envelope.to);
         match message {
             Message::Task(envelope) => _ = self.meddle((envelope.task, envelope.to), |it| it.incoming(envelope)),
             Message::Signed(signed) if self.is(Vice::Braggart) && !self.accomplices.contains(from) => {

@@ -1,13 +1,47 @@
 //! Liars that choose with care which values to change.
 
-use std::sync::Arc;
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
+use ledgerline_client::lock;
 use ledgerline_committee::note::Purpose;
-use ledgerline_committee::{Conduct, Moment, PublicKey};
+use ledgerline_committee::{Conduct, Moment, Plan, PublicKey, Task};
 use ledgerline_node::Node;
-use ledgerline_sharing::Fp;
 use ledgerline_sharing::polynomial::{Point, lagrange};
+use ledgerline_sharing::{Digest, Fp};
+
+use crate::liar::Liar;
+
+/// Lies to kings, or as one, only in transfers or only in products. Their steps look alike, and a liar that spoilt both
+/// would be named for whichever came first.
+pub struct Specialist {
+    liar: Arc<Liar>,
+    in_transfers: bool,
+    /// The attempts of its kind.
+    attempts: Mutex<HashSet<Digest>>,
+}
+
+impl Specialist {
+    pub fn new(liar: Arc<Liar>, in_transfers: bool) -> Arc<Self> {
+        Arc::new(Self { liar, in_transfers, attempts: Mutex::default() })
+    }
+
+    pub fn note(&self, task: &Task, plan: &Plan) {
+        if task.senders.is_some() == self.in_transfers {
+            lock(&self.attempts).insert(plan.attempt(task));
+        }
+    }
+}
+
+impl Conduct for Specialist {
+    fn uttering(&self, at: Moment, values: &mut [Fp]) {
+        let is_for_kings = matches!(at.purpose, Purpose::Pieces | Purpose::Sums | Purpose::PublicSums);
+        if !is_for_kings || lock(&self.attempts).contains(&at.attempt) {
+            self.liar.uttering(at, values);
+        }
+    }
+}
 
 /// Changes one in so many of all the products, shares and openings that it ever utters.
 pub struct Needle {
