@@ -36,7 +36,7 @@ under their challenges first, and that term is as long as the logbooks are many:
 The last got worse on paper. The count now assumes digits of every value where it assumed two, so that lanes share fewer
 gates; we did not separate that from the change itself. The one-hots of calendar keys are still recomputed in each round.
 
-[docs/performance.md](earlier-runs.md) has the measured waits. The cost elsewhere is memory: 8 bytes a row for each
+[Earlier runs](earlier-runs.md) have the measured waits. The cost elsewhere is memory: 8 bytes a row for each
 quantile and round, until the job ends.
 
 ## What we guessed wrong

@@ -32,7 +32,7 @@ long batches go through kings either way.
 
 So kings lose on short batches, where their four more steps are 27 ms of signatures. Hence the thresholds in `multiply.rs`. On a
 real network a median went from 4,900 bytes a trip to 1,830, and a filtered regression from 4,660 to 1,360;
-[performance.md](earlier-runs.md) has the waits.
+[Earlier runs](earlier-runs.md) have the waits.
 
 ## Blame
 

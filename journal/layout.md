@@ -2,7 +2,7 @@
 
 ## The problem
 
-A stored trip may have 128 elements, since each is paid for at every handoff. Within them, hourly pay must be ranked
+A stored trip was to have 128 elements, since each is paid for at every handoff. Within them, hourly pay must be ranked
 exactly over 31 bits, durations compared over 16, and times compared to the second over 32 years. Adding up one-hot digits
 for all of that gave about 180. Plain bits for all of it fit, but ranking by bits takes over a hundred products a row.
 

@@ -27,7 +27,7 @@ field of a job request.
 committee it picks, where the Rust client trusts the job's home. And any stranger can make a node finish an answer, so that is
 held to one core.
 
-**The speed.** We expected BigInt arithmetic to need a worker, or limbs by hand. It needs neither: see `docs/performance.md`.
+**The speed.** We expected BigInt arithmetic to need a worker, or limbs by hand. It needs neither: see [the figures](earlier-runs.md#a-drivers-page).
 The parcels are 1.2 MB of the 1.3, so they travel as bytes; in base64 a week would have been within a sixth of its 2 MB.
 
 **What we got wrong.**
