@@ -11,7 +11,7 @@ speeds differ between machines by up to a factor of 2. Nothing was tuned on this
 
 Commit `f308bde` loaded 40,000,015 new trips of 2,004,122 drivers in 512 cities, in 740 s, with 8 more machines for the loaders.
 All nodes were then restarted once, on `f308bde` with mended transfers and rescues, the system's allocator and more lanes for repairs.
-That build was made at about `c968909`, and all figures are of it: **later commits were not measured.** From there on 50,000 drivers
+That build has the protocols of `c968909`, but an earlier planner, regression and ledger. All figures are of it: **later commits were not measured.** From there on 50,000 drivers
 an hour contributed. Nodes were killed, wiped and replaced at random moments, at 5% an hour, which came to 23 in 51 minutes, where 34 were to be expected. No epoch ended.
 
 Five kinds of job took turns, 3 s apart and with new filter values each time. The
