@@ -172,9 +172,10 @@ fn distance(one: &str, other: &str) -> f64 {
     (lacking(one.len().min(other.len())) + lacking(one.union(&other).count())) / 2.0
 }
 
+/// The class follows from the other lines, so it would only distract from them.
 fn difference(own: &str, other: &str) -> String {
     let only_in = |one: &str, other: &str| {
-        let lines = one.lines().filter(|line| !other.lines().any(|it| it == *line));
+        let lines = one.lines().filter(|line| !line.starts_with("CLASS ") && !other.lines().any(|it| it == *line));
         Vec::from_iter(lines.map(str::trim)).join("; ")
     };
     match (only_in(own, other).as_str(), only_in(other, own).as_str()) {
