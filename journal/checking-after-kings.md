@@ -15,7 +15,7 @@ The new part `kings` gives liars large uploads and medians. Its first run had 8 
 for a wrong product. Their evidence showed that to be true. Steps through kings look alike in products and in transfers, and the lab's liar spoilt both.
 
 The checker could have allowed either offence. But that is looser, and such a liar would seldom get as far as a transfer. So each liar now lies to kings only in its own
-kind of task (`Specialist`), and the check is as it was. **Whoever ran the check made that change, and it wants a second reading.**
+kind of task (`Specialist`), and the check is as it was. Whoever ran the check made that change, and the author of the kings read it.
 
 We guessed that long vectors would be enough to have liars caught by an inquest. They were not: in the next run only the needles were, and the four
 others failed a proof or a transfer's differences first. So the part was run once more, on a build that was not kept, whose liars lied in kings' steps alone. All six were
@@ -31,4 +31,4 @@ caught by inquests, in products and in transfers, and every answer was exact. Th
 | Its audit of a wrong transfer through kings. | It is the rule that products had: the liar must be named if an inquest ended and nobody else lied in that attempt. **That asks less than of a dealt transfer,** whose rule stands. |
 | The ledger's fixtures in baca90e. | Yes. They gain a voucher and a receipt, and no assertion went. The test of a round that is never revealed is stricter. |
 
-Three of the new tests of privacy among seven are marked `ignore`, for their time, and no target of the Makefile runs them.
+Three of the new tests of privacy among seven are marked `ignore`, for their time. `make check-privacy` runs them.
