@@ -66,10 +66,19 @@ plain median. The standard one spends 44 more elements.
 
 At full size the round that tests dates took twice as long as any other, and read 150 MB/s from each machine's disk: a bound on a one-hot
 digit reads every value on one side of it. So the clock's digits and the duration's are now stored as thresholds, "at least v", which is
-the same number of elements and a linear map of the same upload. A bound reads two. That came after the run, and is timed only on one machine.
+the same number of elements and a linear map of the same upload. A bound reads two. That came after the run. On one machine, where the shares fit in memory, it made no difference to the dated jobs; on a machine short of memory it has not been timed.
 
 Durations begin at 1, so the first minute has 59 values. That is prime, and takes two tiers of 32 and 27. We did not unindex seconds to
 pay for this: that saves 11 elements, and needs the general path for times of day.
 
 It is a real trade-off, between the researcher's wait and every volunteer's disk, so a charter may have either (`--compact`).
-[The figures](job-time.md) are why the wider one is the default.
+These are why the wider one is the default: 400,000 new trips in one committee, three runs of each at `f8d623d`.
+
+| | Compact | Standard | Standard at `c968909`: larger chunks, no thresholds |
+| --- | --- | --- | --- |
+| median by city | 2.7-2.8 s; 2.1 kB a trip | 2.4 s; 1.6 kB | 2.8-3.1 s; 1.6 kB |
+| on one platform, between two dates | 3.6-4.1 s; 4.3-5.0 kB | 2.7-3.0 s; 2.9-3.6 kB | 2.6-3.0 s; 3.0-3.5 kB |
+| without short trips | 5.4 s; 6.1 kB | 2.5-2.8 s; 2.0 kB | 2.5-2.7 s; 2.0 kB |
+| regression from a date | 1.8 s; 3.0 kB | 1.1-1.2 s; 2.4 kB | 1.0-1.3 s; 2.4 kB |
+| loading | 48 s | 57-58 s | 56-57 s |
+| a node's most memory, MiB | 316-332 | 305-312 | 352-362 |
