@@ -102,7 +102,7 @@ Somebody who had not written this crate attacked it on paper.
 - **Fixed: holding an entry back.** The pool took an entry only once. A liar that queued it first, behind megabytes of its
   own, kept the honest copies out. One that has waited half a second is now queued for whoever offers it again.
 - **Open.** f liars who say that they are starting too make a restarted member trust its journal at once, without the
-  stall described above. A follower checks only the last certificate of a run of blocks, and passes the others on unchecked.
+  stall described above.
 
 ## A full disk, and a taken port
 

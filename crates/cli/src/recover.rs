@@ -116,6 +116,11 @@ impl Draft {
         self.from.state.roster().groups()
     }
 
+    /// The decree that it becomes with a key.
+    pub fn decree(&self, key: [u8; 96]) -> Decree {
+        Decree { from: self.from.encode().checkpoint(), term: self.term, members: self.members.clone(), key }
+    }
+
     pub fn read(path: &Path) -> Result<Self, Failure> {
         files::read(path).map_err(Failure::bad_input)
     }
@@ -129,9 +134,7 @@ impl Draft {
         if !self.groups().members(home.network()).contains(&group.public()) {
             return Err(Failure::BadInput("that key is not a member group's".into()).into());
         }
-        let from = self.from.encode();
-        let decree =
-            Decree { from: from.checkpoint(), term: self.term, members: self.members.clone(), key: council_key.0 };
+        let (from, decree) = (self.from.encode(), self.decree(council_key.0));
         let earlier = path.exists().then(|| files::read::<CertifiedSnapshot>(path)).transpose()?;
         let mut signatures = match earlier.and_then(|earlier| earlier.decreed) {
             Some(earlier) if earlier.decree == decree => earlier.signatures,

@@ -13,8 +13,8 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::files::{self, FileError};
-use crate::wire::{self, Update};
-use crate::{BadUpdate, Follower, Replica, age, is_fresh};
+use crate::wire;
+use crate::{Follower, Replica, age, is_fresh};
 
 /// How long a client looks for a fresh state before it settles for one that is merely younger than an epoch.
 const SEARCH: Duration = Duration::from_secs(3);
@@ -111,14 +111,5 @@ fn recall(network: &Network, cache: &Path) -> Option<Snapshot> {
 
 /// Both of the follower's listeners run in this one task, so the replica has one writer.
 async fn follow(follower: Arc<Follower>) {
-    follower.run(|_| follower.everybody(), |update| std::future::ready(take(follower.replica(), update)), true).await;
-}
-
-pub(crate) fn take(replica: &Replica, update: Update) -> Result<(), BadUpdate> {
-    let verified = replica.verify(update)?;
-    if let Some((_, snapshot)) = verified.snapshot {
-        replica.publish(snapshot.into());
-    }
-    verified.blocks.iter().for_each(|certified| replica.publish(replica.step(&certified.block)));
-    Ok(())
+    follower.run(|_| follower.everybody(), |update| std::future::ready(follower.replica().take(update)), true).await;
 }

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use ledgerline_council::{Block, CertifiedBlock, Forged, GroupKey, Header, Stage, leader};
+use ledgerline_council::{Block, CertifiedBlock, Forged, GroupKey, Header, Opening, Stage, leader};
 use ledgerline_ledger::{
     Accepted, Beacon, CertifiedSnapshot, Endorsed, Entry, Item, LastBlock, Moment, Network, Position, Rejection,
     Snapshot, SnapshotError, Tip,
@@ -29,6 +29,9 @@ pub enum BadUpdate {
     /// The blocks do not continue the log.
     #[error("the blocks do not follow one another")]
     Gap,
+    /// The council signed a block that does not descend from those that are held here.
+    #[error("the log has forked: the council signed a block {0} that is not on the branch held here")]
+    Fork(u64),
 }
 
 /// The part of an [`Update`] that was new, once it has been checked.
@@ -158,8 +161,28 @@ impl Replica {
         state.apply(&self.network, &CouncilBeacon(self.council_key()), tip.moment, entry).map(drop)
     }
 
-    /// Checks what is new in `update`. One certificate covers all of its blocks, which are chained by their hashes.
-    pub fn verify(&self, Update { snapshot, mut blocks, .. }: Update) -> Result<Verified, BadUpdate> {
+    /// Checks what is new in `update`, with every certificate, so that the blocks may be kept and passed on.
+    pub fn verify(&self, update: Update) -> Result<Verified, BadUpdate> {
+        self.check(update, usize::MAX)
+    }
+
+    /// Checks and applies what is new in `update`, and keeps no block. So the last certificate is enough: the hashes that chain
+    /// the blocks extend it to the others.
+    pub fn take(&self, update: Update) -> Result<(), BadUpdate> {
+        let verified = self.check(update, 1)?;
+        if let Some((_, snapshot)) = verified.snapshot {
+            self.publish(snapshot.into());
+        }
+        verified.blocks.iter().for_each(|certified| self.publish(self.step(&certified.block)));
+        Ok(())
+    }
+
+    /// Checks that a final block is the next on this replica's branch.
+    pub fn expects(&self, header: &Header) -> Result<(), BadUpdate> {
+        continues(&self.current(), header)
+    }
+
+    fn check(&self, Update { snapshot, mut blocks, .. }: Update, certificates: usize) -> Result<Verified, BadUpdate> {
         let known = self.current();
         let endorsed = |key, digest: &_, endorsement: &_| GroupKey(key).endorsed(digest, endorsement);
         let snapshot = match snapshot.filter(|certified| certified.height > known.tip.height) {
@@ -169,15 +192,17 @@ impl Replica {
         let start = snapshot.as_ref().map_or(&*known, |(_, snapshot)| snapshot);
         let (height, key) = (start.tip.height, GroupKey(start.state.council().key(&self.network)));
         blocks.retain(|certified| certified.block.header.height > height);
-        if let (Some(first), Some(last)) = (blocks.first(), blocks.last()) {
-            let chained = blocks.windows(2).all(|pair| pair[1].block.header.follows(&pair[0].block.header));
-            if first.block.header.height != height + 1 || !chained {
-                return Err(BadUpdate::Gap);
-            } else if !blocks.iter().all(|certified| certified.block.is_whole()) {
-                return Err(Forged::Entries.into());
-            }
-            last.certificate.verify(&key, &last.block.header)?;
+        if !blocks.windows(2).all(|pair| pair[1].block.header.follows(&pair[0].block.header)) {
+            return Err(BadUpdate::Gap);
+        } else if !blocks.iter().all(|certified| certified.block.is_whole()) {
+            return Err(Forged::Entries.into());
         }
+        // The first is always checked, so that no relay can raise the alarm of a fork.
+        let (first, rest) = blocks.split_at(blocks.len().min(1));
+        for CertifiedBlock { block, certificate } in first.iter().chain(rest.iter().rev().take(certificates)) {
+            certificate.verify(&key, &block.header)?;
+        }
+        first.iter().try_for_each(|first| continues(start, &first.block.header))?;
         Ok(Verified { snapshot, blocks })
     }
 
@@ -199,10 +224,11 @@ impl Replica {
             }
         }
         let Header { height, time_ms, stage, .. } = block.header;
-        let last = (stage == Stage::Last).then(|| LastBlock { height, time_ms, digest: block.header.digest() });
+        let digest = block.header.digest();
+        let last = (stage == Stage::Last).then_some(LastBlock { height, time_ms, digest });
         state.led_by(&self.network, leader(moment.round, state.council().members(&self.network)), moment);
         state.end_block(&self.network, moment, last);
-        let reached = Arc::new(Snapshot { tip: Tip { height, moment }, state });
+        let reached = Arc::new(Snapshot { tip: Tip { height, moment, digest }, state });
         Step { reached, applied, endorsements }
     }
 
@@ -214,4 +240,16 @@ impl Replica {
         _ = self.steps.send(Arc::new(step));
         self.current.send_replace(reached);
     }
+}
+
+/// Checks that a final block is the one after a state's.
+fn continues(Snapshot { tip, state }: &Snapshot, header: &Header) -> Result<(), BadUpdate> {
+    if header.height != tip.height + 1 {
+        return Err(BadUpdate::Gap);
+    }
+    let parent = match state.council().sitting().map(|term| term.after).filter(|after| after.height == tip.height) {
+        Some(LastBlock { height, time_ms, digest }) => Opening { height, time_ms, digest }.stand_in().digest(),
+        None => tip.digest,
+    };
+    if tip.height == 0 || header.parent == parent { Ok(()) } else { Err(BadUpdate::Fork(header.height)) }
 }

@@ -8,7 +8,6 @@ use ledgerline_ledger::{Network, Snapshot};
 use ledgerline_net::{Endpoint, Peer};
 use tokio::task::JoinSet;
 
-use crate::client::take;
 use crate::wire::{self, Follow};
 use crate::{Follower, Replica};
 
@@ -33,7 +32,7 @@ pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>)
             calls.spawn(async move { (peer, wire::call(&endpoint, peer, follow, PATIENCE).await) });
         }
         while let Some(Ok((peer, reply))) = calls.join_next().await {
-            if reply.is_ok_and(|update| take(follower.replica(), update).is_ok()) {
+            if reply.is_ok_and(|update| follower.replica().take(update).is_ok()) {
                 answered.insert(peer);
             }
         }

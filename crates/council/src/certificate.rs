@@ -90,9 +90,13 @@ impl Certificate {
     pub fn verify(&self, group: &GroupKey, header: &Header) -> Result<(), Forged> {
         if header.stage == Stage::Void {
             return Err(Forged::Void);
+        } else if header.round == 0 {
+            // A term's stand-in is the true parent of a final block, and no block itself.
+            return Err(Forged::Signature);
         }
         let signed = self.descendants.iter().try_fold(header.digest(), |parent, child| {
-            if child.parent == parent { Ok(child.digest()) } else { Err(Forged::Ancestry) }
+            // A stand-in would lead on into later terms, and let a relay make a certificate as long as the log.
+            if child.parent == parent && child.round != 0 { Ok(child.digest()) } else { Err(Forged::Ancestry) }
         })?;
         let round = Round::new(Epoch::new(self.epoch), View::new(self.view));
         let finalization = Finalization {

@@ -50,7 +50,7 @@ impl Opening {
     }
 
     /// The engine starts from a whole block that nobody signed. This empty one stands in for the real one.
-    pub(crate) fn stand_in(&self) -> Header {
+    pub fn stand_in(&self) -> Header {
         let Self { height, time_ms, digest: parent } = *self;
         Header { height, round: 0, parent, time_ms, stage: Stage::Within, entries: Header::commit(&[]) }
     }

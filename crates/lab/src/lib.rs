@@ -8,6 +8,7 @@ pub mod fuzz;
 pub mod hostile;
 pub mod liar;
 pub mod rehearsal;
+pub mod relay;
 pub mod sim;
 pub mod sweep;
 pub mod trial;

@@ -200,6 +200,8 @@ impl Roster {
     pub(crate) fn admits(&self, node: &Node) -> Result<(), Rejection> {
         match self.nodes.get(&node.id) {
             Some(known) if node.contact.serial <= known.contact.serial => Err(Rejection::Repeated),
+            // A node that was forgotten counts its serials from 1 again.
+            Some(known) if node.contact.muster < known.contact.muster => Err(Rejection::Repeated),
             None if node.contact.voucher != node.group => Err(Rejection::WrongVouch),
             None if self.groups.has_revoked(node.group, node.id) => Err(Rejection::Revoked),
             // Or anybody could bring back a node that has been forgotten.

@@ -18,6 +18,8 @@ pub struct Tip {
     pub height: u64,
     /// When it was made.
     pub moment: Moment,
+    /// Its header's digest, which the next block must name.
+    pub digest: Digest,
 }
 
 /// The state after some block.

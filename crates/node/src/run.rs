@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledgerline_client::files::{self, FileError};
 use ledgerline_client::{Follower, Replica};
 use ledgerline_council::GroupKey;
-use ledgerline_ledger::{Councillor, Rejection};
+use ledgerline_ledger::{Councillor, Decree, Rejection};
 use ledgerline_net::{Endpoint, Listener};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
@@ -54,10 +54,18 @@ pub enum NodeError {
     Panicked,
 }
 
-/// Makes a council's key together with the other `members` of its first term, who must do so at about the same time.
-pub async fn found(folder: &Folder, term: u32, members: &[Councillor]) -> Result<GroupKey, NodeError> {
+/// Makes the first council's key together with its other `members`, who must do so at about the same time.
+pub async fn found(folder: &Folder, members: &[Councillor]) -> Result<GroupKey, NodeError> {
     let _lock = lock(folder).await?;
-    Ok(ledgerline_council::found(&council::settings(folder, term, members)?).await?)
+    Ok(ledgerline_council::found(&council::settings(folder, 0, members)?).await?)
+}
+
+/// Likewise makes the key that a decree still lacks. Each draft has a share of its own, since any of them may be signed.
+pub async fn found_drafted(folder: &Folder, draft: &Decree) -> Result<GroupKey, NodeError> {
+    let _lock = lock(folder).await?;
+    let mut config = council::settings(folder, draft.term, &draft.members)?;
+    config.folder = council::draft_path(folder, draft);
+    Ok(ledgerline_council::found(&config).await?)
 }
 
 /// Runs the node of a folder, from whatever the folder's `data` holds, until something fails that it cannot do without.

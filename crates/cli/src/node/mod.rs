@@ -94,11 +94,13 @@ impl Command {
             }
             Self::Found { folder, draft, .. } => {
                 let folder = Folder::new(folder);
-                let (term, members) = match draft {
-                    Some(draft) => recover::Draft::read(&draft).map(|draft| (draft.term, draft.members))?,
-                    None => (0, folder.founders()?),
+                let key = match draft {
+                    Some(draft) => {
+                        ledgerline_node::found_drafted(&folder, &recover::Draft::read(&draft)?.decree([0; 96])).await?
+                    }
+                    None => ledgerline_node::found(&folder, &folder.founders()?).await?,
                 };
-                println!("{}", ledgerline_node::found(&folder, term, &members).await?);
+                println!("{key}");
             }
         }
         Ok(())
@@ -131,7 +133,7 @@ fn join(folder: &Folder, charter: &Path, vouch: &Path, output: Output) -> anyhow
 
 async fn found(folder: &Folder, draft: charter::Draft, output: Output) -> anyhow::Result<()> {
     output.say(format!("Waiting for all {} founders...", draft.founders.len()));
-    let key = ledgerline_node::found(folder, 0, &draft.founders).await?;
+    let key = ledgerline_node::found(folder, &draft.founders).await?;
     folder.seat_with(&draft.founders)?;
     let network = draft.complete(key)?;
     folder.adopt(&network)?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::process::Stdio;
 use std::time::Duration;
 
 use ledgerline_cli::local::folders;
@@ -174,4 +175,58 @@ async fn a_member_whose_council_files_have_rotted_stays_up_and_votes_again() {
     network.restart();
     network.kill(&[1]);
     ask(&network, &client, 1).await;
+}
+
+/// Drafts a decree for some members, who then make its key. Returns that, and the draft.
+fn draft_and_found(network: &Cooperative, name: &str, members: [usize; 4]) -> (String, String) {
+    let (folders, draft) = (folders(network.dir()).unwrap(), network.dir().join(name).display().to_string());
+    let seat = |index: usize| {
+        let address = folders[index].config().unwrap().council_address().unwrap();
+        format!("--member={}@{address}", folders[index].id().unwrap())
+    };
+    let seats = members.map(seat);
+    let arguments = [&["recover", "draft", &draft][..], &seats.each_ref().map(String::as_str)].concat();
+    eventually("there is a draft", || network.run(&arguments).code == Some(0));
+    network.kill(&members);
+    let found = |index: usize| {
+        let mut command = network.command();
+        command.args(["node", "found"]).arg(folders[index].path()).args(["--draft", &draft]);
+        command.stdout(Stdio::piped()).spawn().unwrap()
+    };
+    let mut founders = members.map(found);
+    let mut ended = [None; 4];
+    eventually("the founding ends", || {
+        ended = founders.each_mut().map(|founder| founder.try_wait().unwrap().map(|status| status.success()));
+        ended.contains(&Some(false)) || !ended.contains(&None)
+    });
+    founders.iter_mut().for_each(|founder| _ = founder.kill());
+    assert_eq!(ended, [Some(true); 4], "the members cannot make the {name} draft's key");
+    network.local("start", &members.map(|index| index.to_string()).join(" "));
+    let [key, ..] = founders.map(|founder| founder.wait_with_output().unwrap().stdout);
+    (String::from_utf8(key).unwrap().trim().into(), draft)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_decree_can_be_drafted_again_with_another_member() {
+    let network = Cooperative::up("--nodes 4 --committee 4");
+    network.local("add", "3").ok();
+    let client = connect(&network).await;
+    network.kill(&[0, 1]);
+    let (first_key, _) = draft_and_found(&network, "first", [2, 3, 4, 5]);
+    network.kill(&[5]);
+    let members = [2, 3, 4, 6];
+    let (key, draft) = draft_and_found(&network, "second", members);
+    assert_ne!(key, first_key);
+
+    let decree = network.dir().join("decree").display().to_string();
+    for group in 0..client.network().charter().groups.len() {
+        let group = network.dir().join(format!("keys/group-{group}.key")).display().to_string();
+        let sign = ["recover", "sign", &draft, &decree, "--council-key", &key, "--key", &group];
+        eventually("a group has signed", || network.run(&sign).code == Some(0));
+    }
+    network.kill(&members);
+    members.iter().for_each(|&index| _ = fs::copy(&decree, folders(network.dir()).unwrap()[index].decree()).unwrap());
+    network.local("start", "2 3 4 6").ok();
+    ask(&network, &client, 0).await;
+    assert_eq!(client.replica().council_key().to_string(), key);
 }

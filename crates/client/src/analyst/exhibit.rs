@@ -11,7 +11,6 @@ use ledgerline_query::{Answer, Plan, Question};
 
 use super::backwards::Backwards;
 use super::{excluded, finish};
-use crate::client::take;
 use crate::wire::{self, Follow, Update};
 use crate::{BadUpdate, Client, Refused, Replica};
 
@@ -93,7 +92,7 @@ impl Exhibit {
 
 fn certified(network: &Arc<Network>, log: Update) -> Result<Arc<Snapshot>, BadUpdate> {
     let replica = Replica::new(network.clone());
-    take(&replica, log).map(|()| replica.current())
+    replica.take(log).map(|()| replica.current())
 }
 
 impl Client {

@@ -112,7 +112,12 @@ impl Follower {
                     patience = if late { MAX_PATIENCE.min(patience * 2) } else { PATIENCE };
                     let Some(update) = reply.ok().filter(|update| update.height >= follow.after) else { break };
                     if let Err(error) = take(update).await {
-                        tracing::warn!(upstream = %peer.key, %error, "an upstream sent what the council never signed");
+                        match error {
+                            BadUpdate::Fork(_) => tracing::error!(upstream = %peer.key, %error, "there are two logs"),
+                            _ => {
+                                tracing::warn!(upstream = %peer.key, %error, "an upstream sent what cannot be believed")
+                            }
+                        }
                         break;
                     }
                     self.upstreams.send_modify(|upstreams| upstreams[slot] = Some(peer));

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{PublicKey, Signature};
+use ledgerline_sharing::Digest;
 
 use super::{Council, Councillor, LastBlock, Term};
 use crate::clock::Timer;
@@ -20,6 +21,13 @@ pub struct Decree {
     pub members: Vec<Councillor>,
     /// The key that they made together.
     pub key: [u8; 96],
+}
+
+impl Decree {
+    /// Names the draft that it was made from, which lacks only the key.
+    pub fn draft(&self) -> Digest {
+        Digest::of("draft decree", &(self.from, self.term, &self.members))
+    }
 }
 
 impl Statement for Decree {
@@ -56,6 +64,7 @@ impl Decreed {
         }
         snapshot.tip.height += 1;
         let (digest, time_ms) = (self.decree.digest(network), snapshot.tip.moment.time_ms);
+        snapshot.tip.digest = digest;
         let after = LastBlock { height: snapshot.tip.height, time_ms, digest };
         let term = Term { number, members: members.clone(), after, position: snapshot.state.position(), unfit: 0 };
         // The signatures stay out of the state, since two majorities for one decree must give the same.

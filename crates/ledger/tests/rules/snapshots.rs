@@ -5,7 +5,7 @@ use crate::fixture::*;
 use crate::resolutions::resolve;
 
 fn tip(time_ms: u64) -> Tip {
-    Tip { height: 9, moment: Moment { round: 9, time_ms } }
+    Tip { height: 9, moment: Moment { round: 9, time_ms }, ..Tip::default() }
 }
 
 /// Stands in for a threshold signature.

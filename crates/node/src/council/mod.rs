@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use ledgerline_council::{Config, Convened, Council, Member, Successor};
-use ledgerline_ledger::Councillor;
+use ledgerline_ledger::{Councillor, Decree};
 use tokio::sync::watch;
 
 pub(crate) use self::duties::read_letter;
@@ -46,6 +46,11 @@ impl Chamber {
 /// Holds a folder for each term of which this node still has something.
 pub(crate) fn terms_path(folder: &Folder) -> PathBuf {
     folder.data().join("council")
+}
+
+/// Where the share that was made for a draft waits, until its decree is in force.
+pub(crate) fn draft_path(folder: &Folder, decree: &Decree) -> PathBuf {
+    terms_path(folder).join(format!("{}.{}", decree.term, decree.draft()))
 }
 
 /// This node's settings as one of the `members` of a term.

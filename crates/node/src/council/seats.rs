@@ -1,6 +1,9 @@
 //! Taking a seat, leaving it, and erasing what is left of it.
 
+use std::fs::{self, File};
+use std::io;
 use std::mem::{Discriminant, discriminant};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +14,7 @@ use ledgerline_ledger::{LastBlock, Rotation, Snapshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::{duties, settings, sitting_members, terms_path};
+use super::{draft_path, duties, settings, sitting_members, terms_path};
 use crate::{Node, NodeError, blocking, lock};
 
 /// The pause before a seat that failed is taken again. It doubles with each failure in a term, five times at most.
@@ -123,6 +126,9 @@ impl Usher {
         // After a jump over several terms the two seats may have the same port.
         self.dismiss().await;
         let mut config = settings(&node.folder, council.term(), &sitting_members(&node.folder, council)?)?;
+        if let Some(decree) = council.decree().filter(|decree| decree.term == council.term()) {
+            adopt(&draft_path(&node.folder, decree), &config.folder).map_err(Error::from)?;
+        }
         node.tap.convening(&mut config);
         Ok(Convened::resume(config, GroupKey(council.key(node.network())))?)
     }
@@ -206,6 +212,17 @@ impl Usher {
     }
 }
 
+/// Makes a draft's folder its term's. Whatever has that number already was made in blocks that the decree dropped.
+fn adopt(draft: &Path, term: &Path) -> io::Result<()> {
+    if !draft.exists() {
+        return Ok(());
+    } else if term.exists() {
+        ledgerline_council::erase(term)?;
+    }
+    fs::rename(draft, term)?;
+    term.parent().map_or(Ok(()), |terms| File::open(terms)?.sync_all())
+}
+
 fn opening(node: &Node, current: &Snapshot) -> Opening {
     match current.state.council().sitting().map(|term| term.after) {
         Some(LastBlock { height, time_ms, digest }) => Opening { height, time_ms, digest },
@@ -226,9 +243,10 @@ async fn feed(node: Arc<Node>, term: u32, mut blocks: Blocks) {
 }
 
 fn erase(node: &Node, is_over: impl Fn(u32) -> bool) {
-    for entry in std::fs::read_dir(terms_path(&node.folder)).into_iter().flatten().flatten() {
-        if let Some(term) = entry.file_name().to_str().and_then(|name| name.parse().ok()).filter(|&term| is_over(term))
-        {
+    for entry in fs::read_dir(terms_path(&node.folder)).into_iter().flatten().flatten() {
+        // A draft's folder has its term's number before a dot.
+        let term = entry.path().file_stem().and_then(|name| name.to_str()?.parse().ok());
+        if let Some(term) = term.filter(|&term| is_over(term)) {
             match ledgerline_council::erase(&entry.path()) {
                 Ok(()) => tracing::info!(term, "erased a term's share and blocks"),
                 Err(error) => tracing::warn!(term, %error, "cannot erase a term's share and blocks"),

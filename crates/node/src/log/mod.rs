@@ -117,7 +117,10 @@ impl Log {
         let mut writer = lock(&self.writer);
         let current = replica.current();
         if current.state.council().term() == term && current.tip.height + 1 == block.block.header.height {
-            self.apply(&mut writer, replica, block);
+            match replica.expects(&block.block.header) {
+                Ok(()) => self.apply(&mut writer, replica, block),
+                Err(error) => tracing::error!(%error, "there are two logs"),
+            }
         }
     }
 

@@ -26,14 +26,14 @@ fn height(certified: &CertifiedBlock) -> u64 {
     certified.block.header.height
 }
 
-/// Takes blocks until their entries have reached `limit` bytes.
+/// Takes blocks until they have reached `limit` bytes, certificates and all.
 fn within<'a>(
     limit: usize,
     blocks: impl Iterator<Item = &'a CertifiedBlock>,
 ) -> impl Iterator<Item = &'a CertifiedBlock> {
     blocks.scan(0, move |bytes, certified| {
         let room = *bytes < limit;
-        *bytes += certified.block.entries.iter().map(|entry| entry.len()).sum::<usize>();
+        *bytes += borsh::object_length(certified).unwrap_or(limit);
         room.then_some(certified)
     })
 }

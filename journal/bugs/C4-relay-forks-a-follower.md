@@ -1,0 +1,17 @@
+# C4. One relay, with no key, could fork a node or a client for good
+
+**Status:** fixed
+
+**How it showed.** A relay sent the empty stand-in in place of a term's last block. The node took it, dropped that block's entries and never saw the term end.
+Followers also went on with the blocks of another branch, at the right height.
+
+**Cause.** A follower checked the first new block by its height alone. The stand-in has the last block's height, and is the true parent of a final block.
+
+**Fix.** `Tip` has the last header's digest. Every block must name it, or the stand-in after it if it ended a term, whether it comes from a relay or from the
+node's own seat. A genuine block that does not is refused, and logged as an error: "there are two logs". No certificate is good for, or leads through, a stand-in.
+A snapshot names no ancestors, so a follower that jumps to one cannot tell its branch.
+
+**Tests.** `a_relay_cannot_pass_the_stand_in_off_as_a_terms_last_block` and `a_replica_does_not_go_on_with_the_blocks_of_another_branch` in `client/tests/blocks.rs`;
+`lying_relay::a_relay_cannot_put_an_empty_block_in_the_place_of_a_terms_last`.
+
+**Cost.** A snapshot has 32 bytes more, in a new format.
