@@ -48,6 +48,8 @@ pub struct Join {
 pub struct Adopt {
     /// The errand.
     pub errand: Errand,
+    /// The part. A receiver keeps one result of it, and only while its worker is that part's.
+    pub part: u32,
     /// The name of the result.
     pub name: Digest,
 }

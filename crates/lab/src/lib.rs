@@ -7,6 +7,7 @@ pub mod flood;
 pub mod fuzz;
 pub mod hostile;
 pub mod liar;
+pub mod misleading;
 pub mod rehearsal;
 pub mod sim;
 pub mod sweep;

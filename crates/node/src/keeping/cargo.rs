@@ -74,14 +74,16 @@ impl Cargo {
     }
 
     /// Puts one part in its place. Each slice of a batch has another sharing of its key, and every member keeps the last.
-    pub fn paste(&self, part: usize, mut elements: &[Fp], stored: &mut [Fp]) {
-        let mut take = |len| elements.split_off(..len).expect("the attempt was for a part of this length");
+    /// `None`, and nothing is changed, unless the elements are as many as that part has.
+    pub fn paste(&self, part: usize, mut elements: &[Fp], stored: &mut [Fp]) -> Option<()> {
+        (part < self.parts() && elements.len() == self.method(part).elements()).then_some(())?;
         for span in self.spans(part) {
             match span {
-                Span::Stored(range) => stored[range.clone()].copy_from_slice(take(range.len())),
-                Span::Filling(len) => _ = take(len),
+                Span::Stored(range) => stored[range.clone()].copy_from_slice(elements.split_off(..range.len())?),
+                Span::Filling(len) => _ = elements.split_off(..len)?,
             }
         }
+        Some(())
     }
 
     fn slice(&self, part: usize) -> Range<usize> {
@@ -255,7 +257,8 @@ mod tests {
             for part in 0..cargo.parts() {
                 let piece = cargo.cut(part, &stored);
                 assert!(piece.len() <= PART);
-                cargo.paste(part, &piece, &mut again);
+                cargo.paste(part, &piece, &mut again).unwrap();
+                assert_eq!(cargo.paste(part, &piece[1..], &mut again), None);
                 carried += piece.len();
             }
             assert!(again == stored && cargo.parts() == 3 && (rescue || carried == stored.len()));

@@ -25,10 +25,13 @@ pub const ABANDONED: Duration = Duration::from_secs(180);
 /// The errands that a member is in: at most one in each lane of each leader, as a sender and as a receiver.
 pub struct Serving {
     /// By the receivers' tenure, the leader's seat and the lane.
-    sending: Mutex<HashMap<(u64, Place, u8), Sending>>,
+    sending: Mutex<HashMap<(u64, Place, u8), Arc<Lane>>>,
     /// By the leader's seat.
     desks: Vec<Desk>,
 }
+
+/// It stays locked while its batches are read, so a leader has one copy of them in memory however often it asks.
+type Lane = tokio::sync::Mutex<Option<Sending>>;
 
 struct Sending {
     errand: Errand,
@@ -50,6 +53,8 @@ type Berth = tokio::sync::Mutex<Option<Receiving>>;
 pub struct Receiving {
     errand: Errand,
     arrival: Arrival,
+    /// The part that the worker is for. It has as many results as its leader likes, and they fit no other part.
+    part: usize,
     pub running: Running<Shares>,
     /// The last result of the present part.
     pub result: Option<(Digest, Shares)>,
@@ -139,14 +144,17 @@ impl Keeper {
         let (seat, key, is_last) =
             (self.seat.clone(), (errand.to, carry.leader, errand.lane), part + 1 == cargo.parts());
         seat.inherited(batches.last()?.number + 1).await;
-        let earlier = lock(&self.serving.sending).remove(&key).and_then(|earlier| {
+        let lane = lock(&self.serving.sending).entry(key).or_default().clone();
+        let mut lane = lane.lock_owned().await;
+        let earlier = lane.take().and_then(|earlier| {
             earlier.running.end();
             earlier.held.filter(|_| earlier.errand == errand)
         });
-        let (held, piece) = blocking(move || {
+        // The read goes on if the request is given up, and so must the lock.
+        let (mut lane, (held, piece)) = blocking(move || {
             let names = Digest::of("sharings", &Vec::from_iter(batches.iter().map(|saved| saved.sharing)));
             let read = || Some(Arc::new((names, seat.elements_for(key.0, &batches).ok()?)));
-            earlier.or_else(read).map(|held| (held.clone(), (held.0, cargo.cut(part, &held.1)))).unzip()
+            (lane, earlier.or_else(read).map(|held| (held.clone(), (held.0, cargo.cut(part, &held.1)))).unzip())
         })
         .await;
         let current = self.seat.node.replica().current();
@@ -156,7 +164,7 @@ impl Keeper {
         let (place, holds): (Place, _) = (task.committee.n() + self.seat.place, held.is_some());
         let running = self.tasks.stand_by(task, place, Carry { held: piece, ..carry });
         let held = held.filter(|_| !is_last);
-        lock(&self.serving.sending).insert(key, Sending { errand, held, running, joined: Instant::now() });
+        *lane = Some(Sending { errand, held, running, joined: Instant::now() });
         holds.then_some(())
     }
 
@@ -183,16 +191,17 @@ impl Keeper {
             None => return None,
         };
         let (running, joined) = (self.tasks.stand_by(task, self.seat.place, carry), Instant::now());
-        *berth = Some(Receiving { errand, arrival, running, result: None, joined });
+        *berth = Some(Receiving { errand, arrival, part, running, result: None, joined });
         Some(())
     }
 
     /// Waits for the result that the leader names, and keeps it. With the last part it stages the batches.
-    pub(super) async fn adopt(&self, caller: PublicKey, Adopt { errand, name }: Adopt) -> Option<()> {
+    pub(super) async fn adopt(&self, caller: PublicKey, Adopt { errand, part, name }: Adopt) -> Option<()> {
         let leader = self.seat.committee.seat_of(&caller)?;
         let mut berth = self.serving.berth(leader, &errand)?.lock().await;
+        let part = part as usize;
         let open =
-            berth.as_mut().filter(|it| it.errand == errand && it.arrival.names.len() < it.arrival.cargo.parts())?;
+            berth.as_mut().filter(|it| it.errand == errand && it.part == part && it.arrival.names.len() == part)?;
         let shares = loop {
             if let Some((_, shares)) = open.result.take().filter(|result| result.0 == name) {
                 break shares;
@@ -205,7 +214,7 @@ impl Keeper {
         if names.is_empty() {
             lock(&self.serving.desks[leader].allowance).charge(&errand.batches, Instant::now());
         }
-        cargo.paste(names.len(), &shares, elements);
+        cargo.paste(part, &shares, elements)?;
         names.push(name);
         if names.len() < cargo.parts() {
             return Some(());
@@ -255,7 +264,9 @@ impl Keeper {
             let is_live = |errand: &Errand, joined: Instant| {
                 joined.elapsed() < ABANDONED && committees(errand, &current).is_some()
             };
-            lock(&self.serving.sending).retain(|_, it| is_live(&it.errand, it.joined));
+            let is_taken =
+                |lane: &Lane| lane.try_lock().is_ok_and(|it| it.iter().any(|it| is_live(&it.errand, it.joined)));
+            lock(&self.serving.sending).retain(|_, lane| Arc::strong_count(lane) > 1 || is_taken(lane));
             let berths = self.serving.desks.iter().flat_map(|desk| &desk.berths);
             for mut berth in berths.filter_map(|berth| berth.try_lock().ok()) {
                 berth.take_if(|it| !is_live(&it.errand, it.joined));
