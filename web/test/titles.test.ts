@@ -26,3 +26,14 @@ test("a driver is compared only with the median of all of a city's trips", () =>
   ];
   for (const sql of others) assert.ok(!asksPayByCity({ sql }), sql);
 });
+
+test("no analyst's question keeps a page busy, at any length that the log takes", () => {
+  const before = process.cpuUsage();
+  for (const scale of [1, 2, 3, 4, 10, 150]) {
+    const comment = `${" group by a".repeat(3 * scale)}${" order by".repeat(4 * scale)} ${"a".repeat(36 * scale)}`;
+    const question = { sql: `SELECT city, median(hourly_pay) FROM trips WHERE true /*${comment}! */ GROUP BY city` };
+    for (let listed = 0; listed < 3; listed++) assert.ok(!asksPayByCity(question));
+  }
+  // The processor's time, so that a busy machine does not count. This takes about a millisecond.
+  assert.ok(process.cpuUsage(before).user < 2_000_000);
+});

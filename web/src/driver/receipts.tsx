@@ -19,7 +19,7 @@ export function Receipts(own: Own) {
     const driver = driverOf(wallet);
     await pool.persist(watch, () => pool.bulletin(0));
     return { driver, partition: await new Courier(pool, driver, watch).recall() };
-  }, `${checks} ${wallet.withdrawn}`);
+  }, `${checks} ${wallet.takenBack}`);
   const seats = pool.charter.committee_size;
   const holders = held?.partition.holds.filter(Boolean).length ?? 0;
   return (

@@ -12,8 +12,8 @@ export interface Wallet {
   enrolment?: string;
   backedUp?: boolean;
   receipts?: Receipt[];
-  /** How many of the first uploads were taken back from this device. */
-  withdrawn?: number;
+  /** The nonces of the uploads that were last taken back from this device. */
+  takenBack?: string[];
 }
 
 export type Amend = (change: (wallet: Wallet) => Wallet) => void;
@@ -30,8 +30,8 @@ export function useWallet(network: string): [Wallet, Amend] {
   return [wallet, amend];
 }
 
-export const driverOf = ({ secret, enrolment, withdrawn }: Wallet) =>
-  new Driver(unhex(secret!), unhex(enrolment!), withdrawn);
+export const driverOf = ({ secret, enrolment, takenBack }: Wallet) =>
+  new Driver(unhex(secret!), unhex(enrolment!), takenBack);
 
 /** What each part of the driver's page is given. */
 export interface Own {

@@ -21,8 +21,8 @@ export function Withdraw({ pool, amend, driver, onDone }: Own & { driver: Driver
   const [[isSure, setSure], work] = [useState(false), useWork()];
   const take = () =>
     work.start(async (watch) => {
-      const withdrawn = await withdraw(pool, watch, driver);
-      amend((kept) => ({ ...kept, withdrawn }));
+      const takenBack = await withdraw(pool, watch, driver);
+      amend((kept) => ({ ...kept, takenBack }));
       onDone();
     });
   return (

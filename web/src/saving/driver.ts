@@ -35,8 +35,11 @@ export class Driver {
     readonly secret: Bytes,
     /** The cooperative's signature on the pseudonym. */
     readonly enrolment: Bytes,
-    /** How many of its first uploads it knows to be withdrawn. Members who are a moment behind would vouch for them. */
-    private readonly withdrawn = 0,
+    /**
+     * The nonces of uploads that it knows to be withdrawn. Members who are a moment behind would vouch for them.
+     * A sequence number would not do, since a partition that has lost everything gives those out again.
+     */
+    private readonly withdrawn: string[] = [],
   ) {
     this.pseudonym = publicKey(secret);
     this.tagging = derive(secret, text("tags"));
@@ -59,7 +62,7 @@ export class Driver {
 
   /** Takes note of its next upload. */
   learn(told: Saved) {
-    const upload = this.uploads.length < this.withdrawn ? { ...told, nonce: "", tags: "" } : told;
+    const upload = this.withdrawn.includes(told.nonce) ? { ...told, nonce: "", tags: "" } : told;
     const tags = this.cipher(unhex(upload.nonce), unhex(upload.tags));
     for (let at = 0; at < tags.length; at += TAG_BYTES) {
       this.saved.set(hex(tags.subarray(at, at + TAG_BYTES)), this.uploads.length);

@@ -21,9 +21,9 @@ async function post(pool: Pool, { pseudonym, enrolment, secret }: Driver, batch:
 
 /**
  * Ends only on the committee's testimony that they are gone, since a gateway could drop the entry and say that it had not.
- * Returns how many uploads are gone. Any that another device saves meanwhile may stay.
+ * Returns the nonces of the uploads that it took back. Any that another device saves meanwhile may stay.
  */
-export async function withdraw(pool: Pool, watch: Watch, driver: Driver): Promise<number> {
+export async function withdraw(pool: Pool, watch: Watch, driver: Driver): Promise<string[]> {
   // That the committee answers does not mean that the trouble is over.
   const recalling: Watch = { signal: watch.signal, heldUp: (trouble) => trouble && watch.heldUp(trouble) };
   const recall = async (): Promise<Saved[]> => {
@@ -39,7 +39,6 @@ export async function withdraw(pool: Pool, watch: Watch, driver: Driver): Promis
     if (first) await post(pool, driver, first.batch);
     uploads = await recall();
     if (uploads.length < count || firstKept()) throw new Trouble("waiting");
-    const kept = uploads.findIndex((upload) => !isGone(upload));
-    return kept < 0 ? uploads.length : kept;
+    return driver.uploads.filter((upload) => !isGone(upload)).map(({ nonce }) => nonce);
   });
 }

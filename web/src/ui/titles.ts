@@ -11,9 +11,14 @@ const SIMPLE =
   /^select ([\w (),*]+?) from trips(?: where (.+?))?(?: group by ([\w ,]+?))?(?: order by ([\w (),*]+))?;?$/;
 const EQUALITY = /^(?:city|platform|service) ?= ?'([^']+)'$/;
 
+/** Any analyst writes the text, and `SIMPLE` backtracks in cubic time on the page's one thread. */
+const LONGEST = 500;
+
 function parse(question: Question) {
   if (!("sql" in question)) return undefined;
-  const [, list, filter, groups, order] = SIMPLE.exec(question.sql.trim().toLowerCase().replace(/\s+/g, " ")) ?? [];
+  const sql = question.sql.trim().toLowerCase().replace(/\s+/g, " ");
+  if (sql.length > LONGEST) return undefined;
+  const [, list, filter, groups, order] = SIMPLE.exec(sql) ?? [];
   if (!list || /\b(select|having|union|limit|qualify|group|order)\b/.test(`${list} ${filter} ${groups} ${order}`))
     return undefined;
   // A comma within brackets would shift every later column.
