@@ -4,15 +4,17 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::Signature;
-use ledgerline_ledger::{Attested, JobId, Milestone, Outcome};
+use ledgerline_ledger::{Attested, JobId, Milestone};
 
-/// A home member's signature on the milestone or the outcome that a round led to. Its hearers work that out themselves.
+/// A home member's signature on a round's opening, or on the milestone or the outcome that it led to. Its hearers work that out themselves.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Vote {
     /// The job.
     pub job: JobId,
     /// The round, from 0.
     pub round: u32,
+    /// Whether it is on what the round led to.
+    pub is_result: bool,
     /// The signature.
     pub signature: Signature,
     /// Whether the sender wants the hearer's in return.
@@ -32,7 +34,7 @@ pub struct Order {
     pub again: bool,
 }
 
-/// Asks a member of a job's home for its outcome. If there is none yet, the member waits up to [`Watch::WAIT`] for it.
+/// Asks a member of a job's home how far it has come. The member answers after [`Watch::WAIT`].
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Watch(pub JobId);
 
@@ -43,12 +45,7 @@ impl Watch {
 
 /// What a member knows of a job.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum News {
-    /// It goes on.
-    Done {
-        /// How much of it is done, judging by this member's own partition.
-        thousandths: u16,
-    },
-    /// It is over, and this is on its way to the log.
-    Outcome(Attested<Outcome>),
+pub struct News {
+    /// How much of it is done, judging by this member's own partition.
+    pub thousandths: u16,
 }

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Abort, Accusation, Alarm, Approval, Attested, Batch, Cancellation, Chime, Contact, Endorsed, Exclusion, Handover,
-    Holding, JobId, JobRequest, Milestone, Motion, Outcome, PartitionId, Reached, Resharing, Resolved, Reveal, Signed,
-    Target, Vouch,
+    Holding, JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId, Reached, Resharing, Resolved, Reveal,
+    Signed, Target, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -54,6 +54,7 @@ impl Item {
             | Entry::Resharing(Attested { signatures, .. })
             | Entry::Outcome(Attested { signatures, .. })
             | Entry::Handover(Attested { signatures, .. })
+            | Entry::Opening(Attested { signatures, .. })
             | Entry::Milestone(Attested { signatures, .. }) => signatures.len(),
             Entry::Resolution(resolved) => resolved.signatures.len(),
             Entry::Exclusion(Exclusion::ByGroups(resolved)) => resolved.signatures.len(),
@@ -112,6 +113,8 @@ pub enum Entry {
     Exclusion(Exclusion),
     /// A member group signs for a held job, or for a template.
     Approval(Signed<Approval>),
+    /// t+1 members of a job's home committee have a round's totals, and are about to open what it publishes.
+    Opening(Attested<Opening>),
 }
 
 impl From<Resolved> for Entry {
@@ -204,6 +207,8 @@ pub enum Rejection {
     Barred(Abort),
     #[error("the member group has retracted its approval of that template for good")]
     Retracted,
+    #[error("the job's home is opening a round, and the log must first have what comes of that")]
+    BeingOpened,
 }
 
 impl Rejection {

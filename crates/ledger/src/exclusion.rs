@@ -267,15 +267,19 @@ impl Exclusions {
     /// Keeps withdrawn uploads from the committees that have just been `drawn`, which gives a driver's new tenure, if any.
     ///
     /// That is put off for an open job that needs them, unless it named its version: those could follow one another for ever.
+    /// One of those that is being opened may need its sums again. It puts the erasure off once, and its version is barred at once.
     pub(crate) fn erase(&mut self, open: &[Job], drawn: impl Fn(&PublicKey) -> Option<u64>) {
-        let unpinned = open.iter().filter(|job| job.request.version.is_none());
-        let in_use: Ranges = unpinned.filter_map(|job| Some(job.stage.version()?.position.0)).collect();
+        let versions_of = |wanted: fn(&&Job) -> bool| -> Ranges {
+            open.iter().filter(wanted).filter_map(|job| Some(job.stage.version()?.position.0)).collect()
+        };
+        let in_use = versions_of(|job| job.request.version.is_none());
+        let being_opened = versions_of(|job| job.is_being_opened());
         for (driver, removals) in &mut self.drivers {
             for removal in removals.iter_mut().filter(|it| it.ground == Ground::Withdrawn && it.erased.is_none()) {
                 let Some((effective, tenure)) = removal.effective.zip(drawn(driver)) else { continue };
                 let versions = Ranges::from(removal.saved.start().0..effective.0);
                 if !versions.meets(&in_use) {
-                    removal.erased = Some(tenure);
+                    removal.erased = (!versions.meets(&being_opened)).then_some(tenure);
                     self.need_erased.add(&versions);
                 }
             }

@@ -31,7 +31,7 @@ impl fmt::Display for History {
     }
 }
 
-/// What is remembered of an entry that counted.
+/// What is remembered of an entry that counted. A job that ends early leaves its last [milestone](crate::Milestone), as `opened`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub enum Event {
@@ -40,8 +40,8 @@ pub enum Event {
     Asked(Signed<JobRequest>),
     Answered(Outcome),
     Named(Accusation),
-    Cancelled { job: JobId, version: Option<Position> },
-    Aborted { job: JobId, version: Option<Position>, why: Abort },
+    Cancelled { job: JobId, version: Option<Position>, opened: Vec<u8> },
+    Aborted { job: JobId, version: Option<Position>, why: Abort, opened: Vec<u8> },
     Approved(Signed<Approval>),
 }
 

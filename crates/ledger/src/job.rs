@@ -10,8 +10,8 @@ use crate::review::{Reviewers, Templates};
 use crate::sums::{Step, SumsLine, Tested};
 use crate::version::Versions;
 use crate::{
-    Abort, Accounts, Approval, Class, JobId, JobRequest, Lane, Milestone, Moment, PartitionId, Position, Rejection,
-    Signed, Version,
+    Abort, Accounts, Approval, Class, JobId, JobRequest, Lane, Milestone, Moment, Opening, PartitionId, Position,
+    Rejection, Signed, Version,
 };
 
 /// How far a request's time may be from the log's. A job is remembered for as long, and so cannot be replayed.
@@ -28,6 +28,9 @@ const MAX_MILESTONE_BYTES: usize = 1 << 20;
 /// A job may run for this long, and for twice its charge besides. It is there to free a lane that nothing else would, so it is
 /// far beyond what a job needs: a median over 730,000 trips a partition is charged for two minutes.
 const LEAST_RUN_MS: u64 = 4 * 3_600_000;
+
+/// How long a home has to post what it opens, however near the job's deadline is.
+const OPENING_MS: u64 = 3_600_000;
 
 /// How long a job is held before the log refuses it.
 const LONGEST_HOLD_MS: u64 = 30 * 86_400_000;
@@ -84,6 +87,8 @@ pub struct Job {
     pub stage: Stage,
     /// The [`Milestone::progress`] after each of its first rounds.
     pub milestones: Vec<Arc<Vec<u8>>>,
+    /// How many of its first rounds the home may [open](Opening).
+    pub openings: u32,
     /// When the log will refuse it. The clock runs while it is held, and afresh once it begins, so a queue costs it nothing.
     pub deadline_ms: Option<u64>,
     /// Set if this is the sums test of a held job: the version since which that one's cells must have gained.
@@ -92,7 +97,7 @@ pub struct Job {
     pub(crate) approvals: BTreeSet<PublicKey>,
     pub(crate) tested: Option<Tested>,
     pub(crate) asked_ms: u64,
-    /// Why it can no longer have an outcome. Nobody works on it then, and it only waits for [`crate::Entry::Abort`].
+    /// Why it must stop, once the log has any round that is being opened. It then only waits for [`crate::Entry::Abort`].
     pub(crate) aborted: Option<Abort>,
     pub(crate) charge_ms: u64,
 }
@@ -103,10 +108,20 @@ impl Job {
         Lane::of(self.request.weight)
     }
 
+    /// Whether somebody may know more of its answer than the log does.
+    pub fn is_being_opened(&self) -> bool {
+        self.openings as usize > self.milestones.len()
+    }
+
+    /// Why nobody works on it any more, if that is so.
+    fn stopped(&self) -> Option<Abort> {
+        self.aborted.filter(|_| !self.is_being_opened())
+    }
+
     /// Why the log should refuse it now, if it should.
     fn abort(&self, now: Moment) -> Option<Abort> {
         let late = if let Stage::Held(_) = self.stage { Abort::Unapproved } else { Abort::Overdue };
-        self.aborted.or(self.deadline_ms.filter(|&deadline| now.time_ms >= deadline).map(|_| late))
+        self.stopped().or(self.deadline_ms.filter(|&deadline| now.time_ms >= deadline).map(|_| late))
     }
 }
 
@@ -153,9 +168,11 @@ impl Jobs {
 
     /// Those that are running, and any sums test, each with its version and its home.
     pub fn under_way(&self) -> impl Iterator<Item = (&Job, Version, PartitionId)> {
-        self.open.iter().chain(self.sums.test()).filter(|job| job.aborted.is_none()).filter_map(|job| match job.stage {
-            Stage::Running { version, home } => Some((job, version, home)),
-            Stage::Held(_) | Stage::Waiting | Stage::Queued(_) => None,
+        self.open.iter().chain(self.sums.test()).filter(|job| job.stopped().is_none()).filter_map(|job| {
+            match job.stage {
+                Stage::Running { version, home } => Some((job, version, home)),
+                Stage::Held(_) | Stage::Waiting | Stage::Queued(_) => None,
+            }
         })
     }
 
@@ -241,6 +258,7 @@ impl Jobs {
             asked: present.version.position,
             stage: Stage::Held(hold),
             milestones: Vec::new(),
+            openings: 0,
             deadline_ms: Some(present.time_ms + LONGEST_HOLD_MS),
             tests_gain_since: None,
             approvals: BTreeSet::new(),
@@ -381,9 +399,33 @@ impl Jobs {
     /// The version and the home of a running job.
     pub(crate) fn running(&self, id: &JobId) -> Result<(Position, PartitionId), Rejection> {
         match self.sums.test().filter(|test| test.id == *id).map_or_else(|| self.named(id), Ok)? {
-            Job { stage: Stage::Running { version, home }, aborted: None, .. } => Ok((version.position, *home)),
+            job @ Job { stage: Stage::Running { version, home }, .. } if job.stopped().is_none() => {
+                Ok((version.position, *home))
+            }
             _ => Err(Rejection::NotRunning),
         }
+    }
+
+    /// Lets a running job's home open a round.
+    pub(crate) fn begin_opening(&mut self, opening: Opening, now: Moment) -> Result<(), Rejection> {
+        let job = self.open.iter_mut().find(|job| job.id == opening.job).ok_or(Rejection::NotRunning)?;
+        if opening.round < job.openings {
+            return Err(Rejection::Repeated);
+        }
+        job.openings = opening.round.saturating_add(1);
+        job.deadline_ms = job.deadline_ms.max(Some(now.time_ms + OPENING_MS));
+        Ok(())
+    }
+
+    /// Waits for no round of the jobs whose versions may hold batches that are lost, since none could be summed again.
+    pub(crate) fn forgo_openings(&mut self, first_lost: Position) {
+        let needs_lost = |job: &&mut Job| job.stage.version().is_some_and(|version| version.position >= first_lost);
+        self.open.iter_mut().filter(needs_lost).for_each(|job| job.openings = 0);
+    }
+
+    /// All that an open job has opened so far, as the log has it.
+    pub(crate) fn opened(&self, id: &JobId) -> Vec<u8> {
+        self.get(id).and_then(|job| job.milestones.last()).map(|progress| progress.to_vec()).unwrap_or_default()
     }
 
     /// Takes a running job's next milestone.

@@ -64,7 +64,7 @@ pub use partition::{Partition, PartitionId, Seats};
 pub use ranges::Ranges;
 pub use reach::{Dialled, Reached};
 pub use redraw::vacancies_to_repair;
-pub use request::{Abort, Answer, Cancellation, JobId, JobRequest, Milestone, Outcome};
+pub use request::{Abort, Answer, Cancellation, JobId, JobRequest, Milestone, Opening, Outcome};
 pub use resolution::{Groups, Resolution, Resolved};
 pub use review::{Approval, Class, Declaration};
 pub use roster::{Contact, Enrolment, Node, Role, Roster, Vouch};

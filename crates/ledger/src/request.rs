@@ -49,6 +49,20 @@ impl Signed<JobRequest> {
     }
 }
 
+/// A home's notice that it is about to open what a round publishes. No honest member opens anything before the log has it,
+/// and the job then cannot end until the log has what was opened. So nobody sees a result, and then keeps it from the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Opening {
+    /// The job.
+    pub job: JobId,
+    /// The round, from 0.
+    pub round: u32,
+}
+
+impl Statement for Opening {
+    const DOMAIN: &'static str = "opening of a round";
+}
+
 /// All that a job has opened so far, which is part of its answer. In the log, it outlives the home that opened it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Milestone {

@@ -85,7 +85,7 @@ impl Onlooker {
 }
 
 /// What some nodes have logged with this message.
-fn logged(network: &Cooperative, nodes: impl IntoIterator<Item = usize>, message: &str) -> Vec<Value> {
+pub fn logged(network: &Cooperative, nodes: impl IntoIterator<Item = usize>, message: &str) -> Vec<Value> {
     let logs = String::from_iter(nodes.into_iter().map(|index| fs::read_to_string(network.log(index)).unwrap()));
     logs.lines()
         .filter_map(|line| serde_json::from_str::<Value>(line).ok())

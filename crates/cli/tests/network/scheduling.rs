@@ -1,12 +1,14 @@
 //! Many jobs at once, and the commands that list and cancel them.
 
-use ledgerline_client::{Refused, now_ms};
-use ledgerline_ledger::{Declaration, Entry, JobRequest, Signed};
+use std::time::Duration;
+
+use ledgerline_client::{Refused, Scope, now_ms};
+use ledgerline_ledger::{Declaration, Entry, JobRequest, Rejection, Signed};
 use ledgerline_query::{Plan, Question};
 use serde_json::{Value, json};
 
 use crate::harness::{Cooperative, eventually, in_time};
-use crate::jobs::{Quantiles, loaded};
+use crate::jobs::{Quantiles, loaded, logged};
 use crate::log::connect;
 use crate::trips::totals;
 
@@ -72,4 +74,34 @@ fn a_revoked_analysts_jobs_end_whether_running_or_queued() {
     network.run(&["group", "--key", group.to_str().unwrap(), "revoke", &analyst.to_string()]).ok();
     network.run(&["result", &jobs[2]]).fails(3, "no member group vouches");
     eventually("all have ended", || states(&network, &["--open"]).is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_member_has_seen_the_answer_of_a_job_that_is_cancelled() {
+    let (network, _) = loaded("--nodes 4", 2_000);
+    let (client, key) = (connect(&network).await, network.home().key("analyst").unwrap());
+    let question = Question::Sql("SELECT city, sum(tip_cents) FROM trips GROUP BY city".into());
+    let (mut delay, mut fates) = (Duration::from_millis(20), Vec::new());
+    for _ in 0..40 {
+        let job = in_time("it is asked", client.ask(&key, question.clone(), Scope::default())).await.unwrap();
+        let cancel = async {
+            tokio::time::sleep(delay).await;
+            client.cancel(&key, job).await
+        };
+        let ended = in_time("it ends", async { tokio::join!(client.answer(job, &question, drop), cancel) }).await;
+        // The delay homes in on the job's end.
+        delay = match ended {
+            (Ok(_), Err(Rejection::Repeated)) => delay.mul_f64(0.7),
+            (Err(Refused::Cancelled), Ok(())) => delay.mul_f64(1.3),
+            _ => panic!("a job has two fates: {ended:?}"),
+        };
+        fates.push((format!("{:?}", job.0), ended.0.is_ok()));
+    }
+    for (job, is_answered) in fates {
+        let is_seen = || logged(&network, 0..4, "a round is over").iter().any(|line| line["job"] == job);
+        match is_answered {
+            true => eventually("some member has seen it", is_seen),
+            false => assert!(!is_seen(), "a member knows the answer of {job}, and the log does not"),
+        }
+    }
 }

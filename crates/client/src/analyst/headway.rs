@@ -1,9 +1,10 @@
 //! How far a job has come. One member of its home says so, which proves nothing and only moves a progress bar.
 
+use std::convert::Infallible;
 use std::fmt;
 use std::time::Duration;
 
-use ledgerline_ledger::{Answer, Job, JobId, Partition, PartitionId, Snapshot, Stage};
+use ledgerline_ledger::{Job, JobId, Partition, PartitionId, Snapshot, Stage};
 use ledgerline_sharing::{Prg, Seed};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -64,13 +65,13 @@ impl fmt::Display for Backlog {
 }
 
 impl Client {
-    /// Reports on a job until a member of its home shows an outcome that enough of them have signed.
-    pub(super) async fn watch(&self, id: JobId, mut report: impl FnMut(Headway)) -> Answer {
+    /// Reports on a job for as long as it is waited for.
+    pub(super) async fn watch(&self, id: JobId, mut report: impl FnMut(Headway)) -> Infallible {
         let (mut seat, mut first) = (usize::from(Prg::new(&Seed::fresh()).bytes::<1>()[0]), None);
         loop {
             let current = self.replica().current();
             let job = current.state.jobs().get(&id);
-            let Some(Stage::Running { version, home }) = job.map(|job| job.stage) else {
+            let Some(Stage::Running { home, .. }) = job.map(|job| job.stage) else {
                 let runs = |it: &Job| matches!(it.stage, Stage::Running { .. });
                 let begun =
                     self.replica().until(|current| current.state.jobs().get(&id).is_some_and(runs).then_some(()));
@@ -86,13 +87,7 @@ impl Client {
                 None => None,
             };
             match news {
-                Some(News::Outcome(outcome))
-                    if (outcome.statement.job, outcome.statement.version) == (id, version.position)
-                        && current.state.check_at_home(self.network(), &id, &outcome).is_ok() =>
-                {
-                    return outcome.statement.answer;
-                }
-                Some(News::Done { thousandths }) if asked.elapsed() >= Watch::WAIT / 2 => {
+                Some(News { thousandths }) if asked.elapsed() >= Watch::WAIT / 2 => {
                     let done = f64::from(thousandths.min(999)) / 1000.0;
                     let running =
                         Headway::Running { done, left: left(*first.get_or_insert((Instant::now(), done)), done) };

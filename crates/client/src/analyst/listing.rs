@@ -58,8 +58,10 @@ impl Client {
                 Event::Answered(Outcome { job, version, answer }) => {
                     standings.insert(job, Standing::Answered { version, answer, at_ms: time_ms });
                 }
-                Event::Cancelled { job, version } => drop(standings.insert(job, Standing::Cancelled(version))),
-                Event::Aborted { job, version, why } => drop(standings.insert(job, Standing::Aborted(version, why))),
+                Event::Cancelled { job, version, .. } => drop(standings.insert(job, Standing::Cancelled(version))),
+                Event::Aborted { job, version, why, .. } => {
+                    drop(standings.insert(job, Standing::Aborted(version, why)))
+                }
                 Event::Asked(request) => {
                     let (id, analyst) = (request.id(self.network()), request.signer);
                     let Some(standing) = standings.remove(&id) else { continue };

@@ -107,8 +107,16 @@ impl Client {
     }
 
     /// Gives up one of the analyst's open jobs. [`Rejection::Repeated`] means that it had already ended.
+    /// This waits for any round that is being opened, which may be the job's last.
     pub async fn cancel(&self, analyst: &SigningKey, job: JobId) -> Result<(), Rejection> {
-        self.submit(&Entry::Cancel(Signed::new(self.network(), analyst, Cancellation(job)))).await.map(drop)
+        let entry = Entry::Cancel(Signed::new(self.network(), analyst, Cancellation(job)));
+        let is_opening = |now: &Snapshot| now.state.jobs().get(&job).is_some_and(ledger::Job::is_being_opened);
+        loop {
+            match self.submit(&entry).await {
+                Err(Rejection::BeingOpened) => self.replica().until(|now| (!is_opening(now)).then_some(())).await,
+                outcome => return outcome.map(drop),
+            }
+        }
     }
 
     /// Waits for a job's admission, and returns its version.
@@ -128,7 +136,7 @@ impl Client {
 
     /// Waits for a job's outcome, and finishes it. `report` is told how far the job has come, about twice a second.
     ///
-    /// The outcome is taken from the log, or else from the home, with the signatures that the log will ask for.
+    /// The outcome is taken only from the log, so that everybody is told the same.
     pub async fn answer(
         &self,
         job: JobId,
@@ -139,7 +147,7 @@ impl Client {
         let plan = Plan::new(self.replica().format(Some(version)).schema(), question)?;
         let answer = tokio::select! {
             logged = self.logged_answer(job) => logged?,
-            heard = self.watch(job, report) => heard,
+            never = self.watch(job, report) => match never {},
         };
         finish(&plan, answer)
     }

@@ -8,9 +8,9 @@ use super::State;
 use crate::job::Present;
 use crate::{
     Abort, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Entry, Event, Filed,
-    Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network, Node, Outcome,
-    Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resolution, Resolved, Reveal, Role,
-    Signed, Version, Volumes, Vouch,
+    Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network, Node, Opening,
+    Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resolution, Resolved, Reveal,
+    Role, Signed, Version, Volumes, Vouch,
 };
 
 /// What an entry that counted did.
@@ -53,6 +53,7 @@ impl State {
             Entry::Alarm(alarm) => self.raise(network, now, alarm),
             Entry::Handover(handover) => self.hand_over(network, now, handover),
             Entry::Council(motion) => self.hear(network, motion),
+            Entry::Opening(opening) => self.begin_opening(network, now, opening),
             Entry::Milestone(milestone) => self.reach(network, milestone),
             Entry::Cancel(cancellation) => self.cancel(network, now, cancellation),
             Entry::Abort(job) => self.abort(network, now, *job),
@@ -234,6 +235,11 @@ impl State {
         Ok(self.close(network, now, outcome.job, Event::Answered(outcome.clone())))
     }
 
+    fn begin_opening(&mut self, network: &Network, now: Moment, it: &Attested<Opening>) -> Result<Filing, Rejection> {
+        self.check_at_home(network, &it.statement.job, it)?;
+        Arc::make_mut(&mut self.jobs).begin_opening(it.statement, now).map(|()| None)
+    }
+
     fn reach(&mut self, network: &Network, attested: &Attested<Milestone>) -> Result<Filing, Rejection> {
         self.check_at_home(network, &attested.statement.job, attested)?;
         Arc::make_mut(&mut self.jobs).reach(&attested.statement).map(|()| None)
@@ -242,13 +248,16 @@ impl State {
     fn cancel(&mut self, network: &Network, now: Moment, signed: &Signed<Cancellation>) -> Result<Filing, Rejection> {
         let Cancellation(job) = signed.statement;
         signed.verify(network)?;
+        if self.jobs.get(&job).is_some_and(|job| job.analyst == signed.signer && job.is_being_opened()) {
+            return Err(Rejection::BeingOpened);
+        }
         let version = Arc::make_mut(&mut self.jobs).withdraw(&job, signed.signer)?;
-        Ok(self.close(network, now, job, Event::Cancelled { job, version }))
+        Ok(self.close(network, now, job, Event::Cancelled { job, version, opened: self.jobs.opened(&job) }))
     }
 
     fn abort(&mut self, network: &Network, now: Moment, job: JobId) -> Result<Filing, Rejection> {
         let (version, why) = Arc::make_mut(&mut self.jobs).abort(&job, now)?;
-        Ok(self.close(network, now, job, Event::Aborted { job, version, why }))
+        Ok(self.close(network, now, job, Event::Aborted { job, version, why, opened: self.jobs.opened(&job) }))
     }
 
     pub(super) fn close(&mut self, network: &Network, now: Moment, job: JobId, end: Event) -> Filing {

@@ -23,6 +23,7 @@ impl State {
                     Target::Lost { partition, handoffs, batches } => {
                         let first_saved = self.partition_mut(*partition)?.give_up(&roster, *handoffs, batches)?;
                         Arc::make_mut(&mut self.exclusions).lose(at, *partition, batches.clone(), first_saved);
+                        Arc::make_mut(&mut self.jobs).forgo_openings(first_saved);
                     }
                 }
             }

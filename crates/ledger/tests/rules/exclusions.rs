@@ -3,7 +3,7 @@ use ledgerline_ledger::*;
 
 use crate::fixture::*;
 use crate::jobs::{outcome, weighing};
-use crate::schedule::abort_all;
+use crate::schedule::{abort_all, open, reach};
 
 const ALL: &[u8] = &[0, 1, 2, 3];
 const DAY_MS: u64 = 86_400_000;
@@ -178,6 +178,35 @@ fn erasure_waits_for_a_job_that_was_admitted_before_the_withdrawal() {
     answer(&mut log, job);
     log.epochs(Some(0..4));
     assert!(log.state.exclusions().is_erased(log.first().tenure, &driver(0), saved));
+}
+
+#[test]
+fn a_job_that_is_being_opened_puts_an_erasure_off_once_and_then_stops() {
+    let mut log = Log::founded(4, 0);
+    let (saved, needing) = (log.save(0..1, ALL), version(&mut log));
+    withdraw(&mut log, 0, saved);
+    let (job, _) = ask(&mut log, Some(needing), false).unwrap();
+    open(&mut log, job, 0).unwrap();
+    log.epochs(Some(0..4));
+    let is_erased = |log: &Log| log.state.exclusions().is_erased(log.first().tenure, &driver(0), saved);
+    assert_eq!((is_erased(&log), abort_all(&mut log)), (false, vec![]));
+    assert_eq!(ask(&mut log, Some(needing), false), Err(Rejection::Barred(Abort::Erased)));
+    reach(&mut log, job, 0);
+    assert_eq!(abort_all(&mut log), [(job, Abort::Erased)]);
+    log.epochs(Some(0..4));
+    assert!(is_erased(&log));
+}
+
+#[test]
+fn nobody_works_on_a_version_that_has_lost_batches_even_to_open_a_round() {
+    let mut log = Log::founded(4, 0);
+    (0..2).for_each(|driver| _ = log.save(driver..driver + 1, ALL));
+    let (job, _) = ask(&mut log, None, true).unwrap();
+    open(&mut log, job, 0).unwrap();
+    lose(&mut log, ALL, (0..1).into());
+    exclude(&mut log, lost(0..1), 3).unwrap();
+    assert_eq!(log.state.jobs().under_way().count(), 0);
+    assert_eq!(abort_all(&mut log), [(job, Abort::Lost)]);
 }
 
 #[test]

@@ -119,7 +119,10 @@ fn a_job_that_nobody_approves_is_refused_after_a_month() {
     assert_eq!(log.apply(&Entry::Abort(job)), Err(Rejection::NotDue));
     log.now.time_ms += 30 * 86_400_000;
     log.apply(&Entry::Abort(job)).unwrap();
-    assert_eq!(log.filed.last().unwrap().record.event, Event::Aborted { job, version: None, why: Abort::Unapproved });
+    assert_eq!(
+        log.filed.last().unwrap().record.event,
+        Event::Aborted { job, version: None, why: Abort::Unapproved, opened: Vec::new() }
+    );
 }
 
 #[test]

@@ -89,7 +89,10 @@ fn only_its_analyst_cancels_a_job_which_frees_its_place_and_stays_in_the_history
     assert_eq!(running(&log), [second]);
     assert_eq!((cancel(&mut log, 0, first), log.apply(&late)), (Err(Rejection::Repeated), Err(Rejection::Repeated)));
     assert!(matches!(log.filed[0].record.event, Event::Asked(_)));
-    assert_eq!(log.filed[2].record.event, Event::Cancelled { job: first, version: Some(log.filed[0].record.position) });
+    assert_eq!(
+        log.filed[2].record.event,
+        Event::Cancelled { job: first, version: Some(log.filed[0].record.position), opened: Vec::new() }
+    );
 }
 
 #[test]
@@ -150,4 +153,54 @@ fn a_dearer_job_has_longer() {
     log.save(0..16, &[0, 1, 2]);
     let job = ask(&mut log, 0, HOUR_MS as u32).unwrap();
     assert_eq!(log.state.jobs().get(&job).unwrap().deadline_ms, Some(log.now.time_ms + 6 * HOUR_MS));
+}
+
+/// Has the home give notice that it opens a round.
+pub fn open(log: &mut Log, job: JobId, round: u32) -> Result<(), Rejection> {
+    log.apply(&Entry::Opening(log.attest(FIRST, &[0, 1], Opening { job, round }))).map(drop)
+}
+
+pub fn reach(log: &mut Log, job: JobId, round: u32) {
+    log.apply(&Entry::Milestone(log.attest(FIRST, &[0, 1], Milestone { job, round, progress: vec![7] }))).unwrap();
+}
+
+#[test]
+fn a_job_that_is_being_opened_is_cancelled_only_once_the_log_has_what_came_out() {
+    let mut log = with_two_analysts();
+    let [answered, cancelled] = [(); 2].map(|()| ask(&mut log, 0, 1).unwrap());
+    let alone = Entry::Opening(log.attest(FIRST, &[0], Opening { job: answered, round: 0 }));
+    assert_eq!(log.apply(&alone), Err(Rejection::TooFewSignatures { given: 1, needed: 2 }));
+    for job in [answered, cancelled] {
+        open(&mut log, job, 0).unwrap();
+        assert_eq!(cancel(&mut log, 0, job), Err(Rejection::BeingOpened));
+    }
+
+    // The next round's notice may overtake a milestone.
+    open(&mut log, answered, 1).unwrap();
+    reach(&mut log, answered, 0);
+    assert_eq!(cancel(&mut log, 0, answered), Err(Rejection::BeingOpened));
+    log.apply(&Entry::Outcome(log.attest(FIRST, &[0, 1], outcome(&log, answered)))).unwrap();
+
+    reach(&mut log, cancelled, 0);
+    assert_eq!(open(&mut log, cancelled, 0), Err(Rejection::Repeated));
+    cancel(&mut log, 0, cancelled).unwrap();
+    assert!(matches!(&log.filed.last().unwrap().record.event, Event::Cancelled { opened, .. } if *opened == [7]));
+    assert_eq!(open(&mut log, cancelled, 1), Err(Rejection::Repeated));
+}
+
+#[test]
+fn neither_a_revocation_nor_a_deadline_keeps_what_is_being_opened_out_of_the_log() {
+    let mut log = with_two_analysts();
+    let [answered, refused] = [(); 2].map(|()| ask(&mut log, 0, 1).unwrap());
+    log.now.time_ms += 4 * HOUR_MS - 1;
+    [answered, refused].into_iter().for_each(|job| open(&mut log, job, 0).unwrap());
+    log.now.time_ms += HOUR_MS - 1;
+    resolve(&mut log, Resolution::Withdraw(key("analyst", 0).public()), &[0]).unwrap();
+    assert_eq!((abort_all(&mut log), log.state.jobs().under_way().count()), (vec![], 2));
+
+    log.apply(&Entry::Outcome(log.attest(FIRST, &[0, 1], outcome(&log, answered)))).unwrap();
+    reach(&mut log, refused, 0);
+    assert_eq!(open(&mut log, refused, 1), Err(Rejection::NotRunning));
+    assert_eq!(abort_all(&mut log), [(refused, Abort::Revoked)]);
+    assert!(matches!(&log.filed.last().unwrap().record.event, Event::Aborted { opened, .. } if *opened == [7]));
 }

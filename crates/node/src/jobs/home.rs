@@ -11,7 +11,7 @@ use ledgerline_client::rounds::Order;
 use ledgerline_client::{weigh, wire};
 use ledgerline_committee::{Context, Halt, Input, Program, one_of_each_and_extra};
 use ledgerline_engine::{Conclusion, Progress};
-use ledgerline_ledger::{Answer, Attested, Entry, Milestone, Outcome, Rejection};
+use ledgerline_ledger::{Answer, Attested, Entry, Milestone, Opening, Outcome, Rejection};
 use ledgerline_query::Outputs;
 use ledgerline_sharing::{Digest, Shares};
 use tokio::task::JoinSet;
@@ -116,7 +116,7 @@ impl Home {
             Conclusion::Done(outputs) => Sequel::End(outputs.clone()),
             Conclusion::Next { progress, .. } => {
                 let milestone = Milestone { job: self.work.id, round, progress: wire::encode(progress).into() };
-                Sequel::Round(progress.clone(), Some(self.ballot.attest(round, milestone).await))
+                Sequel::Round(progress.clone(), Some(self.ballot.attest((round, true), milestone).await))
             }
         }
     }
@@ -141,6 +141,7 @@ impl Home {
         let conclude = async {
             futures::future::join_all(totals.iter().map(|total| total.first())).await;
             futures::future::join_all(previous.iter().map(|previous| previous.first())).await;
+            self.announce(round).await;
             let (summed, is_new) = (began.elapsed(), work.last_logged() <= round);
             let program = Conclude { work: work.clone(), leg, totals, previous, shelf: masks.shelf.clone() };
             let running = work.tasks.stand_by(task, place, program.clone());
@@ -159,6 +160,20 @@ impl Home {
         tokio::join!(conclude, supervise(&mut tasks));
     }
 
+    /// Has the log take a round's [`Opening`]. The job waits for that, so the members take no turns to post it.
+    async fn announce(&self, round: u32) {
+        let post = async {
+            let opening = self.ballot.attest((round, false), Opening { job: self.work.id, round }).await;
+            _ = self.work.node.submit(&Entry::Opening(opening)).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = self.work.until_opening(round) => {}
+            () = post => {}
+        }
+    }
+
     /// Puts a milestone in the log, after the one before it. The job does not wait for that.
     async fn record(self: Arc<Self>, milestone: Attested<Milestone>) {
         self.work.until_logged(milestone.statement.round).await;
@@ -167,8 +182,7 @@ impl Home {
 
     async fn finish(&self, round: u32, answer: Answer) {
         let outcome = Outcome { job: self.work.id, version: self.work.version.position, answer };
-        let outcome = self.ballot.attest(round, outcome).await;
-        self.work.outcome.send_replace(Some(outcome.clone()));
+        let outcome = self.ballot.attest((round, true), outcome).await;
         self.post(Entry::Outcome(outcome)).await;
     }
 

@@ -34,9 +34,9 @@ use ledgerline_client::rounds::{News, Order, Vote, Watch};
 use ledgerline_client::wire::{Inventory, Stocked};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Custody, JobId, Partition, PartitionId, Snapshot};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use self::ballot::Ballot;
 use self::post::Post;
@@ -57,7 +57,7 @@ pub(crate) struct Jobs {
     tasks: Arc<Tasks>,
     seating: Arc<Seating>,
     stocks: Stocks,
-    works: watch::Sender<BTreeMap<JobId, Arc<Work>>>,
+    works: Mutex<BTreeMap<JobId, Arc<Work>>>,
     roles: Mutex<BTreeMap<RoleKey, Role>>,
 }
 
@@ -137,24 +137,17 @@ impl Jobs {
         }
     }
 
-    /// Gives a job's outcome as soon as its home has signed it, or else says how far it has come.
+    /// Says how far a job has come.
     pub async fn news(&self, Watch(id): Watch) -> News {
-        let work = || self.works.borrow().get(&id).cloned();
-        let outcome = async {
-            _ = self.works.subscribe().wait_for(|works| works.contains_key(&id)).await;
-            work()?.outcome.subscribe().wait_for(Option::is_some).await.ok()?.clone()
-        };
-        match timeout(Watch::WAIT, outcome).await {
-            Ok(Some(outcome)) => News::Outcome(outcome),
-            _ => News::Done { thousandths: work().map_or(0, |work| work.gauge.thousandths()) },
-        }
+        sleep(Watch::WAIT).await;
+        News { thousandths: lock(&self.works).get(&id).map_or(0, |work| work.gauge.thousandths()) }
     }
 
     fn cast(&self, current: &Snapshot, pace: Pace, playing: &mut JoinSet<()>) {
         let mut roles = lock(&self.roles);
         let (mut old, mut works) = (std::mem::take(&mut *roles), BTreeMap::new());
         for (job, version, home) in current.state.jobs().under_way() {
-            let known = self.works.borrow().get(&job.id).cloned();
+            let known = lock(&self.works).get(&job.id).cloned();
             let work = known.unwrap_or_else(|| Work::new(self, job, version, home));
             for (partition, custody, _) in current.state.custodies_of(self.node.id()) {
                 let is_home = partition.id == home && custody.tenure == partition.tenure;
@@ -170,7 +163,7 @@ impl Jobs {
             works.insert(job.id, work);
         }
         old.into_values().for_each(|role| role.playing.abort());
-        self.works.send_replace(works);
+        *lock(&self.works) = works;
     }
 
     fn take_up(

@@ -6,12 +6,10 @@ use std::sync::{Arc, Mutex};
 
 use ledgerline_committee::{Committee, Task};
 use ledgerline_engine::{Job, Progress, Round, Terms};
-use ledgerline_ledger::{
-    self as ledger, Attested, JobId, JobRequest, Outcome, PartitionId, Position, Snapshot, Version,
-};
+use ledgerline_ledger::{self as ledger, JobId, JobRequest, PartitionId, Position, Snapshot, Version};
 use ledgerline_query::{Format, Plan, Refusal};
 use ledgerline_sharing::Digest;
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -33,8 +31,6 @@ pub(super) struct Work {
     /// When this node saw it begin.
     pub began: Instant,
     pub gauge: Gauge,
-    /// Once the home has signed it, if the node sits there.
-    pub outcome: watch::Sender<Option<Attested<Outcome>>>,
     plan: OnceCell<Result<Job, Refusal>>,
     legs: Mutex<BTreeMap<u32, Arc<OnceCell<Arc<Leg>>>>>,
 }
@@ -61,7 +57,7 @@ impl Work {
     pub fn new(jobs: &Jobs, job: &ledger::Job, version: Version, home: PartitionId) -> Arc<Self> {
         let (node, tasks, format) =
             (jobs.node.clone(), jobs.tasks.clone(), jobs.node.replica().format(Some(version.position)));
-        let ((gauge, outcome, plan, legs), id, request) = (Default::default(), job.id, job.request.clone());
+        let ((gauge, plan, legs), id, request) = (Default::default(), job.id, job.request.clone());
         Arc::new(Self {
             node,
             tasks,
@@ -73,7 +69,6 @@ impl Work {
             tests_gain_since: job.tests_gain_since,
             began: Instant::now(),
             gauge,
-            outcome,
             plan,
             legs,
         })
@@ -119,6 +114,12 @@ impl Work {
     /// Waits for that.
     pub async fn until_logged(&self, round: u32) -> Progress {
         self.node.replica().until(|_| self.logged(round)).await
+    }
+
+    /// Waits until the log lets the home open a round. A sums test publishes nothing of an answer, and needs no leave.
+    pub async fn until_opening(&self, round: u32) {
+        let is_logged = |current: &Snapshot| current.state.jobs().get(&self.id).is_some_and(|job| job.openings > round);
+        self.node.replica().until(|current| (self.tests_gain_since.is_some() || is_logged(current)).then_some(())).await
     }
 
     /// The last round that the log knows of.

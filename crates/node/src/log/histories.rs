@@ -267,7 +267,7 @@ mod tests {
         let (folder, title, of) = (tempfile::tempdir().unwrap(), Title::volume(0), Volumes::RECORDS);
         let histories = Histories::new(folder.path().into());
         for index in 0..of {
-            let event = Event::Cancelled { job: JobId(Digest::default()), version: None };
+            let event = Event::Cancelled { job: JobId(Digest::default()), version: None, opened: Vec::new() };
             assert!(histories.append(title, index, &Record { position: Position(index), time_ms: 0, event }));
         }
         harm(folder.path().join(title.file_name()));
