@@ -19,3 +19,5 @@ of openings in `schedule.rs` and `exclusions.rs`.
 
 **Cost.** A job waits for one more block in each round, and one at its end. `cancel` and a revocation wait for a round that is being opened, and
 an erasure may wait for one more handoff. The log has a new entry, a vote a new field, and the records of early ends another.
+
+**Second reader.** Found that a revoked job could go on, by giving notice of each round before the last one's milestone. The log now refuses that.

@@ -411,6 +411,8 @@ impl Jobs {
         let job = self.open.iter_mut().find(|job| job.id == opening.job).ok_or(Rejection::NotRunning)?;
         if opening.round < job.openings {
             return Err(Rejection::Repeated);
+        } else if job.aborted.is_some() {
+            return Err(Rejection::NotRunning);
         }
         job.openings = opening.round.saturating_add(1);
         job.deadline_ms = job.deadline_ms.max(Some(now.time_ms + OPENING_MS));

@@ -199,6 +199,7 @@ fn neither_a_revocation_nor_a_deadline_keeps_what_is_being_opened_out_of_the_log
     assert_eq!((abort_all(&mut log), log.state.jobs().under_way().count()), (vec![], 2));
 
     log.apply(&Entry::Outcome(log.attest(FIRST, &[0, 1], outcome(&log, answered)))).unwrap();
+    assert_eq!(open(&mut log, refused, 1), Err(Rejection::NotRunning));
     reach(&mut log, refused, 0);
     assert_eq!(open(&mut log, refused, 1), Err(Rejection::NotRunning));
     assert_eq!(abort_all(&mut log), [(refused, Abort::Revoked)]);
