@@ -58,6 +58,16 @@ pub enum Matter {
     },
 }
 
+impl Matter {
+    /// Whether it is longer than any that needs asking. A gateway copies a matter for each member, who holds it while it
+    /// waits its turn, so neither takes such a one.
+    pub fn is_too_long(&self) -> bool {
+        // The log takes no question of more than 16 kB.
+        let most = if matches!(self, Self::Cost { .. }) { (16 << 10) + 64 } else { 256 };
+        !borsh::object_length(self).is_ok_and(|length| length <= most)
+    }
+}
+
 /// JSON: the [`Testify`] as `asked`, and what the log says as `found`. Honest nodes write the same bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Account(pub String);

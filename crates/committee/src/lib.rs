@@ -15,6 +15,7 @@
 //! it messages and the time, and gets back messages to send, the result, and [`Verdict`]s on those who lied.
 
 mod attempt;
+mod choice;
 mod conduct;
 mod context;
 mod exchange;
@@ -30,6 +31,7 @@ mod verdict;
 mod worker;
 mod workings;
 
+pub use choice::{one_of_each, one_of_each_and_extra};
 pub use conduct::{Conduct, Honest, Moment};
 pub use context::{Context, Halt};
 pub use keys::{EpochKey, EpochSecret, EpochSignature, Keys, PublicKey, Signature, SigningKey};
@@ -38,7 +40,7 @@ pub use protocol::{
     SealKey, SealedTable, WORTH_KINGS, rescue, rescue_through_kings, transfer, transfer_by_dealing,
     transfer_through_kings,
 };
-pub use task::{Input, Place, Plan, Program, Task, Ticket, one_of_each, one_of_each_and_extra};
+pub use task::{Input, Place, Plan, Program, Task, Ticket};
 pub use upload::{Upload, UploadError};
 pub use verdict::{Evidence, Offence, Verdict};
 pub use worker::{Bench, Event, Floor, Host, WaitingRoom, Worker};

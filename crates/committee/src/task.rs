@@ -1,6 +1,6 @@
 //! What members derive from the log, and the little that a conductor chooses.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::{Digest, packing};
@@ -85,7 +85,7 @@ pub trait Program: Send + Sync + 'static {
     }
 
     /// As conductor, chooses inputs that at least `quorum` of the offers contain. The offers are in order of trust, and
-    /// up to t of them are lies. See [`one_of_each`].
+    /// up to t of them are lies. See [`one_of_each`](crate::one_of_each).
     fn choose(&self, _offers: &[&[Input]], _quorum: usize) -> Option<Vec<Input>> {
         Some(Vec::new())
     }
@@ -128,39 +128,6 @@ pub trait Program: Send + Sync + 'static {
     /// Runs one attempt. The conductor chose [`Context::inputs`], so a member [abstains](Halt::Abstained) unless they are
     /// what the task calls for and it holds exactly those. Nothing random may outlive the call except in its output.
     fn run(&self, cx: &mut Context) -> impl Future<Output = Result<Self::Output, Halt>> + Send;
-}
-
-/// Chooses a name for each of `slots` inputs, in order, leaning on the most trusted offers that suffice.
-pub fn one_of_each(slots: usize, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
-    let offers: Vec<BTreeSet<Input>> = offers.iter().map(|offer| offer.iter().copied().collect()).collect();
-    (quorum..=offers.len()).find_map(|trusted| {
-        let mut holders: Vec<_> = offers[..trusted].iter().collect();
-        let most_held = |slot| {
-            let first = |slot| Input { slot, name: Digest::default() };
-            let mut counts = BTreeMap::<Input, usize>::new();
-            for &input in holders.iter().flat_map(|offer| offer.range(first(slot)..first(slot + 1))) {
-                *counts.entry(input).or_default() += 1;
-            }
-            let (input, count) = counts.into_iter().max_by_key(|counted| counted.1)?;
-            holders.retain(|offer| offer.contains(&input));
-            (count >= quorum).then_some(input)
-        };
-        (0..slots).map(most_held).collect()
-    })
-}
-
-/// The same, and then an input for each further slot, which the program can do without, if all who hold the others hold it too.
-///
-/// It is no reason to leave anybody out. Liars could else claim one that only t+1 honest members hold, and so keep the
-/// result from the rest however often it is made again.
-pub fn one_of_each_and_extra(slots: usize, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
-    let needed = one_of_each(slots, offers, quorum)?;
-    let holders = Vec::from_iter(offers.iter().filter(|offer| needed.iter().all(|input| offer.contains(input))));
-    let all_hold = |extra: &&Input| extra.slot >= slots && holders.iter().all(|offer| offer.contains(extra));
-    let mut extras = Vec::from_iter(holders.first()?.iter().filter(all_hold).copied());
-    extras.sort_by_key(|extra| extra.slot);
-    extras.dedup_by_key(|extra| extra.slot);
-    Some([needed, extras].concat())
 }
 
 /// A member's consent to one attempt: random, known only to the running process, and spent by use.

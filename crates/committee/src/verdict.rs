@@ -111,8 +111,12 @@ impl Evidence {
     }
 
     /// Whether some honest member may be unable to go on. Each member finds a failed check for itself.
-    pub(crate) fn spoils_attempt(&self) -> bool {
-        matches!(self, Self::TwoVersions(_) | Self::BadParcel { .. })
+    ///
+    /// A follower speaks only in openings, which are no part of the view. If what it signed could end an attempt, it could
+    /// end them all, for being named does not keep it from following.
+    pub(crate) fn spoils_attempt(&self, task: &Task, plan: &Plan, culprit: Place) -> bool {
+        let is_needed = || plan.crew(task).contains(&culprit) || plan.senders(task).contains(&culprit);
+        matches!(self, Self::TwoVersions(_) | Self::BadParcel { .. }) && is_needed()
     }
 }
 

@@ -69,6 +69,10 @@ struct Summons {
 /// Asks all the members at once, and answers with the first account that t+1 of them sign.
 pub async fn testimony(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Json<Value>, Problem> {
     let (Summons { members, testify }, gateway) = (parse(&body)?, &gateway);
+    drop(body);
+    if testify.matter.is_too_long() {
+        return Err(Problem::refused("it is too long"));
+    }
     let network = gateway.host.follower().replica().network();
     let size = network.parameters().committee_size as usize;
     if members.len() != size {

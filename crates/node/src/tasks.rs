@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::court::Court;
 use crate::strain::Strain;
+use crate::turns::Turns;
 use crate::{Node, NodeError, blocking, lock, memory};
 
 /// A few slow round trips. It decides only how soon a silent member is worked around.
@@ -68,6 +69,13 @@ enum Delivery {
     },
     /// The link to this node has broken.
     Loss(PublicKey, OwnedSemaphorePermit),
+}
+
+impl Delivery {
+    fn sender(&self) -> PublicKey {
+        let (Self::Message { from, .. } | Self::Loss(from, _)) = self;
+        *from
+    }
 }
 
 /// What a worker tells its owner. See [`Event`].
@@ -204,6 +212,7 @@ impl Tasks {
                 tasks: tasks.clone(),
                 task: route.task.clone(),
                 worker,
+                waiting: Turns::default(),
                 reporter,
                 timeout,
                 origin: Instant::now(),
@@ -295,6 +304,8 @@ struct Driver<P: Program> {
     tasks: Arc<Tasks>,
     task: Arc<Task>,
     worker: Worker<P>,
+    /// What has arrived. Senders are heard by turns, so that one's flood keeps no other's note waiting.
+    waiting: Turns<PublicKey, Delivery>,
     reporter: mpsc::Sender<Report<P::Output>>,
     /// On a machine that is not busy.
     timeout: Duration,
@@ -342,10 +353,12 @@ impl<P: Program> Driver<P> {
     }
 
     /// Feeds the worker what has arrived, before it looks at its clocks. Returns when to come back.
-    fn work(&mut self, first: Option<Delivery>, deliveries: &mut mpsc::UnboundedReceiver<Delivery>) -> Instant {
-        let mut next = first;
+    fn work(&mut self, mut first: Option<Delivery>, deliveries: &mut mpsc::UnboundedReceiver<Delivery>) -> Instant {
         for _ in 0..INBOX {
-            if let Some(delivery) = next.take().or_else(|| deliveries.try_recv().ok()) {
+            while let Some(delivery) = first.take().or_else(|| deliveries.try_recv().ok()) {
+                self.waiting.push(delivery.sender(), delivery);
+            }
+            if let Some(delivery) = self.waiting.pop() {
                 match delivery {
                     Delivery::Message { from, envelope, _held } => {
                         self.worker.receive(self.origin.elapsed(), &from, envelope)
@@ -366,7 +379,7 @@ impl<P: Program> Driver<P> {
         // A flood must not keep the clocks from being read.
         let due = self.worker.tick(self.origin.elapsed());
         self.pass_on_events();
-        self.origin + due
+        if self.waiting.is_empty() { self.origin + due } else { self.origin }
     }
 
     fn pass_on_events(&mut self) {

@@ -32,6 +32,9 @@ const FINISHING: u64 = 1 << 27;
 static TURN: Semaphore = Semaphore::const_new(1);
 
 pub async fn testify(node: &Arc<Node>, intake: &Intake, asked: Testify) -> Option<Testimony> {
+    if asked.matter.is_too_long() {
+        return None;
+    }
     let found = match asked.matter.clone() {
         Matter::Uploads { driver, from } => uploads(node, intake, PublicKey(driver), from).await?,
         Matter::Cost { question } => cost(node.clone(), question).await,

@@ -98,7 +98,7 @@ impl<O: Send> Attempt<O> {
             Word::Demand(member) => self.hand_over(step, from, member),
             Word::Handover { note, waybill, ciphertext } => self.take_handover(step, from, note, waybill, ciphertext),
             Word::Rejected(protest) => self.hear_rejection(step, protest),
-            Word::Differs(headers) => headers.iter().take(MOST_SHOWN).for_each(|theirs| self.compare(theirs)),
+            Word::Differs(headers) => self.compare_view(step, from, &headers),
         }
         while self.is_running() && self.finish_step() {
             self.resume();
@@ -246,6 +246,14 @@ impl<O: Send> Attempt<O> {
         }
     }
 
+    /// Each header can cost a check of its signature, so a sender is heard once about a step. An honest one says no more,
+    /// but for the empty list that stands behind the first view.
+    fn compare_view(&mut self, step: usize, from: Place, headers: &[Signed]) {
+        if !headers.is_empty() && self.steps[step].compared.insert(from) {
+            headers.iter().take(MOST_SHOWN).for_each(|theirs| self.compare(theirs));
+        }
+    }
+
     /// Names the speaker if it signed both `theirs` and the header that this member holds for that step.
     fn compare(&mut self, theirs: &Signed) {
         let Header { attempt, step, speaker, .. } = theirs.header;
@@ -275,7 +283,7 @@ impl<O: Send> Attempt<O> {
     }
 
     fn accuse(&mut self, culprit: Place, evidence: Evidence) {
-        if evidence.spoils_attempt() {
+        if evidence.spoils_attempt(&self.setting.task, &self.setting.plan, culprit) {
             self.halt(Halt::Spoilt);
         }
         if self.accused.insert(culprit) {

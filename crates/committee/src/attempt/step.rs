@@ -26,6 +26,8 @@ pub(super) struct Step {
     pub witnessed: Witnessed,
     /// Whether this member has shown its view because of this step.
     pub shown: bool,
+    /// Those who have shown it theirs.
+    pub compared: BTreeSet<Place>,
 }
 
 impl Step {
@@ -40,6 +42,7 @@ impl Step {
             tally: None,
             witnessed: Witnessed::default(),
             shown: false,
+            compared: BTreeSet::new(),
         }
     }
 

@@ -410,7 +410,8 @@ impl<P: Program> Worker<P> {
 
     fn learn(&mut self, from: Place, verdict: Verdict) {
         let Some(culprit) = self.task.member(verdict.culprit).filter(|_| verdict.task == *self.task) else { return };
-        let (conductor, spoils) = (verdict.plan.conductor, verdict.evidence.spoils_attempt());
+        let conductor = verdict.plan.conductor;
+        let spoils = verdict.evidence.spoils_attempt(&self.task, &verdict.plan, verdict.culprit);
         let is_spoilt = |run: &Run<_>| spoils && run.attempt.is_running() && run.attempt.setting.plan == verdict.plan;
         let run = self.following.get(&conductor).and_then(|following| following.run.as_ref());
         let matters = from == self.me || run.is_some_and(is_spoilt) || !self.is_barred(verdict.culprit);
