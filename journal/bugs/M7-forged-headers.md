@@ -9,6 +9,6 @@
 **Fix.** A sender's `Differs` is heard once for each step. For the rest of the class (forged notes, rejections and handovers, and calls)
 a worker now hears its senders by turns, so a flood keeps an honest note waiting for one message at a time.
 
-**Tests.** `network/false_views.rs`, and the test in `node/src/turns.rs`.
+**Tests.** `attacks/view.rs` (one list of headers), `network/false_views.rs` (the flood), and the test in `node/src/turns.rs`.
 
 **Cost.** None.

@@ -1,7 +1,10 @@
 //! Rule 2. Nothing is opened and nobody is judged until the crew has signed one view and its products are proved.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use ledgerline_committee::note::{Note, Purpose};
+use ledgerline_committee::message::Word;
+use ledgerline_committee::note::{Header, Note, Purpose};
 use ledgerline_committee::{Context, Halt, Offence, Place};
 use ledgerline_lab::sim::Cast;
 use ledgerline_sharing::dealing::Dealing;
@@ -80,4 +83,24 @@ fn an_error_in_a_product_never_reaches_an_opening() {
     assert!(stage.finishes_despite(&[liar]));
     assert_eq!(stage.wire.opened(Purpose::Values), [[Fp::ZERO]], "something but the output was opened");
     assert_eq!(stage.named(), [(liar, Offence::WrongProduct)]);
+}
+
+/// Only a header that is checked can name its signer, so a true rival shows whether a list has been looked at.
+#[test]
+fn a_member_checks_one_list_of_headers_from_a_sender_about_a_step() {
+    let cast = Cast::new(4, &SEED);
+    let [_, signer, victim, liar] = usual_roll(&cast)[..] else { unreachable!() };
+    let mut stage = Stage::multiplying(&cast);
+    let plan = stage.begin();
+    let rival = Header { purpose: Purpose::Finding, ..*stage.wire.speech(&plan, 0, signer).0.header() };
+    let (forged, genuine) = (rival.sign(&stage.key(liar)), rival.sign(&stage.key(signer)));
+    let mut show = |from, headers| {
+        stage.say(from, victim, &rival, Word::Differs(headers));
+        stage.sim.run_for(Duration::from_millis(100));
+        stage.named()
+    };
+    assert_eq!(show(liar, vec![forged; 256]), []);
+    assert_eq!(show(liar, vec![genuine]), [], "a second list was checked");
+    assert_eq!(show(signer, vec![]), []);
+    assert_eq!(show(signer, vec![genuine]), [(signer, Offence::TwoFaced)]);
 }
