@@ -13,3 +13,5 @@ openings, which are no part of the view. The liar is named as before.
 **Tests.** `attacks/saboteur.rs` in the simulator, and `network/saboteur.rs` on processes.
 
 **Cost.** None.
+
+**Second reader.** They listed the speakers of every step, and found none outside the crew and the senders.

@@ -12,3 +12,5 @@ a worker now hears its senders by turns, so a flood keeps an honest note waiting
 **Tests.** `attacks/view.rs` (one list of headers), `network/false_views.rs` (the flood), and the test in `node/src/turns.rs`.
 
 **Cost.** None.
+
+**Second reader.** They looked for an honest list that goes unheard, a lost wake-up, and a change in one sender's order, and found none.
