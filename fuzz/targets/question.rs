@@ -5,5 +5,6 @@
 use ledgerline_lab::fuzz;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    _ = fuzz::plan(&fuzz::question(bytes));
+    _ = fuzz::plan_as_a_node(fuzz::question(bytes));
+    _ = fuzz::plan_as_a_node(fuzz::deep_question(bytes));
 });

@@ -48,7 +48,8 @@ impl Circuit {
                 [within(top.magnitude()), Bounds::new(least, bottom.magnitude()), result],
             );
         }
-        let by_constant = (below.as_constant().is_some() && bottom.low == bottom.high && bottom.low > 0)
+        // Bounds say nothing of NULL, whose wire is the constant zero.
+        let by_constant = (bottom.low == bottom.high && bottom.low > 0 && *below == Wire::constant(bottom.low))
             .then(|| self.by_constant(above, top, bottom.low));
         match by_constant.flatten() {
             Some(value) => Number { value, known: Wire::present() },

@@ -116,11 +116,19 @@ fn resolve(scope: Scope, expr: &ast::Expr, items: &[Named]) -> Result<Named, Ref
                 Some(_) => Err(constant::expected(expr, "the name of just one selected column")),
             }
         }
-        ast::Expr::Value(_) => {
+        _ if is_a_position(expr) => {
             let item = constant::count(expr)?.checked_sub(1).and_then(|position| items.get(position));
             item.cloned().ok_or_else(|| constant::expected(expr, "the position of a selected column"))
         }
         _ => named(scope, expr),
+    }
+}
+
+/// DuckDB folds minus signs into a constant before it looks for one.
+fn is_a_position(expr: &ast::Expr) -> bool {
+    match bare(expr) {
+        ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } => is_a_position(expr),
+        other => matches!(other, ast::Expr::Value(_)),
     }
 }
 

@@ -91,7 +91,7 @@ fn of_table(table: &Table) -> Vec<String> {
             key.name
         ));
     }
-    if table.offset > 0 || table.limit < usize::MAX || table.having != Filter::EVERYTHING {
+    if table.offset > 0 || table.limit < usize::MAX || table.having.of != Filter::EVERYTHING {
         lines.push("HAVING, LIMIT and OFFSET shorten the answer, but every cell is published in the log.".to_owned());
     }
     lines

@@ -208,6 +208,11 @@ impl Expr {
         }
     }
 
+    /// Whether it is a number or NULL. Any other value is a label, which exists only among its [choices](Self::choices).
+    pub(crate) fn is_number(&self) -> bool {
+        self.sample().goes_with(&Value::Integer(0))
+    }
+
     /// Shows it and every expression in it to `visit`, those in filters too, for as long as that returns true.
     pub(crate) fn visit(&self, visit: &mut impl FnMut(&Self) -> bool) -> bool {
         spend(1);

@@ -30,7 +30,10 @@ impl Key {
         let bounds = of.bounds(MAX_DRIVER_ROWS);
         let choices = match of.choices() {
             Some(choices) => choices,
-            None if bounds.magnitude() >> 61 == 0 && bounds.high - bounds.low < MAX_CHOICES as i128 => {
+            None if of.is_number()
+                && bounds.magnitude() >> 61 == 0
+                && bounds.high - bounds.low < MAX_CHOICES as i128 =>
+            {
                 let level =
                     |value| (Value::Integer(value), Filter::Among(of.clone(), Ranges::integers(value, value), true));
                 let null = bounds.is_nullable.then(|| (Value::Null, of.known().negated()));

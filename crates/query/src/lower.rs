@@ -8,6 +8,7 @@ mod model;
 mod opening;
 mod value;
 
+use std::collections::BTreeSet;
 use std::mem::replace;
 
 use self::cells::Cells;
@@ -17,7 +18,7 @@ pub(crate) use self::value::rounded;
 use crate::key::{MAX_CELLS, column};
 use crate::ratio::Ratio;
 use crate::shown::Shown;
-use crate::table::Sort;
+use crate::table::{Reading, Sort};
 use crate::tree::{Aggregate, Named, Operator, Order, Scalar, Style, Tree, trip_columns};
 use crate::{Expr, Filter, Grouping, Key, Measure, Ranges, Refusal, Schema, Subquery, Table, guard};
 
@@ -69,6 +70,19 @@ impl Rows {
 
     fn text(&self, scalar: &Scalar) -> String {
         scalar.print(&self.texts, Style::Sql)
+    }
+
+    /// The measures that go into the columns which a scalar names.
+    fn measures(&self, scalar: &Scalar) -> Vec<usize> {
+        let named = (0..self.columns.len()).filter(|&at| scalar.has(&|part| *part == Scalar::Column(at)));
+        let leaves =
+            named.flat_map(|at| if let Column::Shown(it) = &self.columns[at] { it.leaves() } else { Vec::new() });
+        let sides = leaves.flat_map(|Ratio { above, below }| below.iter().chain([above]));
+        Vec::from_iter(BTreeSet::from_iter(sides.flat_map(Expr::totals)))
+    }
+
+    fn reading(&self, scalar: &Scalar) -> Result<Reading<Shown>, Refusal> {
+        Ok(Reading { of: self.shown(scalar)?, measures: self.measures(scalar) })
     }
 
     /// A key's value on each row, and its levels.
@@ -133,9 +147,9 @@ impl Grouped {
 struct Presentation {
     names: Vec<String>,
     /// Each as a description calls it.
-    columns: Vec<(String, Shown)>,
-    /// The text of HAVING.
-    having: String,
+    columns: Vec<(String, Reading<Shown>)>,
+    /// The text of HAVING, and the measures that it names.
+    having: (String, Vec<usize>),
     order: Vec<(String, Sort)>,
     window: Option<(usize, usize)>,
 }
@@ -149,7 +163,9 @@ pub(crate) fn table(schema: &Schema, tree: &Tree) -> Result<Table, Refusal> {
             Operator::Trips => {}
             Operator::Filter(condition) => {
                 rows.narrow(condition)?;
-                shown.having = rows.text(condition);
+                if groups.last().is_some_and(|last| !last.cells.is_subquery) {
+                    shown.having = (rows.text(condition), rows.measures(condition));
+                }
             }
             Operator::Group { keys, aggregates } => groups.push(rows.group(keys, aggregates, city.as_ref())?),
             Operator::Project(items) if groups.last().is_some_and(|last| last.cells.is_subquery) => {
@@ -161,7 +177,7 @@ pub(crate) fn table(schema: &Schema, tree: &Tree) -> Result<Table, Refusal> {
             }
             Operator::Project(items) => {
                 let column =
-                    |Named { name, scalar }: &Named| Ok((described(name, rows.text(scalar)), rows.shown(scalar)?));
+                    |Named { name, scalar }: &Named| Ok((described(name, rows.text(scalar)), rows.reading(scalar)?));
                 shown.names = items.iter().map(|item| item.name.clone()).collect();
                 shown.columns = items.iter().map(column).collect::<Result<_, Refusal>>()?;
             }
@@ -169,7 +185,7 @@ pub(crate) fn table(schema: &Schema, tree: &Tree) -> Result<Table, Refusal> {
                 let sort = |&Order { ref by, is_descending, nulls_first }: &Order| {
                     Ok((
                         format!("ORDER BY {}", by.name),
-                        Sort { by: rows.shown(&by.scalar)?, is_descending, nulls_first },
+                        Sort { by: rows.reading(&by.scalar)?, is_descending, nulls_first },
                     ))
                 };
                 shown.order = order.iter().map(sort).collect::<Result<_, Refusal>>()?;
@@ -196,10 +212,13 @@ fn publish(
 ) -> Result<Table, Refusal> {
     let Grouped { filter, grouping, year, cells, .. } = grouped;
     let mut opening = Opening::new(cells, &shown.columns);
-    let columns = shown.columns.into_iter().map(|(text, column)| opening.column(column, &text));
+    let columns = shown.columns.into_iter().map(|(text, column)| column.try_map(|it| opening.column(it, &text)));
     let columns = shown.names.into_iter().zip(columns.collect::<Result<Vec<_>, _>>()?).collect();
-    let having = opening.condition(having, &shown.having)?;
-    let order = shown.order.into_iter().map(|(name, sort)| Ok(Sort { by: opening.already(sort.by, &name)?, ..sort }));
+    let having = Reading { of: opening.condition(having, &shown.having.0)?, measures: shown.having.1 };
+    let order = shown
+        .order
+        .into_iter()
+        .map(|(name, sort)| Ok(Sort { by: sort.by.try_map(|by| opening.already(by, &name))?, ..sort }));
     let order = order.collect::<Result<_, Refusal>>()?;
 
     let (fed, mut opened) = opening.finish();

@@ -10,6 +10,11 @@ use crate::{bind, check, disclosure, explain, lower, sql};
 
 /// Enough to list every city.
 const MAX_TEXT_BYTES: usize = 16 << 10;
+/// The parser copies and drops parts of a tree before its depth is known. But a level takes a byte of the text at least,
+/// and far less than this of the stack. Only what is used of that takes memory.
+const STACK_A_BYTE: usize = 16 << 10;
+/// For the passes that follow, whose depth is bounded.
+const STACK: usize = 4 << 20;
 
 /// What a job computes. It depends on the schema and the question alone.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,20 +40,23 @@ pub enum Analysis {
 impl Plan {
     /// Plans a question, or says why not.
     pub fn new(schema: &Schema, question: &Question) -> Result<Self, Refusal> {
-        metered(FOR_A_PLAN, || Self::unmetered(schema, question))
+        let bytes = match question {
+            Question::Sql(text) => text.len(),
+            Question::Regression { formula, filter, .. } => formula.len() + filter.as_ref().map_or(0, String::len),
+        };
+        Refusal::at_most(MAX_TEXT_BYTES, bytes, "bytes")?;
+        stacker::grow(STACK + STACK_A_BYTE * bytes, || metered(FOR_A_PLAN, || Self::unmetered(schema, question)))
     }
 
     fn unmetered(schema: &Schema, question: &Question) -> Result<Self, Refusal> {
         let (analysis, template, asks, wording) = match question {
             Question::Sql(text) => {
-                Refusal::at_most(MAX_TEXT_BYTES, text.len(), "bytes")?;
                 let tree = bind::query(schema, &*sql::query(text)?)?;
                 check::tree(schema, &tree)?;
                 let table = lower::table(schema, &tree)?;
                 (Analysis::Table(table.into()), tree.template(), explain::query(&tree), Wording::default())
             }
             Question::Regression { formula, filter, errors } => {
-                Refusal::at_most(MAX_TEXT_BYTES, formula.len() + filter.as_ref().map_or(0, String::len), "bytes")?;
                 let formula = Formula::new(schema, formula, filter.as_deref(), *errors)?;
                 let (regression, wording) = lower::regression(schema, &formula)?;
                 (Analysis::Regression(regression.into()), formula.template(), explain::formula(&formula), wording)

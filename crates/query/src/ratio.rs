@@ -1,6 +1,6 @@
 //! Numbers that need not be whole. `/`, averages and decimals never round: they are carried as two integers.
 
-use crate::{Expr, Filter, Op, Value};
+use crate::{Expr, Filter, Op};
 
 /// A value, or a quotient that has not been taken.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,7 +39,7 @@ impl Ratio {
     }
 
     pub fn is_number(&self) -> bool {
-        self.above.sample().goes_with(&Value::Integer(0))
+        self.above.is_number()
     }
 
     pub fn times(self, other: Self) -> Self {

@@ -53,6 +53,10 @@ pub enum Refusal {
         "the question takes too many steps to plan; nest functions less deeply, list fewer values, or ask it in parts"
     )]
     TooIntricate,
+    #[error("the question nests too deeply, or has too long a chain of operators")]
+    TooDeep,
+    #[error("two coefficients would both be called {0}; pool a key in one way only, or spell it differently")]
+    Namesakes(String),
     #[error("{0}")]
     TooFewDrivers(Thin),
     #[error("the outputs are not those of this question")]

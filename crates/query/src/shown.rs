@@ -1,5 +1,6 @@
 //! The columns of an answer, as the analyst's machine works them out from what was opened.
 
+use dashu_base::SquareRoot;
 use dashu_ratio::RBig;
 
 use crate::answer::Float;
@@ -54,32 +55,45 @@ impl Shown {
 
     /// Its value, given those of its leaves.
     pub fn value(&self, leaf: &impl Fn(&Ratio) -> Result<Value, Refusal>) -> Result<Value, Refusal> {
-        let number = |of: &Self| of.value(leaf).map(Number::of);
-        let result = match self {
-            Self::Exact(value) => return leaf(value),
-            Self::List(items) => {
-                return items.iter().map(|item| item.value(leaf)).collect::<Result<_, _>>().map(Value::List);
-            }
+        Ok(match self {
+            Self::Exact(value) => leaf(value)?,
+            Self::List(items) => Value::List(items.iter().map(|item| item.value(leaf)).collect::<Result<_, _>>()?),
+            _ => match self.number(leaf)? {
+                None => Value::Null,
+                Some(Number(Kind::Integer, whole)) => {
+                    Value::Integer(whole.trunc().try_into().map_err(|_| Refusal::TooWide)?)
+                }
+                Some(Number(Kind::Fraction, exact)) => Value::Fraction(Fraction(exact)),
+                // This is the one rounding that shows.
+                Some(Number(Kind::Float, near)) => {
+                    Value::Float(Float(Fraction(near.to_f64().value().try_into().map_err(|_| Refusal::TooWide)?)))
+                }
+            },
+        })
+    }
+
+    /// `None` for NULL.
+    fn number(&self, leaf: &impl Fn(&Ratio) -> Result<Value, Refusal>) -> Result<Option<Number>, Refusal> {
+        Ok(match self {
+            Self::Exact(_) | Self::List(_) => Number::of(self.value(leaf)?),
             Self::Arithmetic(sign, sides) => {
-                number(&sides[0])?.zip(number(&sides[1])?).and_then(|(a, b)| a.with(*sign, b))
+                sides[0].number(leaf)?.zip(sides[1].number(leaf)?).and_then(|(a, b)| a.with(*sign, b))
             }
-            Self::Round(of, digits) => number(of)?.map(|Number(kind, of)| {
+            Self::Round(of, digits) => of.number(leaf)?.map(|Number(kind, of)| {
                 let unit = RBig::from(10).pow(*digits as isize);
                 let kind = if kind == Kind::Fraction && *digits <= 0 { Kind::Integer } else { kind };
                 Number(kind, RBig::from((of * &unit).round()) / unit)
             }),
-            Self::Sqrt(of) => number(of)?
-                .and_then(|Number(_, of)| Some(Number(Kind::Float, of.to_f64().value().sqrt().try_into().ok()?))),
-        };
-        Ok(match result {
-            None => Value::Null,
-            Some(Number(Kind::Integer, whole)) => {
-                Value::Integer(whole.trunc().try_into().map_err(|_| Refusal::TooWide)?)
-            }
-            Some(Number(Kind::Fraction, exact)) => Value::Fraction(Fraction(exact)),
-            Some(Number(Kind::Float, near)) => Value::Float(Float(Fraction(near))),
+            Self::Sqrt(of) => of.number(leaf)?.and_then(|Number(_, of)| Some(Number(Kind::Float, root(&of)?))),
         })
     }
+}
+
+/// A square root: exact if it is a fraction, and otherwise to one part in 2^256. `None` for a negative number.
+fn root(of: &RBig) -> Option<RBig> {
+    let below = RBig::from(of.denominator().clone() << 256);
+    let square = times(of, &below.sqr()).trunc();
+    (*of >= RBig::ZERO).then(|| RBig::from(square.sqrt()) / below)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -97,7 +111,6 @@ impl Number {
         match value {
             Value::Integer(whole) => Some(Self(Kind::Integer, whole.into())),
             Value::Fraction(Fraction(exact)) => Some(Self(Kind::Fraction, exact)),
-            Value::Float(Float(Fraction(near))) => Some(Self(Kind::Float, near)),
             _ => None,
         }
     }

@@ -1,10 +1,11 @@
 //! Parsing. What is accepted in the end means what it means in DuckDB.
 
+mod depth;
 mod dialect;
 
 use sqlparser::ast::{Expr, Query};
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Token, Tokenizer};
+use sqlparser::tokenizer::{Token, Tokenizer, Whitespace};
 
 use self::dialect::Ours;
 use crate::Refusal;
@@ -21,12 +22,18 @@ pub(crate) fn query(text: &str) -> Result<Box<Query>, Refusal> {
     } else if parser.peek_token_ref().token != Token::EOF {
         return Err(Refusal::Clause("anything but one SELECT".to_owned()));
     }
+    depth::check(&query).map_err(syntax)?;
     Ok(query)
 }
 
 /// Without spaces and comments, which the parser would step over again and again.
 fn tokens(text: &str) -> Result<Vec<Token>, Refusal> {
     let mut tokens = Tokenizer::new(&Ours, text).tokenize().map_err(|error| syntax(error.into()))?;
+    // To DuckDB a carriage return ends a comment, and what follows counts.
+    let hides_a_line = |token: &Token| matches!(token, Token::Whitespace(Whitespace::SingleLineComment { comment, .. }) if comment.trim_end().contains('\r'));
+    if tokens.iter().any(hides_a_line) {
+        return Err(Refusal::Syntax("a comment ends with a carriage return alone; end it with a new line".to_owned()));
+    }
     tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
     let longest = tokens.iter().map(|token| token.to_string().len()).max().unwrap_or(0);
     Refusal::at_most(MAX_TOKEN_BYTES, longest, "bytes in one name or constant").map(|()| tokens)
@@ -45,6 +52,7 @@ fn parse(text: &str, rewrite: fn(Vec<Token>) -> Vec<Token>) -> Result<Expr, Refu
     let mut parser = Parser::new(&Ours).with_tokens(rewrite(tokens(text)?));
     let expr = parser.parse_expr().map_err(syntax)?;
     parser.expect_token(&Token::EOF).map_err(syntax)?;
+    depth::check(&expr).map_err(syntax)?;
     Ok(expr)
 }
 
@@ -76,5 +84,8 @@ fn with_powers(tokens: Vec<Token>) -> Vec<Token> {
 }
 
 fn syntax(error: ParserError) -> Refusal {
-    Refusal::Syntax(error.to_string())
+    match error {
+        ParserError::RecursionLimitExceeded => Refusal::TooDeep,
+        other => Refusal::Syntax(other.to_string()),
+    }
 }

@@ -71,10 +71,24 @@ pub struct Subquery {
     pub sums: Vec<Expr>,
 }
 
+/// Something that is worked out for each cell, with the measures of every aggregate that the question names in it. It is
+/// withheld where one of those is, even if it has been folded to a constant, as `sum(x) IS NULL` is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Reading<T> {
+    pub of: T,
+    pub measures: Vec<usize>,
+}
+
+impl<T> Reading<T> {
+    pub fn try_map(self, change: impl FnOnce(T) -> Result<T, Refusal>) -> Result<Self, Refusal> {
+        Ok(Self { of: change(self.of)?, measures: self.measures })
+    }
+}
+
 /// One column of ORDER BY.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Sort {
-    pub by: Shown,
+    pub by: Reading<Shown>,
     pub is_descending: bool,
     pub nulls_first: bool,
 }
@@ -99,8 +113,8 @@ pub struct Table {
     /// For each measure that is opened, how the question put it. The others stay secret, but for the tests.
     pub opened: Vec<Option<String>>,
     /// These three read only what is opened.
-    pub(crate) columns: Vec<(String, Shown)>,
-    pub(crate) having: Filter,
+    pub(crate) columns: Vec<(String, Reading<Shown>)>,
+    pub(crate) having: Reading<Filter>,
     /// Ties go by the keys.
     pub(crate) order: Vec<Sort>,
     pub(crate) offset: usize,
@@ -140,7 +154,7 @@ impl Table {
                 measures.as_ref().map(|measures| Cell { table: self, levels: self.grouping.coordinates(at), measures });
             match cell.filter(Cell::has_a_row) {
                 None => withheld.push(self.grouping.labels(at)),
-                Some(cell) if cell.meets(&self.having)? => {
+                Some(cell) if cell.meets(&self.having.of)? => {
                     published.push((cell.fields(self.order.iter().map(|sort| &sort.by))?, cell))
                 }
                 Some(_) => {}
@@ -157,15 +171,14 @@ impl Table {
         let (mut rows, mut withheld_values) = (Vec::new(), Vec::new());
         let columns = || self.columns.iter().map(|(_, column)| column);
         for (_, cell) in published.into_iter().skip(self.offset).take(self.limit) {
-            let thin =
-                columns().enumerate().filter(|(_, column)| column.leaves().into_iter().any(|leaf| cell.is_thin(leaf)));
+            let thin = columns().enumerate().filter(|(_, column)| cell.lacks(&column.measures));
             withheld_values.extend(thin.map(|(column, _)| [rows.len(), column]));
             rows.push(cell.fields(columns())?.into_iter().map(written).collect());
         }
         Ok(Rows {
             columns: self.columns.iter().map(|(name, _)| name.clone()).collect(),
             rows,
-            withheld,
+            withheld: withheld.into_iter().map(|keys| keys.into_iter().map(written).collect()).collect(),
             withheld_values,
         })
     }
@@ -177,6 +190,7 @@ fn written(value: Value) -> Value {
         Value::Integer(whole) if !(i64::MIN.into()..=u64::MAX.into()).contains(&whole) => {
             Value::Fraction(Fraction(whole.into()))
         }
+        Value::List(items) => Value::List(items.into_iter().map(written).collect()),
         value => value,
     }
 }
@@ -202,22 +216,28 @@ impl Cell<'_> {
         let is_aggregate = |at: &usize| !measures[*at].is_a_test() && !matches!(measures[*at], Measure::Derived(_));
         let mut aggregates = (0..measures.len()).filter(is_aggregate);
         let has_some = measures.is_empty() || aggregates.any(|at| self.table.passes(at, self.measures));
-        has_some && !self.is_thin(&Expr::indicator(having.clone()).into())
+        has_some && !self.lacks(&having.measures)
     }
 
-    /// Whether a value reads a measure that is withheld.
-    fn is_thin(&self, Ratio { above, below }: &Ratio) -> bool {
-        below.iter().chain([above]).flat_map(Expr::totals).any(|measure| !self.table.passes(measure, self.measures))
+    /// Whether any of some measures is withheld.
+    fn lacks(&self, measures: &[usize]) -> bool {
+        spend(measures.len());
+        measures.iter().any(|&measure| !self.table.passes(measure, self.measures))
     }
 
-    fn fields<'r>(&self, columns: impl Iterator<Item = &'r Shown>) -> Result<Vec<Value>, Refusal> {
-        columns.map(|column| column.value(&|leaf| self.field(leaf))).collect()
+    fn fields<'r>(&self, columns: impl Iterator<Item = &'r Reading<Shown>>) -> Result<Vec<Value>, Refusal> {
+        let field = |Reading { of, measures }: &Reading<Shown>| match of {
+            // Each quantile of a list is withheld alone.
+            Shown::List(_) => {
+                of.value(&|it| if self.lacks(&it.above.totals()) { Ok(Value::Null) } else { self.field(it) })
+            }
+            _ if self.lacks(measures) => Ok(Value::Null),
+            _ => of.value(&|leaf| self.field(leaf)),
+        };
+        columns.map(field).collect()
     }
 
-    fn field(&self, ratio @ Ratio { above, below }: &Ratio) -> Result<Value, Refusal> {
-        if self.is_thin(ratio) {
-            return Ok(Value::Null);
-        }
+    fn field(&self, Ratio { above, below }: &Ratio) -> Result<Value, Refusal> {
         Ok(match (self.value(above)?, below.as_ref().map(|it| self.value(it)).transpose()?) {
             (value, None) => value,
             (Value::Integer(above), Some(Value::Integer(below))) if below != 0 => {

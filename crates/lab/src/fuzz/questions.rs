@@ -85,6 +85,42 @@ const AGGREGATES: [&str; 10] = [
     "quantile_disc(hourly_pay, 0.1#)",
 ];
 const TERMS: [&str; 6] = ["I(@)", "factor($)", "log(@)", "I(@):factor($)", "(I(@) + factor($) + I(@))^200", "I(@^4)"];
+/// What the parser chains in a loop, with no limit of its own.
+const LINKS: [&str; 18] = [
+    "+1",
+    "*a",
+    "::a",
+    "::a[]",
+    "[]",
+    "[1]",
+    ".a",
+    "=1",
+    "!",
+    " IS NULL",
+    " IN(1)",
+    " OR 1",
+    " AND 1",
+    " AT TIME ZONE a",
+    " UNION SELECT 1",
+    " JOIN a",
+    " PIVOT(sum(a) FOR b IN(1))",
+    "||''",
+];
+/// Places for a chain, some of which are printed by the binder and some by the parser.
+const FRAMES: [&str; 10] = [
+    "SELECT @ FROM trips",
+    "SELECT f(@) FROM trips",
+    "SELECT count(*) FROM trips WHERE @",
+    "SELECT count(*) FROM trips GROUP BY @",
+    "SELECT count(*) FROM (SELECT @) a",
+    "SELECT count(*) FROM (SELECT 1 FROM @)",
+    "SELECT (@).1.* FROM trips",
+    "SELECT a.(@) FROM trips",
+    "SELECT (@) -> 1 FROM trips LIMIT 1 LIMIT 1",
+    "wait_s ~ I(@)",
+];
+/// The stack of a node's threads.
+const STACK: usize = 2 << 20;
 const MOST_BYTES: usize = 16 << 10;
 
 /// Plans and costs a question as its home would.
@@ -104,6 +140,24 @@ pub fn question(bytes: &[u8]) -> Question {
         return Question::Regression { formula: text.into(), filter: None, errors: StandardErrors::Cluster };
     }
     Question::Sql(text.into())
+}
+
+/// A question of up to three long chains, one on the end of another, which fill all the room that there is.
+pub fn deep_question(bytes: &[u8]) -> Question {
+    let mut writer = Writer { dice: Dice::new(bytes) };
+    let (frame, mut chain) = (writer.pick(&FRAMES), writer.pick(&["1", "1::int", "trips"]).to_owned());
+    for is_last in [false, false, true] {
+        let link = writer.pick(&LINKS);
+        let room = (MOST_BYTES - frame.len() - chain.len()) / link.len();
+        chain += &link.repeat(if is_last { room } else { room * writer.dice.below(9) / 8 });
+    }
+    question(format!(" {}", frame.replace('@', &chain)).as_bytes())
+}
+
+/// [Plans](plan) a question with no more stack than a node has. An overflow ends the process.
+pub fn plan_as_a_node(question: Question) -> Result<(), Refusal> {
+    let planner = std::thread::Builder::new().stack_size(STACK).spawn(move || plan(&question).map(drop));
+    planner.expect("a thread can be started").join().expect("planning does not panic")
 }
 
 struct Writer {

@@ -74,6 +74,13 @@ fn random_questions_stay_within_the_budget_and_take_the_same_steps_every_time() 
 }
 
 #[test]
+fn no_deep_shape_overflows_the_stack_of_a_node() {
+    let results = (0..600).map(|seed| fuzz::plan_as_a_node(fuzz::deep_question(&coins("depths", seed).bytes::<32>())));
+    let too_deep = results.filter(|result| *result == Err(Refusal::TooDeep)).count();
+    assert!(too_deep >= 60, "only {too_deep} were parsed to the end");
+}
+
+#[test]
 fn the_largest_questions_of_a_study_are_within_the_budget() {
     let cities =
         Vec::from_iter(ledgerline_trips::cities(512).iter().take(500).map(|city| format!("'{city}'"))).join(", ");

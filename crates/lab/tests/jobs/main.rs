@@ -5,6 +5,7 @@ mod effects;
 mod estimates;
 mod gains;
 mod general;
+mod nulls;
 mod oracle;
 mod queries;
 mod regressions;

@@ -174,16 +174,10 @@ fn is_condition(expr: &ast::Expr) -> bool {
     }
 }
 
-/// The operands of `a AND b AND c`. The parser limits nesting but not the length of a chain, so this must not recurse.
-fn chain<'a>(mut expr: &'a ast::Expr, joint: &BinaryOperator) -> Vec<&'a ast::Expr> {
-    let mut parts = Vec::new();
-    while let ast::Expr::BinaryOp { left, op, right } = expr
-        && op == joint
-    {
-        parts.push(&**right);
-        expr = left;
+/// The operands of `a AND b AND c`.
+fn chain<'a>(expr: &'a ast::Expr, joint: &BinaryOperator) -> Vec<&'a ast::Expr> {
+    match expr {
+        ast::Expr::BinaryOp { left, op, right } if op == joint => [chain(left, joint), chain(right, joint)].concat(),
+        _ => vec![expr],
     }
-    parts.push(expr);
-    parts.reverse();
-    parts
 }

@@ -193,7 +193,7 @@ impl Input<'_> {
                 .and_then(|()| results(rest)),
             Function::NullIf => {
                 let own = self.value(first)?;
-                self.compare_with(own, first, Relation::Equal, &rest[0]).map(|()| own)
+                self.compare_with([own, self.of(&rest[0])?], first, Relation::Equal, &rest[0]).map(|()| own)
             }
             Function::Coalesce => each(Self::value, &mut arguments.iter()),
             Function::ToInteger | Function::ToFraction => match (self.value(first)?, function) {
@@ -218,15 +218,24 @@ impl Input<'_> {
         &self,
         subject: &Scalar,
         relation: Relation,
-        mut others: impl Iterator<Item = &'s Scalar>,
+        others: impl Iterator<Item = &'s Scalar>,
     ) -> Result<(), Refusal> {
-        let own = self.of(subject)?;
-        others.try_for_each(|other| self.compare_with(own, subject, relation, other))
+        let (own, mut has_text, mut has_time) = (self.of(subject)?, false, false);
+        for other in others {
+            let kind = self.of(other)?;
+            self.compare_with([own, kind], subject, relation, other)?;
+            has_text |= matches!(kind, Type::Text(_));
+            has_time |= matches!(kind, Type::Date | Type::Moment);
+        }
+        // DuckDB would read both texts as times.
+        if matches!(own, Type::Text(_)) && has_text && has_time {
+            return Err(self.expected(subject, "its type before it, as in DATE '2024-03-01'"));
+        }
+        Ok(())
     }
 
-    /// `own` is the type of `a`.
-    fn compare_with(&self, own: Type, a: &Scalar, relation: Relation, b: &Scalar) -> Result<(), Refusal> {
-        let other = self.of(b)?;
+    /// The types are those of `a` and `b`.
+    fn compare_with(&self, [own, other]: [Type; 2], a: &Scalar, relation: Relation, b: &Scalar) -> Result<(), Refusal> {
         let is_time = |it: &Scalar| matches!(it, Scalar::Constant(Literal::Text(_) | Literal::Moment(_)));
         for (kind, subject, constant) in [(own, a, b), (other, b, a)] {
             match (kind, constant) {

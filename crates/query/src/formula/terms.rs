@@ -6,6 +6,8 @@ use crate::Refusal;
 use crate::budget::spend;
 
 const MAX_TERMS: usize = 64;
+/// Their product is as deep as they are many.
+const MAX_VARIABLES_A_TERM: usize = 48;
 const MAX_BRACKETS: usize = 8;
 
 /// The variables that are multiplied, by number. None is the intercept.
@@ -97,5 +99,6 @@ fn distinct(terms: impl IntoIterator<Item = Term>) -> Result<Vec<Term>, Refusal>
     let mut seen = BTreeSet::new();
     let terms = Vec::from_iter(terms.into_iter().filter(|term| seen.insert(term.clone())));
     Refusal::at_most(MAX_TERMS, terms.len(), "terms")?;
+    Refusal::at_most(MAX_VARIABLES_A_TERM, terms.iter().map(Term::len).max().unwrap_or(0), "variables in one term")?;
     Ok(terms)
 }

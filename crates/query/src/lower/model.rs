@@ -2,13 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use dashu_ratio::RBig;
+
 use super::Rows;
+use crate::bind::parse_moment;
 use crate::formula::{self, Formula, Term};
 use crate::key::MAX_CELLS;
 use crate::ratio::Ratio;
 use crate::regression::{Block, MAX_SCORES, MAX_WITHIN, Part, Shifted, WIDEST, Wording};
 use crate::tree::Operator;
-use crate::{Expr, Filter, Grouping, Key, Level, Refusal, Regression, Schema, StandardErrors, Value};
+use crate::{Expr, Filter, Fraction, Grouping, Key, Level, Refusal, Regression, Schema, StandardErrors, Value};
 
 /// These bound the dense part of the normal equations, which is solved in fractions of thousands of digits.
 const MAX_LEVELS_BESIDE_CITY: usize = 128;
@@ -27,7 +30,7 @@ impl Variable {
         let name = of.name.clone();
         if *is_factor {
             let (value, key) = rows.key(of)?;
-            let labels = pooled.iter().map(|level| Ok(rows.value(level)?.above.sample().to_string()));
+            let labels = pooled.iter().map(|level| label(&rows.value(level)?, &value));
             let key = pool(key, &labels.collect::<Result<_, Refusal>>()?);
             return Ok(Self { name, value: value.into(), key: Some(key) });
         }
@@ -36,10 +39,21 @@ impl Variable {
     }
 }
 
+/// The label that a constant is equal to, if that is a level of some key.
+fn label(constant: &Ratio, key: &Expr) -> Result<Value, Refusal> {
+    Ok(match (constant.above.sample(), constant.scale()) {
+        (Value::Integer(above), Some(below)) if above % below == 0 => Value::Integer(above / below),
+        (Value::Integer(above), Some(below)) => Value::Fraction(Fraction(RBig::from(above) / RBig::from(below))),
+        (Value::Text(text), _) if matches!(key.sample(), Value::Date(_)) => {
+            Value::Date(parse_moment(&text)?.date().to_string())
+        }
+        (other, _) => other,
+    })
+}
+
 /// Makes some levels one, which comes last.
-fn pool(Key { name, levels }: Key, labels: &BTreeSet<String>) -> Key {
-    let (pooled, mut levels): (Vec<_>, Vec<_>) =
-        levels.into_iter().partition(|level| labels.contains(&level.label.to_string()));
+fn pool(Key { name, levels }: Key, labels: &BTreeSet<Value>) -> Key {
+    let (pooled, mut levels): (Vec<_>, Vec<_>) = levels.into_iter().partition(|level| labels.contains(&level.label));
     if !pooled.is_empty() {
         levels.push(Level {
             label: Value::Text("(other)".to_owned()),
@@ -87,6 +101,7 @@ pub(crate) fn regression(schema: &Schema, formula: &Formula) -> Result<(Regressi
         blocks,
     };
     check_size(&regression)?;
+    regression.namesake().map_or(Ok(()), |name| Err(Refusal::Namesakes(name)))?;
     Ok((regression, Wording { formula: formula.text.clone(), filter: formula.filter.clone(), errors, factors }))
 }
 

@@ -5,6 +5,7 @@ use super::cells::Cells;
 use super::is_one;
 use crate::ratio::Ratio;
 use crate::shown::Shown;
+use crate::table::Reading;
 use crate::{Expr, Filter, Measure, Op, Ranges, Refusal, Value};
 
 pub(super) struct Opening {
@@ -49,9 +50,9 @@ fn leaf_name(column: &Shown, name: &str) -> String {
 }
 
 impl Opening {
-    pub fn new(cells: Cells, columns: &[(String, Shown)]) -> Self {
+    pub fn new(cells: Cells, columns: &[(String, Reading<Shown>)]) -> Self {
         let mut opened = vec![None; cells.measures.len()];
-        for (name, column) in columns {
+        for (name, Reading { of: column, .. }) in columns {
             let name = leaf_name(column, name);
             for (side, name) in column.leaves().into_iter().flat_map(|leaf| sides(leaf, &name)) {
                 given_away(side).map(|measure| opened[measure].get_or_insert(name));
@@ -121,12 +122,13 @@ impl Opening {
             // A quantile is found by opening its digits.
             return Err(Refusal::Unselected(name));
         }
-        let read = if expr.sample() == Value::Integer(0) || expr.choices().is_none() {
+        let read = if expr.sample() == Value::Integer(0) || (expr.is_number() && expr.choices().is_none()) {
             let (known, value) = (expr.known(), self.derive(expr.clone(), name.clone()));
             let is_known = self.derive(Expr::indicator(known), format!("whether {name} is NULL"));
             value.when(is_one(&is_known), Expr::NULL)
         } else {
-            let (labels, rows): (Vec<_>, Vec<_>) = expr.choices().into_iter().flatten().unzip();
+            let too_many = || Refusal::expression(&name, "text or a date may have at most 2048 possible values");
+            let (labels, rows): (Vec<_>, Vec<_>) = expr.choices().ok_or_else(too_many)?.into_iter().unzip();
             let code = self.derive(Expr::case(rows.into_iter().zip((0..).map(Expr::integer))), name);
             Expr::case(
                 labels

@@ -1,6 +1,8 @@
 //! From terms to the columns of the design matrix. Which levels are present, and so which is the reference, is known
 //! only once the counts are opened.
 
+use std::collections::BTreeSet;
+
 use super::moments::Variable;
 use crate::{Grouping, Key, Regression, Value};
 
@@ -65,6 +67,13 @@ impl Regression {
             None => Vec::from_iter(self.has_intercept.then(|| plain(Some("(Intercept)".to_owned()), Variable::One))),
         };
         constants.into_iter().chain(self.blocks.iter().flat_map(|block| block.columns(&is_present))).collect()
+    }
+
+    /// A name that two columns could have. An answer gives its coefficients by name.
+    pub(crate) fn namesake(&self) -> Option<String> {
+        let mut seen = BTreeSet::new();
+        let mut names = self.design(|_, _| true).into_iter().filter_map(|column| column.name);
+        names.find(|name| !seen.insert(name.clone()))
     }
 
     /// How many coefficients are reported if every level is present.

@@ -1,12 +1,15 @@
-//! DuckDB's dialect, with two differences. `f(a = b)` is a comparison, as it is to every function that is supported, and
-//! not a named argument. And the parser, which backtracks, pays for its steps whenever it consults the dialect.
+//! DuckDB's dialect, with three differences. `f(a = b)` is a comparison, as it is to every function that is supported, and
+//! not a named argument. The parser, which backtracks, pays for its steps whenever it consults the dialect. And a list of
+//! conditions joined by AND or OR becomes a balanced tree, so that it may be long without being [deep](super::depth).
 
 use std::any::TypeId;
 
-use sqlparser::ast::{DataType, Expr};
+use sqlparser::ast::{BinaryOperator, DataType, Expr};
 use sqlparser::dialect::{Dialect, DuckDbDialect};
+use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 
+use super::depth;
 use crate::budget::spend;
 
 /// What trying to parse an expression or a type takes, with the message that it makes if it fails.
@@ -32,6 +35,18 @@ impl Dialect for Ours {
     fn parse_prefix(&self, _: &mut Parser) -> Option<Result<Expr, ParserError>> {
         spend(AN_ATTEMPT);
         None
+    }
+
+    fn parse_infix(&self, parser: &mut Parser, first: &Expr, precedence: u8) -> Option<Result<Expr, ParserError>> {
+        let joints = [(Keyword::AND, BinaryOperator::And), (Keyword::OR, BinaryOperator::Or)];
+        let (word, joint) = joints.into_iter().find(|(word, _)| parser.peek_keyword(*word))?;
+        Some(depth::check(first).and_then(|()| {
+            let mut parts = vec![first.clone()];
+            while parser.parse_keyword(word) {
+                parts.push(parser.parse_subexpr(precedence)?);
+            }
+            Ok(balanced(parts.len(), &mut parts.into_iter(), &joint))
+        }))
     }
 
     fn parse_data_type(&self, _: &mut Parser) -> Option<Result<DataType, ParserError>> {
@@ -72,4 +87,13 @@ impl Dialect for Ours {
         supports_tilde_like_match_operator(),
         supports_trailing_commas(),
     }
+}
+
+/// Joins the next so many parts. It prints as a chain of them would.
+fn balanced(count: usize, parts: &mut impl Iterator<Item = Expr>, joint: &BinaryOperator) -> Expr {
+    if count == 1 {
+        return parts.next().expect("they were counted");
+    }
+    let [left, right] = [count.div_ceil(2), count / 2].map(|count| Box::new(balanced(count, parts, joint)));
+    Expr::BinaryOp { left, op: joint.clone(), right }
 }
