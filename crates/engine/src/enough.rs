@@ -2,18 +2,20 @@
 
 use std::ops::Range;
 
-use ledgerline_committee::gadget::{Masks, enough_drivers, is_negative};
+use ledgerline_committee::gadget::{Masks, drivers_determinant, enough_drivers, is_negative, is_zero, open_is_zero};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::Table;
-use ledgerline_sharing::{Field, Fp, Shares};
+use ledgerline_sharing::{Field, Fp, Product, Runs, Shares};
 
 use crate::groups::ByCell;
 
 /// How many products one step of the test may make.
 const TEST_STEP: usize = 1 << 18;
+/// The most that are made in one batch.
+pub(crate) const MOST_MASKS: usize = 4096;
 
 /// The power sums of some cells, in batches: for each exponent, every cell's.
-pub(crate) fn batches(total: &[Fp], cells: &[Range<usize>]) -> Vec<Vec<Shares>> {
+fn batches(total: &[Fp], cells: &[Range<usize>]) -> Vec<Vec<Shares>> {
     let powers = cells.first().map_or(1, Range::len);
     let batch = |batch: &[Range<usize>]| {
         (0..powers).map(|exponent| batch.iter().map(|sums| total[sums.start + exponent]).collect()).collect()
@@ -28,6 +30,32 @@ pub(crate) async fn have_enough(cx: &mut Context, total: &[Fp], cells: &[Range<u
         enough.extend(enough_drivers(cx, &batch).await?);
     }
     Ok(enough)
+}
+
+/// Shares of whether each cell has too few drivers. Spends a mask a cell.
+pub(crate) async fn have_too_few(
+    cx: &mut Context,
+    total: &[Fp],
+    cells: &[Range<usize>],
+    masks: &mut Masks,
+) -> Result<Shares, Halt> {
+    let mut too_few = Vec::new();
+    for batch in batches(total, cells) {
+        for determinants in drivers_determinant(cx, &batch).await?.chunks(MOST_MASKS) {
+            too_few.push(is_zero(cx, determinants, masks).await?);
+        }
+    }
+    Ok(Shares::concat(too_few))
+}
+
+/// Opens whether some values are all zero, and not which are. One random sum of them shows that.
+pub(crate) async fn are_all_zero(cx: &mut Context, values: &[Fp]) -> Result<bool, Halt> {
+    if values.is_empty() {
+        return Ok(true);
+    }
+    let weights = cx.random(values.len()).await?;
+    let any = cx.product(Product::new(vec![values], vec![&weights], Runs::Whole)).await?;
+    Ok(open_is_zero(cx, &any).await?[0])
 }
 
 /// The power sum that is zero just if every driver's weight is, though weights may cancel in their plain sum.

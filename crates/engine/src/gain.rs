@@ -9,16 +9,14 @@
 
 use std::ops::Range;
 
-use ledgerline_committee::gadget::{
-    Masks, WIDEST_SPLIT, drivers_determinant, is_negative, is_zero, open_is_zero, power_sums_needed,
-};
+use ledgerline_committee::gadget::{Masks, WIDEST_SPLIT, is_negative, open_is_zero, power_sums_needed};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::{Attribute, Expr, Filter, Grouping, Outputs, Products, Sums};
-use ledgerline_sharing::{Digest, Fp, Product, Runs, Shares, vector};
+use ledgerline_sharing::{Digest, Fp, Shares, vector};
 
 use crate::Chunk;
 use crate::circuit::{Circuit, Subject};
-use crate::enough::batches;
+use crate::enough::{are_all_zero, have_too_few};
 use crate::evaluate::sum_rows;
 use crate::groups::{ByCell, Groups};
 use crate::pass::Pass;
@@ -155,18 +153,12 @@ impl GainRound {
 
     /// A check fails if its determinant is zero and neither of its totals is. One random sum shows whether any has.
     async fn have_new_drivers(&self, cx: &mut Context, total: &[Fp], masks: &mut Masks) -> Result<bool, Halt> {
-        let mut determinants = Vec::new();
-        for batch in batches(total, &Vec::from_iter(self.checks.iter().map(|check| check.drivers.clone()))) {
-            determinants.push(drivers_determinant(cx, &batch).await?);
-        }
-        masks.top_up(cx, self.checks.len()).await?;
-        let too_few = is_zero(cx, &Shares::concat(determinants), masks).await?;
+        let drivers = Vec::from_iter(self.checks.iter().map(|check| check.drivers.clone()));
+        let too_few = have_too_few(cx, total, &drivers, masks).await?;
         let [first, second] = [0, 1].map(|side| Shares::from_iter(self.checks.iter().map(|it| total[it.totals[side]])));
         let at_stake = cx.times(&first, &second).await?;
         let failures = cx.times(&at_stake, &too_few).await?;
-        let weights = cx.random(failures.len()).await?;
-        let any = cx.product(Product::new(vec![&failures], vec![&weights], Runs::Whole)).await?;
-        Ok(open_is_zero(cx, &any).await?[0])
+        are_all_zero(cx, &failures).await
     }
 
     /// Shares of whether each of some cells fails rule 2, given all their buckets.

@@ -11,7 +11,7 @@ use ledgerline_query::{Expr, LIMB_BITS, Outputs, Regression, Scores};
 use ledgerline_sharing::{Fp, Shares};
 
 use crate::circuit::{Circuit, Number, Subject};
-use crate::enough::{have_enough, witness};
+use crate::enough::{are_all_zero, have_enough, have_too_few, witness};
 use crate::exact::{CrossProducts, triangle};
 use crate::groups::{ByCell, Groups};
 use crate::pass::Pass;
@@ -31,6 +31,14 @@ pub(crate) struct RegressionRound {
     products: Products,
     /// For fixed effects whose levels stay secret, or will if any is thin.
     levels: Option<Levels>,
+}
+
+/// What the tests of a regression's cells come to. A cell is *thin* if it has trips, and too few drivers.
+enum Tested {
+    /// These are thin, and would have to be published.
+    Refused(Vec<u32>),
+    /// Only cells that can stay secret may be thin.
+    Passed { is_any_thin: bool },
 }
 
 /// Where some sums of products lie.
@@ -145,7 +153,8 @@ impl RegressionRound {
     }
 
     pub fn masks(&self) -> usize {
-        self.products.shape.masks() + self.levels.as_ref().map_or(0, Levels::masks)
+        let tests = self.drivers.len().saturating_sub(1);
+        tests + self.products.shape.masks() + self.levels.as_ref().map_or(0, Levels::masks)
     }
 
     pub async fn conclude(
@@ -155,13 +164,14 @@ impl RegressionRound {
         total: &[Fp],
         masks: &mut Masks,
     ) -> Result<Conclusion, Halt> {
-        let (thin, absorbed) = (self.thin_cells(cx, total).await?, regression.absorbed_cells());
-        let levels = self.levels.as_ref().filter(|_| regression.absorbs_drivers || !thin.is_empty());
+        let absorbed = regression.absorbed_cells();
+        let may_be_secret = |cell: usize| self.levels.is_some() && absorbed[cell];
+        let is_any_thin = match self.test_cells(cx, total, may_be_secret, masks).await? {
+            Tested::Refused(cells) => return Ok(Conclusion::Done(Outputs::Thin(cells))),
+            Tested::Passed { is_any_thin } => is_any_thin,
+        };
+        let levels = self.levels.as_ref().filter(|_| regression.absorbs_drivers || is_any_thin);
         let is_secret = |cell: usize| levels.is_some() && absorbed[cell];
-        let refused = Vec::from_iter(thin.iter().copied().filter(|&cell| !is_secret(cell as usize)));
-        if !refused.is_empty() {
-            return Ok(Conclusion::Done(Outputs::Thin(refused)));
-        }
         let shown = (0..self.sums.len()).filter(|&cell| !is_secret(cell));
         let plain = shown.flat_map(|cell| [self.drivers[cell].start].into_iter().chain(self.sums[cell].clone()));
         let plain: Shares = plain.map(|at| total[at]).collect();
@@ -184,18 +194,29 @@ impl RegressionRound {
         Ok(Conclusion::Done(if is_within { Outputs::Within(sums) } else { Outputs::CrossProducts(sums) }))
     }
 
-    async fn thin_cells(&self, cx: &mut Context, total: &[Fp]) -> Result<Vec<u32>, Halt> {
-        let enough = have_enough(cx, total, &self.drivers).await?;
-        if enough.first() == Some(&false) {
-            return Ok(vec![0]);
+    /// Opens no more than the outputs will say: not whether a cell that passes is empty, nor which secret cells are thin.
+    async fn test_cells(
+        &self,
+        cx: &mut Context,
+        total: &[Fp],
+        may_be_secret: impl Fn(usize) -> bool,
+        masks: &mut Masks,
+    ) -> Result<Tested, Halt> {
+        let (selection, cells) = self.drivers.split_at(self.drivers.len().min(1));
+        if have_enough(cx, total, selection).await?.contains(&false) {
+            return Ok(Tested::Refused(vec![0]));
+        } else if cells.is_empty() {
+            return Ok(Tested::Passed { is_any_thin: false });
         }
-        let doubtful: Vec<_> = (0..enough.len()).filter(|&cell| !enough[cell]).collect();
-        if doubtful.is_empty() {
-            return Ok(Vec::new());
+        let too_few = have_too_few(cx, total, cells, masks).await?;
+        let thin = cx.times(&too_few, &Shares::from_iter(cells.iter().map(|sums| witness(total, sums)))).await?;
+        let (secret, named): (Vec<_>, Vec<_>) = (1..self.drivers.len()).partition(|&cell| may_be_secret(cell));
+        let of = |cells: &[usize]| Shares::from_iter(cells.iter().map(|cell| thin[cell - 1]));
+        let passes = if named.is_empty() { Vec::new() } else { open_is_zero(cx, &of(&named)).await? };
+        let refused = Vec::from_iter(named.iter().zip(passes).filter(|it| !it.1).map(|it| *it.0 as u32));
+        if !refused.is_empty() {
+            return Ok(Tested::Refused(refused));
         }
-        let empty =
-            open_is_zero(cx, &Shares::from_iter(doubtful.iter().map(|&cell| witness(total, &self.drivers[cell]))))
-                .await?;
-        Ok(doubtful.into_iter().zip(empty).filter(|(_, empty)| !empty).map(|(cell, _)| cell as u32).collect())
+        Ok(Tested::Passed { is_any_thin: !are_all_zero(cx, &of(&secret)).await? })
     }
 }

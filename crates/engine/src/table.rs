@@ -10,7 +10,7 @@ use ledgerline_sharing::{Fp, Shares};
 
 use crate::circuit::Circuit;
 use crate::descent::{Descent, Search};
-use crate::enough::Tests;
+use crate::enough::{MOST_MASKS, Tests};
 use crate::groups::{ByCell, Groups};
 use crate::measures::{Measures, Summand};
 use crate::pass::Pass;
@@ -20,9 +20,6 @@ use crate::rollup::Rollup;
 use crate::tally::Tallies;
 use crate::wire::Wire;
 use crate::{Conclusion, ForeignProgress, Progress, Terms};
-
-/// The most that are made in one batch.
-const MOST_MASKS: usize = 4096;
 
 type Cells = Vec<Option<Vec<i128>>>;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_client::saving::{Filing, Recall};
 use ledgerline_client::testimony::{Account, Matter, Testify, Testimony};
-use ledgerline_client::{Brief, Weighed, excluded, explanation, held_because, weigh, wire};
+use ledgerline_client::{Brief, Precedents, Weighed, excluded, explanation, held_because, weigh, wire};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{
     Answer, Event, Finished, Hold, JobId, JobRequest, Record, Signed, Snapshot, Stage, Statement, Volumes,
@@ -95,9 +95,12 @@ fn held(node: &Node) -> Value {
 async fn brief(node: &Arc<Node>, id: JobId) -> Option<Value> {
     let _turn = TURN.acquire().await;
     let current = node.replica().current();
-    let asked = asked_before(node, current.state.public().count(), SEARCHED, |_| true).await;
-    let others = asked.into_iter().map(|(request, _)| (request.id(node.network()), request.statement));
-    Some(json!(Brief::new(node.replica(), &current, id, others.collect(), COMPARED).await))
+    let mut others = Precedents::default();
+    for index in (0..current.state.public().count()).rev().take(SEARCHED) {
+        let Some(record) = recent(node, index).await else { break };
+        others.note(node.network(), record.event);
+    }
+    Some(json!(Brief::new(node.replica(), &current, id, others, COMPARED).await))
 }
 
 async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {

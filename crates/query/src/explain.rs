@@ -50,7 +50,8 @@ pub(crate) fn formula(formula: &Formula) -> Vec<String> {
             formula.absorbed.iter().map(|key| format!(", with an intercept for {}", key.print(Style::Words)))
         ),
     );
-    query(&formula.selection).into_iter().chain([fits]).collect()
+    let unused = formula.unused().map(|it| format!("Leaves out the trips on which {} is NULL.", print(it)));
+    query(&formula.selection).into_iter().chain(unused).chain([fits]).collect()
 }
 
 /// What a plan publishes.

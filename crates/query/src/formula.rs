@@ -154,11 +154,16 @@ impl Formula {
         self.terms.iter().map(term).collect()
     }
 
-    /// It, with no constants. A variable whose terms were taken out still leaves out the trips on which it is NULL.
+    /// The variables whose terms were taken out. Each still leaves out the trips on which it is NULL.
+    pub fn unused(&self) -> impl Iterator<Item = &Variable> {
+        let is_unused = |at: &usize| self.terms.iter().all(|term| !term.contains(at));
+        (1..self.variables.len()).filter(is_unused).map(|at| &self.variables[at])
+    }
+
+    /// It, with no constants.
     pub fn template(&self) -> String {
         let print = |variable: &Variable| variable.print(Style::Template);
-        let is_unused = |at: &usize| self.terms.iter().all(|term| !term.contains(at));
-        let unused = (1..self.variables.len()).filter(is_unused).map(|at| format!(" - {}", print(&self.variables[at])));
+        let unused = self.unused().map(|variable| format!(" - {}", print(variable)));
         format!(
             "{}\nREGRESS {} ~ {}{}{}{}\nERRORS {:?}",
             self.selection.template(),

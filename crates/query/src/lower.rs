@@ -202,7 +202,7 @@ fn publish(
     let order = shown.order.into_iter().map(|(name, sort)| Ok(Sort { by: opening.already(sort.by, &name)?, ..sort }));
     let order = order.collect::<Result<_, Refusal>>()?;
 
-    let (fed, mut opened) = opening.finish();
+    let (fed, mut opened) = opening.finish()?;
     let (guard, measures, needs) = guard::guarded(fed);
     opened.resize(measures.len(), None);
     let tests = 1 + measures.iter().filter(|measure| matches!(measure, Measure::Enough(_))).count();

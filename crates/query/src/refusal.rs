@@ -34,6 +34,10 @@ pub enum Refusal {
     Fraction(String),
     #[error("{0} is only supported if what it is made of is selected too, since that would be published")]
     Unselected(String),
+    #[error(
+        "an aggregate that is not selected, and that decides nothing in the answer, is not supported; leave it out"
+    )]
+    Unread,
     #[error("a number in the question could be too large for exact arithmetic; only 61 bits are supported")]
     TooWide,
     #[error("{0} would publish single trips or drivers; only aggregates, and the keys in GROUP BY, are supported")]

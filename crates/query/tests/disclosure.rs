@@ -272,3 +272,24 @@ fn a_description_says_what_is_asked_whatever_the_question_calls_it() {
             .starts_with("It needs review, because it ranks something other than hourly pay")
     );
 }
+
+#[test]
+fn a_measure_that_the_answer_does_not_read_is_refused() {
+    let dead = ["median(tip_cents)", "sum(wait_s) FILTER (WHERE tip_cents = 417)"];
+    let forms = [
+        "SELECT count(*) FROM trips ORDER BY CASE WHEN false THEN # ELSE 1 END",
+        "SELECT city FROM trips GROUP BY city ORDER BY CASE WHEN false THEN # ELSE 1 END",
+        "SELECT count(*), CASE WHEN false THEN # ELSE 1 END FROM trips",
+        "SELECT count(*) FROM trips HAVING true OR # > 1",
+    ];
+    for sql in forms.iter().flat_map(|form| dead.map(|measure| form.replace('#', measure))) {
+        let planned = Plan::new(&schema(), &Question::Sql(sql.clone()));
+        assert!(planned.is_err_and(|refusal| refusal.to_string().contains("is not selected")), "{sql}");
+    }
+}
+
+#[test]
+fn a_description_names_a_variable_whose_terms_were_taken_out() {
+    let told = plan("base_pay_cents ~ distance_m - I(nullif(platform, 'lyft'))").description().join(" ");
+    assert!(told.contains("Leaves out the trips") && told.contains("lyft"), "{told}");
+}

@@ -107,6 +107,21 @@ fn a_question_that_is_not_standard_waits_for_two_groups_and_counts_what_came_mea
 }
 
 #[test]
+fn questions_that_were_never_answered_do_not_hide_one_that_was_from_reviewers() {
+    let network = Cooperative::reviewed();
+    let mut twin = Asking::new(&network, &["query", &trimmed(100)]);
+    let answered = twin.held();
+    (0..2).for_each(|group| drop(network.as_group(group, &["approve", &answered]).ok()));
+    twin.done();
+    for spaces in 0..9 {
+        let decoy = Asking::new(&network, &["query", &(trimmed(100) + &" ".repeat(spaces))]).held();
+        network.run(&["cancel", &decoy]).ok();
+    }
+    let job = Asking::new(&network, &["query", &trimmed(101)]).held();
+    assert_eq!(network.run(&["review", &job]).ok()[0]["similar"][0]["job"], answered);
+}
+
+#[test]
 fn all_platforms_and_all_but_a_small_one_differ_by_a_crowd_of_new_trips() {
     let network = Cooperative::reviewed();
     network.load(&network.tipped(99..100, 1, "lyft")).ok();

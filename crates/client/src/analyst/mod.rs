@@ -24,7 +24,7 @@ pub use self::exhibit::{BadExhibit, Exhibit, Shown};
 pub use self::headway::{Backlog, Headway};
 pub use self::holdup::Holdup;
 pub use self::listing::{Listed, Standing};
-pub use self::review::{Brief, Similar, explanation, held_because};
+pub use self::review::{Brief, Precedents, Similar, explanation, held_because};
 use crate::{Client, blocking, now_ms};
 
 /// What reading a row and tallying it weighs, in products.

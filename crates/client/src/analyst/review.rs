@@ -3,7 +3,9 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
-use ledgerline_ledger::{Declaration, Event, Hold, Job, JobId, JobRequest, Network, Snapshot, Stage};
+use ledgerline_ledger::{
+    self as ledger, Answer, Declaration, Event, Hold, Job, JobId, JobRequest, Network, Snapshot, Stage,
+};
 use ledgerline_query::{Class, Plan, Question, Review, Schema, Sums};
 use ledgerline_sharing::Digest;
 use serde::Serialize;
@@ -74,7 +76,7 @@ pub struct Brief {
     pub approvers: Vec<String>,
     /// How many must.
     pub needed: u32,
-    /// The other questions from which it differs least, nearest first.
+    /// The other questions from which it differs least: those that have run, and among them the approved ones, first.
     pub similar: Vec<Similar>,
     /// How many more are like it.
     pub more_similar: usize,
@@ -91,21 +93,54 @@ pub struct Similar {
     pub difference: String,
 }
 
+/// The questions that a held one is compared with.
+#[derive(Clone, Default)]
+pub struct Precedents {
+    requests: Vec<(JobId, JobRequest)>,
+    answered: HashSet<JobId>,
+}
+
+impl Precedents {
+    /// Takes the next event of the public history, which is read from its end.
+    pub fn note(&mut self, network: &Network, event: Event) {
+        match event {
+            Event::Asked(request) => self.requests.push((request.id(network), request.statement)),
+            Event::Answered(outcome) if matches!(outcome.answer, Answer::Published(_)) => {
+                self.answered.insert(outcome.job);
+            }
+            _ => {}
+        }
+    }
+
+    /// The requests, each with its rank, lowest first. An analyst can multiply all but those of rank 0 at will, as decoys.
+    fn ranked(self, jobs: &ledger::Jobs) -> Vec<(u8, JobId, JobRequest)> {
+        let ranked = |(id, request): (JobId, JobRequest)| {
+            let is_released = jobs.get(&id).is_some_and(|job| !matches!(job.stage, Stage::Held(_)));
+            let is_standard = request.declaration.class != ledger::Class::Review;
+            (if is_released || self.answered.contains(&id) { is_standard.into() } else { 2 }, id, request)
+        };
+        let mut requests = Vec::from_iter(self.requests.into_iter().map(ranked));
+        requests.sort_by_key(|request| request.0);
+        requests
+    }
+}
+
 impl Brief {
-    /// That of a held job, given the other requests, latest first. Only so many of their templates are `compared`.
+    /// That of a held job. Only so many of the other questions' templates are `compared`.
     pub async fn new(
         replica: &Replica,
         current: &Snapshot,
         id: JobId,
-        others: Vec<(JobId, JobRequest)>,
+        others: Precedents,
         compared: usize,
     ) -> Option<Self> {
         let (jobs, network) = (current.state.jobs(), replica.network());
         let job = jobs.get(&id).filter(|job| matches!(job.stage, Stage::Held(_)))?;
         let (format, question) = (replica.format(job.request.version), job.request.question.clone());
+        let others = others.ranked(jobs);
         let (plan, mut similar) = blocking(move || {
             let plan = Plan::new(format.schema(), &question);
-            let others = others.into_iter().filter(|(other, _)| *other != id);
+            let others = others.into_iter().filter(|(_, other, _)| *other != id);
             let similar = plan.as_ref().map(|plan| similar(format.schema(), (&question, plan), others, compared));
             let similar = similar.unwrap_or_default();
             (plan.ok(), similar)
@@ -133,12 +168,12 @@ impl Brief {
 fn similar(
     schema: &Schema,
     (question, plan): (&Question, &Plan),
-    others: impl Iterator<Item = (JobId, JobRequest)>,
+    others: impl Iterator<Item = (u8, JobId, JobRequest)>,
     compared: usize,
 ) -> Vec<Similar> {
     let mut templates = HashMap::<Digest, String>::from([(Declaration::of(plan).template, plan.template().into())]);
     let (mut seen, mut planned, mut found) = (HashSet::new(), 0, Vec::new());
-    for (job, JobRequest { question: other, declaration, .. }) in others {
+    for (rank, job, JobRequest { question: other, declaration, .. }) in others {
         if !templates.contains_key(&declaration.template) && planned < compared {
             // Filed under its true template, so that a false declaration cannot hide the honest ones.
             let plan = Plan::new(schema, &other).ok();
@@ -153,11 +188,11 @@ fn similar(
             } else {
                 difference(plan.template(), template)
             };
-            found.push((distance, Similar { job: job.to_string(), question: other, difference }));
+            found.push((rank, distance, Similar { job: job.to_string(), question: other, difference }));
         }
     }
-    found.sort_by(|a, b| a.0.total_cmp(&b.0));
-    found.into_iter().map(|(_, similar)| similar).collect()
+    found.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+    found.into_iter().map(|(.., similar)| similar).collect()
 }
 
 /// From 0 to 1: the mean of how much of the smaller template's words the other lacks, and how much of all their words either does.
@@ -205,14 +240,12 @@ impl Client {
     /// The briefs of those of some jobs that are held. Each is compared with the latest `searched` questions.
     pub async fn briefs(&self, jobs: &[JobId], searched: usize) -> Vec<Brief> {
         let current = self.replica().current();
-        let (mut records, mut asked) = (Backwards::new(self.follower(), &current.state), Vec::new());
+        let (mut records, mut asked) = (Backwards::new(self.follower(), &current.state), Precedents::default());
         while !jobs.is_empty()
-            && asked.len() < searched
+            && asked.requests.len() < searched
             && let Some((_, record)) = records.next().await
         {
-            if let Event::Asked(request) = record.event {
-                asked.push((request.id(self.network()), request.statement));
-            }
+            asked.note(self.network(), record.event);
         }
         let mut briefs = Vec::new();
         for &job in jobs {

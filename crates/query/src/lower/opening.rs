@@ -1,11 +1,15 @@
 //! Which of a cell's numbers are opened: those that the answer shows, and not what they are made of. Arithmetic on
 //! measures that are opened anyway is left to the analyst's own machine. Any other is done in secret, by the home.
 
+use std::collections::BTreeSet;
+
 use super::cells::Cells;
 use super::is_one;
 use crate::ratio::Ratio;
 use crate::shown::Shown;
 use crate::{Expr, Filter, Measure, Op, Ranges, Refusal, Value};
+
+type Fed = (Measure, Filter);
 
 pub(super) struct Opening {
     cells: Cells,
@@ -149,7 +153,11 @@ impl Opening {
     }
 
     /// The measures with the rows that feed them, and the names of those that are opened.
-    pub fn finish(self) -> (Vec<(Measure, Filter)>, Vec<Option<String>>) {
-        (self.cells.measures, self.opened)
+    ///
+    /// A dead branch can leave a measure that nothing reads. Its tests and its digits would still be published, unannounced.
+    pub fn finish(self) -> Result<(Vec<Fed>, Vec<Option<String>>), Refusal> {
+        let parts = BTreeSet::from_iter(self.derived.iter().flat_map(|(secret, _)| secret.totals()));
+        let is_read = |at: usize| self.opened[at].is_some() || parts.contains(&at);
+        (0..self.opened.len()).all(is_read).then_some((self.cells.measures, self.opened)).ok_or(Refusal::Unread)
     }
 }
