@@ -221,7 +221,7 @@ fn publish(
         .map(|(name, sort)| Ok(Sort { by: sort.by.try_map(|by| opening.already(by, &name))?, ..sort }));
     let order = order.collect::<Result<_, Refusal>>()?;
 
-    let (fed, mut opened) = opening.finish();
+    let (fed, mut opened) = opening.finish()?;
     let (guard, measures, needs) = guard::guarded(fed);
     opened.resize(measures.len(), None);
     let tests = 1 + measures.iter().filter(|measure| matches!(measure, Measure::Enough(_))).count();
