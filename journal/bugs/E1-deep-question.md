@@ -9,5 +9,5 @@
   so they may still be long. A term of a formula has at most 48 variables, since their product was as deep.
 - **Test.** `a_deep_question_is_refused_for_its_depth_on_a_small_stack`, `no_deep_shape_overflows_the_stack_of_a_node` (the fuzz target draws the
   same shapes), and `web/test/poison.test.ts`.
-- **Cost.** One more walk of the tree, and a mapping of memory for each plan.
-- **Second reader.** PENDING
+- **Cost.** One more walk of the tree, and a mapping of up to 260 MB for each plan, of which only what is used takes memory.
+- **Second reader.** Asked real nodes for 16 kB nests of a dozen kinds, and compared mixed AND, OR, NOT and BETWEEN with their bracketed forms. Nothing broke.

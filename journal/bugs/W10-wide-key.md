@@ -7,4 +7,4 @@
 - **Fix.** Both are, and so are the items of a list.
 - **Test.** `a_key_beyond_64_bits_is_written_alike_in_a_row_and_where_it_is_withheld`.
 - **Cost.** None.
-- **Second reader.** PENDING
+- **Second reader.** Read the change and its test, and found nothing.

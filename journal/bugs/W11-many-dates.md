@@ -7,4 +7,4 @@
 - **Fix.** Only a number is treated so, as a key or as a value that is worked out in secret. Anything else is refused.
 - **Test.** `a_key_with_too_many_dates_is_refused_and_not_taken_for_a_number`.
 - **Cost.** None.
-- **Second reader.** PENDING
+- **Second reader.** Read the change and its test, and found nothing.

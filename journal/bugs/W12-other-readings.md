@@ -9,4 +9,4 @@
 - **Fix.** The first three are refused, in `GROUP BY` too. A level is pooled by its value, which also mends a date such as `2024-1-2`.
 - **Test.** `spellings_that_duckdb_reads_otherwise_are_refused`, and `a_level_is_pooled_by_its_value_however_that_is_spelt`.
 - **Cost.** None.
-- **Second reader.** PENDING
+- **Second reader.** Tried other comments, and `pool` of NULL.

@@ -7,4 +7,4 @@
 - **Fix.** A formula is refused if any two of its possible columns have one name, for whatever reason.
 - **Test.** `two_coefficients_never_have_one_name`.
 - **Cost.** None.
-- **Second reader.** PENDING
+- **Second reader.** Read the change and its test, and found nothing.

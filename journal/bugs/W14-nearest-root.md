@@ -7,4 +7,4 @@
 - **Fix.** A root is exact if it is a fraction, and otherwise right to 256 bits. Only the value that is shown is rounded.
 - **Test.** `a_root_is_the_nearest_float`.
 - **Cost.** None.
-- **Second reader.** PENDING
+- **Second reader.** Tried roots of negative numbers, of zero, and six nested.

@@ -9,4 +9,4 @@
   of those is.
 - **Test.** `whatever_reads_an_aggregate_of_no_rows_is_withheld`.
 - **Cost.** None. The tests that it reads were published already.
-- **Second reader.** PENDING
+- **Second reader.** Put withheld aggregates under `coalesce`, deviations and lists. It only withholds more, and opens nothing new.

@@ -8,4 +8,4 @@
 - **Fix.** The short way is taken only if the wire is that very constant.
 - **Test.** `dividing_by_a_null_gives_null_though_the_divisor_could_only_be_one_constant`.
 - **Cost.** None.
-- **Second reader.** PENDING
+- **Second reader.** Read the change and its test, and found nothing.

@@ -19,7 +19,7 @@ use crate::key::{MAX_CELLS, column};
 use crate::ratio::Ratio;
 use crate::shown::Shown;
 use crate::table::{Reading, Sort};
-use crate::tree::{Aggregate, Named, Operator, Order, Scalar, Style, Tree, trip_columns};
+use crate::tree::{Aggregate, Function, Named, Operator, Order, Scalar, Style, Tree, trip_columns};
 use crate::{Expr, Filter, Grouping, Key, Measure, Ranges, Refusal, Schema, Subquery, Table, guard};
 
 /// Each takes the home some 200 products, in one attempt.
@@ -79,6 +79,15 @@ impl Rows {
             named.flat_map(|at| if let Column::Shown(it) = &self.columns[at] { it.leaves() } else { Vec::new() });
         let sides = leaves.flat_map(|Ratio { above, below }| below.iter().chain([above]));
         Vec::from_iter(BTreeSet::from_iter(sides.flat_map(Expr::totals)))
+    }
+
+    /// Those of them of which it asks whether they are NULL.
+    fn measures_if_null(&self, scalar: &Scalar) -> Vec<usize> {
+        match scalar {
+            Scalar::Call(Function::IsNull, _) => self.measures(scalar),
+            Scalar::Call(_, arguments) => arguments.iter().flat_map(|it| self.measures_if_null(it)).collect(),
+            _ => Vec::new(),
+        }
     }
 
     fn reading(&self, scalar: &Scalar) -> Result<Reading<Shown>, Refusal> {
@@ -150,6 +159,8 @@ struct Presentation {
     columns: Vec<(String, Reading<Shown>)>,
     /// The text of HAVING, and the measures that it names.
     having: (String, Vec<usize>),
+    /// The measures of which a column or HAVING asks whether they are NULL. Their tests are the answer to that.
+    if_null: Vec<usize>,
     order: Vec<(String, Sort)>,
     window: Option<(usize, usize)>,
 }
@@ -165,6 +176,7 @@ pub(crate) fn table(schema: &Schema, tree: &Tree) -> Result<Table, Refusal> {
                 rows.narrow(condition)?;
                 if groups.last().is_some_and(|last| !last.cells.is_subquery) {
                     shown.having = (rows.text(condition), rows.measures(condition));
+                    shown.if_null.extend(rows.measures_if_null(condition));
                 }
             }
             Operator::Group { keys, aggregates } => groups.push(rows.group(keys, aggregates, city.as_ref())?),
@@ -178,6 +190,7 @@ pub(crate) fn table(schema: &Schema, tree: &Tree) -> Result<Table, Refusal> {
             Operator::Project(items) => {
                 let column =
                     |Named { name, scalar }: &Named| Ok((described(name, rows.text(scalar)), rows.reading(scalar)?));
+                shown.if_null.extend(items.iter().flat_map(|item| rows.measures_if_null(&item.scalar)));
                 shown.names = items.iter().map(|item| item.name.clone()).collect();
                 shown.columns = items.iter().map(column).collect::<Result<_, Refusal>>()?;
             }
@@ -221,7 +234,7 @@ fn publish(
         .map(|(name, sort)| Ok(Sort { by: sort.by.try_map(|by| opening.already(by, &name))?, ..sort }));
     let order = order.collect::<Result<_, Refusal>>()?;
 
-    let (fed, mut opened) = opening.finish()?;
+    let (fed, mut opened) = opening.finish(&shown.if_null)?;
     let (guard, measures, needs) = guard::guarded(fed);
     opened.resize(measures.len(), None);
     let tests = 1 + measures.iter().filter(|measure| matches!(measure, Measure::Enough(_))).count();

@@ -20,7 +20,7 @@ fn fares_in_oslo_alone() -> Rehearsal {
 #[test]
 fn whatever_reads_an_aggregate_of_no_rows_is_withheld() {
     let pool = fares_in_oslo_alone();
-    for aggregate in ["sum(rider_fare_cents)", "median(rider_fare_cents)", "sum(wait_s) FILTER (WHERE city = 'oslo')"] {
+    for aggregate in ["sum(rider_fare_cents)", "avg(rider_fare_cents)", "sum(wait_s) FILTER (WHERE city = 'oslo')"] {
         let sql = format!("SELECT city, count(*), {aggregate} IS NULL AS none FROM trips GROUP BY city ORDER BY none");
         let answer = rows(&pool, &sql);
         assert_eq!(json!(answer.rows), json!([["oslo", 3, false], ["lima", 3, null]]), "{sql}");
@@ -33,9 +33,11 @@ fn whatever_reads_an_aggregate_of_no_rows_is_withheld() {
             assert!(json!(answer.withheld).as_array().unwrap().contains(&json!(["lima"])), "{sql}");
         }
     }
-    let either =
-        "SELECT city, count(*) FROM trips GROUP BY 1 HAVING sum(rider_fare_cents) < 5 OR sum(rider_fare_cents) >= 5";
-    assert_eq!(json!(rows(&pool, either).rows), json!([["oslo", 3]]));
+    for having in ["@ IS NOT NULL", "@ < 5 OR @ >= 5"] {
+        let sql = format!("SELECT city, count(*), @ FROM trips GROUP BY 1 HAVING {having}");
+        let answer = rows(&pool, &sql.replace('@', "median(rider_fare_cents)"));
+        assert_eq!(json!(answer.rows), json!([["oslo", 3, 900]]), "{sql}");
+    }
 }
 
 #[test]

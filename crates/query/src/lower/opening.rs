@@ -157,9 +157,10 @@ impl Opening {
     /// The measures with the rows that feed them, and the names of those that are opened.
     ///
     /// A dead branch can leave a measure that nothing reads. Its tests and its digits would still be published, unannounced.
-    pub fn finish(self) -> Result<(Vec<Fed>, Vec<Option<String>>), Refusal> {
+    pub fn finish(self, if_null: &[usize]) -> Result<(Vec<Fed>, Vec<Option<String>>), Refusal> {
         let parts = BTreeSet::from_iter(self.derived.iter().flat_map(|(secret, _)| secret.totals()));
-        let is_read = |at: usize| self.opened[at].is_some() || parts.contains(&at);
+        let is_only_tested = |at| if_null.contains(&at) && !matches!(self.cells.measures[at].0, Measure::Quantile(_));
+        let is_read = |at: usize| self.opened[at].is_some() || parts.contains(&at) || is_only_tested(at);
         (0..self.opened.len()).all(is_read).then_some((self.cells.measures, self.opened)).ok_or(Refusal::Unread)
     }
 }
