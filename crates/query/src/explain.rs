@@ -50,7 +50,8 @@ pub(crate) fn formula(formula: &Formula) -> Vec<String> {
             formula.absorbed.iter().map(|key| format!(", with an intercept for {}", key.print(Style::Words)))
         ),
     );
-    query(&formula.selection).into_iter().chain([fits]).collect()
+    let unused = formula.unused().map(|it| format!("Leaves out the trips on which {} is NULL.", print(it)));
+    query(&formula.selection).into_iter().chain(unused).chain([fits]).collect()
 }
 
 /// What a plan publishes.
@@ -91,7 +92,7 @@ fn of_table(table: &Table) -> Vec<String> {
             key.name
         ));
     }
-    if table.offset > 0 || table.limit < usize::MAX || table.having != Filter::EVERYTHING {
+    if table.offset > 0 || table.limit < usize::MAX || table.having.of != Filter::EVERYTHING {
         lines.push("HAVING, LIMIT and OFFSET shorten the answer, but every cell is published in the log.".to_owned());
     }
     lines
