@@ -12,3 +12,5 @@ anything that dropped blocks left under that number. No draft erases another's s
 **Test.** `council::a_decree_can_be_drafted_again_with_another_member`.
 
 **Cost.** None.
+
+**Second reading.** Founding the same draft again, after its decree was in force, would have replaced the live share. A draft's share is now taken only if it has the decree's key.

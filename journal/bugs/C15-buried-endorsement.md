@@ -11,3 +11,5 @@
 **Test.** `an_endorsement_counts_behind_any_number_that_are_forged`, in `node/src/log/snapshots.rs`.
 
 **Cost.** Up to 64 pairings for a liar's block, as for one full of verdicts.
+
+**Second reading.** It found nothing to mend.

@@ -11,3 +11,5 @@
 **Test.** `nobody_can_bring_back_a_contact_from_before_a_node_was_forgotten`, in the ledger's `rules`.
 
 **Cost.** None.
+
+**Second reading.** It found nothing to mend.

@@ -15,3 +15,5 @@ A snapshot names no ancestors, so a follower that jumps to one cannot tell its b
 `lying_relay::a_relay_cannot_put_an_empty_block_in_the_place_of_a_terms_last`.
 
 **Cost.** A snapshot has 32 bytes more, in a new format.
+
+**Second reading.** It found nothing to mend.

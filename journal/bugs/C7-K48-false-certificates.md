@@ -12,3 +12,5 @@ of later terms, and an update's size counts whole blocks.
 **Tests.** `a_relay_cannot_have_rubbish_kept_as_a_blocks_certificate` in `client/tests/blocks.rs`; `lying_relay::a_relay_cannot_fill_a_nodes_memory_and_disk_with_certificates`.
 
 **Cost.** A signature check for each block while a node catches up or starts.
+
+**Second reading.** A relay can still lengthen a genuine certificate with genuine headers of the same term, at 89 bytes each. The term's length bounds that.

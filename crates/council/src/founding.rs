@@ -45,11 +45,16 @@ type Records = Logs<MinSig, Peer, N3f1>;
 /// It waits for as long as any member is missing; drop the future to give up.
 pub async fn found(config: &Config) -> Result<GroupKey, Error> {
     let seats = Seats::new(config)?;
-    if let Some(keys) = Keys::load(&config.folder, &seats)? {
-        return Ok(keys::group_key(&keys.outcome));
+    if let Some(key) = founded(config)? {
+        return Ok(key);
     }
     let settings = config.clone();
     Running::start(config, move |context| attend(context, settings, seats))?.finish().await?
+}
+
+/// The group key of the share in a member's folder, if there is one.
+pub fn founded(config: &Config) -> Result<Option<GroupKey>, Error> {
+    Ok(Keys::load(&config.folder, &Seats::new(config)?)?.map(|keys| keys::group_key(&keys.outcome)))
 }
 
 async fn attend(context: Context, config: Config, seats: Seats) -> Result<GroupKey, Error> {

@@ -46,7 +46,7 @@ pub use conduct::Conduct;
 pub use config::{Config, Error, Member};
 pub use council::{Blocks, Convened, Council};
 pub use endorse::Endorsement;
-pub use founding::found;
+pub use founding::{found, founded};
 pub use keys::erase;
 pub use notary::Notary;
 pub use pool::Rejected;

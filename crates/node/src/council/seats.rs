@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ledgerline_client::{files, is_fresh};
 use ledgerline_committee::PublicKey;
-use ledgerline_council::{Blocks, Convened, Council, Error, GroupKey, Opening};
+use ledgerline_council::{Blocks, Config, Convened, Council, Error, GroupKey, Opening};
 use ledgerline_ledger::{LastBlock, Rotation, Snapshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -127,7 +127,11 @@ impl Usher {
         self.dismiss().await;
         let mut config = settings(&node.folder, council.term(), &sitting_members(&node.folder, council)?)?;
         if let Some(decree) = council.decree().filter(|decree| decree.term == council.term()) {
-            adopt(&draft_path(&node.folder, decree), &config.folder).map_err(Error::from)?;
+            // The members may have founded the draft once more since, with another key.
+            let draft = Config { folder: draft_path(&node.folder, decree), ..config.clone() };
+            if ledgerline_council::founded(&draft)? == Some(GroupKey(decree.key)) {
+                adopt(&draft.folder, &config.folder).map_err(Error::from)?;
+            }
         }
         node.tap.convening(&mut config);
         Ok(Convened::resume(config, GroupKey(council.key(node.network())))?)
@@ -214,9 +218,7 @@ impl Usher {
 
 /// Makes a draft's folder its term's. Whatever has that number already was made in blocks that the decree dropped.
 fn adopt(draft: &Path, term: &Path) -> io::Result<()> {
-    if !draft.exists() {
-        return Ok(());
-    } else if term.exists() {
+    if term.exists() {
         ledgerline_council::erase(term)?;
     }
     fs::rename(draft, term)?;
