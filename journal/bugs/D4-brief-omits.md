@@ -15,3 +15,6 @@ The list puts questions that have run first, and among those the approved ones, 
 `questions_that_were_never_answered_do_not_hide_one_that_was_from_reviewers` in `crates/cli/tests/network/review.rs`. All three failed before.
 
 **Cost.** A query with an aggregate in a branch that can never be taken is refused.
+
+**The second reader** tried dead measures inside derived values, sorting by those, and decoys, and found that `sum(x) IS NULL` was refused as unread. What remains is in an aid, and no rule rests on it:
+the page searches only the latest thousand records, and eight answered standard questions can still push a standard twin off the list.

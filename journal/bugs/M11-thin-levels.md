@@ -13,3 +13,5 @@ which the outputs say anyway.
 **Tests.** `fixed_effects_do_not_show_which_levels_are_thin` and `a_refused_regression_does_not_show_which_other_levels_are_empty` in `crates/lab/tests/jobs/secrecy.rs`. Both failed before.
 
 **Cost.** The home spends a mask on each level and pair of levels of a regression.
+
+**The second reader** followed what the home opens for empty, thin and secret cells, in both passes, and found nothing.
