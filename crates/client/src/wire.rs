@@ -171,6 +171,10 @@ pub struct Health {
     pub rejoining: bool,
     /// Whether it has any old volume of the public history.
     pub keeps_volumes: bool,
+    /// Whether its disk has anything of a seat on a committee.
+    pub keeps_shares: bool,
+    /// Whether its disk has anything of a term on the council.
+    pub keeps_council_key: bool,
     /// Bytes that it has sent since it started, the council's own links aside.
     pub sent: u64,
     /// Bytes that it has received, likewise.

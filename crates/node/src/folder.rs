@@ -27,7 +27,7 @@ use ledgerline_sharing::Seed;
 use crate::{Config, Keyring};
 
 /// Raise it with any change to what a node keeps on disk that an older program would misread.
-const FORMAT: &str = "3";
+const FORMAT: &str = "4";
 
 /// The right to run the node of a folder. The kernel takes it back when the process ends, however that happens.
 pub struct Lock {
@@ -42,6 +42,12 @@ impl Folder {
     /// A folder that may or may not hold a node yet.
     pub fn new(path: PathBuf) -> Self {
         Self(path)
+    }
+
+    /// The folder of a node, if this program can read what it holds.
+    pub fn open(path: PathBuf) -> Result<Self, FileError> {
+        let folder = Self(path);
+        folder.check_format().map(|()| folder)
     }
 
     /// Where it is.
@@ -84,11 +90,16 @@ impl Folder {
         self.0.join("decree")
     }
 
-    /// Makes a new node's keys, and returns its name.
+    /// Makes a new node, and returns its name. It keeps an identity key that is there already, as from a backup.
     pub fn create(&self) -> Result<PublicKey, FileError> {
+        let (identity, format) = (self.identity_path(), self.0.join("format"));
+        if format.exists() {
+            self.check_format()?;
+            return Err(FileError::at(&self.0)(io::Error::other("it holds a node already")));
+        }
         fs::create_dir_all(self.data()).map_err(FileError::at(&self.0))?;
-        let seed = files::create_key(&self.identity_path())?;
-        files::create(&self.0.join("format"), format!("{FORMAT}\n").as_bytes())?;
+        let seed = if identity.exists() { self.identity() } else { files::create_key(&identity) }?;
+        files::create(&format, format!("{FORMAT}\n").as_bytes())?;
         Ok(SigningKey::new(&seed).public())
     }
 

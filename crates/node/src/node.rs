@@ -12,11 +12,11 @@ use ledgerline_ledger::{
 };
 use tokio::sync::watch;
 
-use crate::council::Chamber;
+use crate::council::{self, Chamber};
 use crate::limits::Consumption;
 use crate::log::Log;
 use crate::tap::Tap;
-use crate::{Config, Folder, Keyring};
+use crate::{Config, Folder, Keyring, seat};
 
 /// A running node's keys, links and view of the log.
 pub struct Node {
@@ -136,9 +136,11 @@ impl Node {
         Ok(self.folder.free_bytes()?.min(self.config.limits.room(&crate::lock(&self.used))))
     }
 
-    /// Whether it has asked to leave, and can now be switched off at no cost to the network.
+    /// Whether it has asked to leave, and can now be switched off at no cost to the network. A disk that is switched off
+    /// keeps what it has for ever, so its shares must be erased by then.
     pub(crate) fn is_relieved(&self, state: &State) -> bool {
-        state.has_let_go(&self.id()) && !state.council().needs(self.network(), &self.id()) && !self.keeps_volumes(state)
+        let is_needed = !state.has_let_go(&self.id()) || state.council().needs(self.network(), &self.id());
+        !(is_needed || self.keeps_volumes(state) || seat::is_on_disk(self) || council::is_on_disk(&self.folder))
     }
 
     fn keeps_volumes(&self, state: &State) -> bool {
@@ -159,6 +161,8 @@ impl Node {
             position: current.state.position(),
             rejoining,
             keeps_volumes: self.keeps_volumes(&current.state),
+            keeps_shares: seat::is_on_disk(self),
+            keeps_council_key: council::is_on_disk(&self.folder),
             sent: traffic.sent,
             received: traffic.received,
         }

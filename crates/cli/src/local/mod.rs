@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use clap::Subcommand;
+use ledgerline_client::wire::Health;
 use ledgerline_client::{files, is_fresh};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::State;
@@ -111,6 +112,13 @@ impl Command {
     }
 }
 
+/// The same as [`folders`], for whoever is going to write in them.
+fn usable_folders(home: &Home) -> anyhow::Result<Vec<Folder>> {
+    let all = folders(home.path())?;
+    all.iter().try_for_each(Folder::check_format)?;
+    Ok(all)
+}
+
 /// The folders of a local network's nodes, by index.
 pub fn folders(home: &Path) -> std::io::Result<Vec<Folder>> {
     let home = std::path::absolute(home)?;
@@ -124,7 +132,7 @@ fn folder(home: &Path, index: usize) -> Folder {
 /// Starts the stopped nodes among `indices`, or among all if there are none, and says how many they were. If the council
 /// has its quorum, they have caught up when this returns.
 pub async fn restart(program: &Path, home: &Home, indices: &[usize]) -> anyhow::Result<usize> {
-    let all = folders(home.path())?;
+    let all = usable_folders(home)?;
     check_indices(&all, indices)?;
     let wanted = |&index: &usize| (indices.is_empty() || indices.contains(&index)) && !is_running(&all[index]);
     let stopped: Vec<_> = (0..all.len()).filter(wanted).map(|index| all[index].clone()).collect();
@@ -148,7 +156,7 @@ fn check_indices(all: &[Folder], indices: &[usize]) -> Result<(), Failure> {
 }
 
 async fn leave(home: &Home, indices: &[usize], shares_only: bool) -> anyhow::Result<()> {
-    let all = folders(home.path())?;
+    let all = usable_folders(home)?;
     check_indices(&all, indices)?;
     let ids = indices.iter().map(|&index| all[index].leave().and_then(|()| all[index].id()));
     let (ids, client) = (ids.collect::<Result<Vec<_>, _>>()?, home.client(&anonymous()));
@@ -156,8 +164,9 @@ async fn leave(home: &Home, indices: &[usize], shares_only: bool) -> anyhow::Res
     let is_free =
         |state: &State, id| state.has_let_go(id) && (shares_only || !state.council().needs(home.network(), id));
     client.replica().until(|current| ids.iter().all(|id| is_free(&current.state, id)).then_some(())).await;
+    let is_busy = |it: Health| it.keeps_volumes || it.keeps_shares || (it.keeps_council_key && !shares_only);
     for &index in indices {
-        while process::probe(client.follower().endpoint(), &all[index]).await?.is_ok_and(|it| it.keeps_volumes) {
+        while process::probe(client.follower().endpoint(), &all[index]).await?.is_ok_and(is_busy) {
             tokio::time::sleep(process::POLL).await;
         }
     }
@@ -206,7 +215,7 @@ fn list(home: &Home, output: Output) -> anyhow::Result<()> {
 
 /// Makes and starts `count` more nodes, and waits until the roster has them.
 pub async fn add(program: &Path, home: &Home, count: usize, for_council: bool) -> anyhow::Result<()> {
-    let first = folders(home.path())?.len();
+    let first = usable_folders(home)?.len();
     let site = Site::of(&folder(home.path(), 0).config()?);
     Site::check(first.saturating_add(count))?;
     let last_group = folder(home.path(), first - 1).vouch()?.signer;

@@ -24,7 +24,8 @@ pub const LINK_THREADS: usize = 2;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Make a node's key and its config.toml in a new folder, and print what others need to know of it
+    /// Make a node's key and its config.toml in a new folder, and print what others need to know of it. An
+    /// identity.key that is there already is kept
     Init {
         folder: PathBuf,
         /// Where other machines reach it, as IP:PORT. It uses the next two ports as well, for the council
@@ -79,14 +80,16 @@ impl Command {
                 let config = Config { listen: listen.or(usual.listen), council_ports, status, ..usual };
                 init(&Folder::new(folder), &config, output)?;
             }
-            Self::Join { folder, charter, vouch } => join(&Folder::new(folder), &charter, &vouch, output)?,
+            Self::Join { folder, charter, vouch } => {
+                join(&Folder::open(folder).map_err(Failure::bad_input)?, &charter, &vouch, output)?
+            }
             Self::Run { folder } => match ledgerline_node::run(Folder::new(folder)).await? {},
             Self::Doctor { folder } => {
                 doctor::examine(&Folder::new(folder), options.timeout.unwrap_or(Duration::from_secs(15)), output)
                     .await?;
             }
             Self::Leave { folder } => {
-                Folder::new(folder).leave()?;
+                Folder::open(folder)?.leave()?;
                 output.say("Keep the node running until its status page or its log says that it has handed over.");
             }
             Self::Found { folder, charter_draft: Some(draft), .. } => {

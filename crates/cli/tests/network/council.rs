@@ -71,6 +71,26 @@ async fn the_log_outlives_every_node_twice_over() {
     }
 }
 
+#[test]
+fn a_member_that_is_switched_off_once_it_has_handed_over_keeps_no_share() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --council 4 --grace 4s");
+    network.local("add", "3").ok();
+    let folders = folders(network.dir()).unwrap();
+    let switch_off = |index| {
+        signal(&network, Signal::KILL, &[index]);
+        assert_eq!(terms_on_disk(&network, index), BTreeSet::new(), "it keeps a share of the council's key");
+        assert_eq!(fs::read_dir(network.data(index).join("seats")).into_iter().flatten().count(), 0);
+    };
+
+    let log = network.log(0);
+    folders[0].leave().unwrap();
+    eventually("it says so", || fs::read_to_string(&log).unwrap().contains("has handed over all its shares"));
+    switch_off(0);
+
+    network.local("leave", "1 --timeout 180s").ok();
+    switch_off(1);
+}
+
 type Step = fn(&Rotation) -> bool;
 
 const STEPS: [Step; 4] = [

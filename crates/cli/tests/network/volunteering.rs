@@ -1,7 +1,10 @@
 //! A node from its volunteer's side, and its member group's.
 
+use std::collections::BTreeMap;
+use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use ledgerline_cli::local::folders;
@@ -83,10 +86,55 @@ fn a_folder_or_a_charter_of_another_format_is_refused_in_plain_words() {
     let desk = Cooperative::empty();
     let (node, charter) = (desk.dir().join("node"), desk.dir().join("charter"));
     desk.run(&["node", "init", node.to_str().unwrap(), "--address", "192.0.2.1:7400"]).ok();
-    std::fs::write(node.join("format"), "99\n").unwrap();
+    fs::write(node.join("format"), "99\n").unwrap();
     desk.run(&["node", "run", node.to_str().unwrap()]).fails(1, "it is in format 99");
-    std::fs::write(charter, "ledgerline charter 99\n").unwrap();
+    fs::write(charter, "ledgerline charter 99\n").unwrap();
     desk.run(&["status"]).fails(2, "it is in format 99");
+}
+
+#[test]
+fn a_node_is_restored_from_its_identity_key_alone() {
+    let desk = Cooperative::empty();
+    let init =
+        |name| desk.run(&["node", "init", desk.dir().join(name).to_str().unwrap(), "--address", "192.0.2.1:7400"]);
+    let id = init("old").ok()[0]["id"].clone();
+    init("old").fails(2, "it holds a node already");
+
+    fs::create_dir(desk.dir().join("new")).unwrap();
+    fs::copy(desk.dir().join("old/identity.key"), desk.dir().join("new/identity.key")).unwrap();
+    assert_eq!(init("new").ok()[0]["id"], id);
+    assert!(contents(&desk.dir().join("new")).into_values().eq(contents(&desk.dir().join("old")).into_values()));
+}
+
+/// Every name below a folder, with each file's bytes.
+fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let (mut found, mut unread) = (BTreeMap::new(), vec![folder.to_owned()]);
+    while let Some(path) = unread.pop() {
+        unread.extend(fs::read_dir(&path).into_iter().flatten().map(|entry| entry.unwrap().path()));
+        found.insert(path.clone(), fs::read(path).unwrap_or_default());
+    }
+    found
+}
+
+#[test]
+fn a_folder_of_an_older_format_is_refused_and_left_untouched() {
+    let network = Cooperative::up("--nodes 4 --committee 4");
+    network.local("down", "").ok();
+    let (folder, other) = (network.dir().join("nodes/0"), network.dir().join("nodes/1"));
+    fs::write(folder.join("format"), "3\n").unwrap();
+    let (before, refusal) = (contents(&folder), "it is in format 3, and this program reads format 4");
+    let [path, charter, vouch] =
+        [folder.clone(), other.join("charter"), folder.join("vouch")].map(|it| it.to_str().unwrap().to_owned());
+
+    network.run(&["node", "leave", &path]).fails(1, refusal);
+    network.run(&["node", "init", &path, "--address", "192.0.2.1:7400"]).fails(2, refusal);
+    network.run(&["node", "join", &path, "--charter", &charter, "--vouch", &vouch]).fails(2, refusal);
+    network.run(&["node", "found", &path]).fails(1, refusal);
+    network.run(&["node", "run", &path]).fails(1, refusal);
+    for (verb, rest) in [("start", ""), ("leave", "0"), ("add", "1")] {
+        network.local(verb, rest).fails(1, refusal);
+    }
+    assert!(contents(&folder) == before, "the folder has changed");
 }
 
 #[test]

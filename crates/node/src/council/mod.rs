@@ -44,8 +44,19 @@ impl Chamber {
 }
 
 /// Holds a folder for each term of which this node still has something.
-pub(crate) fn terms_path(folder: &Folder) -> PathBuf {
+fn terms_path(folder: &Folder) -> PathBuf {
     folder.data().join("council")
+}
+
+/// Each term of which this node still has something, with its folder.
+fn terms_on_disk(folder: &Folder) -> impl Iterator<Item = (u32, PathBuf)> {
+    let entries = std::fs::read_dir(terms_path(folder)).into_iter().flatten().flatten();
+    entries.filter_map(|entry| Some((entry.file_name().to_str()?.parse().ok()?, entry.path())))
+}
+
+/// Whether there is any such term.
+pub(crate) fn is_on_disk(folder: &Folder) -> bool {
+    terms_on_disk(folder).next().is_some()
 }
 
 /// This node's settings as one of the `members` of a term.

@@ -11,7 +11,7 @@ use ledgerline_ledger::{LastBlock, Rotation, Snapshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::{duties, settings, sitting_members, terms_path};
+use super::{duties, settings, sitting_members, terms_on_disk};
 use crate::{Node, NodeError, blocking, lock};
 
 /// The pause before a seat that failed is taken again. It doubles with each failure in a term, five times at most.
@@ -190,9 +190,10 @@ impl Usher {
         }
         let superseded = secured_height > council.opened_after() && self.outgoing.is_none();
         let sweep = (council.issued(), if superseded { council.term() } else { 0 });
-        if self.swept.replace(sweep) != Some(sweep) {
+        if self.swept != Some(sweep) {
             let (node, current) = (node.clone(), current.clone());
-            blocking(move || erase(&node, |term| term < sweep.1 || current.state.council().has_given_up(term))).await;
+            let is_over = move |term| term < sweep.1 || current.state.council().has_given_up(term);
+            self.swept = blocking(move || erase(&node, is_over)).await.then_some(sweep);
         }
         if !self.hinted && is_fresh(current.tip) {
             self.hinted = true;
@@ -225,14 +226,17 @@ async fn feed(node: Arc<Node>, term: u32, mut blocks: Blocks) {
     }
 }
 
-fn erase(node: &Node, is_over: impl Fn(u32) -> bool) {
-    for entry in std::fs::read_dir(terms_path(&node.folder)).into_iter().flatten().flatten() {
-        if let Some(term) = entry.file_name().to_str().and_then(|name| name.parse().ok()).filter(|&term| is_over(term))
-        {
-            match ledgerline_council::erase(&entry.path()) {
-                Ok(()) => tracing::info!(term, "erased a term's share and blocks"),
-                Err(error) => tracing::warn!(term, %error, "cannot erase a term's share and blocks"),
+/// Says whether all of them are gone.
+fn erase(node: &Node, is_over: impl Fn(u32) -> bool) -> bool {
+    let mut is_clean = true;
+    for (term, folder) in terms_on_disk(&node.folder).filter(|it| is_over(it.0)) {
+        match ledgerline_council::erase(&folder) {
+            Ok(()) => tracing::info!(term, "erased a term's share and blocks"),
+            Err(error) => {
+                tracing::warn!(term, %error, "cannot yet erase a term's share and blocks");
+                is_clean = false;
             }
         }
     }
+    is_clean
 }

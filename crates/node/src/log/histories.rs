@@ -216,11 +216,22 @@ impl Histories {
         _ = fs::remove_file(self.folder.join(title.file_name()));
     }
 
-    /// Deletes every other book of a partition, also those from before a restart.
-    pub fn keep_only(&self, kept: &[Title]) {
+    /// The book that `heir` was forked from, if it is on disk and the heir's copy of it is not yet all there too.
+    fn unsecured_forebear(&self, heir: Title, kept: &[Title], state: &State) -> Option<Title> {
+        let (source, common) = heir.forebear(state)?;
+        let is_at_stake = !kept.contains(&source) && self.folder.join(source.file_name()).exists();
+        let is_copied = || self.with_book(heir, |book| Ok(book.end() >= common)) == Some(true);
+        (is_at_stake && !(is_copied() && self.sync_file(heir).is_ok())).then_some(source)
+    }
+
+    /// Deletes every other book of a partition, also those from before a restart. One that was forked stays until its
+    /// heirs are safe, since the blocks that it came from are gone.
+    pub fn keep_only(&self, kept: &[Title], state: &State) {
+        let forebears = kept.iter().filter_map(|&heir| self.unsecured_forebear(heir, kept, state));
+        let kept = Vec::from_iter(kept.iter().copied().chain(forebears));
         let mut books = lock(&self.books);
         let closed = books.extract_if(.., |title, _| !kept.contains(title) && !title.is_volume()).count();
-        if std::mem::replace(&mut *lock(&self.swept), kept.into()) == kept && closed == 0 {
+        if std::mem::replace(&mut *lock(&self.swept), kept.clone()) == kept && closed == 0 {
             return;
         }
         let names = Vec::from_iter(kept.iter().map(|title| title.file_name()));
@@ -231,7 +242,7 @@ impl Histories {
         }
     }
 
-    /// Waits until all that was appended is on disk, without holding up further appends.
+    /// Waits until all that was appended is on disk, and the books' names too, without holding up further appends.
     pub fn sync(&self) -> io::Result<()> {
         let unsynced = |(&title, book): (&Title, &mut Book)| std::mem::take(&mut book.unsynced).then_some(title);
         let titles: Vec<_> = lock(&self.books).iter_mut().filter_map(unsynced).collect();
@@ -239,6 +250,8 @@ impl Histories {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             file => file?.sync_data(),
         });
+        let synced =
+            synced.and_then(|()| if titles.is_empty() { Ok(()) } else { File::open(&self.folder)?.sync_all() });
         synced.inspect_err(|_| lock(&self.books).values_mut().for_each(|book| book.unsynced = true))
     }
 

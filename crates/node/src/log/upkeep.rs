@@ -1,15 +1,13 @@
 //! Keeping the disk in step with the state, in the background.
 
 use std::convert::Infallible;
-use std::fs::read_dir;
 use std::sync::Arc;
 
 use ledgerline_client::is_fresh;
 use ledgerline_ledger::{History, Snapshot};
 
 use super::histories::Title;
-use crate::council::terms_path;
-use crate::{Node, blocking};
+use crate::{Node, blocking, council};
 
 /// How many records are asked for at once.
 const PAGE: u32 = 1024;
@@ -19,8 +17,7 @@ pub async fn save_snapshots(node: &Arc<Node>) -> Infallible {
         node.log.unsaved.notified().await;
         let node = node.clone();
         // Whoever has sat on the council is about to prune the blocks that the snapshot stands in for.
-        let has_sat = |node: &Node| read_dir(terms_path(&node.folder)).is_ok_and(|mut terms| terms.next().is_some());
-        if let Err(error) = blocking(move || node.log.save_snapshot(has_sat(&node))).await {
+        if let Err(error) = blocking(move || node.log.save_snapshot(council::is_on_disk(&node.folder))).await {
             tracing::warn!(%error, "cannot write a snapshot");
         }
     }
@@ -46,7 +43,7 @@ fn gaps(node: &Node) -> Vec<(Title, u64)> {
     let kept = Title::kept_by(&node.id(), node.network(), &current.state);
     kept.iter().for_each(|&title| histories.prepare(title, &current.state));
     if is_fresh(current.tip) {
-        histories.keep_only(&kept);
+        histories.keep_only(&kept, &current.state);
     }
     kept.into_iter().filter_map(|title| Some((title, histories.first_missing(title, &current.state)?))).collect()
 }

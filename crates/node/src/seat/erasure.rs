@@ -50,6 +50,12 @@ impl Seating {
     }
 }
 
+/// Whether a node has anything of any seat.
+pub(crate) fn is_on_disk(node: &Node) -> bool {
+    let mut folders = fs::read_dir(Tenure::folders(node)).into_iter().flatten().flatten();
+    folders.any(|folder| folder.file_name().to_str().and_then(Tenure::parse).is_some())
+}
+
 fn releases(state: &State) -> u64 {
     state.partitions().map(|partition| partition.handoffs).sum()
 }

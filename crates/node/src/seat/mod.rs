@@ -33,6 +33,7 @@ pub use self::bids::Bid;
 use self::bids::Bids;
 use self::commit::commit_taken;
 pub use self::contents::{Contents, LOGBOOKS, Shape, TRIPS, Unsealed};
+pub(crate) use self::erasure::is_on_disk;
 pub use self::index::{Index, Saved, Selection};
 pub use self::seating::Seating;
 use crate::{Node, blocking, lock};
