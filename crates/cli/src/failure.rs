@@ -1,6 +1,6 @@
 //! The ways to fail that scripts tell apart.
 
-use std::process::ExitCode;
+use std::io::Write;
 
 /// An error with an exit code of its own. It may be anywhere in an error's chain; an error without one exits with 1.
 #[derive(Debug, thiserror::Error)]
@@ -23,13 +23,25 @@ impl Failure {
     }
 }
 
+/// Ends the process with an outcome's exit code, after printing its error.
+///
+/// No exit handler runs, since other threads may still be at work. That of AWS-LC makes any thread abort that then draws its
+/// first random bytes, as one that dials a node does.
+#[expect(unsafe_code, reason = "the standard library has no way out that skips the handlers")]
+pub fn exit(outcome: anyhow::Result<()>) -> ! {
+    let code = outcome.map_or_else(|error| report(&error), |()| 0);
+    _ = std::io::stdout().flush();
+    // SAFETY: it takes an integer, and does not return.
+    unsafe { libc::_exit(code) }
+}
+
 /// Prints an error, and gives its exit code.
-pub fn report(error: &anyhow::Error) -> ExitCode {
+fn report(error: &anyhow::Error) -> i32 {
     eprintln!("error: {error:#}");
-    ExitCode::from(match error.downcast_ref() {
+    match error.downcast_ref() {
         Some(Failure::BadInput(_)) => 2,
         Some(Failure::Refused(_)) => 3,
         Some(Failure::Late(_)) => 4,
         None => 1,
-    })
+    }
 }

@@ -29,13 +29,12 @@ mod web;
 mod withdraw;
 
 use std::path::PathBuf;
-use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::{Args, Parser, Subcommand};
 
 pub use crate::blueprint::Blueprint;
-pub use crate::failure::{Failure, report};
+pub use crate::failure::{Failure, exit};
 pub use crate::home::Home;
 pub use crate::lists::Lists;
 pub use crate::loader::{LoadError, Loaded, Loader};
@@ -129,19 +128,17 @@ enum Command {
 }
 
 impl Cli {
-    /// Does what the command line says, and reports any failure on stderr.
-    pub fn run(self) -> ExitCode {
+    /// Does what the command line says. It may leave threads at work, so the process should then end by [`exit`].
+    pub fn run(self) -> anyhow::Result<()> {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         if let Command::Node(_) = self.command {
             ledgerline_node::share_one_heap();
             runtime.worker_threads(node::LINK_THREADS);
         }
-        let outcome = runtime.enable_all().build().map_err(anyhow::Error::from).and_then(|runtime| {
-            let outcome = runtime.block_on(self.command.run(&self.options));
-            runtime.shutdown_background();
-            outcome
-        });
-        outcome.map_or_else(|error| failure::report(&error), |()| ExitCode::SUCCESS)
+        let runtime = runtime.enable_all().build()?;
+        let outcome = runtime.block_on(self.command.run(&self.options));
+        runtime.shutdown_background();
+        outcome
     }
 }
 

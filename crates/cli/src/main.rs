@@ -1,9 +1,7 @@
 //! The `ledgerline` command.
 
-use std::process::ExitCode;
-
 use clap::Parser;
 
-fn main() -> ExitCode {
-    ledgerline_cli::Cli::parse().run()
+fn main() {
+    ledgerline_cli::exit(ledgerline_cli::Cli::parse().run())
 }

@@ -7,7 +7,6 @@ use std::fmt::Display;
 use std::num::NonZero;
 use std::os::unix::process::CommandExt as _;
 use std::process;
-use std::process::ExitCode;
 
 use anyhow::{Context as _, ensure};
 use clap::Parser;
@@ -125,8 +124,8 @@ fn block_on(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()
     outcome
 }
 
-fn main() -> ExitCode {
-    run(Command::parse()).map_or_else(|error| ledgerline_cli::report(&error), |()| ExitCode::SUCCESS)
+fn main() {
+    ledgerline_cli::exit(run(Command::parse()))
 }
 
 fn run(command: Command) -> anyhow::Result<()> {

@@ -95,3 +95,19 @@ fn synthetic_trips_follow_their_seed() {
     assert_eq!(synth("1").lines().count(), 101);
     assert!(synth("1") == synth("1") && synth("1") != synth("2"));
 }
+
+/// That of AWS-LC aborts a thread that is dialling just then. The loader of glibc can say which handlers it calls.
+#[test]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn no_exit_handler_runs_beside_the_threads_that_a_command_leaves() {
+    let calls_handlers = |command: &mut std::process::Command, code| {
+        let output = command.env("LD_DEBUG", "libs").output().unwrap();
+        assert_eq!(output.status.code(), Some(code));
+        String::from_utf8_lossy(&output.stderr).contains("calling fini")
+    };
+    let network = Cooperative::up("--nodes 4 --committee 4");
+    assert!(calls_handlers(network.command().arg("--version"), 0), "the loader does not say");
+    assert!(!calls_handlers(network.command().arg("status"), 0));
+    assert!(!calls_handlers(network.command().args(["query", "SELECT nothing"]), 2));
+    assert!(!calls_handlers(network.lab("corrupt").args(["9", "mute"]), 2));
+}
