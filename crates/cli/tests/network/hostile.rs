@@ -36,8 +36,18 @@ impl<'a> Gateway<'a> {
         for seat in 0..N {
             assert!(!gateway.call(seat, Introduce(gateway.enrol(&SigningKey::new(&Seed::fresh())))).await);
             assert!(gateway.call(seat, Introduce(gateway.enrol(&key))).await);
+            in_time("a member has taken its seat", gateway.await_desk(seat)).await;
         }
         gateway
+    }
+
+    /// A member opens its desk some time after the log has seated it, and until then knows nothing of any upload.
+    /// A forgery shows when that is, and takes no room.
+    async fn await_desk(&self, seat: usize) {
+        let forgery = self.upload(&trips(self.network, 1), Cheat::Forged).remove(0).remove(seat);
+        while self.call(seat, forgery.clone()).await != Fate::Refused(Refusal::Forged) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
     }
 
     fn enrol(&self, key: &SigningKey) -> Enrolment {

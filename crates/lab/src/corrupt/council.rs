@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::Context;
 use clap::ValueEnum;
@@ -68,6 +70,9 @@ impl Traitor {
         others.sort_by_key(|&seat| Digest::of("sides", &(config.term, config.members[seat].key)));
         others[..few].iter().for_each(|&seat| config.members[seat].address = NOWHERE);
         others[few..].iter().for_each(|&seat| double.members[seat].address = NOWHERE);
+        if let Err(error) = copy_past(&config.folder, &double.folder) {
+            eprintln!("the liar's second face may contradict its past: {error}");
+        }
         lock(&self.doubles).insert(config.term, double);
     }
 
@@ -82,8 +87,8 @@ impl Traitor {
     fn show_second_face(&self, opening: Opening) -> anyhow::Result<()> {
         let current = self.node.replica().current();
         let config = lock(&self.doubles).remove(&current.state.council().term()).context("it has not convened")?;
-        std::fs::create_dir_all(&config.folder)?;
-        std::fs::copy(config.folder.with_file_name("share"), config.folder.join("share"))?;
+        fs::create_dir_all(&config.folder)?;
+        fs::copy(config.folder.with_file_name("share"), config.folder.join("share"))?;
         let convened = Convened::resume(config, self.node.replica().council_key())?;
         let (double, mut blocks) = convened.open(opening, current.tip.height + 1);
         *lock(&self.double) = Some(double);
@@ -109,6 +114,26 @@ impl Traitor {
             .take(count)
             .map(|entry| wire::encode(&Item::Entry(entry)))
     }
+}
+
+/// Gives the second face the votes that the member cast while it was honest. One that voted anew in those views would be
+/// shut out for a minute, before it had proposed anything.
+fn copy_past(seat: &Path, double: &Path) -> io::Result<()> {
+    let (from, to) = (seat.join("log"), double.join("log"));
+    if to.exists() {
+        fs::remove_dir_all(&to)?;
+    }
+    if from.exists() { copy_folder(&from, &to) } else { Ok(()) }
+}
+
+fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir_all(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if from.is_dir() { copy_folder(&from, &to)? } else { _ = fs::copy(from, to)? }
+    }
+    Ok(())
 }
 
 impl Conduct for Traitor {

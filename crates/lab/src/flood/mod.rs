@@ -75,6 +75,15 @@ pub struct Report {
 }
 
 impl Report {
+    /// Tells of each new outcome at once, so that the caller can see how far the flood has come.
+    fn count(&mut self, assault: &'static str, outcome: String) {
+        let outcomes = self.assaults.entry(assault).or_default();
+        if !outcomes.contains_key(&outcome) {
+            eprintln!("{assault}: {outcome}");
+        }
+        *outcomes.entry(outcome).or_default() += 1;
+    }
+
     /// Whether any assault got in.
     pub fn is_breach(&self) -> bool {
         self.assaults.values().any(|outcomes| outcomes.contains_key(BREACH))
@@ -152,7 +161,7 @@ impl Flood {
         tokio::spawn(async move {
             loop {
                 let outcome = assault(flood.clone()).await;
-                *lock(&flood.report).assaults.entry(name).or_default().entry(outcome).or_default() += 1;
+                lock(&flood.report).count(name, outcome);
                 tokio::time::sleep(BREATH).await;
             }
         });

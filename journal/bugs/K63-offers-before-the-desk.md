@@ -1,0 +1,12 @@
+# K63. The test of sixteen uploads failed now and then
+
+**Status:** fixed
+
+**How it showed.** Once, under load, no member took any of the sixteen.
+
+**Cause.** The test was wrong. A member opens its desk some time after the log has seated it, and until then answers `Unknown`, which means "offer it again".
+The test offered each upload once. With every sync of a seat's folder slowed by 1.5 s it failed in just that way.
+
+**Fix.** Every test of `network/hostile.rs` now waits until each desk refuses a forgery. The offers and the assertions are as they were, and it passes with the slow syncs.
+
+**Cost.** None.
