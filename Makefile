@@ -1,7 +1,8 @@
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 SEED ?= 1
+PYTEST := checks/python -m pytest --quiet --binary=$(TARGET)/debug/ledgerline
 
-.PHONY: demo pages test test-web lint package release check check-planted check-prying
+.PHONY: demo pages test test-web test-open-bugs lint package release check check-planted check-prying
 
 demo:
 	cargo build --release --locked -p ledgerline-cli
@@ -13,10 +14,17 @@ pages:
 	cd web && npm run --silent build
 
 test:
-	cargo test --workspace --locked
-	checks/python -m pytest checks --quiet --binary=$(TARGET)/debug/ledgerline
+	cargo test --workspace --locked -- --skip open_bugs::
+	$(PYTEST) checks --ignore=checks/tests/open_bugs
 	python/test
 	@$(MAKE) --no-print-directory test-web
+	@$(MAKE) --no-print-directory test-open-bugs
+
+# The README's known issues. Each test shows its bug by failing in just one way, and counts as failed if it does not.
+test-open-bugs:
+	cargo test --workspace --locked --tests open_bugs::
+	$(if $(wildcard checks/tests/open_bugs/test_*.py),$(PYTEST) checks/tests/open_bugs)
+	$(if $(wildcard web/test/open-bugs.test.ts),web/setup && cd web && LEDGERLINE=$(abspath $(TARGET))/debug/ledgerline npm run --silent test-open-bugs)
 
 test-web: pages
 	web/setup --browser

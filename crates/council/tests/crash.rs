@@ -19,6 +19,10 @@ const VICTIMS: [&[usize]; 6] = [ALL, &[1], &[0, 2], ALL, &[3], ALL];
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
     processes::be_member_if_asked().await;
+    // It has no harness to read a filter, and none of its tests is of an open bug.
+    if std::env::args().nth(1).is_some_and(|filter| filter.contains("open_bugs")) {
+        return;
+    }
     // More rounds make a soak of it.
     let rounds = std::env::var("COUNCIL_CRASH_ROUNDS").map_or(VICTIMS.len(), |rounds| rounds.parse().unwrap());
     let blocks = killing_any_or_all_members_under_load_loses_no_final_block(rounds).await;
