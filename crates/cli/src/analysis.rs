@@ -220,6 +220,9 @@ pub(crate) fn show(mut record: serde_json::Value, answer: &Answer, excluded: &[s
     if drivers > 0 {
         output.say(format!("\nDrivers with uploads that are excluded: {drivers}. --json lists them."));
     }
+    if excluded.iter().any(|it| it["reason"] == "decree") {
+        output.say("\nA decree may have dropped some partitions' contributions. --json lists them.");
+    }
     if excluded.iter().any(|it| it["reason"] == "lost") {
         output.say("\nBatches that were lost are excluded. --json lists them.");
     }
@@ -252,9 +255,12 @@ fn refuse(why: Refused, output: Output) -> Failure {
             SinglesOut(_) | Extreme(_) | TooFewDrivers(_) | TooIntricate | TooLarge { .. } | TooWide | ForeignOutputs,
         ) => Failure::Refused(why.to_string()),
         Refused::Planned(_) | Refused::Rejected(Rejection::UnknownVersion(_)) => Failure::BadInput(why.to_string()),
-        Refused::Rejected(_) | Refused::AtHome(_) | Refused::Cancelled | Refused::Aborted(_) | Refused::Stranded(_) => {
-            Failure::Refused(why.to_string())
-        }
+        Refused::Rejected(_)
+        | Refused::AtHome(_)
+        | Refused::Cancelled
+        | Refused::Dropped
+        | Refused::Aborted(_)
+        | Refused::Stranded(_) => Failure::Refused(why.to_string()),
     }
 }
 

@@ -1,6 +1,6 @@
 //! `ledgerline recover`: the member groups replace a council that has lost its quorum for good.
 //!
-//! One of them drafts; the new members make a key; a majority sign; the new members restart with the decree.
+//! One of them drafts; the new members make a key; a majority sign; the nodes pledge; the new members restart with the decree.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use clap::Subcommand;
-use ledgerline_client::{Survey, age, files, survey, wire};
+use ledgerline_client::{Survey, age, files, gather_pledges, now_ms, survey, wire};
 use ledgerline_committee::SigningKey;
 use ledgerline_council::GroupKey;
-use ledgerline_ledger::{CertifiedSnapshot, Councillor, Decree, Decreed, Groups, Snapshot, Statement};
+use ledgerline_ledger::{
+    CertifiedSnapshot, Councillor, Decree, Decreed, Era, Groups, PartitionId, Restart, Snapshot, Statement,
+};
 use ledgerline_net::Endpoint;
 use serde_json::json;
 
@@ -20,6 +22,10 @@ use crate::{Failure, Home, Options, Output};
 
 /// A log that has grown within this time has not stopped. How much longer to wait is for people to judge.
 const STANDSTILL: Duration = Duration::from_secs(10);
+/// How far a drafter's clock may be ahead of a signer's. A decree from the future would outrank all that follow it.
+const SKEW_MS: u64 = 60_000;
+/// How often the nodes are asked for their pledges before the command gives up.
+const SUMMONSES: u32 = 3;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -30,8 +36,11 @@ pub enum Command {
         /// A new member, as ID@ADDRESS with one of its council ports; as many as the old council had
         #[arg(long = "member", required = true, value_parser = parse_member)]
         members: Vec<Councillor>,
+        /// Go on without this partition's committee. Its last contributions may be lost, and every later answer says so
+        #[arg(long, value_name = "PARTITION")]
+        unpledged: Vec<u32>,
     },
-    /// Check a draft against the network, and add a member group's signature to its decree
+    /// Check a draft against the network, and add a member group's signature to its decree. With a majority, gather the nodes' pledges
     Sign {
         draft: PathBuf,
         /// The file to write, or to add to
@@ -54,28 +63,45 @@ impl Command {
     pub async fn run(self, options: &Options) -> anyhow::Result<()> {
         let (home, output) = (options.home()?, options.output());
         match self {
-            Self::Draft { draft, members } => {
-                Draft::new(&home, last_state(&home, output).await?, members)?.write(&draft)?;
+            Self::Draft { draft, members, unpledged } => {
+                let unpledged = unpledged.into_iter().map(PartitionId).collect();
+                Draft::new(&home, last_state(&home, &unpledged, output).await?, members, unpledged)?.write(&draft)?;
                 output.say("Now each new member stops its node and runs `ledgerline node found FOLDER --draft FILE`.");
             }
             Self::Sign { draft, decree, council_key, key } => {
                 let (draft, key) = (Draft::read(&draft)?, files::read_key(&key).map_err(Failure::bad_input)?);
-                if draft != Draft::new(&home, last_state(&home, output).await?, draft.members.clone())? {
+                let from = last_state(&home, &draft.unpledged, output).await?;
+                if draft
+                    != (Draft {
+                        era: draft.era,
+                        ..Draft::new(&home, from, draft.members.clone(), draft.unpledged.clone())?
+                    })
+                {
                     return Err(Failure::Refused("the draft does not start from the log's last block".into()).into());
+                } else if draft.era <= draft.from.state.era() || draft.era.0 > now_ms() + SKEW_MS {
+                    return Err(Failure::Refused("the draft was made by a clock that is wrong".into()).into());
                 }
+                draft
+                    .unpledged
+                    .iter()
+                    .for_each(|it| output.say(format!("Partition {it} may lose its last contributions.")));
                 draft.members.iter().for_each(|it| output.say(format!("New member: {}@{}", it.id, it.address)));
                 let signatures = draft.sign(&home, council_key, &SigningKey::new(&key), &decree)?;
                 let needed = draft.groups().majority(home.network());
                 output.record(&json!({"signatures": signatures, "needed": needed}));
                 output.say(format!("{signatures} member groups have signed, and {needed} must."));
+                if signatures >= needed {
+                    draft.summon(&home, &decree).await?;
+                    output.say("The committees have pledged themselves to the decree. Give it to the new members.");
+                }
             }
         }
         Ok(())
     }
 }
 
-/// The highest state that any node can prove, if the log has stopped there.
-pub async fn last_state(home: &Home, output: Output) -> Result<Snapshot, Failure> {
+/// The highest state that any node can prove, if the log has stopped there, and all committees but the `unpledged` answer.
+pub async fn last_state(home: &Home, unpledged: &BTreeSet<PartitionId>, output: Output) -> Result<Snapshot, Failure> {
     let hints = [home.client(&anonymous()).follower().everybody(), files::read_hints(&home.hints())].concat();
     let Survey { highest, answered } = survey(home.network().clone(), Endpoint::client(&anonymous()), hints).await;
     let (nodes, seconds) = (highest.state.roster().nodes().len(), age(highest.tip).as_secs());
@@ -84,31 +110,50 @@ pub async fn last_state(home: &Home, output: Output) -> Result<Snapshot, Failure
     } else if age(highest.tip) < STANDSTILL {
         return Err(Failure::Refused(format!("the council made a block {seconds} s ago, so it is not lost")));
     }
+    let silent = &highest.state.short_of_quorum(|id| answered.iter().any(|peer| peer.key == *id)) - unpledged;
     let (height, answered) = (highest.tip.height, answered.len());
     output.record(
         &json!({"height": height, "position": highest.state.position().0, "answered": answered, "nodes": nodes}),
     );
     output
         .say(format!("{answered} of {nodes} nodes answered. The last block is number {height}, and {seconds} s old."));
+    if let Some(partition) = silent.first() {
+        return Err(Failure::Refused(format!(
+            "too few members of partition {partition} answer, and the others may hold later blocks. Start them. If they are \
+             gone for good, draft with --unpledged {partition}"
+        )));
+    }
     Ok(Snapshot::clone(&highest))
 }
 
 /// A decree that lacks its key, with the state that it starts from.
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Draft {
-    pub term: u32,
-    pub members: Vec<Councillor>,
+    era: Era,
+    term: u32,
+    members: Vec<Councillor>,
+    unpledged: BTreeSet<PartitionId>,
     from: Snapshot,
 }
 
 impl Draft {
-    pub fn new(home: &Home, from: Snapshot, members: Vec<Councillor>) -> Result<Self, Failure> {
+    pub fn new(
+        home: &Home,
+        from: Snapshot,
+        members: Vec<Councillor>,
+        unpledged: BTreeSet<PartitionId>,
+    ) -> Result<Self, Failure> {
         let known: BTreeSet<_> = members.iter().filter_map(|it| Some(from.state.roster().node(&it.id)?.id)).collect();
         let size = home.network().council_size();
         if [members.len(), known.len()] != [size; 2] {
             return Err(Failure::BadInput(format!("the new council must be {size} different nodes on the roster")));
         }
-        Ok(Self { term: from.state.council().issued() + 1, members, from })
+        unpledged
+            .iter()
+            .try_for_each(|&partition| from.state.partition(partition).map(drop))
+            .map_err(Failure::bad_input)?;
+        let era = Era(now_ms().max(from.state.era().0 + 1));
+        Ok(Self { era, term: from.state.council().issued() + 1, members, unpledged, from })
     }
 
     /// Those who may sign it.
@@ -118,7 +163,9 @@ impl Draft {
 
     /// The decree that it becomes with a key.
     pub fn decree(&self, key: [u8; 96]) -> Decree {
-        Decree { from: self.from.encode().checkpoint(), term: self.term, members: self.members.clone(), key }
+        let (state, unpledged) = (&self.from.state, self.unpledged.clone());
+        let restart = Restart { era: self.era, ended: state.era(), position: state.position(), unpledged };
+        Decree { from: self.from.encode().checkpoint(), restart, term: self.term, members: self.members.clone(), key }
     }
 
     pub fn read(path: &Path) -> Result<Self, Failure> {
@@ -136,17 +183,36 @@ impl Draft {
         }
         let (from, decree) = (self.from.encode(), self.decree(council_key.0));
         let earlier = path.exists().then(|| files::read::<CertifiedSnapshot>(path)).transpose()?;
-        let mut signatures = match earlier.and_then(|earlier| earlier.decreed) {
-            Some(earlier) if earlier.decree == decree => earlier.signatures,
+        let mut decreed = match earlier.and_then(|earlier| earlier.decreed) {
+            Some(earlier) if earlier.decree == decree => earlier,
             Some(_) => return Err(Failure::BadInput(format!("{} holds another decree", path.display())).into()),
-            None => BTreeMap::new(),
+            None => {
+                let lineage = self.groups().lineage().to_vec();
+                Decreed { decree, signatures: BTreeMap::new(), lineage, pledges: BTreeMap::new() }
+            }
         };
-        signatures.insert(group.public(), group.sign(&decree.digest(home.network())));
-        let (count, lineage) = (signatures.len(), self.groups().lineage().to_vec());
-        files::replace(
-            path,
-            &wire::encode(&CertifiedSnapshot::decreed(from, Decreed { decree, signatures, lineage })),
-        )?;
+        decreed.signatures.insert(group.public(), group.sign(&decreed.decree.digest(home.network())));
+        let count = decreed.signatures.len();
+        files::replace(path, &wire::encode(&CertifiedSnapshot::decreed(from, decreed)))?;
         Ok(count)
+    }
+
+    /// Adds the nodes' pledges to the decree in the file at `path`, which a majority has signed.
+    pub async fn summon(&self, home: &Home, path: &Path) -> anyhow::Result<()> {
+        let mut file: CertifiedSnapshot = files::read(path)?;
+        let decreed =
+            file.decreed.as_mut().ok_or_else(|| Failure::BadInput(format!("{} holds no decree", path.display())))?;
+        let (network, state, mut lacking) = (home.network(), &self.from.state, None);
+        for _ in 0..SUMMONSES {
+            gather_pledges(network, Endpoint::client(&anonymous()), state, decreed).await;
+            lacking = decreed.lacks(network, state).pop_first();
+            if lacking.is_none() {
+                break;
+            }
+        }
+        files::replace(path, &wire::encode(&file))?;
+        let Some(partition) = lacking else { return Ok(()) };
+        let advice = "Start them and sign again, or draft again if they hold later blocks";
+        Err(Failure::Refused(format!("too few members of partition {partition} have pledged. {advice}")).into())
     }
 }

@@ -92,7 +92,8 @@ impl Client {
     /// Saves the state, so that the next client starts from here, and is never shown an older one.
     pub fn remember(&self, cache: &Path) -> Result<(), FileError> {
         let current = self.replica().current();
-        if recall(self.network(), cache).is_some_and(|known| known.tip.height >= current.tip.height) {
+        let reach = |snapshot: &Snapshot| (snapshot.state.era(), snapshot.tip.height);
+        if recall(self.network(), cache).is_some_and(|known| reach(&known) >= reach(&current)) {
             return Ok(());
         }
         files::replace(cache, &wire::encode(&(checksum(self.network(), &current), &*current)))

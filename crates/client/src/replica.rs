@@ -185,7 +185,8 @@ impl Replica {
     fn check(&self, Update { snapshot, mut blocks, .. }: Update, certificates: usize) -> Result<Verified, BadUpdate> {
         let known = self.current();
         let endorsed = |key, digest: &_, endorsement: &_| GroupKey(key).endorsed(digest, endorsement);
-        let snapshot = match snapshot.filter(|certified| certified.height > known.tip.height) {
+        let is_news = |it: &CertifiedSnapshot| it.height > known.tip.height || it.era() > known.state.era();
+        let snapshot = match snapshot.filter(is_news) {
             Some(certified) => Some(certified.verify(&self.network, &known, endorsed).map(|it| (certified, it))?),
             None => None,
         };

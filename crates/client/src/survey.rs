@@ -1,14 +1,14 @@
-//! Finding the end of a log that has stopped, by asking every node.
+//! Finding the end of a log that has stopped, by asking every node, and having them pledge that it is the end.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_ledger::{Network, Snapshot};
+use ledgerline_ledger::{Decreed, Network, Pledge, Snapshot, State, Statement};
 use ledgerline_net::{Endpoint, Peer};
 use tokio::task::JoinSet;
 
-use crate::wire::{self, Follow};
+use crate::wire::{self, Follow, Summon};
 use crate::{Follower, Replica};
 
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -25,7 +25,7 @@ pub struct Survey {
 pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>) -> Survey {
     let follower = Follower::new(Replica::new(network), endpoint, hints);
     loop {
-        let follow = Follow { after: follower.replica().current().tip.height, starting: true };
+        let follow = Follow::beyond(&follower.replica().current(), true);
         let (mut calls, mut answered) = (JoinSet::new(), HashSet::new());
         for peer in follower.everybody() {
             let endpoint = follower.endpoint().clone();
@@ -37,8 +37,23 @@ pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>)
             }
         }
         let highest = follower.replica().current();
-        if highest.tip.height == follow.after || crate::is_fresh(highest.tip) {
+        if (highest.state.era(), highest.tip.height) == (follow.era, follow.after) || crate::is_fresh(highest.tip) {
             return Survey { highest, answered };
         }
     }
+}
+
+/// Asks every node that has not yet pledged itself to a decree, which a majority of the groups has signed, to do so.
+pub async fn gather_pledges(network: &Network, endpoint: Endpoint, from: &State, decreed: &mut Decreed) {
+    let (summon, mut calls) =
+        (Summon { decree: decreed.decree.clone(), signatures: decreed.signatures.clone() }, JoinSet::new());
+    for node in from.roster().nodes().filter(|node| !decreed.pledges.contains_key(&node.id)) {
+        let (endpoint, summon, peer) =
+            (endpoint.clone(), summon.clone(), Peer { key: node.id, address: node.contact.address });
+        calls.spawn(async move { Some((peer.key, wire::call(&endpoint, peer, summon, PATIENCE).await.ok()??)) });
+    }
+    let digest = Pledge(&summon.decree).digest(network);
+    decreed
+        .pledges
+        .extend(calls.join_all().await.into_iter().flatten().filter(|(id, pledge)| id.signed(&digest, pledge)));
 }

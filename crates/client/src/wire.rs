@@ -1,5 +1,6 @@
 //! All that a node can be told or asked, by another node or by a client.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,9 +8,11 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Pouch};
-use ledgerline_committee::{Signature, Verdict};
+use ledgerline_committee::{PublicKey, Signature, Verdict};
 use ledgerline_council::{CertifiedBlock, Letter};
-use ledgerline_ledger::{CertifiedSnapshot, Entry, History, Item, PartitionId, Position, Proved, Tip};
+use ledgerline_ledger::{
+    CertifiedSnapshot, Decree, Entry, Era, History, Item, PartitionId, Position, Proved, Snapshot, Tip,
+};
 use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
@@ -37,6 +40,8 @@ pub enum Message {
     Signed(BatchSignature),
     /// From one worker to another, with shares that leave their committee.
     Pouch(Pouch),
+    /// A state of a later era, for a node that may still follow the council that was replaced.
+    Decreed(CertifiedSnapshot),
 }
 
 /// A member's signature on a batch, for whichever member puts that in the log.
@@ -96,6 +101,8 @@ calls! {
     Testify => Option<Testimony>,
     Inventory => Stocked,
     DialBack => Option<Signature>,
+    Secured => bool,
+    Summon => Option<Signature>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.
@@ -103,6 +110,8 @@ calls! {
 pub struct Follow {
     /// The caller's tip.
     pub after: u64,
+    /// The era of that tip. A node of a later one answers with a snapshot, whatever the heights.
+    pub era: Era,
     /// The caller wants the present state, at once and by the shortest way, and does not care what led to it.
     pub starting: bool,
 }
@@ -110,6 +119,31 @@ pub struct Follow {
 impl Follow {
     /// Two of the council's heartbeats.
     pub const WAIT: Duration = Duration::from_secs(2);
+
+    /// From a caller that knows nothing, and wants the present state.
+    pub const AFRESH: Self = Self { after: 0, era: Era(0), starting: true };
+
+    /// From a caller that has some state.
+    pub fn beyond(known: &Snapshot, starting: bool) -> Self {
+        Self { after: known.tip.height, era: known.state.era(), starting }
+    }
+}
+
+/// Asks whether a node is in an era, and has the log on disk up to a position. It waits up to [`Follow::WAIT`] to get there.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct Secured {
+    pub era: Era,
+    pub position: Position,
+}
+
+/// Asks a node for its [`Pledge`](ledgerline_ledger::Pledge) to a decree.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Summon {
+    /// The decree.
+    pub decree: Decree,
+    /// A majority of the member groups', without which anybody could stop a node.
+    pub signatures: BTreeMap<PublicKey, Signature>,
 }
 
 /// A stretch of the log. None of it is to be believed before [`crate::Replica::verify`].

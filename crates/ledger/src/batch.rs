@@ -40,9 +40,15 @@ pub struct Batch {
 
 impl Statement for Batch {
     const DOMAIN: &'static str = "batch";
+    const IS_OF_AN_ERA: bool = true;
 }
 
 impl Batch {
+    /// What the next batch names as its `previous`, in any era.
+    pub fn head(&self) -> Digest {
+        Digest::of("saved batch", self)
+    }
+
     /// How much it adds.
     pub fn extent(&self) -> Extent {
         let runs = self.uploads.iter().flat_map(|upload| &upload.runs);
@@ -97,6 +103,7 @@ pub struct Holding {
 
 impl Statement for Holding {
     const DOMAIN: &'static str = "holding";
+    const IS_OF_AN_ERA: bool = true;
 }
 
 /// New sharings of some batches, which the signers hold.
@@ -166,4 +173,5 @@ impl Load {
 
 impl Statement for Resharing {
     const DOMAIN: &'static str = "resharing";
+    const IS_OF_AN_ERA: bool = true;
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
@@ -9,6 +10,8 @@ use ledgerline_query::Schema;
 use ledgerline_sharing::Digest;
 
 use crate::Seats;
+
+use crate::Era;
 
 /// The numbers that a cooperative chooses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -104,10 +107,11 @@ impl Parameters {
 }
 
 /// A charter that has been checked, with its hash. Every signature covers that hash, so none is good elsewhere.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Network {
-    charter: Charter,
+    charter: Arc<Charter>,
     id: Digest,
+    pub(crate) era: Era,
 }
 
 impl Network {
@@ -122,7 +126,12 @@ impl Network {
             return Err(CharterError::NoGroups);
         }
         charter.parameters.check_reviewers(BTreeSet::from_iter(&charter.groups).len())?;
-        Ok(Self { id: Digest::of("charter", &charter), charter })
+        Ok(Self { id: Digest::of("charter", &charter), charter: charter.into(), era: Era::default() })
+    }
+
+    /// The same network, for signing and checking what [counts in one era alone](crate::Statement::IS_OF_AN_ERA).
+    pub fn in_era(&self, era: Era) -> Self {
+        Self { era, ..self.clone() }
     }
 
     /// The charter.

@@ -37,6 +37,7 @@ impl Handover {
 
 impl Statement for Handover {
     const DOMAIN: &'static str = "handover";
+    const IS_OF_AN_ERA: bool = true;
 }
 
 /// A partition's committees other than the sitting one.

@@ -50,7 +50,9 @@ pub use bulletin::{Bulletin, CertifiedBulletin, Sitting};
 pub use census::group_cap;
 pub use charter::{Charter, CharterError, CouncilSeat, Network, Parameters};
 pub use cities::Cities;
-pub use council::{Council, Councillor, Decree, Decreed, LastBlock, Motion, Readiness, Rotation, Speech, Term};
+pub use council::{
+    Council, Councillor, Decree, Decreed, Era, LastBlock, Motion, Pledge, Readiness, Restart, Rotation, Speech, Term,
+};
 pub use custody::Custody;
 pub use draw::{Beacon, Reveal, draw, partition_count, refill};
 pub use entry::{Entry, Item, Moment, Position, Rejection};

@@ -80,6 +80,7 @@ pub struct Alarm {
 
 impl Statement for Alarm {
     const DOMAIN: &'static str = "alarm";
+    const IS_OF_AN_ERA: bool = true;
 }
 
 /// The musters and epochs so far.

@@ -10,7 +10,7 @@ use ledgerline_sharing::Digest;
 use crate::handoff::Succession;
 use crate::{
     Accumulator, Attested, Batch, Custody, Extent, Holding, Moment, Network, Position, Ranges, Rejection, Resharing,
-    Span, Statement,
+    Span,
 };
 
 /// Names a partition.
@@ -162,8 +162,8 @@ impl Partition {
         self.custodies_mut().find(|custody| custody.tenure == tenure).ok_or(Rejection::Outdated)
     }
 
-    pub(crate) fn save(&mut self, network: &Network, at: Position, batch: &Batch, by: Seats) -> Result<(), Rejection> {
-        let digest = batch.digest(network);
+    pub(crate) fn save(&mut self, at: Position, batch: &Batch, by: Seats) -> Result<(), Rejection> {
+        let digest = batch.head();
         if digest == self.head {
             return Err(Rejection::Repeated);
         } else if batch.number > self.extent.batches {

@@ -61,6 +61,7 @@ pub struct Opening {
 
 impl Statement for Opening {
     const DOMAIN: &'static str = "opening of a round";
+    const IS_OF_AN_ERA: bool = true;
 }
 
 /// All that a job has opened so far, which is part of its answer. In the log, it outlives the home that opened it.
@@ -76,6 +77,7 @@ pub struct Milestone {
 
 impl Statement for Milestone {
     const DOMAIN: &'static str = "milestone";
+    const IS_OF_AN_ERA: bool = true;
 }
 
 /// An analyst's word that it no longer wants one of its jobs.
@@ -126,4 +128,5 @@ pub struct Outcome {
 
 impl Statement for Outcome {
     const DOMAIN: &'static str = "outcome";
+    const IS_OF_AN_ERA: bool = true;
 }

@@ -11,9 +11,16 @@ pub trait Statement: BorshSerialize {
     /// Keeps a signature on one kind of statement from passing for another.
     const DOMAIN: &'static str;
 
+    /// Whether it speaks of numbers or positions that the log gave out. A decree may give those out again, so a signature on
+    /// such a statement counts only in its own [era](Network::in_era).
+    const IS_OF_AN_ERA: bool = false;
+
     /// What is signed: the statement, its kind and its network.
     fn digest(&self, network: &Network) -> Digest {
-        Digest::of(Self::DOMAIN, &(network.id(), self))
+        match Self::IS_OF_AN_ERA {
+            true => Digest::of(Self::DOMAIN, &(network.id(), network.era, self)),
+            false => Digest::of(Self::DOMAIN, &(network.id(), self)),
+        }
     }
 }
 

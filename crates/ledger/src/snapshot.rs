@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::Digest;
 
-use crate::{Bulletin, Decreed, Moment, Network, State, Statement};
+use crate::{Bulletin, Decreed, Era, Moment, Network, PartitionId, State, Statement};
 
 /// How often a changing state is certified. A client that starts now replays about this much of the log.
 const BUSY_PERIOD_MS: u64 = 4_000;
@@ -98,9 +98,9 @@ pub enum SnapshotError {
     /// Its reader knows of a later decree.
     #[error("the member groups have replaced the council that endorsed this snapshot")]
     Deposed,
-    /// Its reader has blocks that the log no longer has. Going on would quietly undo what they did.
-    #[error("the member groups restarted the log from height {0}, and final blocks beyond that are held here")]
-    Diverged(u64),
+    /// Its decree may drop what a committee has acknowledged.
+    #[error("too few members of partition {0} have pledged themselves to this decree")]
+    NotPledged(PartitionId),
     /// Genuine, but in another format.
     #[error("this version of the program cannot read the snapshot")]
     Unreadable,
@@ -115,6 +115,11 @@ impl CertifiedSnapshot {
     /// What the council signs.
     pub fn checkpoint(&self) -> Checkpoint {
         Checkpoint { height: self.height, snapshot: Digest::of("snapshot", &(self.bulletin, self.state())) }
+    }
+
+    /// The era that it claims to be of.
+    pub fn era(&self) -> Era {
+        self.decreed.as_ref().map_or(Era::default(), |decreed| decreed.decree.restart.era)
     }
 
     /// The hash of its bytes.
@@ -146,12 +151,11 @@ impl CertifiedSnapshot {
         let omits = |decreed: &Decreed| !decreed.lineage.starts_with(known.state.roster().groups().lineage());
         match (self.decreed.as_ref().map(|decreed| &decreed.decree), known.state.council().decree()) {
             (theirs, ours) if theirs == ours => Ok(known.state.council().key(network)),
-            (Some(theirs), ours) if ours.is_none_or(|ours| ours.term < theirs.term) => {
+            (Some(theirs), _) if known.state.era() < theirs.restart.era => {
                 if self.decreed.as_ref().is_some_and(omits) {
                     return Err(SnapshotError::NotDecreed);
                 }
-                let continues = known.tip.height <= theirs.from.height;
-                continues.then_some(theirs.key).ok_or(SnapshotError::Diverged(theirs.from.height))
+                Ok(theirs.key)
             }
             _ => Err(SnapshotError::Deposed),
         }

@@ -52,7 +52,10 @@ impl Parts {
         self.tasks.bench().hear(&from);
         match message {
             Message::Post(entry) => self.relay.pass(self.standing(&from), entry).await,
-            Message::Hello | Message::Pouch(_) => {}
+            Message::Decreed(snapshot) if self.standing(&from) == Standing::Node => {
+                log::hear_decree(self.node.clone(), snapshot).await;
+            }
+            Message::Hello | Message::Pouch(_) | Message::Decreed(_) => {}
             Message::Task(envelope) => self.tasks.deliver(from, envelope, frame),
             Message::Vote(vote) => self.jobs.take_vote(&from, &vote),
             Message::Order(order) => self.jobs.take_order(&from, &order),
@@ -66,6 +69,8 @@ impl Parts {
         match request {
             Request::Follow(call) => answer(call, |call| log::serve_update(&self.node, call)).await,
             Request::Records(call) => answer(call, |call| log::serve_records(self.node.clone(), call)).await,
+            Request::Secured(call) => answer(call, |call| log::serve_secured(&self.node, call)).await,
+            Request::Summon(call) => answer(call, |call| log::pledge(self.node.clone(), call)).await,
             Request::Probe(call) => answer(call, |Probe| async { self.node.health() }).await,
             Request::DialBack(call) => answer(call, |call| reach::dial_back(&self.node, from, call)).await,
             Request::Inventory(call) => answer(call, |call| self.jobs.inventory(call)).await,

@@ -9,14 +9,19 @@
 //! epoch-keys/                                              one for each committee that it is on, and one for the next
 //! leaving                                                  there if its owner wants it relieved of its seats
 //! hints                                                    where other nodes were last seen
-//! decree                                                   only for a member of a council that replaces a lost one
+//! decree                                                   the last replacement of a lost council
+//! pledge                                                   the last decree that it has promised to wait for
 //! lock                                                     held, with its process id, by the node that runs
 //! data/                                                    all that it learns; may be lost or rolled back
 //! ```
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use ledgerline_client::files::{self, FileError};
 use ledgerline_client::wire;
@@ -31,7 +36,20 @@ const FORMAT: &str = "4";
 
 /// The right to run the node of a folder. The kernel takes it back when the process ends, however that happens.
 pub struct Lock {
-    _file: File,
+    file: File,
+}
+
+/// Set for a process whose standard input is its folder's lock.
+const HEIR: &str = "LEDGERLINE_INHERITS_LOCK";
+
+impl Lock {
+    /// Replaces this process with a new run of its command line, which keeps its id and never lets go of the folder.
+    pub(crate) fn start_again(self) -> io::Error {
+        let mut words = std::env::args_os();
+        let name = words.next().unwrap_or_default();
+        let program = std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or_else(|| name.clone().into());
+        Command::new(program).arg0(name).args(words).env(HEIR, "1").stdin(self.file).exec()
+    }
 }
 
 /// Where a node lives.
@@ -85,9 +103,13 @@ impl Folder {
         self.0.join("hints")
     }
 
-    /// May hold the member groups' decree, with the state that it starts from. The node reads it when it starts.
+    /// May hold the member groups' decree, with a state of its era. The node reads it when it starts.
     pub fn decree(&self) -> PathBuf {
         self.0.join("decree")
+    }
+
+    pub(crate) fn pledge(&self) -> PathBuf {
+        self.0.join("pledge")
     }
 
     /// Makes a new node, and returns its name. It keeps an identity key that is there already, as from a backup.
@@ -191,14 +213,17 @@ impl Folder {
     pub(crate) fn try_lock(&self) -> Result<Option<Lock>, FileError> {
         let path = self.0.join("lock");
         let claim = || {
-            let mut file = File::options().write(true).create(true).truncate(false).open(&path)?;
+            let file = match std::env::var_os(HEIR) {
+                Some(_) => io::stdin().as_fd().try_clone_to_owned()?.into(),
+                None => File::options().write(true).create(true).truncate(false).open(&path)?,
+            };
             match file.try_lock() {
                 // One write of a fixed width: a reader never sees half of it, and a full disk has room for it.
-                Ok(()) => file.write_all(format!("{:10}\n", std::process::id()).as_bytes())?,
+                Ok(()) => file.write_all_at(format!("{:10}\n", std::process::id()).as_bytes(), 0)?,
                 Err(TryLockError::WouldBlock) => return Ok(None),
                 Err(TryLockError::Error(error)) => return Err(error),
             }
-            Ok(Some(Lock { _file: file }))
+            Ok(Some(Lock { file }))
         };
         claim().map_err(FileError::at(&path))
     }

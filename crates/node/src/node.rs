@@ -21,6 +21,8 @@ use crate::{Config, Folder, Keyring, seat};
 /// A running node's keys, links and view of the log.
 pub struct Node {
     pub(crate) folder: Folder,
+    /// In the era of its log, which does not change while it runs.
+    pub(crate) network: Arc<Network>,
     pub(crate) config: Config,
     pub(crate) keys: Keyring,
     pub(crate) follower: Follower,
@@ -50,7 +52,7 @@ impl Node {
 
     /// Its network.
     pub fn network(&self) -> &Arc<Network> {
-        self.replica().network()
+        &self.network
     }
 
     /// The log's state, and the ways to wait on it.

@@ -49,6 +49,9 @@ pub enum NodeError {
     /// The log does not take it.
     #[error("the roster does not take this node")]
     NotAdmitted(#[source] Rejection),
+    /// It has to start again, and could not.
+    #[error("the member groups have replaced the council, and the node must be started again")]
+    Decreed,
     /// A bug.
     #[error("a part of the node panicked")]
     Panicked,
@@ -69,13 +72,14 @@ pub async fn found_drafted(folder: &Folder, draft: &Decree) -> Result<GroupKey, 
 }
 
 /// Runs the node of a folder, from whatever the folder's `data` holds, until something fails that it cannot do without.
+/// When it learns of a decree, this process runs its command line afresh.
 pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
     run_tapped(folder, Arc::new(Untapped)).await
 }
 
 /// Does as [`run`], with a tap on the node.
 pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible, NodeError> {
-    let _lock = lock(&folder).await?;
+    let lock = lock(&folder).await?;
     // Every link is a file, and the usual soft limit is lower than the links that strangers alone may hold.
     let most = getrlimit(Resource::Nofile).maximum;
     _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
@@ -121,7 +125,13 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     tasks.spawn(reach::watch(node.clone(), vouch.clone()));
     tasks.spawn(membership::attend(node, vouch));
     while let Some(ended) = tasks.join_next().await {
-        ended.map_err(|_| NodeError::Panicked)??;
+        let ended = ended.map_err(|_| NodeError::Panicked)?;
+        if let Err(NodeError::Decreed) = ended {
+            let error = lock.start_again();
+            tracing::error!(%error, "cannot start again");
+            return Err(NodeError::Decreed);
+        }
+        ended?;
     }
     unreachable!("following the log ends only in an error")
 }
@@ -138,11 +148,12 @@ fn open(folder: Folder, dispatch: Arc<Dispatch>, tap: Arc<dyn Tap>) -> Result<Ar
     let key = &keys.signing;
     let replica = Replica::new(network.clone());
     let log = Log::open(&folder, key.public(), &replica)?;
+    let network = Arc::new(network.in_era(replica.current().state.era()));
     let links = ledgerline_net::Config { upload: config.limits.upload_bytes_a_second(), ..Default::default() };
     let (endpoint, used) = (Endpoint::new(key, links, dispatch), limits::Consumption::recall(&folder.traffic()).into());
     let follower = Follower::new(replica, endpoint, files::read_hints(&folder.hints()));
     let (chamber, reachability) = (Chamber::default(), Default::default());
-    Ok(Arc::new(Node { folder, config, keys, follower, log, chamber, tap, used, reachability }))
+    Ok(Arc::new(Node { folder, network, config, keys, follower, log, chamber, tap, used, reachability }))
 }
 
 async fn lock(folder: &Folder) -> Result<Lock, NodeError> {

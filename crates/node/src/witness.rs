@@ -52,6 +52,7 @@ pub async fn testify(node: &Arc<Node>, intake: &Intake, asked: Testify) -> Optio
 async fn uploads(node: &Node, intake: &Intake, driver: PublicKey, from: u64) -> Option<Value> {
     let recalled = intake.recall(Recall { driver, from }).await?;
     let current = node.replica().current();
+    node.log.is_on_disk().then_some(())?;
     let uploads = recalled.filings.iter().map(|filing @ &Filing { position, .. }| {
         let papers = filing.papers.as_ref().filter(|_| !current.state.exclusions().is_withdrawn(&driver, position));
         let (nonce, tags) =

@@ -36,7 +36,8 @@ export interface Fit {
 /** Uploads that a version leaves out: crates/client/src/analyst/excluded.rs. */
 export type Excluded =
   | { reason: "withdrawn" | "revoked" | "replacement"; pseudonym: string; from: number; through: number }
-  | { reason: "lost"; partition: number; batches: [number, number][] };
+  | { reason: "lost"; partition: number; batches: [number, number][] }
+  | { reason: "decree"; partition: number; after: number };
 
 export type Job =
   | { stage: "unknown" }

@@ -53,11 +53,19 @@ function Asked({ pool, listed, first }: { pool: Pool; listed: Listed; first: boo
 }
 
 function Exclusions({ excluded }: { excluded: Excluded[] }) {
-  const reasons = { withdrawn: t("withdrawn"), revoked: t("revoked"), replacement: t("replacement"), lost: t("lost") };
+  const reasons = {
+    withdrawn: t("withdrawn"),
+    revoked: t("revoked"),
+    replacement: t("replacement"),
+    lost: t("lost"),
+    decree: t("lost"),
+  };
   const describe = (it: Excluded) =>
     it.reason === "lost"
       ? t("Batches {0} of partition {1}", it.batches.map((range) => range.join("–")).join(", "), it.partition)
-      : t("Uploads of {0} at positions {1} to {2}", it.pseudonym.slice(0, 8), it.from, it.through);
+      : it.reason === "decree"
+        ? t("Any uploads of partition {0} that a lost council took after position {1}", it.partition, it.after)
+        : t("Uploads of {0} at positions {1} to {2}", it.pseudonym.slice(0, 8), it.from, it.through);
   return (
     <details>
       <summary>{t("What is excluded")}</summary>

@@ -59,7 +59,12 @@ pub(crate) enum Command {
         shares_only: bool,
     },
     /// Act as the member groups, and replace a council that has lost its quorum for good with running nodes
-    Recover { dir: PathBuf },
+    Recover {
+        dir: PathBuf,
+        /// Go on without this partition's committee. Its last contributions may be lost, and every later answer says so
+        #[arg(long, value_name = "PARTITION")]
+        unpledged: Vec<u32>,
+    },
     /// Stop every node. Their folders stay
     Down { dir: PathBuf },
 }
@@ -96,8 +101,10 @@ impl Command {
                 options.within(PATIENCE, awaited, leave(&Home::open(&dir)?, &index, shares_only)).await??;
                 output.say(format!("{} nodes have handed over their shares.", index.len()));
             }
-            Self::Recover { dir } => {
-                options.within(PATIENCE, awaited, recover::recover(&program, &Home::open(&dir)?, output)).await??;
+            Self::Recover { dir, unpledged } => {
+                options
+                    .within(PATIENCE, awaited, recover::recover(&program, &Home::open(&dir)?, unpledged, output))
+                    .await??;
             }
             Self::Down { dir } => {
                 let nodes = folders(&dir)?;

@@ -2,17 +2,18 @@
 
 use std::path::Path;
 
-use ledgerline_ledger::{Councillor, Snapshot};
+use ledgerline_ledger::{Councillor, PartitionId, Snapshot};
 use ledgerline_node::Folder;
 
 use super::{folders, found, is_running, leave_hints, process};
 use crate::recover::{Draft, last_state};
 use crate::{Failure, Home, Output};
 
-pub async fn recover(program: &Path, home: &Home, output: Output) -> anyhow::Result<()> {
-    let from = last_state(home, output).await?;
+pub async fn recover(program: &Path, home: &Home, unpledged: Vec<u32>, output: Output) -> anyhow::Result<()> {
+    let unpledged = unpledged.into_iter().map(PartitionId).collect();
+    let from = last_state(home, &unpledged, output).await?;
     let (members, seats): (Vec<_>, Vec<_>) = choose(home, &from)?.into_iter().unzip();
-    let (draft, desk) = (Draft::new(home, from, seats)?, tempfile::tempdir_in(home.path())?);
+    let (draft, desk) = (Draft::new(home, from, seats, unpledged)?, tempfile::tempdir_in(home.path())?);
     let (draft_path, decree_path) = (desk.path().join("draft"), desk.path().join("decree"));
     draft.write(&draft_path)?;
 
@@ -23,8 +24,11 @@ pub async fn recover(program: &Path, home: &Home, output: Output) -> anyhow::Res
     for group in (0..founders.len()).filter(|&group| groups.contains(&founders[group])) {
         draft.sign(home, key, &home.key(&format!("group-{group}"))?, &decree_path)?;
     }
-    members.iter().try_for_each(|member| std::fs::copy(&decree_path, member.decree()).map(drop))?;
     leave_hints(home, &members)?;
+    process::start(program, &members).await?;
+    draft.summon(home, &decree_path).await?;
+    process::stop(&members).await;
+    members.iter().try_for_each(|member| std::fs::copy(&decree_path, member.decree()).map(drop))?;
     process::start(program, &members).await?;
     anyhow::ensure!(process::rejoined(&members).await?, "the new council makes no blocks");
     output.say("The log goes on under the new council.");

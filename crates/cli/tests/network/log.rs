@@ -68,7 +68,7 @@ async fn poll<C: Call + Copy, T>(
 
 /// A node's snapshot of `position` or later, and at least two blocks after it.
 async fn snapshot_and_blocks(network: &Cooperative, client: &Client, index: usize, position: Position) -> Update {
-    poll((network, client), index, Follow { after: 0, starting: true }, |update| {
+    poll((network, client), index, Follow::AFRESH, |update| {
         let (_, snapshot) = Replica::new(client.network().clone()).verify(update.clone()).unwrap().snapshot?;
         (snapshot.state.position() >= position && update.blocks.len() >= 2).then_some(update)
     })

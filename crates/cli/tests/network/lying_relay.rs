@@ -37,7 +37,7 @@ impl Truth {
     }
 
     async fn read_more(&mut self, network: &Cooperative, client: &Client) {
-        let follow = Follow { after: self.blocks.len() as u64, starting: false };
+        let follow = Follow::beyond(&self.replica.current(), false);
         let Ok(update) = wire::call(client.follower().endpoint(), peer(network, 0), follow, PATIENCE).await else {
             return;
         };

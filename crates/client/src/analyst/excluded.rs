@@ -5,7 +5,15 @@ use serde_json::{Value, json};
 
 /// An answer's `"excluded"`. Any state that has reached the version gives the same.
 pub fn excluded(state: &State, version: Position) -> Vec<Value> {
-    state.exclusions().of(version).into_iter().map(describe).collect()
+    let restarts = state.council().restarts().iter().filter(|restart| restart.position < version);
+    let unpledged = restarts.flat_map(|restart| {
+        let after = restart.position.0;
+        restart
+            .unpledged
+            .iter()
+            .map(move |partition| json!({"reason": "decree", "partition": partition.0, "after": after}))
+    });
+    state.exclusions().of(version).into_iter().map(describe).chain(unpledged).collect()
 }
 
 fn describe(excluded: Excluded) -> Value {

@@ -126,7 +126,7 @@ impl Client {
 
     /// The council's word for a state that has some record of the public history, and that state.
     async fn certified_beyond(&self, record: u64) -> (Update, Arc<Snapshot>) {
-        let (endpoint, afresh) = (self.follower().endpoint(), Follow { after: 0, starting: true });
+        let (endpoint, afresh) = (self.follower().endpoint(), Follow::AFRESH);
         loop {
             for peer in self.follower().everybody() {
                 if let Ok(log) = wire::call(endpoint, peer, afresh, PATIENCE).await

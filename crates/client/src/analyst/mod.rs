@@ -47,6 +47,9 @@ pub enum Refused {
     /// Its analyst gave it up.
     #[error("its analyst cancelled it")]
     Cancelled,
+    /// A decree dropped the block that admitted it.
+    #[error("the member groups have restarted the log from before its admission; ask again")]
+    Dropped,
     /// The log ended it.
     #[error(transparent)]
     Aborted(Abort),
@@ -145,7 +148,13 @@ impl Client {
     ) -> Result<Answer, Refused> {
         let version = self.admission(job).await?;
         let plan = Plan::new(self.replica().format(Some(version)).schema(), question)?;
+        let era = self.replica().current().state.era();
+        let is_dropped = |now: &Arc<Snapshot>| {
+            now.state.council().restarts().iter().any(|it| it.era > era && it.position < version).then_some(())
+        };
         let answer = tokio::select! {
+            biased;
+            () = self.replica().until(is_dropped) => return Err(Refused::Dropped),
             logged = self.logged_answer(job) => logged?,
             never = self.watch(job, report) => match never {},
         };

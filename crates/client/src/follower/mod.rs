@@ -106,11 +106,14 @@ impl Follower {
             let in_tenure = || began.elapsed() < tenure;
             for peer in shuffled(candidates(&self.replica.current())).into_iter().take_while(|_| in_tenure()) {
                 while in_tenure() && self.upstreams.borrow()[1 - slot] != Some(peer) {
-                    let follow = Follow { after: self.replica.current().tip.height, starting };
+                    let follow = Follow::beyond(&self.replica.current(), starting);
                     let reply = wire::call(&self.endpoint, peer, follow, Follow::WAIT + patience).await;
                     let late = matches!(reply, Err(NoReply::Late));
                     patience = if late { MAX_PATIENCE.min(patience * 2) } else { PATIENCE };
-                    let Some(update) = reply.ok().filter(|update| update.height >= follow.after) else { break };
+                    let is_decreed = |update: &Update| update.snapshot.as_ref().is_some_and(|it| it.era() > follow.era);
+                    let Some(update) = reply.ok().filter(|it| it.height >= follow.after || is_decreed(it)) else {
+                        break;
+                    };
                     if let Err(error) = take(update).await {
                         match error {
                             BadUpdate::Fork(_) => tracing::error!(upstream = %peer.key, %error, "there are two logs"),

@@ -9,7 +9,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{
-    Enrolment, Entry, Exclusion, History, Partition, PartitionId, Position, Rejection, Signed, Snapshot, Withdrawal,
+    Enrolment, Entry, Era, Exclusion, History, Partition, PartitionId, Position, Rejection, Signed, Snapshot,
+    Withdrawal,
 };
 use ledgerline_query::{Trip, TripError};
 use ledgerline_sharing::Seed;
@@ -22,7 +23,9 @@ use super::draft::Draft;
 use super::driver::Tag;
 use super::links::Links;
 use super::receipts::Receipts;
+use super::securing::Securing;
 use super::{Driver, Filing, MAX_ROWS, Recall, Refusal};
+use crate::wire::Secured;
 use crate::{Client, lock, now_ms};
 
 /// The trips that may be on their way to one committee: enough to fill its next batch while it works on the last.
@@ -65,6 +68,7 @@ pub struct Courier {
     client: Client,
     depot: Arc<Depot>,
     windows: Mutex<HashMap<PartitionId, Arc<Semaphore>>>,
+    securing: Securing,
     _watching: JoinSet<()>,
 }
 
@@ -74,16 +78,64 @@ impl Courier {
         let (receipts, mut watching) = (Arc::new(Receipts::new(client.clone())), JoinSet::new());
         watching.spawn(receipts.clone().watch(client.replica().subscribe()));
         let depot = Arc::new(Depot::new(Links::new(client.clone(), enrolment), receipts));
-        Self { client, depot, windows: Mutex::default(), _watching: watching }
+        Self { client, depot, windows: Mutex::default(), securing: Securing::default(), _watching: watching }
     }
 
     /// Saves, all together or not at all, those of `trips` that the driver has not sent before. It waits for as long as the
     /// committee or the log is out of reach. It may be dropped, and tried again from any device, at any moment.
     pub async fn contribute(&self, driver: &mut Driver, trips: Vec<Trip>) -> Result<Receipt, ContributeError> {
+        loop {
+            let era = self.enter(driver);
+            let attempt = async {
+                let receipt = self.have_saved(driver, &trips).await?;
+                self.secure(driver, Secured { era, position: receipt.position }).await;
+                Ok(receipt)
+            };
+            if let Some(outcome) = self.within(era, attempt).await {
+                return outcome;
+            }
+        }
+    }
+
+    /// Withdraws all that the driver has saved, and says whether there was anything. It may then send those trips again.
+    pub async fn withdraw(&self, driver: &mut Driver) -> Result<bool, Rejection> {
+        loop {
+            let era = self.enter(driver);
+            let attempt = async {
+                let had_any = self.have_withdrawn(driver).await?;
+                self.secure(driver, Secured { era, position: self.client.replica().current().state.position() }).await;
+                Ok(had_any)
+            };
+            if let Some(outcome) = self.within(era, attempt).await {
+                return outcome;
+            }
+        }
+    }
+
+    fn enter(&self, driver: &mut Driver) -> Era {
+        let era = self.client.replica().current().state.era();
+        driver.enter(era);
+        era
+    }
+
+    /// Gives work up if a decree ends its era, and so may have dropped what it has done.
+    async fn within<T>(&self, era: Era, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            () = self.client.replica().until(|now| (now.state.era() != era).then_some(())) => None,
+            done = work => Some(done),
+        }
+    }
+
+    async fn secure(&self, driver: &Driver, wanted: Secured) {
+        self.securing.wait(self.client.replica(), &self.depot.links, &driver.pseudonym(), wanted).await;
+    }
+
+    async fn have_saved(&self, driver: &mut Driver, trips: &[Trip]) -> Result<Receipt, ContributeError> {
         let format = self.client.replica().format(None);
         trips.iter().try_for_each(|trip| format.schema().check(trip)).map_err(ContributeError::Trip)?;
         let mut seen = HashSet::new();
-        let trips = trips.into_iter().map(|trip| (driver.tag(&trip), trip));
+        let trips = trips.iter().map(|trip| (driver.tag(trip), trip.clone()));
         let trips: Vec<_> = trips.filter(|(tag, _)| seen.insert(*tag)).collect();
         let (pseudonym, replica) = (driver.pseudonym(), self.client.replica());
         loop {
@@ -108,8 +160,7 @@ impl Courier {
         }
     }
 
-    /// Withdraws all that the driver has saved, and says whether there was anything. It may then send those trips again.
-    pub async fn withdraw(&self, driver: &mut Driver) -> Result<bool, Rejection> {
+    async fn have_withdrawn(&self, driver: &mut Driver) -> Result<bool, Rejection> {
         let (pseudonym, replica, mut had_any) = (driver.pseudonym(), self.client.replica(), false);
         let outcome = loop {
             let partition = replica.until(|current| current.state.partition_of(&pseudonym).ok().cloned()).await;

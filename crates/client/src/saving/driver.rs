@@ -8,7 +8,7 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use ledgerline_committee::{PublicKey, SigningKey};
-use ledgerline_ledger::{Enrolment, Exclusions, Position};
+use ledgerline_ledger::{Enrolment, Era, Exclusions, Position};
 use ledgerline_query::Trip;
 use ledgerline_sharing::{Digest, Prg, Seed};
 
@@ -23,6 +23,8 @@ pub struct Driver {
     pub(super) key: SigningKey,
     pub(super) enrolment: Enrolment,
     tagging: Seed,
+    /// The era in which it has learnt what follows.
+    era: Era,
     /// How many of its uploads it has learnt of.
     uploads: u64,
     /// The link of the last. The chain begins with its pseudonym.
@@ -42,6 +44,7 @@ impl Driver {
             enrolment: enrol(key.public()),
             key,
             tagging,
+            era: Era::default(),
             uploads: 0,
             previous,
             saved: HashMap::new(),
@@ -52,6 +55,14 @@ impl Driver {
     /// Its pseudonym.
     pub fn pseudonym(&self) -> PublicKey {
         self.key.public()
+    }
+
+    /// Forgets what it has learnt in another era, since a decree may have dropped that.
+    pub(super) fn enter(&mut self, era: Era) {
+        if std::mem::replace(&mut self.era, era) != era {
+            (self.uploads, self.previous) = (0, Digest(self.pseudonym().0));
+            (self.saved, self.batches) = Default::default();
+        }
     }
 
     pub(super) fn next_sequence(&self) -> u64 {

@@ -8,6 +8,7 @@ mod driver;
 mod links;
 mod papers;
 mod receipts;
+mod securing;
 #[cfg(test)]
 mod vectors;
 

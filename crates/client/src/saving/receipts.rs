@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Event, History, PartitionId, Position, Record, Upload};
+use ledgerline_ledger::{Era, Event, History, PartitionId, Position, Record, Upload};
 use ledgerline_sharing::Digest;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{OnceCell, broadcast, watch};
@@ -28,7 +28,7 @@ pub(super) struct Taken {
     pub position: Position,
 }
 
-type Fetched = ((PartitionId, u64), Arc<OnceCell<Record>>);
+type Fetched = ((Era, PartitionId, u64), Arc<OnceCell<Record>>);
 
 pub(super) struct Receipts {
     client: Client,
@@ -73,7 +73,7 @@ impl Receipts {
     pub async fn check(&self, partition: PartitionId, index: u64, slot: Slot) -> Option<Taken> {
         let forgotten = self.client.replica().current().state.partition(partition).ok()?.forgotten.count();
         (index >= forgotten).then_some(())?;
-        let cell = self.cell((partition, index));
+        let cell = self.cell((self.client.replica().current().state.era(), partition, index));
         let fetch = || {
             self.fetches.fetch_add(1, Relaxed);
             self.client.record(History::Partition(partition), index)
@@ -83,7 +83,7 @@ impl Receipts {
         Some(Taken { digest: upload.digest, record: index, position: record.position })
     }
 
-    fn cell(&self, place: (PartitionId, u64)) -> Arc<OnceCell<Record>> {
+    fn cell(&self, place: (Era, PartitionId, u64)) -> Arc<OnceCell<Record>> {
         let mut fetched = lock(&self.fetched);
         let known = fetched.iter().position(|entry| entry.0 == place).and_then(|at| fetched.remove(at));
         fetched.truncate(RECORDS_KEPT - 1);

@@ -18,7 +18,7 @@ const VOLLEY: usize = 64;
 impl Flood {
     pub(super) fn as_outsider(self: &Arc<Self>, crowd: usize) -> anyhow::Result<()> {
         let stranger = || Endpoint::client(&fresh_key());
-        let follow = |after| wire::encode(&Request::Follow(Follow { after, starting: false }));
+        let follow = |after| wire::encode(&Request::Follow(Follow { after, starting: false, ..Follow::AFRESH }));
         let (nodes, council) = (self.client.follower().everybody(), self.council_ports()?);
         let slowly = conduit::open_all(&nodes, Flow::Trickle)?;
         for _ in 0..crowd / 2 {
@@ -75,7 +75,11 @@ impl Flood {
     }
 
     async fn replay(self: Arc<Self>, replayer: Endpoint, target: Peer) -> String {
-        let follow = Follow { after: self.client.replica().current().tip.height.saturating_sub(32), starting: false };
+        let follow = Follow {
+            after: self.client.replica().current().tip.height.saturating_sub(32),
+            starting: false,
+            ..Follow::AFRESH
+        };
         match wire::call(&replayer, target, follow, Follow::WAIT * 10).await {
             Ok(update) => {
                 let items = update.blocks.iter().flat_map(|certified| &certified.block.entries);

@@ -1,21 +1,45 @@
 //! The member groups' way back from a council that has lost its quorum for good, and with it its key.
+//!
+//! A decree may drop blocks that no node showed. None of those may hold anything that was acknowledged, so this is one round of
+//! Paxos with the committees for acceptors. A receipt needs the word of 2t+1 members that they have its block on disk. A decree needs
+//! the [`Pledge`] of 2t+1 that they have nothing beyond its start, and will take nothing. One honest member is among both.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_committee::{PublicKey, Signature};
+use ledgerline_committee::{Committee, PublicKey, Signature};
 use ledgerline_sharing::Digest;
 
 use super::{Council, Councillor, LastBlock, Term};
 use crate::clock::Timer;
-use crate::{Checkpoint, Groups, Network, Resolved, Snapshot, SnapshotError, Statement};
+use crate::{Checkpoint, Groups, Network, PartitionId, Position, Resolved, Snapshot, SnapshotError, State, Statement};
+
+/// The log from one decree to the next. The founders' is 0, and any other is the Unix time at which its decree was drafted.
+/// Of two decrees the later prevails.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Era(pub u64);
+
+/// Where a decree cut the log, which the state keeps for good.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Restart {
+    /// The era that it began.
+    pub era: Era,
+    /// The era that it ended.
+    pub ended: Era,
+    /// The last position that it kept. Later ones were given out again.
+    pub position: Position,
+    /// The partitions whose committees did not pledge. What those had acknowledged beyond that position is lost.
+    pub unpledged: BTreeSet<PartitionId>,
+}
 
 /// A new council with a new key, and the state from which it goes on.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Decree {
     /// The state after the highest certified block that could be found.
     pub from: Checkpoint,
-    /// The new term. It comes after every term that the state knows of, which orders decrees too.
+    /// Where that is.
+    pub restart: Restart,
+    /// The new term. It comes after every term that the state knows of.
     pub term: u32,
     /// As many as the charter's founders.
     pub members: Vec<Councillor>,
@@ -26,12 +50,44 @@ pub struct Decree {
 impl Decree {
     /// Names the draft that it was made from, which lacks only the key.
     pub fn draft(&self) -> Digest {
-        Digest::of("draft decree", &(self.from, self.term, &self.members))
+        Digest::of("draft decree", &(self.from, &self.restart, self.term, &self.members))
+    }
+
+    /// Whether a majority of some member groups has signed it.
+    pub fn is_signed(&self, network: &Network, groups: &Groups, signatures: &BTreeMap<PublicKey, Signature>) -> bool {
+        let (digest, members) = (self.digest(network), groups.members(network));
+        let genuine = |(group, signature): (&PublicKey, _)| members.contains(group) && group.signed(&digest, signature);
+        signatures.len() >= groups.majority(network) && signatures.iter().all(genuine)
+    }
+
+    /// Whether it keeps all that a node in some state can have vouched for. Earlier eras were covered by earlier pledges.
+    pub fn keeps(&self, state: &State) -> bool {
+        (state.era(), state.position()) <= (self.restart.ended, self.restart.position)
     }
 }
 
 impl Statement for Decree {
     const DOMAIN: &'static str = "decree";
+}
+
+/// A node's word that a decree [keeps](Decree::keeps) all that it has, and that it will take no more of any earlier era.
+#[derive(Clone, Copy, Debug, BorshSerialize)]
+pub struct Pledge<'a>(pub &'a Decree);
+
+impl Statement for Pledge<'_> {
+    const DOMAIN: &'static str = "pledge";
+}
+
+impl State {
+    /// The partitions that have a committee of which under 2t+1 are `among` some nodes. An incoming committee counts too,
+    /// since it may have taken its seat in blocks that are not known here.
+    pub fn short_of_quorum(&self, among: impl Fn(&PublicKey) -> bool) -> BTreeSet<PartitionId> {
+        let is_short = |it: &Committee| it.members.iter().filter(|member| among(&member.id)).count() < it.quorum();
+        let short = self
+            .partitions()
+            .filter(|it| is_short(&it.committee) || it.incoming().is_some_and(|it| is_short(&it.committee)));
+        short.map(|partition| partition.id).collect()
+    }
 }
 
 /// A decree with member groups' signatures.
@@ -43,24 +99,37 @@ pub struct Decreed {
     pub signatures: BTreeMap<PublicKey, Signature>,
     /// Who the groups were by then: the [`Groups::lineage`] of the state that it starts from.
     pub lineage: Vec<Resolved>,
+    /// By node, each on its [`Pledge`].
+    pub pledges: BTreeMap<PublicKey, Signature>,
 }
 
 impl Decreed {
     /// Checks that a majority of the member groups signed, as its own lineage has them.
     pub(crate) fn verify(&self, network: &Network) -> Result<(), SnapshotError> {
         let groups = Groups::after(network, &self.lineage).ok_or(SnapshotError::NotDecreed)?;
-        let (digest, members) = (self.decree.digest(network), groups.members(network));
-        let genuine = |(group, signature): (&PublicKey, _)| members.contains(group) && group.signed(&digest, signature);
-        let signed = self.signatures.len() >= groups.majority(network) && self.signatures.iter().all(genuine);
-        signed.then_some(()).ok_or(SnapshotError::NotDecreed)
+        self.decree.is_signed(network, &groups, &self.signatures).then_some(()).ok_or(SnapshotError::NotDecreed)
+    }
+
+    /// The partitions of the state that it starts from whose pledges it needs, and lacks.
+    pub fn lacks(&self, network: &Network, from: &State) -> BTreeSet<PartitionId> {
+        let digest = Pledge(&self.decree).digest(network);
+        let has_pledged = |id: &PublicKey| self.pledges.get(id).is_some_and(|pledge| id.signed(&digest, pledge));
+        &from.short_of_quorum(has_pledged) - &self.decree.restart.unpledged
     }
 
     /// Seats the new council. The decree takes the place of one block.
     pub(crate) fn enact(&self, network: &Network, mut snapshot: Snapshot) -> Result<Snapshot, SnapshotError> {
-        let Decree { term: number, ref members, .. } = self.decree;
+        let Decree { term: number, ref members, ref restart, .. } = self.decree;
         let distinct: BTreeSet<_> = members.iter().map(|member| member.id).collect();
-        if number <= snapshot.state.council().issued || [members.len(), distinct.len()] != [network.council_size(); 2] {
+        let is_council = [members.len(), distinct.len()] == [network.council_size(); 2];
+        let is_later = number > snapshot.state.council().issued && restart.era > restart.ended;
+        if !is_council
+            || !is_later
+            || (restart.ended, restart.position) != (snapshot.state.era(), snapshot.state.position())
+        {
             return Err(SnapshotError::NotDecreed);
+        } else if let Some(&partition) = self.lacks(network, &snapshot.state).first() {
+            return Err(SnapshotError::NotPledged(partition));
         }
         snapshot.tip.height += 1;
         let (digest, time_ms) = (self.decree.digest(network), snapshot.tip.moment.time_ms);
@@ -68,11 +137,12 @@ impl Decreed {
         let after = LastBlock { height: snapshot.tip.height, time_ms, digest };
         let term = Term { number, members: members.clone(), after, position: snapshot.state.position(), unfit: 0 };
         // The signatures stay out of the state, since two majorities for one decree must give the same.
-        let council = Council {
+        let mut council = Council {
             step: Timer::default(),
             decree: Some(self.decree.clone()),
             ..snapshot.state.council().seating(term)
         };
+        council.restarts.push(restart.clone());
         snapshot.state.install(council, time_ms);
         Ok(snapshot)
     }

@@ -16,7 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
-pub use self::decree::{Decree, Decreed};
+pub use self::decree::{Decree, Decreed, Era, Pledge, Restart};
 use self::nominate::Lot;
 pub use self::rotation::{Motion, Readiness, Rotation, Speech};
 use crate::clock::Timer;
@@ -63,6 +63,7 @@ pub struct Term {
 pub struct Council {
     sitting: Option<Term>,
     decree: Option<Decree>,
+    restarts: Vec<Restart>,
     lot: Lot,
     /// When a member last had to stand for its seat like any other node, or 0 before the clock has started.
     retired_ms: u64,
@@ -122,6 +123,11 @@ impl Council {
     /// The last time that the member groups replaced a lost council.
     pub fn decree(&self) -> Option<&Decree> {
         self.decree.as_ref()
+    }
+
+    /// Where each decree so far cut the log, earliest first.
+    pub fn restarts(&self) -> &[Restart] {
+        &self.restarts
     }
 
     /// The number of the term that the rotation is about, or was last about.

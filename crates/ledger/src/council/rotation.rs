@@ -88,6 +88,7 @@ pub struct Motion {
 
 impl Statement for Motion {
     const DOMAIN: &'static str = "council motion";
+    const IS_OF_AN_ERA: bool = true;
 }
 
 impl Rotation {
@@ -231,9 +232,9 @@ impl Council {
     }
 
     pub(super) fn seating(&self, term: Term) -> Self {
-        let Self { decree, lot, retired_ms, .. } = self.clone();
+        let Self { decree, restarts, lot, retired_ms, .. } = self.clone();
         let (issued, step) = (term.number, Timer::new(term.after.time_ms));
-        Self { sitting: Some(term), decree, lot, retired_ms, issued, step, ..Self::default() }
+        Self { sitting: Some(term), decree, restarts, lot, retired_ms, issued, step, ..Self::default() }
     }
 }
 

@@ -35,6 +35,7 @@ impl State {
         now: Moment,
         entry: &Entry,
     ) -> Result<Accepted, Rejection> {
+        let network = &network.in_era(self.era());
         let filing = match entry {
             Entry::Node { vouch, contact, reached } => self.add_node(network, now, vouch, contact, reached),
             Entry::Analyst(vouch) => self.add_analyst(network, vouch),
@@ -189,7 +190,7 @@ impl State {
             return Err(Rejection::NotTheSuccessor);
         }
         let signers = attested.verify(network, &partition.committee, partition.committee.quorum())?;
-        partition.save(network, at, batch, signers)?;
+        partition.save(at, batch, signers)?;
         let present = self.present(network, now);
         let counted = self.note_uploads(batch);
         Arc::make_mut(&mut self.jobs).note_contributors(&counted, present);

@@ -15,8 +15,8 @@ use crate::clock::Clock;
 use crate::muster::Musters;
 use crate::split::Growth;
 use crate::{
-    Accumulator, Attested, Cities, Council, Custody, Draw, Exclusions, Extent, History, JobId, Jobs, Moment, Named,
-    Network, Partition, PartitionId, Position, Rejection, Roster, Span, Statement, Volumes,
+    Accumulator, Attested, Cities, Council, Custody, Draw, Era, Exclusions, Extent, History, JobId, Jobs, Moment,
+    Named, Network, Partition, PartitionId, Position, Rejection, Roster, Span, Statement, Volumes,
 };
 
 /// What the log adds up to. A clone shares the large parts, and a change copies only the part that it touches.
@@ -41,6 +41,11 @@ impl State {
     /// The position of the last entry that counted.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// The era of the last decree. A position means something only within its era and those that kept it.
+    pub fn era(&self) -> Era {
+        self.council.restarts().last().map_or(Era::default(), |restart| restart.era)
     }
 
     /// When the state last changed.
@@ -172,6 +177,6 @@ impl State {
     ) -> Result<Position, Rejection> {
         let (version, home) = self.jobs.running(job)?;
         let home = &self.partition(home)?.committee;
-        attested.verify(network, home, home.t() + 1).map(|_| version)
+        attested.verify(&network.in_era(self.era()), home, home.t() + 1).map(|_| version)
     }
 }

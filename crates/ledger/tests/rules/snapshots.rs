@@ -2,7 +2,11 @@ use ledgerline_ledger::*;
 use ledgerline_sharing::Digest;
 
 use crate::fixture::*;
+use crate::jobs::{outcome, weighing};
 use crate::resolutions::resolve;
+
+const QUORUM: &[u8] = &[0, 1, 2];
+const ALL: &[u8] = &[0, 1, 2, 3];
 
 fn tip(time_ms: u64) -> Tip {
     Tip { height: 9, moment: Moment { round: 9, time_ms }, ..Tip::default() }
@@ -24,13 +28,32 @@ fn verify(log: &Log, certified: &CertifiedSnapshot, known: &Snapshot) -> Result<
 }
 
 /// Seats nodes 2 to 5 under the key of ones.
-fn decree(log: &Log, from: &Snapshot, signers: &[(&str, u32)]) -> Decreed {
+fn draft(from: &Snapshot) -> Decree {
     let seat = |index| Councillor { id: key("node", index).public(), address: ([127, 0, 0, 1], 9).into() };
-    let decree =
-        Decree { from: from.encode().checkpoint(), term: 1, members: (2..6).map(seat).collect(), key: [1; 96] };
+    let (ended, position) = (from.state.era(), from.state.position());
+    let restart = Restart { era: Era(ended.0 + 10), ended, position, unpledged: [].into() };
+    Decree { from: from.encode().checkpoint(), restart, term: 1, members: (2..6).map(seat).collect(), key: [1; 96] }
+}
+
+/// With the pledges of the first partition's members in some seats.
+fn signed(log: &Log, decree: Decree, signers: &[(&str, u32)], seats: &[u8]) -> Decreed {
     let sign = |&(kind, index)| (key(kind, index).public(), key(kind, index).sign(&decree.digest(&log.network)));
-    let lineage = from.state.roster().groups().lineage().to_vec();
-    Decreed { signatures: signers.iter().map(sign).collect(), decree, lineage }
+    let members = seats.iter().map(|&seat| log.member(FIRST, seat));
+    let pledges = members.map(|member| (member.public(), member.sign(&Pledge(&decree).digest(&log.network)))).collect();
+    let lineage = log.state.roster().groups().lineage().to_vec();
+    Decreed { signatures: signers.iter().map(sign).collect(), decree, lineage, pledges }
+}
+
+fn decree(log: &Log, from: &Snapshot, signers: &[(&str, u32)]) -> Decreed {
+    signed(log, draft(from), signers, QUORUM)
+}
+
+/// Has the groups restart the log from an earlier state.
+fn restart_from(log: &mut Log, state: State) {
+    let last = Snapshot { tip: tip(log.now.time_ms), state };
+    log.state =
+        verify(log, &CertifiedSnapshot::decreed(last.encode(), decree(log, &last, &MAJORITY)), &last).unwrap().state;
+    log.network = log.network.in_era(log.state.era());
 }
 
 const MAJORITY: [(&str, u32); 3] = [("group", 0), ("group", 1), ("group", 2)];
@@ -92,7 +115,7 @@ fn a_decree_counts_the_groups_that_were_admitted_and_not_those_that_were_expelle
 }
 
 #[test]
-fn after_a_decree_the_old_key_counts_for_nothing_and_no_final_block_is_quietly_undone() {
+fn after_a_decree_the_old_key_counts_for_nothing_however_far_it_had_come() {
     let log = Log::founded(6, 0);
     let last = Snapshot { tip: tip(1), state: log.state.clone() };
     let decreed = decree(&log, &last, &MAJORITY);
@@ -102,10 +125,79 @@ fn after_a_decree_the_old_key_counts_for_nothing_and_no_final_block_is_quietly_u
     for known in [&Snapshot::default(), &last, &next] {
         assert_eq!(verify(&log, &later, known), Ok(at(20, &next)));
     }
-    assert_eq!(verify(&log, &later, &at(10, &last)), Err(SnapshotError::Diverged(9)));
+    assert_eq!(verify(&log, &later, &at(30, &last)), Ok(at(20, &next)));
     assert_eq!(verify(&log, &endorsed(&log, &at(20, &last), [0; 96], None), &next), Err(SnapshotError::Deposed));
     let old_key = endorsed(&log, &at(20, &next), [0; 96], Some(&decreed));
     assert_eq!(verify(&log, &old_key, &next), Err(SnapshotError::NotEndorsed));
+}
+
+#[test]
+fn a_decree_needs_a_quorums_pledges_unless_it_says_that_it_has_none() {
+    let log = Log::founded(6, 0);
+    let last = Snapshot { tip: tip(1), state: log.state.clone() };
+    let obey = |decreed| verify(&log, &CertifiedSnapshot::decreed(last.encode(), decreed), &last);
+    assert_eq!(obey(signed(&log, draft(&last), &MAJORITY, &[0, 1])), Err(SnapshotError::NotPledged(FIRST)));
+
+    let rival = Decree { key: [2; 96], ..draft(&last) };
+    let borrowed = Decreed { pledges: decree(&log, &last, &MAJORITY).pledges, ..signed(&log, rival, &MAJORITY, &[]) };
+    assert_eq!(obey(borrowed), Err(SnapshotError::NotPledged(FIRST)));
+
+    let mut frank = draft(&last);
+    frank.restart.unpledged.insert(FIRST);
+    let next = obey(signed(&log, frank.clone(), &MAJORITY, &[])).unwrap();
+    assert_eq!(next.state.council().restarts(), [frank.restart]);
+}
+
+#[test]
+fn a_decree_keeps_only_the_states_that_are_not_beyond_its_own() {
+    let mut log = Log::founded(6, 0);
+    let (before, decree) = (log.state.clone(), draft(&Snapshot { tip: tip(1), state: log.state.clone() }));
+    log.save(0..1, QUORUM);
+    assert!(decree.keeps(&State::default()) && decree.keeps(&before) && !decree.keeps(&log.state));
+    restart_from(&mut log, before);
+    assert!(!decree.keeps(&log.state), "it would undo another decree");
+}
+
+#[test]
+fn nothing_that_a_committee_signed_before_a_decree_counts_after_it() {
+    let mut log = Log::founded(6, 0);
+    log.save(0..1, QUORUM);
+    let entries = |log: &Log| {
+        let loads = vec![Load { batches: (0..1).into(), transcripts: Digest::default() }];
+        let resharing =
+            Resharing { partition: FIRST, tenure: 0, previous: Position(0), loads, passed_over: Seats::default() };
+        let as_of = log.state.position();
+        let holding = Holding { partition: FIRST, tenure: 0, as_of, batches: 1, missing: Ranges::default() };
+        [
+            Entry::Batch(log.attest(FIRST, QUORUM, log.batch(1..2))),
+            Entry::Resharing(log.attest(FIRST, ALL, resharing)),
+            Entry::Holding(Signed::new(&log.network, &log.member(FIRST, 3), holding)),
+        ]
+    };
+    let (old, state) = (entries(&log), log.state.clone());
+    restart_from(&mut log, state);
+    let restarted = log.state.clone();
+    for (old, new) in old.iter().zip(entries(&log)) {
+        log.state = restarted.clone();
+        assert_eq!(log.apply(old), Err(Rejection::BadSignature));
+        log.apply(&new).unwrap();
+    }
+}
+
+#[test]
+fn an_outcome_from_before_a_decree_does_not_count_for_other_trips_at_the_same_position() {
+    let mut log = Log::founded(6, 0);
+    let (before, request) = (log.state.clone(), weighing(&log, 0, None, 0));
+    let (job, request) = (request.id(&log.network), Entry::Job(request));
+    log.save(0..1, QUORUM);
+    let admitted = log.apply(&request).unwrap();
+    let old = Entry::Outcome(log.attest(FIRST, QUORUM, outcome(&log, job)));
+
+    restart_from(&mut log, before);
+    log.save(1..3, QUORUM);
+    assert_eq!(log.apply(&request), Ok(admitted));
+    assert_eq!(log.apply(&old), Err(Rejection::BadSignature));
+    log.apply(&Entry::Outcome(log.attest(FIRST, QUORUM, outcome(&log, job)))).unwrap();
 }
 
 #[test]

@@ -31,8 +31,12 @@ pub async fn run(node: Arc<Node>) -> Result<(), NodeError> {
         return Err(Error::Crashed.into());
     }
     let (mut states, mut secured) = (node.replica().watch(), node.log.secured.subscribe());
-    let mut usher = Usher::default();
+    let (mut usher, mut pledged) = (Usher::default(), node.log.pledged.subscribe());
     loop {
+        if pledged.borrow_and_update().is_some() {
+            usher.resign(&node).await;
+            return std::future::pending().await;
+        }
         let current = states.borrow_and_update().clone();
         usher.change_seats(&node, &current).await;
         usher.rotate(&node, &current).await;
@@ -42,6 +46,7 @@ pub async fn run(node: Arc<Node>) -> Result<(), NodeError> {
         tokio::select! {
             _ = states.changed() => {}
             _ = secured.changed() => {}
+            _ = pledged.changed() => {}
             Some(ended) = usher.feed.join_next() => {
                 ended.map_err(|_| NodeError::Panicked)?;
                 usher.fail(&node, Error::Crashed.into()).await;
@@ -166,6 +171,15 @@ impl Usher {
             blocking(move || erase(&node, |term| term == failed)).await;
         }
         self.sit(node, &current).await;
+    }
+
+    /// A node that has pledged itself to a decree votes no more under the old key.
+    async fn resign(&mut self, node: &Node) {
+        self.feed.shutdown().await;
+        self.duties.shutdown().await;
+        self.dismiss().await;
+        self.outgoing = lock(&node.chamber.sitting).take();
+        self.dismiss().await;
     }
 
     async fn dismiss(&mut self) {

@@ -105,10 +105,7 @@ impl SumChunk {
 
     /// The sharings that the store has of the chunk's batches, if it has one of each.
     fn held(&self) -> Option<(Input, Vec<BatchId>)> {
-        let mut ids = Vec::new();
-        for range in self.cut.batches.as_slice() {
-            ids.extend(self.seat.store.batches(range.clone()).ok()?.into_iter().map(|held| held.id));
-        }
+        let ids = self.seat.sharings(&self.cut.batches).ok()?;
         let name = Digest::of("sharings of a chunk", &Vec::from_iter(ids.iter().map(|id| id.name)));
         ids.iter().map(|id| id.sequence).eq(self.cut.batches.iter()).then_some((Input { slot: 0, name }, ids))
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_client::wire::Records;
-use ledgerline_ledger::{Accumulator, Proved, Record, Tree};
+use ledgerline_ledger::{Accumulator, Position, Proved, Record, Tree};
 
 use super::frames::Frames;
 
@@ -35,6 +35,18 @@ impl Book {
             Page::Record(record) => tree.push(record.leaf()),
         })?;
         Ok(Self { path: path.into(), pages, tree, unsynced: true })
+    }
+
+    /// Drops the records after a position from a book that is not open.
+    pub fn cut(path: &Path, after: Position) -> io::Result<()> {
+        let (mut pages, mut kept) = (0, None);
+        let mut frames = Frames::open(path, |page| {
+            if matches!(page, Page::Record(record) if record.position > after) {
+                kept.get_or_insert(pages);
+            }
+            pages += 1;
+        })?;
+        frames.truncate(kept.unwrap_or(pages))
     }
 
     /// The index of the next record.

@@ -47,6 +47,28 @@ impl Frames {
         self.read_at(index.checked_sub(1).map_or(0, |previous| self.ends[previous])).map(|(value, _)| value)
     }
 
+    /// Replaces a file with one of these values, in one step, and waits for the disk.
+    pub fn replace<T: BorshSerialize>(path: &Path, values: &[T]) -> io::Result<Self> {
+        let draft = path.with_extension("draft");
+        let file = File::options().read(true).write(true).create(true).truncate(true).open(&draft)?;
+        let mut frames = Self { file, ends: Vec::new() };
+        values.iter().try_for_each(|value| frames.append(value))?;
+        frames.sync()?;
+        std::fs::rename(draft, path)?;
+        path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all()).map(|()| frames)
+    }
+
+    /// Waits until all that was appended is on disk.
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    /// Keeps only the first so many values, and waits for the disk.
+    pub fn truncate(&mut self, count: usize) -> io::Result<()> {
+        self.ends.truncate(count);
+        self.file.set_len(self.end()).and_then(|()| self.sync())
+    }
+
     pub fn clear(&mut self) -> io::Result<()> {
         self.ends.clear();
         self.file.set_len(0)

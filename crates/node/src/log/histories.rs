@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use ledgerline_client::wire::Records;
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Custody, History, Network, PartitionId, Proved, Record, State, Volumes};
+use ledgerline_ledger::{Custody, History, Network, PartitionId, Position, Proved, Record, State, Volumes};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -222,6 +222,19 @@ impl Histories {
         let is_at_stake = !kept.contains(&source) && self.folder.join(source.file_name()).exists();
         let is_copied = || self.with_book(heir, |book| Ok(book.end() >= common)) == Some(true);
         (is_at_stake && !(is_copied() && self.sync_file(heir).is_ok())).then_some(source)
+    }
+
+    /// Drops the records after a position from every book on disk.
+    pub fn cut(&self, after: Position) -> io::Result<()> {
+        let mut books = lock(&self.books);
+        books.clear();
+        for file in fs::read_dir(&self.folder)? {
+            let file = file?;
+            if file.file_name().to_str().is_some_and(|name| name.starts_with(PREFIX) || name.starts_with(VOLUME)) {
+                Book::cut(&file.path(), after)?;
+            }
+        }
+        Ok(())
     }
 
     /// Deletes every other book of a partition, also those from before a restart. One that was forked stays until its

@@ -2,8 +2,12 @@
 //!
 //! The disk holds the last certified snapshot, the blocks since, and some histories. All of it is checked when it is read
 //! and can be had again from other nodes, so a disk that is full, damaged or old costs time and nothing else.
+//!
+//! If the council is lost, these disks are all that is left of the log. So a block with entries is on disk before the rest of
+//! the node sees it, and signs, replaces or erases anything for its sake.
 
 mod book;
+mod decrees;
 mod follow;
 mod frames;
 mod histories;
@@ -15,21 +19,24 @@ mod volumes;
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use ledgerline_client::files::{self, FileError};
 use ledgerline_client::wire::{self, Update};
-use ledgerline_client::{BadUpdate, Replica, Step};
+use ledgerline_client::{BadUpdate, Replica, Step, Verified};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::CertifiedBlock;
-use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, State};
+use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, Decree, State};
 use tokio::sync::{Notify, Semaphore, watch};
 
+pub(crate) use self::decrees::{hear_decree, pledge};
 use self::frames::Frames;
 use self::histories::{Histories, Title};
-pub(crate) use self::serve::{serve_records, serve_update};
+pub(crate) use self::serve::{serve_records, serve_secured, serve_update};
 use self::snapshots::Candidates;
 use self::tail::Tail;
 use crate::{Folder, Node, NodeError, lock};
@@ -40,15 +47,23 @@ const READERS: usize = 2;
 /// What a node keeps of the log, besides the state.
 pub(crate) struct Log {
     me: PublicKey,
-    snapshot_path: PathBuf,
+    folder: Folder,
     /// Held by whoever moves the replica.
     writer: Mutex<Writer>,
+    /// Held while the snapshot is written. It is taken after `writer`.
+    saving: Mutex<()>,
+    /// Whether the disk has all that the replica has. After a failure it is false until the next snapshot is saved.
+    is_on_disk: AtomicBool,
     tail: Mutex<Tail>,
     unsaved: Notify,
     /// The latest snapshot that is due for the council's endorsement.
     due: watch::Sender<Option<Checkpoint>>,
     /// The height of the latest snapshot that is known to have reached the disk.
     pub secured: watch::Sender<u64>,
+    /// A decree that is not yet in force here, to which this node has pledged itself. It changes under `writer`.
+    pub pledged: watch::Sender<Option<Decree>>,
+    /// Told when the folder has a decree that the running node has not obeyed.
+    superseded: Notify,
     readers: Arc<Semaphore>,
     pub histories: Histories,
 }
@@ -59,38 +74,41 @@ struct Writer {
     candidates: Candidates,
 }
 
+fn path(node: &Folder, name: &str) -> PathBuf {
+    node.data().join("log").join(name)
+}
+
 impl Log {
     /// Brings `replica` as far as the disk allows.
     pub fn open(node: &Folder, me: PublicKey, replica: &Replica) -> Result<Self, FileError> {
-        let folder = node.data().join("log");
+        let (folder, blocks_path, mut blocks) = (node.data().join("log"), path(node, "blocks"), Vec::new());
         std::fs::create_dir_all(&folder).map_err(FileError::at(&folder))?;
-        let (snapshot_path, blocks_path) = (folder.join("snapshot"), folder.join("blocks"));
-        let (snapshot, mut blocks) = (files::read(&snapshot_path).ok(), Vec::new());
-        let mut frames = Frames::open(&blocks_path, |block| blocks.push(block)).map_err(FileError::at(&blocks_path))?;
-        frames.clear().map_err(FileError::at(&blocks_path))?;
-
-        let writer = Mutex::new(Writer { blocks: frames, candidates: Candidates::default() });
+        let frames = Frames::open(&blocks_path, |block| blocks.push(block)).map_err(FileError::at(&blocks_path))?;
+        folder.ancestors().skip(1).take(2).for_each(|above| _ = File::open(above).and_then(|above| above.sync_all()));
         let log = Self {
             me,
-            snapshot_path,
-            writer,
+            folder: node.clone(),
+            writer: Mutex::new(Writer { blocks: frames, candidates: Candidates::default() }),
+            saving: Mutex::default(),
+            is_on_disk: false.into(),
             tail: Mutex::default(),
             unsaved: Notify::new(),
             due: watch::Sender::default(),
             secured: watch::Sender::default(),
+            pledged: watch::Sender::default(),
+            superseded: Notify::new(),
             readers: Arc::new(Semaphore::new(READERS)),
-            histories: Histories::new(folder),
+            histories: Histories::new(folder.clone()),
         };
+        let snapshot = files::read(&path(node, "snapshot")).ok();
         for update in [Update { snapshot, ..Update::default() }, Update { blocks, ..Update::default() }] {
-            if let Err(error) = log.take(replica, update) {
-                tracing::warn!(%error, "part of the log on disk is unusable, and will be fetched again");
+            match replica.verify(update) {
+                Ok(verified) => log.advance(&mut lock(&log.writer), replica, verified),
+                Err(error) => tracing::warn!(%error, "part of the log on disk is unusable, and will be fetched again"),
             }
         }
-        if let Err(error) =
-            log.take(replica, Update { snapshot: files::read(&node.decree()).ok(), ..Update::default() })
-        {
-            tracing::error!(%error, "the decree in this node's folder cannot be obeyed");
-        }
+        decrees::obey(&log, replica).map_err(FileError::at(&folder))?;
+        log.note(log.write_snapshot().and_then(|()| log.rewrite_blocks(&mut lock(&log.writer))));
         Ok(log)
     }
 
@@ -99,16 +117,33 @@ impl Log {
         lock(&self.tail).snapshot()
     }
 
+    /// Whether every state that has been read from the replica would survive a power cut.
+    pub fn is_on_disk(&self) -> bool {
+        self.is_on_disk.load(Ordering::SeqCst)
+    }
+
     /// Verifies what another node sent, and applies what is new in it.
     fn take(&self, replica: &Replica, update: Update) -> Result<(), BadUpdate> {
         let mut writer = lock(&self.writer);
-        let verified = replica.verify(update)?;
-        if let Some((certified, snapshot)) = verified.snapshot {
+        let mut verified = replica.verify(update)?;
+        if let Some((decreed, _)) = verified.snapshot.as_ref().filter(|it| it.0.era() > replica.current().state.era()) {
+            decrees::keep(self, decreed);
+            return Ok(());
+        } else if let Some(decree) = &*self.pledged.borrow() {
+            // It may still come as far as the decree's own start, whose records others may need.
+            let is_kept =
+                |height| height <= decree.from.height && replica.current().state.era() == decree.restart.ended;
+            verified.snapshot.take_if(|(snapshot, _)| !is_kept(snapshot.height));
+            verified.blocks.retain(|certified| is_kept(certified.block.header.height));
+        }
+        if let Some((certified, snapshot)) = verified.snapshot.take() {
             tracing::info!(height = snapshot.tip.height, position = %snapshot.state.position(), "starting from a snapshot");
-            self.rest_on(certified);
+            lock(&self.tail).rest_on(certified);
+            self.note(self.write_snapshot().and_then(|()| self.rewrite_blocks(&mut writer)));
             replica.publish(snapshot.into());
         }
-        verified.blocks.into_iter().for_each(|block| self.apply(&mut writer, replica, block));
+        self.write_blocks(&mut writer, &verified.blocks);
+        self.advance(&mut writer, replica, verified);
         Ok(())
     }
 
@@ -116,26 +151,59 @@ impl Log {
     pub fn take_final(&self, replica: &Replica, term: u32, block: CertifiedBlock) {
         let mut writer = lock(&self.writer);
         let current = replica.current();
-        if current.state.council().term() == term && current.tip.height + 1 == block.block.header.height {
-            match replica.expects(&block.block.header) {
-                Ok(()) => self.apply(&mut writer, replica, block),
-                Err(error) => tracing::error!(%error, "there are two logs"),
-            }
+        let is_next = current.state.council().term() == term && current.tip.height + 1 == block.block.header.height;
+        if !is_next || self.pledged.borrow().is_some() {
+            return;
+        } else if let Err(error) = replica.expects(&block.block.header) {
+            return tracing::error!(%error, "there are two logs");
         }
+        self.write_blocks(&mut writer, std::slice::from_ref(&block));
+        self.apply(&mut writer, replica, block);
+    }
+
+    fn advance(&self, writer: &mut Writer, replica: &Replica, Verified { snapshot, blocks }: Verified) {
+        if let Some((certified, snapshot)) = snapshot {
+            lock(&self.tail).rest_on(certified);
+            replica.publish(snapshot.into());
+        }
+        blocks.into_iter().for_each(|block| self.apply(writer, replica, block));
     }
 
     fn apply(&self, writer: &mut Writer, replica: &Replica, block: CertifiedBlock) {
         let (previous, step) = (replica.current().tip, replica.step(&block.block));
         self.file(replica, &step);
-        if let Err(error) = writer.blocks.append(&block) {
-            tracing::warn!(%error, "cannot write a block");
-        }
         lock(&self.tail).push(block);
         let certified = writer.candidates.endorse(replica, &step.endorsements);
         let due = step.reached.is_due(previous).then(|| writer.candidates.add(&step.reached));
         replica.publish(step);
         certified.into_iter().for_each(|certified| self.rest_on(certified));
         due.into_iter().for_each(|due| _ = self.due.send_replace(Some(due)));
+    }
+
+    /// Waits for the disk, unless the blocks are all empty.
+    fn write_blocks(&self, writer: &mut Writer, blocks: &[CertifiedBlock]) {
+        if self.is_on_disk() {
+            let has_entries = blocks.iter().any(|certified| !certified.block.entries.is_empty());
+            let written = blocks.iter().try_for_each(|block| writer.blocks.append(block));
+            self.note(written.and_then(|()| if has_entries { writer.blocks.sync() } else { Ok(()) }));
+        }
+    }
+
+    /// Lets go of the blocks that the snapshot on disk stands in for, and makes up for any that could not be written.
+    fn rewrite_blocks(&self, writer: &mut Writer) -> io::Result<()> {
+        let (tail, secured) = (lock(&self.tail), *self.secured.borrow());
+        if !tail.reaches_back_to(secured) {
+            return Err(io::Error::other("the snapshot on disk is too old"));
+        }
+        let later = Vec::from_iter(tail.after(secured).cloned());
+        drop(tail);
+        Frames::replace(&path(&self.folder, "blocks"), &later).map(|frames| writer.blocks = frames)
+    }
+
+    /// Takes note of how a write went that was to bring the disk level with the replica. The caller holds `writer`.
+    fn note(&self, written: io::Result<()>) {
+        let written = written.inspect_err(|error| tracing::warn!(%error, "cannot write the log"));
+        self.is_on_disk.store(written.is_ok(), Ordering::SeqCst);
     }
 
     fn file(&self, replica: &Replica, step: &Step) {
@@ -158,27 +226,33 @@ impl Log {
         self.unsaved.notify_one();
     }
 
-    /// Writes the last snapshot, and lets go of the blocks before it. It waits for the disk only if `durably`.
-    fn save_snapshot(&self, durably: bool) -> io::Result<()> {
+    /// Writes the last snapshot, and lets go of the blocks before it.
+    fn save_snapshot(&self) -> io::Result<()> {
+        self.write_snapshot()?;
+        let mut writer = lock(&self.writer);
+        // If a later snapshot has come meanwhile, the blocks are left until that is written.
+        if lock(&self.tail).reaches_back_to(*self.secured.borrow()) {
+            self.note(self.rewrite_blocks(&mut writer));
+        }
+        Ok(())
+    }
+
+    fn write_snapshot(&self) -> io::Result<()> {
+        let _saving = lock(&self.saving);
         let Some(snapshot) = lock(&self.tail).snapshot() else { return Ok(()) };
         // The records must be safe before the blocks that they came from are gone.
         self.histories.sync()?;
-        if durably {
-            files::replace_durably(&self.snapshot_path, &wire::encode(&*snapshot))?;
-            self.secured.send_replace(snapshot.height);
-        } else {
-            files::replace(&self.snapshot_path, &wire::encode(&*snapshot)).map_err(|error| error.source)?;
-        }
-        let mut writer = lock(&self.writer);
-        let later: Vec<_> = lock(&self.tail).after(snapshot.height).cloned().collect();
-        writer.blocks.clear()?;
-        later.iter().try_for_each(|block| writer.blocks.append(block))
+        files::replace_durably(&path(&self.folder, "snapshot"), &wire::encode(&*snapshot))?;
+        self.secured.send_replace(snapshot.height);
+        Ok(())
     }
 }
 
-/// Follows the log, and keeps the disk in step with it, for ever.
+/// Follows the log, and keeps the disk in step with it, until a decree supersedes it.
 pub(crate) async fn run(node: Arc<Node>) -> Result<(), NodeError> {
     tokio::select! {
+        () = node.log.superseded.notified() => Err(NodeError::Decreed),
+        never = decrees::proclaim(&node) => match never {},
         never = follow::follow(&node) => match never {},
         never = follow::endorse_snapshots(&node) => match never {},
         never = follow::prompt_draws(&node) => match never {},

@@ -2,18 +2,25 @@
 
 use std::sync::Arc;
 
-use ledgerline_client::wire::{Follow, Records, Update};
+use ledgerline_client::wire::{Follow, Records, Secured, Update};
 use ledgerline_ledger::Proved;
 
 use super::histories::Title;
 use crate::{Node, blocking, lock};
 
 pub async fn serve_update(node: &Node, follow: Follow) -> Update {
-    if !follow.starting {
+    if !follow.starting && follow.era == node.replica().current().state.era() {
         let news = node.replica().until(|current| (current.tip.height > follow.after).then_some(()));
         _ = tokio::time::timeout(Follow::WAIT, news).await;
     }
     lock(&node.log.tail).update(follow)
+}
+
+pub async fn serve_secured(node: &Node, Secured { era, position }: Secured) -> bool {
+    let reached = node.replica().until(|now| (now.state.position() >= position).then_some(()));
+    node.replica().current().state.era() == era
+        && tokio::time::timeout(Follow::WAIT, reached).await.is_ok()
+        && node.log.is_on_disk()
 }
 
 pub async fn serve_records(node: Arc<Node>, request: Records) -> Vec<Proved> {

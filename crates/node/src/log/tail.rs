@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_client::wire::{Follow, Update};
 use ledgerline_council::CertifiedBlock;
-use ledgerline_ledger::CertifiedSnapshot;
+use ledgerline_ledger::{CertifiedSnapshot, Era};
 
 /// How much is kept from before the snapshot, so that a follower that is a little late need not jump.
 const SPARE_BYTES: usize = 1 << 20;
@@ -46,13 +46,17 @@ impl Tail {
     /// Takes a newer snapshot, which is under the same decree as the last unless it has its own.
     pub fn rest_on(&mut self, mut snapshot: CertifiedSnapshot) {
         snapshot.decreed = snapshot.decreed.or_else(|| self.snapshot.as_ref()?.decreed.clone());
-        if self.blocks.back().is_some_and(|last| height(last) < snapshot.height) {
+        if snapshot.era() != self.era() || self.blocks.back().is_some_and(|last| height(last) < snapshot.height) {
             self.blocks.clear();
         }
         let covered = self.blocks.partition_point(|block| height(block) <= snapshot.height);
         let spare = within(SPARE_BYTES, self.blocks.range(..covered).rev()).take(SPARE_BLOCKS).count();
         self.blocks.drain(..covered - spare);
         self.snapshot = Some(Arc::new(snapshot));
+    }
+
+    fn era(&self) -> Era {
+        self.snapshot.as_ref().map_or(Era::default(), |snapshot| snapshot.era())
     }
 
     pub fn snapshot(&self) -> Option<Arc<CertifiedSnapshot>> {
@@ -63,7 +67,17 @@ impl Tail {
         self.blocks.range(self.blocks.partition_point(|block| height(block) <= after)..)
     }
 
-    pub fn update(&self, Follow { after, starting }: Follow) -> Update {
+    /// Whether it has every block after a height.
+    pub fn reaches_back_to(&self, after: u64) -> bool {
+        self.blocks.front().map(|first| height(first) - 1).or(self.snapshot.as_ref().map(|it| it.height)) <= Some(after)
+    }
+
+    pub fn update(&self, Follow { after, era, starting }: Follow) -> Update {
+        if era > self.era() {
+            return Update::default();
+        }
+        // Heights of an earlier era mean nothing in this one.
+        let (after, starting) = if era < self.era() { (0, true) } else { (after, starting) };
         let can_replay = self.blocks.front().is_some_and(|first| height(first) - 1 <= after);
         let snapshot = self.snapshot.as_deref().filter(|snapshot| snapshot.height > after && (starting || !can_replay));
         let after = snapshot.map_or(after, |snapshot| snapshot.height);

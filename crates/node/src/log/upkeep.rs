@@ -7,7 +7,7 @@ use ledgerline_client::is_fresh;
 use ledgerline_ledger::{History, Snapshot};
 
 use super::histories::Title;
-use crate::{Node, blocking, council};
+use crate::{Node, blocking};
 
 /// How many records are asked for at once.
 const PAGE: u32 = 1024;
@@ -16,8 +16,7 @@ pub async fn save_snapshots(node: &Arc<Node>) -> Infallible {
     loop {
         node.log.unsaved.notified().await;
         let node = node.clone();
-        // Whoever has sat on the council is about to prune the blocks that the snapshot stands in for.
-        if let Err(error) = blocking(move || node.log.save_snapshot(council::is_on_disk(&node.folder))).await {
+        if let Err(error) = blocking(move || node.log.save_snapshot()).await {
             tracing::warn!(%error, "cannot write a snapshot");
         }
     }

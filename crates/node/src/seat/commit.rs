@@ -22,10 +22,12 @@ pub(super) fn commit_taken(index: &watch::Sender<Index>, store: &Store, staged: 
     Ok(())
 }
 
-/// After a restart the index may be behind the store, so a sharing that it has never heard of is a later one too.
+/// After a restart the index may be behind the store, so a sharing that it has never heard of is a later one too. Once the index
+/// is complete, such a sharing is from blocks that a decree dropped.
 fn holds_later(index: &watch::Sender<Index>, store: &Store, batches: &Ranges) -> Result<bool, Error> {
+    let is_later = |index: &Index, id: &_| if index.is_complete { index.has(id) } else { !index.has_replaced(id) };
     for range in batches.as_slice() {
-        if store.batches(range.clone())?.iter().any(|held| !index.borrow().has_replaced(&held.id)) {
+        if store.batches(range.clone())?.iter().any(|held| is_later(&index.borrow(), &held.id)) {
             return Ok(true);
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Event, Load, Network, Position, Ranges, Record, Resharing, Span, Statement};
+use ledgerline_ledger::{Event, Load, Position, Ranges, Record, Resharing, Span};
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
 
@@ -58,6 +58,8 @@ pub struct Index {
     pub head: Digest,
     /// The position of this committee's last re-sharing, or 0.
     pub reshared: Position,
+    /// Whether it has ever had all the records of the node's state. No sharing in the store is then too new for it.
+    pub(super) is_complete: bool,
     drivers: HashMap<PublicKey, Vec<u64>>,
     /// Each load, with the position of the re-sharing that took it, by the name of its first batch's sharing.
     loads: HashMap<Digest, (Position, Taken)>,
@@ -88,6 +90,12 @@ impl Index {
         self.batches.get(id.sequence as usize).is_some_and(|saved| saved.sharing == id.name)
     }
 
+    /// Whether the log has ever named a sharing. A decree may have dropped one that is still in the store, and given its
+    /// number to other trips.
+    pub fn knows(&self, id: &BatchId) -> bool {
+        self.has(id) || self.has_replaced(id)
+    }
+
     /// Whether a sharing is known to have made way for another.
     pub(super) fn has_replaced(&self, id: &BatchId) -> bool {
         self.replaced.contains(&id.name)
@@ -112,7 +120,7 @@ impl Index {
 
     /// Records from before a split list the other half's drivers too, who are outside `range`. `is_own` knows the tenures
     /// under which this committee has held the batches.
-    pub(super) fn apply(&mut self, network: &Network, range: Span, is_own: impl Fn(u64) -> bool, record: &Record) {
+    pub(super) fn apply(&mut self, range: Span, is_own: impl Fn(u64) -> bool, record: &Record) {
         match &record.event {
             Event::Saved { batch, .. } => {
                 let mut runs = Vec::new();
@@ -123,7 +131,7 @@ impl Index {
                 let sharing = if is_own(batch.tenure) { batch.sharing } else { Digest::default() };
                 let (number, position) = (batch.number, record.position);
                 self.batches.push(Saved { number, position, sharing, runs: runs.into() });
-                self.head = batch.digest(network);
+                self.head = batch.head();
             }
             Event::Reshared { resharing, .. } => self.reshare(record.position, resharing),
             _ => {}

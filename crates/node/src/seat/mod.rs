@@ -26,7 +26,7 @@ use ledgerline_ledger::{
 };
 use ledgerline_query::Format;
 use ledgerline_sharing::{Digest, Field, Fp, Shares};
-use ledgerline_store::{Error, Held, Store};
+use ledgerline_store::{BatchId, Error, Held, Store};
 use tokio::sync::{Notify, watch};
 
 pub use self::bids::Bid;
@@ -200,6 +200,16 @@ impl Seat {
         current.state.partition(self.tenure.partition).map(|partition| partition.lost.clone()).unwrap_or_default()
     }
 
+    /// The sharings that the store has of some batches, current or not, but for those that the log has never named. This blocks.
+    pub fn sharings(&self, batches: &Ranges) -> Result<Vec<BatchId>, Error> {
+        let mut ids = Vec::new();
+        for range in batches.as_slice() {
+            ids.extend(self.store.batches(range.clone())?.into_iter().map(|held| held.id));
+        }
+        ids.retain(|id| self.index.borrow().knows(id));
+        Ok(ids)
+    }
+
     /// The size of a saved batch.
     pub fn shape(&self, saved: &Saved) -> Shape {
         Shape::new(&self.format, saved.runs.iter().map(|run| run.1))
@@ -309,16 +319,18 @@ impl Seat {
         let (batches, more) = (records.len() as u64, resharings.len() as u64);
         records.extend(resharings);
         let is_own = |tenure| tenure == self.tenure.number || self.forebear.is_some_and(|it| it.tenure == tenure);
+        let before = *self.settled.borrow();
+        let read = Read { batches: before.batches + batches, resharings: before.resharings + more };
+        let is_complete = read.covers(self.records_in(&self.node.replica().current()));
         self.index.send_modify(|index| {
-            records.iter().for_each(|record| index.apply(self.node.network(), self.range, is_own, record))
+            records.iter().for_each(|record| index.apply(self.range, is_own, record));
+            index.is_complete |= is_complete;
         });
         match self.settle(lock(&self.settling)) {
             Ok(()) | Err(Error::Erased) => {}
             Err(error) => tracing::error!(%error, "cannot commit a batch; it stays staged until the next"),
         }
-        self.settled.send_modify(|settled| {
-            *settled = Read { batches: settled.batches + batches, resharings: settled.resharings + more }
-        });
+        self.settled.send_replace(read);
         if records.iter().any(|record| self.belies(&record.event)) {
             self.doubt();
         }
@@ -346,7 +358,8 @@ impl Seat {
     fn settle(&self, _settling: MutexGuard<'_, ()>) -> Result<(), Error> {
         let (staged, mut closed) = (self.store.staged()?, self.bids.list()?);
         // The index only grows, so whatever won a bid that is closed now is taken below.
-        closed.retain(|(bid, _)| bid.is_closed(&self.index.borrow()));
+        // Before it is complete, a winner may be held back by a sharing that turns out to be void.
+        closed.retain(|(bid, _)| self.index.borrow().is_complete && bid.is_closed(&self.index.borrow()));
         commit_taken(&self.index, &self.store, &staged)?;
         for (bid, name) in closed {
             // One that was staged since the listing may be the winner, and whoever staged it settles again.

@@ -31,10 +31,7 @@ pub(super) fn read(snapshot: &Snapshot, at: usize, id: BatchId) -> Result<Vec<Pa
 impl Seat {
     /// Reads the papers of some batches' uploads, from any sharings of them that this member has. This blocks.
     fn papers(&self, batches: &[Saved]) -> Result<Vec<Vec<Papers>>, Error> {
-        let mut ids = Vec::new();
-        for range in numbers(batches).as_slice() {
-            ids.extend(self.store.batches(range.clone())?.into_iter().map(|held| held.id));
-        }
+        let ids = self.sharings(&numbers(batches))?;
         if ids.len() < batches.len() {
             return Err(Error::Missing(batches[0].id()));
         }

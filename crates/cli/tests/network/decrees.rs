@@ -1,0 +1,262 @@
+//! A lost council, or one that comes back with old disks, costs nothing that was acknowledged, and leaves one log.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use ledgerline_cli::local::{folders, spawn};
+use ledgerline_client::Client;
+use ledgerline_client::wire::{self, Call, Follow, Probe, Secured, Summon};
+use ledgerline_ledger::{Entry, Item, Position};
+use ledgerline_net::Peer;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use crate::handoffs::await_no_handoff;
+use crate::harness::{Cooperative, eventually, in_time};
+use crate::log::connect;
+use crate::trips::{Row, UNGUARDED, totals};
+
+const FOUNDERS: [usize; 4] = [0, 1, 2, 3];
+const OTHERS: [usize; 4] = [4, 5, 6, 7];
+
+/// The founders are the council, and the others the committee.
+fn apart() -> Cooperative {
+    let network = Cooperative::up(&format!("{UNGUARDED} --committee 4 --nodes 4 --council 4 --grace 20s"));
+    network.local("add", "4 --no-council").ok();
+    network.local("leave", "0 1 2 3 --shares-only --timeout 180s").ok();
+    await_no_handoff(&network);
+    network
+}
+
+/// The founders are both, and the others stand by.
+fn together() -> Cooperative {
+    let network = Cooperative::up(&format!("{UNGUARDED} --committee 4 --nodes 4 --council 4"));
+    network.local("add", "4").ok();
+    network
+}
+
+/// Starts nodes, and does not wait for a log that may stand still.
+fn start(network: &Cooperative, indices: &[usize]) {
+    let folders = folders(network.dir()).unwrap();
+    indices.iter().for_each(|&index| drop(spawn(env!("CARGO_BIN_EXE_ledgerline").as_ref(), &folders[index]).unwrap()));
+    eventually("they run", || indices.iter().all(|&index| folders[index].is_locked()));
+}
+
+fn recover(network: &Cooperative, options: &str) {
+    eventually("the groups have recovered", || network.local("recover", options).code == Some(0));
+}
+
+/// Kills every node, and wipes the council's.
+fn lose_council(network: &Cooperative) {
+    network.kill(&network.running());
+    FOUNDERS.into_iter().for_each(|index| network.wipe(index));
+    _ = fs::remove_file(network.dir().join("checkpoint"));
+}
+
+/// Copies the committee's blocks and books, and returns what puts the copies back, as disks that only pretend to sync might.
+fn back_up_logs(network: &Cooperative) -> impl FnOnce() {
+    let paths = OTHERS.map(|index| (network.data(index).join("log"), network.dir().join(format!("log-{index}"))));
+    network.signal(Signal::STOP, &OTHERS);
+    for (log, copy) in &paths {
+        eventually("a log is copied", || Command::new("cp").arg("-aT").args([log, copy]).status().unwrap().success());
+    }
+    network.signal(Signal::CONT, &OTHERS);
+    move || paths.iter().for_each(|(log, copy)| fs::remove_dir_all(log).and_then(|()| fs::rename(copy, log)).unwrap())
+}
+
+async fn call<C: Call>(network: &Cooperative, client: &Client, index: usize, call: C) -> Option<C::Reply> {
+    let folder = &folders(network.dir()).unwrap()[index];
+    let peer = Peer { key: folder.id().unwrap(), address: folder.config().unwrap().address };
+    wire::call(client.follower().endpoint(), peer, call, Duration::from_secs(10)).await.ok()
+}
+
+/// Waits until some nodes have each come beyond a height.
+async fn pass(network: &Cooperative, client: &Client, indices: &[usize], height: u64) {
+    for &index in indices {
+        let has_passed = async || call(network, client, index, Probe).await.is_some_and(|it| it.tip.height > height);
+        in_time("the log grows", async {
+            while !has_passed().await {
+                sleep(Duration::from_millis(100)).await;
+            }
+        })
+        .await;
+    }
+}
+
+fn answer(network: &Cooperative) -> Value {
+    network.run(&["query", "SELECT count(*), sum(distance_m) FROM trips", "--timeout", "180s"]).ok().pop().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_decree_keeps_the_trips_of_a_committee_that_missed_their_block() {
+    let network = apart();
+    let (early, mut late) = (network.synthesize(100, 1), network.synthesize(20, 2));
+    let driver = late[0].0.clone();
+    late.retain(|row| row.0 == driver);
+    network.load(&early).ok();
+    let client = connect(&network).await;
+    let batches = || client.replica().current().state.extent().batches;
+    let before = batches();
+
+    // The committee signs the batch, and dies before the council has made its block.
+    let is_staged = |index| {
+        let seats = fs::read_dir(network.data(index).join("seats")).unwrap().flatten();
+        seats.flat_map(|seat| fs::read_dir(seat.path().join("bids"))).flatten().next().is_some()
+    };
+    eventually("nothing is staged", || !OTHERS.into_iter().any(is_staged));
+    let mut loading = network.command();
+    loading.arg("load").arg(network.file(&late)).args(["--timeout", "600s"]).stdout(std::process::Stdio::null());
+    network.signal(Signal::STOP, &FOUNDERS);
+    let mut loading = loading.spawn().unwrap();
+    // If a busy machine misses any of these moments the case is an easier one, and must pass all the same.
+    let staged = async {
+        while !OTHERS.into_iter().any(is_staged) {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    _ = timeout(Duration::from_secs(10), staged).await;
+    sleep(Duration::from_secs(1)).await;
+    network.kill(&OTHERS);
+    network.signal(Signal::CONT, &FOUNDERS);
+    _ = timeout(Duration::from_secs(10), client.replica().until(|_| (batches() > before).then_some(()))).await;
+    sleep(Duration::from_secs(1)).await;
+
+    lose_council(&network);
+    start(&network, &[FOUNDERS, OTHERS].concat());
+    recover(&network, "");
+    eventually("the driver has a receipt", || loading.try_wait().unwrap().is_some());
+    assert!(loading.wait().unwrap().success());
+    let answer = answer(&network);
+    assert_eq!((&answer["rows"], &answer["excluded"]), (&totals(early.iter().chain(&late)), &json!([])));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_it() {
+    let network = together();
+    let rows = network.synthesize(100, 1);
+    network.load(&rows).ok();
+    let client = connect(&network).await;
+    pass(&network, &client, &OTHERS, client.replica().current().tip.height).await;
+    network.kill(&FOUNDERS);
+    eventually("the groups are told to wait", || network.local("recover", "").stderr.contains("too few members"));
+    recover(&network, "--unpledged 0");
+
+    // The old council was only out of reach, and comes back while the new one is.
+    let newcomer = connect(&network).await;
+    let decreed = in_time("it is decreed", newcomer.replica().until(|now| now.state.council().decree().cloned())).await;
+    network.signal(Signal::STOP, &OTHERS);
+    start(&network, &FOUNDERS);
+    pass(&network, &client, &FOUNDERS, decreed.from.height + 8).await;
+    network.signal(Signal::CONT, &OTHERS);
+
+    let obeys = Secured { era: decreed.restart.era, position: Position(0) };
+    for index in FOUNDERS {
+        in_time("the old members obey", async {
+            while call(&network, &client, index, obeys).await != Some(true) {
+                sleep(Duration::from_millis(100)).await;
+            }
+        })
+        .await;
+    }
+    in_time("their client does", client.replica().until(|now| (now.state.era() == obeys.era).then_some(()))).await;
+    let answer = answer(&network);
+    let excluded = json!([{"reason": "decree", "partition": 0, "after": decreed.restart.position.0}]);
+    assert_eq!((&answer["rows"], &answer["excluded"]), (&totals(&rows), &excluded));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_pledges_only_to_a_signed_decree_that_keeps_all_it_has_and_then_takes_no_more() {
+    let network = together();
+    let client = connect(&network).await;
+    let summon = |position, signers: usize| {
+        let (current, home) = (client.replica().current(), network.home());
+        let restart = ledgerline_ledger::Restart {
+            era: ledgerline_ledger::Era(1),
+            ended: current.state.era(),
+            position: Position(position),
+            unpledged: [].into(),
+        };
+        let from = current.encode().checkpoint();
+        let decree = ledgerline_ledger::Decree { from, restart, term: 9, members: Vec::new(), key: [0; 96] };
+        let digest = ledgerline_ledger::Statement::digest(&decree, client.network());
+        let groups = (0..signers).map(|group| home.key(&format!("group-{group}")).unwrap());
+        Summon { signatures: groups.map(|group| (group.public(), group.sign(&digest))).collect(), decree }
+    };
+    let (victim, all) = (OTHERS[0], client.network().charter().groups.len());
+    pass(&network, &client, &[victim], client.replica().current().tip.height).await;
+    assert_eq!(call(&network, &client, victim, summon(1, all)).await, Some(None));
+    assert_eq!(call(&network, &client, victim, summon(u64::MAX, all / 2)).await, Some(None));
+    let binding = summon(u64::MAX, all);
+    assert!(call(&network, &client, victim, binding.clone()).await.unwrap().is_some());
+    let height = call(&network, &client, victim, Probe).await.unwrap().tip.height.max(binding.decree.from.height);
+
+    network.kill(&[victim]);
+    start(&network, &[victim]);
+    pass(&network, &client, &[victim], 0).await;
+    pass(&network, &client, &OTHERS[1..], client.replica().current().tip.height + 5).await;
+    assert!(call(&network, &client, victim, Probe).await.unwrap().tip.height <= height, "it follows the old log");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_that_a_decree_dropped_does_not_stand_in_for_the_next_of_its_number() {
+    let network = apart();
+    let [early, dropped, late] = [1, 2, 3].map(|seed| network.synthesize(5 + seed, seed));
+    network.load(&early).ok();
+    let client = connect(&network).await;
+    pass(&network, &client, &OTHERS, client.replica().current().tip.height).await;
+    let put_back = back_up_logs(&network);
+    network.load(&dropped).ok();
+    assert_eq!(network.totals(), totals(early.iter().chain(&dropped)));
+
+    lose_council(&network);
+    put_back();
+    start(&network, &[FOUNDERS, OTHERS].concat());
+    recover(&network, "");
+    network.load(&late).ok();
+    assert_eq!(network.totals(), totals(early.iter().chain(&late)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_milestone_from_before_a_decree_does_not_count_for_another_version() {
+    const QUESTION: &str = "SELECT count(*), sum(distance_m), quantile_disc(duration_s, 0.5) FROM trips";
+    let in_the_clear = |rows: &[Row]| {
+        let mut durations = Vec::from_iter(rows.iter().map(|(_, trip)| trip.duration_s));
+        durations.sort();
+        json!([[rows.len(), totals(rows)[0][1], durations[rows.len().div_ceil(2) - 1]]])
+    };
+    let network = apart();
+    let (early, late) = (network.synthesize(1_000, 1), network.synthesize(700, 2));
+    network.load(&early).ok();
+    let stranger = connect(&network).await;
+    let follow = Follow::beyond(&stranger.replica().current(), false);
+    pass(&network, &stranger, &OTHERS, follow.after).await;
+    let put_back = back_up_logs(&network);
+
+    let job = network.run(&["query", QUESTION, "--detach"]).ok()[0]["job"].as_str().unwrap().to_owned();
+    let result = || network.run(&["result", &job, "--timeout", "180s"]).ok().pop().unwrap();
+    assert_eq!(result()["rows"], in_the_clear(&early));
+    let blocks = call(&network, &stranger, FOUNDERS[0], follow).await.unwrap().blocks;
+    let items = blocks.iter().flat_map(|it| &it.block.entries).filter_map(|bytes| borsh::from_slice(bytes).ok());
+    let entries = Vec::from_iter(items.filter_map(|item| match item {
+        Item::Entry(entry @ (Entry::Job(_) | Entry::Milestone(_))) => Some(entry),
+        _ => None,
+    }));
+    assert!(entries.iter().any(|entry| matches!(entry, Entry::Milestone(_))), "the job left no milestone");
+
+    lose_council(&network);
+    put_back();
+    start(&network, &[FOUNDERS, OTHERS].concat());
+    recover(&network, "");
+    network.load(&late).ok();
+
+    // The pause stands for a first round that takes some seconds, as it does on more trips.
+    let stranger = connect(&network).await;
+    network.signal(Signal::STOP, &OTHERS);
+    for entry in &entries {
+        _ = in_time("the log has judged an entry", stranger.submit(entry)).await;
+    }
+    network.signal(Signal::CONT, &OTHERS);
+    assert_eq!(result()["rows"], in_the_clear(&[early, late].concat()));
+}

@@ -1,0 +1,139 @@
+//! A node's part in a decree: pledging itself to it, obeying it, and telling the others.
+//!
+//! A decree may take blocks back, and every part of a node takes the log for one that only grows. So a node obeys a decree by
+//! putting it in its folder and starting again. One process lives in one era.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_client::wire::{self, Message, Secured, Summon, Update};
+use ledgerline_client::{Replica, files};
+use ledgerline_committee::Signature;
+use ledgerline_ledger::{CertifiedSnapshot, Decree, Era, Pledge, Position, Restart, Statement};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::Log;
+use crate::{Node, blocking, lock};
+
+/// How often the nodes that are not known to have the decree are asked.
+const PROCLAIMING: Duration = Duration::from_secs(2);
+
+/// Pledges this node to a decree, unless that drops something that it has, or it has pledged itself to a later one.
+pub async fn pledge(node: Arc<Node>, Summon { decree, signatures }: Summon) -> Option<Signature> {
+    let current = node.replica().current();
+    decree.is_signed(node.network(), current.state.roster().groups(), &signatures).then_some(())?;
+    blocking(move || {
+        let (_writer, log) = (lock(&node.log.writer), &node.log);
+        if log.pledged.borrow().as_ref() != Some(&decree) {
+            let is_latest = log.pledged_era() < decree.restart.era;
+            (is_latest && decree.keeps(&node.replica().current().state)).then_some(())?;
+            files::replace_durably(&log.folder.pledge(), &wire::encode(&decree)).ok()?;
+            tracing::warn!(position = %decree.restart.position, "pledged to a decree; this node takes no more of the old log");
+            log.pledged.send_replace(Some(decree.clone()));
+        }
+        Some(node.keys().signing.sign(&Pledge(&decree).digest(node.network())))
+    })
+    .await
+}
+
+impl Log {
+    fn pledged_era(&self) -> Era {
+        self.pledged.borrow().as_ref().map_or(Era::default(), |decree| decree.restart.era)
+    }
+}
+
+/// Takes a decree that another node proclaims.
+pub async fn hear_decree(node: Arc<Node>, snapshot: CertifiedSnapshot) {
+    if snapshot.era() > node.replica().current().state.era() {
+        _ = blocking(move || node.log.take(node.replica(), Update { snapshot: Some(snapshot), ..Update::default() }))
+            .await;
+    }
+}
+
+/// Puts a verified state of a later era in the folder, and has the node start again. The caller holds the log's writer.
+pub(super) fn keep(log: &Log, decreed: &CertifiedSnapshot) {
+    if decreed.era() < log.pledged_era() {
+        return;
+    }
+    match files::replace_durably(&log.folder.decree(), &wire::encode(decreed)) {
+        Ok(()) => log.superseded.notify_one(),
+        Err(error) => tracing::error!(%error, "cannot keep a decree"),
+    }
+}
+
+/// Obeys the decree and the pledge in the folder of a node that is starting.
+pub(super) fn obey(log: &Log, replica: &Replica) -> io::Result<()> {
+    let (before, path) = (replica.current(), log.folder.pledge());
+    log.pledged.send_replace(files::read::<Decree>(&path).ok());
+    let is_due = |it: &CertifiedSnapshot| it.era() > before.state.era() && it.era() >= log.pledged_era();
+    let snapshot = files::read(&log.folder.decree()).ok().filter(is_due);
+    match replica.verify(Update { snapshot, ..Update::default() }) {
+        Ok(verified) => log.advance(&mut lock(&log.writer), replica, verified),
+        Err(error) => tracing::error!(%error, "the decree in this node's folder cannot be obeyed"),
+    }
+    let current = replica.current();
+    log.pledged.send_modify(|pledged| _ = pledged.take_if(|decree| decree.restart.era <= current.state.era()));
+    let Some(kept) = last_in_common(before.state.council().restarts(), current.state.council().restarts()) else {
+        return Ok(());
+    };
+    tracing::warn!(position = %kept, had = %before.state.position(), "the member groups have restarted the log");
+    // The books may be ahead of the blocks. They are cut before the snapshot says that they have been.
+    log.histories.cut(kept)?;
+    log.write_snapshot()
+}
+
+/// The last position that two logs are sure to share, unless they have had the same decrees.
+fn last_in_common(ours: &[Restart], theirs: &[Restart]) -> Option<Position> {
+    let shared = ours.iter().zip(theirs).take_while(|(ours, theirs)| ours == theirs).count();
+    ours.get(shared).into_iter().chain(theirs.get(shared)).map(|restart| restart.position).min()
+}
+
+/// A council member's duty after a decree. A node that hears the old council's blocks asks nobody else, and so must be told.
+pub async fn proclaim(node: &Arc<Node>) -> Infallible {
+    let (era, mut told) = (node.replica().current().state.era(), BTreeSet::from([node.id()]));
+    if era == Era::default() {
+        return std::future::pending().await;
+    }
+    loop {
+        let (current, mut calls) = (node.replica().current(), JoinSet::new());
+        let sits = current.state.council().has(node.network(), &node.id());
+        let untold = current.state.roster().nodes().filter(|other| sits && !told.contains(&other.id));
+        for peer in untold.filter_map(|other| node.follower.peer(&other.id)) {
+            let (endpoint, call) = (node.follower.endpoint().clone(), Secured { era, position: Position(0) });
+            calls.spawn(async move { (peer.key, wire::call(&endpoint, peer, call, PROCLAIMING).await) });
+        }
+        for (other, reply) in calls.join_all().await {
+            match (reply, node.log.certified()) {
+                (Ok(true), _) => _ = told.insert(other),
+                (Ok(false), Some(snapshot)) => node.send(&other, &Message::Decreed((*snapshot).clone())),
+                _ => {}
+            }
+        }
+        sleep(PROCLAIMING).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn books_are_cut_where_two_logs_first_part() {
+        let restart = |era, position| Restart {
+            era: Era(era),
+            ended: Era(0),
+            position: Position(position),
+            unpledged: BTreeSet::new(),
+        };
+        let (first, second, rival) = (restart(1, 10), restart(3, 30), restart(2, 20));
+        let both = [first.clone(), second];
+        assert_eq!(last_in_common(&both, &both), None);
+        assert_eq!(last_in_common(&[], &both), Some(Position(10)));
+        assert_eq!(last_in_common(&both[..1], &both), Some(Position(30)));
+        assert_eq!(last_in_common(&[first, rival], &both), Some(Position(20)));
+    }
+}
