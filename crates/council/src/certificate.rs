@@ -86,6 +86,19 @@ impl Certificate {
         }
     }
 
+    /// What it was made from, unchecked.
+    pub(crate) fn finalization(&self, header: &Header) -> Result<Finalization, Forged> {
+        let signed = self.descendants.iter().try_fold(header.digest(), |parent, child| {
+            // A stand-in would lead on into later terms, and let a relay make a certificate as long as the log.
+            if child.parent == parent && child.round != 0 { Ok(child.digest()) } else { Err(Forged::Ancestry) }
+        })?;
+        let round = Round::new(Epoch::new(self.epoch), View::new(self.view));
+        Ok(Finalization {
+            proposal: Proposal::new(round, View::new(self.parent_view), blake3::Digest(signed.0)),
+            certificate: DecodeExt::decode(Copying(&self.signatures)).map_err(|_| Forged::Signature)?,
+        })
+    }
+
     /// Checks that the council of `group` finalized `header`.
     pub fn verify(&self, group: &GroupKey, header: &Header) -> Result<(), Forged> {
         if header.stage == Stage::Void {
@@ -94,15 +107,7 @@ impl Certificate {
             // A term's stand-in is the true parent of a final block, and no block itself.
             return Err(Forged::Signature);
         }
-        let signed = self.descendants.iter().try_fold(header.digest(), |parent, child| {
-            // A stand-in would lead on into later terms, and let a relay make a certificate as long as the log.
-            if child.parent == parent && child.round != 0 { Ok(child.digest()) } else { Err(Forged::Ancestry) }
-        })?;
-        let round = Round::new(Epoch::new(self.epoch), View::new(self.view));
-        let finalization = Finalization {
-            proposal: Proposal::new(round, View::new(self.parent_view), blake3::Digest(signed.0)),
-            certificate: DecodeExt::decode(Copying(&self.signatures)).map_err(|_| Forged::Signature)?,
-        };
+        let finalization = self.finalization(header)?;
         let scheme = group.verifier().ok_or(Forged::Signature)?;
         if finalization.verify(&mut sys_rng(), &scheme, &Sequential) { Ok(()) } else { Err(Forged::Signature) }
     }

@@ -14,7 +14,9 @@ use commonware_utils::ordered::{Map, Quorum, Set};
 use commonware_utils::{N3f1, Participant};
 use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Seed;
+use tokio::sync::watch;
 
+use crate::CertifiedBlock;
 use crate::conduct::{Conduct, Faithful};
 
 /// A seat on the council.
@@ -24,6 +26,15 @@ pub struct Member {
     pub key: PublicKey,
     /// Where the other members reach it. The council has a TCP port to itself.
     pub address: SocketAddr,
+}
+
+/// How far the log had come outside the council, where receipts are given, when this member started.
+#[derive(Clone, Debug)]
+pub enum Outside {
+    /// Too few have said.
+    Unknown,
+    /// No further than this block, which has been verified.
+    Reaches(Option<Arc<CertifiedBlock>>),
 }
 
 /// One member's settings.
@@ -49,6 +60,8 @@ pub struct Config {
     /// As how many entries one counts, which is at least one. It bounds what a block costs those who read it, so they
     /// need pass over nothing. It must be the same at every member.
     pub weigh: fn(&[u8]) -> usize,
+    /// A member that resumes from its journal waits until this is known.
+    pub outside: watch::Receiver<Outside>,
     /// How it leads.
     pub conduct: Arc<dyn Conduct>,
 }
@@ -68,6 +81,7 @@ impl Config {
             spacing,
             patience: Duration::from_secs(4),
             weigh: |_| 1,
+            outside: watch::channel(Outside::Reaches(None)).1,
             conduct: Arc::new(Faithful),
         }
     }

@@ -121,11 +121,19 @@ impl Engine {
         };
         tasks.push(spawn(&context, "feed", feed.run(from_height, out).map(drop)));
 
-        let patience = config.patience;
-        let floor =
-            Rejoin { seats, scheme: &scheme, inquirer, marshal: marshal.clone(), epoch: epoch.0, journal, patience }
-                .floor()
-                .await;
+        let (patience, outside) = (config.patience, config.outside.clone());
+        let floor = Rejoin {
+            seats,
+            scheme: &scheme,
+            inquirer,
+            marshal: marshal.clone(),
+            epoch: epoch.0,
+            journal,
+            outside,
+            patience,
+        }
+        .floor()
+        .await;
         if journal == Journal::Lost {
             // Not before now: a share on disk says that the journal beside it was kept.
             keys.save(&config.folder)?;

@@ -43,7 +43,7 @@ mod term;
 pub use block::{Block, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Stage};
 pub use certificate::{Certificate, CertifiedBlock, Forged, GroupKey};
 pub use conduct::Conduct;
-pub use config::{Config, Error, Member};
+pub use config::{Config, Error, Member, Outside};
 pub use council::{Blocks, Convened, Council};
 pub use endorse::Endorsement;
 pub use founding::{found, founded};

@@ -6,8 +6,9 @@
 //! views past them all.
 //!
 //! That needs a council that runs without it. When there is none, as after everybody restarts at once, waiting would
-//! be for ever, and the member trusts its journal. If its disk is old it then counts among the f that may lie, for the
-//! views that it had voted in. A member that *knows* that it has lost its journal never does this.
+//! be for ever, and the member trusts its journal. But first it learns how far the log had come [outside](Outside) the council,
+//! and votes only after that. So old disks, however many, undo no block that anybody was given a receipt for. For later views
+//! a member with an old disk counts among the f that may lie. One that *knows* that it has lost its journal never does this.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -21,8 +22,10 @@ use commonware_consensus::{Epochable, Reporter, Viewable};
 use commonware_cryptography::blake3;
 use commonware_parallel::Sequential;
 use commonware_utils::sys_rng;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::Outside;
 use crate::chain::{Finalization, Marshal};
 use crate::config::{Peer, Seats};
 use crate::inquiry::{Inquirer, Question};
@@ -134,6 +137,7 @@ pub struct Rejoin<'a> {
     pub marshal: Marshal,
     pub epoch: Epoch,
     pub journal: Journal,
+    pub outside: watch::Receiver<Outside>,
     /// A council that makes no certificate for this long has stalled.
     pub patience: Duration,
 }
@@ -160,7 +164,12 @@ impl Rejoin<'_> {
             if hearing.latest > before {
                 progress = Instant::now();
             }
-            if self.journal == Journal::Kept && (hearing.is_needed() || progress.elapsed() > self.patience) {
+            let outside = self.outside.borrow().clone();
+            if self.journal == Journal::Kept
+                && (hearing.is_needed() || progress.elapsed() > self.patience)
+                && let Outside::Reaches(last) = outside
+            {
+                self.raise(&mut floor, last.and_then(|it| it.certificate.finalization(&it.block.header).ok()));
                 tracing::info!("the council does not run without this member, which resumes from its journal");
                 return floor;
             }
@@ -177,7 +186,12 @@ impl Rejoin<'_> {
         if latest.view().get() <= hearing.latest || latest.verify(&mut sys_rng(), self.scheme, &Sequential) {
             hearing.hear(peer, Some(latest.view().get()));
         }
+        self.raise(floor, finalization);
+    }
+
+    fn raise(&mut self, floor: &mut Option<Finalization>, finalization: Option<Finalization>) {
         if let Some(finalization) = finalization
+            && finalization.epoch() == self.epoch
             && finalization.view().get() > view_of(floor.as_ref())
             && finalization.verify(&mut sys_rng(), self.scheme, &Sequential)
         {

@@ -260,3 +260,41 @@ async fn a_milestone_from_before_a_decree_does_not_count_for_another_version() {
     network.signal(Signal::CONT, &OTHERS);
     assert_eq!(result()["rows"], in_the_clear(&[early, late].concat()));
 }
+
+/// Some of the council are put back from backups, and the `early` one has been off since those were made. They start first.
+async fn come_back_with_old_disks(restored: &[usize], early: &[usize]) -> (Cooperative, Vec<Row>) {
+    let network = apart();
+    let rows = [network.synthesize(100, 1), network.synthesize(50, 2)];
+    network.load(&rows[0]).ok();
+    network.kill(&FOUNDERS);
+    let backups = Vec::from_iter(restored.iter().map(|&index| network.back_up(index)));
+    start(&network, &Vec::from_iter(FOUNDERS.into_iter().filter(|index| !early.contains(index))));
+    network.load(&rows[1]).ok();
+
+    network.kill(&network.running());
+    backups.into_iter().for_each(|put_back| put_back());
+    _ = fs::remove_file(network.dir().join("checkpoint"));
+    start(&network, &[restored, early].concat());
+    sleep(Duration::from_secs(10)).await;
+    let running = network.running();
+    start(&network, &Vec::from_iter((0..8).filter(|index| !running.contains(index))));
+    (network, rows.concat())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn council_members_with_old_disks_catch_up_before_they_vote() {
+    let (network, rows) = come_back_with_old_disks(&[0, 1], &[2]).await;
+    assert_eq!(network.totals(), totals(&rows));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_whole_council_with_old_disks_makes_no_second_log() {
+    let (network, rows) = come_back_with_old_disks(&FOUNDERS, &[]).await;
+    // It goes on only if its term ended meanwhile, for no member's engine has the later blocks.
+    eventually("the log goes on", || {
+        let recovered = network.local("recover", "");
+        recovered.code == Some(0)
+            || network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "3s"]).code == Some(0)
+    });
+    assert_eq!(network.totals(), totals(&rows));
+}

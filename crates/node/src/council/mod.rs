@@ -3,6 +3,7 @@
 //! Each term has an engine and a folder of its own. A member of two terms in a row runs both for a moment, on its two
 //! council ports: the next is up before the last block, and the old stays until the next has made its first.
 
+mod bearings;
 mod duties;
 mod engine;
 mod seats;

@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use ledgerline_client::{files, is_fresh};
 use ledgerline_committee::PublicKey;
-use ledgerline_council::{Blocks, Config, Convened, Council, Error, GroupKey, Opening};
+use ledgerline_council::{Blocks, Config, Convened, Council, Error, GroupKey, Opening, Outside};
 use ledgerline_ledger::{LastBlock, Rotation, Snapshot};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::{draft_path, duties, settings, sitting_members, terms_on_disk};
+use super::{bearings, draft_path, duties, settings, sitting_members, terms_on_disk};
 use crate::{Node, NodeError, blocking, lock};
 
 /// The pause before a seat that failed is taken again. It doubles with each failure in a term, five times at most.
@@ -73,6 +74,7 @@ struct Usher {
     /// Whether the hints on disk name those members.
     hinted: bool,
     feed: JoinSet<()>,
+    bearings: JoinSet<()>,
     failures: u32,
     setback: Option<Setback>,
     /// The term before, which goes on voting in case others still lack its last block.
@@ -90,6 +92,7 @@ impl Usher {
             return;
         }
         self.feed.shutdown().await;
+        self.bearings.shutdown().await;
         self.dismiss().await;
         (self.failures, self.setback) = (0, None);
         self.outgoing = node.chamber.council();
@@ -120,7 +123,7 @@ impl Usher {
     }
 
     /// The sitting term's engine: the one that has been waiting since this node got its share, or else one from the disk.
-    async fn convene(&mut self, node: &Node, current: &Snapshot) -> Result<Convened, NodeError> {
+    async fn convene(&mut self, node: &Arc<Node>, current: &Snapshot) -> Result<Convened, NodeError> {
         let council = current.state.council();
         let incoming = lock(&node.chamber.incoming).take_if(|(term, _)| *term <= council.term());
         match incoming {
@@ -138,6 +141,10 @@ impl Usher {
                 adopt(&draft.folder, &config.folder).map_err(Error::from)?;
             }
         }
+        let (tell, outside) = watch::channel(Outside::Unknown);
+        config.outside = outside;
+        self.bearings.shutdown().await;
+        self.bearings.spawn(bearings::take(node.clone(), tell));
         node.tap.convening(&mut config);
         Ok(Convened::resume(config, GroupKey(council.key(node.network())))?)
     }

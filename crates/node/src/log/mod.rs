@@ -117,6 +117,11 @@ impl Log {
         lock(&self.tail).snapshot()
     }
 
+    /// The last block that it has, unless it has just jumped to a snapshot.
+    pub fn last_block(&self) -> Option<CertifiedBlock> {
+        lock(&self.tail).after(0).last().cloned()
+    }
+
     /// Whether every state that has been read from the replica would survive a power cut.
     pub fn is_on_disk(&self) -> bool {
         self.is_on_disk.load(Ordering::SeqCst)
