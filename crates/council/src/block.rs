@@ -37,7 +37,7 @@ pub struct Header {
     /// See [`Header::follows`].
     pub parent: Digest,
     /// The proposer's clock, in milliseconds of Unix time. It is later than the parent's, and honest voters found it
-    /// at most a second ahead of their own clocks and at most ten behind.
+    /// at most ten seconds behind their clocks, and at most one ahead unless it is the parent's next millisecond.
     pub time_ms: u64,
     /// Whether it ends its term.
     pub stage: Stage,

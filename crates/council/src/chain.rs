@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use commonware_codec::{Buf, EncodeSize, Error, Read, ReadExt, Write};
@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::block::Room;
+use crate::clocks::{Clocks, own_ms};
 use crate::config::Peer;
 use crate::keys::Scheme;
 use crate::pool::{self, Pool};
@@ -164,6 +165,7 @@ pub struct Rules {
     /// Whether the next term is ready to sit.
     pub closing: watch::Receiver<bool>,
     pub conduct: Arc<dyn Conduct>,
+    pub clocks: Arc<Clocks>,
     pub heartbeat: Duration,
     pub spacing: Duration,
 }
@@ -182,7 +184,7 @@ impl Application<Context> for Rules {
         for _ in 0..unsettled {
             proposed.extend(ancestry.next().await?.inner().names());
         }
-        let age = Duration::from_millis(now_ms().saturating_sub(parent.time_ms));
+        let age = Duration::from_millis(self.clocks.now_ms().saturating_sub(parent.time_ms));
         let heartbeat = sleep(self.heartbeat.saturating_sub(age));
         let (stage, entries) = match parent.stage {
             Stage::Within => tokio::select! {
@@ -196,7 +198,7 @@ impl Application<Context> for Rules {
                 (Stage::Void, Vec::new())
             }
         };
-        let (round, time_ms) = (term::number_of(turn.round), now_ms().max(parent.time_ms + 1));
+        let (round, time_ms) = (term::number_of(turn.round), own_ms().max(parent.time_ms + 1));
         let header = Header { height: parent.height + 1, round, parent: parent.digest(), time_ms, stage, ..parent };
         let mut block = Block { header, entries };
         if !self.conduct.proposing(&mut block) {
@@ -211,7 +213,10 @@ impl Application<Context> for Rules {
         let (Block { header, entries }, parent) = (block.inner().block(), parent.inner().block.header);
         let fits = header.round == term::number_of(turn.round) && may_follow(parent.stage, header.stage, entries.len());
         let fits = fits && self.pool.has_room_for(entries);
-        let Some(wait) = timely(header.time_ms, parent.time_ms, now_ms()).filter(|_| fits) else { return false };
+        self.clocks.hear(turn.leader, header.time_ms, parent.time_ms);
+        let Some(wait) = timely(header.time_ms, parent.time_ms, self.clocks.now_ms()).filter(|_| fits) else {
+            return false;
+        };
         if !wait.is_zero() {
             sleep(wait).await;
         }
@@ -250,11 +255,9 @@ fn may_follow(parent: Stage, stage: Stage, entries: usize) -> bool {
 /// How long a voter whose clock says `now` must wait to vote for a block's `time`, if it ever may.
 fn timely(time: u64, parent_time: u64, now: u64) -> Option<Duration> {
     let fresh = time > parent_time && now.saturating_sub(time) <= MAX_LATE_MS;
-    fresh.then(|| Duration::from_millis(time.saturating_sub(now + MAX_EARLY_MS)))
-}
-
-fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+    // After clocks that were ahead, the log goes on by a millisecond a block until the time has come.
+    let early = if time.saturating_sub(parent_time) == 1 { 0 } else { time.saturating_sub(now + MAX_EARLY_MS) };
+    fresh.then(|| Duration::from_millis(early))
 }
 
 #[cfg(test)]
@@ -271,6 +274,13 @@ mod tests {
         assert_eq!(timely(NOW - MAX_LATE_MS - 1, 0, NOW), None);
         assert_eq!(timely(NOW + MAX_EARLY_MS + 60_000, 0, NOW), Some(Duration::from_secs(60)));
         assert!(timely(u64::MAX, 0, NOW).unwrap() > Duration::from_secs(1 << 40));
+    }
+
+    #[test]
+    fn the_log_goes_on_at_once_after_a_block_from_the_future_but_no_further_into_it() {
+        let (now, tomorrow) = (1_000_000, 87_400_000);
+        assert_eq!(timely(tomorrow + 1, tomorrow, now), Some(Duration::ZERO));
+        assert!(timely(tomorrow + 2, tomorrow, now).unwrap() > Duration::from_secs(86_000));
     }
 
     #[test]

@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::beacon::Beacons;
 use crate::chain::{Finalization, Link, Marshal, Rules};
+use crate::clocks::Clocks;
 use crate::config::Seats;
 use crate::endorse::Endorser;
 use crate::feed::{Feed, Settler};
@@ -158,6 +159,7 @@ impl Engine {
             settled: ballot.settled,
             closing: self.closing.clone(),
             conduct: self.config.conduct.clone(),
+            clocks: Clocks::new(self.seats.all().len()).into(),
             heartbeat,
             spacing,
         };

@@ -16,6 +16,7 @@ mod beacon;
 mod block;
 mod certificate;
 mod chain;
+mod clocks;
 mod conduct;
 mod config;
 mod council;
