@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use clap::Args;
 use ledgerline_client::{Exhibit, Shown, files};
+use ledgerline_council::GroupKey;
 use ledgerline_ledger::JobId;
 use serde_json::json;
 
@@ -34,6 +35,10 @@ pub struct Verify {
     /// The network's charter, from a source that you trust [default: that of --network]
     #[arg(long, value_name = "FILE")]
     charter: Option<PathBuf>,
+    /// The council's key, from a source that you trust, if the member groups have replaced the first [default: the last
+    /// that was seen in --network, or else the charter's]
+    #[arg(long, value_name = "KEY")]
+    council_key: Option<GroupKey>,
 }
 
 impl Export {
@@ -46,6 +51,7 @@ impl Export {
         let bytes = options.within(PATIENCE, "the job has not ended, or no node can be reached", fetching).await?;
         let bytes = bytes.ok_or_else(|| Failure::BadInput(format!("the log has no answer for {job}")))?;
         files::replace(&self.out, &bytes)?;
+        options.home()?.remember(&client);
         output.record(&json!({"event": "exported", "job": job.to_string(), "bytes": bytes.len()}));
         output.say(format!("Anybody who has the charter can now run: ledgerline verify {}", self.out.display()));
         Ok(())
@@ -58,13 +64,17 @@ impl Verify {
             Some(charter) => Arc::new(files::read_charter(charter).map_err(Failure::bad_input)?),
             None => options.home()?.network().clone(),
         };
+        let home = options.home().ok().filter(|home| home.network().id() == network.id());
+        let known = || home.map_or(GroupKey(network.charter().council_key), |home| home.council_key());
+        let trusted = self.council_key.unwrap_or_else(known);
         let (output, name) = (options.output(), self.file.display());
         let bytes = std::fs::read(&self.file).map_err(|error| Failure::BadInput(format!("{name}: {error}")))?;
         let Shown { job, analyst, question, answered_ms, version, excluded, answer } =
-            Exhibit::verify(&network, &bytes)
+            Exhibit::verify(&network, trusted, &bytes)
                 .map_err(|why| Failure::Refused(format!("{name} shows no answer: {}", plain(&why.to_string()))))?;
         let answered = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(answered_ms));
-        output.say(format!("The council of network {} certifies this answer.\n", network.id()));
+        output
+            .say(format!("The council of network {} certifies this answer, under the key {trusted}.\n", network.id()));
         output.say(format!("Job {job}, asked by {analyst:?}, was answered at {answered} on version {version}:"));
         output.say(format!("  {}", words(&question)));
         let record = json!({

@@ -18,6 +18,7 @@ use std::time::Duration;
 use anyhow::Context;
 use ledgerline_client::{Client, files};
 use ledgerline_committee::SigningKey;
+use ledgerline_council::GroupKey;
 use ledgerline_ledger::Network;
 use ledgerline_query::Schema;
 use ledgerline_sharing::Seed;
@@ -74,6 +75,12 @@ impl Home {
     /// A client that starts from the last state verified here. Await [`Client::ready`] before believing it.
     pub fn client(&self, key: &SigningKey) -> Client {
         Client::start(self.network.clone(), key, Some(&self.path.join("checkpoint")), files::read_hints(&self.hints()))
+    }
+
+    /// The council's key, as of the last state verified here.
+    pub fn council_key(&self) -> GroupKey {
+        let known = ledgerline_client::recall(&self.network, &self.path.join("checkpoint")).unwrap_or_default();
+        GroupKey(known.state.council().key(&self.network))
     }
 
     /// Lists nodes through which to find the network, as lines of `ID@ADDRESS`.

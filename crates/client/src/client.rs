@@ -104,8 +104,8 @@ fn checksum(network: &Network, snapshot: &Snapshot) -> Digest {
     Digest::of("remembered state", &(network.id(), snapshot))
 }
 
-/// A cache that is damaged, or is another network's, is as good as none.
-fn recall(network: &Network, cache: &Path) -> Option<Snapshot> {
+/// The state that a client has [remembered](Client::remember). A cache that is damaged, or is another network's, is as good as none.
+pub fn recall(network: &Network, cache: &Path) -> Option<Snapshot> {
     let (sum, snapshot): (Digest, Snapshot) = files::read(cache).ok()?;
     (sum == checksum(network, &snapshot)).then_some(snapshot)
 }

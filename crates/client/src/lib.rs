@@ -21,7 +21,7 @@ pub use analyst::{
     Backlog, BadExhibit, Brief, Exhibit, Headway, Holdup, Listed, Precedents, Refused, Scope, Shown, Similar, Standing,
     Weighed, excluded, explanation, held_because, weigh,
 };
-pub use client::Client;
+pub use client::{Client, recall};
 pub use clock::{age, is_fresh, now_ms};
 pub use follower::Follower;
 pub use replica::{Applied, BadUpdate, Replica, Step, Verified};

@@ -298,3 +298,25 @@ async fn a_whole_council_with_old_disks_makes_no_second_log() {
     });
     assert_eq!(network.totals(), totals(&rows));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exhibit_counts_only_under_the_key_that_its_reader_trusts() {
+    let network = together();
+    network.load(&network.synthesize(100, 1)).ok();
+    let job = answer(&network)["job"].as_str().unwrap().to_owned();
+    let [before, after, charter] =
+        ["before", "after", "charter"].map(|it| network.dir().join(it).display().to_string());
+    network.run(&["export", &job, "--out", &before, "--timeout", "180s"]).ok();
+    pass(&network, &connect(&network).await, &OTHERS, network.status()["height"].as_u64().unwrap()).await;
+    network.kill(&FOUNDERS);
+    recover(&network, "--unpledged 0");
+    network.run(&["export", &job, "--out", &after, "--timeout", "180s"]).ok();
+
+    network.run(&["verify", &after]).ok();
+    network.run(&["verify", &before]).fails(3, "not the one that is trusted");
+    // Whoever has only the charter cannot tell whether the groups that signed a decree were still members.
+    let key = network.home().council_key().to_string();
+    fs::remove_file(network.dir().join("checkpoint")).unwrap();
+    network.run(&["verify", &after, "--charter", &charter]).fails(3, "not the one that is trusted");
+    network.run(&["verify", &after, "--charter", &charter, "--council-key", &key]).ok();
+}

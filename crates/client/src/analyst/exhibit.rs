@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Event, JobId, Network, Position, Proved, Record, Snapshot, Volumes};
+use ledgerline_council::GroupKey;
+use ledgerline_ledger::{Event, JobId, Network, Position, Proved, Record, Snapshot, SnapshotError, Volumes};
 use ledgerline_query::{Answer, Plan, Question};
 
 use super::backwards::Backwards;
@@ -54,6 +55,9 @@ pub enum BadExhibit {
     /// It is forged, or another network's.
     #[error("this network's council did not certify it: {0}")]
     Log(#[from] BadUpdate),
+    /// It rests on a decree that its reader does not know of, or on a council that has been replaced.
+    #[error("it is certified under the council's key {0}, which is not the one that is trusted here")]
+    OtherKey(Box<GroupKey>),
     /// Its records are not the log's.
     #[error("the log that it quotes does not hold this question with this answer")]
     Records,
@@ -63,11 +67,20 @@ pub enum BadExhibit {
 }
 
 impl Exhibit {
-    /// Checks a file, trusting nothing but the charter.
-    pub fn verify(network: &Arc<Network>, bytes: &[u8]) -> Result<Shown, BadExhibit> {
+    /// Checks a file, trusting nothing but the charter and one council's key. A decree is not enough, for groups that
+    /// have since been expelled could have signed it.
+    pub fn verify(network: &Arc<Network>, trusted: GroupKey, bytes: &[u8]) -> Result<Shown, BadExhibit> {
         let exhibit = borsh::from_slice(bytes).ok().filter(|exhibit: &Self| exhibit.format == FORMAT);
         let Self { log, records, .. } = exhibit.ok_or(BadExhibit::Format)?;
+        let decreed = log.snapshot.as_ref().and_then(|snapshot| snapshot.decreed.as_ref());
+        let key = GroupKey(decreed.map_or(network.charter().council_key, |decreed| decreed.decree.key));
+        let unendorsed = log.snapshot.as_ref().filter(|it| it.endorsement.is_none()).map(|it| it.height);
         let certified = certified(network, log)?;
+        if key != trusted {
+            return Err(BadExhibit::OtherKey(key.into()));
+        } else if unendorsed == Some(certified.tip.height) {
+            return Err(BadUpdate::from(SnapshotError::NotEndorsed).into());
+        }
         let verify = |(record, proved): (u64, Proved)| {
             let (volume, index) = Volumes::locate(record);
             proved.verify(certified.state.history(volume).ok()?, index)
@@ -131,6 +144,8 @@ impl Client {
             for peer in self.follower().everybody() {
                 if let Ok(log) = wire::call(endpoint, peer, afresh, PATIENCE).await
                     && let Ok(certified) = certified(self.network(), log.clone())
+                    && certified.state.era() == self.replica().current().state.era()
+                    && certified.tip.height > certified.state.council().decree().map_or(0, |it| it.from.height + 1)
                     && record < certified.state.public().count()
                 {
                     return (log, certified);
