@@ -16,11 +16,15 @@ nobody was told to, and a node beyond the decree's start could not go back.
 - Every node and client obeys a decree whatever its height. A node does so by starting again, with its books cut where the logs part. Its seats stay.
 - A caller of an earlier era is always sent the decree, and the new council pushes it to the whole roster.
 
-One gap is left. A committee that was both drawn and seated in dropped blocks is not asked. That takes an empty partition, or else its predecessors would have synced the draw.
+One gap is left. A committee that was both drawn and seated in dropped blocks is not asked. That takes an empty partition or a rescue, or else 2t+1 of its predecessors would have synced the draw.
 
 **Tests.** In `decrees.rs`: `a_decree_keeps_the_trips_of_a_committee_that_missed_their_block`, `a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_it` and
 `a_node_pledges_only_to_a_signed_decree_that_keeps_all_it_has_and_then_takes_no_more`. The ledger's `snapshots.rs` has the rules for pledges. One of its tests
 held that a reader beyond a decree refuses it, which was C2, and now holds that it obeys.
 
 **Cost.** Every node syncs each block that has entries, and each snapshot. A receipt takes a round trip more, and needs 2t+1 members even for trips that were saved before.
-A signed decree cannot be called off. Decrees, the state, `Follow` and a batch's link have new formats.
+A signed decree can be called off only by hand. Decrees, the state, `Follow` and a batch's link have new formats.
+
+**Second reading.** It tried liars and laggards among the pledgers, crashes between the writes, and rival decrees. A decree that was signed and given up could have stopped any node that was
+behind. A node now pledges only if it has some of the log and that stands still, which leaves a node that has just come back from an outage open to it.
+A full disk keeps a node from starting just after a decree. A job that is dropped before its admission is waited for until the command's timeout.

@@ -11,3 +11,5 @@
 **Test.** `a_slow_clock_is_put_right_by_more_leaders_than_may_lie_and_by_no_fewer`, in `council/src/clocks.rs`. No test of the project runs a node on a wrong clock.
 
 **Cost.** None.
+
+**Second reading.** It found nothing to mend.

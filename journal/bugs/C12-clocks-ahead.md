@@ -14,3 +14,5 @@
 `open_bugs::a_question_is_taken_after_the_councils_clocks_have_been_a_day_ahead`, in the ledger's `jobs.rs`.
 
 **Cost.** None.
+
+**Second reading.** It found nothing to mend.

@@ -12,3 +12,5 @@ and has not heard of a decree, cannot know that its key was replaced.
 **Test.** `decrees::an_exhibit_counts_only_under_the_key_that_its_reader_trusts`.
 
 **Cost.** After a decree, answers must be exported again, and readers need the new key.
+
+**Second reading.** It found nothing to mend.

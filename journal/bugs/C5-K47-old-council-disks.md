@@ -13,5 +13,8 @@ is the floor below which it does not vote. A receipt needs 2t+1 members to have 
 no receipt rests on can be replaced. Followers then refuse the other branch aloud.
 
 **Tests.** `council_members_with_old_disks_catch_up_before_they_vote` and `a_whole_council_with_old_disks_makes_no_second_log`, in `decrees.rs`.
+What is left: `open_bugs::one_liar_who_says_that_it_is_starting_does_not_make_a_member_vote`, in `council/src/rejoin.rs`.
 
 **Cost.** After a general outage the log waits for the committees. If one never comes back, or no member's engine has the last blocks, it takes a decree.
+
+**Second reading.** A node that first named a height of an earlier era was never asked again. Now it is.

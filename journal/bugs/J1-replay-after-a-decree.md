@@ -13,3 +13,5 @@ Milestones that the log already has stay. A client that waits for a job whose ad
 `an_outcome_from_before_a_decree_does_not_count_for_other_trips_at_the_same_position` and `nothing_that_a_committee_signed_before_a_decree_counts_after_it`.
 
 **Cost.** Those digests have changed.
+
+**Second reading.** A replayed request that names its version gets the new log's version of that position, and an exact answer for it.

@@ -12,3 +12,5 @@ it discards nothing. A node that obeys a decree cuts the dropped records from it
 **Test.** `decrees::a_batch_that_a_decree_dropped_does_not_stand_in_for_the_next_of_its_number`.
 
 **Cost.** None.
+
+**Second reading.** It found nothing to mend.

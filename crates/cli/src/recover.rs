@@ -25,7 +25,8 @@ const STANDSTILL: Duration = Duration::from_secs(10);
 /// How far a drafter's clock may be ahead of a signer's. A decree from the future would outrank all that follow it.
 const SKEW_MS: u64 = 60_000;
 /// How often the nodes are asked for their pledges before the command gives up.
-const SUMMONSES: u32 = 3;
+const SUMMONSES: u32 = 5;
+const PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -209,6 +210,7 @@ impl Draft {
             if lacking.is_none() {
                 break;
             }
+            tokio::time::sleep(PAUSE).await;
         }
         files::replace(path, &wire::encode(&file))?;
         let Some(partition) = lacking else { return Ok(()) };

@@ -232,4 +232,17 @@ mod tests {
         hearing.hear(peer(1), Some(3));
         assert!(!hearing.is_needed());
     }
+
+    mod open_bugs {
+        use super::*;
+
+        /// K47.
+        #[test]
+        #[should_panic(expected = "it trusts a journal that may be old")]
+        fn one_liar_who_says_that_it_is_starting_does_not_make_a_member_vote() {
+            let mut hearing = Hearing::new(4, 3);
+            [(1, None), (2, Some(9)), (3, Some(9))].into_iter().for_each(|(seed, view)| hearing.hear(peer(seed), view));
+            assert!(!hearing.is_needed(), "it trusts a journal that may be old");
+        }
+    }
 }

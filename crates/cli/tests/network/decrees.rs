@@ -5,9 +5,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use ledgerline_cli::local::{folders, spawn};
-use ledgerline_client::Client;
 use ledgerline_client::wire::{self, Call, Follow, Probe, Secured, Summon};
-use ledgerline_ledger::{Entry, Item, Position};
+use ledgerline_client::{Client, now_ms};
+use ledgerline_ledger::{Decree, Entry, Era, Item, Position, Restart, Statement};
 use ledgerline_net::Peer;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -170,26 +170,30 @@ async fn a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_i
 async fn a_node_pledges_only_to_a_signed_decree_that_keeps_all_it_has_and_then_takes_no_more() {
     let network = together();
     let client = connect(&network).await;
-    let summon = |position, signers: usize| {
+    let summon = |era, position, signers: usize| {
         let (current, home) = (client.replica().current(), network.home());
-        let restart = ledgerline_ledger::Restart {
-            era: ledgerline_ledger::Era(1),
-            ended: current.state.era(),
-            position: Position(position),
-            unpledged: [].into(),
-        };
+        let restart =
+            Restart { era: Era(era), ended: current.state.era(), position: Position(position), unpledged: [].into() };
         let from = current.encode().checkpoint();
-        let decree = ledgerline_ledger::Decree { from, restart, term: 9, members: Vec::new(), key: [0; 96] };
-        let digest = ledgerline_ledger::Statement::digest(&decree, client.network());
+        let decree = Decree { from, restart, term: 9, members: Vec::new(), key: [0; 96] };
+        let digest = decree.digest(client.network());
         let groups = (0..signers).map(|group| home.key(&format!("group-{group}")).unwrap());
         Summon { signatures: groups.map(|group| (group.public(), group.sign(&digest))).collect(), decree }
     };
     let (victim, all) = (OTHERS[0], client.network().charter().groups.len());
     pass(&network, &client, &[victim], client.replica().current().tip.height).await;
-    assert_eq!(call(&network, &client, victim, summon(1, all)).await, Some(None));
-    assert_eq!(call(&network, &client, victim, summon(u64::MAX, all / 2)).await, Some(None));
-    let binding = summon(u64::MAX, all);
-    assert!(call(&network, &client, victim, binding.clone()).await.unwrap().is_some());
+    network.signal(Signal::STOP, &FOUNDERS);
+    let binding = summon(1, u64::MAX, all);
+    in_time("it pledges once the log stands still", async {
+        while call(&network, &client, victim, binding.clone()).await.flatten().is_none() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    })
+    .await;
+    for refused in [summon(2, 1, all), summon(2, u64::MAX, all / 2), summon(0, u64::MAX, all)] {
+        assert_eq!(call(&network, &client, victim, refused).await, Some(None));
+    }
+    network.signal(Signal::CONT, &FOUNDERS);
     let height = call(&network, &client, victim, Probe).await.unwrap().tip.height.max(binding.decree.from.height);
 
     network.kill(&[victim]);
@@ -270,12 +274,17 @@ async fn come_back_with_old_disks(restored: &[usize], early: &[usize]) -> (Coope
     let backups = Vec::from_iter(restored.iter().map(|&index| network.back_up(index)));
     start(&network, &Vec::from_iter(FOUNDERS.into_iter().filter(|index| !early.contains(index))));
     network.load(&rows[1]).ok();
+    let client = connect(&network).await;
 
     network.kill(&network.running());
     backups.into_iter().for_each(|put_back| put_back());
     _ = fs::remove_file(network.dir().join("checkpoint"));
+    let back_ms = now_ms();
     start(&network, &[restored, early].concat());
+    pass(&network, &client, restored, 0).await;
     sleep(Duration::from_secs(10)).await;
+    let tip = call(&network, &client, restored[0], Probe).await.unwrap().tip;
+    assert!(tip.moment.time_ms <= back_ms, "they have begun a second branch");
     let running = network.running();
     start(&network, &Vec::from_iter((0..8).filter(|index| !running.contains(index))));
     (network, rows.concat())

@@ -15,20 +15,25 @@ use tokio::time::sleep;
 use crate::Node;
 
 const PATIENCE: Duration = Duration::from_secs(5);
-const PAUSE: Duration = Duration::from_millis(200);
+const PAUSE: Duration = Duration::from_millis(300);
 /// It says what it waits for once in so many rounds of asking.
-const ROUNDS_A_WARNING: u32 = 150;
+const ROUNDS_A_WARNING: u32 = 100;
 
 /// Asks nodes for their heights until enough have named one that this node has reached, and then tells its engine.
 pub async fn take(node: Arc<Node>, outside: watch::Sender<Outside>) {
+    // The least that each has named. One of an earlier era may name too much at first.
     let mut heights = BTreeMap::from([(node.id(), 0)]);
+    let is_reached = |heights: &BTreeMap<_, u64>, id: &PublicKey| {
+        heights.get(id).is_some_and(|&height| height <= node.replica().current().tip.height)
+    };
+    // One state must serve for both: a later one may have other committees.
     let has_bearings = |heights: &BTreeMap<_, u64>| {
         let current = node.replica().current();
         are_enough(node.network(), &current.state, |id| heights.get(id).is_some_and(|&it| it <= current.tip.height))
     };
     'asking: for round in 1.. {
         let mut calls = JoinSet::new();
-        for peer in node.follower.everybody().into_iter().filter(|peer| !heights.contains_key(&peer.key)) {
+        for peer in node.follower.everybody().into_iter().filter(|peer| !is_reached(&heights, &peer.key)) {
             let endpoint = node.follower.endpoint().clone();
             calls.spawn(async move {
                 Some((peer.key, wire::call(&endpoint, peer, Probe, PATIENCE).await.ok()?.tip.height))
@@ -39,7 +44,9 @@ pub async fn take(node: Arc<Node>, outside: watch::Sender<Outside>) {
                 break 'asking;
             }
             let Some(answer) = calls.join_next().await else { break };
-            heights.extend(answer.ok().flatten());
+            if let Ok(Some((id, height))) = answer {
+                heights.entry(id).and_modify(|least| *least = height.min(*least)).or_insert(height);
+            }
         }
         if round % ROUNDS_A_WARNING == 0 {
             tracing::warn!("too few of some committee answer, so the council cannot resume from its disks");

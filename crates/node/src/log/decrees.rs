@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::wire::{self, Message, Secured, Summon, Update};
-use ledgerline_client::{Replica, files};
+use ledgerline_client::{Replica, files, is_fresh};
 use ledgerline_committee::Signature;
 use ledgerline_ledger::{CertifiedSnapshot, Decree, Era, Pledge, Position, Restart, Statement};
 use tokio::task::JoinSet;
@@ -25,6 +25,8 @@ const PROCLAIMING: Duration = Duration::from_secs(2);
 /// Pledges this node to a decree, unless that drops something that it has, or it has pledged itself to a later one.
 pub async fn pledge(node: Arc<Node>, Summon { decree, signatures }: Summon) -> Option<Signature> {
     let current = node.replica().current();
+    // A decree that was given up must not stop nodes that are new, or see the log grow.
+    (current.state.position() > Position(0) && !is_fresh(current.tip)).then_some(())?;
     decree.is_signed(node.network(), current.state.roster().groups(), &signatures).then_some(())?;
     blocking(move || {
         let (_writer, log) = (lock(&node.log.writer), &node.log);
