@@ -162,7 +162,10 @@ async fn the_member_groups_replace_a_council_that_is_lost() {
     let lost = &members(&network, &client)[..2];
     network.kill(lost);
 
-    eventually("the groups have recovered", || network.local("recover", "").code == Some(0));
+    // The two may be half of a committee.
+    let partitions = client.replica().current().state.partitions().len();
+    let unpledged = String::from_iter((0..partitions).map(|partition| format!("--unpledged {partition} ")));
+    eventually("the groups have recovered", || network.local("recover", &unpledged).code == Some(0));
     let after = ask(&network, &client, 1).await;
     assert_ne!(client.replica().council_key(), old_key);
 
@@ -205,7 +208,8 @@ fn draft_and_found(network: &Cooperative, name: &str, members: [usize; 4]) -> (S
         format!("--member={}@{address}", folders[index].id().unwrap())
     };
     let seats = members.map(seat);
-    let arguments = [&["recover", "draft", &draft][..], &seats.each_ref().map(String::as_str)].concat();
+    let arguments =
+        [&["recover", "draft", &draft, "--unpledged=0"][..], &seats.each_ref().map(String::as_str)].concat();
     eventually("there is a draft", || network.run(&arguments).code == Some(0));
     network.kill(&members);
     let found = |index: usize| {

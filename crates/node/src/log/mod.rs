@@ -25,12 +25,13 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use ledgerline_client::files::{self, FileError};
 use ledgerline_client::wire::{self, Update};
 use ledgerline_client::{BadUpdate, Replica, Step, Verified};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::CertifiedBlock;
-use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, Decree, State};
+use ledgerline_ledger::{CertifiedSnapshot, Checkpoint, Decree, Item, State};
 use tokio::sync::{Notify, Semaphore, watch};
 
 pub(crate) use self::decrees::{hear_decree, pledge};
@@ -185,10 +186,11 @@ impl Log {
         due.into_iter().for_each(|due| _ = self.due.send_replace(Some(due)));
     }
 
-    /// Waits for the disk, unless the blocks are all empty.
+    /// Waits for the disk, unless the blocks hold no entry.
     fn write_blocks(&self, writer: &mut Writer, blocks: &[CertifiedBlock]) {
         if self.is_on_disk() {
-            let has_entries = blocks.iter().any(|certified| !certified.block.entries.is_empty());
+            let is_entry = |bytes: &Bytes| matches!(borsh::from_slice(bytes), Ok(Item::Entry(_)));
+            let has_entries = blocks.iter().flat_map(|certified| &certified.block.entries).any(is_entry);
             let written = blocks.iter().try_for_each(|block| writer.blocks.append(block));
             self.note(written.and_then(|()| if has_entries { writer.blocks.sync() } else { Ok(()) }));
         }
