@@ -142,3 +142,51 @@ fn every_stretch_of_a_small_range_is_told_from_the_rest() {
     }
     assert_eq!(circuit.packs.len(), 1);
 }
+
+mod open_bugs {
+    use ledgerline_query::{Plan, Question};
+    use ledgerline_sharing::Digest;
+
+    use super::*;
+    use crate::{Job, Run, Terms};
+
+    /// In a network of the usual shape. `None` if it is refused.
+    fn admit(sql: &str, rows: u64) -> Option<Job> {
+        let names = |count| (0..count).map(|at| format!("name-{at}")).collect();
+        let schema = Schema::new(names(32), names(6)).unwrap();
+        let plan = Plan::new(&schema, &Question::Sql(sql.into())).unwrap();
+        Job::new(Format::new(&schema).into(), plan, Terms { min_drivers: 10, rows, seed: Digest::default() }).ok()
+    }
+
+    fn runs(count: usize, rows: usize, driver: impl Fn(usize) -> usize) -> Vec<Run> {
+        (0..count).map(|at| Run { rows, driver: Digest::of("driver", &driver(at)), is_old: false }).collect()
+    }
+
+    /// H1. A member keeps the sums of every chunk in every round until the job ends.
+    #[test]
+    #[should_panic(expected = "MB of sums are kept")]
+    fn what_a_job_keeps_of_a_full_partition_fits_in_a_nodes_memory() {
+        let kept_mb = |sql| {
+            let chunks = |job: &Job| job.limit().cut(&runs(11_400, 64, |at| at)).len();
+            admit(sql, 40_000_000).map(|job| (chunks(&job) * job.cost().sums * size_of::<Fp>()) >> 20)
+        };
+        assert!(kept_mb("SELECT city, median(hourly_pay) FROM trips GROUP BY city").unwrap() < 4000);
+        let quartiles = kept_mb(
+            "SELECT city, date_trunc('week', started_at), platform, quantile_disc(hourly_pay, [0.25, 0.5, 0.75]) \
+             FROM trips WHERE started_at >= '2025-01-01' AND started_at < '2026-01-01' GROUP BY ALL",
+        );
+        assert!(quartiles.is_none_or(|mb| mb < 4000), "{quartiles:?} MB of sums are kept");
+    }
+
+    /// H2.
+    #[test]
+    #[should_panic(expected = "runs in a chunk that has room for")]
+    fn a_driver_who_uploads_weekly_makes_no_chunk_too_large() {
+        let sql = "SELECT city, median(pay) FROM (SELECT driver_id, city, platform, service, date_trunc('month', started_at), \
+            3600 * sum(base_pay_cents + tip_cents + bonus_cents) // sum(duration_s) AS pay FROM trips \
+            WHERE started_at >= '2020-01-01' AND started_at < '2027-01-01' GROUP BY ALL) GROUP BY city";
+        let Some(limit) = admit(sql, 1000).map(|job| job.limit()) else { return };
+        let most = limit.cut(&runs(32, 8, |_| 0)).iter().map(|chunk| chunk.1.len()).max().unwrap();
+        assert!(most <= limit.runs, "{most} runs in a chunk that has room for {}", limit.runs);
+    }
+}

@@ -1,7 +1,7 @@
 //! A driver who skips the client's checks.
 
 use bytes::Bytes;
-use ledgerline_client::saving::{MAX_ROWS, Manifest, Offer, TAG_BYTES};
+use ledgerline_client::saving::{MAX_ROWS, Manifest, Offer, PIECE, TAG_BYTES};
 use ledgerline_committee::{Committee, SigningKey, Upload};
 use ledgerline_ledger::{Enrolment, Network};
 use ledgerline_query::{Format, PRESENT, Trip};
@@ -35,6 +35,8 @@ pub enum Cheat {
     Short,
     /// Its manifest asks for more memory than any upload may have.
     Oversized,
+    /// Its manifest promises so many rows, and only the first piece ever comes.
+    Unfinished(usize),
 }
 
 /// An enrolled driver with one logbook's worth of trips.
@@ -66,7 +68,7 @@ impl Hostile<'_> {
             runs: vec![rows as u32],
             tags: Manifest::hash_tags(&tags),
         };
-        let pieces = manifest.pieces(format);
+        let pieces = manifest.pieces(format).take(if let Cheat::Unfinished(_) = cheat { 1 } else { usize::MAX });
         if cheat == Cheat::Oversized {
             manifest.runs = vec![2 * MAX_ROWS as u32];
         }
@@ -143,6 +145,10 @@ fn encode(format: &Format, trips: &[Trip], cheat: Cheat) -> (Vec<Fp>, usize) {
             let last = header.len() - 1;
             header[PRESENT + 1..].fill(Fp::ZERO);
             header[last] = Fp::ONE;
+        }
+        Cheat::Unfinished(promised) => {
+            rows.resize(PIECE, Fp::ZERO);
+            return ([header, rows].concat(), promised);
         }
         _ => {}
     }

@@ -271,3 +271,32 @@ async fn a_liar_and_a_stream_of_uploads_that_cannot_be_saved_keep_nobody_from_sa
         () = honest => {}
     }
 }
+
+mod open_bugs {
+    use ledgerline_client::saving::MAX_ROWS;
+
+    use super::*;
+
+    /// H9. The first piece takes the room of the whole upload.
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "a long upload finds no room")]
+    async fn one_piece_of_a_huge_upload_keeps_no_long_one_waiting() {
+        let network = Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}"));
+        let (gateway, trips) = (Gateway::new(&network).await, trips(&network, 1));
+        let [huge, long] = [MAX_ROWS, 1 << 15].map(|rows| gateway.upload(&trips, Cheat::Unfinished(rows)).remove(0));
+        assert_eq!(gateway.call(1, long[1].clone()).await, Fate::Held, "a member that is left alone takes it");
+        assert_eq!(gateway.call(0, huge[0].clone()).await, Fate::Held);
+        assert_eq!(gateway.call(0, long[0].clone()).await, Fate::Held, "a long upload finds no room");
+    }
+
+    /// K17.
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "an impossible trip is saved")]
+    async fn thirteen_hundred_dollars_for_one_second_are_refused() {
+        let network = Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}"));
+        let (gateway, usual) = (Gateway::new(&network).await, trips(&network, 1).remove(0));
+        let invented = Trip { duration_s: 1, base_pay_cents: 130_000, ..usual };
+        let fate = gateway.verdict(&gateway.upload(&[invented], Cheat::None), N).await;
+        assert!(!matches!(fate, Fate::Spent { .. }), "an impossible trip is saved");
+    }
+}

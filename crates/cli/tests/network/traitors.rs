@@ -50,3 +50,33 @@ fn a_leader_that_never_proposes_stops_nothing() {
 fn blocks_and_pools_full_of_forgeries_stop_nothing() {
     withstands("stuffer", "abused its turn", 3);
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// C9.
+    #[test]
+    #[should_panic(expected = "the equivocator goes unnamed")]
+    fn a_member_that_is_caught_signing_twice_is_named_within_an_epoch() {
+        let (network, mut books) = (Cooperative::empty(), Books::default());
+        let mut up = network.command();
+        up.env("LEDGERLINE_LOG", "ledgerline=info,commonware_consensus=warn").args(["local", "up"]).arg(network.dir());
+        up.args(format!("--nodes 4 --committee 4 --epoch 20s --reviewers 0 {UNGUARDED}").split(' '));
+        assert!(up.output().unwrap().status.success());
+        network.corrupt(LIAR, "equivocator");
+        let liar = network.nodes()[LIAR]["id"].clone();
+        let has_caught = |index| {
+            let log = fs::read_to_string(network.log(index)).unwrap();
+            log.lines().any(|line| line.contains("blocking equivocator") && line.contains(liar.as_str().unwrap()))
+        };
+        eventually("an honest member has caught the liar", || {
+            books.load(&network, 10);
+            [0, 2, 3].into_iter().any(has_caught)
+        });
+        let epoch = || network.status()["epoch"].as_u64().unwrap();
+        let caught = epoch();
+        eventually("a whole epoch has passed", || epoch() >= caught + 2);
+        let verdicts = network.run(&["verdicts"]).ok();
+        assert!(verdicts.iter().any(|verdict| verdict["node"] == liar), "the equivocator goes unnamed");
+    }
+}

@@ -37,7 +37,7 @@ pub struct Line {
     /// To the middle of the network, so a round trip between two alike takes four times this.
     delay: Duration,
     /// Each way.
-    mbit_s: u64,
+    pub kbit_s: u64,
     /// It reaches only those on the same side of a partition.
     pub side: u8,
     /// The longest chain of messages that has led to it.
@@ -48,7 +48,7 @@ pub struct Line {
 
 impl Line {
     pub fn new(round_trip: Duration, mbit_s: u64) -> Self {
-        Self { delay: round_trip / 4, mbit_s, ..Self::default() }
+        Self { delay: round_trip / 4, kbit_s: 1000 * mbit_s, ..Self::default() }
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -56,7 +56,7 @@ impl Line {
     }
 
     fn time_for(&self, bytes: usize) -> Duration {
-        Duration::from_nanos(bytes as u64 * 8000 / self.mbit_s)
+        Duration::from_nanos(bytes as u64 * 8_000_000 / self.kbit_s)
     }
 }
 
@@ -172,8 +172,8 @@ struct Handle(Arc<Mutex<Pipe>>);
 impl Pipe {
     #[expect(clippy::new_ret_no_self, reason = "a pipe is only ever shared")]
     fn new(kernel: &Kernel, from: usize, to: usize) -> Handle {
-        let mbit_s = kernel.machines[from].line.mbit_s.min(kernel.machines[to].line.mbit_s);
-        let window = 4 * SEGMENT + (delay(kernel, from, to).as_micros() as u64 * mbit_s / 8) as usize;
+        let kbit_s = kernel.machines[from].line.kbit_s.min(kernel.machines[to].line.kbit_s);
+        let window = 4 * SEGMENT + (delay(kernel, from, to).as_micros() as u64 * kbit_s / 8000) as usize;
         Handle(Arc::new(Mutex::new(Self { from, to, window, ..Self::default() })))
     }
 

@@ -122,3 +122,31 @@ fn a_thin_pair_of_levels_can_be_dropped() {
     let kept = trips.iter().filter(|(_, trip)| (&trip.city[..], &trip.platform[..]) != ("lima", "uber")).count();
     assert_eq!((thin.pooled, answer(&pool, &thin.dropped.unwrap()).unwrap().n as usize), (None, kept));
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// W2b. Chunks are sized by the planned cost, so a second pass that costs more takes as much more memory.
+    #[test]
+    #[should_panic(expected = "times the products that were planned")]
+    fn clustered_errors_cost_what_was_planned_though_columns_are_nearly_collinear() {
+        let mut trips = Dice::new(23).trips(12, 1000);
+        for (at, (_, trip)) in trips.iter_mut().enumerate() {
+            trip.started_at = format!("{}-06-01T12:00:00Z", 2023 + at % 2).parse().unwrap();
+        }
+        let mut pool = pool(&oracle::schema(), &trips, 1);
+        pool.forgetting = usize::MAX;
+        let excess = |year| {
+            let formula = format!("base_pay_cents ~ {year} * (platform + service) | city");
+            let job = pool.job(&question(&formula, StandardErrors::Cluster)).unwrap();
+            let (outcome, cost) = (pool.run(&job), job.cost());
+            outcome.answer.unwrap();
+            outcome.products as f64 / (cost.products_per_row * pool.rows() + cost.products_per_run * 12) as f64
+        };
+        let (centred, raw) = (excess("I(year(started_at) - 2024)"), excess("year(started_at)"));
+        assert!(
+            raw < 2.0 * centred,
+            "{raw:.1} times the products that were planned, and {centred:.1} with the same slopes"
+        );
+    }
+}

@@ -38,7 +38,7 @@ pub fn charter(nodes: u32, version_gap: u32) -> Charter {
 }
 
 /// A beacon whose proof of a round is the round itself.
-struct Plain;
+pub struct Plain;
 
 impl Beacon for Plain {
     fn value(&self, round: u64, proof: &[u8]) -> Option<Digest> {
