@@ -10,3 +10,5 @@ The test offered each upload once. With every sync of a seat's folder slowed by 
 **Fix.** Every test of `network/hostile.rs` now waits until each desk refuses a forgery. The offers and the assertions are as they were, and it passes with the slow syncs.
 
 **Cost.** None.
+
+**Second reader.** Found the test as strict: only a wait is added.

@@ -2,7 +2,7 @@
 
 **Status:** partly fixed
 
-**How it showed.** One failure, of which no output was kept. It did not come again in 30 runs of the test's steps, on a third of a core to three cores, so its cause is not known.
+**How it showed.** One failure, of which no output was kept. It did not come again in 33 runs of the test's steps, on a third of a core to three cores, so its cause is not known.
 
 **Causes that were found.** Any of its commands could abort as it left (L14). And it raced a clock: the flood had six seconds and the honest work's time to meet a quota.
 On a third of a core hardly a poll was turned away before the links' own timeouts.
@@ -13,3 +13,5 @@ If the flood itself fails, the test now shows what it said.
 **Test.** `network/floods.rs`.
 
 **Cost.** None.
+
+**Second reader.** Found every old assertion still there.

@@ -12,3 +12,5 @@ draws its first random bytes write-locks its own state and read-locks it, which 
 **Test.** `network/local.rs`, `no_exit_handler_runs_beside_the_threads_that_a_command_leaves`. It asks the loader whether handlers ran, since the race itself is too rare to test.
 
 **Cost.** One line of `unsafe`. The Python package is not covered: it joins its threads when a session is dropped, so it is at risk only if one is never dropped.
+
+**Second reader.** Looked for anything that relied on exit handlers or on buffered output, and found nothing.

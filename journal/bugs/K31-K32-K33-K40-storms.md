@@ -1,0 +1,7 @@
+# K31, K32, K33, K40. Bulk loads and storms do not always settle
+
+**Status:** open
+
+With 450 drivers waiting at each committee, top-ups fed on themselves (K31). 20 minutes after 100 of 800 nodes died, 23 jobs were open and 16 partitions still moving (K32).
+A partition shows no full holder for up to 15 s as a committee sits, and clients blame it (K33). Two stalls were never traced (K40).
+H3 and H4 may be the cause. No fix has been tried, and no test shows it.
