@@ -24,7 +24,8 @@ pub const LINK_THREADS: usize = 2;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Make a node's key and its config.toml in a new folder, and print what others need to know of it
+    /// Make a node's key and its config.toml in a new folder, and print what others need to know of it. An
+    /// identity.key that is there already is kept
     Init {
         folder: PathBuf,
         /// Where other machines reach it, as IP:PORT. It uses the next two ports as well, for the council
@@ -79,14 +80,16 @@ impl Command {
                 let config = Config { listen: listen.or(usual.listen), council_ports, status, ..usual };
                 init(&Folder::new(folder), &config, output)?;
             }
-            Self::Join { folder, charter, vouch } => join(&Folder::new(folder), &charter, &vouch, output)?,
+            Self::Join { folder, charter, vouch } => {
+                join(&Folder::open(folder).map_err(Failure::bad_input)?, &charter, &vouch, output)?
+            }
             Self::Run { folder } => match ledgerline_node::run(Folder::new(folder)).await? {},
             Self::Doctor { folder } => {
                 doctor::examine(&Folder::new(folder), options.timeout.unwrap_or(Duration::from_secs(15)), output)
                     .await?;
             }
             Self::Leave { folder } => {
-                Folder::new(folder).leave()?;
+                Folder::open(folder)?.leave()?;
                 output.say("Keep the node running until its status page or its log says that it has handed over.");
             }
             Self::Found { folder, charter_draft: Some(draft), .. } => {
@@ -94,11 +97,13 @@ impl Command {
             }
             Self::Found { folder, draft, .. } => {
                 let folder = Folder::new(folder);
-                let (term, members) = match draft {
-                    Some(draft) => recover::Draft::read(&draft).map(|draft| (draft.term, draft.members))?,
-                    None => (0, folder.founders()?),
+                let key = match draft {
+                    Some(draft) => {
+                        ledgerline_node::found_drafted(&folder, &recover::Draft::read(&draft)?.decree([0; 96])).await?
+                    }
+                    None => ledgerline_node::found(&folder, &folder.founders()?).await?,
                 };
-                println!("{}", ledgerline_node::found(&folder, term, &members).await?);
+                println!("{key}");
             }
         }
         Ok(())
@@ -131,7 +136,7 @@ fn join(folder: &Folder, charter: &Path, vouch: &Path, output: Output) -> anyhow
 
 async fn found(folder: &Folder, draft: charter::Draft, output: Output) -> anyhow::Result<()> {
     output.say(format!("Waiting for all {} founders...", draft.founders.len()));
-    let key = ledgerline_node::found(folder, 0, &draft.founders).await?;
+    let key = ledgerline_node::found(folder, &draft.founders).await?;
     folder.seat_with(&draft.founders)?;
     let network = draft.complete(key)?;
     folder.adopt(&network)?;

@@ -1,17 +1,20 @@
 //! Taking a seat, leaving it, and erasing what is left of it.
 
+use std::fs::{self, File};
+use std::io;
 use std::mem::{Discriminant, discriminant};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::{files, is_fresh};
 use ledgerline_committee::PublicKey;
-use ledgerline_council::{Blocks, Convened, Council, Error, GroupKey, Opening};
+use ledgerline_council::{Blocks, Config, Convened, Council, Error, GroupKey, Opening};
 use ledgerline_ledger::{LastBlock, Rotation, Snapshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::{duties, settings, sitting_members, terms_path};
+use super::{draft_path, duties, settings, sitting_members, terms_on_disk};
 use crate::{Node, NodeError, blocking, lock};
 
 /// The pause before a seat that failed is taken again. It doubles with each failure in a term, five times at most.
@@ -123,6 +126,13 @@ impl Usher {
         // After a jump over several terms the two seats may have the same port.
         self.dismiss().await;
         let mut config = settings(&node.folder, council.term(), &sitting_members(&node.folder, council)?)?;
+        if let Some(decree) = council.decree().filter(|decree| decree.term == council.term()) {
+            // The members may have founded the draft once more since, with another key.
+            let draft = Config { folder: draft_path(&node.folder, decree), ..config.clone() };
+            if ledgerline_council::founded(&draft)? == Some(GroupKey(decree.key)) {
+                adopt(&draft.folder, &config.folder).map_err(Error::from)?;
+            }
+        }
         node.tap.convening(&mut config);
         Ok(Convened::resume(config, GroupKey(council.key(node.network())))?)
     }
@@ -190,9 +200,10 @@ impl Usher {
         }
         let superseded = secured_height > council.opened_after() && self.outgoing.is_none();
         let sweep = (council.issued(), if superseded { council.term() } else { 0 });
-        if self.swept.replace(sweep) != Some(sweep) {
+        if self.swept != Some(sweep) {
             let (node, current) = (node.clone(), current.clone());
-            blocking(move || erase(&node, |term| term < sweep.1 || current.state.council().has_given_up(term))).await;
+            let is_over = move |term| term < sweep.1 || current.state.council().has_given_up(term);
+            self.swept = blocking(move || erase(&node, is_over)).await.then_some(sweep);
         }
         if !self.hinted && is_fresh(current.tip) {
             self.hinted = true;
@@ -204,6 +215,15 @@ impl Usher {
             }
         }
     }
+}
+
+/// Makes a draft's folder its term's. Whatever has that number already was made in blocks that the decree dropped.
+fn adopt(draft: &Path, term: &Path) -> io::Result<()> {
+    if term.exists() {
+        ledgerline_council::erase(term)?;
+    }
+    fs::rename(draft, term)?;
+    term.parent().map_or(Ok(()), |terms| File::open(terms)?.sync_all())
 }
 
 fn opening(node: &Node, current: &Snapshot) -> Opening {
@@ -225,14 +245,17 @@ async fn feed(node: Arc<Node>, term: u32, mut blocks: Blocks) {
     }
 }
 
-fn erase(node: &Node, is_over: impl Fn(u32) -> bool) {
-    for entry in std::fs::read_dir(terms_path(&node.folder)).into_iter().flatten().flatten() {
-        if let Some(term) = entry.file_name().to_str().and_then(|name| name.parse().ok()).filter(|&term| is_over(term))
-        {
-            match ledgerline_council::erase(&entry.path()) {
-                Ok(()) => tracing::info!(term, "erased a term's share and blocks"),
-                Err(error) => tracing::warn!(term, %error, "cannot erase a term's share and blocks"),
+/// Says whether all of them are gone.
+fn erase(node: &Node, is_over: impl Fn(u32) -> bool) -> bool {
+    let mut is_clean = true;
+    for (term, folder) in terms_on_disk(&node.folder).filter(|it| is_over(it.0)) {
+        match ledgerline_council::erase(&folder) {
+            Ok(()) => tracing::info!(term, "erased a term's share and blocks"),
+            Err(error) => {
+                tracing::warn!(term, %error, "cannot yet erase a term's share and blocks");
+                is_clean = false;
             }
         }
     }
+    is_clean
 }
