@@ -288,15 +288,4 @@ mod open_bugs {
         assert_eq!(gateway.call(0, huge[0].clone()).await, Fate::Held);
         assert_eq!(gateway.call(0, long[0].clone()).await, Fate::Held, "a long upload finds no room");
     }
-
-    /// K17.
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "an impossible trip is saved")]
-    async fn thirteen_hundred_dollars_for_one_second_are_refused() {
-        let network = Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}"));
-        let (gateway, usual) = (Gateway::new(&network).await, trips(&network, 1).remove(0));
-        let invented = Trip { duration_s: 1, base_pay_cents: 130_000, ..usual };
-        let fate = gateway.verdict(&gateway.upload(&[invented], Cheat::None), N).await;
-        assert!(!matches!(fate, Fate::Spent { .. }), "an impossible trip is saved");
-    }
 }

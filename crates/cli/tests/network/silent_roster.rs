@@ -23,6 +23,7 @@ mod open_bugs {
     async fn a_groups_silent_nodes_do_not_hide_the_others() {
         let network = Cooperative::up("--nodes 5 --committee 4 --council 4");
         let (home, folders, client) = (network.home(), folders(network.dir()).unwrap(), connect(&network).await);
+        network.run(&["status"]).ok();
         let (charter, group) = (home.network(), home.key("group-0").unwrap());
 
         // Nodes 0 and 4 are that group's. They say that they have reached its other nodes, at a port that never answers.
