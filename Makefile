@@ -40,7 +40,7 @@ check:
 	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web privacy prying)
 
 CHECKS := answers-4 answers-13 wide soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn cities withdrawals history \
-	liars-1 liars-2 liars-3 liars-epochs liars-crashes kings full-disks cuts-4 cuts-13
+	new-disks old-disks liars-1 liars-2 liars-3 liars-epochs liars-crashes kings full-disks cuts-4 cuts-13
 answers-4 := answers --questions 600
 answers-13 := answers --questions 150 --committee 13
 wide := answers --questions 120 --wide 1
@@ -62,6 +62,8 @@ liars-crashes := soak --rounds 1 --committee 7 --nodes 30 --epoch 30s \
 	--faults $(addprefix crash-amid-,$(PROVABLE) braggart forger false-home)
 # A slow crowd, so that its small jobs seldom catch a liar before a long vector does.
 kings := soak --rounds 2 --epoch 20s --nodes 16 --pace 10 10 inf --faults bulk-amid-liars
+new-disks := soak --rounds 3 --faults new-disk
+old-disks := soak --rounds 3 --epoch 20s --faults old-disk new-disk
 plug := soak --rounds 5 --faults pull-the-plug
 strand := soak --rounds 2 --nodes 19 --faults strand
 churn := soak --rounds 2 --epoch 20s --faults churn corrupt-wrong-opening

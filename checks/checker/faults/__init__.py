@@ -28,7 +28,8 @@ BULK = {f"bulk-amid-{kind}": partial(liars.bulk_amid, kind) for kind in ["wrong-
 GROUPS = {"crashes": CRASHES, "losses": LOSSES, "full-disks": FULL_DISKS, "cuts": CUTS, "churn": CHURN}
 GROUPS |= {"liars": LIARS, "crashes-amid-liars": CRASHES_AMID_LIARS, "bulk-amid-liars": BULK}
 MENU = {name: strike for group in GROUPS.values() for name, strike in group.items()}
-MENU |= named(losses.pull_the_plug, crashes.strand, liars.flood, cities.add_city, withdrawals.withdraw)
+MENU |= named(losses.pull_the_plug, losses.new_disk, losses.old_disk)
+MENU |= named(crashes.strand, liars.flood, cities.add_city, withdrawals.withdraw)
 
 
 def menu(settings):

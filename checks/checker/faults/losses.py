@@ -67,6 +67,37 @@ def roll_back(stage):
     demand_recovery(stage, set(backups))
 
 
+def epoch_keys(stage, node):
+    return stage.network.data(node).with_name("epoch-keys")
+
+
+def new_disk(stage):
+    """As `wipe`, but the epoch keys go too, as they do for a volunteer who has kept only what the guide says."""
+    with killed(stage, victims := losers(stage)):
+        for node in victims:
+            stage.take_disk(node).mkdir()
+            shutil.rmtree(epoch_keys(stage, node))
+    demand_recovery(stage, victims)
+
+
+def old_disk(stage):
+    """As `roll_back`, but the epoch keys go back too. With epochs, they are then not those that the seats were drawn with."""
+    backups = {node: stage.network.folder / f"backup-{node}" for node in losers(stage)}
+    with killed(stage, set(backups)):
+        for node, backup in backups.items():
+            shutil.copytree(stage.network.data(node), backup / "data")
+            shutil.copytree(epoch_keys(stage, node), backup / "epoch-keys")
+    stage.demand_progress()
+    stage.linger()
+    with killed(stage, set(backups)):
+        for node, backup in backups.items():
+            (backup / "data").rename(stage.take_disk(node))
+            shutil.rmtree(epoch_keys(stage, node))
+            (backup / "epoch-keys").rename(epoch_keys(stage, node))
+            backup.rmdir()
+    demand_recovery(stage, set(backups))
+
+
 def spoil(stage, victims, spared):
     with killed(stage, victims):
         for node in sorted(victims):

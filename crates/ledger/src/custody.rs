@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
 
-use crate::{Accumulator, Forebear, Holding, Position, Ranges, Rejection, Resharing, Seats};
+use crate::{Accumulator, Forebear, Holding, PartitionId, Position, Ranges, Rejection, Resharing, Seats, Statement};
 
 /// What the log knows of one seat's disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -13,6 +13,20 @@ struct Shelf {
     claimed: Position,
 }
 
+/// A member's word that it has lost the epoch key that it was drawn with. It can still send what it holds, but it can
+/// receive nothing, so its seat is vacant. The node stays a candidate, with the key that it has now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Resignation {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The committee.
+    pub tenure: u64,
+}
+
+impl Statement for Resignation {
+    const DOMAIN: &'static str = "resignation";
+}
+
 /// A committee, and its sharings of a partition's batches. It has at most one current sharing of each.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Custody {
@@ -20,6 +34,8 @@ pub struct Custody {
     pub tenure: u64,
     /// Who holds the shares.
     pub committee: Committee,
+    /// Those of them who have sent a [`Resignation`].
+    pub resigned: Seats,
     /// The position of its last re-sharing, or 0.
     pub reshared: Position,
     /// Its re-sharings.
@@ -42,7 +58,17 @@ impl Custody {
     pub(crate) fn new(tenure: u64, committee: Committee, drawn_after: Accumulator, lost: &Ranges) -> Self {
         let (unshared, resharings) = (Ranges::from(0..drawn_after.count()).without(lost), Accumulator::default());
         let shelves = vec![Shelf { missing: unshared.clone(), claimed: Position(0) }; committee.n()];
-        Self { tenure, committee, reshared: Position(0), resharings, drawn_after, forebear: None, unshared, shelves }
+        Self {
+            tenure,
+            committee,
+            resigned: Seats::default(),
+            reshared: Position(0),
+            resharings,
+            drawn_after,
+            forebear: None,
+            unshared,
+            shelves,
+        }
     }
 
     /// The batches that this committee has never had a sharing of.
@@ -77,6 +103,21 @@ impl Custody {
 
     fn seats_where(&self, test: impl Fn(&Ranges) -> bool) -> Seats {
         (0..self.shelves.len()).filter(|&seat| test(&self.shelves[seat].missing)).collect()
+    }
+
+    /// How many seats have been resigned, or are those of members who do not stay.
+    pub(crate) fn vacancies(&self, stays: impl Fn(&PublicKey) -> bool) -> usize {
+        let members = self.committee.members.iter().enumerate();
+        members.filter(|&(seat, member)| self.resigned.contains(seat) || !stays(&member.id)).count()
+    }
+
+    pub(crate) fn resign(&mut self, member: &PublicKey) -> Result<(), Rejection> {
+        let seat = self.committee.seat_of(member).ok_or(Rejection::NotAMember)?;
+        if self.resigned.contains(seat) {
+            return Err(Rejection::Repeated);
+        }
+        self.resigned = self.resigned.with(seat);
+        Ok(())
     }
 
     /// Takes a member's word on its own disk. The caller has checked that the log has the batches that it speaks of.

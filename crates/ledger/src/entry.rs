@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Abort, Accusation, Alarm, Approval, Attested, Batch, Cancellation, Chime, Contact, Endorsed, Exclusion, Handover,
-    Holding, JobId, JobRequest, Milestone, Motion, Outcome, PartitionId, Reached, Resharing, Resolved, Reveal, Signed,
-    Target, Vouch,
+    Holding, JobId, JobRequest, Milestone, Motion, Outcome, PartitionId, Reached, Resharing, Resignation, Resolved,
+    Reveal, Signed, Target, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -94,7 +94,7 @@ pub enum Entry {
     Verdict(Accusation),
     /// It is time to open or to close a muster.
     Chime(Chime),
-    /// A member that misses its fellows opens a muster.
+    /// A member that misses its fellows opens a muster, or a councillor that misses a committee.
     Alarm(Signed<Alarm>),
     /// A committee takes its seat, or releases another.
     Handover(Attested<Handover>),
@@ -112,6 +112,8 @@ pub enum Entry {
     Exclusion(Exclusion),
     /// A member group signs for a held job, or for a template.
     Approval(Signed<Approval>),
+    /// A member has lost its seat's key.
+    Resignation(Signed<Resignation>),
 }
 
 impl From<Resolved> for Entry {

@@ -53,7 +53,20 @@ pub(crate) struct Succession {
     pub stocked_ms: u64,
     /// Whether an epoch's draw found it in a handoff, and it has had no fresh committee since.
     pub missed_renewal: bool,
+    /// When the last committee was drawn.
+    drawn_ms: u64,
+    /// When that last came nearer to having everything, or took its seat.
+    pub advanced_ms: u64,
+    /// How many stuck handoffs have been drawn again since an epoch's draw last found the partition at rest.
+    pub redraws: u32,
 }
+
+/// A handoff may stand still for so many grace periods, and at least for as long as a few errands take to fail.
+const STANDSTILL_GRACES: u64 = 4;
+const LEAST_STANDSTILL_MS: u64 = 120_000;
+/// Each redraw doubles the time allowed, this many times at most. So a handoff that is merely slow comes to an end, and
+/// whoever can stall one wins few new draws by it.
+const MOST_DOUBLINGS: u32 = 6;
 
 impl Succession {
     pub fn next_tenure(&mut self) -> u64 {
@@ -71,6 +84,35 @@ impl Partition {
     /// The committees that wait to be released.
     pub fn outgoing(&self) -> impl Iterator<Item = &Custody> {
         self.succession.outgoing.iter().map(|(custody, _)| custody)
+    }
+
+    /// The committee that was drawn last.
+    pub(crate) fn latest(&self) -> &Custody {
+        self.incoming().unwrap_or(self)
+    }
+
+    /// Whether a committee has had over half of the batches.
+    pub(crate) fn is_past_halfway(&self, custody: &Custody) -> bool {
+        2 * custody.unshared().count() < self.extent.batches
+    }
+
+    /// Whether a handoff has stood still for too long, or crawls. Members may answer every muster and yet receive nothing,
+    /// and the log cannot tell which they are. Crawling counts, or liars would let a batch through now and then.
+    pub(crate) fn is_stuck(&self, network: &Network, now: Moment) -> bool {
+        let (Succession { drawn_ms, advanced_ms, redraws, .. }, parameters) = (&self.succession, network.parameters());
+        let standstill = parameters.grace_ms.saturating_mul(STANDSTILL_GRACES).max(LEAST_STANDSTILL_MS);
+        let first_half = parameters.epoch_ms.saturating_mul(2).saturating_add(standstill.saturating_mul(8));
+        let whole = first_half.saturating_mul(if self.is_past_halfway(self.latest()) { 4 } else { 1 });
+        let has_passed = |since: u64, ms: u64| {
+            now.time_ms.saturating_sub(since) >= ms.saturating_mul(1 << MOST_DOUBLINGS.min(*redraws))
+        };
+        self.custodies().count() > 1 && (has_passed(*advanced_ms, standstill) || has_passed(*drawn_ms, whole))
+    }
+
+    /// Whether these batches would bring the last committee nearer to the end of its handoff.
+    pub(crate) fn would_advance(&self, tenure: u64, batches: &Ranges) -> bool {
+        let awaited = if self.incoming().is_some() { self.succession.bulk } else { self.extent.batches };
+        tenure == self.latest().tenure && batches.below(awaited).meets(self.latest().unshared())
     }
 
     /// Whether a tenure has ended, for good. A state that is merely behind never says so of one that has not.
@@ -109,8 +151,9 @@ impl Partition {
     }
 
     /// Draw.
-    pub(crate) fn appoint(&mut self, committee: Committee) {
+    pub(crate) fn appoint(&mut self, committee: Committee, now: Moment) {
         let succession = &mut self.succession;
+        (succession.drawn_ms, succession.advanced_ms) = (now.time_ms, now.time_ms);
         let drawn = Custody::new(succession.next_tenure(), committee, self.history.clone(), &self.lost);
         succession.bulk = self.extent.batches;
         let passed = succession.incoming.replace(drawn);
@@ -142,7 +185,7 @@ impl Partition {
             self.handoffs += released.filter(|&(_, sat)| sat).count() as u64;
         } else if let Some(incoming) = succession.incoming.take() {
             succession.outgoing.push((std::mem::replace(&mut self.sitting, incoming), true));
-            succession.stocked_ms = now.time_ms;
+            (succession.stocked_ms, succession.advanced_ms) = (now.time_ms, now.time_ms);
         }
         Ok(())
     }

@@ -40,7 +40,7 @@ impl Partition {
     /// The records may have gone with the shares, and no member can work without those that it is meant to have. So a
     /// partition that has lost everything forgets them too, and its latest committee sits at once under a new tenure.
     fn begin_again(&mut self) {
-        let committee = self.incoming().unwrap_or(self).committee.clone();
+        let committee = self.latest().committee.clone();
         self.sitting = Custody::new(self.succession.next_tenure(), committee, self.history.clone(), &self.lost);
         (self.succession.incoming, self.succession.outgoing) = (None, Vec::new());
         (self.forgotten, self.head, self.first_saved) = (self.history.clone(), Digest::default(), None);

@@ -205,11 +205,15 @@ impl Partition {
             return Err(Rejection::Outdated);
         }
         let stocks = tenure == self.tenure && batches.meets(self.unshared());
+        let advances = self.would_advance(tenure, &batches);
         let custody = self.custody_mut(tenure)?;
         let signers = attested.verify(network, &custody.committee, custody.committee.quorum())?;
         custody.reshare(at, &attested.statement, signers)?;
         if stocks {
             self.succession.stocked_ms = now.time_ms;
+        }
+        if advances {
+            self.succession.advanced_ms = now.time_ms;
         }
         Ok(signers)
     }

@@ -9,15 +9,21 @@ use ledgerline_sharing::Digest;
 
 use crate::census::Census;
 use crate::split::{Growth, ripe, split};
-use crate::{Moment, Network, Node, Partition, Roster, draw, group_cap, refill};
+use crate::{Custody, Moment, Network, Node, Partition, Roster, Seats, draw, group_cap, refill};
 
 /// When one seat in this many is vacant, it is a storm, and every vacancy is filled.
 const STORM: usize = 20;
 
 impl Partition {
-    /// The committee that was drawn last.
-    fn latest(&self) -> &Committee {
-        &self.incoming().unwrap_or(self).committee
+    /// Whether a stuck handoff cannot wait for the epoch's end: its committees are losing members, and another could do
+    /// better. None could, if all that is still to come has too few holders for a rescue.
+    pub(crate) fn is_wasting_away(&self, roster: &Roster, stays: impl Fn(&PublicKey) -> bool) -> bool {
+        let is_hopeless = || {
+            let (to_come, beyond_rescue) =
+                (self.unshared(), self.scarce(self.committee.t() + 1, |it| roster.serving(it)));
+            self.incoming().is_none() && !to_come.is_empty() && to_come.without(&beyond_rescue).is_empty()
+        };
+        self.custodies().any(|custody| custody.vacancies(&stays) > 0) && !is_hopeless()
     }
 
     /// Whether a handoff goes on although its incoming committee has lost so many. Other members would need all dealt
@@ -27,8 +33,8 @@ impl Partition {
     /// back every seat that it gives up, could see to it that none ever ends. That does not hold at a draw that `renews`, since
     /// idle members may be keeping that quorum from its work.
     fn carries_on(&self, gone: usize, renews: bool) -> bool {
-        let (latest, t) = (self.incoming().unwrap_or(self), self.committee.t());
-        let is_past_halfway = self.incoming().is_some_and(|it| 2 * it.unshared().count() < self.extent.batches);
+        let (latest, t) = (self.latest(), self.committee.t());
+        let is_past_halfway = self.incoming().is_some_and(|it| self.is_past_halfway(it));
         let is_begun_anew = (self.incoming().is_some() || !latest.unshared().is_empty())
             && self.custodies().any(|custody| custody.tenure + 1 < latest.tenure);
         (is_past_halfway && gone < t) || (is_begun_anew && gone <= t && !renews)
@@ -42,14 +48,13 @@ pub(crate) fn depleted(
     renews: bool,
     stays: impl Fn(&PublicKey) -> bool,
 ) -> Vec<usize> {
-    let gone = |partition: &Arc<Partition>| partition.latest().members.iter().filter(|it| !stays(&it.id)).count();
-    let gone: Vec<_> = partitions.iter().map(gone).collect();
+    let gone: Vec<_> = partitions.iter().map(|partition| partition.latest().vacancies(&stays)).collect();
     let seats: usize = partitions.iter().map(|partition| partition.committee.n()).sum();
     let storm = gone.iter().sum::<usize>() * STORM >= seats;
     let is_depleted = |&index: &usize| {
-        let committee = partitions[index].latest();
+        let Custody { committee, resigned, .. } = partitions[index].latest();
         let leaves = committee.members.iter().any(|member| roster.is_leaving(&member.id) && !stays(&member.id));
-        let vacancies = if storm || leaves { 1 } else { vacancies_to_repair(committee) };
+        let vacancies = if storm || leaves || !resigned.is_empty() { 1 } else { vacancies_to_repair(committee) };
         gone[index] >= vacancies && !partitions[index].carries_on(gone[index], renews)
     };
     let mut depleted: Vec<_> = (0..partitions.len()).filter(is_depleted).collect();
@@ -77,8 +82,12 @@ pub(crate) struct Plan {
     /// At an epoch, every partition that is not in a handoff gets a fresh committee. One that is gets it at its next repair,
     /// or a member could keep its fellows in their seats for ever, by leaving just before each epoch.
     renewed: Vec<usize>,
+    /// Those among them whose handoffs are stuck.
+    stuck: Vec<usize>,
     /// Any other that is depleted keeps its survivors, so that forcing a draw wins an attacker only the vacant seats.
     repaired: Vec<usize>,
+    /// The seats that have been resigned, in each partition's latest committee.
+    resigned: Vec<Seats>,
 }
 
 impl Plan {
@@ -100,10 +109,14 @@ impl Plan {
             return Self { renews, ..Self::default() };
         }
         let ids = BTreeSet::from_iter(candidates.iter().map(|node| node.id));
-        let depleted = depleted(partitions, roster, renews, |id| ids.contains(id));
+        let stays = |id: &PublicKey| ids.contains(id);
+        let depleted = depleted(partitions, roster, renews, stays);
+        let is_stuck = |it: &Partition| it.is_stuck(network, now) && (renews || it.is_wasting_away(roster, stays));
+        let stuck = Vec::from_iter((0..partitions.len()).filter(|&index| is_stuck(&partitions[index])));
         let is_renewed = |index: &usize| {
             let partition = &partitions[*index];
             (renews && partition.custodies().count() == 1)
+                || stuck.contains(index)
                 || (partition.succession.missed_renewal && depleted.contains(index))
         };
         Self {
@@ -111,6 +124,8 @@ impl Plan {
             split: ripe(partitions, roster, if renews { room } else { 0 }),
             renewed: (0..partitions.len()).filter(is_renewed).collect(),
             repaired: depleted.iter().copied().filter(|index| !is_renewed(index)).collect(),
+            resigned: partitions.iter().map(|partition| partition.latest().resigned).collect(),
+            stuck,
             candidates,
             cap,
             renews,
@@ -124,6 +139,7 @@ impl Plan {
         partitions: &mut Vec<Arc<Partition>>,
         vacated: &mut BTreeSet<PublicKey>,
         seed: Digest,
+        now: Moment,
     ) {
         if self.candidates.is_empty() {
             return;
@@ -137,15 +153,20 @@ impl Plan {
         let drawn = self.renew(size, partitions, seed);
         let by_id: BTreeMap<_, _> = self.candidates.iter().map(|node| (node.id, *node)).collect();
         let survivors = |(index, partition): (usize, &Arc<Partition>)| {
-            let members = &drawn.get(&index).unwrap_or(partition.latest()).members;
+            let members = &drawn.get(&index).unwrap_or(&partition.latest().committee).members;
             members.iter().map(|member| by_id.get(&member.id).copied()).collect()
         };
-        let mut tables: Vec<_> = partitions.iter().enumerate().map(survivors).collect();
+        let mut tables: Vec<Vec<_>> = partitions.iter().enumerate().map(survivors).collect();
+        for &index in &self.repaired {
+            // One who resigns is a candidate in this very draw, and must not be first in line in it.
+            let resigned = self.resigned[index].iter().filter_map(|seat| tables[index][seat].take());
+            vacated.extend(resigned.map(|node| node.id));
+        }
         let refilled = refill(&mut tables, &self.repaired, &self.candidates, vacated, self.cap, seed);
-        let replaced = self.repaired.iter().flat_map(|&index| &partitions[index].latest().members);
+        let replaced = self.repaired.iter().flat_map(|&index| &partitions[index].latest().committee.members);
         vacated.extend(replaced.map(|member| member.id).filter(|id| !by_id.contains_key(id)));
         for (index, committee) in drawn.into_iter().chain(self.repaired.iter().copied().zip(refilled)) {
-            Arc::make_mut(&mut partitions[index]).appoint(committee);
+            Arc::make_mut(&mut partitions[index]).appoint(committee, now);
         }
     }
 
@@ -154,7 +175,14 @@ impl Plan {
         let halves = Vec::from_iter(self.split.iter().map(|&index| split(partitions, index)));
         let is_fresh = |index: &usize| self.renewed.contains(index) || halves.contains(index);
         for (index, partition) in partitions.iter_mut().enumerate().filter(|it| self.renews || is_fresh(&it.0)) {
-            Arc::make_mut(partition).succession.missed_renewal = !is_fresh(&index);
+            let is_at_rest = partition.custodies().count() == 1;
+            let succession = &mut Arc::make_mut(partition).succession;
+            succession.missed_renewal = !is_fresh(&index);
+            if self.stuck.contains(&index) {
+                succession.redraws = succession.redraws.saturating_add(1);
+            } else if self.renews && is_at_rest {
+                succession.redraws = 0;
+            }
         }
         let committees = draw(&self.candidates, size, partitions.len(), self.cap, seed);
         committees.into_iter().enumerate().filter(|(index, _)| is_fresh(index)).collect()

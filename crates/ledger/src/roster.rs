@@ -179,7 +179,7 @@ impl Roster {
         (0..committee.n()).filter(|&seat| self.serves(&committee.members[seat].id)).collect()
     }
 
-    fn serves(&self, id: &PublicKey) -> bool {
+    pub(crate) fn serves(&self, id: &PublicKey) -> bool {
         !self.is_absent(id) && !self.named.contains(id)
     }
 

@@ -18,7 +18,8 @@ pub(crate) async fn attend(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), 
     let mut farewell = false;
     loop {
         let current = node.caught_up().await;
-        let must_go = node.pressing_limit().is_some() || current.state.roster().is_revoked(&node.id());
+        let is_unfit = node.pressing_limit().is_some() || node.ailments.disk_fails();
+        let must_go = is_unfit || current.state.roster().is_revoked(&node.id());
         let (muster, leaving) = (current.state.muster(), must_go || node.folder().is_leaving());
         match announce(&node, &current, &vouch, leaving).await {
             Ok(()) | Err(Rejection::Repeated | Rejection::Premature | Rejection::Unreached) => {}

@@ -27,6 +27,7 @@ pub struct Node {
     pub(crate) tap: Arc<dyn Tap>,
     pub(crate) log: Log,
     pub(crate) chamber: Chamber,
+    pub(crate) ailments: seat::Ailments,
     pub(crate) used: Mutex<Consumption>,
     /// What others last said when they were asked to dial this node.
     pub(crate) reachability: watch::Sender<Reachability>,

@@ -22,10 +22,10 @@ use crate::jobs::Jobs;
 use crate::keeping::Keeping;
 use crate::log::{self, Log};
 use crate::relay::Relay;
-use crate::seat::Seating;
+use crate::seat::{Ailments, Seating};
 use crate::tap::{Tap, Untapped};
 use crate::tasks::Tasks;
-use crate::{Folder, Lock, Node, limits, membership, reach, status};
+use crate::{Folder, Lock, Node, limits, lookout, membership, reach, status};
 
 /// A process that was just killed holds its folder for a moment longer.
 const LOCK_TRIES: u32 = 500;
@@ -107,6 +107,7 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     tasks.spawn(parts.jobs.clone().stock());
     tasks.spawn(parts.intake.clone().run(parts.tasks.clone()));
     tasks.spawn(parts.keeping.clone().run(seating.clone()));
+    tasks.spawn(lookout::run(node.clone()));
     tasks.spawn(serve_browsers(node.clone()));
     tasks.spawn(status::serve(node.clone(), parts.jobs.clone()));
     tasks.spawn(limits::meter(node.clone()));
@@ -133,8 +134,9 @@ fn open(folder: Folder, dispatch: Arc<Dispatch>, tap: Arc<dyn Tap>) -> Result<Ar
     let links = ledgerline_net::Config { upload: config.limits.upload_bytes_a_second(), ..Default::default() };
     let (endpoint, used) = (Endpoint::new(key, links, dispatch), limits::Consumption::recall(&folder.traffic()).into());
     let follower = Follower::new(replica, endpoint, files::read_hints(&folder.hints()));
+    let ailments = Ailments::new(network.parameters());
     let (chamber, reachability) = (Chamber::default(), Default::default());
-    Ok(Arc::new(Node { folder, config, keys, follower, log, chamber, tap, used, reachability }))
+    Ok(Arc::new(Node { folder, config, keys, follower, log, chamber, tap, ailments, used, reachability }))
 }
 
 async fn lock(folder: &Folder) -> Result<Lock, NodeError> {

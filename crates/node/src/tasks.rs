@@ -9,7 +9,8 @@ use ledgerline_client::age;
 use ledgerline_client::wire::Message;
 use ledgerline_committee::message::{Envelope, Pouch};
 use ledgerline_committee::{
-    Bench, Committee, Conduct, Event, Floor, Host, Place, Program, PublicKey, Task, WaitingRoom, Worker,
+    Bench, Committee, Conduct, EpochSecret, Event, Floor, Host, Keys, Place, Program, PublicKey, Task, WaitingRoom,
+    Worker,
 };
 use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::{Digest, Seed};
@@ -181,9 +182,7 @@ impl Tasks {
             ((task.id(), place), Arc::new(Route { task: task.clone(), inbox, room, lost: Mutex::default() }));
         let (tasks, running) = (self.clone(), Running { reports, again, news: Arc::default() });
         // Without the key, the committee has been released, and whoever asked for this is about to find out.
-        let Some(keys) = task.member(place).and_then(|me| self.node.keys().behind(&me.epoch_key)) else {
-            return running;
-        };
+        let Some(keys) = self.keys_for(&task, place) else { return running };
         let timeout = TIMEOUT * program.leisure();
         let host = Host {
             keys,
@@ -215,6 +214,17 @@ impl Tasks {
             }
         });
         running
+    }
+
+    /// A sender gets no parcels. So one that has lost its epoch key can do with any, until its committee is released.
+    fn keys_for(&self, task: &Task, place: Place) -> Option<Arc<Keys>> {
+        let (me, keyring) = (task.member(place)?, self.node.keys());
+        keyring.behind(&me.epoch_key).or_else(|| {
+            let current = self.node.replica().current();
+            let is_seated = current.state.custodies_of(me.id).any(|it| it.1.committee == *task.source());
+            let any = || Keys { signing: keyring.signing.clone(), epoch: EpochSecret::new(&Seed::fresh()) };
+            (is_seated && !task.computes(place)).then(|| any().into())
+        })
     }
 
     /// Hands a message to its worker. If there is none yet, the sender will say it again. `frame` is kept until then.

@@ -9,8 +9,8 @@ use crate::job::Present;
 use crate::{
     Abort, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Entry, Event, Filed,
     Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network, Node, Outcome,
-    Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resolution, Resolved, Reveal, Role,
-    Signed, Version, Volumes, Vouch,
+    Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resignation, Resolution, Resolved, Reveal,
+    Role, Signed, Version, Volumes, Vouch,
 };
 
 /// What an entry that counted did.
@@ -45,6 +45,7 @@ impl State {
             }
             Entry::Batch(batch) => self.save(network, now, batch),
             Entry::Holding(claim) => self.claim(network, claim),
+            Entry::Resignation(resignation) => self.resign(network, resignation),
             Entry::Resharing(resharing) => self.reshare(network, now, resharing),
             Entry::Job(request) => self.ask(network, now, request),
             Entry::Outcome(outcome) => self.answer(network, now, outcome),
@@ -173,7 +174,7 @@ impl State {
         }
         let seed = beacon.value(reveal.round, &reveal.proof).ok_or(Rejection::BadBeacon)?;
         let (size, plan) = (network.parameters().committee_size as usize, self.musters.reveal(seed, now));
-        plan.carry_out(size, &mut self.partitions, Arc::make_mut(&mut self.musters.vacated), seed);
+        plan.carry_out(size, &mut self.partitions, Arc::make_mut(&mut self.musters.vacated), seed, now);
         if !self.turnout(network).misses_some() {
             let custodies = || self.partitions.iter().flat_map(|partition| partition.custodies());
             Arc::make_mut(&mut self.roster).prune(|id| custodies().any(|it| it.committee.seat_of(&id).is_some()));
@@ -200,6 +201,12 @@ impl State {
         let at = self.next();
         self.partition_mut(claim.statement.partition)?.claim(at, &claim.signer, &claim.statement)?;
         Ok(None)
+    }
+
+    fn resign(&mut self, network: &Network, resignation: &Signed<Resignation>) -> Result<Filing, Rejection> {
+        resignation.verify(network)?;
+        let Resignation { partition, tenure } = resignation.statement;
+        self.partition_mut(partition)?.custody_mut(tenure)?.resign(&resignation.signer).map(|()| None)
     }
 
     fn reshare(&mut self, network: &Network, now: Moment, attested: &Attested<Resharing>) -> Result<Filing, Rejection> {

@@ -62,10 +62,10 @@ impl State {
         &self.clock
     }
 
-    /// Whether a member may raise an [`Alarm`].
+    /// Whether a node may raise an [`Alarm`]: one that serves on a committee, or on the council.
     pub fn may_alarm(&self, network: &Network, member: &PublicKey, now: Moment) -> bool {
-        self.custodies_of(*member).any(|(_, custody, seat)| self.roster.serving(&custody.committee).contains(seat))
-            && self.musters.may_alarm(network.parameters(), member, now)
+        let has_seat = self.council.has(network, member) || self.custodies_of(*member).next().is_some();
+        has_seat && self.roster.serves(member) && self.musters.may_alarm(network.parameters(), member, now)
     }
 
     /// Where the draw stands.

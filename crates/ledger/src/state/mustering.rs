@@ -7,7 +7,7 @@ use ledgerline_committee::PublicKey;
 use super::State;
 use crate::census::Census;
 use crate::redraw::{Plan, depleted};
-use crate::{Chime, Draw, Moment, Network, Node, Rotation, Turnout, group_cap};
+use crate::{Chime, Draw, Moment, Network, Node, Partition, Rotation, Turnout, group_cap};
 
 impl State {
     /// The entry that the clock calls for, if any.
@@ -16,7 +16,7 @@ impl State {
         if musters.may_open(parameters, now) {
             let is_wanted = match musters.draw {
                 Draw::Inquorate { .. } => self.turnout(network).is_met(),
-                _ => musters.is_epoch_over(parameters, now) || self.needs_repair(network),
+                _ => musters.is_epoch_over(parameters, now) || self.needs_repair(network, now),
             };
             return is_wanted.then_some(Chime::Open(musters.number + 1));
         }
@@ -75,8 +75,10 @@ impl State {
         }
     }
 
-    fn needs_repair(&self, network: &Network) -> bool {
-        !depleted(&self.partitions, &self.roster, false, |id| self.roster.is_candidate(id)).is_empty()
+    fn needs_repair(&self, network: &Network, now: Moment) -> bool {
+        let stays = |id: &PublicKey| self.roster.is_candidate(id);
+        let is_urgent = |it: &Arc<Partition>| it.is_stuck(network, now) && it.is_wasting_away(&self.roster, stays);
+        (self.partitions.iter().any(is_urgent) || !depleted(&self.partitions, &self.roster, false, stays).is_empty())
             && self.could_draw(network)
     }
 

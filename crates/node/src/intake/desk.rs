@@ -168,7 +168,7 @@ impl Desk {
         let elements = manifest.pieces(&seat.format).nth(piece as usize);
         let elements =
             elements.filter(|_| tags_fit && manifest.is_well_formed(&seat.format)).ok_or(Refusal::Misshapen)?;
-        let secret = &seat.keys.epoch;
+        let secret = &seat.keys.as_ref().ok_or(Refusal::DiskFailed)?.epoch;
         let shares = dealing.unpack(&network.id(), &seat.committee, elements.len(), seat.place, secret, &parcel);
         let shares = shares.map_err(|error| match error {
             UploadError::Forged => Refusal::Forged,

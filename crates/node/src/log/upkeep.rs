@@ -7,6 +7,7 @@ use ledgerline_client::is_fresh;
 use ledgerline_ledger::{History, Snapshot};
 
 use super::histories::Title;
+use crate::seat::Duty;
 use crate::{Node, blocking, council};
 
 /// How many records are asked for at once.
@@ -61,6 +62,9 @@ pub async fn fetch(node: Arc<Node>, title: Title, from: u64) -> bool {
         _ = node.replica().until(is_dropped) => return false,
     };
     tracing::info!(%history, from, count = records.len(), "fetched missing records");
-    let append = move |(record, index)| node.log.histories.append(title, index, &record);
-    blocking(move || records.into_iter().zip(from..).all(append)).await
+    let writer = node.clone();
+    let append = move |(record, index)| writer.log.histories.append(title, index, &record);
+    let is_filed = blocking(move || records.into_iter().zip(from..).all(append)).await;
+    node.ailments.note(Duty::File, is_filed);
+    is_filed
 }

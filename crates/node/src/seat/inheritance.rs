@@ -14,7 +14,7 @@ use ledgerline_sharing::Shares;
 use ledgerline_store::{BatchId, Error, Store};
 use tokio::time::{Instant, sleep};
 
-use super::{Closed, Read, Seat, Seating, Shape, Tenure, commit_taken, papers};
+use super::{Duty, Read, Seat, Seating, Shape, Tenure, commit_taken, papers};
 use crate::{blocking, lock};
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -35,8 +35,10 @@ impl Seating {
         if let Some(forebear) = heir.forebear {
             while let Err(error) = self.divide(&heir, forebear).await {
                 tracing::warn!(tenure = ?heir.tenure, %error, "cannot yet divide a store");
+                heir.note(Duty::Inherit, false);
                 sleep(RETRY).await;
             }
+            heir.note(Duty::Inherit, true);
             tracing::info!(tenure = ?heir.tenure, took = ?began.elapsed(), "took this half's rows from the whole");
         }
         heir.inherited.send_replace(u64::MAX);
@@ -51,7 +53,7 @@ impl Seating {
         heirs.filter_map(|(_, custody, _)| custody.forebear.map(Tenure::from)).collect()
     }
 
-    async fn divide(&self, heir: &Arc<Seat>, forebear: Forebear) -> Result<(), Closed> {
+    async fn divide(&self, heir: &Arc<Seat>, forebear: Forebear) -> Result<(), Error> {
         let Some(estate) = self.estate(heir, forebear.into()).await? else { return Ok(()) };
         heir.reach_records(Read { batches: forebear.batches, resharings: forebear.resharings }).await;
         let (seat, store) = (heir.clone(), estate.clone());
@@ -65,7 +67,7 @@ impl Seating {
     }
 
     /// The store of the whole, unless it is gone. After a restart its seat is opened again, only to be read and erased.
-    async fn estate(&self, heir: &Arc<Seat>, tenure: Tenure) -> Result<Option<Store>, Closed> {
+    async fn estate(&self, heir: &Arc<Seat>, tenure: Tenure) -> Result<Option<Store>, Error> {
         let _opening = self.changing.lock().await;
         if let Some(Some(seat)) = self.seats.borrow().get(&tenure) {
             return Ok(Some(seat.store.clone()));

@@ -8,6 +8,7 @@ mod bids;
 mod commit;
 mod contents;
 mod erasure;
+mod fitness;
 mod index;
 mod inheritance;
 mod papers;
@@ -16,6 +17,7 @@ mod seating;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_client::saving::Papers;
@@ -28,18 +30,22 @@ use ledgerline_query::Format;
 use ledgerline_sharing::{Digest, Field, Fp, Shares};
 use ledgerline_store::{Error, Held, Store};
 use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 
 pub use self::bids::Bid;
 use self::bids::Bids;
 use self::commit::commit_taken;
 pub use self::contents::{Contents, LOGBOOKS, Shape, TRIPS, Unsealed};
 pub(crate) use self::erasure::is_on_disk;
+pub(crate) use self::fitness::{Ailments, Duty};
 pub use self::index::{Index, Saved, Selection};
 pub use self::seating::Seating;
 use crate::{Node, blocking, lock};
 
 /// How many records are read before the store is brought up to date with them.
 const STRIDE: u64 = 2048;
+/// A wait for the next records that is longer than this counts as a failure.
+const SLOW_RECORDS: Duration = Duration::from_secs(15);
 
 /// How many records a seat has read, or has to read.
 #[derive(Clone, Copy, Default)]
@@ -83,16 +89,6 @@ impl Tenure {
     }
 }
 
-/// Why a seat cannot be opened.
-#[derive(Debug, thiserror::Error)]
-enum Closed {
-    /// With any other key the member would reject good parcels, and be named for it.
-    #[error("the epoch key that it was drawn with is gone")]
-    NoKey,
-    #[error(transparent)]
-    Store(#[from] Error),
-}
-
 /// A node's seat on one committee.
 pub struct Seat {
     /// Whose it is.
@@ -107,8 +103,8 @@ pub struct Seat {
     pub forebear: Option<Forebear>,
     /// The node's place in it.
     pub place: Place,
-    /// The secrets that it was drawn with.
-    pub keys: Arc<Keys>,
+    /// The secrets that it was drawn with. Without them it receives nothing, and only sends what it has.
+    pub keys: Option<Arc<Keys>>,
     /// The charter's encodings.
     pub format: Arc<Format>,
     /// The shares. A batch's number is its sequence, and its metadata is the papers of its uploads.
@@ -133,11 +129,11 @@ impl Seat {
         committee: Committee,
         range: Span,
         forebear: Option<Forebear>,
-    ) -> Result<Self, Closed> {
+    ) -> Result<Self, Error> {
         let place = committee.seat_of(&node.id()).expect("the log gave the node this seat");
-        let keys = node.keys().behind(&committee.members[place].epoch_key).ok_or(Closed::NoKey)?;
+        let keys = node.keys().behind(&committee.members[place].epoch_key);
         let folder = Tenure::folders(&node).join(tenure.folder_name());
-        let (bids, shares) = (Bids::open(folder.join("bids")).map_err(Error::from)?, folder.join("shares"));
+        let (bids, shares) = (Bids::open(folder.join("bids"))?, folder.join("shares"));
         let store = match Store::open(&shares) {
             Err(Error::KeyLost) => Store::erase_folder(&shares).and_then(|()| Store::open(&shares)),
             opened => opened,
@@ -232,8 +228,9 @@ impl Seat {
     }
 
     fn bid(&self, bid: Bid, name: Digest, stage: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
-        self.bids.add(bid, name)?;
-        stage()?;
+        let staged = self.bids.add(bid, name).map_err(Error::from).and_then(|()| stage());
+        self.note(Duty::Stage, !matches!(staged, Err(Error::Full | Error::Io(_))));
+        staged?;
         let settling = lock(&self.settling);
         if !bid.is_closed(&self.index.borrow()) {
             return Ok(());
@@ -302,7 +299,16 @@ impl Seat {
     }
 
     async fn read(&self, history: History, Range { start, end }: Range<u64>) -> Vec<Record> {
-        if start < end { self.node.records(history, start..end.min(start + STRIDE)).await } else { Vec::new() }
+        if start >= end {
+            return Vec::new();
+        }
+        loop {
+            let read = timeout(SLOW_RECORDS, self.node.records(history, start..end.min(start + STRIDE))).await;
+            self.note(Duty::Follow, read.is_ok());
+            if let Ok(records) = read {
+                return records;
+            }
+        }
     }
 
     fn take(&self, mut records: Vec<Record>, resharings: Vec<Record>) {
@@ -312,7 +318,9 @@ impl Seat {
         self.index.send_modify(|index| {
             records.iter().for_each(|record| index.apply(self.node.network(), self.range, is_own, record))
         });
-        match self.settle(lock(&self.settling)) {
+        let settled = self.settle(lock(&self.settling));
+        self.note(Duty::Commit, !matches!(settled, Err(Error::Full | Error::Io(_))));
+        match settled {
             Ok(()) | Err(Error::Erased) => {}
             Err(error) => tracing::error!(%error, "cannot commit a batch; it stays staged until the next"),
         }

@@ -5,13 +5,15 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, State};
 use ledgerline_query::Format;
 use tokio::sync::{Notify, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::erasure::is_released;
-use super::{Seat, Tenure};
+use super::{Duty, Seat, Tenure, fitness};
 use crate::{Node, NodeError, blocking};
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -38,22 +40,23 @@ impl Seating {
         Self { node, seats: watch::Sender::default(), changing: Default::default(), bequeathed: Notify::new() }
     }
 
-    /// The node's seat on a partition's sitting committee, unless it has none or its disk fails.
+    /// The node's seat on a partition's sitting committee, unless it has none, its disk fails, or its key is lost.
     pub async fn get(&self, partition: PartitionId) -> Option<Arc<Seat>> {
         let sitting = self.tenures(&self.node.replica().current().state, SITTING);
         let tenure = sitting.into_iter().find(|it| it.partition == partition)?;
         let is_settled = |seats: &BTreeMap<_, _>| {
             seats.contains_key(&tenure) || is_released(&self.node.replica().current().state, tenure)
         };
-        self.seats.subscribe().wait_for(is_settled).await.ok()?.get(&tenure)?.clone()
+        self.seats.subscribe().wait_for(is_settled).await.ok()?.get(&tenure)?.clone().filter(|seat| seat.keys.is_some())
     }
 
-    /// Runs `work` for each seat while its committee sits. It ends only if some work panics.
+    /// Runs `work` for each seat that has its key, while its committee sits. It ends only if some work panics.
     pub(crate) async fn each<F>(&self, work: impl Fn(Arc<Seat>) -> F) -> Result<(), NodeError>
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        self.each_of(SITTING, work).await
+        let with_key = |seat: Arc<Seat>| OptionFuture::from(seat.keys.is_some().then(|| work(seat))).map(drop);
+        self.each_of(SITTING, with_key).await
     }
 
     /// Runs `work` for each seat, incoming and outgoing ones too.
@@ -91,6 +94,8 @@ impl Seating {
         tokio::select! {
             ended = self.each_held(Seat::follow) => ended,
             ended = self.each_held(|seat| self.clone().bequeath(seat)) => ended,
+            ended = self.each_held(Seat::resign) => ended,
+            never = fitness::disclaim(&self.node) => match never {},
             never = self.open_all() => match never {},
             never = self.erase_all() => match never {},
         }
@@ -117,6 +122,7 @@ impl Seating {
                 let (node, format) = (self.node.clone(), format.clone());
                 let opened = blocking(move || Seat::open(node, format, tenure, committee, range, forebear)).await;
                 let seat = opened.inspect_err(|error| tracing::warn!(?tenure, %error, "cannot open a seat")).ok();
+                self.node.ailments.note(Duty::Open(tenure), seat.is_some());
                 failed |= seat.is_none();
                 self.seats.send_modify(|seats| _ = seats.insert(tenure, seat.map(Arc::new)));
             }

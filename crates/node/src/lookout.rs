@@ -1,0 +1,56 @@
+//! The council's watch over the committees. Members miss their own fellows, but a committee that vanishes whole has nobody
+//! left to do so.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_client::wire::{self, Probe};
+use ledgerline_ledger::{Alarm, Entry, PartitionId, Signed, State};
+use tokio::time::sleep;
+
+use crate::{Node, NodeError};
+
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// While this node is on the council, it looks at one partition in each grace period. Each councillor starts at another.
+pub(crate) async fn run(node: Arc<Node>) -> Result<(), NodeError> {
+    let grace = Duration::from_millis(node.network().parameters().grace_ms);
+    let mut turn = u32::from(node.id().0[0]);
+    loop {
+        sleep(grace).await;
+        let current = node.caught_up().await;
+        if !current.state.council().has(node.network(), &node.id()) {
+            continue;
+        }
+        turn = turn.wrapping_add(1);
+        let Some(id) = turn.checked_rem(current.state.partitions().len() as u32).map(PartitionId) else { continue };
+        if is_deserted(&node, &current.state, id).await {
+            sleep(grace).await;
+            let current = node.caught_up().await;
+            if is_deserted(&node, &current.state, id).await
+                && current.state.may_alarm(node.network(), &node.id(), current.tip.moment)
+            {
+                tracing::warn!(partition = %id, "a committee is silent; calling a muster");
+                let alarm = Alarm { muster: current.state.muster() + 1 };
+                _ = node.submit(&Entry::Alarm(Signed::new(node.network(), &node.keys().signing, alarm))).await;
+            }
+        }
+    }
+}
+
+/// Whether some members of a partition's sitting or incoming committee are silent, unknown to the log, and those who answer
+/// may all be liars.
+async fn is_deserted(node: &Node, state: &State, id: PartitionId) -> bool {
+    let (Ok(partition), follower) = (state.partition(id), node.follower()) else { return false };
+    for custody in partition.custodies().filter(|it| partition.receives(it.tenure)) {
+        let (committee, serving) = (&custody.committee, state.roster().serving(&custody.committee));
+        let peers = serving.iter().filter_map(|seat| follower.peer(&committee.members[seat].id));
+        let answers = join_all(peers.map(|peer| wire::call(follower.endpoint(), peer, Probe, PATIENCE))).await;
+        let answered = answers.iter().flatten().count();
+        if answered <= committee.t() && answered < answers.len() {
+            return true;
+        }
+    }
+    false
+}

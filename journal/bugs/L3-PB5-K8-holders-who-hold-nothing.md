@@ -1,0 +1,19 @@
+# L3, PB5, K8. The log counted holders who held nothing
+
+**Status:** fixed
+
+**How it showed.** Three members got new disks in turn, as the volunteer's guide describes. `status` showed four holders throughout, and the
+trips were lost. A member that had lost only `epoch-keys` would not even send the shares that it still had.
+
+**Cause.** A seat without its epoch key stayed shut, and only an open, readable seat ever told the log what it lacked. The node answered
+musters, so no seat was vacant. The same held for a store that could not be opened, read or written.
+
+**Fix.** A seat opens without its key, and can audit its disk and send, since senders get no parcels. It signs a `Resignation`, which
+makes a vacancy that is repaired even if it is the only one. The node stays a candidate, so this works with no node to spare. A node whose
+disk has failed for a grace period asks to leave, as at a limit, and says that it holds nothing while it cannot get at its shares or their
+records. That also covers a member without room for its half of a split (K39).
+
+**Test.** `crates/cli/tests/network/disks.rs`, and three tests of resigning in `crates/ledger/tests/rules/handoffs.rs`. The checker has
+two more faults, `new-disk` and `old-disk`.
+
+**Cost.** A new kind of entry, and a handoff for each such accident. A liar can call for a repair by resigning, as it could by leaving.
