@@ -83,6 +83,11 @@ impl Tree {
         self.levels.push(vec![node]);
     }
 
+    /// One of the leaves that it can prove.
+    pub fn leaf(&self, index: u64) -> Option<Digest> {
+        (self.start..self.count()).contains(&index).then(|| self.node(0, index))
+    }
+
     /// The accumulator of the first `count` leaves, if it has had that size.
     pub fn accumulator(&self, count: u64) -> Option<Accumulator> {
         let heights = (0..self.levels.len()).rev().filter(|height| count >> height & 1 == 1);

@@ -12,6 +12,7 @@ use crate::error::Fault;
 use crate::file_name::{Contents, FileName, SegmentName};
 use crate::layout::{self, Entry};
 use crate::segment::{Reader, Segment, Stored};
+use crate::tidy::ahead_of_merges;
 use crate::vault::{self, Vault};
 use crate::writer::Writer;
 use crate::{BatchId, Error, Held, Shape, Snapshot, Table, lock, snapshot};
@@ -63,12 +64,14 @@ impl Store {
         let shapes = tables.iter().map(|table| table.shape().ok_or(Error::BadTable(table.id)));
         let entry =
             Entry { name: *name, place: None, shapes: shapes.collect::<Result<_, _>>()?, metadata: metadata.len() };
-        let mut writer = Writer::begin(&self.vault, &[entry])?;
-        writer.piece(metadata)?;
-        for table in &tables {
-            table.columns.iter().try_for_each(|column| writer.rows(table.columns.len(), column))?;
-        }
-        self.name_staged(name, writer)
+        ahead_of_merges(|| {
+            let mut writer = Writer::begin(&self.vault, std::slice::from_ref(&entry))?;
+            writer.piece(metadata)?;
+            for table in &tables {
+                table.columns.iter().try_for_each(|column| writer.rows(table.columns.len(), column))?;
+            }
+            self.name_staged(name, writer)
+        })
     }
 
     /// Stages new sharings of batches whose places are known, as one file. They come in order, with their metadata, and are
@@ -76,21 +79,23 @@ impl Store {
     ///
     /// # Panics
     /// If there are no batches, or the elements do not fit their shapes.
-    pub fn stage_together(&self, batches: &[(Held, impl AsRef<[u8]>)], mut elements: &[Fp]) -> Result<(), Error> {
+    pub fn stage_together(&self, batches: &[(Held, impl AsRef<[u8]>)], elements: &[Fp]) -> Result<(), Error> {
         let entries = Vec::from_iter(batches.iter().map(|(held, metadata)| Entry {
             name: held.id.name,
             place: Some((held.id.sequence, held.position)),
             shapes: held.shapes.clone(),
             metadata: metadata.as_ref().len(),
         }));
-        let mut writer = Writer::begin(&self.vault, &entries)?;
-        batches.iter().try_for_each(|(_, metadata)| writer.piece(metadata.as_ref()))?;
-        for Shape { columns, rows, .. } in layout::sections(&entries) {
-            (0..columns)
-                .try_for_each(|_| writer.rows(columns, elements.split_off(..rows).expect("too few elements")))?;
-        }
-        assert!(elements.is_empty(), "too many elements");
-        self.name_staged(&entries[0].name, writer)
+        ahead_of_merges(|| {
+            let (mut writer, mut elements) = (Writer::begin(&self.vault, &entries)?, elements);
+            batches.iter().try_for_each(|(_, metadata)| writer.piece(metadata.as_ref()))?;
+            for Shape { columns, rows, .. } in layout::sections(&entries) {
+                (0..columns)
+                    .try_for_each(|_| writer.rows(columns, elements.split_off(..rows).expect("too few elements")))?;
+            }
+            assert!(elements.is_empty(), "too many elements");
+            self.name_staged(&entries[0].name, writer)
+        })
     }
 
     fn name_staged(&self, name: &Digest, writer: Writer) -> Result<(), Error> {
@@ -163,6 +168,12 @@ impl Store {
     /// Reads every byte of the batches that [`Store::batches`] lists, and returns those that have rotted.
     pub fn scrub(&self, sequences: impl RangeBounds<u64>) -> Result<Vec<BatchId>, Error> {
         rotten(&self.current(sequences)?)
+    }
+
+    /// Writes the key's file again if it has rotted. Nothing else reads it until the store is next opened.
+    pub fn mend_key(&self) -> Result<(), Error> {
+        let _naming = lock(&self.naming);
+        self.vault.mend()
     }
 
     /// Destroys the key and deletes every file. Other handles and snapshots fail from then on.

@@ -5,7 +5,7 @@
 //! during the merge has a higher one, and still counts.
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, TryLockError};
+use std::sync::{Arc, PoisonError, RwLock, TryLockError};
 
 use crate::catalogue::Survey;
 use crate::error::Fault;
@@ -21,15 +21,32 @@ const FAN_IN: usize = 8;
 const MOST_INPUTS: usize = 512;
 const MOST_BYTES: u64 = 256 << 20;
 
+/// Shared by the merges under way. A process has all its stores on one disk, and a merge borrows room there for a second copy.
+static MERGES: RwLock<()> = RwLock::new(());
+
+/// Writes something, and if the disk is full writes it again once no merge has any of the room.
+pub(crate) fn ahead_of_merges(write: impl Fn() -> Result<(), Error>) -> Result<(), Error> {
+    match write() {
+        Err(Error::Full) => {
+            let _alone = MERGES.write().unwrap_or_else(PoisonError::into_inner);
+            write()
+        }
+        done => done,
+    }
+}
+
 impl Store {
-    /// Merges until there is nothing worth merging, which may take seconds, and holds up no other call. It returns at
-    /// once if another thread is at it. Rotten segments are left alone until their batches have been committed afresh.
+    /// Merges until there is nothing worth merging, which may take seconds, and holds up no call that finds room.
+    /// It returns at once if another thread is at it.
+    ///
+    /// Rotten segments are left alone until their batches have been committed afresh.
     pub fn tidy(&self) -> Result<(), Error> {
         let tidying = self.tidying.try_lock();
         if matches!(tidying, Err(TryLockError::WouldBlock)) {
             return Ok(());
         }
         loop {
+            let _merging = MERGES.read().unwrap_or_else(PoisonError::into_inner);
             let segments = lock(&self.catalogue).overlapping(&(0..=u64::MAX));
             if let Some(inputs) = mergeable(&segments) {
                 self.merge(&inputs)?;

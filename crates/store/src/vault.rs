@@ -33,6 +33,19 @@ impl Vault {
         Ok(Cipher(LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key.0).expect("a seed is 32 bytes"))))
     }
 
+    /// Writes the key again where it lies, if its file no longer gives it.
+    pub fn mend(&self) -> Result<(), Error> {
+        let Some(key) = lock(&self.key).clone() else { return Ok(()) };
+        match read_key(&*self.disk) {
+            Ok(found) if found.0 == key.0 => Ok(()),
+            Ok(_) | Err(Error::KeyLost) => {
+                write_key(&*self.disk.create(&FileName::Key.to_string())?, &key)?;
+                Ok(self.disk.sync()?)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
     pub fn check_alive(&self) -> Result<(), Error> {
         lock(&self.key).as_ref().map(drop).ok_or(Error::Erased)
     }
@@ -49,10 +62,14 @@ fn key_check(key: &Seed) -> Digest {
 fn make_key(disk: &Arc<dyn Disk>) -> Result<Seed, Error> {
     let key = Seed::fresh();
     let partial = Partial::create(disk)?;
-    partial.file.write(0, &Zeroizing::new([key.0, key_check(&key).0].concat()))?;
-    partial.file.sync()?;
+    write_key(&*partial.file, &key)?;
     partial.rename(FileName::Key)?;
     Ok(key)
+}
+
+fn write_key(file: &dyn DiskFile, key: &Seed) -> Result<(), Error> {
+    file.write(0, &Zeroizing::new([key.0, key_check(key).0].concat()))?;
+    Ok(file.sync()?)
 }
 
 fn read_key(disk: &dyn Disk) -> Result<Seed, Error> {

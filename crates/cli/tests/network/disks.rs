@@ -1,13 +1,16 @@
 //! Members whose disks are new, old, rotten or out of order, and who go on answering musters.
 
 use std::fs;
-use std::path::PathBuf;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use ledgerline_cli::local::folders;
+use ledgerline_client::files;
+use ledgerline_ledger::{CertifiedSnapshot, Snapshot};
 use serde_json::Value;
 
 use crate::books::{Books, holders};
-use crate::handoffs::{apart_from_the_council, await_no_handoff, names_in};
+use crate::handoffs::{apart_from_the_council, await_no_handoff, leave, names_in};
 use crate::harness::{Cooperative, eventually};
 
 fn partition(network: &Cooperative) -> Value {
@@ -118,6 +121,92 @@ fn a_committee_that_vanishes_whole_is_missed_by_the_council() {
     let (network, books) = apart_from_the_council(4..8, 300);
     network.kill(&network.members(0));
     eventually("they are absent", || network.status()["absent"].as_array().unwrap().len() == 4);
+    network.restart();
+    books.check(&network);
+}
+
+/// Flips a bit so many eighths of the way through a file. Returns a test of whether the file is as it was.
+fn rot(path: &Path, eighths: usize) -> impl Fn() -> bool + use<> {
+    let (path, whole) = (path.to_owned(), fs::read(path).unwrap());
+    let at = whole.len() * eighths / 8;
+    fs::File::options().write(true).open(&path).unwrap().write_all_at(&[whole[at] ^ 1], at as u64).unwrap();
+    move || fs::read(&path).unwrap() == whole
+}
+
+#[test]
+fn rot_in_every_members_keys_is_mended_before_a_restart_finds_it() {
+    let (network, books) = apart_from_the_council(4..8, 300);
+    await_no_handoff(&network);
+    let mut mended = Vec::new();
+    for (index, folder) in folders(network.dir()).unwrap().into_iter().enumerate().skip(4) {
+        let (epoch_keys, store_key) =
+            (folder.path().join("epoch-keys"), seat_folder(&network, index).join("shares/key"));
+        let last = names_in(&epoch_keys).into_iter().max_by_key(|name| name.parse::<u64>().unwrap()).unwrap();
+        mended.extend([store_key, epoch_keys.join(last), folder.identity_path()].map(|path| rot(&path, 4)));
+    }
+    eventually("the keys are as they were", || mended.iter().all(|is_mended| is_mended()));
+    network.kill(&[4, 5, 6, 7]);
+    network.restart();
+    books.check(&network);
+}
+
+/// The committee alone has the records, and no block has them any more.
+fn with_archived_records(batches: usize) -> (Cooperative, Books) {
+    let (network, mut books) = apart_from_the_council(4..9, 3);
+    (1..batches).for_each(|_| books.load(&network, 3));
+    leave(&network, [network.members(0)[0]]);
+    await_no_handoff(&network);
+    (network, books)
+}
+
+#[test]
+fn rot_in_another_record_at_each_member_is_mended_from_the_good_copies() {
+    let (network, books) = with_archived_records(4);
+    let members = network.members(0);
+    let books_of = Vec::from_iter(members.iter().map(|&index| network.data(index).join("log/history-partition-0")));
+    let mended = Vec::from_iter(books_of.iter().zip([1, 3, 5, 7]).map(|(path, eighths)| rot(path, eighths)));
+    eventually("the records are as they were", || mended.iter().all(|is_mended| is_mended()));
+    network.kill(&members);
+    network.restart();
+    books.check(&network);
+}
+
+#[test]
+fn members_whose_records_are_lost_repair_their_other_books_and_are_no_holders() {
+    let (network, _) = with_archived_records(1);
+    let (members, tenure) = (network.members(0), partition(&network)["tenure"].clone());
+    let book = |index, name: &str| network.data(index).join("log").join(name);
+    // A member's blocks must not have the records either.
+    let snapshots = || Vec::from_iter(members.iter().map(|&index| fs::read(book(index, "snapshot")).ok()));
+    for _ in 0..2 {
+        let before = snapshots();
+        network.local("add", "1 --no-council").ok();
+        eventually("each has a later snapshot", || snapshots().iter().zip(&before).all(|(now, then)| now != then));
+    }
+    let resharings = book(members[0], &format!("history-partition-0-tenure-{tenure}"));
+    let whole = fs::read(&resharings).unwrap();
+    network.kill(&members);
+    members.iter().for_each(|&index| fs::remove_file(book(index, "history-partition-0")).unwrap());
+    fs::remove_file(&resharings).unwrap();
+    network.restart();
+    eventually("the other book is back", || fs::read(&resharings).is_ok_and(|now| now == whole));
+    eventually("they say that they hold nothing", || holders(&network, &partition(&network)).is_empty());
+}
+
+#[test]
+fn councillors_make_the_records_again_from_their_own_blocks_though_a_relay_offers_a_snapshot() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --min-drivers 1 --version-gap 0");
+    let mut books = Books::default();
+    books.load(&network, 30);
+    network.local("add", "2 --no-council").ok();
+    let (relays_snapshot, position) = (network.data(4).join("log/snapshot"), network.status()["position"].as_u64());
+    eventually("the relay has a snapshot that is past the batch", || {
+        let snapshot = files::read::<CertifiedSnapshot>(&relays_snapshot).ok();
+        snapshot
+            .is_some_and(|it| Some(borsh::from_slice::<Snapshot>(&it.bytes).unwrap().state.position().0) >= position)
+    });
+    network.kill(&[0, 1, 2, 3]);
+    (0..4).for_each(|index| fs::remove_dir_all(network.data(index).join("log")).unwrap());
     network.restart();
     books.check(&network);
 }

@@ -1,5 +1,6 @@
 //! One history, or the latest part of one: its records on disk, and their Merkle tree in memory.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -24,6 +25,10 @@ pub struct Book {
     path: PathBuf,
     pages: Frames,
     tree: Tree,
+    /// The records that did not read back. The tree still has their leaves, so all others can be proved meanwhile.
+    rotten: BTreeSet<u64>,
+    /// The next record to be scrubbed.
+    scrubbed: u64,
     pub unsynced: bool,
 }
 
@@ -34,7 +39,7 @@ impl Book {
             Page::Base(base) => tree = Tree::after(&base),
             Page::Record(record) => tree.push(record.leaf()),
         })?;
-        Ok(Self { path: path.into(), pages, tree, unsynced: true })
+        Ok(Self { path: path.into(), pages, tree, rotten: BTreeSet::new(), scrubbed: 0, unsynced: true })
     }
 
     /// The index of the next record.
@@ -42,31 +47,64 @@ impl Book {
         self.tree.count()
     }
 
-    pub fn push(&mut self, record: &Record) -> io::Result<()> {
-        self.pages.append(&Page::Record(record.clone().into()))?;
-        self.tree.push(record.leaf());
+    /// Whether no record is known to have rotted.
+    pub fn is_sound(&self) -> bool {
+        self.rotten.is_empty()
+    }
+
+    /// Writes a record if it is the next, or one that has rotted. Says whether it was.
+    pub fn put(&mut self, index: u64, record: &Record) -> io::Result<bool> {
+        let page = || Page::Record(record.clone().into());
+        if index == self.end() {
+            self.pages.append(&page())?;
+            self.tree.push(record.leaf());
+        } else if self.rotten.contains(&index) && self.tree.leaf(index) == Some(record.leaf()) {
+            self.pages.rewrite(self.page_of(index), &page())?;
+            self.rotten.remove(&index);
+        } else {
+            return Ok(false);
+        }
         self.unsynced = true;
-        Ok(())
+        Ok(true)
     }
 
-    /// A record that has rotted takes the whole book with it, to be fetched again.
-    pub fn read(&mut self, index: u64) -> io::Result<Option<Record>> {
-        let start = self.tree.start();
-        if !(start..self.end()).contains(&index) {
-            return Ok(None);
+    /// A record that has rotted is missing from then on, to be fetched again.
+    pub fn read(&mut self, index: u64) -> Option<Record> {
+        if !(self.tree.start()..self.end()).contains(&index) {
+            return None;
+        } else if let Ok(Page::Record(record)) = self.pages.read(self.page_of(index)) {
+            self.rotten.remove(&index);
+            return Some(*record);
+        } else if self.rotten.insert(index) {
+            tracing::warn!(path = %self.path.display(), index, "a record has rotted");
         }
-        match self.pages.read((index - start) as usize + usize::from(start > 0)) {
-            Ok(Page::Record(record)) => Ok(Some(*record)),
-            other => self.clear().and(other).map(|_| None),
-        }
+        None
     }
 
-    /// The first record that `wanted` has and this book lacks. If it contradicts `wanted` it is thrown away.
+    fn page_of(&self, index: u64) -> usize {
+        (index - self.tree.start()) as usize + usize::from(self.tree.start() > 0)
+    }
+
+    /// Reads back the next few records, round and round, and mends the base. Says whether it has come to the end.
+    pub fn scrub(&mut self, records: u64) -> io::Result<bool> {
+        let (start, end) = (self.tree.start(), self.end());
+        let first = if (start..end).contains(&self.scrubbed) { self.scrubbed } else { start };
+        self.scrubbed = end.min(first + records);
+        (first..self.scrubbed).for_each(|index| _ = self.read(index));
+        if let Some(base) = self.tree.accumulator(start).filter(|_| start > 0 && self.pages.read::<Page>(0).is_err()) {
+            self.pages.rewrite(0, &Page::Base(base))?;
+            self.unsynced = true;
+        }
+        Ok(self.scrubbed == end)
+    }
+
+    /// A record that `wanted` has and this book lacks: the next, or else the first that has rotted. If the book contradicts
+    /// `wanted` it is thrown away.
     pub fn first_missing(&mut self, wanted: &Accumulator) -> io::Result<Option<u64>> {
         if self.tree.accumulator(wanted.count()).is_some_and(|held| held != *wanted) {
             self.clear()?;
         }
-        Ok(Some(self.end()).filter(|&end| end < wanted.count()))
+        Ok([self.end()].into_iter().chain(self.rotten.first().copied()).find(|&index| index < wanted.count()))
     }
 
     /// As many of the records asked for as it can prove, and as fit a reply.
@@ -74,7 +112,7 @@ impl Book {
         let (mut proofs, mut bytes) = (Vec::new(), 0);
         for index in (request.from..request.of).take(request.limit as usize) {
             let Some(path) = self.tree.path(index, request.of).filter(|_| bytes < REPLY_BYTES) else { break };
-            let Some(record) = self.read(index)? else { break };
+            let Some(record) = self.read(index) else { break };
             let proved = Proved { record, path };
             bytes += borsh::object_length(&proved)?;
             proofs.push(proved);
@@ -92,7 +130,7 @@ impl Book {
         let mut pages = Frames::open(&draft, |_: Page| ())?;
         pages.append(&Page::Base(base.clone()))?;
         for index in base.count()..self.end() {
-            let Some(record) = self.read(index)? else { break };
+            let record = self.read(index).ok_or_else(|| io::Error::other("a record must be fetched again first"))?;
             pages.append(&Page::Record(record.into()))?;
         }
         File::open(&draft)?.sync_data()?;
@@ -101,7 +139,7 @@ impl Book {
     }
 
     fn clear(&mut self) -> io::Result<()> {
-        self.tree = Tree::default();
+        (self.tree, self.rotten) = Default::default();
         self.pages.clear()
     }
 }

@@ -4,12 +4,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::{age, is_fresh, wire};
+use ledgerline_client::wire::{self, Update};
+use ledgerline_client::{age, is_fresh, now_ms};
 use ledgerline_ledger::{Endorsed, Entry, Item, Reveal, Snapshot, Statement};
 use ledgerline_net::Peer;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
-use crate::{Node, blocking};
+use crate::{Node, blocking, council};
 
 /// Each relay has about this many nodes that may pick it, for each of their two upstreams.
 const FAN_OUT: usize = 16;
@@ -20,11 +21,36 @@ const SILENCE: Duration = Duration::from_secs(3);
 /// A member that is catching up does nothing about states older than this, for which nobody is waiting.
 const WORTH_ACTING_ON: Duration = Duration::from_secs(30);
 
+/// The start of a node that may have blocks in its seat on the council which it has not applied.
+///
+/// A snapshot has no records. If the whole council restarted and jumped to one, nobody would make those of the blocks before it.
+struct Replay {
+    began: Instant,
+    began_ms: u64,
+}
+
+impl Replay {
+    /// By now the seat has delivered what it has, or never will.
+    const LONGEST: Duration = Duration::from_secs(30);
+
+    fn of(node: &Node) -> Option<Self> {
+        council::is_on_disk(&node.folder).then(|| Self { began: Instant::now(), began_ms: now_ms() })
+    }
+
+    /// A block that is newer than this node's start shows that other members have applied all before it.
+    fn bars(&self, update: &Update) -> bool {
+        let goes_on = update.blocks.last().is_some_and(|last| last.block.header.time_ms > self.began_ms);
+        let is_jump = update.snapshot.as_ref().is_some_and(|snapshot| snapshot.endorsement.is_some());
+        is_jump && !goes_on && self.began.elapsed() < Self::LONGEST
+    }
+}
+
 /// Follows relays whenever this node has no seat, or its seat is silent. It picks them afresh for each new council.
 pub async fn follow(node: &Arc<Node>) -> Infallible {
+    let replay = Replay::of(node);
     let take = |update| {
-        let node = node.clone();
-        blocking(move || node.log.take(node.replica(), update))
+        let (node, is_barred) = (node.clone(), replay.as_ref().is_some_and(|replay| replay.bars(&update)));
+        blocking(move || if is_barred { Ok(()) } else { node.log.take(node.replica(), update) })
     };
     let mut pulse = node.chamber.pulse.subscribe();
     loop {

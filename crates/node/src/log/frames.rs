@@ -35,8 +35,7 @@ impl Frames {
 
     /// Adds a value, without waiting for the disk. After an error, the next value overwrites what was written.
     pub fn append(&mut self, value: &impl BorshSerialize) -> io::Result<()> {
-        let bytes = borsh::to_vec(value)?;
-        let frame = [&(bytes.len() as u32).to_le_bytes(), &checksum(&bytes).0[..], &bytes].concat();
+        let frame = frame(value)?;
         self.file.write_all_at(&frame, self.end())?;
         self.ends.push(self.end() + frame.len() as u64);
         Ok(())
@@ -44,7 +43,16 @@ impl Frames {
 
     /// Value number `index`, which must have been appended.
     pub fn read<T: BorshDeserialize>(&self, index: usize) -> io::Result<T> {
-        self.read_at(index.checked_sub(1).map_or(0, |previous| self.ends[previous])).map(|(value, _)| value)
+        self.read_at(self.start_of(index)).map(|(value, _)| value)
+    }
+
+    /// Writes value number `index` again, where it lies. It must be the same value.
+    pub fn rewrite(&self, index: usize, value: &impl BorshSerialize) -> io::Result<()> {
+        self.file.write_all_at(&frame(value)?, self.start_of(index))
+    }
+
+    fn start_of(&self, index: usize) -> u64 {
+        index.checked_sub(1).map_or(0, |previous| self.ends[previous])
     }
 
     pub fn clear(&mut self) -> io::Result<()> {
@@ -67,6 +75,11 @@ impl Frames {
         }
         Ok((borsh::from_slice(&bytes)?, start + (HEAD + bytes.len()) as u64))
     }
+}
+
+fn frame(value: &impl BorshSerialize) -> io::Result<Vec<u8>> {
+    let bytes = borsh::to_vec(value)?;
+    Ok([&(bytes.len() as u32).to_le_bytes(), &checksum(&bytes).0[..], &bytes].concat())
 }
 
 fn checksum(bytes: &[u8]) -> Digest {

@@ -24,6 +24,9 @@ use crate::lock;
 
 /// For how long a volume that has read back is taken to be whole.
 const TRUSTED: Duration = Duration::from_secs(10);
+/// How many records of a book are scrubbed in one step, and in how many steps at a time.
+const SCRUB_STEP: u64 = 128;
+const SCRUB_STEPS: usize = 16;
 
 /// Names a book. A councillor that joins a committee has both, so that it need not give up one to fetch the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,11 +120,10 @@ impl Histories {
         self.grown.subscribe()
     }
 
-    /// Adds a verified record if it is the next, and says whether the book has now got that far.
+    /// Adds a verified record if it is the next or has rotted, and says whether the book has now got that far.
     pub fn append(&self, title: Title, index: u64, record: &Record) -> bool {
         let held = self.with_book(title, |book| {
-            if index == book.end() {
-                book.push(record)?;
+            if book.put(index, record)? {
                 lock(&self.safe).remove(&title);
                 self.grown.send_replace(());
             }
@@ -141,7 +143,7 @@ impl Histories {
         if let Some((source, common)) = title.forebear(state)
             && let Some(end) = self.with_book(title, |book| Ok(book.end()))
         {
-            let read = |index| self.with_book(source, |book| book.read(index))?;
+            let read = |index| self.with_book(source, |book| Ok(book.read(index)))?;
             (end..common).all(|index| read(index).is_some_and(|record| self.append(title, index, &record)));
         }
     }
@@ -154,7 +156,7 @@ impl Histories {
 
     /// As many of some consecutive records as this node has.
     pub fn read(&self, history: History, indices: Range<u64>) -> Vec<Record> {
-        indices.map_while(|index| self.with_book(Title::Whole(history), |book| book.read(index))?).collect()
+        indices.map_while(|index| self.with_book(Title::Whole(history), |book| Ok(book.read(index)))?).collect()
     }
 
     /// Others delete a volume once its keepers have proved its last record. So that is proved only if all of the volume
@@ -177,15 +179,21 @@ impl Histories {
         is_known()
     }
 
-    /// Reads a finished volume back, and says whether it is all there. One that has rotted is emptied, to be fetched again.
+    /// Reads some more of a book back, a little at a time, since appends wait meanwhile.
+    pub fn scrub_some(&self, title: Title) {
+        (0..SCRUB_STEPS).any(|_| self.with_book(title, |book| book.scrub(SCRUB_STEP)) != Some(false));
+    }
+
+    /// Reads a finished volume back, and says whether it is all there. What has rotted is fetched again.
     pub fn scrub(&self, volume: Title) -> bool {
-        self.read(volume.history(), 0..Volumes::RECORDS).len() as u64 == Volumes::RECORDS
+        let reads_back = |&index: &u64| self.with_book(volume, |book| Ok(book.read(index))).flatten().is_some();
+        (0..Volumes::RECORDS).filter(reads_back).count() as u64 == Volumes::RECORDS
     }
 
     /// Waits until all that this node has of a history is on disk, and says whether it is.
     pub fn secure(&self, history: History) -> bool {
         let title = Title::Whole(history);
-        self.with_book(title, |_| Ok(())).is_some() && self.sync_file(title).is_ok()
+        self.with_book(title, |book| Ok(book.is_sound())) == Some(true) && self.sync_file(title).is_ok()
     }
 
     /// Waits until a book is on disk, and its name too.
@@ -220,7 +228,7 @@ impl Histories {
     fn unsecured_forebear(&self, heir: Title, kept: &[Title], state: &State) -> Option<Title> {
         let (source, common) = heir.forebear(state)?;
         let is_at_stake = !kept.contains(&source) && self.folder.join(source.file_name()).exists();
-        let is_copied = || self.with_book(heir, |book| Ok(book.end() >= common)) == Some(true);
+        let is_copied = || self.with_book(heir, |book| Ok(book.end() >= common && book.is_sound())) == Some(true);
         (is_at_stake && !(is_copied() && self.sync_file(heir).is_ok())).then_some(source)
     }
 
@@ -285,6 +293,33 @@ mod tests {
         }
         harm(folder.path().join(title.file_name()));
         !histories.prove(title, Records { history: title.history(), from: of - 1, limit: 1, of }).is_empty()
+    }
+
+    #[test]
+    fn rot_anywhere_in_a_book_costs_one_record_at_most_and_is_mended_in_place() {
+        let (folder, title) = (tempfile::tempdir().unwrap(), Title::Whole(History::Partition(PartitionId(0))));
+        let event = Event::Cancelled { job: JobId(Digest::default()), version: None };
+        let record = |index| Record { position: Position(index), time_ms: 0, event: event.clone() };
+        let (histories, mut tree) = (Histories::new(folder.path().into()), ledgerline_ledger::Tree::default());
+        for index in 0..5 {
+            histories.append(title, index, &record(index));
+            tree.push(record(index).leaf());
+        }
+        histories.with_book(title, |book| book.trim(&tree.accumulator(2).unwrap())).unwrap();
+        let (path, wanted) = (folder.path().join(title.file_name()), tree.accumulator(5).unwrap());
+        let whole = fs::read(&path).unwrap();
+        for (at, byte) in whole.iter().enumerate() {
+            File::options().write(true).open(&path).unwrap().write_all_at(&[!byte], at as u64).unwrap();
+            histories.scrub_some(title);
+            if let Some(index) = histories.with_book(title, |book| book.first_missing(&wanted)).unwrap() {
+                let prove = |from| histories.prove(title, Records { history: title.history(), from, limit: 1, of: 5 });
+                assert!((2..5).all(|other| prove(other).is_empty() == (other == index)));
+                assert!(!histories.secure(title.history()));
+                histories.append(title, index, &record(9));
+                histories.append(title, index, &record(index));
+            }
+            assert!(fs::read(&path).unwrap() == whole, "byte {at}");
+        }
     }
 
     #[test]

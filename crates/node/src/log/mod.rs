@@ -180,6 +180,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), NodeError> {
         never = follow::endorse_snapshots(&node) => match never {},
         never = follow::prompt_draws(&node) => match never {},
         never = upkeep::repair_histories(&node) => match never {},
+        never = upkeep::scrub_histories(&node) => match never {},
         never = volumes::keep(&node) => match never {},
         never = upkeep::save_snapshots(&node) => match never {},
     }

@@ -1,10 +1,15 @@
 //! Keeping the disk in step with the state, in the background.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use ledgerline_client::is_fresh;
 use ledgerline_ledger::{History, Snapshot};
+use tokio::time::{sleep, timeout};
 
 use super::histories::Title;
 use crate::seat::Duty;
@@ -12,6 +17,9 @@ use crate::{Node, blocking, council};
 
 /// How many records are asked for at once.
 const PAGE: u32 = 1024;
+/// How long a page is looked for, before the node looks again at what it lacks.
+const SEARCH: Duration = Duration::from_secs(600);
+const SCRUB_PAUSE: Duration = Duration::from_secs(10);
 
 pub async fn save_snapshots(node: &Arc<Node>) -> Infallible {
     loop {
@@ -24,21 +32,40 @@ pub async fn save_snapshots(node: &Arc<Node>) -> Infallible {
     }
 }
 
-/// Fetches the records that this node has missed, by jumping to a snapshot or through its disk.
+/// Fetches the records that this node has missed, by jumping to a snapshot or through its disk. Each book has a search of
+/// its own, so that one which nobody has holds up no other.
 pub async fn repair_histories(node: &Arc<Node>) -> Infallible {
-    let mut states = node.replica().watch();
+    let (mut states, mut searches, mut sought) = (node.replica().watch(), FuturesUnordered::new(), BTreeSet::new());
     loop {
-        let (inspector, mut helped) = (node.clone(), false);
+        let inspector = node.clone();
         for (title, from) in blocking(move || gaps(&inspector)).await {
-            helped |= fetch(node.clone(), title, from).await;
+            if sought.insert(title) {
+                searches.push(timeout(SEARCH, fetch(node.clone(), title, from)).map(move |it| (title, it == Ok(true))));
+            }
         }
-        if !helped {
-            states.changed().await.expect("the node holds the sender");
+        // After a failure, the next try waits for the next block.
+        loop {
+            tokio::select! {
+                _ = states.changed() => break,
+                Some((title, helped)) = searches.next() => if sought.remove(&title) && helped {
+                    break;
+                },
+            }
         }
     }
 }
 
-/// The books that are shorter on disk than in the state, each with its length. Those that the node has done with are dropped.
+/// Finds rot in the books while their trees are in memory and others have good copies. A restart would cut a book off there.
+pub async fn scrub_histories(node: &Arc<Node>) -> Infallible {
+    loop {
+        sleep(SCRUB_PAUSE).await;
+        let kept = Title::kept_by(&node.id(), node.network(), &node.replica().current().state);
+        let node = node.clone();
+        blocking(move || kept.into_iter().for_each(|title| node.log.histories.scrub_some(title))).await;
+    }
+}
+
+/// The books that lack records, each with one that it lacks. Those that the node has done with are dropped.
 fn gaps(node: &Node) -> Vec<(Title, u64)> {
     let (current, histories) = (node.replica().current(), &node.log.histories);
     let kept = Title::kept_by(&node.id(), node.network(), &current.state);

@@ -9,14 +9,17 @@ use futures::FutureExt;
 use futures::future::OptionFuture;
 use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, State};
 use ledgerline_query::Format;
+use ledgerline_sharing::Seed;
+use ledgerline_store::Error;
 use tokio::sync::{Notify, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::erasure::is_released;
 use super::{Duty, Seat, Tenure, fitness};
-use crate::{Node, NodeError, blocking};
+use crate::{Node, NodeError, blocking, keyring};
 
 const RETRY: Duration = Duration::from_secs(1);
+const MENDING: Duration = Duration::from_secs(10);
 
 /// Picks some of a node's seats.
 pub(super) type Filter = fn(&Partition, &Custody) -> bool;
@@ -91,13 +94,31 @@ impl Seating {
 
     /// Opens each seat, has it follow its partition's history, and erases it in the end.
     pub(crate) async fn run(self: Arc<Self>) -> Result<(), NodeError> {
+        let identity = self.node.folder().identity()?;
         tokio::select! {
             ended = self.each_held(Seat::follow) => ended,
             ended = self.each_held(|seat| self.clone().bequeath(seat)) => ended,
             ended = self.each_held(Seat::resign) => ended,
             never = fitness::disclaim(&self.node) => match never {},
+            never = self.mend_keys(&identity) => match never {},
             never = self.open_all() => match never {},
             never = self.erase_all() => match never {},
+        }
+    }
+
+    /// Keys are read only at the start. Rot in their files would add up unseen, and cost many seats at one restart.
+    async fn mend_keys(&self, identity: &Seed) -> Infallible {
+        loop {
+            tokio::time::sleep(MENDING).await;
+            let (node, identity) = (self.node.clone(), identity.clone());
+            let seats = Vec::from_iter(self.seats.borrow().values().flatten().cloned());
+            let mend = move || {
+                let own = keyring::mend(&node.folder().identity_path(), &identity).and(node.keys().mend());
+                seats.iter().map(|seat| seat.store.mend_key()).fold(own.map_err(Error::from), Result::and)
+            };
+            if let Err(error) = blocking(mend).await {
+                tracing::warn!(%error, "cannot mend a key's file");
+            }
         }
     }
 

@@ -154,3 +154,24 @@ fn erasing_overwrites_the_key_and_ends_every_handle() {
     assert!(matches!(samples[0].stage(&store), Err(Error::Erased)));
     assert!(disk.names("").is_empty());
 }
+
+#[test]
+fn a_batch_is_not_refused_for_the_room_that_a_merge_has_borrowed() {
+    let disk = FaultyDisk::default();
+    let store = disk.store().unwrap();
+    let (mut samples, late) = (fill(&store, [1000; 8]), Sample::new(8, 0, 4000));
+    // The merge needs 192 kB, and the batch 96.
+    let ((refuser, refusals), (copier, copied)) = (std::sync::mpsc::channel(), std::sync::mpsc::channel());
+    disk.leave_room_for(220_000, refuser);
+    disk.at_next_file_sync(move || {
+        copier.send(()).unwrap();
+        refusals.recv().unwrap();
+    });
+    std::thread::scope(|scope| {
+        scope.spawn(|| store.tidy().unwrap());
+        copied.recv().unwrap();
+        late.save(&store).unwrap();
+    });
+    samples.push(late);
+    read_back(&store, &samples).unwrap();
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
 
 use ledgerline_sharing::Prg;
@@ -23,6 +24,8 @@ struct State {
     synced_names: Names,
     unsynced: Vec<Change>,
     fault: Option<(usize, Fault)>,
+    /// How many bytes the files may have, and whom to tell of a write that does not fit.
+    room: Option<(usize, Sender<()>)>,
     /// Runs once, when a file is next synced.
     interruption: Option<Box<dyn FnOnce() + Send>>,
 }
@@ -42,6 +45,10 @@ pub enum Fault {
 }
 
 impl State {
+    fn used(&self) -> usize {
+        self.names.values().map(|&file| self.files[file].now.len()).sum()
+    }
+
     fn step(&mut self, needs_room: bool) -> io::Result<()> {
         match &mut self.fault {
             Some((0, Fault::Halt)) => return Err(ErrorKind::BrokenPipe.into()),
@@ -60,6 +67,11 @@ impl FaultyDisk {
 
     pub fn fail_after(&self, steps: usize, fault: Fault) {
         lock(&self.0).fault = Some((steps, fault));
+    }
+
+    pub fn leave_room_for(&self, bytes: usize, refusals: Sender<()>) {
+        let mut state = lock(&self.0);
+        state.room = Some((state.used() + bytes, refusals));
     }
 
     pub fn heal(&self) {
@@ -167,6 +179,10 @@ impl DiskFile for Handle {
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = lock(&self.0.0);
         state.step(true)?;
+        if let Some((_, refusals)) = state.room.as_ref().filter(|room| state.used() + bytes.len() > room.0) {
+            _ = refusals.send(());
+            return Err(ErrorKind::StorageFull.into());
+        }
         let (file, end) = (&mut state.files[self.1].now, offset as usize + bytes.len());
         file.resize(file.len().max(end), 0);
         file[offset as usize..end].copy_from_slice(bytes);

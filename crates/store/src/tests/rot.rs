@@ -84,3 +84,14 @@ fn a_damaged_key_is_reported_and_not_replaced() {
     disk.edit("key", |bytes| bytes[0] ^= 1);
     assert!(matches!(disk.store(), Err(Error::KeyLost)));
 }
+
+#[test]
+fn an_open_store_mends_its_key_until_it_is_erased() {
+    let (disk, store, samples, _) = merged([5; 8]);
+    disk.edit("key", |bytes| bytes[0] ^= 1);
+    store.mend_key().unwrap();
+    let after_a_cut = disk.after_power_cut(&mut Prg::new(&Seed([0; 32])));
+    read_back(&after_a_cut.store().unwrap(), &samples).unwrap();
+    store.erase().and_then(|()| store.mend_key()).unwrap();
+    assert!(disk.names("").is_empty());
+}
