@@ -1,11 +1,16 @@
 //! Which of a cell's numbers are opened: those that the answer shows, and not what they are made of. Arithmetic on
 //! measures that are opened anyway is left to the analyst's own machine. Any other is done in secret, by the home.
 
+use std::collections::BTreeSet;
+
 use super::cells::Cells;
 use super::is_one;
 use crate::ratio::Ratio;
 use crate::shown::Shown;
+use crate::table::Reading;
 use crate::{Expr, Filter, Measure, Op, Ranges, Refusal, Value};
+
+type Fed = (Measure, Filter);
 
 pub(super) struct Opening {
     cells: Cells,
@@ -49,9 +54,9 @@ fn leaf_name(column: &Shown, name: &str) -> String {
 }
 
 impl Opening {
-    pub fn new(cells: Cells, columns: &[(String, Shown)]) -> Self {
+    pub fn new(cells: Cells, columns: &[(String, Reading<Shown>)]) -> Self {
         let mut opened = vec![None; cells.measures.len()];
-        for (name, column) in columns {
+        for (name, Reading { of: column, .. }) in columns {
             let name = leaf_name(column, name);
             for (side, name) in column.leaves().into_iter().flat_map(|leaf| sides(leaf, &name)) {
                 given_away(side).map(|measure| opened[measure].get_or_insert(name));
@@ -121,12 +126,13 @@ impl Opening {
             // A quantile is found by opening its digits.
             return Err(Refusal::Unselected(name));
         }
-        let read = if expr.sample() == Value::Integer(0) || expr.choices().is_none() {
+        let read = if expr.sample() == Value::Integer(0) || (expr.is_number() && expr.choices().is_none()) {
             let (known, value) = (expr.known(), self.derive(expr.clone(), name.clone()));
             let is_known = self.derive(Expr::indicator(known), format!("whether {name} is NULL"));
             value.when(is_one(&is_known), Expr::NULL)
         } else {
-            let (labels, rows): (Vec<_>, Vec<_>) = expr.choices().into_iter().flatten().unzip();
+            let too_many = || Refusal::expression(&name, "text or a date may have at most 2048 possible values");
+            let (labels, rows): (Vec<_>, Vec<_>) = expr.choices().ok_or_else(too_many)?.into_iter().unzip();
             let code = self.derive(Expr::case(rows.into_iter().zip((0..).map(Expr::integer))), name);
             Expr::case(
                 labels
@@ -149,7 +155,12 @@ impl Opening {
     }
 
     /// The measures with the rows that feed them, and the names of those that are opened.
-    pub fn finish(self) -> (Vec<(Measure, Filter)>, Vec<Option<String>>) {
-        (self.cells.measures, self.opened)
+    ///
+    /// A dead branch can leave a measure that nothing reads. Its tests and its digits would still be published, unannounced.
+    pub fn finish(self, if_null: &[usize]) -> Result<(Vec<Fed>, Vec<Option<String>>), Refusal> {
+        let parts = BTreeSet::from_iter(self.derived.iter().flat_map(|(secret, _)| secret.totals()));
+        let is_only_tested = |at| if_null.contains(&at) && !matches!(self.cells.measures[at].0, Measure::Quantile(_));
+        let is_read = |at: usize| self.opened[at].is_some() || parts.contains(&at) || is_only_tested(at);
+        (0..self.opened.len()).all(is_read).then_some((self.cells.measures, self.opened)).ok_or(Refusal::Unread)
     }
 }
