@@ -12,3 +12,5 @@
 **Test.** `council::a_member_that_is_switched_off_once_it_has_handed_over_keeps_no_share`.
 
 **Cost.** Leaving takes a few seconds longer. `Health` has two more fields.
+
+**Second reader.** Looked for a leaver that waits for ever. One with a full disk does, until it has room for the snapshot, and its log says why.

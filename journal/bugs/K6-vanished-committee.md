@@ -13,3 +13,5 @@ rationed like any member's. Jobs still wait for batches that cannot be rescued u
 **Test.** `disks::a_committee_that_vanishes_whole_is_missed_by_the_council`.
 
 **Cost.** A committee's worth of probes for each councillor in each grace period.
+
+**Second reader.** Read it against councillors who cry wolf, and found nothing.

@@ -11,3 +11,5 @@
 **Test.** `volunteering::a_node_is_restored_from_its_identity_key_alone`.
 
 **Cost.** None.
+
+**Second reader.** Found that a folder with old data and no `format` would be stamped with today's. That is refused too.

@@ -17,3 +17,7 @@ records. That also covers a member without room for its half of a split (K39).
 two more faults, `new-disk` and `old-disk`.
 
 **Cost.** A new kind of entry, and a handoff for each such accident. A liar can call for a repair by resigning, as it could by leaving.
+
+**Second reader.** Read it against a liar who resigns again and again, a false claim to hold nothing, and the sender's stand-in key. Found that
+`a_holder_that_answers_probes_and_takes_no_part_is_passed_over` had made its idler by deleting epoch keys, which now leads to a repair.
+That test uses the lab's impostor instead, with the same assertions.

@@ -15,5 +15,8 @@ and groups can still raise the turnout and fall silent; those parts of K36 are o
 
 **Test.** `an_incoming_committee_that_gets_nowhere_is_drawn_again` and the four that follow it, in `crates/ledger/tests/rules/handoffs.rs`.
 
-**Cost.** What a passed-over committee had copied is copied again. Whoever can stall a handoff for two minutes, then four and so on, gets up
-to six more draws of that partition in an epoch of four hours, each a new chance of capture. The forecast does not count those.
+**Cost.** What a passed-over committee had copied is copied again. Whoever can stall a handoff for four minutes, then eight and so on, gets up
+to five more draws of that partition in an epoch of four hours, each a new chance of capture. The forecast does not count those.
+
+**Second reader.** Read it against redraws after Seat, and against liars who resign. Found that one lying leader could outlast the first
+limit, which was two minutes, and so win a fresh draw. It is now four.

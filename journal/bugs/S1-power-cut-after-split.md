@@ -15,3 +15,5 @@ covers the upper half's copy of the batches' records too. The sync before a snap
 24 seeds fail.
 
 **Cost.** A few syncs at each split, and one more for each snapshot that follows new records.
+
+**Second reader.** Read it against partial copies, restarts, and appends during the sweep, and found nothing.

@@ -61,9 +61,9 @@ pub(crate) struct Succession {
     pub redraws: u32,
 }
 
-/// A handoff may stand still for so many grace periods, and at least for as long as a few errands take to fail.
+/// A handoff may stand still for so many grace periods, and at least for longer than one leader can hold up the rest.
 const STANDSTILL_GRACES: u64 = 4;
-const LEAST_STANDSTILL_MS: u64 = 120_000;
+const LEAST_STANDSTILL_MS: u64 = 240_000;
 /// Each redraw doubles the time allowed, this many times at most. So a handoff that is merely slow comes to an end, and
 /// whoever can stall one wins few new draws by it.
 const MOST_DOUBLINGS: u32 = 6;

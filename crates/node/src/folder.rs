@@ -95,6 +95,8 @@ impl Folder {
         let (identity, format) = (self.identity_path(), self.0.join("format"));
         if format.exists() {
             self.check_format()?;
+        }
+        if format.exists() || fs::read_dir(self.data()).is_ok_and(|mut data| data.next().is_some()) {
             return Err(FileError::at(&self.0)(io::Error::other("it holds a node already")));
         }
         fs::create_dir_all(self.data()).map_err(FileError::at(&self.0))?;

@@ -104,6 +104,9 @@ fn a_node_is_restored_from_its_identity_key_alone() {
     fs::copy(desk.dir().join("old/identity.key"), desk.dir().join("new/identity.key")).unwrap();
     assert_eq!(init("new").ok()[0]["id"], id);
     assert!(contents(&desk.dir().join("new")).into_values().eq(contents(&desk.dir().join("old")).into_values()));
+
+    fs::create_dir_all(desk.dir().join("unknown/data/log")).unwrap();
+    init("unknown").fails(2, "it holds a node already");
 }
 
 /// Every name below a folder, with each file's bytes.

@@ -298,7 +298,7 @@ mod tests {
     #[test]
     fn rot_anywhere_in_a_book_costs_one_record_at_most_and_is_mended_in_place() {
         let (folder, title) = (tempfile::tempdir().unwrap(), Title::Whole(History::Partition(PartitionId(0))));
-        let event = Event::Cancelled { job: JobId(Digest::default()), version: None };
+        let event = Event::Cancelled { job: JobId(Digest::default()), version: None, opened: Vec::new() };
         let record = |index| Record { position: Position(index), time_ms: 0, event: event.clone() };
         let (histories, mut tree) = (Histories::new(folder.path().into()), ledgerline_ledger::Tree::default());
         for index in 0..5 {

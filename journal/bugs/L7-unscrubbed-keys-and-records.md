@@ -1,0 +1,18 @@
+# L7. Rot in key files and records added up unseen
+
+**Status:** fixed
+
+**How it showed.** One bit of `shares/key` flipped at three members, 45 s apart. At a restart each erased its store. With one bit of another
+record flipped at each of four, the restart left no member able to read the history, though every record had three good copies.
+
+**Cause.** Scrubbing read only the shares. Keys and books were read at the start alone, and one bad record emptied its whole book.
+
+**Fix.** Every ten seconds a node compares the files of its identity, its epoch keys and its stores' keys with its memory, and writes them
+again in place. It also reads back up to 2,048 records of each book. A bad one is fetched alone and written in place, and the rest are served
+meanwhile. A seat that cannot get its records says that it holds nothing ([L3](L3-PB5-K8-holders-who-hold-nothing.md)), so the groups can
+give them up. A restart still cuts a book off at damage that no scrub has seen, which loses records only if no member has them whole up to there.
+
+**Test.** `disks::rot_in_every_members_keys_is_mended_before_a_restart_finds_it` and
+`disks::rot_in_another_record_at_each_member_is_mended_from_the_good_copies`, with a test of every byte of a book, and one of the store.
+
+**Cost.** Those reads: about half a megabyte for each large book, every ten seconds.
