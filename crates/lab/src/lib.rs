@@ -9,6 +9,7 @@ pub mod hostile;
 pub mod liar;
 pub mod misleading;
 pub mod rehearsal;
+pub mod relay;
 pub mod sim;
 pub mod sweep;
 pub mod trial;

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use ledgerline_council::{Config, Convened, Council, Member, Successor};
-use ledgerline_ledger::Councillor;
+use ledgerline_ledger::{Councillor, Decree};
 use tokio::sync::watch;
 
 pub(crate) use self::duties::read_letter;
@@ -48,10 +48,15 @@ fn terms_path(folder: &Folder) -> PathBuf {
     folder.data().join("council")
 }
 
-/// Each term of which this node still has something, with its folder.
+/// Where the share that was made for a draft waits, until its decree is in force.
+pub(crate) fn draft_path(folder: &Folder, decree: &Decree) -> PathBuf {
+    terms_path(folder).join(format!("{}.{}", decree.term, decree.draft()))
+}
+
+/// Each term of which this node still has something, with its folder. A draft's has its term's number before a dot.
 fn terms_on_disk(folder: &Folder) -> impl Iterator<Item = (u32, PathBuf)> {
     let entries = std::fs::read_dir(terms_path(folder)).into_iter().flatten().flatten();
-    entries.filter_map(|entry| Some((entry.file_name().to_str()?.parse().ok()?, entry.path())))
+    entries.filter_map(|entry| Some((entry.path().file_stem()?.to_str()?.parse().ok()?, entry.path())))
 }
 
 /// Whether there is any such term.
