@@ -7,15 +7,23 @@ use ledgerline_ledger::Parameters;
 
 use crate::Lists;
 
+/// What committees of the default size can repair soon enough to be safe, by the forecast.
+pub(crate) const PARTITION_ROWS: u64 = 4_000_000;
+const TRIAL_COMMITTEE: u32 = 13;
+
 /// What a network is to be.
 #[derive(Parser, Clone, Debug)]
 pub struct Blueprint {
     /// How many nodes. The first committees are drawn when so many have joined
     #[arg(long)]
     pub nodes: u32,
-    /// The seats of a committee, which is 3t+1 to withstand t liars
-    #[arg(long, default_value_t = 13)]
-    pub committee: u32,
+    /// The seats of a committee, which is 3t+1 to withstand t liars [default: 13 for a trial, and for `charter draft` the
+    /// fewest that `ledgerline plan` finds safe]
+    #[arg(long)]
+    pub committee: Option<u32>,
+    /// The rows beyond which a partition takes no uploads, until the groups raise this. A trip is a row, and so is padding
+    #[arg(long, default_value_t = PARTITION_ROWS)]
+    pub partition_rows: u64,
     /// How many of the nodes order the log [default: a sixth, from 13 to 31, and at least a committee]
     #[arg(long)]
     pub council: Option<u32>,
@@ -48,22 +56,27 @@ impl Blueprint {
         Self::parse_from(["up", "--nodes", &nodes.to_string()])
     }
 
+    pub(crate) fn committee_size(&self) -> u32 {
+        self.committee.unwrap_or(TRIAL_COMMITTEE)
+    }
+
     /// Every member costs CPU even when idle, and those beyond a 3f+1 let no more of them fail.
     pub(crate) fn council_size(&self) -> u32 {
-        let wanted = (self.nodes / 6).clamp(13, 31).max(self.committee).min(self.nodes);
+        let wanted = (self.nodes / 6).clamp(13, 31).max(self.committee_size()).min(self.nodes);
         self.council.unwrap_or(wanted - (wanted - 1) % 3)
     }
 
     pub(crate) fn parameters(&self) -> Parameters {
         let usual_grace = (self.epoch / 3).clamp(Duration::from_secs(2), Duration::from_secs(20));
         Parameters {
-            committee_size: self.committee,
+            committee_size: self.committee_size(),
             epoch_ms: self.epoch.as_millis().try_into().unwrap_or(u64::MAX),
             grace_ms: self.grace.unwrap_or(usual_grace).as_millis().try_into().unwrap_or(u64::MAX),
             min_drivers: self.min_drivers,
             version_gap: self.version_gap,
             reviewers: self.reviewers,
             founding_nodes: self.nodes,
+            partition_rows: self.partition_rows,
         }
     }
 }

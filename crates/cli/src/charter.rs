@@ -18,6 +18,7 @@ use ledgerline_ledger::{Charter, CouncilSeat, Councillor, Network, Parameters, g
 use ledgerline_node::Folder;
 use serde_json::json;
 
+use crate::plan::safe_committee;
 use crate::{Blueprint, Failure, Home, Output};
 
 #[derive(Subcommand)]
@@ -47,7 +48,10 @@ pub enum Command {
 impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
-            Self::Draft { draft: path, groups, enrolment, founders, plan } => {
+            Self::Draft { draft: path, groups, enrolment, founders, mut plan } => {
+                if plan.committee.is_none() {
+                    plan.committee = Some(default_committee(&plan, founders.len())?);
+                }
                 let draft = Draft::new(&plan, groups, enrolment, &founders)?;
                 files::create(&path, &wire::encode(&draft)).map_err(Failure::bad_input)?;
                 show(&draft.charter, None, output);
@@ -68,6 +72,18 @@ impl Command {
         }
         Ok(())
     }
+}
+
+fn default_committee(plan: &Blueprint, founders: usize) -> Result<u32, Failure> {
+    let advice = "see `ledgerline plan`, and choose with --committee";
+    match safe_committee(plan.nodes) {
+        Some(seats) if seats as usize <= founders && seats <= plan.nodes => Ok(seats),
+        Some(seats) => {
+            Err(format!("safe committees have {seats} seats, and need as many founders; for fewer, {advice}"))
+        }
+        None => Err(format!("no size of committee is known to be safe for so many nodes; {advice}")),
+    }
+    .map_err(Failure::BadInput)
 }
 
 fn show(charter: &Charter, network: Option<String>, output: Output) {
@@ -97,13 +113,22 @@ fn show(charter: &Charter, network: Option<String>, output: Output) {
 
 /// The parameters, for a founder to read before agreeing to them.
 fn rules(parameters: Parameters) -> String {
-    let Parameters { committee_size, epoch_ms, grace_ms, min_drivers, version_gap, reviewers, founding_nodes } =
-        parameters;
+    let Parameters {
+        committee_size,
+        epoch_ms,
+        grace_ms,
+        min_drivers,
+        version_gap,
+        reviewers,
+        founding_nodes,
+        partition_rows,
+    } = parameters;
     let [epoch, grace] = [epoch_ms, grace_ms].map(|ms| humantime::format_duration(Duration::from_millis(ms)));
     let t = committee_size / 3;
     format!(
         "Committees have {committee_size} seats, of which {t} may lie. The first are drawn when {founding_nodes} nodes have joined.\n\
          They are drawn again every {epoch}. A node may be away for {grace} before it counts as absent.\n\
+         A partition takes uploads until it has {partition_rows} rows.\n\
          A published figure needs {min_drivers} drivers, and {version_gap} must contribute between two versions.\n\
          Member groups that must approve a question that is not standard: {reviewers}."
     )

@@ -1,6 +1,7 @@
 //! `ledgerline group`: what a member group does with its key.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -8,7 +9,8 @@ use clap::{Args, Subcommand};
 use ledgerline_client::{Client, files, wire};
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_ledger::{
-    Entry, JobId, PartitionId, Rejection, Resolution, Resolved, Role, Signed, Statement, Target, Vouch,
+    Entry, JobId, Outage, PartitionId, Rejection, Resolution, Resolved, Role, Signed, Snapshot, Statement, Target,
+    Vouch,
 };
 
 use serde_json::json;
@@ -71,6 +73,8 @@ enum Act {
     Expel { group: PublicKey, petition: PathBuf },
     /// Sign for letting the next draw be made if so many nodes answer, likewise. First make sure that the rest are truly gone
     AcceptTurnout { nodes: u32, petition: PathBuf },
+    /// Sign for letting each partition grow to so many rows, likewise. First see what `ledgerline plan` makes of that many trips
+    RaiseBound { rows: u64, petition: PathBuf },
     /// Sign for adding cities for good, in the charter's spare places, likewise
     AddCities {
         /// Their slugs, with commas between
@@ -126,6 +130,13 @@ impl Command {
                     let after = client.ready().await.state.turnout(home.network()).after;
                     sign(&client, &own, Resolution::AcceptTurnout { after, nodes }, &petition, output).await
                 }
+                Act::RaiseBound { rows, petition } => {
+                    let bound = client.ready().await.state.roster().groups().partition_rows(home.network());
+                    if rows <= bound {
+                        return Err(Failure::BadInput(format!("a partition may have {bound} rows already")));
+                    }
+                    sign(&client, &own, Resolution::RaiseBound(rows), &petition, output).await
+                }
                 Act::AddCities { cities, petition } => {
                     sign(&client, &own, adding(&client, &cities).await?, &petition, output).await
                 }
@@ -173,15 +184,27 @@ impl Uploads {
         let current = client.ready().await;
         let partition = current.state.partition(id).map_err(Failure::bad_input)?;
         let needed = if unrescued { partition.committee.quorum() } else { partition.committee.t() + 1 };
-        let lost = partition.scarce(needed, |committee| current.state.roster().serving(committee));
-        let batches = match files::read::<Resolved<Target>>(petition).map(|earlier| earlier.resolution) {
-            Ok(Target::Lost { partition, batches, .. }) if partition == id => batches,
-            _ => lost.clone(),
+        let (now, roster) = (Outage::in_state(&current.state, needed), current.state.roster());
+        let (outage, batches) = match files::read::<Resolved<Target>>(petition).map(|earlier| earlier.resolution) {
+            Ok(Target::Lost { partition, outage, batches }) if partition == id => (outage, batches),
+            _ => (now, partition.scarce_throughout(now, roster)),
         };
-        if batches.is_empty() || !batches.without(&lost).is_empty() {
+        if outage.needed > now.needed {
+            return Err(Failure::BadInput(format!("{} is a petition with --unrescued", petition.display())));
+        }
+        // One that is dated ahead would count against members who are lost later.
+        let reached = |it: &Arc<Snapshot>| {
+            let now = Outage::in_state(&it.state, needed);
+            (now.position >= outage.position && now.muster >= outage.muster).then(|| it.clone())
+        };
+        let current = client.replica().until(reached).await;
+        let partition = current.state.partition(id).map_err(Failure::bad_input)?;
+        if batches.is_empty()
+            || !batches.without(&partition.scarce_throughout(outage, current.state.roster())).is_empty()
+        {
             return Err(Failure::Refused(format!("the log does not show those batches of partition {id} to be lost")));
         }
-        Ok(Target::Lost { partition: id, handoffs: partition.handoffs, batches })
+        Ok(Target::Lost { partition: id, outage, batches })
     }
 }
 

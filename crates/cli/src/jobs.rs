@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use clap::Args;
-use ledgerline_client::{Listed, Standing};
+use ledgerline_client::{Listed, Listing, Standing};
 use ledgerline_ledger::{Answer, Hold, JobId, Position, Rejection, Stage};
 use ledgerline_query::Question;
 use serde_json::json;
@@ -43,17 +43,25 @@ impl List {
         let me = self.mine.then(|| home.key("analyst")).transpose()?.map(|key| key.public());
         let is_mine = |analyst| me.is_none_or(|me| me == analyst);
         let client = home.client(&anonymous());
-        let listing = async {
+        let mut listing = Listing::default();
+        let walk = async {
             let current = client.ready().await;
             let open = current.state.jobs().open().iter().filter(|job| is_mine(job.analyst)).count();
             let wanted =
                 |job: &Listed| is_mine(job.analyst) && (!self.open || matches!(job.standing, Standing::Open(_)));
-            (client.jobs(if self.open { self.limit.min(open) } else { self.limit }, wanted).await, current)
+            client.list(if self.open { self.limit.min(open) } else { self.limit }, wanted, &mut listing).await;
+            current
         };
-        let (jobs, current) = options.within(PATIENCE, AWAITED, listing).await?;
+        let walked = options.within(PATIENCE, AWAITED, walk).await;
+        listing.jobs.iter().for_each(|job| show(job, output));
+        let current = walked.map_err(|failure| match listing.volume {
+            Some(volume) => {
+                anyhow::Error::from(failure).context(format!("the list stops at volume {volume} of the public history"))
+            }
+            None => failure.into(),
+        })?;
         home.remember(&client);
-        jobs.iter().for_each(|job| show(job, output));
-        if jobs.is_empty() {
+        if listing.jobs.is_empty() {
             output.say("There are no such jobs.");
         }
         if let Some(me) = me {

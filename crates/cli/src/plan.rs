@@ -2,12 +2,25 @@
 
 use std::time::Duration;
 
-use clap::Args;
+use clap::Parser;
 use ledgerline_forecast::{Colluders, Forecast, Scenario};
 
 use crate::{Failure, Output, parse_duration};
 
-#[derive(Args)]
+/// The most that a committee's size may leave of the yearly risk of loss, and of that of capture.
+const SAFE: f64 = 1e-3;
+
+/// The fewest seats with which a network is safe on this command's defaults, at so many nodes and as it grows to the usual
+/// number. A charter fixes them for good.
+pub(crate) fn safe_committee(nodes: u32) -> Option<u32> {
+    let usual = Command::parse_from(["plan"]);
+    let (nodes, trips_each) = (nodes.max(usual.nodes), usual.trips / u64::from(usual.nodes));
+    (4..=64)
+        .step_by(3)
+        .find(|&committee| Command { nodes, committee, trips: trips_each * u64::from(nodes), ..usual }.is_safe())
+}
+
+#[derive(Parser)]
 pub struct Command {
     /// How many nodes
     #[arg(long, default_value_t = 800)]
@@ -81,6 +94,10 @@ impl Command {
         }
         output.say("\nThese come from a model. docs/sizing.md says what it assumes, and which inputs were measured.");
         Ok(())
+    }
+
+    fn is_safe(&self) -> bool {
+        self.scenario().forecast().is_ok_and(|it| it.loss.yearly.max(it.capture.with_repairs) < SAFE)
     }
 
     fn scenario(&self) -> Scenario {
@@ -179,5 +196,18 @@ fn figure(value: f64) -> String {
         0.0 => "0".into(),
         ..1e-3 => format!("{value:.1e}"),
         _ => format!("{value:.*}", (1.0 - value.log10().floor()).max(0.0) as usize),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::blueprint::PARTITION_ROWS;
+
+    #[test]
+    fn the_default_committees_are_safe_when_every_partition_is_at_the_default_bound() {
+        let usual = Command { committee: safe_committee(0).unwrap(), ..Command::parse_from(["plan"]) };
+        let trips = PARTITION_ROWS * u64::from(usual.scenario().forecast().unwrap().partitions);
+        assert!(Command { trips, ..usual }.is_safe() && !Command { trips: 2 * trips, ..usual }.is_safe());
     }
 }

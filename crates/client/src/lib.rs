@@ -18,8 +18,8 @@ pub mod testimony;
 pub mod wire;
 
 pub use analyst::{
-    Backlog, BadExhibit, Brief, Exhibit, Headway, Holdup, Listed, Precedents, Refused, Scope, Shown, Similar, Standing,
-    Weighed, excluded, explanation, held_because, weigh,
+    Backlog, BadExhibit, Brief, Exhibit, Headway, Holdup, Listed, Listing, Precedents, Refused, Scope, Shown, Similar,
+    Standing, Weighed, excluded, explanation, held_because, weigh,
 };
 pub use client::Client;
 pub use clock::{age, is_fresh, now_ms};

@@ -27,6 +27,9 @@ pub struct Parameters {
     pub reviewers: u32,
     /// The roster is fixed for the first draw when it has this many nodes.
     pub founding_nodes: u32,
+    /// The rows beyond which a partition takes no uploads, until the member groups raise this. A larger one takes longer to
+    /// repair, and so is likelier to be lost.
+    pub partition_rows: u64,
 }
 
 /// A member of the council, which orders the log.

@@ -11,6 +11,8 @@ struct Shelf {
     missing: Ranges,
     /// The position of the member's last [`Holding`].
     claimed: Position,
+    /// That of the last in which it had lost anything.
+    bereft: Position,
 }
 
 /// A member's word that it has lost the epoch key that it was drawn with. It can still send what it holds, but it can
@@ -57,7 +59,7 @@ impl Custody {
     /// A committee that has none of the batches in the history so far, and lacks all but the `lost`.
     pub(crate) fn new(tenure: u64, committee: Committee, drawn_after: Accumulator, lost: &Ranges) -> Self {
         let (unshared, resharings) = (Ranges::from(0..drawn_after.count()).without(lost), Accumulator::default());
-        let shelves = vec![Shelf { missing: unshared.clone(), claimed: Position(0) }; committee.n()];
+        let shelves = vec![Shelf { missing: unshared.clone(), ..Shelf::default() }; committee.n()];
         Self {
             tenure,
             committee,
@@ -105,6 +107,11 @@ impl Custody {
         (0..self.shelves.len()).filter(|&seat| test(&self.shelves[seat].missing)).collect()
     }
 
+    /// The batches that a seat is known to have lacked ever since a position.
+    pub(crate) fn lacked_since(&self, since: Position, seat: usize) -> Option<&Ranges> {
+        if self.shelves.get(seat)?.bereft > since { Some(&self.unshared) } else { self.missing(seat) }
+    }
+
     /// How many seats have been resigned, or are those of members who do not stay.
     pub(crate) fn vacancies(&self, stays: impl Fn(&PublicKey) -> bool) -> usize {
         let members = self.committee.members.iter().enumerate();
@@ -132,6 +139,9 @@ impl Custody {
             return Err(Rejection::Outdated);
         }
         shelf.claimed = at;
+        if !claim.missing.without(&shelf.missing).is_empty() {
+            shelf.bereft = at;
+        }
         shelf.missing.remove(0..claim.batches);
         for range in claim.missing.as_slice().iter().chain(self.unshared.as_slice()) {
             shelf.missing.insert(range.clone());

@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 
 use crate::{
-    Abort, Batch, Enrolment, Event, Job, Moment, Network, PartitionId, Position, Proved, Ranges, Rejection, Resolved,
-    Signed, State, Statement,
+    Abort, Batch, Enrolment, Event, Job, Moment, Network, Outage, PartitionId, Position, Proved, Ranges, Rejection,
+    Resolved, Signed, State, Statement,
 };
 
 /// How long an exclusion waits for others to take effect with.
@@ -85,8 +85,8 @@ pub enum Target {
     Lost {
         /// Whose.
         partition: PartitionId,
-        /// How many handoffs it has finished. Another shows that the batches were found, and voids the signatures.
-        handoffs: u64,
+        /// When, and by what measure.
+        outage: Outage,
         /// Their numbers.
         batches: Ranges,
     },

@@ -58,6 +58,7 @@ pub use exclusion::{Excluded, Exclusion, Exclusions, Ground, Target, Withdrawal}
 pub use handoff::{Handover, Stride};
 pub use history::{Event, Filed, History, Proved, Record};
 pub use job::{Finished, Hold, Job, Jobs, Stage};
+pub use loss::Outage;
 pub use merkle::{Accumulator, Tree};
 pub use muster::{Alarm, Chime, Draw};
 pub use partition::{Partition, PartitionId, Seats};

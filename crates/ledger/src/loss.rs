@@ -1,16 +1,46 @@
 //! Batches that too few members hold, and giving them up.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::Committee;
 use ledgerline_sharing::Digest;
 
-use crate::{Custody, Partition, Position, Ranges, Rejection, Roster, Seats};
+use crate::{Custody, Partition, Position, Ranges, Rejection, Roster, Seats, State};
+
+/// What the member groups saw when they began to sign for a loss. Signatures take days and can be kept, so they count only
+/// against members who have lacked the batches, or been away, ever since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Outage {
+    /// The log's position.
+    pub position: Position,
+    /// The last muster that had closed.
+    pub muster: u64,
+    /// The batches have fewer holders than this.
+    pub needed: u32,
+}
+
+impl Outage {
+    /// As a state has it.
+    pub fn in_state(state: &State, needed: usize) -> Self {
+        Self { position: state.position(), muster: state.roster().counted(), needed: needed as u32 }
+    }
+}
 
 impl Partition {
     /// The batches that no committee has `needed` holders of among those `present`, but for those that are given up.
     pub fn scarce(&self, needed: usize, present: impl Fn(&Committee) -> Seats) -> Ranges {
+        self.scarce_since(Position(u64::MAX), needed, present)
+    }
+
+    /// Those that have been scarce all through an outage.
+    pub fn scarce_throughout(&self, outage: Outage, roster: &Roster) -> Ranges {
+        let needed = self.committee.quorum().min(outage.needed as usize);
+        self.scarce_since(outage.position, needed, |committee| roster.serving_since(outage.muster, committee))
+    }
+
+    fn scarce_since(&self, since: Position, needed: usize, present: impl Fn(&Committee) -> Seats) -> Ranges {
         let kept = Ranges::from(0..self.extent.batches).without(&self.lost);
         self.custodies().fold(kept.clone(), |scarce, custody| {
-            let missing = present(&custody.committee).iter().filter_map(|seat| custody.missing(seat));
+            let missing = present(&custody.committee).iter().filter_map(|seat| custody.lacked_since(since, seat));
             scarce.without(&held_by(needed, &kept, missing))
         })
     }
@@ -18,15 +48,14 @@ impl Partition {
     /// Gives up some batches, so that nobody lacks them any more. Returns a position that none of them was saved before.
     ///
     /// With t liars among them, 2t holders may be unable to rescue a batch. So it is the groups who judge, below a quorum.
-    pub(crate) fn give_up(&mut self, roster: &Roster, handoffs: u64, batches: &Ranges) -> Result<Position, Rejection> {
-        let scarce = self.scarce(self.committee.quorum(), |committee| roster.serving(committee));
+    pub(crate) fn give_up(&mut self, roster: &Roster, outage: Outage, batches: &Ranges) -> Result<Position, Rejection> {
         let is_tidy = batches.is_tidy_below(self.extent.batches) && !batches.is_empty();
         let first_saved = self.first_saved.filter(|_| is_tidy);
         if is_tidy && batches.without(&self.lost).is_empty() {
             return Err(Rejection::Repeated);
         }
         let first_saved = first_saved.ok_or(Rejection::Malformed)?;
-        if handoffs != self.handoffs || !batches.without(&scarce).is_empty() {
+        if !batches.without(&self.scarce_throughout(outage, roster)).is_empty() {
             return Err(Rejection::NotLost);
         }
         self.lost.add(batches);

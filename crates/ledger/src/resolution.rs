@@ -26,6 +26,8 @@ pub enum Resolution {
         /// How many.
         nodes: u32,
     },
+    /// A majority lets each partition grow to so many rows.
+    RaiseBound(u64),
 }
 
 impl Resolution {
@@ -69,6 +71,8 @@ pub struct Groups {
     withdrawn: BTreeSet<(PublicKey, PublicKey)>,
     /// The admissions and expulsions, in order.
     lineage: Vec<Resolved>,
+    /// The last bound on a partition's rows that they have set.
+    raised: Option<u64>,
 }
 
 impl Groups {
@@ -98,6 +102,11 @@ impl Groups {
         self.members(network).len() / 2 + 1
     }
 
+    /// The rows beyond which a partition takes no uploads.
+    pub fn partition_rows(&self, network: &Network) -> u64 {
+        self.raised.unwrap_or(network.parameters().partition_rows)
+    }
+
     /// Whether a key is a member group's, or once was.
     pub fn knows(&self, network: &Network, group: &PublicKey) -> bool {
         network.charter().groups.contains(group) || self.admitted.contains(group)
@@ -117,6 +126,7 @@ impl Groups {
             Resolution::Expel(group) if !members.contains(&group) => return Err(Rejection::UnknownGroup),
             Resolution::Expel(_) => (self.majority(network).max(2), true),
             Resolution::Withdraw(key) => (1, signers().any(|group| !self.has_revoked(group, key))),
+            Resolution::RaiseBound(rows) => (self.majority(network), rows > self.partition_rows(network)),
             Resolution::AddCities(_) | Resolution::AcceptTurnout { .. } => (self.majority(network), true),
         };
         if is_new { self.check_signers(network, resolved, needed) } else { Err(Rejection::Repeated) }
@@ -148,6 +158,7 @@ impl Groups {
             Resolution::Admit(group) => _ = self.admitted.insert(group),
             Resolution::Expel(group) => _ = self.expelled.insert(group),
             Resolution::Withdraw(key) => self.withdrawn.extend(resolved.signatures.keys().map(|&group| (group, key))),
+            Resolution::RaiseBound(rows) => self.raised = Some(rows),
             Resolution::AddCities(_) | Resolution::AcceptTurnout { .. } => {}
         }
     }

@@ -176,7 +176,18 @@ impl Roster {
 
     /// The seats whose members are neither absent nor named.
     pub fn serving(&self, committee: &Committee) -> Seats {
-        (0..committee.n()).filter(|&seat| self.serves(&committee.members[seat].id)).collect()
+        self.serving_since(self.counted, committee)
+    }
+
+    /// The seats whose members are not named, and have answered some muster from this one on.
+    pub(crate) fn serving_since(&self, muster: u64, committee: &Committee) -> Seats {
+        let was_heard =
+            |id| !self.named.contains(id) && self.node(id).is_some_and(|node| node.contact.muster >= muster);
+        (0..committee.n()).filter(|&seat| was_heard(&committee.members[seat].id)).collect()
+    }
+
+    pub(crate) fn counted(&self) -> u64 {
+        self.counted
     }
 
     pub(crate) fn serves(&self, id: &PublicKey) -> bool {

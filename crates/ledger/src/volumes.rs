@@ -1,8 +1,8 @@
 //! The public history: every question, answer and verdict, for ever.
 //!
 //! It grows with time and not with the data, so no one node keeps it all. It is cut into *volumes*, each a [`History`] of its
-//! own. Every node keeps the last few. Each older one falls to a partition, as a driver does, and goes from committee to
-//! committee with the trips.
+//! own. Every node keeps the last few. Each older one falls to a few partitions, and goes from committee to committee with their
+//! trips. Trips that are lost can be sent again, and a volume cannot, so it has more keepers than they do.
 
 use std::ops::Range;
 
@@ -20,6 +20,8 @@ pub struct Volumes(Vec<Accumulator>);
 impl Volumes {
     /// The records in a finished volume.
     pub const RECORDS: u64 = 512;
+    /// How many partitions keep an old volume, if there are so many.
+    pub const KEEPERS: usize = 3;
 
     /// The volume that has a record of the public history, and the record's index in it.
     pub fn locate(record: u64) -> (History, u64) {

@@ -142,6 +142,7 @@ mod tests {
             version_gap: 0,
             reviewers: 0,
             founding_nodes: 9999,
+            partition_rows: 1 << 22,
         };
         let charter = Charter {
             schema: Schema::new(vec!["oakland".into()], vec!["lyft".into()]).unwrap(),

@@ -25,11 +25,11 @@ impl Blueprint {
     /// Checks all that can be wrong with founding this network in `dir`, before anything is written.
     pub fn check(&self, dir: &Path) -> Result<(), Failure> {
         self.parameters().check().map_err(Failure::bad_input)?;
-        self.parameters().check_reviewers(self.committee as usize).map_err(Failure::bad_input)?;
+        self.parameters().check_reviewers(self.committee_size() as usize).map_err(Failure::bad_input)?;
         Site::check(self.nodes as usize)?;
         self.lists.schema()?;
-        if !(self.committee..=self.nodes).contains(&self.council_size()) {
-            let (least, most) = (self.committee, self.nodes);
+        if !(self.committee_size()..=self.nodes).contains(&self.council_size()) {
+            let (least, most) = (self.committee_size(), self.nodes);
             return Err(Failure::BadInput(format!("the council must have from {least} to {most} members")));
         }
         if charter_path(dir).exists() || dir.join("keys").exists() || folder(dir, 0).path().exists() {
@@ -55,7 +55,7 @@ pub async fn up(program: &Path, dir: &Path, plan: &Blueprint, output: Output) ->
     output.say(format!("The council's {} members are making its key...", plan.council_size()));
     let home = write(program, dir, plan, &nodes).await?;
 
-    output.say(format!("Starting {} nodes, and drawing committees of {}...", plan.nodes, plan.committee));
+    output.say(format!("Starting {} nodes, and drawing committees of {}...", plan.nodes, plan.committee_size()));
     let folders: Vec<_> = nodes.into_iter().map(|(folder, _)| folder).collect();
     process::start(program, &folders).await?;
     let (client, drawn) = open(&home).await?;
@@ -140,7 +140,8 @@ fn write_charter(dir: &Path, plan: &Blueprint, founders: &[Card], council_key: G
     create_keys_folder(dir)?;
     let new_key = |name: &str| files::create_key(&key_path(dir, name)).map(|seed| SigningKey::new(&seed).public());
     new_key("drivers")?;
-    let groups = (0..plan.committee).map(|group| new_key(&format!("group-{group}"))).collect::<Result<_, _>>()?;
+    let groups =
+        (0..plan.committee_size()).map(|group| new_key(&format!("group-{group}"))).collect::<Result<_, _>>()?;
     Home::create(dir, &Draft::new(plan, groups, new_key("enrolment")?, founders)?.complete(council_key)?)
 }
 

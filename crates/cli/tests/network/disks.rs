@@ -171,25 +171,30 @@ fn rot_in_another_record_at_each_member_is_mended_from_the_good_copies() {
     books.check(&network);
 }
 
+/// The position of the snapshot on a node's disk.
+fn snapshot_position(network: &Cooperative, index: usize) -> Option<u64> {
+    let certified: CertifiedSnapshot = files::read(&network.data(index).join("log/snapshot")).ok()?;
+    Some(borsh::from_slice::<Snapshot>(&certified.bytes).unwrap().state.position().0)
+}
+
 #[test]
 fn members_whose_records_are_lost_repair_their_other_books_and_are_no_holders() {
     let (network, _) = with_archived_records(1);
     let (members, tenure) = (network.members(0), partition(&network)["tenure"].clone());
     let book = |index, name: &str| network.data(index).join("log").join(name);
-    // A member's blocks must not have the records either.
-    let snapshots = || Vec::from_iter(members.iter().map(|&index| fs::read(book(index, "snapshot")).ok()));
-    for _ in 0..2 {
-        let before = snapshots();
-        network.local("add", "1 --no-council").ok();
-        eventually("each has a later snapshot", || snapshots().iter().zip(&before).all(|(now, then)| now != then));
+    let (keepers, position) = ([&members[..], &[0, 1, 2, 3]].concat(), network.status()["position"].as_u64());
+    eventually("no block has the records", || {
+        keepers.iter().all(|&index| snapshot_position(&network, index) >= position)
+    });
+    let batches = book(members[0], "history-partition-0");
+    let whole = fs::read(&batches).unwrap();
+    network.kill(&keepers);
+    for &index in &keepers {
+        fs::remove_file(book(index, &format!("history-partition-0-tenure-{tenure}"))).unwrap();
     }
-    let resharings = book(members[0], &format!("history-partition-0-tenure-{tenure}"));
-    let whole = fs::read(&resharings).unwrap();
-    network.kill(&members);
-    members.iter().for_each(|&index| fs::remove_file(book(index, "history-partition-0")).unwrap());
-    fs::remove_file(&resharings).unwrap();
+    fs::remove_file(&batches).unwrap();
     network.restart();
-    eventually("the other book is back", || fs::read(&resharings).is_ok_and(|now| now == whole));
+    eventually("the other book is back", || fs::read(&batches).is_ok_and(|now| now == whole));
     eventually("they say that they hold nothing", || holders(&network, &partition(&network)).is_empty());
 }
 
@@ -199,12 +204,8 @@ fn councillors_make_the_records_again_from_their_own_blocks_though_a_relay_offer
     let mut books = Books::default();
     books.load(&network, 30);
     network.local("add", "2 --no-council").ok();
-    let (relays_snapshot, position) = (network.data(4).join("log/snapshot"), network.status()["position"].as_u64());
-    eventually("the relay has a snapshot that is past the batch", || {
-        let snapshot = files::read::<CertifiedSnapshot>(&relays_snapshot).ok();
-        snapshot
-            .is_some_and(|it| Some(borsh::from_slice::<Snapshot>(&it.bytes).unwrap().state.position().0) >= position)
-    });
+    let position = network.status()["position"].as_u64();
+    eventually("the relay has a snapshot that is past the batch", || snapshot_position(&network, 4) >= position);
     network.kill(&[0, 1, 2, 3]);
     (0..4).for_each(|index| fs::remove_dir_all(network.data(index).join("log")).unwrap());
     network.restart();

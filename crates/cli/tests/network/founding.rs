@@ -2,6 +2,8 @@
 
 use std::net::TcpListener;
 
+use ledgerline_committee::SigningKey;
+use ledgerline_query::Trip;
 use ledgerline_sharing::{Prg, Seed};
 use serde_json::Value;
 
@@ -90,4 +92,48 @@ fn the_folders_of_a_trial_make_one_network_wherever_they_are_copied() {
     assert_eq!(machines[1].run(&["trial", "open", machines[1].dir().to_str().unwrap()]).ok()[0]["partitions"], 1);
     machines[0].local("add", "1").ok();
     assert_eq!((machines[0].running().len(), &desk.status()["nodes"]), (3, &5.into()));
+}
+
+#[test]
+fn a_draft_has_the_committees_that_the_forecast_finds_safe_unless_its_drafter_asks_for_others() {
+    let (drafter, key) = (Cooperative::empty(), || SigningKey::new(&Seed::fresh()).public());
+    let draft = |name, founders, options| {
+        let mut line = format!("charter draft {} --nodes 800 --enrolment {} {options}", at(&drafter, name), key());
+        (0..founders).for_each(|_| line += &format!(" --group {} --founder {}@192.0.2.1:7400/7401", key(), key()));
+        drafter.run(&line.split_whitespace().collect::<Vec<_>>())
+    };
+    let seats = draft("usual", 31, "").ok()[0]["committee"].clone();
+    let forecast = run(&drafter, &format!("plan --committee {seats}"));
+    for risk in [&forecast["loss"]["yearly"], &forecast["capture"]["with_repairs"]] {
+        assert!(risk.as_f64().unwrap() < 0.001, "committees of {seats} run a risk of {risk}");
+    }
+    draft("few", 13, "").fails(2, "safe committees have 22 seats");
+    assert_eq!(draft("few", 13, "--committee 13").ok()[0]["committee"], 13);
+}
+
+#[test]
+fn a_full_partition_refuses_uploads_with_the_reason_until_the_groups_raise_the_bound() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --min-drivers 1 --version-gap 0 --partition-rows 20");
+    let trips = |seed| {
+        Vec::from_iter(
+            network
+                .synthesize(16, seed)
+                .into_iter()
+                .map(|(_, trip)| (format!("driver-{seed}"), Trip { city: "boston".into(), ..trip })),
+        )
+    };
+    let count = || {
+        network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "180s"]).ok().pop().unwrap()["rows"].take()
+    };
+    network.load(&trips(1)).ok();
+    network.load(&trips(2)).fails(3, "as many trips as they can keep safe");
+    assert_eq!(count()[0][0], 16);
+
+    let sign = |group| {
+        let (key, petition) = (at(&network, &format!("keys/group-{group}.key")), at(&network, "petition"));
+        run(&network, &format!("group --timeout 180s --key {key} raise-bound 40 {petition}"));
+    };
+    (0..3).for_each(sign);
+    eventually("the upload is taken", || network.load(&trips(2)).code == Some(0));
+    assert_eq!(count()[0][0], 32);
 }

@@ -21,6 +21,11 @@ impl<'a> Backwards<'a> {
         Self { follower, start: state.public().count(), page: Vec::new() }
     }
 
+    /// The volume from which it would fetch next.
+    pub fn volume(&self) -> u64 {
+        (self.start + self.page.len() as u64).saturating_sub(1) / Volumes::RECORDS
+    }
+
     /// The next record, with its index.
     pub async fn next(&mut self) -> Option<(u64, Record)> {
         if self.page.is_empty() {

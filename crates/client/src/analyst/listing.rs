@@ -44,16 +44,32 @@ pub enum Standing {
     Aborted(Option<Position>, Abort),
 }
 
+/// How far a walk back through the public history has come.
+#[derive(Debug, Default)]
+pub struct Listing {
+    /// The jobs so far.
+    pub jobs: Vec<Listed>,
+    /// The volume that it is reading, once it has begun.
+    pub volume: Option<u64>,
+}
+
 impl Client {
     /// The latest `limit` jobs that are `wanted`, newest first, however old.
     pub async fn jobs(&self, limit: usize, wanted: impl Fn(&Listed) -> bool) -> Vec<Listed> {
+        let mut listing = Listing::default();
+        self.list(limit, wanted, &mut listing).await;
+        listing.jobs
+    }
+
+    /// The same for a caller that may give up waiting for some volume, and wants what there is by then.
+    pub async fn list(&self, limit: usize, wanted: impl Fn(&Listed) -> bool, listing: &mut Listing) {
         let current = self.replica().current();
         let open = current.state.jobs().open().iter();
         let mut standings: HashMap<_, _> = open.map(|job| (job.id, Standing::Open(job.stage))).collect();
-        let (mut records, mut listed) = (Backwards::new(self.follower(), &current.state), Vec::new());
-        while listed.len() < limit
-            && let Some((_, Record { time_ms, event, .. })) = records.next().await
-        {
+        let mut records = Backwards::new(self.follower(), &current.state);
+        while listing.jobs.len() < limit {
+            listing.volume = Some(records.volume());
+            let Some((_, Record { time_ms, event, .. })) = records.next().await else { break };
             match event {
                 Event::Answered(Outcome { job, version, answer }) => {
                     standings.insert(job, Standing::Answered { version, answer, at_ms: time_ms });
@@ -66,12 +82,11 @@ impl Client {
                     let (id, analyst) = (request.id(self.network()), request.signer);
                     let Some(standing) = standings.remove(&id) else { continue };
                     let job = Listed { id, analyst, question: request.statement.question, asked_ms: time_ms, standing };
-                    listed.extend(Some(job).filter(&wanted));
+                    listing.jobs.extend(Some(job).filter(&wanted));
                 }
                 _ => {}
             }
         }
-        listed
     }
 
     /// The question of a job that is open, or finished recently.

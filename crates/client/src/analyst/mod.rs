@@ -23,7 +23,7 @@ pub use self::excluded::excluded;
 pub use self::exhibit::{BadExhibit, Exhibit, Shown};
 pub use self::headway::{Backlog, Headway};
 pub use self::holdup::Holdup;
-pub use self::listing::{Listed, Standing};
+pub use self::listing::{Listed, Listing, Standing};
 pub use self::review::{Brief, Precedents, Similar, explanation, held_because};
 use crate::{Client, blocking, now_ms};
 

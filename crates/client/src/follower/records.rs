@@ -62,7 +62,7 @@ impl Follower {
         let ranks = match history {
             // A committee that has been released keeps an old volume until the next one has it.
             History::Public(volume) if volume < state.public().recent().start => {
-                vec![members(state.keeper_of(volume)), self.everybody()]
+                vec![state.keepers_of(volume).map(Some).flat_map(members).collect(), self.everybody()]
             }
             History::Public(_) => vec![self.council()],
             History::Partition(id) if is_archived(id) => vec![members(state.partition(id).ok())],

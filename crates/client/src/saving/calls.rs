@@ -77,6 +77,10 @@ pub enum Refusal {
     Revoked,
     #[error("the driver has lately sent too much that was not valid, and must wait for up to a day")]
     TooManyInvalid,
+    #[error(
+        "the volunteers hold as many trips as they can keep safe; more must join, or the member groups must raise the bound"
+    )]
+    PartitionFull,
 }
 
 /// Asks for the papers of a driver's saved uploads.

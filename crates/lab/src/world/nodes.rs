@@ -152,6 +152,7 @@ fn charter(scenario: &Scenario, founders: &Founders, ids: &[PublicKey], notary: 
             version_gap: 0,
             reviewers: 1,
             founding_nodes: scenario.founding_nodes as u32,
+            partition_rows: 1 << 22,
         },
         groups: founders.groups.iter().map(SigningKey::public).collect(),
         enrolment: founders.enrolment.public(),

@@ -20,8 +20,8 @@ impl State {
                 groups.check_signers(network, resolved, groups.majority(network))?;
                 match &resolved.resolution {
                     Target::Driver(driver) => Arc::make_mut(&mut self.exclusions).revoke(now, *driver)?,
-                    Target::Lost { partition, handoffs, batches } => {
-                        let first_saved = self.partition_mut(*partition)?.give_up(&roster, *handoffs, batches)?;
+                    Target::Lost { partition, outage, batches } => {
+                        let first_saved = self.partition_mut(*partition)?.give_up(&roster, *outage, batches)?;
                         Arc::make_mut(&mut self.exclusions).lose(at, *partition, batches.clone(), first_saved);
                         Arc::make_mut(&mut self.jobs).forgo_openings(first_saved);
                     }

@@ -147,9 +147,11 @@ impl State {
         &self.public
     }
 
-    /// The partition whose committees keep a volume of it, once that is old.
-    pub fn keeper_of(&self, volume: u64) -> Option<&Partition> {
-        self.partitions().find(|partition| partition.range.contains(Volumes::place(volume)))
+    /// The partitions whose committees keep a volume of it, once that is old: the one that it falls to, and the next few.
+    pub fn keepers_of(&self, volume: u64) -> impl Iterator<Item = &Partition> {
+        let first = self.partitions().position(|partition| partition.range.contains(Volumes::place(volume)));
+        let round = self.partitions.iter().cycle().skip(first.unwrap_or(0));
+        round.take(Volumes::KEEPERS.min(self.partitions.len())).map(Arc::as_ref)
     }
 
     /// The commitment to a history.

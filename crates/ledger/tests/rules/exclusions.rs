@@ -68,8 +68,13 @@ fn lose(log: &mut Log, seats: &[u8], missing: Ranges) {
     }
 }
 
-fn lost(batches: std::ops::Range<u64>) -> Target {
-    Target::Lost { partition: FIRST, handoffs: 0, batches: batches.into() }
+/// A petition that is begun now, for batches with fewer holders than `needed`.
+fn lost(log: &Log, needed: usize, batches: std::ops::Range<u64>) -> Target {
+    Target::Lost { partition: FIRST, outage: Outage::in_state(&log.state, needed), batches: batches.into() }
+}
+
+fn give_up(log: &mut Log, batches: std::ops::Range<u64>) -> Result<Position, Rejection> {
+    exclude(log, lost(log, 3, batches), 3)
 }
 
 #[test]
@@ -204,7 +209,7 @@ fn nobody_works_on_a_version_that_has_lost_batches_even_to_open_a_round() {
     let (job, _) = ask(&mut log, None, true).unwrap();
     open(&mut log, job, 0).unwrap();
     lose(&mut log, ALL, (0..1).into());
-    exclude(&mut log, lost(0..1), 3).unwrap();
+    give_up(&mut log, 0..1).unwrap();
     assert_eq!(log.state.jobs().under_way().count(), 0);
     assert_eq!(abort_all(&mut log), [(job, Abort::Lost)]);
 }
@@ -215,11 +220,11 @@ fn groups_give_up_only_batches_that_are_lost_and_jobs_must_then_ask_to_go_on_wit
     (0..2).for_each(|driver| _ = log.save(driver..driver + 1, ALL));
     let (open, old) = ask(&mut log, None, true).unwrap();
     lose(&mut log, &[0], (0..1).into());
-    assert_eq!(exclude(&mut log, lost(0..1), 3), Err(Rejection::NotLost));
+    assert_eq!(give_up(&mut log, 0..1), Err(Rejection::NotLost));
     lose(&mut log, &[1, 2], (0..1).into());
-    assert_eq!(exclude(&mut log, lost(0..2), 3), Err(Rejection::NotLost));
-    exclude(&mut log, lost(0..1), 3).unwrap();
-    assert_eq!(exclude(&mut log, lost(0..1), 3), Err(Rejection::Repeated));
+    assert_eq!(give_up(&mut log, 0..2), Err(Rejection::NotLost));
+    give_up(&mut log, 0..1).unwrap();
+    assert_eq!(give_up(&mut log, 0..1), Err(Rejection::Repeated));
 
     assert_eq!(abort_all(&mut log), [(open, Abort::Lost)]);
     assert_eq!(ask(&mut log, Some(old), true), Err(Rejection::Barred(Abort::Lost)));
@@ -234,9 +239,59 @@ fn groups_give_up_only_batches_that_are_lost_and_jobs_must_then_ask_to_go_on_wit
 fn signatures_for_a_loss_are_void_once_a_handoff_has_found_the_batches() {
     let mut log = Log::founded(4, 0);
     log.save(0..1, ALL);
+    let petition = lost(&log, 3, 0..1);
     log.epochs(Some(0..4));
     lose(&mut log, ALL, (0..1).into());
-    assert_eq!(exclude(&mut log, lost(0..1), 3), Err(Rejection::NotLost));
+    assert_eq!(exclude(&mut log, petition, 3), Err(Rejection::NotLost));
+}
+
+#[test]
+fn a_petition_for_batches_beyond_rescue_does_not_take_them_once_one_more_holder_is_back() {
+    let mut log = Log::founded(4, 0);
+    log.save(0..1, ALL);
+    lose(&mut log, &[0, 1, 2], (0..1).into());
+    let petition = lost(&log, 2, 0..1);
+    lose(&mut log, &[0], Ranges::default());
+    assert_eq!(exclude(&mut log, petition, 3), Err(Rejection::NotLost));
+}
+
+#[test]
+fn a_petition_that_is_kept_back_counts_for_no_later_outage() {
+    let mut log = Log::founded(4, 0);
+    log.save(0..1, ALL);
+    lose(&mut log, &[0, 1, 2], (0..1).into());
+    let petition = lost(&log, 2, 0..1);
+    lose(&mut log, &[0, 1, 2], Ranges::default());
+    lose(&mut log, &[0, 1, 2], (0..1).into());
+    assert_eq!(exclude(&mut log, petition, 3), Err(Rejection::NotLost));
+
+    // Nor where the members were only away, and are away again.
+    let mut log = Log::founded(4, 0);
+    log.save(0..1, ALL);
+    let muster_of_one = |log: &mut Log| {
+        log.wait(EPOCH_MS);
+        log.chime().unwrap();
+        log.apply(&log.join(0, log.state.position().0)).unwrap();
+        log.wait(GRACE_MS);
+        log.chime().unwrap();
+    };
+    muster_of_one(&mut log);
+    let petition = lost(&log, 2, 0..1);
+    (1..4).for_each(|node| _ = log.apply(&log.join(node, log.state.position().0)).unwrap());
+    muster_of_one(&mut log);
+    assert_eq!(exclude(&mut log, petition, 3), Err(Rejection::NotLost));
+    give_up(&mut log, 0..1).unwrap();
+}
+
+#[test]
+fn a_petition_outlasts_the_departure_of_those_who_are_left_and_their_repeated_claims() {
+    let mut log = Log::founded(4, 0);
+    log.save(0..1, ALL);
+    lose(&mut log, &[0, 1, 2], (0..1).into());
+    let petition = lost(&log, 2, 0..1);
+    lose(&mut log, ALL, (0..1).into());
+    log.epoch(0..3);
+    exclude(&mut log, petition, 3).unwrap();
 }
 
 #[test]
@@ -245,7 +300,7 @@ fn a_partition_that_loses_everything_takes_no_batch_that_was_signed_before() {
     log.save(0..1, ALL);
     let stale = Entry::Batch(log.attest(FIRST, ALL, log.batch(0..1)));
     lose(&mut log, ALL, (0..1).into());
-    exclude(&mut log, lost(0..1), 3).unwrap();
+    give_up(&mut log, 0..1).unwrap();
     assert_eq!(log.apply(&stale), Err(Rejection::NotTheSuccessor));
     let saved = log.save(0..1, ALL);
     assert_eq!((log.first().forgotten.count(), log.first().first_saved), (1, Some(saved)));

@@ -143,3 +143,18 @@ fn the_widest_partitions_split_first_and_the_ranges_always_tile() {
     let eighths = ranges.iter().map(|range| (range.last - range.first + 1) >> 61);
     assert_eq!((ranges[0].first, Vec::from_iter(eighths)), (0, vec![1, 1, 2, 2, 2]));
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// K18.
+    #[test]
+    #[should_panic(expected = "a half's uploads are not its own drivers'")]
+    fn each_half_counts_its_own_drivers_uploads() {
+        let mut log = Log::founded(4, 0);
+        let is_low = |driver: &u32| Span::locate(&key("driver", *driver).public()) < 1 << 63;
+        (0..).filter(is_low).take(4).for_each(|driver| _ = log.save(driver..driver + 1, ALL));
+        assert_eq!(log.epochs([0..9, 0..9, 0..9]), [1, 1, 2]);
+        assert_eq!(log.first().extent.uploads, 4, "a half's uploads are not its own drivers'");
+    }
+}

@@ -135,6 +135,8 @@ impl Desk {
         let is_new = *piece == 0 && self.pool.borrow().pieces(manifest) == 0;
         if is_new && is_over_quota(&self.index.borrow(), manifest) {
             return Err(Fate::Refused(Refusal::OverQuota));
+        } else if is_new && self.is_full(manifest) {
+            return Err(Fate::Refused(Refusal::PartitionFull));
         }
         Ok(if is_new { Some(self.find_room(manifest).await?) } else { None })
     }
@@ -177,6 +179,13 @@ impl Desk {
         })?;
         self.check_space(&manifest)?;
         Ok(Piece { index: piece as usize, papers: Papers { manifest, tags, dealings: Vec::new() }, dealing, shares })
+    }
+
+    /// Uploads that are in the pool already may still take the partition past its bound, by no more than the pool holds.
+    fn is_full(&self, manifest: &Manifest) -> bool {
+        let node = &self.seat.node;
+        let bound = node.replica().current().state.roster().groups().partition_rows(node.network());
+        self.index.borrow().rows + manifest.rows() as u64 > bound
     }
 
     /// Refuses while the disk still has room for the log, without which a node could not even say why it stopped.

@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use ledgerline_client::wire::Records;
-use ledgerline_ledger::{History, Snapshot, State, Volumes};
+use ledgerline_ledger::{History, Partition, Snapshot, State, Volumes};
 use tokio::time::{Instant, timeout};
 
 use super::histories::Title;
@@ -20,6 +21,8 @@ use crate::{Node, blocking};
 const BEAT: Duration = Duration::from_secs(5);
 /// How long a page is looked for, before the next volume has its turn.
 const SEARCH: Duration = Duration::from_secs(120);
+/// How many volumes are looked for at once.
+const SEARCHES: usize = 4;
 /// How long a keeper has to show that it has a volume.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Scrubbing takes one part in so many of the time, but a busy moment puts the next volume off for no longer than this.
@@ -41,9 +44,8 @@ pub async fn keep(node: &Arc<Node>) -> Infallible {
             }
         }
         scrubber.take_turn(node, &wanted).await;
-        for volume in wanted {
-            complete(node, &current, volume).await;
-        }
+        // One that is lost must not hold up the rest.
+        stream::iter(wanted).for_each_concurrent(SEARCHES, |volume| complete(node, &current, volume)).await;
         let seats = |state: &State| Vec::from_iter(state.custodies_of(node.id()).map(|it| (it.0.id, it.1.tenure)));
         _ = timeout(BEAT, node.replica().until(|now| (seats(&now.state) != seats(state)).then_some(()))).await;
     }
@@ -68,8 +70,7 @@ impl Scrubber {
 }
 
 fn is_keeper(node: &Node, state: &State, volume: u64) -> bool {
-    let keeper = state.keeper_of(volume).map(|partition| partition.id);
-    state.custodies_of(node.id()).any(|(partition, ..)| Some(partition.id) == keeper)
+    state.keepers_of(volume).flat_map(Partition::custodies).any(|it| it.committee.seat_of(&node.id()).is_some())
 }
 
 /// The first record of a volume that the disk lacks. This opens it, and from then on it is served.
@@ -94,10 +95,16 @@ async fn let_go(node: &Arc<Node>, current: &Arc<Snapshot>, volume: u64) {
     }
 }
 
-/// Whether a quorum of a volume's keepers prove its last record. Then t+1 honest members have all of it on disk.
+/// Whether most of a volume's keepers have it.
 async fn is_kept(node: &Node, state: &State, volume: u64) -> bool {
+    let have = join_all(state.keepers_of(volume).map(|keeper| is_kept_by(node, state, keeper, volume))).await;
+    2 * have.iter().filter(|&&has| has).count() > have.len()
+}
+
+/// Whether a quorum of one keeper's committee prove its last record. Then t+1 honest members have all of it on disk.
+async fn is_kept_by(node: &Node, state: &State, keeper: &Partition, volume: u64) -> bool {
     let (history, follower) = (History::Public(volume), node.follower());
-    let (Some(keeper), Ok(whole)) = (state.keeper_of(volume), state.history(history)) else { return false };
+    let Ok(whole) = state.history(history) else { return false };
     let last = Records { history, from: Volumes::RECORDS - 1, limit: 1, of: Volumes::RECORDS };
     let members = keeper.committee.members.iter().filter_map(|member| follower.peer(&member.id));
     let proofs = join_all(members.map(|peer| follower.proofs_from(peer, last, whole, PATIENCE))).await;

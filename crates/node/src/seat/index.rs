@@ -54,6 +54,8 @@ impl Saved {
 pub struct Index {
     /// The batches, by number.
     pub batches: Vec<Saved>,
+    /// How many rows they have in this partition's range.
+    pub rows: u64,
     /// The digest of the last batch, or zeros.
     pub head: Digest,
     /// The position of this committee's last re-sharing, or 0.
@@ -120,6 +122,7 @@ impl Index {
                     self.drivers.entry(upload.driver).or_default().push(batch.number);
                     runs.extend(upload.runs.iter().map(|&rows| (upload.driver, rows as usize)));
                 }
+                self.rows += runs.iter().map(|run| run.1 as u64).sum::<u64>();
                 let sharing = if is_own(batch.tenure) { batch.sharing } else { Digest::default() };
                 let (number, position) = (batch.number, record.position);
                 self.batches.push(Saved { number, position, sharing, runs: runs.into() });
