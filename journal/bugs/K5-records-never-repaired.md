@@ -14,3 +14,5 @@ a block made since its start, which shows that other councillors have applied al
 `disks::councillors_make_the_records_again_from_their_own_blocks_though_a_relay_offers_a_snapshot`.
 
 **Cost.** A councillor that restarts while the log stands still may stay behind for 30 s longer.
+
+**Second reader.** Asked whether a relay could forge the later block. It must now lie beyond the snapshot, and so is checked first.

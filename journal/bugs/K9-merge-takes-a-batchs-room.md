@@ -11,3 +11,5 @@
 **Test.** `a_batch_is_not_refused_for_the_room_that_a_merge_has_borrowed` in `crates/store`.
 
 **Cost.** On a disk that is truly full, each batch is tried twice.
+
+**Second reader.** Looked for a deadlock, and found none.

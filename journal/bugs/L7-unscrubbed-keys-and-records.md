@@ -16,3 +16,6 @@ give them up. A restart still cuts a book off at damage that no scrub has seen, 
 `disks::rot_in_another_record_at_each_member_is_mended_from_the_good_copies`, with a test of every byte of a book, and one of the store.
 
 **Cost.** Those reads: about half a megabyte for each large book, every ten seconds.
+
+**Second reader.** Read it against erasure, false records and holes in copies. Found that a deleted folder would get its keys back, which is
+mended, and that a record which nobody has keeps later holes in its book from being filled, which stays.

@@ -39,9 +39,10 @@ impl Replay {
 
     /// A block that is newer than this node's start shows that other members have applied all before it.
     fn bars(&self, update: &Update) -> bool {
-        let goes_on = update.blocks.last().is_some_and(|last| last.block.header.time_ms > self.began_ms);
-        let is_jump = update.snapshot.as_ref().is_some_and(|snapshot| snapshot.endorsement.is_some());
-        is_jump && !goes_on && self.began.elapsed() < Self::LONGEST
+        let Some(snapshot) = update.snapshot.as_ref().filter(|it| it.endorsement.is_some()) else { return false };
+        // A block beyond the snapshot is checked before anything is taken.
+        let last = update.blocks.last().map(|last| last.block.header).filter(|last| last.height > snapshot.height);
+        last.is_none_or(|last| last.time_ms <= self.began_ms) && self.began.elapsed() < Self::LONGEST
     }
 }
 
