@@ -1,8 +1,9 @@
 //! The desk at which an invitation buys one enrolment. It holds the enrolment key, so only the cooperative runs it.
 //!
-//! An invitation is an empty file in `invitations/`, named by the hash of its code. Spending it renames it to the
-//! pseudonym in `enrolled/`, which happens once however many try, and leaves no record of who was given which.
+//! It keeps one file with two sorted sets: the hashes of the unspent invitations, and the enrolled pseudonyms. A file for
+//! each would tell by its times and its inode who was given which, and when they joined.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::State;
+use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_client::{blocking, files};
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_gateway::http::{Problem, parse};
@@ -24,8 +26,13 @@ use crate::Home;
 pub struct Desk {
     network: Arc<Network>,
     key: SigningKey,
-    invitations: PathBuf,
-    enrolled: PathBuf,
+    folder: PathBuf,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Register {
+    invitations: BTreeSet<Digest>,
+    enrolled: BTreeSet<PublicKey>,
 }
 
 #[derive(Deserialize)]
@@ -37,36 +44,56 @@ struct Application {
 
 impl Desk {
     pub fn open(home: &Home) -> anyhow::Result<Self> {
-        let (key, [invitations, enrolled]) =
-            (home.key("enrolment")?, ["invitations", "enrolled"].map(|name| home.path().join(name)));
-        [&invitations, &enrolled].into_iter().try_for_each(fs::create_dir_all)?;
-        Ok(Self { network: home.network().clone(), key, invitations, enrolled })
+        let (key, folder) = (home.key("enrolment")?, home.path().join("desk"));
+        fs::create_dir_all(&folder)?;
+        File::open(home.path())?.sync_all()?;
+        Ok(Self { network: home.network().clone(), key, folder })
     }
 
-    /// A new code of 96 bits, in groups that can be read aloud.
-    pub fn invite(&self) -> Result<String, files::FileError> {
-        let code = Prg::new(&Seed::fresh()).bytes::<12>().chunks(2).map(hex::encode).collect::<Vec<_>>().join("-");
-        files::create(&self.invitation(&code), &[]).map(|()| code)
-    }
-
-    fn invitation(&self, code: &str) -> PathBuf {
-        let digits: String = code.to_lowercase().chars().filter(char::is_ascii_alphanumeric).collect();
-        self.invitations.join(Digest::of("invitation", &digits).to_string())
+    /// New codes of 96 bits, in groups that can be read aloud.
+    pub fn invite(&self, count: usize) -> io::Result<Vec<String>> {
+        let code = |_| Prg::new(&Seed::fresh()).bytes::<12>().chunks(2).map(hex::encode).collect::<Vec<_>>().join("-");
+        let codes = Vec::from_iter((0..count).map(code));
+        self.amend(|register| register.invitations.extend(codes.iter().map(|code| invitation(code))))?;
+        Ok(codes)
     }
 
     /// Whoever is enrolled already is told so again for nothing: after a lost answer, or on a new phone.
-    fn admit(&self, Application { pseudonym, invitation }: Application) -> Result<Enrolment, Problem> {
-        let entry = self.enrolled.join(hex::encode(pseudonym));
-        if !entry.exists() {
-            let code = invitation.ok_or_else(|| Problem::refused("This key has never joined this cooperative."))?;
-            fs::rename(self.invitation(&code), entry).map_err(|error| match error.kind() {
-                io::ErrorKind::NotFound => Problem::refused("This invitation is mistyped, or has been used already."),
-                _ => Problem::unavailable(error),
-            })?;
-        }
-        File::open(&self.enrolled).and_then(|folder| folder.sync_all()).map_err(Problem::unavailable)?;
-        Ok(Enrolment::new(&self.network, &self.key, PublicKey(pseudonym)))
+    fn admit(&self, application: Application) -> Result<Enrolment, Problem> {
+        let pseudonym = PublicKey(application.pseudonym);
+        let admit = |register: &mut Register| {
+            if !register.enrolled.contains(&pseudonym) {
+                let Some(code) = application.invitation else {
+                    return Err(Problem::refused("This key has never joined this cooperative."));
+                };
+                if !register.invitations.remove(&invitation(&code)) {
+                    return Err(Problem::refused("This invitation is mistyped, or has been used already."));
+                }
+                register.enrolled.insert(pseudonym);
+            }
+            Ok(Enrolment::new(&self.network, &self.key, pseudonym))
+        };
+        self.amend(admit).map_err(Problem::unavailable)?
     }
+
+    /// One process or thread at a time changes the register, and the disk has it before this returns.
+    fn amend<T>(&self, change: impl FnOnce(&mut Register) -> T) -> io::Result<T> {
+        let (folder, path) = (File::open(&self.folder)?, self.folder.join("register"));
+        folder.lock()?;
+        let before = if path.try_exists()? { fs::read(&path)? } else { borsh::to_vec(&Register::default())? };
+        let mut register = borsh::from_slice(&before)?;
+        let outcome = change(&mut register);
+        match borsh::to_vec(&register)? {
+            after if after == before => folder.sync_all()?,
+            after => files::replace_durably(&path, &after)?,
+        }
+        Ok(outcome)
+    }
+}
+
+fn invitation(code: &str) -> Digest {
+    let digits: String = code.to_lowercase().chars().filter(char::is_ascii_alphanumeric).collect();
+    Digest::of("invitation", &digits)
 }
 
 pub async fn enrol(State(desk): State<Arc<Desk>>, body: Bytes) -> Result<Json<Value>, Problem> {

@@ -69,9 +69,7 @@ impl Command {
         let (home, output) = (options.home()?, options.output());
         match self {
             Self::Invite { count, page } => {
-                let desk = Desk::open(&home)?;
-                for _ in 0..count {
-                    let code = desk.invite()?;
+                for code in Desk::open(&home)?.invite(count)? {
                     output.record(&json!({"invitation": code}));
                     output.say(page.as_ref().map_or(code.clone(), |page| link(page, &code)));
                 }
@@ -106,7 +104,7 @@ pub async fn show(home: &Home, pages: &Path, options: &Options) -> anyhow::Resul
     let routes = routes(home, Some(pages), &Gateways::default(), options).await?;
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
     let (url, analyst) = (format!("http://{}/", listener.local_addr()?), hex::encode(home.secret("analyst")?.0));
-    let driver = link(&url, &Desk::open(home)?.invite()?);
+    let driver = link(&url, &Desk::open(home)?.invite(1)?[0]);
     let (researcher, status) = (format!("{url}research.html#key={analyst}"), format!("{url}status.html"));
     output.record(&json!({"event": "serving", "driver": driver, "researcher": researcher, "status": status}));
     output.say(format!("\nOr in a browser:\n  as a driver      {driver}\n  as a researcher  {researcher}"));
