@@ -59,6 +59,11 @@ pub enum Matter {
 }
 
 impl Matter {
+    /// Whether it may cost a member some work, so that callers are served by turns. Saving never waits for that.
+    pub fn takes_turns(&self) -> bool {
+        !matches!(self, Self::Uploads { .. })
+    }
+
     /// Whether it is longer than any that needs asking. A gateway copies a matter for each member, who holds it while it
     /// waits its turn, so neither takes such a one.
     pub fn is_too_long(&self) -> bool {

@@ -53,6 +53,11 @@ impl Problem {
         Self(StatusCode::UNPROCESSABLE_ENTITY, why.to_string())
     }
 
+    /// The caller has asked for too much at once.
+    pub fn hurried() -> Self {
+        Self(StatusCode::TOO_MANY_REQUESTS, "too many requests; wait a moment".into())
+    }
+
     /// Asking again, or elsewhere, may help.
     pub fn unavailable(why: impl ToString) -> Self {
         Self(StatusCode::SERVICE_UNAVAILABLE, why.to_string())
@@ -69,6 +74,10 @@ impl IntoResponse for Problem {
 pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
     serde_json::from_slice(body).map_err(Problem::malformed)
 }
+
+/// Who made a request, which each has among its extensions.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Caller(IpAddr);
 
 type Rates = Arc<DefaultKeyedRateLimiter<IpAddr>>;
 
@@ -95,14 +104,15 @@ pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
 
 async fn limit(
     State((rates, peer)): State<(Rates, IpAddr)>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
     if rates.len() > CALLERS {
         rates.retain_recent();
     }
-    let hurried = |_| Problem(StatusCode::TOO_MANY_REQUESTS, "too many requests; wait a moment".into());
-    rates.check_key(&caller(peer, request.headers())).map_err(hurried)?;
+    let caller = caller(peer, request.headers());
+    rates.check_key(&caller).map_err(|_| Problem::hurried())?;
+    request.extensions_mut().insert(Caller(caller));
     timeout(PATIENCE, next.run(request)).await.map_err(|_| Problem::unavailable("it took too long"))
 }
 

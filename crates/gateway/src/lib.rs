@@ -5,6 +5,7 @@
 
 mod entries;
 pub mod http;
+mod lanes;
 mod relay;
 mod status;
 
@@ -19,6 +20,8 @@ use ledgerline_ledger::CertifiedSnapshot;
 use tokio::net::TcpListener;
 use tower_http::cors::CorsLayer;
 
+pub use self::lanes::Lanes;
+
 /// What a gateway needs of its node.
 pub trait Host: Send + Sync {
     /// Its view of the log, and its links.
@@ -31,6 +34,7 @@ pub trait Host: Send + Sync {
 struct Gateway {
     host: Arc<dyn Host>,
     remembered: status::Remembered,
+    queues: relay::Queues,
 }
 
 /// Serves the API to pages of any origin, for ever.
@@ -47,5 +51,6 @@ pub async fn serve(listener: TcpListener, host: Arc<dyn Host>) -> Infallible {
         .route("/v1/receipts", post(entries::receipt))
         .route("/v1/withdrawals", post(entries::withdraw))
         .layer(CorsLayer::permissive());
-    http::serve(listener, routes.with_state(Arc::new(Gateway { host, remembered: Default::default() }))).await
+    let gateway = Gateway { host, remembered: Default::default(), queues: Default::default() };
+    http::serve(listener, routes.with_state(Arc::new(gateway))).await
 }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
+use axum::{Extension, Json};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_client::saving::{Fate, Inquire, Offer, Refusal};
@@ -17,12 +17,26 @@ use ledgerline_ledger::Statement;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::Gateway;
-use crate::http::{Problem, parse};
+use crate::http::{Caller, Problem, parse};
+use crate::{Gateway, Lanes};
 
 /// A member may make an offer wait for room in its pool.
 const OFFER_PATIENCE: Duration = Duration::from_secs(30);
 const PATIENCE: Duration = Duration::from_secs(10);
+
+/// What waits here, and so not at the members.
+pub struct Queues {
+    /// By member. Anybody can come by an enrolment, and 32 offers are a quarter of this node's room there.
+    offers: Lanes<PublicKey>,
+    /// By caller, for matters that wait their turn at a member.
+    matters: Lanes<Caller>,
+}
+
+impl Default for Queues {
+    fn default() -> Self {
+        Self { offers: Lanes::new(32, usize::MAX), matters: Lanes::new(4, 64) }
+    }
+}
 
 impl Gateway {
     pub async fn call<C: Call>(&self, member: &PublicKey, call: C, patience: Duration) -> Result<C::Reply, Problem> {
@@ -36,10 +50,10 @@ pub async fn offer(gateway: State<Arc<Gateway>>, member: Path<String>, body: Byt
     let offer: Offer = borsh::from_slice(&body).map_err(Problem::malformed)?;
     let member = member.parse().map_err(Problem::malformed)?;
     drop(body);
-    // A stranger must not get this node's room at the members.
     if offer.enrolment.verify(gateway.host.follower().replica().network()).is_err() {
         return Ok(describe(Fate::Refused(Refusal::NotEnrolled)));
     }
+    let _place = gateway.queues.offers.enter(member).await;
     gateway.call(&member, offer, OFFER_PATIENCE).await.map(describe)
 }
 
@@ -67,7 +81,11 @@ struct Summons {
 }
 
 /// Asks all the members at once, and answers with the first account that t+1 of them sign.
-pub async fn testimony(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Json<Value>, Problem> {
+pub async fn testimony(
+    gateway: State<Arc<Gateway>>,
+    Extension(caller): Extension<Caller>,
+    body: Bytes,
+) -> Result<Json<Value>, Problem> {
     let (Summons { members, testify }, gateway) = (parse(&body)?, &gateway);
     drop(body);
     if testify.matter.is_too_long() {
@@ -79,6 +97,10 @@ pub async fn testimony(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Json
         return Err(Problem::malformed(format!("a committee has {size} members")));
     }
     let members = members.iter().map(|id| id.parse()).collect::<Result<Vec<_>, _>>().map_err(Problem::malformed)?;
+    let _place = match testify.matter.takes_turns() {
+        true => Some(gateway.queues.matters.enter(caller).await.ok_or_else(Problem::hurried)?),
+        false => None,
+    };
     let summon = async |member| (member, gateway.call(&member, testify.clone(), PATIENCE).await);
     let mut calls: FuturesUnordered<_> = members.into_iter().map(summon).collect();
     let mut accounts = HashMap::<Account, BTreeMap<String, String>>::new();

@@ -76,7 +76,10 @@ impl Parts {
             Request::Offer(call) => answer(call, |call| self.intake.offer(call)).await,
             Request::Inquire(call) => answer(call, |call| self.intake.inquire(call)).await,
             Request::Recall(call) => answer(call, |call| self.intake.recall(call)).await,
-            Request::Testify(call) => answer(call, |call| witness::testify(&self.node, &self.intake, call)).await,
+            Request::Testify(call) => {
+                let gateway = (self.standing(&from) == Standing::Node).then_some(from);
+                answer(call, |call| witness::testify(&self.node, &self.intake, gateway, call)).await
+            }
             Request::FetchPapers(call) => answer(call, |call| self.seating.serve_papers(from, call)).await,
             Request::Join(call) => answer(call, |call| self.keeping.join(from, call)).await,
             Request::Adopt(call) => answer(call, |call| self.keeping.adopt(from, call)).await,

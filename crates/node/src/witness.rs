@@ -6,6 +6,7 @@ use ledgerline_client::saving::{Filing, Recall};
 use ledgerline_client::testimony::{Account, Matter, Testify, Testimony};
 use ledgerline_client::{Brief, Precedents, Weighed, excluded, explanation, held_because, weigh, wire};
 use ledgerline_committee::PublicKey;
+use ledgerline_gateway::Lanes;
 use ledgerline_ledger::{
     Answer, Event, Finished, Hold, JobId, JobRequest, Record, Signed, Snapshot, Stage, Statement, Volumes,
 };
@@ -30,11 +31,19 @@ const FINISHING: u64 = 1 << 27;
 
 /// One caller at a time has a question planned, the history read or an answer finished, so strangers get one core.
 static TURN: Semaphore = Semaphore::const_new(1);
+/// One request of each gateway's at a time waits for that, and one of all the callers who are not nodes.
+static CALLERS: Lanes<Option<PublicKey>> = Lanes::new(1, usize::MAX);
 
-pub async fn testify(node: &Arc<Node>, intake: &Intake, asked: Testify) -> Option<Testimony> {
+pub async fn testify(
+    node: &Arc<Node>,
+    intake: &Intake,
+    gateway: Option<PublicKey>,
+    asked: Testify,
+) -> Option<Testimony> {
     if asked.matter.is_too_long() {
         return None;
     }
+    let _place = if asked.matter.takes_turns() { CALLERS.enter(gateway).await } else { None };
     let found = match asked.matter.clone() {
         Matter::Uploads { driver, from } => uploads(node, intake, PublicKey(driver), from).await?,
         Matter::Cost { question } => cost(node.clone(), question).await,

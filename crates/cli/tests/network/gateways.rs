@@ -1,7 +1,10 @@
 //! Strangers at a gateway.
 
+use std::cell::Cell;
 use std::net::SocketAddr;
+use std::time::Duration;
 
+use futures::future::join_all;
 use ledgerline_client::testimony::{Matter, Testify};
 use ledgerline_client::{Client, wire};
 use ledgerline_committee::SigningKey;
@@ -31,10 +34,12 @@ impl Gateways {
     }
 
     /// The status with which a gateway answers a request for testimony.
-    async fn ask(&self, gateway: usize, matter: &Matter) -> u16 {
+    async fn ask(&self, gateway: usize, caller: u8, matter: &Matter) -> u16 {
         let body = json!({"members": self.members, "matter": matter, "nonce": "00".repeat(16)}).to_string();
-        let request = format!("POST /v1/testimony HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}", body.len());
-        let (mut stream, mut status) = (TcpStream::connect(self.addresses[gateway]).await.unwrap(), [0; 12]);
+        let head = format!("POST /v1/testimony HTTP/1.1\r\nx-forwarded-for: 192.0.2.{caller}");
+        let request = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+        let mut status = [0; 12];
+        let Ok(mut stream) = TcpStream::connect(self.addresses[gateway]).await else { return 503 };
         stream.write_all(request.as_bytes()).await.unwrap();
         stream.read_exact(&mut status).await.unwrap();
         str::from_utf8(&status[9..]).unwrap().parse().unwrap()
@@ -56,7 +61,7 @@ async fn a_long_matter_is_neither_relayed_nor_heard() {
     {
         let answered = async {
             loop {
-                match gateways.ask(0, &matter).await {
+                match gateways.ask(0, 0, &matter).await {
                     429 | 503 => {}
                     status => break status,
                 }
@@ -67,4 +72,45 @@ async fn a_long_matter_is_neither_relayed_nor_heard() {
         let testimony = wire::call(follower.endpoint(), follower.peer(&member).unwrap(), testify, DEADLINE).await;
         assert_eq!(testimony.unwrap().is_some(), fits);
     }
+}
+
+/// Forty requests to plan a costly question are kept open at the first gateway, by so many callers. Somebody else then asks
+/// at `gateway`, until an answer comes before a quarter of the flood has been served. In one queue it would come last.
+async fn overtake_a_flood(gateways: &Gateways, callers: u8, gateway: usize) {
+    let tests = Vec::from_iter((2..100).map(|divisor| format!("distance_m % {divisor} = 1"))).join(" OR ");
+    let costly = Matter::Cost { question: Question::Sql(format!("SELECT count(*) FROM trips WHERE {tests}")) };
+    let (ended, pause) = (Cell::new(0), || tokio::time::sleep(Duration::from_millis(20)));
+    let keep_asking = async |index| {
+        loop {
+            match gateways.ask(0, 1 + index % callers, &costly).await {
+                429 => pause().await,
+                _ => ended.set(ended.get() + 1),
+            }
+        }
+    };
+    let overtake = async {
+        while ended.get() < 10 {
+            pause().await;
+        }
+        loop {
+            let before = ended.get();
+            if gateways.ask(gateway, 0, &Matter::Questions).await == 200 && ended.get() - before < 10 {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        _ = join_all((0..40).map(keep_asking)) => {}
+        () = in_time("a caller has its turn", overtake) => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flood_at_one_gateway_keeps_no_other_gateway_waiting() {
+    overtake_a_flood(&Gateways::up(), 40, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_callers_flood_keeps_no_other_caller_of_its_gateway_waiting() {
+    overtake_a_flood(&Gateways::up(), 1, 0).await;
 }
