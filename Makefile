@@ -28,7 +28,7 @@ test-open-bugs:
 
 test-web: pages
 	web/setup --browser
-	cargo build --workspace --locked
+	cargo build --workspace --locked --bins --example import_exports
 	cd web && LEDGERLINE=$(abspath $(TARGET))/debug/ledgerline npm test --silent
 
 lint:

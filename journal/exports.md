@@ -1,7 +1,7 @@
 # Reading apps' exports
 
-**The problem.** The page and `contribute` must turn one file into the very same trips. A tag is a hash of every field, so a cent
-or a metre of difference makes a trip count twice.
+**The problem.** The page and `contribute` must turn one file into the very same trips. A tag has a hash of every field, so with a cent
+or a metre of difference a trip would seem to have [changed](bugs/E4-K10-K11-trips-count-twice.md).
 
 A reader for each app in each language would be eight readers, with a driver's own mapping. Instead each language has one, and a
 format is a *recipe* in JSON that both load. A driver's mapping is a recipe too. The fixtures' expected trips and reasons were

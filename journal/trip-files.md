@@ -19,8 +19,7 @@ once in that form and once as text counts twice.
 
 ## What failed
 
-Flipping bits in a Parquet file made the library's decoder panic. The reader catches that and reports a damaged file, though
-the panic's own message still reaches standard error.
+Flipping bits in a Parquet file made the library's decoder panic. The reader catches that and reports a damaged file.
 
 ## Synthetic trips
 

@@ -5,15 +5,12 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { zipSync } from "fflate";
 import expected from "../../crates/trips/tests/exports/expected.json";
-import type { RowFormat } from "../src/saving/row.ts";
 import { type Picked, openExport } from "../src/trips/export.ts";
-import { sourceOf } from "../src/trips/guess.ts";
 import { importTrips } from "../src/trips/import.ts";
-import { type Field, type Recipe, type Source, lacking } from "../src/trips/recipe.ts";
+import { type Recipe, lacking } from "../src/trips/recipe.ts";
 import { Unusable, attempt } from "../src/trips/table.ts";
-import vectors from "../vectors.json";
+import { schema, told } from "./support/reading.ts";
 
-const schema = { ...expected, row: vectors.terms.row as unknown as RowFormat };
 const file = (name: string) => ({ name, bytes: readFileSync(`../crates/trips/tests/exports/${name}`) });
 const zip = (files: Picked[]) => [
   { name: "export.zip", bytes: zipSync(Object.fromEntries(files.map(({ name, bytes }) => [name, bytes]))) },
@@ -23,15 +20,11 @@ for (const { about, files, zipped, name, fields = {}, renames, lacks, refused, .
   test(about, () => {
     const opened = attempt(() => openExport(zipped ? zip(files.map(file)) : files.map(file)));
     if (opened instanceof Unusable) return assert.equal(opened.message, refused);
-    const recipe = { ...structuredClone(opened.recipe), renames } as Recipe;
-    for (const [field, said] of Object.entries(fields) as [Field, Source][]) {
-      const known = said.column ? sourceOf(opened.table, field, said.column) : recipe.fields[field];
-      recipe.fields[field] = { ...known, ...said };
-    }
+    const recipe = { ...told(opened, fields), renames } as Recipe;
     assert.deepEqual([recipe.name, lacking(recipe, opened.table)], [name ?? recipe.name, lacks?.[0] ?? []]);
     if (lacks) return;
     const { trips, skipped, payments, refusal } = importTrips(opened, recipe, schema);
-    assert.deepEqual([refusal, trips], [refused, outcome.trips ?? []]);
+    assert.deepEqual([refusal, trips.map(({ span_s, ...stored }) => stored)], [refused, outcome.trips ?? []]);
     if (!refused) assert.deepEqual([skipped, payments], [outcome.skipped, outcome.payments]);
   });
 }

@@ -20,9 +20,10 @@ const membersOf = (keys: string) =>
   keys.match(/.{128}/g)!.map((it) => ({ id: it.slice(0, 64), epochKey: it.slice(64) }));
 
 test("a trip has the Rust client's bits and tag", () => {
-  for (const { trip, bits, tag } of vectors.rows) {
+  for (const { trip, bits, tag, exported } of vectors.rows) {
     assert.deepEqual(new Set(setBits(terms.row, terms.platforms, trip)), new Set(bits));
-    assert.equal(driver.tag(trip), tag);
+    assert.equal(driver.tag(terms, trip), tag);
+    assert.equal(driver.tag(terms, { ...trip, span_s: trip.duration_s + 60 }), exported);
   }
 });
 

@@ -62,6 +62,7 @@ impl Command {
                 first_row: std::mem::replace(row, *row + rows),
                 rows,
                 trips: Ok(driver.trips),
+                origin: Default::default(),
             })
         });
         let count = |loaded: Loaded| {

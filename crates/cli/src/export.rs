@@ -1,9 +1,10 @@
 //! How `ledgerline contribute` reads a file that some app wrote.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use clap::Args;
-use ledgerline_query::{Schema, Trip};
+use ledgerline_query::Schema;
 use ledgerline_trips::import::{Export, ImportError, Imported, Payments, Skipped, Source, import};
 use serde_json::json;
 
@@ -37,7 +38,7 @@ fn pair(text: &str) -> Result<(String, String), &'static str> {
 impl Mapping {
     /// The usable trips of an export, after listing the other rows. A file in Ledgerline's own columns is no export, unless
     /// some of these options are given: it is held to the stricter rules of `load`.
-    pub fn read(&self, files: &[PathBuf], schema: &Schema, output: Output) -> Result<Option<Vec<Trip>>, Failure> {
+    pub fn read(&self, files: &[PathBuf], schema: &Schema, output: Output) -> Result<Option<Imported>, Failure> {
         let unusable = |why: String| Failure::BadInput(format!("{}: {why}. Nothing was sent", files[0].display()));
         let read = |file: &PathBuf| Ok((file.display().to_string(), std::fs::read(file)?));
         let given = files.iter().map(read).collect::<std::io::Result<_>>().map_err(|why| unusable(why.to_string()))?;
@@ -50,6 +51,11 @@ impl Mapping {
         };
         self.amend(&mut export);
         output.say(reading(&export));
+        if export.recipe.guessed {
+            let columns = export.recipe.fields.iter().filter(|(_, source)| source.column.is_some());
+            let guesses = columns.map(|(field, it)| (field, json!({"column": it.column, "unit": it.unit})));
+            output.record(&json!({"event": "guessed", "fields": BTreeMap::from_iter(guesses)}));
+        }
         let imported = import(&export, schema).map_err(|why| match why {
             ImportError::Implausible(why) => unusable(why),
             _ => unusable(format!("{why}; see --map, --set and --timezone{}", columns(&export))),
@@ -58,25 +64,20 @@ impl Mapping {
         if imported.trips.is_empty() {
             return Err(unusable("it has no trip that can be used".into()));
         }
-        Ok(Some(imported.trips))
+        Ok(Some(imported))
     }
 
-    fn amend(&self, Export { table, recipe, .. }: &mut Export) {
+    fn amend(&self, export: &mut Export) {
         for (field, place) in &self.columns {
             let (column, unit) =
-                place.rsplit_once(':').map_or((&place[..], None), |(column, unit)| (column, Some(unit)));
-            let mut source = Source::of(table, field, column);
-            source.unit = unit.map(String::from).or(source.unit);
-            source.value = recipe.fields.remove(field).and_then(|it| it.value);
-            recipe.fields.insert(field.clone(), source);
+                place.rsplit_once(':').map_or((&place[..], None), |(column, unit)| (column, Some(unit.into())));
+            export.tell(field.clone(), Source { column: Some(column.into()), unit, ..Source::default() });
         }
         for (field, value) in &self.values {
-            recipe.fields.entry(field.clone()).or_default().value = Some(value.clone());
+            export.tell(field.clone(), Source { value: Some(value.clone()), ..Source::default() });
         }
-        if self.timezone.is_some() {
-            recipe.fields.entry("started_at".into()).or_default().zone.clone_from(&self.timezone);
-        }
-        recipe.renames.extend(self.renames.iter().cloned());
+        export.tell("started_at".into(), Source { zone: self.timezone.clone(), ..Source::default() });
+        export.recipe.renames.extend(self.renames.iter().cloned());
     }
 }
 
@@ -100,7 +101,7 @@ fn columns(Export { table, recipe, .. }: &Export) -> String {
     if recipe.guessed { format!(". Its columns are {}", table.header().join(", ")) } else { String::new() }
 }
 
-fn report(Imported { trips, skipped, payments }: &Imported, output: Output) {
+fn report(Imported { trips, skipped, payments, .. }: &Imported, output: Output) {
     for Skipped { place, reason } in skipped {
         output.record(&json!({"event": "skipped", "file": place.file, "row": place.row, "reason": reason}));
         output.say(format!("Left out row {} of {}: {reason}", place.row, place.file));

@@ -13,6 +13,7 @@ use ledgerline_client::{Holdup, files};
 use ledgerline_committee::Signature;
 use ledgerline_query::TripError;
 use ledgerline_sharing::Seed;
+use ledgerline_trips::import::{Imported, Place};
 use ledgerline_trips::{Problem, ReadError, Reader, Run};
 use serde_json::json;
 use tokio::sync::Notify;
@@ -25,6 +26,7 @@ use crate::{Failure, Home, LoadError, Loaded, Loader, Options, Output, Progress}
 /// Without `--timeout`, the command gives up when nothing has been acknowledged for this long.
 const STALL: Duration = Duration::from_secs(300);
 const ADVICE: &str = "It is safe to send the file again: no trip counts twice";
+const RIVAL: &str = "you have sent a trip at that time before, and it differs. To correct it, withdraw and send again";
 
 #[derive(Args)]
 pub struct Load {
@@ -58,15 +60,17 @@ impl Contribute {
         let home = options.home()?;
         let loader = own_loader(&home, self.key)?;
         let schema = home::schema(loader.client()).await;
-        let Some(trips) = self.mapping.read(&self.files, &schema, options.output())? else {
+        let Some(Imported { trips, places, origin, .. }) = self.mapping.read(&self.files, &schema, options.output())?
+        else {
             return send(options, &home, loader, &self.files[0], |path| Reader::own(path, &schema)).await;
         };
         if self.mapping.dry_run {
             return Ok(());
         }
         let rows = trips.len() as u64;
-        let run = Run { driver_id: String::new(), first_row: 0, rows, trips: Ok(trips) };
-        let (tally, holdup) = deliver(options, &home, &loader, rows, std::iter::once(run)).await;
+        let run = Run { driver_id: String::new(), first_row: 0, rows, trips: Ok(trips), origin };
+        let tally = Tally { places, ..Tally::new(options.output(), rows) };
+        let (tally, holdup) = deliver(options, &home, &loader, tally, std::iter::once(run)).await;
         Ok(tally.conclude(holdup)?)
     }
 }
@@ -100,22 +104,22 @@ async fn send(
     let note = changed.clone();
     let runs = open(file).map_err(|error| unusable(&error))?;
     let runs = runs.map_while(move |run| run.map_err(|error| note.set(error)).ok());
-    let (tally, holdup) = deliver(options, home, &loader, rows, runs).await;
+    let (tally, holdup) = deliver(options, home, &loader, Tally::new(output, rows), runs).await;
     if let Some(error) = changed.get() {
         return Err(Failure::BadInput(format!("{} changed while it was sent: {error}", file.display())).into());
     }
     Ok(tally.conclude(holdup)?)
 }
 
-/// Contributes runs of so many `rows` in all. If time runs out first, it also says why.
+/// Contributes runs, and tallies them. If time runs out first, it also says why.
 async fn deliver(
     options: &Options,
     home: &Home,
     loader: &Loader,
-    rows: u64,
+    mut tally: Tally,
     runs: impl Iterator<Item = Run> + Send + 'static,
 ) -> (Tally, Option<Holdup>) {
-    let (mut tally, heard) = (Tally::new(options.output(), rows), Notify::new());
+    let heard = Notify::new();
     let loading = loader.load(runs, |loaded| {
         tally.add(loaded);
         heard.notify_one();
@@ -166,7 +170,10 @@ struct Tally {
     output: Output,
     progress: Progress,
     rows: u64,
+    /// Where each row is, if they are from an export.
+    places: Vec<Place>,
     saved_rows: u64,
+    left_out: u64,
     new_trips: u64,
     saved: u64,
     failed: u64,
@@ -177,10 +184,21 @@ struct Tally {
 impl Tally {
     fn new(output: Output, rows: u64) -> Self {
         let progress = Progress::new(output, rows, "trips");
-        Self { output, progress, rows, saved_rows: 0, new_trips: 0, saved: 0, failed: 0, failure: None }
+        Self {
+            output,
+            progress,
+            rows,
+            places: Vec::new(),
+            saved_rows: 0,
+            left_out: 0,
+            new_trips: 0,
+            saved: 0,
+            failed: 0,
+            failure: None,
+        }
     }
 
-    fn add(&mut self, Loaded { driver_id, pseudonym, first_row, rows, outcome }: Loaded) {
+    fn add(&mut self, Loaded { driver_id, pseudonym, first_row, rows, outcome, left_out }: Loaded) {
         let mut line = json!({"driver_id": driver_id, "first_row": first_row, "rows": rows});
         self.progress.advance(rows);
         match outcome {
@@ -201,17 +219,32 @@ impl Tally {
                 }
             }
         }
+        if !left_out.is_empty() {
+            left_out.iter().for_each(|&row| self.leave_out(row));
+            line["left_out"] = left_out.into();
+        }
         self.output.record(&line);
     }
 
+    fn leave_out(&mut self, row: u64) {
+        self.left_out += 1;
+        if let Some(Place { file, row }) = self.places.get(row as usize) {
+            self.output.record(&json!({"event": "skipped", "file": file, "row": row, "reason": RIVAL}));
+            self.progress.say(format!("Left out row {row} of {file}: {RIVAL}"));
+        } else {
+            self.progress.say(format!("Left out row {row}, counting from 0: {RIVAL}"));
+        }
+    }
+
     fn conclude(self, holdup: Option<Holdup>) -> Result<(), Failure> {
-        let Self { output, progress, rows, saved_rows, new_trips, saved, failed, failure } = self;
+        let Self { output, progress, rows, saved_rows, left_out, new_trips, saved, failed, failure, .. } = self;
         drop(progress);
-        let repeats = match saved_rows - new_trips {
+        let repeats = match saved_rows.saturating_sub(new_trips + left_out) {
             0 => String::new(),
             repeats => format!(" {repeats} more had been sent before, and count once."),
         };
-        output.say(format!("Saved {new_trips} trips. Contributions acknowledged: {saved}.{repeats}"));
+        let rivals = if left_out > 0 { format!(" {left_out} were left out.") } else { String::new() };
+        output.say(format!("Saved {new_trips} trips. Contributions acknowledged: {saved}.{repeats}{rivals}"));
         if let Some(holdup) = holdup {
             let tally = format!("{saved_rows} of {rows} trips acknowledged");
             return Err(Failure::Late(format!("gave up with {tally}: {holdup}. {ADVICE}")));

@@ -32,6 +32,8 @@ pub struct Loaded {
     pub rows: u64,
     /// Its acknowledgement, or why there is none.
     pub outcome: Result<Receipt, LoadError>,
+    /// The indices of the rows that were left out, because the driver had sent that work in another form.
+    pub left_out: Vec<u64>,
 }
 
 /// Why a run is not saved.
@@ -172,10 +174,12 @@ impl Keys {
 
 impl Shared {
     async fn contribute(self: Arc<Self>, driver: Option<Driver>, run: Run) -> (Driver, Loaded) {
-        let Run { driver_id, first_row, rows, trips } = run;
+        let Run { driver_id, first_row, rows, trips, origin } = run;
         let mut driver = driver.unwrap_or_else(|| Driver::new(&self.keys.of(&driver_id), &self.enrol));
-        let outcome = async { Ok(self.courier.contribute(&mut driver, trips?).await?) }.await;
-        let loaded = Loaded { driver_id, pseudonym: driver.pseudonym(), first_row, rows, outcome };
+        let outcome = async { Ok(self.courier.contribute_from(&mut driver, trips?, &origin).await?) }.await;
+        let left_out = outcome.iter().flat_map(|(_, rivals)| rivals).map(|&index| first_row + index as u64).collect();
+        let outcome = outcome.map(|(receipt, _)| receipt);
+        let loaded = Loaded { driver_id, pseudonym: driver.pseudonym(), first_row, rows, outcome, left_out };
         (driver, loaded)
     }
 }

@@ -55,4 +55,4 @@ pub use regression::{Between, Regression, Scores, Thin};
 pub use schema::{MAX_CITIES, MAX_PLATFORMS, Schema, SchemaError};
 pub use table::{Measure, Quantile, Subquery, Table};
 pub use time::Timestamp;
-pub use trip::{Service, Trip, TripError};
+pub use trip::{Origin, Service, Trip, TripError};

@@ -29,6 +29,16 @@ impl Timestamp {
         self.0.naive_local()
     }
 
+    /// How far that clock was ahead of UTC.
+    pub fn offset_minutes(self) -> i16 {
+        (self.0.offset().local_minus_utc() / 60) as i16
+    }
+
+    /// The same reading, on a clock that shows UTC.
+    pub fn without_offset(self) -> Self {
+        Self(self.local().and_utc().fixed_offset())
+    }
+
     fn identity(self) -> (DateTime<FixedOffset>, i32) {
         (self.0, self.0.offset().local_minus_utc())
     }

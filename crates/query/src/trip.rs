@@ -67,6 +67,21 @@ impl Trip {
     }
 }
 
+/// What kind of file some trips were read from, which says how far they can be told from others.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Origin {
+    /// Ledgerline's own columns. Trips that differ in any of them are distinct.
+    #[default]
+    Columns,
+    /// The same, with times that have no offset.
+    Zoneless,
+    /// An app's export, or a driver's notes. Another may give the same work with other amounts, or cut into other trips.
+    Export {
+        /// For each trip, the seconds from its start to its end, which may include pauses that its duration does not.
+        spans_s: Vec<u32>,
+    },
+}
+
 /// The kind of work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

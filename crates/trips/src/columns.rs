@@ -53,6 +53,11 @@ pub(crate) struct Record<'a> {
 /// A file, row by row.
 pub(crate) trait Source: Send {
     fn next(&mut self) -> Result<Option<Record<'_>>, ReadError>;
+
+    /// Whether its times are without an offset.
+    fn is_zoneless(&self) -> bool {
+        false
+    }
 }
 
 impl Record<'_> {

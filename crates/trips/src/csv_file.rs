@@ -5,10 +5,11 @@ use std::io::{self, Read};
 use csv::{ByteRecord, ReaderBuilder, Terminator};
 
 use crate::columns::{self, Positions, Record, Source};
+use crate::quoting::{Checked, Quoting};
 use crate::{Place, ReadError};
 
 pub(crate) struct CsvSource<R> {
-    reader: csv::Reader<io::Chain<R, &'static [u8]>>,
+    reader: csv::Reader<io::Chain<Checked<R>, &'static [u8]>>,
     record: ByteRecord,
     header: Vec<String>,
     positions: Positions,
@@ -17,7 +18,7 @@ pub(crate) struct CsvSource<R> {
 impl<R: Read> CsvSource<R> {
     pub fn new(input: R, needs_driver: bool) -> Result<Self, ReadError> {
         // When every record ends just after a line feed, the reader's count of lines says where the record was.
-        let input = input.chain(b"\n".as_slice());
+        let input = Checked(input, Quoting::new(b',')).chain(b"\n".as_slice());
         let mut reader = ReaderBuilder::new().flexible(true).terminator(Terminator::Any(b'\n')).from_reader(input);
         let header = reader.byte_headers().map_err(io::Error::from)?;
         let header: Vec<_> = header.iter().map(|name| String::from_utf8_lossy(name).trim().to_owned()).collect();

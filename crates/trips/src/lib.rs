@@ -7,11 +7,13 @@ mod csv_file;
 mod error;
 pub mod import;
 mod parquet_file;
+mod quoting;
 mod reader;
 mod synth;
 mod writer;
 
 pub use error::{Place, Problem, ReadError};
+pub use quoting::StrayQuote;
 pub use reader::{Reader, Run, Totals};
 pub use synth::{Driver, cities, default_cities, default_platforms, synthesize};
 pub use writer::Writer;

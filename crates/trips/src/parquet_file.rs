@@ -1,7 +1,9 @@
 //! Parquet. Values of whatever type are turned into the text that a CSV file would have.
 
+use std::cell::Cell;
 use std::fs::File;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, set_hook, take_hook};
+use std::sync::Once;
 
 use chrono::DateTime;
 use parquet::basic::{ConvertedType, LogicalType, TimeUnit};
@@ -90,11 +92,31 @@ impl Source for ParquetSource {
             cells: self.batch.each_ref().map(|column| column.get(row).map(Vec::as_slice).unwrap_or_default()),
         }))
     }
+
+    fn is_zoneless(&self) -> bool {
+        let leaves = self.file.metadata().file_metadata().schema_descr().columns();
+        let meaning = self.positions[STARTED_AT].map(|position| Meaning::of(&leaves[position], STARTED_AT));
+        matches!(meaning, Some(Ok(Meaning::LocalTime { .. })))
+    }
 }
 
-/// The decoder panics on some damaged files. A source is dropped after any error, so its state no longer matters.
+/// The decoder panics on some damaged files. That is an error like any other, and nothing is printed. A source is dropped
+/// after any error, so its state no longer matters.
 fn guarded<T>(decode: impl FnOnce() -> Result<T, ReadError>) -> Result<T, ReadError> {
-    catch_unwind(AssertUnwindSafe(decode)).unwrap_or(Err(ReadError::Damaged))
+    thread_local!(static IS_DECODING: Cell<bool> = const { Cell::new(false) });
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = take_hook();
+        set_hook(Box::new(move |panic| {
+            if !IS_DECODING.get() {
+                usual(panic);
+            }
+        }));
+    });
+    IS_DECODING.set(true);
+    let outcome = catch_unwind(AssertUnwindSafe(decode));
+    IS_DECODING.set(false);
+    outcome.unwrap_or(Err(ReadError::Damaged))
 }
 
 /// What a column's stored values stand for.

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{Cursor, Read};
 use std::path::Path;
 
-use ledgerline_query::{Schema, Trip};
+use ledgerline_query::{Origin, Schema, Trip};
 
 use crate::ReadError;
 use crate::columns::{DRIVER_ID, Source};
@@ -22,6 +22,8 @@ pub struct Run {
     pub rows: u64,
     /// All of them, or else the first bad value among them.
     pub trips: Result<Vec<Trip>, ReadError>,
+    /// What kind of file they are from.
+    pub origin: Origin,
 }
 
 /// The size of a file.
@@ -38,6 +40,7 @@ pub struct Totals {
 pub struct Reader {
     source: Option<Box<dyn Source>>,
     schema: Schema,
+    origin: Origin,
     current: Option<Run>,
     rows_read: u64,
 }
@@ -60,7 +63,8 @@ impl Reader {
             b"PAR1" => Box::new(ParquetSource::new(file, needs_driver)?),
             _ => Box::new(CsvSource::new(Cursor::new(magic).chain(file), needs_driver)?),
         };
-        Ok(Self { source: Some(source), schema: schema.clone(), current: None, rows_read: 0 })
+        let origin = if source.is_zoneless() { Origin::Zoneless } else { Origin::Columns };
+        Ok(Self { source: Some(source), schema: schema.clone(), origin, current: None, rows_read: 0 })
     }
 
     /// Reads to the end, so that a bad file can be refused before any of it is sent.
@@ -80,6 +84,7 @@ impl Reader {
                 first_row: self.rows_read,
                 rows: 0,
                 trips: Ok(Vec::new()),
+                origin: self.origin.clone(),
             });
             run.rows += 1;
             self.rows_read += 1;

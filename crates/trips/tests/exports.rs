@@ -43,13 +43,7 @@ fn read(case: &Value, schema: &Schema) -> Result<Imported, ImportError> {
     assert!(case["name"].is_null() || case["name"] == export.recipe.name);
     export.recipe.renames = decode(&case["renames"]);
     for (field, said) in decode::<BTreeMap<String, Source>>(&case["fields"]) {
-        let source = export.recipe.fields.entry(field.clone()).or_default();
-        if let Some(column) = said.column {
-            *source = Source::of(&export.table, &field, &column);
-        }
-        source.value = said.value.or(source.value.take());
-        source.unit = said.unit.or(source.unit.take());
-        source.zone = said.zone.or(source.zone.take());
+        export.tell(field, said);
     }
     import(&export, schema)
 }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ledgerline_query::{Schema, Trip};
+use ledgerline_query::{Origin, Schema, Trip};
 use ledgerline_trips::{ReadError, Reader, Totals, Writer, default_cities, default_platforms, synthesize};
 use parquet::column::writer::ColumnWriter;
 use parquet::file::writer::SerializedFileWriter;
@@ -178,6 +178,7 @@ fn parquet_numbers_may_be_of_any_type_but_must_be_whole() {
 fn a_parquet_time_is_taken_as_the_wall_clock_unless_that_is_lost() {
     let time = |logical| parquet_with("started_at", "int64", logical, 1_709_314_200e6);
     assert_eq!(first_trip(time("(TIMESTAMP(MICROS, false))")).started_at.local().to_string(), "2024-03-01 17:30:00");
+    assert_eq!(time("(TIMESTAMP(MICROS, false))").unwrap().next().unwrap().unwrap().origin, Origin::Zoneless);
     assert!(complaint(time("(TIMESTAMP(MICROS, true))")).contains("the local time of day is lost"));
 }
 
@@ -194,4 +195,23 @@ fn a_mangled_file_never_causes_a_panic() {
             let _ = Reader::open(&path, &schema).and_then(Reader::check);
         }
     }
+}
+
+#[test]
+fn nor_is_one_printed() {
+    let mut mangle = std::process::Command::new(std::env::current_exe().unwrap());
+    let output = mangle.args(["--exact", "a_mangled_file_never_causes_a_panic", "--nocapture"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"));
+    assert_eq!(String::from_utf8_lossy(&output.stderr), "");
+}
+
+#[test]
+fn a_stray_quote_refuses_the_file_and_swallows_no_rows() {
+    let noted = |notes: [&str; 3]| csv(format!("{HEADER},note\n{}", notes.map(|it| format!("{ROW},{it}")).join("\n")));
+    for notes in [["", "\"late", ""], ["", "\"late", "6'2\""], ["", "\"great\" tipper", ""]] {
+        assert!(complaint(noted(notes)).contains("line 3 has a stray quote"), "{notes:?}");
+    }
+    assert!(complaint(noted(["", "", "\"cut sho"])).contains("line 4 has a stray quote"));
+    let good = ["6'2\"", "\"late, and\n\"\"great\"\"\"\r", "\"\""];
+    assert_eq!(noted(good).unwrap().check().unwrap().rows, 3);
 }

@@ -32,16 +32,26 @@ export function Contribute({
   onSending,
 }: Own & { trips: Trip[]; onSending(is: boolean): void }) {
   const [[progress, setProgress], [receipt, setReceipt], work] = [useState<Progress>(), useState<Receipt>(), useWork()];
+  const [leftOut, setLeftOut] = useState<Trip[]>([]);
   useEffect(() => onSending(work.busy), [work.busy]);
   const send = () =>
     work.start(async (watch) => {
-      const got = await new Courier(pool, driverOf(wallet), watch).contribute(trips, setProgress);
+      const courier = new Courier(pool, driverOf(wallet), watch);
+      const got = await courier.contribute(trips, setProgress);
+      setLeftOut(courier.leftOut);
       setReceipt(got);
       const isNew = (kept: Receipt[]) =>
-        !kept.some(({ position, trips }) => position === got.position && trips === got.trips);
+        got.trips > 0 && !kept.some(({ position, trips }) => position === got.position && trips === got.trips);
       amend(({ receipts = [], ...kept }) => ({ ...kept, receipts: isNew(receipts) ? [got, ...receipts] : receipts }));
     });
-  if (receipt) return <Saved receipt={receipt} />;
+  if (receipt) {
+    return (
+      <>
+        {receipt.trips > 0 && <Saved receipt={receipt} />}
+        {leftOut.length > 0 && <Rivals trips={leftOut} />}
+      </>
+    );
+  }
 
   const { row, committee_size: seats } = pool.charter;
   const megabytes = (paddedRows(trips.length) * row.width * 8 * (seats - tolerated(seats))) / 1e6;
@@ -89,6 +99,27 @@ function Saved({ receipt }: { receipt: Receipt }) {
       <p>
         <KeepReceipt receipt={receipt} />
       </p>
+    </section>
+  );
+}
+
+function Rivals({ trips }: { trips: Trip[] }) {
+  return (
+    <section class="card">
+      <h2>{t("{0} {0|trip|trips} left out", trips.length)}</h2>
+      <p class="notice" role="alert">
+        {t(
+          "You have sent other trips at these times before. A late tip, or another kind of file, makes the same work look different, and it must not count twice. To correct your trips, take them back under Receipts, and send this file again.",
+        )}
+      </p>
+      <details>
+        <summary>{t("When they began")}</summary>
+        <ul class="faint">
+          {trips.map((trip) => (
+            <li>{trip.started_at.slice(0, 16).replace("T", " ")}</li>
+          ))}
+        </ul>
+      </details>
     </section>
   );
 }

@@ -78,12 +78,14 @@ function answers(field: Field, schema: Charter): string[][] {
 
 function Origin({ schema, recipe, onChange, table, field }: Editing & { table: Table; field: Field }) {
   const [source, usual] = [recipe.fields[field] ?? {}, OTHER.fields[field]];
-  const set = (next: Source) => onChange({ ...recipe, fields: { ...recipe.fields, [field]: next } });
+  const set = (next?: Source) => onChange({ ...recipe, fields: { ...recipe.fields, [field]: next } });
   const choices = answers(field, schema);
   const sample = (column: string) => filled(table, column)[0]?.slice(0, 24) ?? "";
   const columns = (recipe.guessed || recipe.marks) && field !== "pay_has_tips" ? table.header.filter(Boolean) : [];
   const isNeeded = lacking({ ...recipe, fields: { ...recipe.fields, [field]: usual } }, table).includes(field);
+  const isInDoubt = !isNeeded && source.column === undefined && lacking(recipe, table).includes(field);
   const options = [
+    ...(isInDoubt ? [["?", t("Choose…")]] : []),
     ["", isNeeded ? t("Choose…") : t("Not in this file")],
     ...choices.map(([value, name]) => [`value ${value}`, name]),
     ...columns.map((column) => [`column ${column}`, t("Column “{0}” ({1})", column, sample(column))]),
@@ -91,9 +93,9 @@ function Origin({ schema, recipe, onChange, table, field }: Editing & { table: T
   const choose = (option: string) => {
     const name = option.slice(option.indexOf(" ") + 1);
     if (option.startsWith("column")) set({ ...usual, ...zoned(sourceOf(table, field, name)) });
-    else set(option ? { value: name } : { ...usual });
+    else set(option ? { value: name } : usual);
   };
-  const value = choices.length > 0 && source.value ? `value ${source.value}` : "";
+  const value = choices.length > 0 && source.value ? `value ${source.value}` : isInDoubt ? "?" : "";
   const units = unitsOf(field).length > 0 ? unitsOf(field).map(({ name }) => name) : ["month-first", "day-first"];
   return (
     <div class="origin">

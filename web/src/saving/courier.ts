@@ -10,6 +10,7 @@ import type { Trip } from "../trips/trip.ts";
 import { Delivery } from "./delivery.ts";
 import { draft, portion } from "./draft.ts";
 import { type Driver, type Saved, isGone } from "./driver.ts";
+import { type Sifted, sift } from "./tag.ts";
 
 /** How long the log is watched for an upload before it is pressed again, through another gateway. */
 const WATCH_MS = 8000;
@@ -42,6 +43,8 @@ export interface Progress {
 }
 
 export class Courier {
+  /** The trips that the last receipt is not for, because the driver had sent that work in another form. */
+  leftOut: Trip[] = [];
   /** By sequence number. */
   private readonly testimony: Testimony[] = [];
   /** The nonces of the uploads that were made here. */
@@ -56,8 +59,9 @@ export class Courier {
   /** Saves those of `trips` that the driver has not sent before. It may be stopped and begun again at any moment. */
   async contribute(trips: Trip[], report: (progress: Progress) => void): Promise<Receipt> {
     const { pool, driver } = this;
-    const tagged = new Map(trips.map((trip) => [driver.tag(trip), trip]));
-    const unsaved = () => [...tagged].filter(([tag]) => !driver.saved.has(tag)).map(([, trip]) => trip);
+    const tagged = new Map(trips.map((trip) => [driver.tag(pool.charter, trip), trip]));
+    const sifted = () => sift(driver.saved, [...tagged.keys()]);
+    const unsaved = () => sifted().fresh.map((tag) => tagged.get(tag)!);
     let progress: Progress = { step: "recalling", saved: 0, moving: 0, held: 0, members: 0 };
     const advance = (change: Partial<Progress>) => report((progress = { ...progress, ...change }));
     advance({});
@@ -68,7 +72,8 @@ export class Courier {
       advance({ saved: tagged.size - left.length, moving: next.length });
       await this.upload(next, advance);
     }
-    return this.receipt([...tagged.keys()]);
+    this.leftOut = [...sifted().rivals.keys()].map((tag) => tagged.get(tag)!);
+    return this.receipt(sifted());
   }
 
   /** Learns all of the driver's uploads from the committee that holds them now, and returns that. */
@@ -105,11 +110,11 @@ export class Courier {
     });
   }
 
-  /** For tags that are all saved. */
-  private receipt(tags: string[]): Receipt {
+  /** For a file that has nothing new. */
+  private receipt({ saved, rivals }: Sifted): Receipt {
     const { pool, driver } = this;
-    const places = tags.map((tag) => driver.saved.get(tag)!);
-    const sequences = [...new Set(places)].sort((a, b) => a - b);
+    const places = [...saved.values()];
+    const sequences = [...new Set([...places, ...rivals.values()])].sort((a, b) => a - b);
     const uploads = sequences.map((sequence) => {
       const { nonce, position } = driver.uploads[sequence];
       return { sequence, nonce, position };
@@ -118,7 +123,7 @@ export class Courier {
       network: pool.charter.network,
       pseudonym: hex(driver.pseudonym),
       time_ms: Date.now(),
-      trips: tags.length,
+      trips: saved.size,
       new_trips: places.filter((sequence) => this.drafted.has(driver.uploads[sequence].nonce)).length,
       position: uploads[uploads.length - 1].position,
       uploads,

@@ -42,7 +42,8 @@ export async function draft(terms: Terms, members: Member[], driver: Driver, tri
   const lots = byCity(trips).map((run) => ({ run, lot: hex(coins.bytes(16)) }));
   const runs = lots.sort((a, b) => (a.lot < b.lot ? -1 : 1)).map(({ run }) => run);
   const [lengths, nonce] = [runs.map((run) => paddedRows(run.length)), coins.bytes(16)];
-  const tags = driver.hide(nonce, trips, sum(lengths));
+  const plain = trips.map((trip) => driver.tag(terms, trip));
+  const tags = driver.hide(nonce, plain, sum(lengths));
   const place = join(driver.pseudonym, u64(driver.uploads.length), driver.previous);
   const manifest = join(place, nonce, u32(terms.cities.length), list(lengths.map(u32)), bulkDigest("tags", tags));
 

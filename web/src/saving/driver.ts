@@ -1,12 +1,12 @@
 // A driver's secrets, and how it knows the trips that it has sent before: crates/client/src/saving/driver.rs.
 
 import { type Bytes, hex, join, text, unhex } from "../sharing/borsh.ts";
-import { derive, digest } from "../sharing/digest.ts";
+import { derive } from "../sharing/digest.ts";
 import { publicKey } from "../sharing/keys.ts";
 import { Prg } from "../sharing/prg.ts";
-import { type Trip, encodeTrip } from "../trips/trip.ts";
+import type { Trip } from "../trips/trip.ts";
+import { TAG_BYTES, tagOf } from "./tag.ts";
 
-const TAG_BYTES = 16;
 const PADDING = hex(new Uint8Array(TAG_BYTES));
 
 /** One of the driver's uploads that the log has. */
@@ -45,14 +45,13 @@ export class Driver {
     this.tagging = derive(secret, text("tags"));
   }
 
-  tag(trip: Trip): string {
-    return hex(digest("trip's tag", this.tagging, encodeTrip(trip)).subarray(0, TAG_BYTES));
+  tag({ platforms }: { platforms: string[] }, trip: Trip): string {
+    return tagOf(this.tagging, platforms, trip);
   }
 
   /** The tags of an upload of `rows` rows, as its papers have them. */
-  hide(nonce: Bytes, trips: Trip[], rows: number): Bytes {
-    const tags = trips.map((trip) => unhex(this.tag(trip)));
-    return this.cipher(nonce, join(...tags, new Uint8Array((rows - trips.length) * TAG_BYTES)));
+  hide(nonce: Bytes, tags: string[], rows: number): Bytes {
+    return this.cipher(nonce, join(...tags.map(unhex), new Uint8Array((rows - tags.length) * TAG_BYTES)));
   }
 
   /** The link of its last upload. The chain begins with its pseudonym. */

@@ -4,7 +4,7 @@ import UNITS from "../../../crates/trips/recipes/units.json";
 import { t } from "../ui/language.ts";
 import { Unusable } from "./table.ts";
 
-const DECIMAL = /^\$?(\d{1,3}(?:,\d{3}){1,3}|\d{1,12}|)(?:\.(\d{1,18})\d*)?$/;
+const DECIMAL = /^\$?([1-9]\d{0,2}(?:,\d{3}){1,3}|\d{1,12}|)(?:\.(\d{1,18})\d*)?$/;
 const WITH_UNITS = /^([$\d.,]+ ?[a-z]+ ?)+$/;
 const STOPWATCH = /^\d{1,3}(:[0-5]\d){1,2}$/;
 

@@ -1,10 +1,11 @@
 // Working out the driver's own clock from the ways in which exports write times: crates/trips/src/import/clock.rs.
 
 import { t } from "../ui/language.ts";
-import { Unusable } from "./table.ts";
+import { Unusable, attempt } from "./table.ts";
 
-const TIME = /^(\d{4}-\d\d-\d\d)[T ](\d\d:\d\d)(?:(:[0-5]\d)(?:\.(\d{1,9}))?)? ?(Z|UTC|[+-]\d\d:?[0-5]\d)?$/i;
-const LOOSE = /^(\d{1,4})([/.-])(\d\d?)[/.-](\d{1,4}),? (\d\d?):(\d\d?)(:\d\d)? ?(?:([AP])\.? ?M\.?)?$/i;
+const TIME =
+  /^((?:19[7-9]|20\d)\d-\d\d-\d\d)[T ](\d\d:\d\d)(?:(:[0-5]\d)(?:\.(\d{1,9}))?)? ?(Z|UTC|[+-]\d\d:?[0-5]\d)?$/i;
+const LOOSE = /^(\d{1,4})[/.-](\d\d?)[/.-](\d{1,4}),? (\d\d?):(\d\d?)(:\d\d)? ?(?:([AP])\.? ?M\.?)?$/i;
 const MINUTE = 60_000;
 const DAY = 24 * 60 * MINUTE;
 const MAX_OFFSET_MINUTES = 14 * 60;
@@ -33,6 +34,12 @@ export function timestamp(text: string, dayFirst: boolean, utc?: string, zone?: 
 
 const seconds = (wall: number) => new Date(wall).toISOString().slice(0, 19);
 
+/** The minutes by which a time says that it is ahead of UTC, if it says. */
+export function ownOffset(text: string): number | undefined {
+  const time = attempt(() => read(text));
+  return time instanceof Unusable ? undefined : time.offset;
+}
+
 /** What the clock showed, in seconds, whatever zone the text claims. */
 export const wallSeconds = (text: string) => read(text).wall / 1000;
 
@@ -57,11 +64,11 @@ function read(text: string, dayFirst = false): Reading {
   return { wall, fraction, offset: offset === undefined ? undefined : minutes(offset) };
 }
 
-/** Rewrites such as 6/1/24 7:00 PM. With dots, the day always comes before the month. */
+/** Rewrites such as 6/1/24 7:00 PM. */
 function yearFirst(text: string, dayFirst: boolean): string | undefined {
-  const [, a, mark, b, c, shown, minute, second = "", half] = LOOSE.exec(text) ?? [];
+  const [, a, b, c, shown, minute, second = "", half] = LOOSE.exec(text) ?? [];
   if (!a || (half && (+shown < 1 || +shown > 12))) return undefined;
-  const [year, month, day] = a.length === 4 ? [a, b, c] : dayFirst || mark === "." ? [c, b, a] : [c, a, b];
+  const [year, month, day] = a.length === 4 ? [a, b, c] : dayFirst ? [c, b, a] : [c, a, b];
   const hour = half ? (+shown % 12) + (half.toUpperCase() === "P" ? 12 : 0) : shown;
   const two = (number: string | number) => String(number).padStart(2, "0");
   return `${year.length === 2 ? "20" : ""}${year}-${two(month)}-${two(day)} ${two(hour)}:${two(minute)}${second}`;
@@ -79,6 +86,7 @@ function inZone(time: Reading, offsetAt: (moment: number) => number): Reading {
     const nearby = [offsetAt(time.wall - DAY), offsetAt(time.wall + DAY)];
     return { ...time, offset: nearby.find((offset) => offsetAt(time.wall - offset * MINUTE) === offset) };
   }
+  if (Math.abs(time.offset) > MAX_OFFSET_MINUTES) return time;
   const moment = time.wall - time.offset * MINUTE;
   return { ...time, wall: moment + offsetAt(moment) * MINUTE, offset: offsetAt(moment) };
 }
@@ -88,6 +96,8 @@ const formats = new Map<string, Intl.DateTimeFormat>();
 
 function offsetsIn(zone: string): (moment: number) => number {
   try {
+    // Short names such as CST mean several things.
+    if (!zone.includes("/") && zone !== "UTC") throw new RangeError(zone);
     const format =
       formats.get(zone) ?? new Intl.DateTimeFormat("en-US", { timeZone: zone, timeZoneName: "longOffset" });
     formats.set(zone, format);

@@ -26,19 +26,23 @@ export interface Export {
   skipped: Skipped[];
   /** All that its payments file lists, and the part of that behind each row of the table. */
   payments?: { all: Sums; byRow: Sums[] };
+  /** For each row, the seconds from its start to its end, if that may be more than it was worked on. */
+  spans?: number[];
 }
 
 export function openExport(picked: Picked[]): Export {
   const texts = new Map<string, string>();
+  const noTable = new Unusable(t("it holds no table of trips. Save a spreadsheet as CSV first"));
   for (const { name, bytes } of picked.flatMap(unzipped)) {
-    // A file that is picked twice must not pay twice.
     const text = new TextDecoder().decode(bytes);
+    if (text.includes("\0") && /\.csv$/i.test(name)) throw noTable;
+    // A file that is picked twice must not pay twice.
     if (!texts.has(text)) texts.set(text, name.split("/").at(-1)!);
   }
   const tables = [...texts].filter(([text]) => !text.includes("\0")).map(([text, name]) => parseTable(name, text));
   if (tables.some(isUbers)) return joinUbers(tables);
   if (tables.length > 1) throw new Unusable(t("it has several tables, and is not Uber's. Choose one at a time"));
-  if (!tables[0]?.rows.length) throw new Unusable(t("it holds no table of trips. Save a spreadsheet as CSV first"));
+  if (!tables[0]?.rows.length) throw noTable;
   return { table: tables[0], recipe: recipeOf(tables[0]), skipped: [] };
 }
 
@@ -53,8 +57,26 @@ function unzipped(file: Picked): Picked[] {
   const isWanted = (name: string) => RegExp(FILES.wanted, "i").test(name) && !RegExp(FILES.unwanted, "i").test(name);
   try {
     const entries = unzipSync(file.bytes, { filter: (it) => isWanted(it.name) && spend(it.originalSize) });
+    const listed = listedChecksums(file.bytes);
+    if (Object.values(entries).some((bytes) => !listed.has(crc32(bytes)))) throw new Error("a wrong checksum");
     return Object.entries(entries).map(([name, bytes]) => ({ name, bytes }));
   } catch (error) {
     throw error instanceof Unusable ? error : new Unusable(t("the zip is damaged"));
   }
 }
+
+/** What the entries of a zip's directory give as their files' checksums. The unzipper does not look at them. */
+function listedChecksums(zip: Uint8Array): Set<number> {
+  const [view, found] = [new DataView(zip.buffer, zip.byteOffset, zip.length), new Set<number>()];
+  for (let at = zip.indexOf(0x50); at >= 0 && at + 20 <= zip.length; at = zip.indexOf(0x50, at + 1)) {
+    if (view.getUint32(at) === 0x504b0102) found.add(view.getInt32(at + 16, true));
+  }
+  return found;
+}
+
+const CRC_OF_BYTE = Int32Array.from({ length: 256 }, (_, crc) => {
+  for (let bit = 0; bit < 8; bit++) crc = (crc >>> 1) ^ (crc & 1 ? 0xedb88320 : 0);
+  return crc;
+});
+
+const crc32 = (bytes: Uint8Array) => ~bytes.reduce((crc, byte) => (crc >>> 8) ^ CRC_OF_BYTE[(crc ^ byte) & 0xff], -1);

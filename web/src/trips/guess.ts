@@ -5,30 +5,49 @@ import { ownParts, unitCalled, unitsOf } from "./amount.ts";
 import type { Field, Recipe, Source } from "./recipe.ts";
 import { type Table, filled } from "./table.ts";
 
-const OTHER_MONEY = new RegExp(HEADINGS.other_money);
+const OTHER_MONEY = new RegExp(`(^| )(${HEADINGS.other_money})( |$)`);
+const NO_MONEY = new RegExp(HEADINGS.no_money);
+const MENTIONS: Partial<Record<Field, string>> = HEADINGS.mentions;
 
 /** A heading as lower-case words: "TripDistance (km)" is "trip distance km". */
 function words(heading: string): string {
   const parted = heading.replace(/([a-z])([A-Z])/g, "$1 $2").toLowerCase();
-  return (parted.match(/[a-z0-9à-ÿ]+|[$€£¥₹₱]/g) ?? []).join(" ");
+  return (parted.match(/[a-z0-9à-ž]+|[%$£¥฿₠-₿]/g) ?? []).join(" ");
 }
 
 export const namesOtherMoney = (text: string) => OTHER_MONEY.test(words(text));
 
-/** Adds to a recipe each column whose heading leaves no doubt. */
+/** Whether a heading says that its times are not on the driver's clock. */
+export const namesUtc = (heading: string) => /(^| )(utc|gmt)( |$)/.test(words(heading));
+
+/** Adds to a recipe each column whose heading leaves no doubt. A field that is in doubt is left for the driver to give. */
 export function guess(table: Table, recipe: Recipe): Recipe {
   const fields = { ...recipe.fields };
-  let free = table.header;
+  let [free, checks] = [table.header, recipe.checks];
   for (const [field, patterns] of HEADINGS.fields as [Field, string[]][]) {
     // A table's own duration often leaves out the drive to the pickup, and its two times do not.
-    if ((field === "duration_s" || field === "added_s") && fields.ended_at) continue;
-    const [column] = patterns.flatMap((pattern) => free.filter((it) => new RegExp(pattern).test(words(it))));
-    if (column === undefined) continue;
-    fields[field] = { ...fields[field], ...sourceOf(table, field, column) };
-    free = free.filter((it) => it !== column);
+    if ((field === "duration_s" || field === "added_s") && fields.ended_at?.column !== undefined) continue;
+    const columns = patterns.map((it) => fitting(field, it, free)).find((it) => it.length > 0) ?? [];
+    // These stay, whatever the driver then says of the currency.
+    if (field === "currency")
+      checks = columns.map((column) => ({ column, allowed: ["usd", ""], otherwise: "the pay is not in US dollars" }));
+    const isMentioned = MENTIONS[field] && fitting(field, MENTIONS[field], free).length > 0;
+    if (columns.length === 1) {
+      fields[field] = { ...fields[field], ...sourceOf(table, field, columns[0]) };
+      free = free.filter((it) => it !== columns[0]);
+    } else if (columns.length > 1 || isMentioned) fields[field] = {};
   }
   if (/ usd$/.test(words(fields.base_pay_cents?.column ?? ""))) fields.currency ??= { value: "usd" };
-  return { ...recipe, fields };
+  return { ...recipe, fields, checks };
+}
+
+/** The headings that fit one of a field's patterns. One in another currency gives way to any that is not. */
+function fitting(field: Field, pattern: string, headings: string[]): string[] {
+  const units = unitsOf(field).flatMap((unit) => unit.words);
+  if (field.endsWith("_cents")) units.push("us|\\$", HEADINGS.other_money);
+  const fits = new RegExp(pattern.replace("{unit}", () => units.join("|")));
+  const all = headings.filter((it) => fits.test(words(it)));
+  return all.every(namesOtherMoney) ? all : all.filter((it) => !namesOtherMoney(it));
 }
 
 /** A column as the source of a field, with whatever it says of its unit. */
@@ -41,13 +60,13 @@ export function sourceOf(table: Table, field: Field, column: string): Source {
   }
   if (unitsOf(field).length === 0) return { column };
   const called = [...words(column).split(" ").reverse(), ownParts(cells[0] ?? "", field)?.[0][1] ?? ""];
-  const usual = field.endsWith("_cents") ? "dollars" : "";
+  const usual = field.endsWith("_cents") && !NO_MONEY.test(words(column)) ? "dollars" : "";
   return { column, unit: called.map((word) => unitCalled(field, word)).find(Boolean)?.name ?? usual };
 }
 
 /** Empty unless the dates allow just one order. */
 function dateOrder(cells: string[]): string | undefined {
-  const pairs = cells.map((cell) => /^(\d\d?)[/-](\d\d?)[/-]/.exec(cell)).filter((it) => it !== null);
+  const pairs = cells.map((cell) => /^(\d\d?)[/.-](\d\d?)[/.-]/.exec(cell)).filter((it) => it !== null);
   const beyond = (at: number) => pairs.some((pair) => Number(pair[at]) > 12);
   if (pairs.length === 0) return undefined;
   return beyond(1) === beyond(2) ? "" : beyond(1) ? "day-first" : "month-first";

@@ -3,16 +3,21 @@
 import type { Charter } from "../pool/charter.ts";
 import { t, translated } from "../ui/language.ts";
 import { amount } from "./amount.ts";
-import { timestamp } from "./clock.ts";
+import { nearsChangeOfClocks, ownOffset, timestamp, wallSeconds } from "./clock.ts";
 import type { Export, Skipped } from "./export.ts";
-import { namesOtherMoney } from "./guess.ts";
+import { namesOtherMoney, namesUtc } from "./guess.ts";
 import { doubt } from "./plausible.ts";
 import type { Field, Recipe, Source } from "./recipe.ts";
-import { type Row, type Table, Unusable, attempt, checkWidth, find } from "./table.ts";
+import { type Row, type Table, Unusable, attempt, checkSingle, checkWidth, doubts, find } from "./table.ts";
 import { SERVICES, type Trip } from "./trip.ts";
 import { type Sums, total } from "./uber/payments.ts";
 
 const TIME_OF_DAY = /^\d\d?:/;
+const DECIMAL_COMMA = /^[^.]*(\.\d{3})*,\d+\D*$/;
+/** A number whose one mark could part the thousands or the fraction. */
+const EITHER_MARK = /(?:^|[^\d.,])[1-9]\d{0,2}([.,])\d{3}(?:$|[^\d.,])/;
+/** A clock of twelve hours shows a time again after so long. */
+const HALF_DAY_S = 12 * 3600;
 
 type Schema = Pick<Charter, "cities" | "platforms" | "row">;
 
@@ -34,7 +39,18 @@ export const choicesOf = (field: Field, { cities, platforms }: Schema): string[]
 /** The recipe must lack no field. */
 export function importTrips({ table, payments, ...rest }: Export, recipe: Recipe, schema: Schema): Imported {
   const strangers: Imported["strangers"] = new Map();
-  const read = table.rows.map((row) => attempt(() => new Reader(table, row, recipe, schema, strangers).trip()));
+  const columns = Object.keys(recipe.fields)
+    .sort()
+    .flatMap((field) => recipe.fields[field as Field]?.column ?? []);
+  const repeated = attempt(() => columns.forEach((column) => checkSingle(table, column)));
+  if (repeated instanceof Unusable) return { trips: [], skipped: [], strangers, refusal: repeated.message };
+  const seen = new Set<string>();
+  const readRow = (row: Row, at: number): Trip => {
+    const trip = new Reader(table, row, recipe, schema, strangers).trip();
+    if (seen.size === seen.add(JSON.stringify(trip)).size) throw new Unusable(t("it repeats another row"));
+    return recipe.own_columns ? trip : { ...trip, span_s: rest.spans?.[at] ?? trip.duration_s };
+  };
+  const read = table.rows.map((row, at) => attempt(() => readRow(row, at)));
   const trips = read.filter((it): it is Trip => !(it instanceof Unusable));
   const refused = read.flatMap((it, at) =>
     it instanceof Unusable ? { ...table.rows[at].place, reason: it.message } : [],
@@ -92,7 +108,7 @@ class Reader {
   }
 
   private isInDollars(): boolean {
-    const money = Object.entries(this.recipe.fields).filter(([name]) => name.endsWith("_cents"));
+    const money = Object.entries(this.recipe.fields).filter(([name, it]) => it && name.endsWith("_cents"));
     const isOther = money.some(([, source]) => namesOtherMoney(`${source.column ?? ""} ${this.text(source)}`));
     return !isOther && this.text(this.recipe.fields.currency!).toLowerCase() === "usd";
   }
@@ -117,19 +133,25 @@ class Reader {
   }
 
   private start(): string {
-    return this.field("started_at", (text, { utc_column }) => {
+    return this.field("started_at", (text, source) => {
       const date = this.cell(this.recipe.fields.started_on?.column);
       const whole = date && TIME_OF_DAY.test(text) ? `${date.split(/[T ]/)[0]} ${text}` : text;
-      const time = this.time(whole, this.cell(utc_column) || undefined);
+      const time = this.time(whole, source, this.cell(source.utc_column) || undefined);
       this.within(Number(time.slice(0, 4)), "year", text);
       return time;
     });
   }
 
-  private time(text: string, utc?: string): string {
+  private time(text: string, { column = "" }: Source, utc?: string): string {
     const { started_at, started_on } = this.recipe.fields;
     const dayFirst = [started_at?.unit, started_on?.unit].includes("day-first");
-    return timestamp(text, dayFirst, utc, this.cell(started_at?.zone_column) || started_at?.zone);
+    const [zone, offset] = [this.cell(started_at?.zone_column) || started_at?.zone, ownOffset(text)];
+    // Nobody who is paid in dollars has a clock that shows UTC.
+    if (offset === 0 && (utc ?? zone) === undefined && !this.recipe.own_columns)
+      throw new Unusable(t('"{0}" is in UTC, and the time zone is not known', text));
+    if (offset === undefined && namesUtc(column))
+      throw new Unusable(t('"{0}" is not the time on your clock. If it is in UTC, put a Z after it', text));
+    return timestamp(text, dayFirst, utc, zone);
   }
 
   private duration(start: string): number {
@@ -138,19 +160,25 @@ class Reader {
       added_s && this.text(added_s) ? this.field("added_s", (text, it) => this.amount("added_s", text, it)) : 0;
     const isGiven = (duration_s?.column ?? duration_s?.value) !== undefined;
     return this.field(isGiven ? "duration_s" : "ended_at", (text, source) => {
-      const seconds = isGiven ? this.amount("duration_s", text, source) : this.until(start, text);
+      const seconds = isGiven ? this.amount("duration_s", text, source) : this.until(start, text, source);
       return this.within(seconds + added, "duration", text);
     });
   }
 
   /** An end without a date is the next time that the clock shows it. */
-  private until(start: string, end: string): number {
+  private until(start: string, end: string, source: Source): number {
     const seconds = (time: string) => Math.floor(Date.parse(time) / 1000);
-    const since = (text: string) => seconds(this.time(text)) - seconds(start);
-    if (!TIME_OF_DAY.test(end)) return Math.max(0, since(end));
-    const today = since(`${start.slice(0, 10)} ${end}`);
+    const since = (text: string) => seconds(this.time(text, source)) - seconds(start);
+    const [isDated, began] = [!TIME_OF_DAY.test(end), wallSeconds(start)];
+    const today = since(isDated ? end : `${start.slice(0, 10)} ${end}`);
     const tomorrow = new Date(Date.parse(start.slice(0, 10)) + 86_400_000).toISOString().slice(0, 10);
-    return today >= 0 ? today : since(`${tomorrow} ${end}`);
+    const length = Math.max(0, isDated || today >= 0 ? today : since(`${tomorrow} ${end}`));
+    if (!isDated && length >= HALF_DAY_S)
+      throw new Unusable(t('"{0}" is 12 hours or more after the start. Add AM or PM, or a date', end));
+    // In November the clock shows one hour twice.
+    if (start.slice(5, 7) >= "10" && ownOffset(end) === undefined && nearsChangeOfClocks(began, began + length))
+      throw new Unusable(t("the clocks changed that night, so its length is not known"));
+    return length;
   }
 
   private choice(name: Field): string {
@@ -171,7 +199,9 @@ class Reader {
   }
 
   private amount(name: Field, text: string, { unit, unit_column }: Source): number {
-    const isContinental = this.table.decimalComma && /,\d+\D*$/.test(text);
+    const mark = EITHER_MARK.exec(text)?.[1];
+    if (mark && doubts(this.table, mark)) throw new Unusable(t('"{0}" could be thousands, or a fraction', text));
+    const isContinental = this.table.decimalComma && DECIMAL_COMMA.test(text);
     return amount(
       isContinental ? text.replaceAll(".", "").replace(",", ".") : text,
       name,

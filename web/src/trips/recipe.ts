@@ -4,12 +4,12 @@ import argyle from "../../../crates/trips/recipes/argyle.json";
 import canonical from "../../../crates/trips/recipes/canonical.json";
 import other from "../../../crates/trips/recipes/other.json";
 import { guess } from "./guess.ts";
-import { type Table, find } from "./table.ts";
+import { type Table, filled, find } from "./table.ts";
 import type { Trip } from "./trip.ts";
 
 const OPTIONAL = ["started_on", "ended_at", "added_s", "pay_has_tips"] as const;
 
-export type Field = keyof Trip | "currency" | (typeof OPTIONAL)[number];
+export type Field = Exclude<keyof Trip, "span_s"> | "currency" | (typeof OPTIONAL)[number];
 
 const NEEDED = Object.keys(canonical.fields) as Field[];
 
@@ -33,6 +33,7 @@ export interface Recipe {
   note?: string;
   marks?: string[];
   guessed?: boolean;
+  own_columns?: boolean;
   checks?: { column: string; allowed: string[]; otherwise: string }[];
   fields: Partial<Record<Field, Source>>;
   renames?: Record<string, string>;
@@ -41,8 +42,13 @@ export interface Recipe {
 export const OTHER: Recipe = other;
 
 /** The recipe for a table, which may yet lack some fields. */
-export const recipeOf = (table: Table): Recipe =>
-  [canonical, argyle].find(({ marks }) => marks.every((mark) => find(table, mark) >= 0)) ?? guess(table, OTHER);
+export function recipeOf(table: Table): Recipe {
+  const known: Recipe | undefined = [canonical, argyle].find(({ marks }) => marks.every((it) => find(table, it) >= 0));
+  if (!known) return guess(table, OTHER);
+  const start = known.fields.started_at!;
+  if (!start.zone_column || filled(table, start.zone_column).length === table.rows.length) return known;
+  return { ...known, fields: { ...known.fields, started_at: { ...start, zone: "" } } };
+}
 
 /** The fields that have neither a column in this table nor a value, or whose unit or zone is not known. */
 export function lacking({ fields, guessed }: Recipe, table: Table): Field[] {
@@ -51,7 +57,7 @@ export function lacking({ fields, guessed }: Recipe, table: Table): Field[] {
     if (field === "pay_has_tips") return !!guessed && fields.tip_cents?.column !== undefined && value === undefined;
     if (column !== undefined && find(table, column) >= 0) return unit === "" || zone === "";
     const isDerived = field === "duration_s" && fields.ended_at?.column !== undefined;
-    return value === undefined && !isDerived && (column !== undefined || NEEDED.includes(field));
+    return value === undefined && !isDerived && (fields[field] !== undefined || NEEDED.includes(field));
   };
   return [...NEEDED, ...OPTIONAL].filter(isLacking);
 }

@@ -18,6 +18,8 @@ export interface Trip {
   bonus_cents: number;
   rider_fare_cents: number | null;
   surge_pct: number;
+  /** If it was read from an app's export, or from notes: the seconds from its start to its end. It is not stored. */
+  span_s?: number;
 }
 
 export const pay = (trip: Trip) => trip.base_pay_cents + trip.tip_cents + trip.bonus_cents;

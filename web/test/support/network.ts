@@ -9,7 +9,7 @@ import { createInterface } from "node:readline";
 import { promisify } from "node:util";
 import type { Charter } from "../../src/pool/charter.ts";
 
-const PROGRAM = resolve(process.env.LEDGERLINE ?? "../target/debug/ledgerline");
+export const PROGRAM = resolve(process.env.LEDGERLINE ?? "../target/debug/ledgerline");
 
 export type Network = Awaited<ReturnType<typeof startNetwork>>;
 

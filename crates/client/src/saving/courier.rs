@@ -11,7 +11,7 @@ use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{
     Enrolment, Entry, Exclusion, History, Partition, PartitionId, Position, Rejection, Signed, Snapshot, Withdrawal,
 };
-use ledgerline_query::{Trip, TripError};
+use ledgerline_query::{Origin, Trip, TripError};
 use ledgerline_sharing::Seed;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
@@ -19,9 +19,9 @@ use tokio::time::{sleep, timeout};
 
 use super::delivery::{Delivery, Depot};
 use super::draft::Draft;
-use super::driver::Tag;
 use super::links::Links;
 use super::receipts::Receipts;
+use super::tag::{Standing, Tag};
 use super::{Driver, Filing, MAX_ROWS, Recall, Refusal};
 use crate::{Client, lock, now_ms};
 
@@ -80,11 +80,23 @@ impl Courier {
     /// Saves, all together or not at all, those of `trips` that the driver has not sent before. It waits for as long as the
     /// committee or the log is out of reach. It may be dropped, and tried again from any device, at any moment.
     pub async fn contribute(&self, driver: &mut Driver, trips: Vec<Trip>) -> Result<Receipt, ContributeError> {
+        Ok(self.contribute_from(driver, trips, &Origin::Columns).await?.0)
+    }
+
+    /// The same for any kind of file. It also gives the indices of the trips that it has left out because the driver has
+    /// sent that work before in another form. The driver must be told of those.
+    pub async fn contribute_from(
+        &self,
+        driver: &mut Driver,
+        trips: Vec<Trip>,
+        origin: &Origin,
+    ) -> Result<(Receipt, Vec<usize>), ContributeError> {
         let format = self.client.replica().format(None);
         trips.iter().try_for_each(|trip| format.schema().check(trip)).map_err(ContributeError::Trip)?;
         let mut seen = HashSet::new();
-        let trips = trips.into_iter().map(|trip| (driver.tag(&trip), trip));
-        let trips: Vec<_> = trips.filter(|(tag, _)| seen.insert(*tag)).collect();
+        let tagged = |(index, trip)| (index, (driver.tag(format.schema(), &trip, origin, index), trip));
+        let trips = trips.into_iter().enumerate().map(tagged);
+        let (indices, trips): (Vec<_>, Vec<_>) = trips.filter(|(_, (tag, _))| seen.insert(*tag)).unzip();
         let (pseudonym, replica) = (driver.pseudonym(), self.client.replica());
         loop {
             let seated = |current: &Arc<Snapshot>| {
@@ -102,7 +114,10 @@ impl Courier {
             let _window = self.window(partition, trips.len()).await;
             tokio::select! {
                 biased;
-                outcome = self.save(partition, &committee, driver, &trips) => return outcome,
+                outcome = self.save(partition, &committee, driver, &trips) => {
+                    let rivals = indices.iter().zip(driver.sift(&trips)).filter(|it| matches!(it.1, Standing::Rival(_)));
+                    return Ok((outcome?, rivals.map(|it| *it.0).collect()));
+                }
                 () = replica.until(reseated) => {}
             }
         }
@@ -191,9 +206,10 @@ impl Courier {
                 return Err(ContributeError::Refused(Refusal::Revoked));
             }
             driver.forget(current.state.exclusions());
-            let new: Vec<_> = trips.iter().filter(|(tag, _)| driver.saved_at(tag).is_none()).collect();
+            let standings = driver.sift(trips);
+            let new: Vec<_> = trips.iter().zip(&standings).filter(|it| *it.1 == Standing::New).map(|it| it.0).collect();
             if new.is_empty() {
-                let position = trips.iter().filter_map(|(tag, _)| driver.saved_at(tag)).max();
+                let position = standings.into_iter().filter_map(Standing::place).max();
                 return Ok(Receipt { position: position.ok_or(ContributeError::Empty)?, new_trips });
             }
             // Always the latest list of cities, whichever these trips need, since the manifest says how long it is.

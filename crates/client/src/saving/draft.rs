@@ -13,7 +13,7 @@ use ledgerline_ledger::Enrolment;
 use ledgerline_query::{Format, Trip, padded_rows};
 use ledgerline_sharing::{Digest, Field, Fp, Prg, Seed};
 
-use super::driver::Tag;
+use super::tag::Tag;
 use super::{Driver, Manifest, Offer, Papers};
 
 pub(super) struct Draft {

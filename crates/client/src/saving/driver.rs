@@ -1,6 +1,6 @@
 //! A driver's secrets, and how it knows the trips that it has sent before.
 //!
-//! Each upload carries a keyed hash of each of its trips, its *tag*. Any device with the driver's key can fetch the tags of
+//! Each upload carries a [tag](super::tag) for each of its trips. Any device with the driver's key can fetch the tags of
 //! the earlier uploads, and leave those trips out. The tags are padded like the rows and then encrypted, so that a member
 //! learns nothing from them, even from two tries at one upload.
 
@@ -9,12 +9,11 @@ use std::collections::HashMap;
 use bytes::Bytes;
 use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_ledger::{Enrolment, Exclusions, Position};
-use ledgerline_query::Trip;
+use ledgerline_query::{Origin, Schema, Trip};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
+use super::tag::{Standing, Tag, sift, tag};
 use super::{Filing, TAG_BYTES};
-
-pub(super) type Tag = [u8; TAG_BYTES];
 
 const PADDING: Tag = [0; TAG_BYTES];
 
@@ -58,12 +57,13 @@ impl Driver {
         self.uploads
     }
 
-    pub(super) fn tag(&self, trip: &Trip) -> Tag {
-        *Digest::of("trip's tag", &(&self.tagging, trip)).0.first_chunk().expect("a digest is longer than a tag")
+    pub(super) fn tag(&self, schema: &Schema, trip: &Trip, origin: &Origin, index: usize) -> Tag {
+        tag(&self.tagging, schema, trip, origin, index)
     }
 
-    pub(super) fn saved_at(&self, tag: &Tag) -> Option<Position> {
-        self.saved.get(tag).copied()
+    /// Which of a file's trips are new.
+    pub(super) fn sift(&self, trips: &[(Tag, Trip)]) -> Vec<Standing<Position>> {
+        sift(&self.saved, &Vec::from_iter(trips.iter().map(|(tag, _)| *tag)))
     }
 
     /// The tags of an upload of `rows` rows, as its papers have them.

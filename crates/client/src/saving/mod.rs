@@ -8,6 +8,7 @@ mod driver;
 mod links;
 mod papers;
 mod receipts;
+mod tag;
 #[cfg(test)]
 mod vectors;
 

@@ -8,7 +8,7 @@ use ledgerline_ledger::{
     Bulletin, CertifiedBulletin, CertifiedSnapshot, Checkpoint, Enrolment, JobRequest, Position, Signed, Sitting, Span,
     Statement,
 };
-use ledgerline_query::{Format, Question, Schema, StandardErrors, Trip, padded_rows};
+use ledgerline_query::{Format, Origin, Question, Schema, StandardErrors, Trip, padded_rows};
 use ledgerline_sharing::{Digest, Field, Fp, Seed};
 use serde_json::{Value, json};
 
@@ -66,7 +66,8 @@ fn statement<T: Statement>(statement: &T) -> Digest {
 }
 
 fn upload(format: &Arc<Format>, driver: &Driver, n: u8) -> Value {
-    let tagged: Vec<_> = trips().into_iter().map(|trip| (driver.tag(&trip), trip)).collect();
+    let tagged: Vec<_> =
+        trips().into_iter().map(|trip| (driver.tag(format.schema(), &trip, &Origin::Columns, 0), trip)).collect();
     let draft = Draft::new(NETWORK, format.clone(), committee(n), driver, &Vec::from_iter(&tagged), &COINS);
     let offers = draft.deal(0, draft.pieces().next().unwrap());
     json!({
@@ -135,7 +136,9 @@ fn the_web_pages_vectors_are_this_clients() {
         Driver::new(&SECRET, |driver| Enrolment { driver, signature: ledgerline_committee::Signature([0x55; 64]) });
     let row = |trip: Trip| {
         let bits = format.encode_trip(&trip).unwrap().into_iter().enumerate().filter(|(_, bit)| *bit == Fp::ONE);
-        json!({"tag": hex::encode(driver.tag(&trip)), "bits": bits.map(|(at, _)| at).collect::<Vec<_>>(), "trip": trip})
+        let tag = |origin| hex::encode(driver.tag(schema, &trip, &origin, 0));
+        let exported = tag(Origin::Export { spans_s: vec![trip.duration_s + 60] });
+        json!({"tag": tag(Origin::Columns), "exported": exported, "bits": bits.map(|(at, _)| at).collect::<Vec<_>>(), "trip": trip})
     };
     let (formula, filter) = ("tip_cents ~ distance_m".into(), Some("city = 'boston'".into()));
     let vectors = json!({

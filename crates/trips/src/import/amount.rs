@@ -12,7 +12,7 @@ use super::{embedded, pattern};
 pub struct Unit {
     pub name: String,
     /// What headings, cells and drivers call it.
-    words: Vec<String>,
+    pub words: Vec<String>,
     /// As a fraction of the field's own unit.
     is: (u128, u128),
 }
@@ -21,7 +21,7 @@ pub struct Unit {
 static UNITS: LazyLock<HashMap<String, Vec<Unit>>> =
     LazyLock::new(|| embedded(include_str!("../../recipes/units.json")));
 static DECIMAL: LazyLock<Regex> =
-    LazyLock::new(|| pattern(r"^\$?(\d{1,3}(?:,\d{3}){1,3}|\d{1,12}|)(?:\.(\d{1,18})\d*)?$"));
+    LazyLock::new(|| pattern(r"^\$?([1-9]\d{0,2}(?:,\d{3}){1,3}|\d{1,12}|)(?:\.(\d{1,18})\d*)?$"));
 static WITH_UNITS: LazyLock<Regex> = LazyLock::new(|| pattern(r"^([$\d.,]+ ?[a-z]+ ?)+$"));
 static WITH_UNIT: LazyLock<Regex> = LazyLock::new(|| pattern(r"([$\d.,]+) ?([a-z]+)"));
 static STOPWATCH: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\d{1,3}(:[0-5]\d){1,2}$"));

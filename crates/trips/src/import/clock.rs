@@ -3,18 +3,18 @@
 use std::sync::LazyLock;
 
 use chrono::{DateTime, Datelike, FixedOffset, NaiveDateTime, Offset, TimeZone, Weekday};
-use chrono_tz::Tz;
+use chrono_tz::{TZ_VARIANTS, Tz};
 use ledgerline_query::Timestamp;
 use regex_lite::Regex;
 
 use super::pattern;
 
 static TIME: LazyLock<Regex> = LazyLock::new(|| {
-    pattern(r"(?i)^(\d{4}-\d\d-\d\d)[T ](\d\d:\d\d)(:[0-5]\d(?:\.\d{1,9})?)? ?(Z|UTC|[+-]\d\d:?[0-5]\d)?$")
+    pattern(r"(?i)^((?:19[7-9]|20\d)\d-\d\d-\d\d)[T ](\d\d:\d\d)(:[0-5]\d(?:\.\d{1,9})?)? ?(Z|UTC|[+-]\d\d:?[0-5]\d)?$")
 });
 
 static LOOSE: LazyLock<Regex> = LazyLock::new(|| {
-    pattern(r"(?i)^(\d{1,4})([/.-])(\d\d?)[/.-](\d{1,4}),? (\d\d?):(\d\d?)(:\d\d)? ?(?:([AP])\.? ?M\.?)?$")
+    pattern(r"(?i)^(\d{1,4})[/.-](\d\d?)[/.-](\d{1,4}),? (\d\d?):(\d\d?)(:\d\d)? ?(?:([AP])\.? ?M\.?)?$")
 });
 
 /// No clock is further from UTC.
@@ -35,8 +35,7 @@ pub fn timestamp(text: &str, day_first: bool, hint: Hint) -> Result<Timestamp, S
         Hint::Nothing => at(wall, offset.ok_or_else(|| format!("\"{text}\" does not say which time zone it is in"))?),
         Hint::Utc(utc) => at(wall, ((wall - read(utc, false)?.0).num_milliseconds() + 30_000).div_euclid(60_000)),
         Hint::Zone(name) => {
-            let zone: Tz =
-                name.parse().map_err(|_| format!("\"{name}\" is not a time zone, such as America/Chicago"))?;
+            let zone = zone(name).ok_or_else(|| format!("\"{name}\" is not a time zone, such as America/Chicago"))?;
             let zoned = match offset {
                 Some(minutes) => at(wall, minutes).map(|moment| moment.with_timezone(&zone)),
                 None => zone.from_local_datetime(&wall).earliest(),
@@ -45,6 +44,18 @@ pub fn timestamp(text: &str, day_first: bool, hint: Hint) -> Result<Timestamp, S
         }
     };
     local.and_then(|it| it.to_rfc3339().parse().ok()).ok_or_else(|| format!("no local clock showed \"{text}\""))
+}
+
+/// Browsers take a zone's name in any case. They differ on short ones such as CST, which mean several things.
+fn zone(name: &str) -> Option<Tz> {
+    let zone =
+        name.parse().ok().or_else(|| TZ_VARIANTS.iter().copied().find(|it| it.name().eq_ignore_ascii_case(name)));
+    zone.filter(|_| name.contains('/') || name == "UTC")
+}
+
+/// The minutes by which a time says that it is ahead of UTC, if it says.
+pub fn own_offset(text: &str) -> Option<i64> {
+    read(text, false).ok()?.1
 }
 
 /// What the clock showed, in seconds, whatever zone the text claims.
@@ -77,22 +88,22 @@ fn read(text: &str, day_first: bool) -> Result<(NaiveDateTime, Option<i64>), Str
     parse().ok_or_else(|| format!("\"{text}\" is not a date and time, such as 2024-03-01 17:30"))
 }
 
-/// Rewrites such as 6/1/24 7:00 PM. With dots, the day always comes before the month.
+/// Rewrites such as 6/1/24 7:00 PM.
 fn year_first(text: &str, day_first: bool) -> Option<String> {
     let parts = LOOSE.captures(text)?;
-    let (year, month, day) = match (&parts[1], &parts[3], &parts[4]) {
+    let (year, month, day) = match (&parts[1], &parts[2], &parts[3]) {
         (year, month, day) if year.len() == 4 => (year, month, day),
-        (day, month, year) if day_first || &parts[2] == "." => (year, month, day),
+        (day, month, year) if day_first => (year, month, day),
         (month, day, year) => (year, month, day),
     };
-    let hour = match (parts[5].parse::<u32>().ok()?, parts.get(8)) {
+    let hour = match (parts[4].parse::<u32>().ok()?, parts.get(7)) {
         (hour, None) => hour,
         (hour @ 1..=12, Some(half)) => hour % 12 + 12 * u32::from(half.as_str().eq_ignore_ascii_case("p")),
         _ => return None,
     };
     let century = if year.len() == 2 { "20" } else { "" };
-    let second = parts.get(7).map_or("", |it| it.as_str());
-    Some(format!("{century}{year}-{month:0>2}-{day:0>2} {hour:02}:{:0>2}{second}", &parts[6]))
+    let second = parts.get(6).map_or("", |it| it.as_str());
+    Some(format!("{century}{year}-{month:0>2}-{day:0>2} {hour:02}:{:0>2}{second}", &parts[5]))
 }
 
 fn at(wall: NaiveDateTime, minutes: i64) -> Option<DateTime<FixedOffset>> {

@@ -6,7 +6,7 @@ use zip::ZipArchive;
 use zip::result::ZipResult;
 
 use super::uber::{self, Sums};
-use super::{ImportError, Recipe, Skipped, Table};
+use super::{ImportError, Recipe, Skipped, Source, Table};
 
 pub const MOST_MEGABYTES: u64 = 100;
 
@@ -23,23 +23,26 @@ pub struct Export {
     pub(super) skipped: Vec<Skipped>,
     /// All that its payments file lists, and the part of that behind each row of the table.
     pub(super) payments: Option<(Sums, Vec<Sums>)>,
+    /// For each row, the seconds from its start to its end, if that may be more than it was worked on.
+    pub(super) spans: Option<Vec<u32>>,
 }
 
 impl Export {
     /// Takes one table, or Uber's zip, or the files from inside it.
     pub fn open(given: Vec<File>) -> Result<Self, ImportError> {
-        let mut files: Vec<File> = Vec::new();
-        for file in given {
-            for (name, bytes) in unzipped(file)? {
-                // A file that is given twice must not pay twice.
-                if !bytes.contains(&0) && files.iter().all(|(_, earlier)| *earlier != bytes) {
-                    files.push((name, bytes));
-                }
+        let mut files: Vec<(String, String)> = Vec::new();
+        for (name, bytes) in given.into_iter().map(unzipped).collect::<Result<Vec<_>, _>>()?.into_iter().flatten() {
+            let (name, text) = (name.rsplit('/').next().unwrap_or(&name), String::from_utf8_lossy(&bytes));
+            let text = text.strip_prefix('\u{feff}').unwrap_or(&text);
+            if text.contains('\0') && name.to_lowercase().ends_with(".csv") {
+                return Err(ImportError::NoTable);
+            }
+            // A file that is given twice must not pay twice.
+            if !text.contains('\0') && files.iter().all(|(_, earlier)| earlier != text) {
+                files.push((name.into(), text.into()));
             }
         }
-        let parse = |(name, bytes): &File| {
-            Table::parse(name.rsplit('/').next().unwrap_or(name), &String::from_utf8_lossy(bytes))
-        };
+        let parse = |(name, text): &(String, String)| Table::parse(name, text);
         let mut tables = files.iter().map(parse).collect::<Result<Vec<_>, _>>()?;
         if tables.iter().any(uber::is_ubers) {
             return uber::join(&tables);
@@ -48,7 +51,19 @@ impl Export {
             return Err(ImportError::Several);
         }
         let table = tables.pop().filter(|table| !table.rows.is_empty()).ok_or(ImportError::NoTable)?;
-        Ok(Self { recipe: Recipe::of(&table), table, skipped: Vec::new(), payments: None })
+        Ok(Self { recipe: Recipe::of(&table), table, skipped: Vec::new(), payments: None, spans: None })
+    }
+
+    /// Adds what the driver says of a field to the recipe: its column, its value, its unit or its zone.
+    pub fn tell(&mut self, field: String, said: Source) {
+        let mapped = said.column.map(|column| Source::of(&self.table, &field, &column));
+        let source = self.recipe.fields.entry(field).or_default();
+        if let Some(mapped) = mapped {
+            *source = Source { value: source.value.take(), ..mapped };
+        }
+        source.value = said.value.or(source.value.take());
+        source.unit = said.unit.or(source.unit.take());
+        source.zone = said.zone.or(source.zone.take());
     }
 }
 

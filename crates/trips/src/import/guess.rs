@@ -1,28 +1,36 @@
 //! What a table's headings and cells say of themselves. A unit that they do not give is never assumed, but for dollars
 //! rather than cents.
 
+use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use regex_lite::Regex;
 use serde::Deserialize;
 
 use super::amount::{own_parts, unit_called, units_of};
-use super::recipe::{DAY_FIRST, Recipe, Source};
+use super::recipe::{Check, DAY_FIRST, NOT_DOLLARS, Recipe, Source};
 use super::{Table, embedded, pattern};
 
 #[derive(Deserialize)]
 struct Headings {
-    /// Each field in turn takes a column that is still free, by the first of its patterns that fits one.
+    /// Each field in turn takes a column that is still free, by the first of its patterns that fits any. `{unit}` stands for
+    /// the names of its units.
     fields: Vec<(String, Vec<String>)>,
+    /// A field that would count as none is asked for instead, if a free column mentions it.
+    mentions: HashMap<String, String>,
+    /// Fits the heading of a share or a rate.
+    no_money: String,
+    /// The codes, names and signs of other currencies.
     other_money: String,
 }
 
 static HEADINGS: LazyLock<Headings> = LazyLock::new(|| embedded(include_str!("../../recipes/headings.json")));
-static OTHER_MONEY: LazyLock<Regex> = LazyLock::new(|| pattern(&HEADINGS.other_money));
+static OTHER_MONEY: LazyLock<Regex> = LazyLock::new(|| pattern(&format!("(^| )({})( |$)", HEADINGS.other_money)));
+static NO_MONEY: LazyLock<Regex> = LazyLock::new(|| pattern(&HEADINGS.no_money));
 static HUMP: LazyLock<Regex> = LazyLock::new(|| pattern("([a-z])([A-Z])"));
-static WORD: LazyLock<Regex> = LazyLock::new(|| pattern("[a-z0-9à-ÿ]+|[$€£¥₹₱]"));
+static WORD: LazyLock<Regex> = LazyLock::new(|| pattern("[a-z0-9à-ž]+|[%$£¥฿₠-₿]"));
 static LOCAL_TIME: LazyLock<Regex> = LazyLock::new(|| pattern(r":\d\d(\.\d+)? ?[+-](0[1-9]|1\d):?\d\d$"));
-static YEAR_LAST: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(\d\d?)[/-](\d\d?)[/-]"));
+static YEAR_LAST: LazyLock<Regex> = LazyLock::new(|| pattern(r"^(\d\d?)[/.-](\d\d?)[/.-]"));
 
 /// A heading as lower-case words: "TripDistance (km)" is "trip distance km".
 fn words(heading: &str) -> String {
@@ -34,25 +42,54 @@ pub fn names_other_money(text: &str) -> bool {
     OTHER_MONEY.is_match(&words(text))
 }
 
-/// Adds to a recipe each column whose heading leaves no doubt.
+/// Whether a heading says that its times are not on the driver's clock.
+pub fn names_utc(heading: &str) -> bool {
+    words(heading).split(' ').any(|word| word == "utc" || word == "gmt")
+}
+
+/// Adds to a recipe each column whose heading leaves no doubt. A field that is in doubt is left for the driver to give.
 pub fn guess(table: &Table, mut recipe: Recipe) -> Recipe {
     let mut free: Vec<_> = table.header.iter().collect();
     for (field, patterns) in &HEADINGS.fields {
         // A table's own duration often leaves out the drive to the pickup, and its two times do not.
-        if matches!(field.as_str(), "duration_s" | "added_s") && recipe.fields.contains_key("ended_at") {
+        if matches!(field.as_str(), "duration_s" | "added_s") && recipe.column("ended_at").is_some() {
             continue;
         }
-        let mut patterns = patterns.iter().map(|it| pattern(it));
-        if let Some(column) = patterns.find_map(|fits| free.iter().copied().find(|it| fits.is_match(&words(it)))) {
+        let columns = patterns.iter().map(|it| fitting(field, it, &free)).find(|it| !it.is_empty()).unwrap_or_default();
+        if field == "currency" {
+            // These stay, whatever the driver then says of the currency.
+            let check = |&column: &&String| Check {
+                column: column.clone(),
+                allowed: vec!["usd".into(), String::new()],
+                otherwise: NOT_DOLLARS.into(),
+            };
+            recipe.checks.extend(columns.iter().map(check));
+        }
+        let is_mentioned = HEADINGS.mentions.get(field).is_some_and(|it| !fitting(field, it, &free).is_empty());
+        if let [column] = columns[..] {
             let value = recipe.fields.remove(field).and_then(|it| it.value);
             recipe.fields.insert(field.clone(), Source { value, ..Source::of(table, field, column) });
             free.retain(|&it| it != column);
+        } else if !columns.is_empty() || is_mentioned {
+            recipe.fields.insert(field.clone(), Source::default());
         }
     }
     if recipe.column("base_pay_cents").is_some_and(|column| words(column).ends_with(" usd")) {
         recipe.fields.entry("currency".into()).or_insert(Source { value: Some("usd".into()), ..Source::default() });
     }
     recipe
+}
+
+/// The headings that fit one of a field's patterns. One in another currency gives way to any that is not.
+fn fitting<'a>(field: &str, text: &str, headings: &[&'a String]) -> Vec<&'a String> {
+    let mut units = Vec::from_iter(units_of(field).iter().flat_map(|unit| &unit.words).map(String::as_str));
+    if field.ends_with("_cents") {
+        units.extend([r"us|\$", &HEADINGS.other_money]);
+    }
+    let fits = pattern(&text.replace("{unit}", &units.join("|")));
+    let fitting = headings.iter().copied().filter(|it| fits.is_match(&words(it)));
+    let (foreign, others): (Vec<_>, Vec<_>) = fitting.partition(|it| names_other_money(it));
+    if others.is_empty() { foreign } else { others }
 }
 
 impl Source {
@@ -73,7 +110,8 @@ impl Source {
 fn unit(field: &str, heading: &str, cell: &str) -> &'static str {
     let in_heading = words(heading).rsplit(' ').find_map(|word| unit_called(field, word));
     let named = in_heading.or_else(|| unit_called(field, &own_parts(cell, field, None)?[0].1));
-    named.map_or(if field.ends_with("_cents") { "dollars" } else { "" }, |unit| &unit.name)
+    let is_money = field.ends_with("_cents") && !NO_MONEY.is_match(&words(heading));
+    named.map_or(if is_money { "dollars" } else { "" }, |unit| &unit.name)
 }
 
 /// Empty unless the dates allow just one order. A default could be overturned by a longer file, which would then count twice.

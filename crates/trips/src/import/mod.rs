@@ -1,8 +1,8 @@
 //! One driver's export from an app, turned into trips by a [`Recipe`]. A row that cannot be used is set aside with the
 //! reason, since an export always has some.
 //!
-//! `web/src/trips` does the same in a browser, from the same `recipes/`. The two must agree to the cent, or a trip that
-//! is sent from both would count twice. `tests/exports` holds them together.
+//! `web/src/trips` does the same in a browser, from the same `recipes/`. The two must agree to the cent.
+//! `tests/exports` holds them together, and so do the random files of `web/test/odd-files.test.ts`.
 
 mod amount;
 mod clock;
@@ -14,7 +14,9 @@ mod row;
 mod table;
 mod uber;
 
-use ledgerline_query::{Schema, Trip};
+use std::collections::HashSet;
+
+use ledgerline_query::{Origin, Schema, Trip};
 use regex_lite::Regex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -25,6 +27,7 @@ use self::row::RowReader;
 pub use self::row::slug;
 pub use self::table::{Place, Table};
 pub use self::uber::Sums;
+use crate::StrayQuote;
 
 /// Why nothing can be read from an export.
 #[derive(Debug, thiserror::Error)]
@@ -32,6 +35,10 @@ pub use self::uber::Sums;
 pub enum ImportError {
     #[error("it is not a CSV file: {0}")]
     Csv(#[from] csv::Error),
+    #[error(transparent)]
+    Quote(#[from] StrayQuote),
+    #[error("there are two columns named {0}")]
+    RepeatedColumn(String),
     #[error("it is not a JSON list of activities")]
     Json,
     #[error("the zip is damaged")]
@@ -65,6 +72,12 @@ pub enum ImportError {
 pub struct Imported {
     /// In the order of the file, or Uber's in order of time.
     pub trips: Vec<Trip>,
+    /// Where each of them is in the export.
+    #[serde(skip)]
+    pub places: Vec<Place>,
+    /// How they are to be known again.
+    #[serde(skip)]
+    pub origin: Origin,
     /// The rows that make no trip.
     pub skipped: Vec<Skipped>,
     /// If it has a file of payments.
@@ -93,18 +106,24 @@ pub struct Skipped {
 
 /// Reads every row, unless something has yet to be said about them or the trips make no sense.
 pub fn import(export: &Export, schema: &Schema) -> Result<Imported, ImportError> {
-    let Export { table, recipe, skipped, payments } = export;
+    let Export { table, recipe, skipped, payments, spans } = export;
     recipe.check(table)?;
     let mut imported = Imported { skipped: skipped.clone(), ..Imported::default() };
-    let mut used = Vec::new();
+    let (mut used, mut seen) = (Vec::new(), HashSet::new());
     for (index, row) in table.rows.iter().enumerate() {
-        match (RowReader { table, row, recipe }).trip(schema) {
+        let once = |trip: Trip| if seen.insert(trip.clone()) { Ok(trip) } else { Err("it repeats another row".into()) };
+        match (RowReader { table, row, recipe }).trip(schema).and_then(once) {
             Ok(trip) => {
+                imported.places.push(row.place.clone());
                 imported.trips.push(trip);
                 used.push(index);
             }
             Err(reason) => imported.skipped.push(Skipped { place: row.place.clone(), reason }),
         }
+    }
+    if !recipe.own_columns {
+        let span = |(&index, trip): (&usize, &Trip)| spans.as_ref().map_or(trip.duration_s, |spans| spans[index]);
+        imported.origin = Origin::Export { spans_s: used.iter().zip(&imported.trips).map(span).collect() };
     }
     imported.skipped.sort_by(|a, b| a.place.cmp(&b.place));
     imported.payments = payments

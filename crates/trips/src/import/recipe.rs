@@ -19,6 +19,8 @@ const OPTIONAL: [&str; 4] = ["started_on", "ended_at", "added_s", "pay_has_tips"
 /// The unit of a date such as 31/1/2024.
 pub(super) const DAY_FIRST: &str = "day-first";
 
+pub(super) const NOT_DOLLARS: &str = "the pay is not in US dollars";
+
 /// How to read one kind of export. The driver may add to it.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,6 +32,9 @@ pub struct Recipe {
     /// Whether its columns were found by their headings alone.
     #[serde(default)]
     pub guessed: bool,
+    /// Whether the file is in Ledgerline's own columns, and so states its trips as they are to be stored.
+    #[serde(default)]
+    pub own_columns: bool,
     /// Columns by which it is recognised.
     #[serde(default)]
     marks: Vec<String>,
@@ -50,7 +55,7 @@ pub(super) struct Check {
     pub otherwise: String,
 }
 
-/// Where one field comes from.
+/// Where one field comes from. With neither a column nor a value, the driver has yet to say.
 #[derive(Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Source {
@@ -77,7 +82,13 @@ impl Recipe {
     pub(super) fn of(table: &Table) -> Self {
         let known =
             MARKED.into_iter().map(embedded::<Self>).find(|it| it.marks.iter().all(|mark| table.find(mark).is_some()));
-        known.unwrap_or_else(|| guess(table, embedded(include_str!("../../recipes/other.json"))))
+        let Some(mut recipe) = known else { return guess(table, embedded(include_str!("../../recipes/other.json"))) };
+        if let Some(Source { zone_column: Some(zones), zone, .. }) = recipe.fields.get_mut("started_at")
+            && table.filled(zones).len() < table.rows.len()
+        {
+            *zone = Some(String::new());
+        }
+        recipe
     }
 
     pub(super) fn column(&self, field: &str) -> Option<&str> {
@@ -101,7 +112,9 @@ impl Recipe {
             return Err(ImportError::UnknownField(unknown.clone()));
         }
         let is_mapped = |field| self.has(field) || (field == "duration_s" && self.column("ended_at").is_some());
-        let mut unsaid: Vec<_> = needed.into_iter().filter(|&field| !is_mapped(field)).map(String::from).collect();
+        let in_doubt = OPTIONAL.into_iter().filter(|&field| self.fields.contains_key(field));
+        let wanted = needed.into_iter().chain(in_doubt);
+        let mut unsaid: Vec<_> = wanted.filter(|&field| !is_mapped(field)).map(String::from).collect();
         if self.guessed && self.column("tip_cents").is_some() && self.pay_has_tips().is_none() {
             unsaid.push("pay_has_tips (yes or no)".into());
         }
@@ -117,6 +130,10 @@ impl Recipe {
                 unsaid.push("the time zone".into());
             }
         }
-        if unsaid.is_empty() { Ok(()) } else { Err(ImportError::Unmapped(unsaid)) }
+        if !unsaid.is_empty() {
+            return Err(ImportError::Unmapped(unsaid));
+        }
+        let mut columns = self.fields.values().filter_map(|source| source.column.as_deref());
+        columns.try_for_each(|column| table.check_single(column))
     }
 }

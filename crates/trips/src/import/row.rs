@@ -7,15 +7,20 @@ use ledgerline_query::{Attribute, Schema, Service, Timestamp, Trip};
 use regex_lite::Regex;
 
 use super::amount::amount;
-use super::clock::{Hint, timestamp};
-use super::guess::names_other_money;
-use super::recipe::DAY_FIRST;
+use super::clock::{Hint, nears_change_of_clocks, own_offset, timestamp};
+use super::guess::{names_other_money, names_utc};
+use super::recipe::{DAY_FIRST, NOT_DOLLARS};
 use super::table::Row;
 use super::{Recipe, Source, Table, pattern};
 use crate::columns::with_numbers;
 
 static TIME_OF_DAY: LazyLock<Regex> = LazyLock::new(|| pattern(r"^\d\d?:"));
-static DECIMAL_COMMA: LazyLock<Regex> = LazyLock::new(|| pattern(r",\d+\D*$"));
+static DECIMAL_COMMA: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[^.]*(\.\d{3})*,\d+\D*$"));
+/// A number whose one mark could part the thousands or the fraction.
+static EITHER_MARK: LazyLock<Regex> = LazyLock::new(|| pattern(r"(?:^|[^\d.,])[1-9]\d{0,2}([.,])\d{3}(?:$|[^\d.,])"));
+
+/// A clock of twelve hours shows a time again after so long.
+const HALF_DAY_S: u128 = 12 * 3600;
 
 pub struct RowReader<'a> {
     pub table: &'a Table,
@@ -32,7 +37,7 @@ impl RowReader<'_> {
             }
         }
         if !self.is_in_dollars() {
-            return Err("the pay is not in US dollars".into());
+            return Err(NOT_DOLLARS.into());
         }
         let start = self.start()?;
         let services = Service::ALL.map(|service| service.name().to_owned());
@@ -99,16 +104,26 @@ impl RowReader<'_> {
                 Some(date) if TIME_OF_DAY.is_match(text) => format!("{date} {text}"),
                 _ => text.to_owned(),
             };
-            let time = self.time(&whole, self.filled(source.utc_column.as_ref()))?;
+            let time = self.time(&whole, source, self.filled(source.utc_column.as_ref()))?;
             within(time.local().year().unsigned_abs().into(), Attribute::Year, text).map(|_| time)
         })
     }
 
-    fn time(&self, text: &str, utc: Option<&str>) -> Result<Timestamp, String> {
-        let source = &self.recipe.fields["started_at"];
+    fn time(&self, text: &str, source: &Source, utc: Option<&str>) -> Result<Timestamp, String> {
+        let start = &self.recipe.fields["started_at"];
         let day_first = self.recipe.fields.values().any(|it| it.unit.as_deref() == Some(DAY_FIRST));
-        let zone = self.filled(source.zone_column.as_ref()).or(source.zone.as_deref());
-        timestamp(text, day_first, utc.map(Hint::Utc).or(zone.map(Hint::Zone)).unwrap_or(Hint::Nothing))
+        let zone = self.filled(start.zone_column.as_ref()).or(start.zone.as_deref());
+        let hint = utc.map(Hint::Utc).or(zone.map(Hint::Zone)).unwrap_or(Hint::Nothing);
+        // Nobody who is paid in dollars has a clock that shows UTC.
+        match own_offset(text) {
+            Some(0) if matches!(hint, Hint::Nothing) && !self.recipe.own_columns => {
+                Err(format!("\"{text}\" is in UTC, and the time zone is not known"))
+            }
+            None if source.column.as_deref().is_some_and(names_utc) => {
+                Err(format!("\"{text}\" is not the time on your clock. If it is in UTC, put a Z after it"))
+            }
+            _ => timestamp(text, day_first, hint),
+        }
     }
 
     fn duration(&self, start: Timestamp) -> Result<u32, String> {
@@ -117,24 +132,34 @@ impl RowReader<'_> {
             added.map_or(Ok(0), |_| self.field("added_s", |text, source| self.amount("added_s", text, source)))?;
         let is_given = self.recipe.has("duration_s");
         self.field(if is_given { "duration_s" } else { "ended_at" }, |text, source| {
-            let seconds = if is_given { self.amount("duration_s", text, source)? } else { self.until(start, text)? };
+            let seconds =
+                if is_given { self.amount("duration_s", text, source)? } else { self.until(start, text, source)? };
             within(seconds + added, Attribute::Duration, text)
         })
     }
 
     /// An end without a date is the next time that the clock shows it.
-    fn until(&self, start: Timestamp, end: &str) -> Result<u128, String> {
+    fn until(&self, start: Timestamp, end: &str, source: &Source) -> Result<u128, String> {
         let seconds = |time: Timestamp| DateTime::parse_from_rfc3339(&time.to_string()).map_or(0, |it| it.timestamp());
-        let since = |text: &str| self.time(text, None).map(|time| u128::try_from(seconds(time) - seconds(start)).ok());
-        let date = start.local().date();
-        let length = if !TIME_OF_DAY.is_match(end) {
+        let since =
+            |text: &str| self.time(text, source, None).map(|time| u128::try_from(seconds(time) - seconds(start)).ok());
+        let (date, is_dated) = (start.local().date(), !TIME_OF_DAY.is_match(end));
+        let length = if is_dated {
             since(end)?
         } else if let Some(length) = since(&format!("{date} {end}"))? {
             Some(length)
         } else {
             since(&format!("{} {end}", date + Days::new(1)))?
         };
-        Ok(length.unwrap_or(0))
+        let (length, began) = (length.unwrap_or(0), start.local().and_utc().timestamp());
+        if !is_dated && length >= HALF_DAY_S {
+            return Err(format!("\"{end}\" is 12 hours or more after the start. Add AM or PM, or a date"));
+        }
+        // In November the clock shows one hour twice.
+        if date.month() >= 10 && own_offset(end).is_none() && nears_change_of_clocks(began, began + length as i64) {
+            return Err("the clocks changed that night, so its length is not known".into());
+        }
+        Ok(length)
     }
 
     fn choice(&self, name: &str, known: &[String]) -> Result<usize, String> {
@@ -154,6 +179,10 @@ impl RowReader<'_> {
 
     fn amount(&self, field: &str, text: &str, source: &Source) -> Result<u128, String> {
         let unit = self.cell(source.unit_column.as_ref()).or(source.unit.as_deref());
+        let mark = EITHER_MARK.captures(text).map(|it| it[1].to_owned());
+        if mark.is_some_and(|mark| self.table.doubts(&mark)) {
+            return Err(format!("\"{text}\" could be thousands, or a fraction"));
+        }
         if self.table.decimal_comma && DECIMAL_COMMA.is_match(text) {
             return amount(&text.replace('.', "").replacen(',', ".", 1), field, unit);
         }

@@ -28,12 +28,15 @@ export function joinUbers(tables: Table[]): Export {
   if (!trips.some((it) => it.has("miles"))) {
     throw new Unusable(t("Uber's payments do not say how long you worked. Give the whole zip, or its trips file too"));
   }
-  const skipped: Skipped[] = [];
+  const reason = t("this whole file is left out, since it lists neither Uber's trips nor its payments");
+  const others = tables.filter((it) => !isUbers(it) && it.rows.length > 0);
+  const skipped: Skipped[] = others.map(({ file }) => ({ file, row: 1, reason }));
   const payments = readPayments(paying[0]);
   const jobs = match(readLegs(trips, skipped), payments);
 
-  const table: Table = { header: HEADER, rows: [], decimalComma: false };
+  const table: Table = { file: "", header: HEADER, rows: [], decimalComma: false, marks: "" };
   const byRow: Sums[] = [];
+  const spans: number[] = [];
   let busyUntil = -Infinity;
   for (const job of jobs) {
     const work = workOf(job.legs, busyUntil);
@@ -43,10 +46,11 @@ export function joinUbers(tables: Table[]): Export {
     else {
       table.rows.push({ place: job.legs[0].place, cells: cellsOf(job, work) });
       byRow.push(sumOf(job.payments));
+      spans.push(work.end - work.start);
     }
   }
   const all = sumOf(payments.filter(({ currency }) => currency.toLowerCase() === "usd"));
-  return { table, recipe: recipeFor(table), skipped, payments: { all, byRow } };
+  return { table, recipe: recipeFor(table), skipped, payments: { all, byRow }, spans };
 }
 
 const sumOf = (payments: Payment[]) => total(payments.map(({ sums }) => sums));

@@ -42,7 +42,13 @@ impl Crowd {
             std::thread::sleep(due.saturating_duration_since(Instant::now()));
             (!crowd.closed.load(Relaxed)).then(|| {
                 lock(&crowd.waiting).insert(number, due);
-                Run { driver_id: id, first_row: number, rows: trips.len() as u64, trips: Ok(trips) }
+                Run {
+                    driver_id: id,
+                    first_row: number,
+                    rows: trips.len() as u64,
+                    trips: Ok(trips),
+                    origin: Default::default(),
+                }
             })
         });
         let serve = |loaded: Loaded| {

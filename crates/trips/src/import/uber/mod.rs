@@ -16,7 +16,7 @@ use self::sheet::{FILES, Sheet, signed_cents};
 use super::amount::amount;
 use super::clock::{nears_change_of_clocks, wall_seconds, wall_text};
 use super::table::Row;
-use super::{Export, ImportError, Recipe, Skipped, Table, embedded, pattern};
+use super::{Export, ImportError, Place, Recipe, Skipped, Table, embedded, pattern};
 
 const HEADER: &str = "start start_utc city product currency seconds metres pay tips bonuses fare surge";
 
@@ -39,12 +39,15 @@ pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
         [sheet] => payments::read(sheet)?,
     };
     let all = payments.values().filter(|it| it.currency.eq_ignore_ascii_case("usd")).map(|it| it.sums).sum();
-    let mut skipped = Vec::new();
+    let other = |table: &Table| Skipped {
+        place: Place { file: table.file.clone(), row: 1 },
+        reason: "this whole file is left out, since it lists neither Uber's trips nor its payments".into(),
+    };
+    let mut skipped = Vec::from_iter(tables.iter().filter(|it| !is_ubers(it) && !it.rows.is_empty()).map(other));
     let jobs = matching::jobs(read_legs(&trips, &mut skipped), payments);
 
-    let mut table =
-        Table { header: HEADER.split(' ').map(String::from).collect(), rows: Vec::new(), decimal_comma: false };
-    let mut by_row = Vec::new();
+    let mut table = Table { header: HEADER.split(' ').map(String::from).collect(), ..Table::default() };
+    let (mut by_row, mut spans) = (Vec::new(), Vec::new());
     let mut busy_until = i64::MIN;
     for job in &jobs {
         let work = Work::of(&job.legs, busy_until);
@@ -54,9 +57,10 @@ pub fn join(tables: &[Table]) -> Result<Export, ImportError> {
         } else {
             table.rows.push(Row { place: job.legs[0].place.clone(), cells: cells(job, &work) });
             by_row.push(sum(&job.payments));
+            spans.push((work.end - work.start).clamp(0, u32::MAX.into()) as u32);
         }
     }
-    Ok(Export { recipe: recipe(&table), table, skipped, payments: Some((all, by_row)) })
+    Ok(Export { recipe: recipe(&table), table, skipped, payments: Some((all, by_row)), spans: Some(spans) })
 }
 
 fn sum(payments: &[Payment]) -> Sums {
@@ -150,7 +154,7 @@ impl Work {
 }
 
 /// A driver who charges VAT bills the rider, so the payment holds the whole fare. In the United States it holds about
-/// half of the price. Each trip is judged alone, or a longer export could change it, and it would count twice.
+/// half of the price. Each trip is judged alone, or a longer export could change it.
 fn rider_fare(job: &Job, fares: i128) -> Option<i128> {
     if job.payments.iter().any(|payment| payment.has_vat) {
         Some(fares)

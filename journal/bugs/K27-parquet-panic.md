@@ -1,0 +1,13 @@
+# K27. A damaged Parquet file prints a panic
+
+**Status:** fixed
+
+**How it showed.** The file was refused as damaged, after the decoder's panic on standard error.
+
+**Cause.** The panic was caught, but the hook that prints it runs first.
+
+**Fix.** A hook keeps quiet while its thread is in the decoder, and passes every other panic on.
+
+**Test.** `nor_is_one_printed` in `trips/tests/files.rs`.
+
+**Cost.** None.

@@ -1,0 +1,67 @@
+// The page's importer against the command's. `SEED=2 FILES=100000` draws others.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { dirname } from "node:path";
+import { test } from "node:test";
+import { isDeepStrictEqual } from "node:util";
+import { strToU8, zipSync } from "fflate";
+import { type Picked, openExport } from "../src/trips/export.ts";
+import { importTrips } from "../src/trips/import.ts";
+import { lacking } from "../src/trips/recipe.ts";
+import { Unusable, attempt, parseTable } from "../src/trips/table.ts";
+import { PROGRAM } from "./support/network.ts";
+import { Odd } from "./support/odd.ts";
+import { schema, told } from "./support/reading.ts";
+
+type Case = { files: Picked[]; fields: object };
+
+function byPage({ files, fields }: Case) {
+  const opened = attempt(() => openExport(files));
+  if (opened instanceof Unusable) return { refused: opened.message };
+  const recipe = told(opened, fields);
+  if (lacking(recipe, opened.table).length > 0) return { asks: true };
+  const { trips, skipped, payments, refusal } = importTrips(opened, recipe, schema);
+  return refusal ? { refused: refusal } : JSON.parse(JSON.stringify({ trips, skipped, payments }));
+}
+
+function byCommand(cases: Case[]) {
+  const { cities, platforms } = schema;
+  const line = ({ files, fields }: Case) =>
+    JSON.stringify({ cities, platforms, fields, files: files.map(({ name, bytes }) => [name, [...bytes]]) });
+  const options = { input: cases.map(line).join("\n"), encoding: "utf8", maxBuffer: Infinity } as const;
+  const lines = execFileSync(`${dirname(PROGRAM)}/examples/import_exports`, options).trimEnd();
+  return lines.split("\n").map((it) => JSON.parse(it));
+}
+
+test("the page and the command give the same trips and reasons, or the same refusal, for random odd files", () => {
+  const odd = new Odd(Number(process.env.SEED ?? 1));
+  const cases = Array.from({ length: Number(process.env.FILES ?? 6000) }, () => odd.next());
+  const outcomes = byCommand(cases);
+  const both = cases.map((it, at) => ({ page: byPage(it), command: outcomes[at], ...it }));
+  const differing = both.filter(({ page, command }) => !isDeepStrictEqual(page, command));
+  for (const { page, command, files } of differing.slice(0, 1)) {
+    console.error(`${differing.length} differ, such as`, ...files.map(({ bytes }) => [String(Buffer.from(bytes))]));
+    assert.deepEqual(page, command);
+  }
+  const share = (has: (outcome: any) => unknown) => outcomes.filter(has).length / cases.length;
+  const shares = [share((it) => it.trips?.length), share((it) => it.refused), share((it) => it.asks)];
+  assert.ok(
+    shares[0] > 1 / 3 && Math.min(...shares) > 0.05,
+    `${shares} gave trips, were refused, and were asked about`,
+  );
+});
+
+test("a zip whose checksum is wrong is refused, as the command refuses it", () => {
+  const table = "Start,Duration (min),Miles,Pay\n2025-01-07 10:00,30,5,12.00\n";
+  const bytes = Buffer.from(zipSync({ "trips.csv": strToU8(table) }, { level: 0 }));
+  assert.equal(openExport([{ name: "a.zip", bytes }]).table.rows.length, 1);
+  bytes[bytes.indexOf("12.00")] ^= 4;
+  assert.throws(() => openExport([{ name: "a.zip", bytes }]), { message: "the zip is damaged" });
+});
+
+test("a quote in a note hides no later rows, as it hides none from the command", () => {
+  const notes = ['"great" tipper', "none", "none"].map((note, at) => `2025-01-07 1${at}:00,30,5,12.00,${note}`);
+  const table = attempt(() => parseTable("notes.csv", ["Start,Minutes,Miles,Pay,Note", ...notes].join("\n")));
+  assert.ok(table instanceof Unusable || table.rows.length === 3, "rows are gone, and none is listed as left out");
+});

@@ -1,0 +1,155 @@
+// A driver sends two files that overlap, one from the page and one with the command. No work counts twice, no other work
+// is lost, and the driver is told of every trip that is left out.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { randomBytes } from "@noble/hashes/utils.js";
+import { Pool } from "../src/pool/pool.ts";
+import { Courier } from "../src/saving/courier.ts";
+import { Driver } from "../src/saving/driver.ts";
+import { enrol } from "../src/saving/enrol.ts";
+import { hex, unhex } from "../src/sharing/borsh.ts";
+import { openExport } from "../src/trips/export.ts";
+import { importTrips } from "../src/trips/import.ts";
+import { PHONE, device, inspect, join, launch, press, see } from "./support/browser.ts";
+import { type Network, startNetwork } from "./support/network.ts";
+import { told } from "./support/reading.ts";
+
+/** Files by name, in which every fare is $10. */
+type Sent = { texts: Record<string, string>; zone?: string };
+
+const RIDES = "request_timestamp_local,begintrip_timestamp_local,dropoff_timestamp_local,request_timestamp_utc";
+const DELIVERIES =
+  "courier_accept_timestamp_local,courier_begintrip_timestamp_local,courier_dropoff_timestamp_local,courier_accept_timestamp_utc";
+
+/** Each leg is the minutes after nine of its order, acceptance, pickup and drop-off. */
+function uber(legs: string, { times = RIDES, tipped = "" } = {}): Sent {
+  const at = (minutes: number) => new Date(Date.UTC(2024, 5, 2, 9, minutes)).toISOString().slice(0, 19);
+  const kind = times === RIDES ? "transport" : "delivery";
+  const trips = [`city_name,${times},trip_distance_miles,status`];
+  const payments = ["amount_local,currency_code,classification,category,recognize_timestamp_local"];
+  for (const [ordered, ...minutes] of legs.split(", ").map((leg) => leg.split(" ").map(Number))) {
+    trips.push(`Chicago,${[...minutes, minutes[0] + 300].map(at)},3.0,completed`);
+    payments.push(`10.00,USD,${kind}.fare.base,driver_payment_fares,${at(ordered)}`);
+  }
+  if (tipped) payments.push(`2.00,USD,${kind}.misc.tip,tip,${at(Number(tipped))}`);
+  return { texts: { "trips.csv": trips.join("\n"), "payments.csv": payments.join("\n") } };
+}
+
+/** Trips of twenty minutes, each a start and an app. */
+function notes(trips: string[], zone = "America/Chicago"): Sent {
+  const rows = trips.map((trip) => `${trip.length < 15 ? "2024-06-02 " : ""}${trip},20,3,10.00,USD,chicago`);
+  return { texts: { "notes.csv": ["Start,App,Minutes,Miles,Pay,Currency,City", ...rows].join("\n") }, zone };
+}
+
+function columns(...starts: string[]): Sent {
+  const header =
+    "started_at,city,platform,service,duration_s,wait_s,distance_m,base_pay_cents,tip_cents,bonus_cents,rider_fare_cents,surge_pct";
+  const rows = starts.map((start) => `${start},chicago,uber,ride,1200,0,4800,1000,0,0,,100`);
+  return { texts: { "own.csv": [header, ...rows].join("\n") } };
+}
+
+const APART = "0 0 5 20, 30 30 35 50, 60 60 65 80";
+const [FIRST, AGAIN] = ["2024-11-03T01:30:00-05:00", "2024-11-03T01:30:00-06:00"];
+const courier = { times: DELIVERIES };
+const everyHour = Array.from({ length: 70 }, (_, hour) => new Date(Date.UTC(2024, 5, 2, hour)).toISOString());
+const stacked = ["uber", "uber"].flatMap((app, at) => everyHour.map((it) => `${it.slice(0, 14)}0${at},${app}`));
+
+/** What it is about, the two files, how many fares the pool must then have, and how many trips the second leaves out. */
+const CASES: [string, Sent, Sent, number, number][] = [
+  ["a longer export", uber("0 0 5 20, 30 30 35 50"), uber(APART), 3, 0],
+  ["a tip comes later", uber("0 0 5 20, 30 30 35 50"), uber(APART, { tipped: "30" }), 3, 1],
+  ["the next export begins a ride later", uber("0 0 5 20, 17 17 25 40"), uber("17 17 25 40, 60 60 65 80"), 3, 1],
+  ["the next export begins with a ride that was queued", uber("0 0 5 20"), uber("17 17 25 40"), 2, 0],
+  ["the first export ends in a shared ride", uber("30 30 35 50"), uber("30 30 35 50, 38 38 42 65"), 1, 1],
+  [
+    "the first export ends between two deliveries",
+    uber("24 30 35 50", courier),
+    uber("24 30 35 50, 27 52 58 72", courier),
+    1,
+    1,
+  ],
+  ["a delivery was merged across a pause", uber("24 30 35 40, 27 70 75 85", courier), notes(["10:10,uber"]), 2, 1],
+  ["the device is in another zone", notes(["10:00,uber"]), notes(["10:00,uber"], "America/New_York"), 1, 1],
+  [
+    "times in UTC are put in another zone",
+    notes(["2024-06-02 15:00Z,uber"]),
+    notes(["2024-06-02 15:00Z,uber"], "America/Denver"),
+    1,
+    1,
+  ],
+  ["notes repeat an export", uber(APART), notes(["09:03,uber", "09:31,uber", "11:00,uber"]), 4, 2],
+  ["Ledgerline's columns repeat an export", uber(APART), columns("2024-06-02T09:00:00-05:00", FIRST), 4, 1],
+  ["another app had the driver at the same time", uber(APART), notes(["09:00,lyft", "09:30,lyft"]), 5, 0],
+  ["one trip follows another", notes(["10:00,uber"]), notes(["10:19,uber", "09:40,uber"]), 3, 0],
+  ["a file has trips that overlap", notes(["10:00,uber"]), notes(["10:00,uber", "10:02,uber"]), 2, 0],
+  ["those are in different uploads", notes(["08:30,lyft"]), notes(stacked), 141, 0],
+  ["the clock shows an hour twice", notes([`${FIRST},uber`]), notes([`${FIRST},uber`, `${AGAIN},uber`]), 2, 0],
+  ["Ledgerline's columns differ in an offset", columns(FIRST), columns(AGAIN), 2, 0],
+];
+
+let network: Network;
+before(async () => {
+  network = await startNetwork("--nodes 4 --committee 4 --version-gap 0 --reviewers 0 --min-drivers 1");
+});
+after(() => network.stop());
+
+let written = 0;
+const write = ({ texts }: Sent) =>
+  Object.entries(texts).map(([name, text]) => network.write(`${written++}-${name}`, text));
+
+/** A new driver's two ways to send. Each gives the number of trips that it was told are left out. */
+async function newDriver() {
+  const [charter, secret] = [{ ...network.charter, desk: network.url.slice(0, -1) }, randomBytes(32)];
+  const enrolment = await enrol(charter, secret, (await network.invite()).split("=")[1]);
+  const page = async ({ texts, zone }: Sent) => {
+    const opened = openExport(Object.entries(texts).map(([name, text]) => ({ name, bytes: Buffer.from(text) })));
+    const recipe = told(opened, zone ? { started_at: { zone }, service: { value: "ride" } } : {});
+    const watch = { signal: new AbortController().signal, heldUp() {} };
+    const courier = new Courier(new Pool(charter, () => {}), new Driver(secret, unhex(enrolment)), watch);
+    await courier.contribute(importTrips(opened, recipe, charter).trips, () => {});
+    return courier.leftOut.length;
+  };
+  const command = async (sent: Sent) => {
+    const key = network.write("driver.key", `${hex(secret)}\n${enrolment}\n`);
+    const said = sent.zone ? ["--timezone", sent.zone, "--set", "service=ride"] : [];
+    return (await network.run("contribute", ...write(sent), "--key", key, ...said)).at(-1).left_out?.length ?? 0;
+  };
+  return { page, command };
+}
+
+async function fares(): Promise<number> {
+  const { rows } = (await network.run("query", "SELECT sum(base_pay_cents) FROM trips")).at(-1);
+  return (rows[0]?.[0] ?? 0) / 1000;
+}
+
+test("the driver's page lists the trips that it leaves out", async (context) => {
+  const browser = await launch();
+  context.after(() => browser.close());
+  const page = await device(browser, PHONE);
+  await join(page, network);
+  const contribute = async (sent: Sent, trips: number) => {
+    await page.getByLabel("Your export").setInputFiles(write(sent));
+    await press(page, `Contribute ${trips} trips`);
+  };
+  await contribute(uber("0 0 5 20, 30 30 35 50"), 2);
+  await see(page, "2 trips saved");
+  await contribute(uber(APART, { tipped: "30" }), 3);
+  await see(page, "1 trip left out");
+  await see(page, "1 trip saved");
+  await page.getByText("When they began").click();
+  await see(page, "2024-06-02 09:30");
+  await inspect(page, "phone-left-out");
+});
+
+for (const [about, first, second, kept, leftOut] of CASES) {
+  test(about, async () => {
+    for (const [earlier, later] of [["page", "command"] as const, ["command", "page"] as const]) {
+      const [driver, others] = [await newDriver(), await fares()];
+      await driver[earlier](first);
+      const reported = [await driver[later](second), await driver[earlier](second)];
+      const seen = { kept: (await fares()) - others, reported };
+      assert.deepEqual(seen, { kept, reported: [leftOut, leftOut] }, `the ${later} gave ${JSON.stringify(seen)}`);
+    }
+  });
+}

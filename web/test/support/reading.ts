@@ -1,0 +1,22 @@
+// Reading files as the driver's page does, without the page.
+
+import expected from "../../../crates/trips/tests/exports/expected.json";
+import type { RowFormat } from "../../src/saving/row.ts";
+import type { Export } from "../../src/trips/export.ts";
+import { sourceOf } from "../../src/trips/guess.ts";
+import type { Field, Recipe, Source } from "../../src/trips/recipe.ts";
+import vectors from "../../vectors.json";
+
+const { cities, platforms } = expected;
+
+export const schema = { cities, platforms, row: vectors.terms.row as unknown as RowFormat };
+
+/** An export's recipe, with what its driver says of each field. */
+export function told(opened: Export, fields: object): Recipe {
+  const recipe = structuredClone(opened.recipe);
+  for (const [field, said] of Object.entries(fields) as [Field, Source][]) {
+    const known = said.column ? sourceOf(opened.table, field, said.column) : recipe.fields[field];
+    recipe.fields[field] = { ...known, ...said };
+  }
+  return recipe;
+}
