@@ -15,3 +15,5 @@ A bad value in Ledgerline's own columns still makes plain `contribute` refuse th
 **Tests.** `web/test/odd-files.test.ts` gives 6,000 random odd files to both importers, and wants the same trips, reasons and refusals.
 
 **Cost.** None.
+
+**Second reader.** They ran 3,000 files from another seed.

@@ -12,3 +12,5 @@ between them, as they must if an invitation is to be spent once and a key is to 
 **Test.** `web/test/desk.test.ts`.
 
 **Cost.** The desk's format. Each enrolment rewrites 32 bytes for every driver and open invitation.
+
+**Second reader.** They checked the lock among threads and processes, and that spending and enrolling are one write.

@@ -20,3 +20,5 @@ under way (`gateway/src/lanes.rs`). That one caller can take all of a gateway's 
 **Tests.** `network/gateways.rs`.
 
 **Cost.** A page that asks for many answers at once gets four at a time.
+
+**Second reader.** They found that one driver could hold all 32 offers, so a caller now has eight.

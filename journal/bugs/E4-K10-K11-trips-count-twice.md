@@ -18,4 +18,8 @@ column is, as `load` promises; but a Parquet time without an offset now matches 
 `tag.rs` has the Parquet case.
 
 **Cost.** The format of tags. A late tip is not added, nor the second half of a trip that was merged after its first was saved: the driver
-is told, and can withdraw and send again. Whoever steals a driver's key can now read when they drove, and for which platform.
+is told, and can withdraw and send again. The same goes for an order that was carried with a saved one, if it comes in a file without that one.
+Whoever steals a driver's key can now read when they drove, and for which platform.
+
+**Second reader.** They went through the rule with merged and split neighbours, wrong zones, two devices at once and withdrawals. They noted that a late tip
+in Ledgerline's own columns makes a new trip, and that two forms of a trip within one table both count.

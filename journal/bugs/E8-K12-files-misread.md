@@ -20,3 +20,5 @@ column of currencies.
 
 **Cost.** Drivers are asked a little more. A cell of several lines that has as many separators as the header refuses its file, and short
 names of zones such as `EST` are no longer taken.
+
+**Second reader.** They tried line ends, byte order marks, doubled quotes, notes of several lines and inch marks, and found no false refusal.

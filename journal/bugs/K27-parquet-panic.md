@@ -11,3 +11,5 @@
 **Test.** `nor_is_one_printed` in `trips/tests/files.rs`.
 
 **Cost.** None.
+
+**Second reader.** They read it.

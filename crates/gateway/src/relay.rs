@@ -28,13 +28,15 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub struct Queues {
     /// By member. Anybody can come by an enrolment, and 32 offers are a quarter of this node's room there.
     offers: Lanes<PublicKey>,
+    /// By caller and member, so that no one caller has all of those.
+    own_offers: Lanes<(Caller, PublicKey)>,
     /// By caller, for matters that wait their turn at a member.
     matters: Lanes<Caller>,
 }
 
 impl Default for Queues {
     fn default() -> Self {
-        Self { offers: Lanes::new(32, usize::MAX), matters: Lanes::new(4, 64) }
+        Self { offers: Lanes::new(32, usize::MAX), own_offers: Lanes::new(8, 16), matters: Lanes::new(4, 64) }
     }
 }
 
@@ -46,13 +48,19 @@ impl Gateway {
     }
 }
 
-pub async fn offer(gateway: State<Arc<Gateway>>, member: Path<String>, body: Bytes) -> Result<Json<Value>, Problem> {
+pub async fn offer(
+    gateway: State<Arc<Gateway>>,
+    Extension(caller): Extension<Caller>,
+    member: Path<String>,
+    body: Bytes,
+) -> Result<Json<Value>, Problem> {
     let offer: Offer = borsh::from_slice(&body).map_err(Problem::malformed)?;
     let member = member.parse().map_err(Problem::malformed)?;
     drop(body);
     if offer.enrolment.verify(gateway.host.follower().replica().network()).is_err() {
         return Ok(describe(Fate::Refused(Refusal::NotEnrolled)));
     }
+    let _own = gateway.queues.own_offers.enter((caller, member)).await.ok_or_else(Problem::hurried)?;
     let _place = gateway.queues.offers.enter(member).await;
     gateway.call(&member, offer, OFFER_PATIENCE).await.map(describe)
 }

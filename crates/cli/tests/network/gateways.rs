@@ -39,9 +39,14 @@ impl Gateways {
         let head = format!("POST /v1/testimony HTTP/1.1\r\nx-forwarded-for: 192.0.2.{caller}");
         let request = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
         let mut status = [0; 12];
-        let Ok(mut stream) = TcpStream::connect(self.addresses[gateway]).await else { return 503 };
-        stream.write_all(request.as_bytes()).await.unwrap();
-        stream.read_exact(&mut status).await.unwrap();
+        let exchange = async {
+            let mut stream = TcpStream::connect(self.addresses[gateway]).await?;
+            stream.write_all(request.as_bytes()).await?;
+            stream.read_exact(&mut status).await
+        };
+        if exchange.await.is_err() {
+            return 503;
+        }
         str::from_utf8(&status[9..]).unwrap().parse().unwrap()
     }
 }
