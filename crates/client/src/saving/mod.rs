@@ -9,6 +9,7 @@ mod links;
 mod papers;
 mod receipts;
 mod securing;
+mod tag;
 #[cfg(test)]
 mod vectors;
 
