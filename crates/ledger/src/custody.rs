@@ -27,6 +27,7 @@ pub struct Resignation {
 
 impl Statement for Resignation {
     const DOMAIN: &'static str = "resignation";
+    const IS_OF_AN_ERA: bool = true;
 }
 
 /// A committee, and its sharings of a partition's batches. It has at most one current sharing of each.
