@@ -16,3 +16,5 @@ honest nodes doubles the colluders' part is not addressed (K51).
 `founding::a_full_partition_refuses_uploads_with_the_reason_until_the_groups_raise_the_bound`, and one in `plan.rs` that holds the bound to the forecast.
 
 **Cost.** A median sends 1.7 times as much at 22 seats, and handoffs 2.5 times. A full partition takes no trips. The charter is in format 3.
+
+**Second reader.** Found that old petitions cannot lower the bound, and that rows which are withdrawn or given up still count towards it, which stays.

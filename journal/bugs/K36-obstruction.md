@@ -1,6 +1,7 @@
 # K36. Draws and handoffs can be stopped within the rules
 
-**Status:** open
+**Status:** partly fixed
 
-Groups whose caps add up to half a committee can raise the turnout and fall silent. One group can keep every partition in handoffs. A handoff that was begun anew once can wait an epoch.
-No fix has been tried. Only the case of a network that has shrunk has a test (C14).
+Groups whose caps add up to half a committee can raise the turnout and fall silent, and one group can keep every partition in handoffs. No fix has been tried for
+either. The second is shown by `obstruction::open_bugs::a_group_cannot_call_for_one_handoff_after_another`, and the first only in a network that has shrunk (C14).
+A handoff that was begun anew once no longer waits an epoch: see [L4](L4-K36-stuck-handoff.md).

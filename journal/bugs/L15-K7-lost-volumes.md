@@ -13,3 +13,5 @@ still has one keeper, and loses its old questions only with all its trips.
 **Test.** `volumes::old_questions_outlive_the_loss_of_one_committee`.
 
 **Cost.** Three times the room and traffic for old volumes: about 60 MB a year for a seat, at 300 jobs a day.
+
+**Second reader.** Read it, and found nothing.

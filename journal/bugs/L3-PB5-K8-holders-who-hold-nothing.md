@@ -11,7 +11,8 @@ musters, so no seat was vacant. The same held for a store that could not be open
 **Fix.** A seat opens without its key, and can audit its disk and send, since senders get no parcels. It signs a `Resignation`, which
 makes a vacancy that is repaired even if it is the only one. The node stays a candidate, so this works with no node to spare. A node whose
 disk has failed for a grace period asks to leave, as at a limit, and says that it holds nothing while it cannot get at its shares or their
-records. That also covers a member without room for its half of a split (K39).
+records. That also covers a member without room for its half of a split (K39), though no test shows that, and with more than t such members
+jobs still wait until they have room.
 
 **Test.** `crates/cli/tests/network/disks.rs`, and three tests of resigning in `crates/ledger/tests/rules/handoffs.rs`. The checker has
 two more faults, `new-disk` and `old-disk`.

@@ -17,3 +17,6 @@ covers the upper half's copy of the batches' records too. The sync before a snap
 **Cost.** A few syncs at each split, and one more for each snapshot that follows new records.
 
 **Second reader.** Read it against partial copies, restarts, and appends during the sweep, and found nothing.
+
+**Its class.** Every other deletion was read. An estate, a merge's inputs, a trimmed book, an old volume, a released seat and a past term each go only after
+their copies are synced. Petitions, a decree's drafts and exhibits are replaced without a sync, and can be made again.

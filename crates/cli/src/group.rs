@@ -202,7 +202,11 @@ impl Uploads {
         if batches.is_empty()
             || !batches.without(&partition.scarce_throughout(outage, current.state.roster())).is_empty()
         {
-            return Err(Failure::Refused(format!("the log does not show those batches of partition {id} to be lost")));
+            let advice =
+                if petition.exists() { " since this petition was begun; begin another if they are now" } else { "" };
+            return Err(Failure::Refused(format!(
+                "the log does not show those batches of partition {id} to be lost{advice}"
+            )));
         }
         Ok(Target::Lost { partition: id, outage, batches })
     }
@@ -220,16 +224,18 @@ where
     Entry: From<Resolved<T>>,
 {
     let earlier = path.exists().then(|| files::read::<Resolved<T>>(path)).transpose().map_err(Failure::bad_input)?;
-    let mut resolved = earlier.unwrap_or_else(|| Resolved::new(resolution.clone())).signed_by(client.network(), own);
     let current = client.ready().await;
-    let (groups, network) = (current.state.roster().groups(), client.network());
+    let (groups, network) = (current.state.roster().groups(), &client.network().in_era(current.state.era()));
+    let mut resolved = earlier.unwrap_or_else(|| Resolved::new(resolution.clone())).signed_by(network, own);
     let members = groups.members(network);
     if resolved.resolution != resolution {
         return Err(Failure::BadInput(format!("{} is a petition for something else", path.display())));
     } else if !members.contains(&own.public()) {
         return Err(Failure::Refused("that key is not a member group's".into()));
     }
-    resolved.signatures.retain(|signer, _| members.contains(signer));
+    // A decree voids some signatures, and one that is void would spoil the rest.
+    let digest = resolution.digest(network);
+    resolved.signatures.retain(|signer, signature| members.contains(signer) && signer.signed(&digest, signature));
     files::replace(path, &wire::encode(&resolved)).map_err(Failure::bad_input)?;
     let (signatures, needed) = (resolved.signatures.len(), groups.majority(network));
     if signatures >= needed {

@@ -94,6 +94,7 @@ pub enum Target {
 
 impl Statement for Target {
     const DOMAIN: &'static str = "exclusion";
+    const IS_OF_AN_ERA: bool = true;
 }
 
 /// Something that a version leaves out.

@@ -1,12 +1,14 @@
 //! Members whose disks are new, old, rotten or out of order, and who go on answering musters.
 
 use std::fs;
+use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use ledgerline_cli::local::folders;
 use ledgerline_client::files;
 use ledgerline_ledger::{CertifiedSnapshot, Snapshot};
+use ledgerline_node::Folder;
 use serde_json::Value;
 
 use crate::books::{Books, holders};
@@ -208,6 +210,15 @@ fn councillors_make_the_records_again_from_their_own_blocks_though_a_relay_offer
     eventually("the relay has a snapshot that is past the batch", || snapshot_position(&network, 4) >= position);
     network.kill(&[0, 1, 2, 3]);
     (0..4).for_each(|index| fs::remove_dir_all(network.data(index).join("log")).unwrap());
-    network.restart();
+    // Their seats cannot start while these ports are taken, so the relays are first.
+    let take = |folder: &Folder| TcpListener::bind(folder.config().unwrap().council_address().unwrap()).unwrap();
+    let ports = Vec::from_iter(folders(network.dir()).unwrap()[..4].iter().map(take));
+    std::thread::scope(|scope| {
+        scope.spawn(|| network.restart());
+        let has_failed =
+            |index| fs::read_to_string(network.log(index)).unwrap().matches("council has failed").count() > 1;
+        eventually("each has tried its seat twice", || (0..4).all(has_failed));
+        drop(ports);
+    });
     books.check(&network);
 }

@@ -283,6 +283,17 @@ fn a_petition_that_is_kept_back_counts_for_no_later_outage() {
     give_up(&mut log, 0..1).unwrap();
 }
 
+/// A decree may give the same positions and numbers to other batches.
+#[test]
+fn a_petition_counts_only_in_its_own_era() {
+    let mut log = Log::founded(4, 0);
+    log.save(0..1, ALL);
+    lose(&mut log, ALL, (0..1).into());
+    let (petition, other_era) = (Resolved::new(lost(&log, 2, 0..1)), log.network.in_era(Era(1)));
+    let signed = (0..3).fold(petition, |petition, group| petition.signed_by(&other_era, &key("group", group)));
+    assert_eq!(log.apply(&signed.into()), Err(Rejection::BadSignature));
+}
+
 #[test]
 fn a_petition_outlasts_the_departure_of_those_who_are_left_and_their_repeated_claims() {
     let mut log = Log::founded(4, 0);

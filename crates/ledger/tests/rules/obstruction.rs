@@ -188,3 +188,32 @@ fn a_storm_that_takes_an_eighth_of_the_nodes_and_f_of_the_leaders_is_repaired_by
     assert!(nominees.len() == 13 && nominees.iter().all(|nominee| !roster.is_absent(&nominee.id)));
     assert!(log.state.partitions().all(|it| roster.serving(&it.custodies().last().unwrap().committee).count() == 13));
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// K36.
+    #[test]
+    #[should_panic(expected = "one group keeps the partition in handoffs")]
+    fn a_group_cannot_call_for_one_handoff_after_another() {
+        let mut log = Log::crowded();
+        let calls_for_one = |_| {
+            log.first_group_gives_up_its_seat();
+            log.first().incoming().is_some().then(|| log.hand_all_over_with(&ALL)).is_some()
+        };
+        assert!(!(0..10).all(calls_for_one), "one group keeps the partition in handoffs");
+    }
+
+    /// K60.
+    #[test]
+    #[should_panic(expected = "one vacancy waits for the next epoch")]
+    fn one_member_that_vanishes_from_a_large_network_is_replaced() {
+        let mut log = Log::of_thirteen(60);
+        let gone = log.member(FIRST, 0).public();
+        log.wait(GRACE_MS);
+        log.apply(&log.alarm(1)).unwrap();
+        log.muster_of(0..60, &[gone]);
+        assert!(log.state.roster().is_absent(&gone));
+        assert!(log.first().incoming().is_some(), "one vacancy waits for the next epoch");
+    }
+}
