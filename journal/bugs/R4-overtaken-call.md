@@ -1,6 +1,14 @@
 # R4. A late call can cost a member its place in an attempt
 
-**Status:** open
+**Status:** fixed
 
-`Worker::answer_call` takes a conductor's call that a later one has overtaken, and replaces its ticket. The member then misses the plan, which costs an attempt.
-It was seen on other code, and has not been run on this. No fix has been tried, and no test shows it.
+**How it showed.** By reading, and then in the simulator: a member that got a conductor's calls out of order did not join its plan.
+
+**Cause.** Any call with another serial replaced the member's ticket.
+
+**Fix.** Ignoring lower serials would shut out a conductor that has restarted. So such a call gets a second ticket (`worker/tickets.rs`),
+and a plan that spends either spends both.
+
+**Test.** `attacks/restarts.rs`, two calls that come out of order.
+
+**Cost.** None.

@@ -27,7 +27,7 @@ impl<P: Program> Worker<P> {
                 self.conducting.stop_holding_back();
             }
         }
-        if self.following.values().all(|following| following.ticket.is_none()) {
+        if self.following.values().all(|following| following.tickets.serials().next().is_none()) {
             self.volunteer();
         }
     }

@@ -13,6 +13,7 @@ mod loss;
 mod marks;
 mod ration;
 mod standing;
+mod tickets;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use self::floor::Footing;
 use self::left_out::Notices;
 use self::ration::Ration;
 use self::standing::Vigil;
+use self::tickets::Tickets;
 use crate::attempt::Attempt;
 use crate::exchange::Setting;
 use crate::message::{Envelope, Message};
@@ -81,7 +83,7 @@ const DEFERRED: u32 = 2;
 
 /// What a member keeps for each conductor.
 struct Following<O> {
-    ticket: Option<(u32, Ticket)>,
+    tickets: Tickets,
     /// A call that there was no room for or that should give way, and when it first came.
     put_off: Option<(u32, Duration)>,
     joined: u32,
@@ -241,7 +243,8 @@ impl<P: Program> Worker<P> {
 
     /// Answers the open roll calls again, because what the program holds has changed.
     pub fn refresh(&mut self) {
-        let open = self.following.iter().filter_map(|(&conductor, following)| Some((conductor, following.ticket?.0)));
+        let open =
+            self.following.iter().flat_map(|(&conductor, it)| it.tickets.serials().map(move |at| (conductor, at)));
         open.collect::<Vec<_>>().into_iter().for_each(|(conductor, serial)| self.answer_call(conductor, serial));
     }
 
@@ -298,7 +301,8 @@ impl<P: Program> Worker<P> {
         }
         let has_room = self.has_room(conductor, since);
         let is_early = self.now < since + self.host.timeout / 16 && self.awaits_giving_way(conductor);
-        let fresh = Following { ticket: None, put_off: None, joined: 0, ration: Ration::default(), run: None };
+        let fresh =
+            Following { tickets: Tickets::default(), put_off: None, joined: 0, ration: Ration::default(), run: None };
         let following = self.following.entry(conductor).or_insert(fresh);
         if !following.ration.is_open(self.now) {
             return;
@@ -308,8 +312,7 @@ impl<P: Program> Worker<P> {
             following.put_off = Some((serial, since));
             return;
         }
-        let outstanding = following.ticket.filter(|ticket| ticket.0 == serial);
-        let (_, ticket) = *following.ticket.insert(outstanding.unwrap_or_else(|| (serial, Ticket(self.coins.bytes()))));
+        let ticket = following.tickets.give(serial, || Ticket(self.coins.bytes()));
         self.send(conductor, Message::Present { serial, ticket, holdings: self.program.holdings() });
     }
 
@@ -329,8 +332,8 @@ impl<P: Program> Worker<P> {
 
     fn join(&mut self, conductor: Place, plan: Plan) {
         let Some(following) = self.following.get_mut(&conductor) else { return };
-        let consented = |ticket: &mut (u32, Ticket)| plan.roll.contains(&(self.me, ticket.1));
-        if plan.conductor != conductor || !plan.suits(&self.task) || following.ticket.take_if(consented).is_none() {
+        let consented = |ticket| plan.roll.contains(&(self.me, ticket));
+        if plan.conductor != conductor || !plan.suits(&self.task) || !following.tickets.spend(consented) {
             return;
         }
         if let Some(old) = following.run.take() {
