@@ -12,3 +12,5 @@ and a plan that spends either spends both.
 **Test.** `attacks/restarts.rs`, two calls that come out of order.
 
 **Cost.** None.
+
+**Second reader.** They read it for a plan that could be joined twice, and for a conductor that has restarted.
