@@ -2,13 +2,13 @@
 
 use std::cell::Cell;
 use std::collections::HashSet;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use clap::{Args, ValueEnum};
 use ledgerline_client::{Client, Holdup, Refused, Scope, excluded};
 use ledgerline_committee::SigningKey;
-use ledgerline_ledger::{JobId, Position, Rejection};
-use ledgerline_query::{Answer, Fit, Fraction, Plan, Question, Refusal, Rows, StandardErrors, Value};
+use ledgerline_ledger::{JobId, Position, Rejection, Stage};
+use ledgerline_query::{Answer, Class, Fit, Fraction, Plan, Question, Refusal, Rows, StandardErrors, Value};
 use ledgerline_sharing::Digest;
 use serde_json::json;
 
@@ -40,7 +40,7 @@ pub struct Regress {
     /// The kind of standard errors
     #[arg(long, value_enum, default_value_t = Errors::Classical)]
     se: Errors,
-    /// If it is refused for levels with too few drivers, ask again of the same version, without them
+    /// If it is refused for levels with too few drivers, ask again without them, of the same version if that can be named
     #[arg(long, value_enum, conflicts_with = "detach")]
     thin: Option<Remedy>,
     #[command(flatten)]
@@ -82,9 +82,10 @@ pub struct Rejoin {
 
 #[derive(Args, Default)]
 pub(crate) struct Asking {
-    /// Ask about the version of an earlier job, and not about all that has been contributed
-    #[arg(long, value_name = "V")]
-    version: Option<u64>,
+    /// Ask about the version of an earlier job, and not about all that has been contributed. `last` is the latest
+    /// that can be named
+    #[arg(long, value_name = "V", value_parser = parse_version)]
+    version: Option<Named>,
     /// Go on without trips that the member groups have given up as lost; the answer lists them
     #[arg(long)]
     without_lost: bool,
@@ -96,6 +97,33 @@ pub(crate) struct Asking {
     explain: bool,
     #[arg(skip)]
     thin: Option<Remedy>,
+}
+
+/// What `--version` names.
+#[derive(Clone, Copy)]
+enum Named {
+    At(Position),
+    Last,
+}
+
+fn parse_version(text: &str) -> Result<Named, std::num::ParseIntError> {
+    if text == "last" { Ok(Named::Last) } else { text.parse().map(|position| Named::At(Position(position))) }
+}
+
+impl Named {
+    async fn position(self, client: &Client, output: Output) -> Result<Position, Failure> {
+        if let Self::At(position) = self {
+            return Ok(position);
+        }
+        let current = client.ready().await;
+        let none = || Failure::Refused("no job has made a version that can be named; leave --version out".into());
+        let last = current.state.jobs().last_version().ok_or_else(none)?.position;
+        if let Some(made_ms) = current.state.jobs().last_edition_ms() {
+            let made = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(made_ms));
+            output.say(format!("The last common edition is version {last}, with the trips saved by {made}."));
+        }
+        Ok(last)
+    }
 }
 
 impl Query {
@@ -133,14 +161,27 @@ impl Rejoin {
 impl Asking {
     pub(crate) async fn ask(&self, options: &Options, home: &Home, question: Question) -> anyhow::Result<()> {
         let (output, key) = (options.output(), home.key("analyst")?);
-        let (client, version, asked) = (home.client(&key), self.version.map(Position), Cell::new(None));
+        let (client, asked) = (home.client(&key), Cell::new(None));
         let work = async {
+            let version = match self.version {
+                Some(named) => Some(named.position(&client, output).await?),
+                None => None,
+            };
             // A mistake in the question is told before anything else is waited for.
-            Plan::new(client.format(version).await.schema(), &question).map_err(|why| refuse(why.into(), output))?;
+            let plan = Plan::new(client.format(version).await.schema(), &question);
+            let plan = plan.map_err(|why| refuse(why.into(), output))?;
             if self.explain {
                 return explain(&client, &question, output).await.map_err(|refusal| refuse(refusal.into(), output));
             }
-            self.submit(&client, &key, question, &asked, output).await.map_err(|why| refuse(why, output))
+            self.submit(&client, &key, (question, version), &asked, output).await.map_err(|why| {
+                match (why, plan.class()) {
+                    (Refused::Rejected(why @ Rejection::NotStandard), class @ Class::Review(_)) => {
+                        output.record(&json!({"event": "refused", "reason": format!("{why}. {class}")}));
+                        Failure::Refused(format!("{why}. {class}"))
+                    }
+                    (why, _) => refuse(why, output),
+                }
+            })
         };
         let ended = tokio::select! {
             ended = options.within(PATIENCE, "", work) => ended,
@@ -157,11 +198,10 @@ impl Asking {
         &self,
         client: &Client,
         key: &SigningKey,
-        mut question: Question,
+        (mut question, mut version): (Question, Option<Position>),
         asked: &Cell<Option<JobId>>,
         output: Output,
     ) -> Result<(), Refused> {
-        let mut version = self.version.map(Position);
         loop {
             let job = client.ask(key, question.clone(), Scope { version, without_lost: self.without_lost }).await?;
             asked.set(Some(job));
@@ -169,7 +209,9 @@ impl Asking {
                 return Ok(());
             };
             question = self.thin.and_then(|remedy| remedy.reworded(&why)).ok_or(why)?;
-            version = Some(client.admission(job).await?);
+            // An approved job's edition is its alone, so the new question needs approving, and another.
+            let earlier = client.admission(job).await?;
+            version = client.replica().current().state.jobs().version(earlier).map(|version| version.position);
             output.record(&json!({"event": "reworded", "question": question}));
             output.say("Some levels have too few drivers, so it is asked again without them.");
         }
@@ -188,20 +230,29 @@ async fn give_up(client: &Client, key: &SigningKey, job: Option<JobId>, why: Hol
 async fn follow(client: &Client, job: JobId, question: Option<&Question>, output: Output) -> Result<(), Refused> {
     let held = |reason: String| {
         output.record(&json!({"event": "held", "job": job.to_string(), "reason": reason}));
-        output
-            .say(format!("Job {job} is held: {}.\n`ledgerline review {job}` shows it to a reviewer.", plain(&reason)));
+        output.say(format!("Job {job} is held: {}.", plain(&reason)));
+        if client.replica().current().state.jobs().get(&job).is_some_and(|job| job.stage == Stage::Held) {
+            output.say(format!("`ledgerline review {job}` shows it to a reviewer."));
+        }
     };
     let version = tokio::select! {
         admitted = client.admission(job) => admitted?,
         never = client.report_holds(job, held) => match never {},
     };
-    let excluded = excluded(&client.replica().current().state, version);
-    output.record(&json!({"event": "admitted", "job": job.to_string(), "version": version.0, "excluded": excluded}));
+    let current = client.replica().current();
+    let (excluded, since) = (excluded(&current.state, version), current.state.jobs().since(&job).map(|since| since.0));
+    let event = |event| json!({"event": event, "job": job.to_string(), "version": version.0, "since": since, "excluded": excluded});
+    output.record(&event("admitted"));
     output.say(format!("Job {job} is admitted at version {version}."));
+    if let Some(since @ 1..) = since {
+        output.say(format!(
+            "A figure counts all its trips, and is shown if enough of its drivers have saved one since version {since}."
+        ));
+    }
     let Some(question) = question else { return Ok(()) };
     let mut waiting = Waiting::new(output, job);
     let answer = client.answer(job, question, move |headway| waiting.show(headway)).await?;
-    show(json!({"event": "done", "job": job.to_string(), "version": version.0}), &answer, &excluded, output);
+    show(event("done"), &answer, &excluded, output);
     Ok(())
 }
 
@@ -213,7 +264,9 @@ pub(crate) fn show(mut record: serde_json::Value, answer: &Answer, excluded: &[s
     }
     output.record(&record);
     match answer {
-        Answer::Rows(rows) => show_rows(rows, output),
+        Answer::Rows(rows) => {
+            show_rows(rows, if record["since"].as_u64() > Some(0) { "new drivers" } else { "drivers" }, output)
+        }
         Answer::Fit(fit) => show_fit(fit, output),
     }
     let drivers = HashSet::<_>::from_iter(excluded.iter().filter_map(|it| it["pseudonym"].as_str())).len();
@@ -258,7 +311,7 @@ fn refuse(why: Refused, output: Output) -> Failure {
     }
 }
 
-fn show_rows(Rows { columns, rows, withheld, withheld_values }: &Rows, output: Output) {
+fn show_rows(Rows { columns, rows, withheld, withheld_values }: &Rows, drivers: &str, output: Output) {
     const MOST_LISTED: usize = 12;
     let cells = |row: &Vec<Value>| Vec::from_iter(row.iter().map(cell));
     let mut shown = Vec::from_iter(rows.iter().map(cells));
@@ -270,10 +323,12 @@ fn show_rows(Rows { columns, rows, withheld, withheld_values }: &Rows, output: O
     let names: Vec<_> = withheld.iter().take(MOST_LISTED).map(|keys| plain(&cells(keys).join("/"))).collect();
     match withheld.len() {
         0 => {}
-        1 if names[0].is_empty() => output.say("\nThe answer is withheld: too few drivers have such trips."),
-        count if count <= MOST_LISTED => output.say(format!("\nWithheld, for too few drivers: {}.", names.join(", "))),
+        1 if names[0].is_empty() => output.say(format!("\nThe answer is withheld: too few {drivers} have such trips.")),
+        count if count <= MOST_LISTED => {
+            output.say(format!("\nWithheld, for too few {drivers}: {}.", names.join(", ")))
+        }
         count => output.say(format!(
-            "\nWithheld, for too few drivers: {} and {} more.",
+            "\nWithheld, for too few {drivers}: {} and {} more.",
             names.join(", "),
             count - MOST_LISTED
         )),

@@ -7,6 +7,8 @@ use ledgerline_ledger::Parameters;
 
 use crate::Lists;
 
+const USUAL_EDITION: Duration = Duration::from_secs(3600);
+
 /// What a network is to be.
 #[derive(Parser, Clone, Debug)]
 pub struct Blueprint {
@@ -34,6 +36,10 @@ pub struct Blueprint {
     /// How many distinct drivers must contribute between two versions; 0 lets a job run however little has changed
     #[arg(long, default_value_t = 10)]
     pub version_gap: u32,
+    /// The least time between two editions for standard questions; a pool with few uploads an hour needs a longer one
+    /// [default: 1h, and 1s for `local up`]
+    #[arg(long, value_parser = crate::parse_duration)]
+    pub edition: Option<Duration>,
     /// How many member groups must approve a question that is not standard; 0 lets any question run unreviewed
     #[arg(long, default_value_t = 2)]
     pub reviewers: u32,
@@ -62,6 +68,7 @@ impl Blueprint {
             grace_ms: self.grace.unwrap_or(usual_grace).as_millis().try_into().unwrap_or(u64::MAX),
             min_drivers: self.min_drivers,
             version_gap: self.version_gap,
+            edition_ms: self.edition.unwrap_or(USUAL_EDITION).as_millis().try_into().unwrap_or(u64::MAX),
             reviewers: self.reviewers,
             founding_nodes: self.nodes,
         }

@@ -97,15 +97,30 @@ fn show(charter: &Charter, network: Option<String>, output: Output) {
 
 /// The parameters, for a founder to read before agreeing to them.
 fn rules(parameters: Parameters) -> String {
-    let Parameters { committee_size, epoch_ms, grace_ms, min_drivers, version_gap, reviewers, founding_nodes } =
-        parameters;
-    let [epoch, grace] = [epoch_ms, grace_ms].map(|ms| humantime::format_duration(Duration::from_millis(ms)));
+    let Parameters {
+        committee_size,
+        epoch_ms,
+        grace_ms,
+        min_drivers,
+        version_gap,
+        edition_ms,
+        reviewers,
+        founding_nodes,
+    } = parameters;
+    let [epoch, grace, edition] =
+        [epoch_ms, grace_ms, edition_ms].map(|ms| humantime::format_duration(Duration::from_millis(ms)));
     let t = committee_size / 3;
+    let editions = match parameters.has_editions() {
+        true => format!(
+            "Jobs run on editions, in which only new drivers count. Standard ones get one every {edition} at most."
+        ),
+        false => "There are no editions, so answers can be subtracted from one another down to single trips.".into(),
+    };
     format!(
         "Committees have {committee_size} seats, of which {t} may lie. The first are drawn when {founding_nodes} nodes have joined.\n\
          They are drawn again every {epoch}. A node may be away for {grace} before it counts as absent.\n\
          A published figure needs {min_drivers} drivers, and {version_gap} must contribute between two versions.\n\
-         Member groups that must approve a question that is not standard: {reviewers}."
+         Member groups that must approve a question that is not standard: {reviewers}.\n{editions}"
     )
 }
 

@@ -85,7 +85,7 @@ impl Command {
             let command = format!("{} --network {}", std::env::current_exe()?.display(), folder.display());
             output.say("\nThe network runs until Ctrl-C. In another terminal, try:");
             output.say(format!(
-                "  {command} query \"SELECT platform, count(*), avg(tip_cents) FROM trips GROUP BY platform\""
+                "  {command} query \"SELECT platform, count(*), avg(base_pay_cents) FROM trips GROUP BY platform\""
             ));
             output.say(format!("  {command} status"));
             web::show(&home, &self.pages, options).await?;

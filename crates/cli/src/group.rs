@@ -42,16 +42,8 @@ enum Act {
         /// The key that `ledgerline charter adopt` printed
         analyst: PublicKey,
     },
-    /// Sign for a held job, once `ledgerline review JOB` has satisfied you. The last signature needed admits it
+    /// Sign for a held job, once `ledgerline review JOB` has satisfied you. The last signature needed releases it
     Approve {
-        #[arg(value_parser = parse_job)]
-        job: JobId,
-        /// Sign for every question that differs from it only in its constants, now and later, whoever asks
-        #[arg(long)]
-        template: bool,
-    },
-    /// Take back for good this group's approval of a job's template
-    Retract {
         #[arg(value_parser = parse_job)]
         job: JobId,
     },
@@ -113,8 +105,7 @@ impl Command {
                 Act::VouchAnalyst { analyst } => {
                     admit_analyst(&client, &own, analyst).await.map(|()| "The analyst may now ask questions.".into())
                 }
-                Act::Approve { job, template } => review::approve(&client, &own, job, template, output).await,
-                Act::Retract { job } => review::retract(&client, &own, job).await,
+                Act::Approve { job } => review::approve(&client, &own, job, output).await,
                 Act::Revoke { subject } => revoke(&client, &own, subject).await,
                 Act::Admit { group, petition } => {
                     sign(&client, &own, Resolution::Admit(group), &petition, output).await

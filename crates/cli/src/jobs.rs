@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use clap::Args;
 use ledgerline_client::{Listed, Standing};
-use ledgerline_ledger::{Answer, Hold, JobId, Position, Rejection, Stage};
+use ledgerline_ledger::{Answer, JobId, Position, Rejection, Stage};
 use ledgerline_query::Question;
 use serde_json::json;
 
@@ -119,9 +119,8 @@ pub(crate) fn words(question: &Question) -> String {
 
 fn describe(standing: &Standing) -> (&'static str, Option<Position>, Option<String>) {
     match standing {
-        Standing::Open(Stage::Held(Hold::NewTrips)) => ("held", None, Some("it waits for new trips".into())),
-        Standing::Open(Stage::Held(Hold::Review)) => ("held", None, Some("it waits for review".into())),
-        Standing::Open(Stage::Waiting) => ("waiting", None, None),
+        Standing::Open(Stage::Held) => ("held", None, Some("it waits for review".into())),
+        Standing::Open(Stage::Waiting) => ("waiting", None, Some("it waits for new trips, or for an edition".into())),
         Standing::Open(Stage::Queued(version)) => ("queued", Some(version.position), None),
         Standing::Open(Stage::Running { version, .. }) => ("running", Some(version.position), None),
         Standing::Answered { version, answer: Answer::Published(_), .. } => ("done", Some(*version), None),

@@ -1,13 +1,11 @@
-//! `ledgerline review`, and a member group's `approve` and `retract`
+//! `ledgerline review`, and a member group's `approve`
 
 use std::time::Duration;
 
 use clap::Args;
 use ledgerline_client::{Brief, Client};
 use ledgerline_committee::SigningKey;
-use ledgerline_ledger::{Approval, Declaration, Entry, Hold, JobId, Jobs, Signed, Stage};
-use ledgerline_query::Plan;
-use ledgerline_sharing::Digest;
+use ledgerline_ledger::{Approval, Entry, JobId, Jobs, Signed, Stage};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -41,7 +39,7 @@ impl Show {
                 hear_of(&client, job).await;
             }
             let current = client.ready().await;
-            let waiting = current.state.jobs().open().iter().filter(|job| job.stage == Stage::Held(Hold::Review));
+            let waiting = current.state.jobs().open().iter().filter(|job| job.stage == Stage::Held);
             let jobs = self.job.map_or_else(|| waiting.map(|job| job.id).collect(), |job| vec![job]);
             client.briefs(&jobs, self.search).await
         };
@@ -83,11 +81,6 @@ fn show(brief: &Brief, output: Output) {
     if brief.more_similar > 0 {
         item(&format!("And {} more.", brief.more_similar));
     }
-    output.say(
-        "\nIts template. Approving that lets any analyst choose each `?`, as often as they like and with no wait for new \
-         trips.\nTwo such questions can often be subtracted down to one trip.",
-    );
-    brief.template.lines().for_each(item);
     output.say(format!("\nApprovals: {} of {needed}.", brief.approvers.len()));
     output.say(format!("To add yours: ledgerline group --key FILE approve {job}\n"));
 }
@@ -107,38 +100,20 @@ pub(crate) async fn approve(
     client: &Client,
     group: &SigningKey,
     job: JobId,
-    template: bool,
     output: Output,
 ) -> Result<String, Failure> {
-    let is_known = hear_of(client, job).await;
-    if !is_known && !template {
+    if !hear_of(client, job).await {
         return Err(not_held(job));
     }
-    let approval = if template { Approval::Template(template_of(client, job).await?) } else { Approval::Job(job) };
-    post(client, &Entry::Approval(Signed::new(client.network(), group, approval))).await?;
+    post(client, &Entry::Approval(Signed::new(client.network(), group, Approval(job)))).await?;
 
     let (current, needed) = (client.replica().current(), client.network().parameters().reviewers as usize);
     let (jobs, groups) = (current.state.jobs(), current.state.roster().groups().members(client.network()));
-    let held = jobs.get(&job).filter(|job| matches!(job.stage, Stage::Held(_)));
-    let signatures = held.map_or(needed, |job| jobs.approvers(job, &groups).len());
+    let held = jobs.get(&job).filter(|job| job.stage == Stage::Held);
+    let signatures = held.map_or(needed, |job| job.approvers(&groups).len());
     output.record(&json!({"job": job.to_string(), "signatures": signatures, "needed": needed, "held": held.is_some()}));
     Ok(match held {
         Some(_) => format!("Signatures: {signatures}, of the {needed} that are needed."),
-        None => "The job is held no longer.".into(),
+        None => "The job needs no more signatures.".into(),
     })
-}
-
-pub(crate) async fn retract(client: &Client, group: &SigningKey, job: JobId) -> Result<String, Failure> {
-    client.ready().await;
-    let retraction = Approval::Retraction(template_of(client, job).await?);
-    post(client, &Entry::Approval(Signed::new(client.network(), group, retraction))).await?;
-    Ok("This group no longer approves that template. Jobs that it has let through go on.".into())
-}
-
-/// It is worked out from the question, which is what the reviewer has read, and not taken from the request.
-async fn template_of(client: &Client, job: JobId) -> Result<Digest, Failure> {
-    let listed = client.jobs(1, |listed| listed.id == job).await.pop();
-    let question = listed.ok_or(Failure::BadInput(format!("the log has no job {job}")))?.question;
-    let plan = Plan::new(client.format(None).await.schema(), &question).map_err(Failure::bad_input)?;
-    Ok(Declaration::of(&plan).template)
 }

@@ -19,7 +19,7 @@ pub mod wire;
 
 pub use analyst::{
     Backlog, BadExhibit, Brief, Exhibit, Headway, Holdup, Listed, Precedents, Refused, Scope, Shown, Similar, Standing,
-    Weighed, excluded, explanation, held_because, weigh,
+    Weighed, excluded, explanation, held_because, offered_version, weigh,
 };
 pub use client::Client;
 pub use clock::{age, is_fresh, now_ms};

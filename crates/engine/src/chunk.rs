@@ -14,7 +14,7 @@ pub struct Run {
     pub rows: usize,
     /// A hash of the driver's pseudonym.
     pub driver: Digest,
-    /// In a sums test, whether they were saved by the version that gains are counted from. In a job, never.
+    /// Whether an earlier edition may have held them. They count in every figure, and in no test for enough drivers.
     pub is_old: bool,
 }
 

@@ -58,11 +58,6 @@ pub(crate) async fn are_all_zero(cx: &mut Context, values: &[Fp]) -> Result<bool
     Ok(open_is_zero(cx, &any).await?[0])
 }
 
-/// The power sum that is zero just if every driver's weight is, though weights may cancel in their plain sum.
-pub(crate) fn witness(total: &[Fp], sums: &Range<usize>) -> Fp {
-    total[sums.end - 1]
-}
-
 /// Where the home finds what a table's tests read.
 #[derive(Default)]
 pub(crate) struct Tests {

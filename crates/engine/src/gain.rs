@@ -1,4 +1,4 @@
-//! The sums test: whether every cell of a question has gained enough since an earlier version. `docs/privacy.md` proves
+//! The sums test: whether each platform and service that a question reads has gained enough in an edition. `docs/privacy.md` proves
 //! what follows from it. With k drivers needed, a cell passes if it is empty, or if
 //!
 //! 1. every column that the question reads, and every product of two that it sums, is above its least value in new trips of k
@@ -9,14 +9,14 @@
 
 use std::ops::Range;
 
-use ledgerline_committee::gadget::{Masks, WIDEST_SPLIT, is_negative, open_is_zero, power_sums_needed};
+use ledgerline_committee::gadget::{Masks, WIDEST_SPLIT, is_negative, is_zero, open_is_zero, power_sums_needed};
 use ledgerline_committee::{Context, Halt};
-use ledgerline_query::{Attribute, Expr, Filter, Grouping, Outputs, Products, Sums};
-use ledgerline_sharing::{Digest, Fp, Shares, vector};
+use ledgerline_query::{Attribute, Expr, Outputs, Sums};
+use ledgerline_sharing::{Digest, Field, Fp, Shares, vector};
 
 use crate::Chunk;
 use crate::circuit::{Circuit, Subject};
-use crate::enough::{are_all_zero, have_too_few};
+use crate::enough::have_too_few;
 use crate::evaluate::sum_rows;
 use crate::groups::{ByCell, Groups};
 use crate::pass::Pass;
@@ -24,8 +24,6 @@ use crate::prepare::Preparation;
 use crate::tally::Tallies;
 use crate::wire::Wire;
 
-/// A question that would take more checks of rule 1 fails, and so goes to review.
-const MAX_CHECKS: usize = 8192;
 /// Rule 2 is applied to buckets of drivers, of which there are this many for each driver needed. That takes a comparison for each
 /// bucket, and not for each driver. Two drivers in one bucket count as one, which errs on the safe side.
 const BUCKETS_A_DRIVER: usize = 6;
@@ -36,13 +34,18 @@ const BUCKETS_AT_ONCE: usize = 2048;
 pub(crate) struct GainRound {
     /// The first tallies, which are all that old rows add to.
     of_old: Tallies,
-    checks: Vec<Check>,
-    /// For each cell, where its count of all trips lies, and those of new trips by bucket.
-    cells: Vec<(usize, Range<usize>)>,
+    cells: Vec<Cell>,
     drivers: usize,
     /// Of any count.
     bits: u32,
-    may_pass: bool,
+}
+
+struct Cell {
+    /// Where its count of all trips lies.
+    count: usize,
+    /// Where those of new trips by bucket do.
+    buckets: Range<usize>,
+    checks: Vec<Check>,
 }
 
 /// Rule 1, for one cell and one product of two factors. The first factor of all is 1, so columns and trips are such products.
@@ -58,75 +61,54 @@ struct Totals {
     chosen: Wire,
     /// 1, and then how far each column is above its least value.
     factors: Vec<Wire>,
-    /// By cell, and then with no key.
-    groupings: [(Groups, ByCell); 2],
+    groups: Groups,
+    by_cell: ByCell,
 }
 
 impl Totals {
-    fn new(tallies: &mut Tallies, sums: &Sums, cells: &Grouping) -> Self {
-        let chosen = tallies.circuit.filter(&sums.filter);
+    fn new(tallies: &mut Tallies, sums: &Sums) -> Self {
+        let (chosen, cells) =
+            (tallies.circuit.filter(&sums.filter), Sums::cells(tallies.circuit.subject.format.schema()));
         let excess = |&column: &Attribute| {
             let (least, most) = column.range().into_inner();
             tallies.circuit.number(&Expr::Column(column, most)).value - &Wire::constant(least.into())
         };
         let factors = Vec::from_iter([Wire::present()].into_iter().chain(sums.columns.iter().map(excess)));
-        let groupings = [cells, &Grouping::default()].map(|grouping| {
-            let groups = Groups::new(tallies, grouping);
-            let totals = groups.sums(tallies, &chosen, &factors);
-            (groups, totals)
-        });
-        Self { chosen, factors, groupings }
+        let groups = Groups::new(tallies, &cells);
+        Self { by_cell: groups.sums(tallies, &chosen, &factors), chosen, factors, groups }
     }
 }
 
-/// The pairs of factors that are checked in each cell, and those that are checked over all cells together.
-fn pairs(sums: &Sums) -> [Vec<[usize; 2]>; 2] {
+/// The pairs of factors that are checked in each cell.
+fn pairs(sums: &Sums) -> impl Iterator<Item = [usize; 2]> {
     let factors = 1 + sums.columns.len();
-    let columns = (0..factors).map(|factor| [0, factor]);
-    let products = (1..factors).flat_map(|first| (first + 1..factors).map(move |second| [first, second]));
-    match sums.products {
-        Products::Nowhere => [columns.collect(), Vec::new()],
-        Products::Overall => [columns.collect(), products.collect()],
-        Products::ByCell => [columns.chain(products).collect(), Vec::new()],
-    }
-}
-
-fn is_testable(sums: &Sums) -> bool {
-    let cells = sums.cells().keys().iter().fold(1, |cells: usize, key| cells.saturating_mul(key.levels.len()));
-    cells.saturating_mul(pairs(sums)[0].len()) <= MAX_CHECKS
+    let products = (1..factors).flat_map(move |first| (first + 1..factors).map(move |second| [first, second]));
+    (0..factors).map(|factor| [0, factor]).chain(products.filter(|_| sums.has_products))
 }
 
 impl GainRound {
-    pub fn new(trips: Subject, sums: Option<&Sums>, drivers: usize, rows: u64) -> (Pass, Self) {
-        let nothing =
-            Sums { filter: Filter::EVERYTHING, groupings: Vec::new(), columns: [].into(), products: Products::Nowhere };
-        let testable = sums.filter(|sums| is_testable(sums));
-        let sums = testable.unwrap_or(&nothing);
-        let grouping = sums.cells();
-
+    pub fn new(trips: Subject, sums: &Sums, drivers: usize, rows: u64) -> (Pass, Self) {
         let [mut of_old, mut tallies] =
             [(); 2].map(|()| Tallies::new(Circuit::new(trips.clone()), power_sums_needed(drivers)));
-        Totals::new(&mut of_old, sums, &grouping);
-        let Totals { chosen, factors, groupings } = Totals::new(&mut tallies, sums, &grouping);
-        let mut checks = Vec::new();
-        for ((groups, totals), pairs) in groupings.iter().zip(pairs(sums)) {
-            for pair @ [first, second] in pairs {
-                let product = tallies.circuit.times(&chosen, &factors[first]);
-                let product = tallies.circuit.times(&product, &factors[second]);
-                let cells = groups.drivers(&mut tallies, &product).into_iter().zip(totals);
-                checks.extend(cells.map(|(drivers, all)| Check { totals: pair.map(|it| all.start + it), drivers }));
+        Totals::new(&mut of_old, sums);
+        let Totals { chosen, factors, groups, by_cell } = Totals::new(&mut tallies, sums);
+        let buckets = groups.buckets(&mut tallies, &chosen, BUCKETS_A_DRIVER * drivers);
+        let cell = |(totals, buckets): (&Range<usize>, _)| Cell { count: totals.start, buckets, checks: Vec::new() };
+        let mut cells = Vec::from_iter(by_cell.iter().zip(buckets).map(cell));
+        for pair @ [first, second] in pairs(sums) {
+            let product = tallies.circuit.times(&chosen, &factors[first]);
+            let product = tallies.circuit.times(&product, &factors[second]);
+            for (cell, drivers) in cells.iter_mut().zip(groups.drivers(&mut tallies, &product)) {
+                cell.checks.push(Check { totals: pair.map(|factor| cell.count + factor), drivers });
             }
         }
-        let (groups, totals) = &groupings[0];
-        let buckets = groups.buckets(&mut tallies, &chosen, BUCKETS_A_DRIVER * drivers);
-        let cells = totals.iter().map(|totals| totals.start).zip(buckets).collect();
         let bits = rows.max(Sums::TRIPS_A_DRIVER * (BUCKETS_A_DRIVER * drivers) as u64).ilog2() + 1;
-        let round = Self { of_old, checks, cells, drivers, bits, may_pass: testable.is_some() };
-        (Pass::new(Preparation::new(trips, None).into(), tallies), round)
+        (Pass::new(Preparation::new(trips, None).into(), tallies), Self { of_old, cells, drivers, bits })
     }
 
+    /// If one cell has trips.
     pub fn masks(&self) -> usize {
-        self.checks.len()
+        self.cells[0].checks.len()
     }
 
     /// A partition's part, on a chunk that has no new row.
@@ -135,30 +117,32 @@ impl GainRound {
         Ok(Shares::concat([totals, Shares::zeros(sums - self.of_old.len)]))
     }
 
-    /// Opens whether rule 1 holds everywhere. Only then does it open which cells are empty, and whether rule 2 holds in the rest.
+    /// Opens which cells are empty, and which of the rest fall short, but not by which rule or in which column.
     pub async fn conclude(&self, cx: &mut Context, total: &[Fp], masks: &mut Masks) -> Result<Outputs, Halt> {
-        if !(self.may_pass && self.have_new_drivers(cx, total, masks).await?) {
-            return Ok(Outputs::Gain { is_enough: false, occupied: Vec::new() });
-        }
-        let empty = open_is_zero(cx, &Shares::from_iter(self.cells.iter().map(|(count, _)| total[*count]))).await?;
-        let occupied = Vec::from_iter((0..).zip(empty).filter(|(_, empty)| !empty).map(|(cell, _)| cell));
-        let mut short = Shares::zeros(1);
-        for cells in occupied.chunks(BUCKETS_AT_ONCE.div_ceil(BUCKETS_A_DRIVER * self.drivers)) {
-            let buckets = Shares::concat(cells.iter().map(|&cell: &u32| &total[self.cells[cell as usize].1.clone()]));
+        let empty = open_is_zero(cx, &Shares::from_iter(self.cells.iter().map(|cell| total[cell.count]))).await?;
+        let occupied = Vec::from_iter((0..).zip(&self.cells).zip(empty).filter(|(_, empty)| !empty).map(|it| it.0));
+        let mut short = Vec::new();
+        for some in occupied.chunks(BUCKETS_AT_ONCE.div_ceil(BUCKETS_A_DRIVER * self.drivers)) {
+            let (numbers, cells): (Vec<u32>, Vec<&Cell>) = some.iter().copied().unzip();
+            let buckets = Shares::concat(cells.iter().map(|cell| &total[cell.buckets.clone()]));
             let lacking = self.lack_new_trips(cx, buckets, masks).await?;
-            short = short + &Shares::from(vector::sum_runs(&lacking, &[cells.len()]));
+            let failures = lacking + &Self::failed_checks(cx, total, &cells, masks).await?;
+            short.extend(numbers.into_iter().zip(open_is_zero(cx, &failures).await?).filter(|it| !it.1).map(|it| it.0));
         }
-        Ok(Outputs::Gain { is_enough: open_is_zero(cx, &short).await?[0], occupied })
+        Ok(Outputs::Short(short))
     }
 
-    /// A check fails if its determinant is zero and neither of its totals is. One random sum shows whether any has.
-    async fn have_new_drivers(&self, cx: &mut Context, total: &[Fp], masks: &mut Masks) -> Result<bool, Halt> {
-        let drivers = Vec::from_iter(self.checks.iter().map(|check| check.drivers.clone()));
+    /// Shares of how many checks of rule 1 fail in each of some cells: those with too few drivers, and no total that is zero.
+    async fn failed_checks(cx: &mut Context, total: &[Fp], cells: &[&Cell], masks: &mut Masks) -> Result<Shares, Halt> {
+        let checks = || cells.iter().flat_map(|cell| &cell.checks);
+        let drivers = Vec::from_iter(checks().map(|check| check.drivers.clone()));
+        masks.top_up(cx, 2 * drivers.len()).await?;
         let too_few = have_too_few(cx, total, &drivers, masks).await?;
-        let [first, second] = [0, 1].map(|side| Shares::from_iter(self.checks.iter().map(|it| total[it.totals[side]])));
-        let at_stake = cx.times(&first, &second).await?;
+        let [first, second] = [0, 1].map(|side| Shares::from_iter(checks().map(|check| total[check.totals[side]])));
+        let both = cx.times(&first, &second).await?;
+        let at_stake = Shares::constant(Fp::ONE, both.len()) - &is_zero(cx, &both, masks).await?;
         let failures = cx.times(&at_stake, &too_few).await?;
-        are_all_zero(cx, &failures).await
+        Ok(vector::sum_runs(&failures, &Vec::from_iter(cells.iter().map(|cell| cell.checks.len()))).into())
     }
 
     /// Shares of whether each of some cells fails rule 2, given all their buckets.

@@ -42,7 +42,7 @@ impl Groups {
         self.by_lane(tallies, chosen, |tallies, weight| tallies.sums(&self.axis, weight, values.to_vec()))
     }
 
-    /// Takes the power sums of the drivers of each cell's chosen rows. The first of them counts the rows.
+    /// Takes the power sums of the drivers of each cell's chosen rows that are new.
     pub fn drivers(&self, tallies: &mut Tallies, chosen: &Wire) -> ByCell {
         self.by_lane(tallies, chosen, |tallies, weight| tallies.drivers(&self.axis, weight))
     }

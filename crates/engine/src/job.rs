@@ -94,9 +94,9 @@ impl Job {
         metered(FOR_CIRCUITS, || Self::checked(format, plan, terms, None).inspect(|job| _ = job.limit()))
     }
 
-    /// The sums test of a plan: whether its cells have gained the trips of so many drivers. If the plan is no standard
-    /// question about sums, it fails.
+    /// The sums test of a standard question about sums: whether its cells have gained the trips of so many drivers.
     pub fn sums_test(format: Arc<Format>, plan: Plan, terms: Terms, drivers: usize) -> Result<Self, Refusal> {
+        matches!(plan.class(), Class::Sums(_)).then_some(()).ok_or(Refusal::ForeignOutputs)?;
         metered(FOR_CIRCUITS, || Self::checked(format, plan, terms, Some(drivers)).inspect(|job| _ = job.limit()))
     }
 
@@ -145,7 +145,7 @@ impl Job {
         let (pass, home) = match (&self.query, self.plan.analysis()) {
             _ if let Some(drivers) = self.gain => {
                 (*progress == Progress::default()).then_some(()).ok_or(ForeignProgress)?;
-                let sums = if let Class::Sums(sums) = self.plan.class() { Some(sums) } else { None };
+                let Class::Sums(sums) = self.plan.class() else { return Err(ForeignProgress) };
                 let (pass, home) = GainRound::new(self.trips(), sums, drivers, self.terms.rows);
                 (pass, Home::Gain(home.into()))
             }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_committee::{Context, Halt};
+use ledgerline_query::PRESENT;
 use ledgerline_sharing::{Digest, Shares};
 
 use crate::chunk::Left;
@@ -28,9 +29,12 @@ impl Circuit {
     pub fn columns<'a>(&'a self, wires: impl Iterator<Item = &'a Wire>) -> BTreeSet<usize> {
         let in_gates = self.gates.iter().flat_map(|gate| &gate.terms).flat_map(|(a, b)| [a, b]);
         let sources = in_gates.chain(self.packs.iter().map(|pack| &pack.of)).chain(wires).flat_map(Wire::terms);
-        sources
-            .filter_map(|(source, _)| if let Source::Stored(column) = source { Some(column) } else { None })
-            .collect()
+        let column = |(source, _)| match source {
+            Source::Stored(column) => Some(column),
+            Source::New => Some(PRESENT),
+            _ => None,
+        };
+        sources.filter_map(column).collect()
     }
 }
 

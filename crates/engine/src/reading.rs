@@ -10,6 +10,7 @@ use crate::binary::two_to;
 use crate::circuit::{Circuit, Subject};
 use crate::ladder::Ladder;
 use crate::prepare::Preparation;
+use crate::rollup::Rollup;
 use crate::wire::Wire;
 
 /// A sum that could wrap is taken in two places, of which the low one has this many bits.
@@ -71,15 +72,18 @@ impl Reading {
         }));
         it.lasting = if quantiles.iter().any(Option::is_some) { it.columns.len() } else { 0 };
 
+        // Trips that are old are left out of the power sums by their runs.
+        let tested = table.subquery.as_ref().map(|subquery| it.circuit.times(&chosen, &Rollup::new_trips(subquery)));
+        let tested = tested.unwrap_or_else(|| chosen.clone());
         let measure = |(measure, quantile): (&Measure, Option<Read>)| match measure {
             Measure::Sum(of) => it.sum(of, rows),
             Measure::Products(both) => it.products(both, rows),
-            Measure::Enough(among) => Read::Enough(it.weight(&chosen, among)),
+            Measure::Enough(among) => Read::Enough(it.weight(&tested, among)),
             Measure::Drivers(among) => Read::Drivers(it.filter(among)),
             _ => quantile.unwrap_or(Read::Derived),
         };
         let measures = table.measures.iter().zip(quantiles).map(measure).collect();
-        let guard = it.weight(&chosen, &table.guard);
+        let guard = it.weight(&tested, &table.guard);
         Self { chosen: it.export(&chosen), guard, measures, levels, preparation: preparation.into() }
     }
 

@@ -11,7 +11,7 @@ use ledgerline_query::{Expr, LIMB_BITS, Outputs, Regression, Scores};
 use ledgerline_sharing::{Fp, Shares};
 
 use crate::circuit::{Circuit, Number, Subject};
-use crate::enough::{are_all_zero, have_enough, have_too_few, witness};
+use crate::enough::{are_all_zero, have_enough, have_too_few};
 use crate::exact::{CrossProducts, triangle};
 use crate::groups::{ByCell, Groups};
 use crate::pass::Pass;
@@ -26,6 +26,8 @@ use crate::{Conclusion, Progress, Terms};
 pub(crate) struct RegressionRound {
     /// The cells that are tested: those of all groupings, one after another.
     drivers: ByCell,
+    /// Where their counts of trips lie. The power sums leave old trips out, and so cannot tell.
+    counts: Vec<usize>,
     /// Their sums.
     sums: ByCell,
     products: Products,
@@ -33,7 +35,7 @@ pub(crate) struct RegressionRound {
     levels: Option<Levels>,
 }
 
-/// What the tests of a regression's cells come to. A cell is *thin* if it has trips, and too few drivers.
+/// What the tests of a regression's cells come to. A cell is *thin* if it has trips, and too few drivers with new ones.
 enum Tested {
     /// These are thin, and would have to be published.
     Refused(Vec<u32>),
@@ -123,12 +125,13 @@ impl RegressionRound {
             groups.iter().flat_map(|(groups, summed)| summed_levels(groups, *summed)).flatten().cloned().collect();
         let all = (&regression.numbers[..], &triangle(regression.numbers.len())[..]);
         let (products, numbers, by_level) = Products::new(&mut tallies, &chosen, all, levels, terms.rows);
-        let mut round = Self { drivers: Vec::new(), sums: Vec::new(), products, levels: None };
+        let mut round = Self { drivers: Vec::new(), counts: Vec::new(), sums: Vec::new(), products, levels: None };
         let circuit = &mut tallies.circuit;
         circuit.is_too_wide |= !regression.numbers.iter().all(|number| fits(circuit.bounds(number).summed(terms.rows)));
         let mut by_level = (0..).map(|level| by_level.entry(level));
         for (groups, summed) in groups {
             round.drivers.extend(groups.drivers(&mut tallies, &chosen));
+            round.counts.extend(groups.sums(&mut tallies, &chosen, &[Wire::present()]).iter().map(|count| count.start));
             // The numbers are zero on the other rows already.
             match summed_levels(&groups, summed) {
                 Some(levels) => round.sums.extend(by_level.by_ref().take(levels.len())),
@@ -137,7 +140,7 @@ impl RegressionRound {
         }
         let mut pass = Pass::new(preparation.into(), tallies);
         let place = |(cell, number): (usize, Option<usize>)| {
-            number.map_or(round.drivers[cell].start, |at| round.sums[cell].start + at)
+            number.map_or(round.counts[cell], |at| round.sums[cell].start + at)
         };
         round.levels = Levels::new(&mut pass, circuits(), regression, place, terms.rows);
         (pass, round)
@@ -149,7 +152,10 @@ impl RegressionRound {
         let chosen = tallies.circuit.filter(&scores.filter);
         let all = (&scores.numbers[..], &triangle(scores.numbers.len())[..]);
         let (products, ..) = Products::new(&mut tallies, &chosen, all, Vec::new(), terms.rows);
-        (Pass::new(preparation.into(), tallies), Self { drivers: Vec::new(), sums: Vec::new(), products, levels: None })
+        (
+            Pass::new(preparation.into(), tallies),
+            Self { drivers: Vec::new(), counts: Vec::new(), sums: Vec::new(), products, levels: None },
+        )
     }
 
     pub fn masks(&self) -> usize {
@@ -173,7 +179,7 @@ impl RegressionRound {
         let levels = self.levels.as_ref().filter(|_| regression.absorbs_drivers || is_any_thin);
         let is_secret = |cell: usize| levels.is_some() && absorbed[cell];
         let shown = (0..self.sums.len()).filter(|&cell| !is_secret(cell));
-        let plain = shown.flat_map(|cell| [self.drivers[cell].start].into_iter().chain(self.sums[cell].clone()));
+        let plain = shown.flat_map(|cell| [self.counts[cell]].into_iter().chain(self.sums[cell].clone()));
         let plain: Shares = plain.map(|at| total[at]).collect();
         let cross = self.products.carried(cx, total, masks).await?;
         let between = match levels {
@@ -209,7 +215,7 @@ impl RegressionRound {
             return Ok(Tested::Passed { is_any_thin: false });
         }
         let too_few = have_too_few(cx, total, cells, masks).await?;
-        let thin = cx.times(&too_few, &Shares::from_iter(cells.iter().map(|sums| witness(total, sums)))).await?;
+        let thin = cx.times(&too_few, &Shares::from_iter(self.counts[1..].iter().map(|&at| total[at]))).await?;
         let (secret, named): (Vec<_>, Vec<_>) = (1..self.drivers.len()).partition(|&cell| may_be_secret(cell));
         let of = |cells: &[usize]| Shares::from_iter(cells.iter().map(|cell| thin[cell - 1]));
         let passes = if named.is_empty() { Vec::new() } else { open_is_zero(cx, &of(&named)).await? };

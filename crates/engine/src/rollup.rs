@@ -15,7 +15,7 @@ use ledgerline_sharing::{Field, Fp, Product, Runs, Shares, vector};
 
 use crate::circuit::{Circuit, Subject};
 use crate::values::{Rows, Values};
-use crate::wire::Wire;
+use crate::wire::{Source, Wire};
 use crate::{Chunk, Portion, Run};
 
 /// For each slot and each cell of a grouping, some sums over the driver's rows there.
@@ -38,10 +38,17 @@ impl Rollup {
         Self { circuit, by_city, lanes, sums, subject }
     }
 
+    /// After a subquery's own sums comes the count of [new trips](Self::new_trips).
     pub fn of(trips: Subject, Subquery { filter, by_city, grouping, sums }: &Subquery) -> Self {
         let mut circuit = Circuit::new(trips);
-        let (chosen, sums) = (circuit.filter(filter), sums.iter().map(|sum| circuit.number(sum).value).collect());
+        let chosen = circuit.filter(filter);
+        let sums = sums.iter().map(|sum| circuit.number(sum).value).chain([Wire::of(Source::New)]).collect();
         Self::new(circuit, &chosen, *by_city, grouping.clone(), sums)
+    }
+
+    /// On the rows of a subquery, how many new trips each has. A row may have old ones too, so its run cannot tell.
+    pub fn new_trips(subquery: &Subquery) -> Wire {
+        Wire::of(Source::Stored(1 + subquery.sums.len()))
     }
 
     /// Whether it makes a product for each sum of each lane of each run.
@@ -63,7 +70,8 @@ impl Rollup {
     pub fn frame(&self, chunk: &Chunk) -> Chunk {
         let (drivers, lanes) = (self.drivers(chunk), self.lanes.len());
         let slots = || drivers.iter().flat_map(|(runs, slots)| (0..*slots).map(move |slot| (runs, *slots, slot)));
-        let runs = Vec::from_iter(slots().map(|(runs, ..)| Run { rows: lanes, ..chunk.runs[runs.start] }));
+        let runs =
+            Vec::from_iter(slots().map(|(runs, ..)| Run { rows: lanes, is_old: false, ..chunk.runs[runs.start] }));
         let city = |(&city, by_run): (&usize, &Shares)| {
             let own = |(runs, slots, slot): (&Range<usize>, _, _)| {
                 if runs.len() == slots { by_run[runs.start + slot] } else { Fp::from(slot == city) }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use ledgerline_committee::gadget::{Masks, Place};
 use ledgerline_committee::{Context, Halt};
+use ledgerline_query::PRESENT;
 use ledgerline_sharing::{Factor, Field, Fp, Product, Runs, Shares, vector};
 
 use crate::Chunk;
@@ -102,6 +103,10 @@ impl<'a> Values<'a> {
             Source::Kept(column) => Column::Borrowed(&kept[column]),
             Source::Cells(set) => chunk.cells.iter().map(|&cell| Fp::from(self.circuit.cell_sets[set][cell])).collect(),
             Source::Cities(set) => self.spread(&self.in_set(set)).into(),
+            Source::New => {
+                let is_new = Vec::from_iter(chunk.runs.iter().map(|run| Fp::from(!run.is_old)));
+                vector::times(&chunk.columns[&PRESENT], &self.spread(&is_new)).into()
+            }
         };
         let (mut columns, weights): (Vec<_>, Vec<_>) = wire.terms().map(|(of, weight)| (source(of), weight)).unzip();
         match weights[..] {

@@ -25,6 +25,8 @@ pub(crate) enum Source {
     Kept(usize),
     /// 1 if the row's logbook is in one of the circuit's sets.
     Cities(usize),
+    /// 1 if the row is present, and its run is not old.
+    New,
 }
 
 /// A column of a [`Place`].

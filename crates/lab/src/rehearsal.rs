@@ -113,7 +113,7 @@ impl Rehearsal {
         Job::new(self.format.clone(), plan, Terms { min_drivers: self.min_drivers, rows, seed })
     }
 
-    /// Makes all the trips so far old ones, for a [sums test](Self::sums_test). No other job may follow.
+    /// Makes all the trips so far old ones, as an edition does.
     pub fn age(&mut self) {
         self.runs.iter_mut().for_each(|(run, _)| run.is_old = true);
     }

@@ -23,6 +23,8 @@ pub struct Parameters {
     pub min_drivers: u32,
     /// How many distinct drivers must contribute between two versions that differ.
     pub version_gap: u32,
+    /// The least time between two common editions, where there are [any](Self::has_editions).
+    pub edition_ms: u64,
     /// How many member groups must sign for a question that is not standard. With none, every question is let through.
     pub reviewers: u32,
     /// The roster is fixed for the first draw when it has this many nodes.
@@ -78,6 +80,11 @@ pub enum CharterError {
 }
 
 impl Parameters {
+    /// Whether jobs run on editions, in which only new drivers count. Without review, one question could read any trip anyway.
+    pub fn has_editions(&self) -> bool {
+        self.reviewers > 0 && self.version_gap > 0
+    }
+
     /// Checks that a network can run on these numbers.
     pub fn check(&self) -> Result<(), CharterError> {
         let committee = self.committee_size;

@@ -110,7 +110,7 @@ pub enum Entry {
     Resolution(Resolved),
     /// A driver, or a majority of the groups, leaves some uploads out of later versions.
     Exclusion(Exclusion),
-    /// A member group signs for a held job, or for a template.
+    /// A member group signs for a held job.
     Approval(Signed<Approval>),
 }
 
@@ -178,7 +178,7 @@ pub enum Rejection {
     HolderLeftOut,
     #[error("the request's time is more than an hour from the log's; check the clock")]
     Expired,
-    #[error("{0} is not the version of an earlier job")]
+    #[error("{0} is not the version of an earlier job, or is an edition that an approved job had to itself")]
     UnknownVersion(Position),
     #[error("the analyst already has too many jobs that are not finished")]
     TooManyJobs,
@@ -202,8 +202,8 @@ pub enum Rejection {
     NotLost,
     #[error(transparent)]
     Barred(Abort),
-    #[error("the member group has retracted its approval of that template for good")]
-    Retracted,
+    #[error("only a standard question may name a version; one that is approved gets an edition of its own")]
+    NotStandard,
 }
 
 impl Rejection {

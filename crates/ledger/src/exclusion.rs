@@ -162,6 +162,8 @@ pub struct Exclusions {
     need_erased: Ranges,
     /// The versions that may hold lost batches.
     need_lost: Ranges,
+    /// The position at which the last one took effect.
+    changed: Position,
 }
 
 impl Exclusions {
@@ -185,6 +187,11 @@ impl Exclusions {
         self.withdrawals(driver).any(|removal| removal.saved.contains(&saved))
     }
 
+    /// Whether a version leaves out anything that a driver has withdrawn. Its later trips may be those very ones, sent again.
+    pub fn has_withdrawn(&self, version: Position, driver: &PublicKey) -> bool {
+        self.withdrawals(driver).any(|removal| removal.effective.is_some_and(|effective| effective <= version))
+    }
+
     /// Whether the committee of some tenure is given zeros in place of an upload. This is fixed when it is drawn.
     pub fn is_erased(&self, tenure: u64, driver: &PublicKey, saved: Position) -> bool {
         self.removals(driver).any(|it| it.erased.is_some_and(|first| first <= tenure) && it.saved.contains(&saved))
@@ -201,7 +208,7 @@ impl Exclusions {
     }
 
     /// Why a job cannot run on a version, if it cannot.
-    pub(crate) fn bars(&self, version: Position, without_lost: bool) -> Option<Abort> {
+    pub fn bars(&self, version: Position, without_lost: bool) -> Option<Abort> {
         if self.need_erased.contains(version.0) {
             Some(Abort::Erased)
         } else if self.need_lost.contains(version.0) {
@@ -209,6 +216,10 @@ impl Exclusions {
         } else {
             (!without_lost && self.losses.first().is_some_and(|loss| loss.0 <= version)).then_some(Abort::Incomplete)
         }
+    }
+
+    pub(crate) fn changed(&self) -> Position {
+        self.changed
     }
 
     fn removals(&self, driver: &PublicKey) -> impl Iterator<Item = &Removal> {
@@ -245,6 +256,7 @@ impl Exclusions {
     pub(crate) fn lose(&mut self, at: Position, partition: PartitionId, batches: Ranges, first_saved: Position) {
         self.losses.push((at, partition, batches));
         self.need_lost.insert(first_saved.0..at.0);
+        self.changed = at;
     }
 
     /// Takes note of an upload by a driver who is among the [pending](Self::pending).
@@ -260,6 +272,7 @@ impl Exclusions {
         if self.pending.len() >= gap || now.time_ms >= self.pending_since_ms.saturating_add(LONGEST_WAIT_MS) {
             for driver in std::mem::take(&mut self.pending) {
                 self.drivers.get_mut(&driver).into_iter().flatten().for_each(|it| _ = it.effective.get_or_insert(at));
+                self.changed = at;
             }
         }
     }

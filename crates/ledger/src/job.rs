@@ -6,12 +6,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 
-use crate::review::{Reviewers, Templates};
-use crate::sums::{Step, SumsLine, Tested};
-use crate::version::Versions;
+use crate::review::Reviewers;
+use crate::sums::{SumsTests, Testing};
+use crate::version::{Issue, Queue, Versions};
 use crate::{
-    Abort, Accounts, Approval, Class, JobId, JobRequest, Lane, Milestone, Moment, PartitionId, Position, Rejection,
-    Signed, Version,
+    Abort, Accounts, Approval, Declaration, JobId, JobRequest, Lane, Milestone, Moment, Parameters, PartitionId,
+    Position, Rejection, Signed, Version,
 };
 
 /// How far a request's time may be from the log's. A job is remembered for as long, and so cannot be replayed.
@@ -29,26 +29,17 @@ const MAX_MILESTONE_BYTES: usize = 1 << 20;
 /// far beyond what a job needs: a median over 730,000 trips a partition is charged for two minutes.
 const LEAST_RUN_MS: u64 = 4 * 3_600_000;
 
-/// How long a job is held before the log refuses it.
+/// How long a job waits for review and for a version, together, before the log refuses it.
 const LONGEST_HOLD_MS: u64 = 30 * 86_400_000;
-
-/// What a job is held for. Enough approvals end either.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Hold {
-    /// Its cells must gain enough new trips to pass the sums test.
-    NewTrips,
-    /// Member groups must sign for it.
-    Review,
-}
 
 /// How far an open job has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Stage {
-    /// It may not run yet.
-    Held(Hold),
-    /// Too few drivers have contributed since the last version.
+    /// Member groups must sign for it.
+    Held,
+    /// No version may be made for it yet.
     Waiting,
-    /// Admitted at this version, but its [`Lane`] is full.
+    /// Admitted at this version, but its [`Lane`] is full, or it has yet to pass the sums test.
     Queued(Version),
     /// Being worked on.
     Running {
@@ -63,7 +54,7 @@ impl Stage {
     /// The job's version, once it is admitted.
     pub fn version(self) -> Option<Version> {
         match self {
-            Self::Held(_) | Self::Waiting => None,
+            Self::Held | Self::Waiting => None,
             Self::Queued(version) | Self::Running { version, .. } => Some(version),
         }
     }
@@ -84,14 +75,13 @@ pub struct Job {
     pub stage: Stage,
     /// The [`Milestone::progress`] after each of its first rounds.
     pub milestones: Vec<Arc<Vec<u8>>>,
-    /// When the log will refuse it. The clock runs while it is held, and afresh once it begins, so a queue costs it nothing.
+    /// When the log will refuse it. The clock runs until it is admitted, and afresh once it or its test begins, so a queue costs it nothing.
     pub deadline_ms: Option<u64>,
-    /// Set if this is the sums test of a held job: the version since which that one's cells must have gained.
-    pub tests_gain_since: Option<Position>,
-    /// The member groups that have signed for this very job.
+    /// Whether this is only the sums test of another, which is queued.
+    pub is_test: bool,
+    /// The member groups that have signed for it.
     pub(crate) approvals: BTreeSet<PublicKey>,
-    pub(crate) tested: Option<Tested>,
-    pub(crate) asked_ms: u64,
+    pub(crate) testing: Testing,
     /// Why it can no longer have an outcome. Nobody works on it then, and it only waits for [`crate::Entry::Abort`].
     pub(crate) aborted: Option<Abort>,
     pub(crate) charge_ms: u64,
@@ -103,9 +93,38 @@ impl Job {
         Lane::of(self.request.weight)
     }
 
+    /// Whether it is admitted, and may not begin until it has passed the sums test.
+    pub fn awaits_test(&self) -> bool {
+        matches!(self.testing, Testing::Due | Testing::Begun)
+    }
+
+    /// Those of some member groups that have signed for it.
+    pub fn approvers(&self, groups: &BTreeSet<PublicKey>) -> Vec<PublicKey> {
+        self.approvals.intersection(groups).copied().collect()
+    }
+
+    fn is_standard(&self) -> bool {
+        self.request.declaration != Declaration::Review
+    }
+
+    fn waits(&self) -> bool {
+        self.stage == Stage::Waiting && self.aborted.is_none()
+    }
+
+    fn admit(&mut self, version: Version) {
+        (self.stage, self.deadline_ms) = (Stage::Queued(version), None);
+        if self.request.declaration == Declaration::Sums && version.since.is_some() {
+            self.testing = Testing::Due;
+        }
+    }
+
     /// Why the log should refuse it now, if it should.
     fn abort(&self, now: Moment) -> Option<Abort> {
-        let late = if let Stage::Held(_) = self.stage { Abort::Unapproved } else { Abort::Overdue };
+        let late = match self.stage {
+            Stage::Held => Abort::Unapproved,
+            Stage::Waiting => Abort::NoNewTrips,
+            Stage::Queued(_) | Stage::Running { .. } => Abort::Overdue,
+        };
         self.aborted.or(self.deadline_ms.filter(|&deadline| now.time_ms >= deadline).map(|_| late))
     }
 }
@@ -117,9 +136,22 @@ pub struct Finished {
     pub id: JobId,
     /// The version that it was admitted at, if it was.
     pub version: Option<Position>,
+    /// That version's [`Version::since`].
+    pub since: Option<Position>,
     /// The index of its end in the public history.
     pub record: u64,
     made_ms: u64,
+}
+
+/// What a job that is [waiting](Stage::Waiting) waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Wait {
+    /// How many more drivers must contribute.
+    pub lacking: usize,
+    /// When anybody last did, in Unix time.
+    pub contributed_ms: u64,
+    /// About when its edition is due, if they have by then.
+    pub due_ms: u64,
 }
 
 /// The open jobs, the recent ones, and the versions.
@@ -128,8 +160,7 @@ pub struct Jobs {
     open: Vec<Job>,
     finished: VecDeque<Finished>,
     versions: Versions,
-    templates: Templates,
-    sums: SumsLine,
+    sums: SumsTests,
     accounts: Accounts,
 }
 
@@ -138,10 +169,10 @@ pub struct Jobs {
 pub(crate) struct Present {
     /// The version that would be made now.
     pub version: Version,
-    /// The last that was made, unless some of its trips are gone.
-    pub last_version: Option<Version>,
+    /// The position at which the last exclusion took effect.
+    pub excluded: Position,
     pub partitions: usize,
-    pub gap: usize,
+    pub parameters: Parameters,
     pub time_ms: u64,
 }
 
@@ -153,9 +184,11 @@ impl Jobs {
 
     /// Those that are running, and any sums test, each with its version and its home.
     pub fn under_way(&self) -> impl Iterator<Item = (&Job, Version, PartitionId)> {
-        self.open.iter().chain(self.sums.test()).filter(|job| job.aborted.is_none()).filter_map(|job| match job.stage {
-            Stage::Running { version, home } => Some((job, version, home)),
-            Stage::Held(_) | Stage::Waiting | Stage::Queued(_) => None,
+        self.open.iter().chain(self.sums.running()).filter(|job| job.aborted.is_none()).filter_map(|job| {
+            match job.stage {
+                Stage::Running { version, home } => Some((job, version, home)),
+                Stage::Held | Stage::Waiting | Stage::Queued(_) => None,
+            }
         })
     }
 
@@ -175,32 +208,41 @@ impl Jobs {
         self.finished.iter().rev().find(|job| job.id == *id)
     }
 
-    /// The version at a position, if one was made there, or on both sides of it with no batch between.
+    /// The version at a position, if one was made there, or on both sides of it with no batch between. An approved job's edition is
+    /// never among them.
     pub fn version(&self, position: Position) -> Option<Version> {
         self.versions.get(position)
     }
 
-    /// The last version made.
+    /// The last version that can be named.
     pub fn last_version(&self) -> Option<Version> {
         self.versions.last()
     }
 
-    /// How many distinct drivers have contributed since the last version, counted only up to the charter's gap.
-    pub fn contributors(&self) -> usize {
-        self.versions.contributors()
+    /// When the last common edition was made, in Unix time.
+    pub fn last_edition_ms(&self) -> Option<u64> {
+        self.versions.common_ms
     }
 
-    /// What a job is held for, unless it only waits for the result of its first sums test.
-    pub fn hold(&self, job: &Job) -> Option<Hold> {
-        let is_first_test = self.sums.is_testing(&job.id) && job.tested.is_some_and(|tested| tested.failures == 0);
-        if let (Stage::Held(hold), false) = (job.stage, is_first_test) { Some(hold) } else { None }
+    /// Whether any job has been admitted.
+    pub fn has_versions(&self) -> bool {
+        !self.versions.is_empty()
     }
 
-    /// Those of some member groups that have signed for a job, or for its template.
-    pub fn approvers(&self, job: &Job, groups: &BTreeSet<PublicKey>) -> Vec<PublicKey> {
-        let template = &job.request.declaration.template;
-        let approves = |group: &PublicKey| job.approvals.contains(group) || self.templates.approves(group, template);
-        groups.iter().copied().filter(approves).collect()
+    /// The [`Version::since`] of a job that is open, or finished recently.
+    pub fn since(&self, id: &JobId) -> Option<Position> {
+        self.get(id).map_or_else(|| self.finished(id)?.since, |job| job.stage.version()?.since)
+    }
+
+    /// What a job waits for, if it waits for a version.
+    pub fn wait(&self, job: &Job, parameters: &Parameters, now_ms: u64) -> Option<Wait> {
+        let older = self.open.iter().take_while(|other| other.id != job.id);
+        let ahead = (!job.is_standard()).then(|| older.filter(|other| other.waits() && !other.is_standard()).count());
+        job.waits().then(|| Wait {
+            lacking: self.versions.lacking(parameters),
+            contributed_ms: self.versions.contributed_ms,
+            due_ms: self.versions.due_ms(self.queue(), ahead, parameters, now_ms),
+        })
     }
 
     /// The analysts' budgets.
@@ -222,9 +264,14 @@ impl Jobs {
             return Err(Rejection::Expired);
         } else if !borsh::object_length(&request.question).is_ok_and(|length| length <= MAX_QUESTION_BYTES) {
             return Err(Rejection::TooLarge);
+        } else if present.parameters.has_editions()
+            && request.version.is_some()
+            && request.declaration == Declaration::Review
+        {
+            return Err(Rejection::NotStandard);
         }
         // Counted apart, so that an analyst whose jobs all wait can still ask about rates, or about an earlier version.
-        let kind = |request: &JobRequest| (request.version.is_some(), request.declaration.class == Class::Rates);
+        let kind = |request: &JobRequest| (request.version.is_some(), request.declaration == Declaration::Rates);
         let alike = |job: &&Job| job.analyst == analyst && kind(&job.request) == kind(request);
         if self.open.iter().filter(alike).count() >= MAX_OPEN_JOBS_OF_AN_ANALYST {
             return Err(Rejection::TooManyJobs);
@@ -233,23 +280,21 @@ impl Jobs {
         let rows = named.transpose()?.unwrap_or(present.version).extent.rows;
         let charge_ms = Accounts::charge_ms(request.weight, rows, present.partitions);
         self.accounts.charge(analyst, charge_ms, present.time_ms)?;
-        let hold = if let Class::Sums(_) = request.declaration.class { Hold::NewTrips } else { Hold::Review };
         self.open.push(Job {
             id,
             analyst,
             request: request.clone(),
             asked: present.version.position,
-            stage: Stage::Held(hold),
+            stage: Stage::Held,
             milestones: Vec::new(),
             deadline_ms: Some(present.time_ms + LONGEST_HOLD_MS),
-            tests_gain_since: None,
+            is_test: false,
             approvals: BTreeSet::new(),
-            tested: None,
-            asked_ms: present.time_ms,
+            testing: Testing::Needless,
             aborted: None,
             charge_ms,
         });
-        self.release(self.open.len() - 1, reviewers, present);
+        self.release(self.open.len() - 1, reviewers);
         self.admit_waiting(present);
         Ok(())
     }
@@ -258,114 +303,80 @@ impl Jobs {
     pub(crate) fn approve(
         &mut self,
         group: PublicKey,
-        approval: Approval,
+        Approval(id): Approval,
         reviewers: &Reviewers,
         present: Present,
     ) -> Result<(), Rejection> {
-        match approval {
-            Approval::Template(template) => self.templates.sign(group, template, true)?,
-            Approval::Retraction(template) => self.templates.sign(group, template, false)?,
-            Approval::Job(id) => {
-                self.named(&id)?;
-                let held = self.open.iter_mut().find(|job| job.id == id && matches!(job.stage, Stage::Held(_)));
-                held.is_some_and(|job| job.approvals.insert(group)).then_some(()).ok_or(Rejection::Repeated)?;
-            }
-        }
-        (0..self.open.len()).for_each(|index| self.release(index, reviewers, present));
+        self.named(&id)?;
+        let held = self.open.iter().position(|job| job.id == id && job.stage == Stage::Held);
+        let index = held.filter(|&index| self.open[index].approvals.insert(group)).ok_or(Rejection::Repeated)?;
+        self.release(index, reviewers);
         self.admit_waiting(present);
         Ok(())
     }
 
     /// Ends a job's hold, if it has its approvals or needs none.
-    fn release(&mut self, index: usize, reviewers: &Reviewers, present: Present) {
-        let job = &self.open[index];
-        let is_free = || match job.request.declaration.class {
-            Class::Rates => true,
-            Class::Sums(_) if present.gap == 0 => true,
-            Class::Sums(_) | Class::Review => self.approvers(job, &reviewers.groups).len() >= reviewers.needed,
-        };
-        if matches!(job.stage, Stage::Held(_)) && job.aborted.is_none() && is_free() {
-            match job.request.version.and_then(|named| self.version(named)) {
-                Some(named) => self.admit(index, named),
-                None => (self.open[index].stage, self.open[index].deadline_ms) = (Stage::Waiting, None),
+    fn release(&mut self, index: usize, reviewers: &Reviewers) {
+        let job = &mut self.open[index];
+        if job.aborted.is_none() && (job.is_standard() || job.approvers(&reviewers.groups).len() >= reviewers.needed) {
+            match job.request.version.and_then(|named| self.versions.get(named)) {
+                Some(named) => job.admit(named),
+                None => job.stage = Stage::Waiting,
             }
         }
     }
 
-    /// Reviewers judge a job beside the earlier ones, so later sums must not cancel it. A template is judged beside any.
-    fn admit(&mut self, index: usize, version: Version) {
-        let job = &mut self.open[index];
-        (job.stage, job.deadline_ms) = (Stage::Queued(version), None);
-        if !job.approvals.is_empty() {
-            self.sums.raise_baseline(version);
-        }
-    }
-
     pub(crate) fn note_contributors(&mut self, drivers: &[PublicKey], present: Present) {
-        self.versions.note_contributors(drivers, present.gap);
+        self.versions.note_contributors(drivers, &present.parameters, present.time_ms);
         self.admit_waiting(present);
     }
 
-    /// Makes a version for the waiting jobs, if one may be made.
-    fn admit_waiting(&mut self, present: Present) {
-        for index in 0..self.open.len() {
-            let job = &self.open[index];
-            if job.stage == Stage::Waiting && job.aborted.is_none() && self.versions.may_make(present.gap) {
-                self.versions.make(present.version);
-                self.admit(index, present.version);
+    fn queue(&self) -> Queue {
+        let waiting = || self.open.iter().filter(|job| job.waits());
+        Queue {
+            has_standard: waiting().any(Job::is_standard),
+            approved: waiting().filter(|job| !job.is_standard()).count(),
+        }
+    }
+
+    /// What the waiting jobs can be given now, if anything.
+    pub(crate) fn issue(&self, present: Present) -> Option<Issue> {
+        self.versions.issue(self.queue(), present.excluded, &present.parameters, present.time_ms)
+    }
+
+    /// Makes a version, if one may be made, and admits its jobs in the same breath. So it has all that came before them.
+    pub(crate) fn admit_waiting(&mut self, present: Present) {
+        if let Some(issue) = self.issue(present) {
+            let version = self.versions.make(issue, present.version, present.time_ms);
+            let mut waiting = self.open.iter_mut().filter(|job| job.waits());
+            match issue {
+                Issue::Version => waiting.for_each(|job| job.admit(version)),
+                Issue::Reprint | Issue::Common => {
+                    waiting.filter(|job| job.is_standard()).for_each(|job| job.admit(version))
+                }
+                Issue::Own => waiting.find(|job| !job.is_standard()).into_iter().for_each(|job| job.admit(version)),
             }
         }
         self.fill_places(present);
     }
 
-    /// What the line of sums jobs has to do now.
-    pub(crate) fn next_step(&self, present: Present) -> Option<Step> {
-        self.sums.next_step(&self.open, &self.versions, present)
+    /// The job whose sums test has this name, if that is running.
+    pub(crate) fn tested_by(&self, test: &JobId) -> Option<JobId> {
+        self.sums.subject(test)
     }
 
-    pub(crate) fn take_step(&mut self, step: Step, present: Present) {
-        self.sums.end_test();
-        self.versions.forget_provisional();
-        self.admit_waiting(present);
-        match step {
-            Step::Test(index, version, baseline) => {
-                if self.versions.get(version.position).is_none() {
-                    self.versions.make_provisional(version);
-                }
-                self.sums.begin_test(&mut self.open[index], version, baseline, present);
-            }
-            Step::Review(index) => {
-                self.sums.leave(&self.open[index], &self.open, present.time_ms);
-                self.open[index].stage = Stage::Held(Hold::Review);
-            }
-            Step::Abandon => {}
+    /// Takes note that a job has passed its test.
+    pub(crate) fn pass(&mut self, id: &JobId, present: Present) {
+        self.sums.end(id);
+        for job in self.open.iter_mut().filter(|job| job.id == *id) {
+            (job.testing, job.deadline_ms) = (Testing::Passed, None);
         }
+        self.fill_places(present);
     }
 
-    /// Whether a name is that of the running sums test.
-    pub(crate) fn is_test(&self, id: &JobId) -> bool {
-        self.sums.test().is_some_and(|test| test.id == *id)
-    }
-
-    /// Takes the running test's result, and returns the job that it was for, if that is still held.
-    pub(crate) fn conclude_test(&mut self, has_passed: bool, present: Present) -> Option<JobId> {
-        let (subject, version) = (self.sums.subject(&self.open), self.sums.end_test()?);
-        match subject {
-            Some(index) if has_passed => {
-                self.versions.confirm_provisional();
-                self.sums.pass(&self.open[index], version, present.time_ms);
-                self.admit(index, version);
-            }
-            Some(index) => self.open[index].tested.iter_mut().for_each(Tested::fail),
-            None => {}
-        }
-        self.versions.forget_provisional();
-        self.admit_waiting(present);
-        subject.map(|index| self.open[index].id)
-    }
-
-    /// Begins queued jobs while their lanes have room. Partitions take turns to be home.
+    /// Begins the next sums test, and queued jobs while their lanes have room. Partitions take turns to be home.
     fn fill_places(&mut self, present: Present) {
+        self.sums.begin(&mut self.open, present);
         while let Some((index, turn)) = self.accounts.next_turn(&self.open) {
             let (job, home) = (&mut self.open[index], PartitionId((turn % present.partitions as u64) as u32));
             job.stage = Stage::Running { version: job.stage.version().expect("a queued job is admitted"), home };
@@ -380,7 +391,7 @@ impl Jobs {
 
     /// The version and the home of a running job.
     pub(crate) fn running(&self, id: &JobId) -> Result<(Position, PartitionId), Rejection> {
-        match self.sums.test().filter(|test| test.id == *id).map_or_else(|| self.named(id), Ok)? {
+        match self.sums.running().filter(|test| test.id == *id).map_or_else(|| self.named(id), Ok)? {
             Job { stage: Stage::Running { version, home }, aborted: None, .. } => Ok((version.position, *home)),
             _ => Err(Rejection::NotRunning),
         }
@@ -405,7 +416,7 @@ impl Jobs {
     pub(crate) fn withdraw(&mut self, id: &JobId, analyst: PublicKey) -> Result<Option<Position>, Rejection> {
         let job = Some(self.named(id)?).filter(|job| job.analyst == analyst).ok_or(Rejection::NotTheAnalyst)?;
         let version = job.stage.version().map(|version| version.position);
-        if !matches!(job.stage, Stage::Running { .. }) && job.tested.is_none() {
+        if !matches!(job.stage, Stage::Running { .. }) && matches!(job.testing, Testing::Needless | Testing::Due) {
             self.accounts.refund(analyst, job.charge_ms);
         }
         Ok(version)
@@ -413,7 +424,10 @@ impl Jobs {
 
     /// Stops the open jobs for which there is a reason to.
     pub(crate) fn stop(&mut self, why: impl Fn(&Job) -> Option<Abort>) {
-        self.open.iter_mut().chain(self.sums.test_mut()).for_each(|job| job.aborted = job.aborted.or_else(|| why(job)));
+        self.open
+            .iter_mut()
+            .chain(self.sums.running_mut())
+            .for_each(|job| job.aborted = job.aborted.or_else(|| why(job)));
     }
 
     /// Checks that a job is to be refused, and treats it as if it were cancelled. Returns its version, and the reason.
@@ -426,11 +440,10 @@ impl Jobs {
     /// Closes a job, and gives its place to the next.
     pub(crate) fn finish(&mut self, id: JobId, record: u64, now: Moment, present: Present) {
         if let Some(job) = self.open.iter().position(|job| job.id == id).map(|index| self.open.remove(index)) {
-            if job.stage == Stage::Held(Hold::NewTrips) {
-                self.sums.leave(&job, &self.open, now.time_ms);
-            }
-            let version = job.stage.version().map(|version| version.position);
-            self.finished.push_back(Finished { id, version, record, made_ms: job.request.made_ms });
+            self.sums.end(&id);
+            let version = job.stage.version();
+            let (version, since) = (version.map(|it| it.position), version.and_then(|it| it.since));
+            self.finished.push_back(Finished { id, version, since, record, made_ms: job.request.made_ms });
         }
         while self.finished.len() > RECENT_JOBS && self.finished[0].made_ms + REQUEST_LIFE_MS < now.time_ms {
             self.finished.pop_front();

@@ -22,7 +22,7 @@ pub struct JobRequest {
     /// What it costs for each row, in products. The log cannot plan a question, so it queues and charges the job by this,
     /// and the home refuses a job that is heavier.
     pub weight: u32,
-    /// Its class and template. The log holds the job by these, and the home refuses it if they are not its plan's.
+    /// Its class. The log holds the job by this, and the home refuses it if it is not its plan's.
     pub declaration: Declaration,
     /// Whether it may go on without batches that the member groups have given up as lost.
     pub without_lost: bool,
@@ -88,6 +88,8 @@ pub enum Abort {
     Incomplete,
     #[error("it was held for a month, and too few member groups approved it")]
     Unapproved,
+    #[error("it waited for a month, and too few drivers contributed for a new version to be made")]
+    NoNewTrips,
 }
 
 /// What became of a job.

@@ -90,7 +90,8 @@ impl Accounts {
     pub(crate) fn next_turn(&mut self, open: &[Job]) -> Option<(usize, u64)> {
         let running = Vec::from_iter(open.iter().filter(|job| matches!(job.stage, Stage::Running { .. })));
         let has_room = |lane: Lane| running.iter().filter(|job| job.lane() == lane).count() < lane.places();
-        let is_queued = |job: &Job| matches!(job.stage, Stage::Queued(_)) && job.aborted.is_none();
+        let is_queued =
+            |job: &Job| matches!(job.stage, Stage::Queued(_)) && job.aborted.is_none() && !job.awaits_test();
         let ready = open.iter().enumerate().filter(|(_, job)| is_queued(job) && has_room(job.lane()));
         let due_ms = |job: &Job| job.request.made_ms + GIVING_WAY * job.charge_ms;
         let (index, job) = ready.min_by_key(|(_, job)| (self.turns.get(&(job.analyst, job.lane())), due_ms(job)))?;

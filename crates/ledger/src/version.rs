@@ -1,11 +1,18 @@
 //! Versions. Two of them can be subtracted, so they differ by the uploads of several drivers or of none.
+//!
+//! Where the charter [has editions](Parameters::has_editions), every version is one, or a *reprint* of one: the same trips at a
+//! later position. An edition is *common*, and any standard question may run on it, or it is one approved job's alone.
+//! `docs/privacy.md` says what that guarantees.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 
-use crate::{Extent, Position};
+use crate::{Extent, Parameters, Position};
+
+/// How many approved jobs may have an edition each, in half the time between two common ones.
+const MOST_APPROVED: usize = 12;
 
 /// A state of the data: exactly the batches whose position is at most this one, less what is [excluded](crate::Exclusions).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -14,18 +21,50 @@ pub struct Version {
     pub position: Position,
     /// Its size, over all partitions.
     pub extent: Extent,
+    /// If it is an edition, the position of the one before, or zero. Only drivers with later trips count towards a cell's ten.
+    pub since: Option<Position>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Edition {
+    version: Version,
+    made_ms: u64,
+    is_common: bool,
+}
+
+/// The jobs that wait for a version.
+#[derive(Clone, Copy)]
+pub(crate) struct Queue {
+    pub has_standard: bool,
+    pub approved: usize,
+}
+
+/// What the waiting jobs can be given.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Issue {
+    /// For all of them, where there are no editions.
+    Version,
+    /// For the standard ones.
+    Reprint,
+    /// Likewise.
+    Common,
+    /// For the oldest of the approved ones.
+    Own,
 }
 
 /// The versions that have been made, and how near the next one is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Versions {
-    /// The last of each run of versions that have the same batches, by the position of the first. So they grow with the data,
-    /// and not with the jobs.
+    /// Of those that can be named, the last of each run that have the same batches, by the position of the first. So they grow
+    /// with the data, and not with the jobs.
     runs: BTreeMap<Position, Version>,
     /// Who has contributed since the last version. It stops growing at the gap.
     contributors: BTreeSet<PublicKey>,
-    /// One that is under the sums test, with those who had contributed towards it. It cannot be named.
-    provisional: Option<(Version, BTreeSet<PublicKey>)>,
+    /// When anybody last did.
+    pub contributed_ms: u64,
+    last_edition: Option<Edition>,
+    /// When the last common edition was made.
+    pub common_ms: Option<u64>,
 }
 
 impl Versions {
@@ -34,49 +73,100 @@ impl Versions {
         (position <= last.position).then_some(Version { position, ..*last })
     }
 
+    /// The last that can be named.
     pub fn last(&self) -> Option<Version> {
         self.runs.values().next_back().copied()
     }
 
-    pub fn contributors(&self) -> usize {
-        self.contributors.len()
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty() && self.last_edition.is_none()
     }
 
-    pub fn note_contributors(&mut self, drivers: &[PublicKey], gap: usize) {
+    pub fn note_contributors(&mut self, drivers: &[PublicKey], parameters: &Parameters, now_ms: u64) {
         for &driver in drivers {
-            if self.contributors.len() < gap {
+            self.contributed_ms = now_ms;
+            if self.contributors.len() < parameters.version_gap as usize {
                 self.contributors.insert(driver);
             }
         }
     }
 
-    /// Whether one may be made now: not if its difference from the last would be the work of a few drivers.
-    pub fn may_make(&self, gap: usize) -> bool {
-        (self.runs.is_empty() && self.provisional.is_none()) || !(1..gap).contains(&self.contributors.len())
+    /// How many more drivers must contribute, lest the next version differ from the last by the work of a few.
+    pub fn lacking(&self, parameters: &Parameters) -> usize {
+        let is_free = self.is_empty() || (self.contributors.is_empty() && !parameters.has_editions());
+        if is_free { 0 } else { parameters.version_gap as usize - self.contributors.len() }
     }
 
-    pub fn make(&mut self, version: Version) {
-        let alike = self.runs.last_key_value().filter(|(_, last)| last.extent == version.extent);
-        self.runs.insert(alike.map_or(version.position, |(&first, _)| first), version);
+    /// What may be made now. `excluded` is the position at which the last exclusion took effect.
+    pub fn issue(&self, queue: Queue, excluded: Position, parameters: &Parameters, now_ms: u64) -> Option<Issue> {
+        let is_unchanged =
+            |last: Edition| last.is_common && self.contributors.is_empty() && excluded <= last.version.position;
+        let issue = match self.last_edition {
+            _ if !queue.has_standard && queue.approved == 0 => return None,
+            Some(last) if queue.has_standard && is_unchanged(last) => return Some(Issue::Reprint),
+            _ if !parameters.has_editions() => Issue::Version,
+            _ => Some(self.turn(queue, parameters, now_ms)).filter(|&(_, due_ms)| due_ms <= now_ms)?.0,
+        };
+        (self.lacking(parameters) == 0).then_some(issue)
+    }
+
+    /// Which kind of edition comes next, and when. Neither kind can keep the other waiting, or leave it few new trips.
+    fn turn(&self, queue: Queue, parameters: &Parameters, now_ms: u64) -> (Issue, u64) {
+        let half_ms = parameters.edition_ms / 2;
+        let Some(last) = self.last_edition else {
+            return (if queue.has_standard { Issue::Common } else { Issue::Own }, 0);
+        };
+        let is_recent = self.common_ms.is_some_and(|common_ms| now_ms < common_ms.saturating_add(half_ms));
+        if queue.approved > 0 && (last.is_common || is_recent || !queue.has_standard) {
+            return (Issue::Own, last.made_ms.saturating_add(step_ms(queue, parameters)));
+        }
+        (Issue::Common, self.common_due_ms(last.made_ms, parameters))
+    }
+
+    /// When a common edition is due, if the last of any kind is made at some time.
+    fn common_due_ms(&self, last_ms: u64, parameters: &Parameters) -> u64 {
+        let after_common = self.common_ms.map_or(0, |common_ms| common_ms.saturating_add(parameters.edition_ms));
+        after_common.max(last_ms.saturating_add(parameters.edition_ms / 2))
+    }
+
+    /// About when a waiting job's edition is due: a standard one's, or that of an approved one with so many ahead of it.
+    pub fn due_ms(&self, queue: Queue, ahead: Option<usize>, parameters: &Parameters, now_ms: u64) -> u64 {
+        if !parameters.has_editions() {
+            return 0;
+        }
+        let steps = |count: usize| step_ms(queue, parameters).saturating_mul(count as u64);
+        match (self.turn(queue, parameters, now_ms), ahead) {
+            ((Issue::Own, due_ms), None) => self.common_due_ms(due_ms, parameters),
+            ((Issue::Own, due_ms), Some(ahead)) => due_ms.saturating_add(steps(ahead)),
+            ((_, due_ms), ahead) => due_ms.saturating_add(steps(ahead.map_or(0, |ahead| ahead + 1))),
+        }
+    }
+
+    /// Makes a version of the `present` state of the data.
+    pub fn make(&mut self, issue: Issue, present: Version, now_ms: u64) -> Version {
+        let since = match issue {
+            Issue::Version => None,
+            Issue::Reprint => self.last_edition.and_then(|last| last.version.since),
+            Issue::Common | Issue::Own => Some(self.last_edition.map_or(Position(0), |last| last.version.position)),
+        };
+        let version = Version { since, ..present };
+        if let Issue::Common | Issue::Own = issue {
+            self.last_edition = Some(Edition { version, made_ms: now_ms, is_common: issue == Issue::Common });
+        }
+        if issue == Issue::Common {
+            self.common_ms = Some(now_ms);
+        }
+        if issue != Issue::Own {
+            let alike =
+                self.runs.last_key_value().filter(|(_, last)| (last.extent, last.since) == (version.extent, since));
+            self.runs.insert(alike.map_or(version.position, |(&first, _)| first), version);
+        }
         self.contributors.clear();
+        version
     }
+}
 
-    pub fn make_provisional(&mut self, version: Version) {
-        self.provisional = Some((version, std::mem::take(&mut self.contributors)));
-    }
-
-    pub fn confirm_provisional(&mut self) {
-        if let Some((version, _)) = self.provisional.take().filter(|it| self.get(it.0.position).is_none()) {
-            self.runs.insert(version.position, version);
-        }
-    }
-
-    /// Its contributors count towards the next version again, so a test that fails keeps no other job waiting.
-    pub fn forget_provisional(&mut self) {
-        if let Some((version, contributors)) = self.provisional.take()
-            && self.last().is_none_or(|last| last.position <= version.position)
-        {
-            self.contributors.extend(contributors);
-        }
-    }
+/// The time from one edition to an approved job's.
+fn step_ms(queue: Queue, parameters: &Parameters) -> u64 {
+    parameters.edition_ms / 2 / queue.approved.clamp(1, MOST_APPROVED) as u64
 }

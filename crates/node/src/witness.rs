@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use ledgerline_client::saving::{Filing, Recall};
 use ledgerline_client::testimony::{Account, Matter, Testify, Testimony};
-use ledgerline_client::{Brief, Precedents, Weighed, excluded, explanation, held_because, weigh, wire};
+use ledgerline_client::{
+    Brief, Precedents, Weighed, excluded, explanation, held_because, offered_version, weigh, wire,
+};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{
-    Answer, Event, Finished, Hold, JobId, JobRequest, Record, Signed, Snapshot, Stage, Statement, Volumes,
+    Answer, Event, Finished, JobId, JobRequest, Record, Signed, Snapshot, Stage, Statement, Volumes,
 };
 use ledgerline_query::budget::metered;
 use ledgerline_query::{Plan, Question, Refusal, Schema};
@@ -22,7 +24,7 @@ use crate::{Node, blocking};
 const LISTED: usize = 20;
 /// How far back in the public history one call looks.
 const SEARCHED: usize = 1024;
-/// With how many templates a held question is compared.
+/// With how many others a held question is compared.
 const COMPARED: usize = 32;
 
 /// The steps that a stranger may have spent on solving a regression, or on filling a table in.
@@ -87,7 +89,7 @@ async fn questions(node: &Arc<Node>, wanted: impl Fn(&Question) -> bool) -> Opti
 /// The oldest jobs that wait for review.
 fn held(node: &Node) -> Value {
     let current = node.replica().current();
-    let held = current.state.jobs().open().iter().filter(|job| job.stage == Stage::Held(Hold::Review));
+    let held = current.state.jobs().open().iter().filter(|job| job.stage == Stage::Held);
     held.take(LISTED).map(|job| json!({"job": job.id.to_string(), "question": job.request.question})).collect()
 }
 
@@ -111,13 +113,16 @@ async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
             Stage::Running { version, .. } => {
                 json!({"stage": "running", "version": version.position.0, "rounds_done": open.milestones.len()})
             }
-            Stage::Held(_) => {
+            Stage::Held => {
                 let _turn = TURN.acquire().await;
                 json!({"stage": "held", "reason": held_because(node.replica(), &current, open).await})
             }
             Stage::Queued(_) => json!({"stage": "queued"}),
             Stage::Waiting => {
-                json!({"stage": "waiting", "last_version": jobs.last_version().map(|last| last.position.0)})
+                let wait = jobs.wait(open, node.network().parameters(), current.tip.moment.time_ms);
+                let (lacking, due_ms) = wait.map(|wait| (wait.lacking, wait.due_ms)).unwrap_or_default();
+                let last = offered_version(node.network(), &current.state, open).map(|last| last.0);
+                json!({"stage": "waiting", "lacking": lacking, "due_ms": due_ms, "last_version": last})
             }
         });
     }
@@ -134,7 +139,9 @@ async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
     let excluded = excluded(&current.state, outcome.version);
     let finishing = move || (finish(&schema, &request.statement.question, outcome.answer), turn).0;
     Some(match blocking(finishing).await {
-        Ok(answer) => json!({"stage": "done", "version": version, "excluded": excluded, "answer": answer}),
+        Ok(answer) => {
+            json!({"stage": "done", "version": version, "since": finished.since.map(|since| since.0), "excluded": excluded, "answer": answer})
+        }
         Err(reason) => json!({"stage": "refused", "reason": reason}),
     })
 }

@@ -21,13 +21,8 @@ pub enum Outputs {
     Thin(Vec<u32>),
     /// The sums of a regression whose absorbed levels have stayed secret.
     Within(Vec<u128>),
-    /// The result of a sums test, which is no answer.
-    Gain {
-        /// Whether every cell has gained enough.
-        is_enough: bool,
-        /// The cells that hold trips, if each of those has enough new drivers.
-        occupied: Vec<u32>,
-    },
+    /// The result of a sums test, which is no answer: the [cells](crate::Sums::cells) that have trips, and too few new ones.
+    Short(Vec<u32>),
 }
 
 /// A finished job. As JSON it is the fields of the `done` event.

@@ -2,7 +2,7 @@
 //! `docs/queries.md` lists them, and `journal/planner-passes.md` says why each line is drawn where it is.
 //!
 //! This pass reads the lowered plan, and not the tree. So it judges what will be computed and opened, however the
-//! question spelt that: `NOT duration_s < 60` is a least duration, and no disguise makes a time of day a date.
+//! question spelt that: `NOT duration_s < 60` is a least duration, and no disguise hides a date.
 
 mod rates;
 mod sums;
@@ -10,15 +10,15 @@ mod topic;
 
 use std::fmt;
 
-pub use self::sums::{Products, Sums};
+pub use self::sums::Sums;
 use crate::{Analysis, Measure, Schema};
 
 /// How a question may come to run.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Class {
-    /// Quantiles of hourly pay, and rounded counts. It runs at once.
+    /// Quantiles of trips' hourly pay, by city.
     Rates,
-    /// Totals or a regression of plain columns. It runs once its cells have gained enough new trips.
+    /// Totals or a regression of plain columns, by platform and service. It runs if it passes the sums test.
     Sums(Sums),
     /// Anything else. It runs once enough member groups have approved it.
     Review(Review),
@@ -27,7 +27,7 @@ pub enum Class {
 /// Why a question is not a standard one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Review {
-    /// The first thing that was found, as a clause: "it chooses trips by the time of day".
+    /// The first thing that was found, as a clause: "it opens sums or counts by city".
     pub reason: String,
     /// How to ask something like it that is standard, as an imperative.
     pub rewording: String,
@@ -55,7 +55,8 @@ impl fmt::Display for Class {
         match self {
             Self::Rates => f.write_str("It is a standard question about rates of pay, and needs no review."),
             Self::Sums(_) => f.write_str(
-                "It is a standard question about sums, and needs no review once its cells have gained enough new trips.",
+                "It is a standard question about sums, and needs no review. It is refused if a platform and service that it \
+                 reads has too few new trips.",
             ),
             Self::Review(Review { reason, rewording }) => {
                 write!(f, "It needs review, because {reason}. For a standard question, {rewording}.")

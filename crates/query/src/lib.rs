@@ -41,7 +41,7 @@ mod trip;
 
 pub use answer::{Answer, Fit, Float, Fraction, Outputs, Rows, Value};
 pub use bounds::{Bounds, MAX_DRIVER_ROWS};
-pub use disclosure::{Class, Products, Review, Sums};
+pub use disclosure::{Class, Review, Sums};
 pub use encoding::{Encoding, Form, PRESENT, padded_rows};
 pub use expr::{Expr, LOG_FRACTION_BITS, Op};
 pub use filter::{Filter, Ranges, Scale};

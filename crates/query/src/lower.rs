@@ -13,7 +13,6 @@ use std::mem::replace;
 use self::cells::Cells;
 pub(crate) use self::model::regression;
 use self::opening::Opening;
-pub(crate) use self::value::rounded;
 use crate::key::{MAX_CELLS, column};
 use crate::ratio::Ratio;
 use crate::shown::Shown;

@@ -55,8 +55,6 @@ impl Plan {
             }
         };
         let class = disclosure::classify(schema, &analysis);
-        // Other constants can make a standard question a prying one, which must not share its approval.
-        let template = format!("{template}\nCLASS {}", class.name());
         Ok(Self { analysis, class, template, asks, wording })
     }
 
@@ -66,7 +64,8 @@ impl Plan {
     }
 
     /// The question with its constants taken out, a clause a line. Two questions have the same one if they differ only in
-    /// their constants, aliases, spacing and the like, and agree in their class and in how precise each time is.
+    /// their constants, aliases, spacing and the like, and agree in how precise each time is. Reviewers are shown the
+    /// earlier questions whose templates are nearest.
     pub fn template(&self) -> &str {
         &self.template
     }

@@ -59,6 +59,11 @@ pub enum Refusal {
     TooIntricate,
     #[error("{0}")]
     TooFewDrivers(Thin),
+    #[error(
+        "some platforms and services have too few new trips or new drivers in this edition, or too few with each column \
+         that is read; ask again of a later edition, or leave them out with WHERE {0}"
+    )]
+    TooFewNewTrips(String),
     #[error("the outputs are not those of this question")]
     ForeignOutputs,
 }

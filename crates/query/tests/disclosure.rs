@@ -35,56 +35,91 @@ fn over_drivers(rate: &str, inner: &str, outer: &str) -> String {
 const NET: &str = "18 * sum(1000 * PAY - 42 * distance_m) // (5 * sum(duration_s + wait_s))";
 
 #[test]
-fn quantiles_of_hourly_pay_are_standard_under_every_usual_filter() {
-    let filters = [
-        "true",
-        "platform <> 'uber'",
-        "city IN ('oslo', 'lima') AND service = 'ride'",
-        "started_at >= '2025-03-17'",
-        "started_at::DATE BETWEEN '2025-03-17' AND '2025-04-02' AND isodow(started_at) < 6",
-        "year(started_at) = 2025 AND NOT duration_s < 120",
-        "duration_s >= 300 AND (platform = 'uber' OR platform = 'lyft')",
-    ];
-    let rates = [
-        NET,
-        "3600 * sum(PAY) // sum(duration_s)",
-        "(sum(base_pay_cents) + sum(tip_cents + bonus_cents)) * 3600 // sum(wait_s + duration_s)",
-    ];
+fn quantiles_of_trips_hourly_pay_by_whole_city_are_standard() {
+    let filters = ["true", "city IN ('oslo', 'lima')", "NOT duration_s < 120", "duration_s >= 300 AND city <> 'pune'"];
     assert_all_are(
         "rates",
         filters.map(|it| format!("SELECT city, median(hourly_pay) FROM trips WHERE {it} GROUP BY city")),
     );
-    let (of_days, others): (Vec<_>, Vec<_>) = filters.into_iter().partition(|filter| filter.contains("2025-03-17"));
-    for (class, filters) in [("rates", others), ("review", of_days)] {
-        let questions = filters.iter().flat_map(|it| rates.map(|rate| over_drivers(rate, &format!("WHERE {it}"), "")));
-        assert_all_are(class, questions);
-    }
-    assert_all_are("rates", [
-        "SELECT city, median(hourly_pay) / 100 AS dollars FROM trips GROUP BY city HAVING dollars > 5 ORDER BY 2 DESC LIMIT 3",
-        "SELECT platform, date_trunc('week', started_at), quantile_disc(hourly_pay, [0.1, 0.25, 0.5, 0.75, 0.9]) FROM trips
-            WHERE year(started_at) = 2025 GROUP BY ALL",
-        "SELECT city, median(hourly_pay) FILTER (WHERE platform = 'uber'), median(hourly_pay) FROM trips GROUP BY city",
-        "SELECT city, round(count(*), -2), round(count(DISTINCT driver_id), -1), median(hourly_pay) FROM trips GROUP BY city",
-        "SELECT city, round(count(*), -2) AS n FROM trips GROUP BY city HAVING n >= 100",
-            "SELECT median(36 * (1000 * PAY - 42 * distance_m) // (10 * duration_s)) FROM trips",
-        &format!("SELECT platform, median(r), round(count(*), -2) FROM (SELECT platform, {NET} AS r FROM trips GROUP BY driver_id, 1) GROUP BY 1"),
-        &format!("SELECT median(r), round(count(*), -1) FROM (SELECT {NET} AS r FROM trips GROUP BY driver_id)"),
-    ]);
+    assert_all_are(
+        "rates",
+        [
+            "SELECT city, median(hourly_pay) / 100 AS dollars FROM trips GROUP BY city HAVING dollars > 5 ORDER BY 2 DESC LIMIT 3",
+            "SELECT quantile_disc(hourly_pay, [0.1, 0.25, 0.5, 0.75, 0.9]) FROM trips WHERE city = 'lima'",
+            "SELECT city, median(hourly_pay) FILTER (WHERE duration_s >= 60), median(hourly_pay) FROM trips GROUP BY city",
+            "SELECT city, median(36 * (1000 * PAY - 42 * distance_m) // (10 * duration_s)) FROM trips GROUP BY city",
+            "SELECT city, median(3600 * PAY // (wait_s + duration_s)) FROM trips GROUP BY city",
+        ],
+    );
 }
 
 #[test]
-fn totals_and_regressions_of_plain_columns_are_standard() {
+fn rates_of_any_other_cell_or_of_drivers_or_with_counts_need_review() {
+    let filters = [
+        "platform <> 'uber'",
+        "service = 'ride'",
+        "started_at >= '2025-03-01'",
+        "day(started_at) IN (3, 9)",
+        "year(started_at) = 2025",
+        "city = 'oslo' OR duration_s >= 60",
+    ];
+    let forms = [
+        "SELECT city, median(hourly_pay) FROM trips WHERE # GROUP BY city",
+        "SELECT city, median(hourly_pay) FILTER (WHERE #) FROM trips GROUP BY city",
+        "SELECT median(hourly_pay) FROM trips GROUP BY city, #",
+    ];
+    assert_all_are("review", forms.iter().flat_map(|form| filters.map(|filter| form.replace('#', filter))));
+    assert_all_are(
+        "review",
+        [
+            "SELECT median(hourly_pay) FROM trips",
+            "SELECT median(hourly_pay) FROM trips WHERE city <> 'oslo'",
+            "SELECT median(hourly_pay) FROM trips GROUP BY city = 'oslo'",
+            "SELECT median(hourly_pay) FILTER (WHERE city <> 'oslo') FROM trips",
+            "SELECT median(hourly_pay) FROM trips GROUP BY city, duration_s >= 60",
+            "SELECT city, round(count(*), -2) FROM trips GROUP BY city",
+            "SELECT city, round(count(DISTINCT driver_id), -1), median(hourly_pay) FROM trips GROUP BY city",
+            &over_drivers(NET, "", ""),
+            &over_drivers("3600 * sum(PAY) // sum(duration_s)", "", ""),
+        ],
+    );
+}
+
+#[test]
+fn totals_and_regressions_of_plain_columns_by_platform_and_service_are_standard() {
     assert_all_are(
         "sums",
         [
             "SELECT count(*) FROM trips",
-            "SELECT platform, count(*), avg(tip_cents), sum(PAY) / sum(duration_s) FROM trips GROUP BY platform",
-            "SELECT date_trunc('month', started_at), stddev(base_pay_cents), corr(tip_cents, rider_fare_cents) FROM trips
-            WHERE service = 'ride' AND started_at >= '2025-01-01' AND started_at::DATE <= '2025-02-28' GROUP BY 1",
-            "SELECT platform, 100 - 100 * sum(base_pay_cents) // sum(rider_fare_cents) FROM trips WHERE rider_fare_cents IS NOT NULL GROUP BY 1",
-            "base_pay_cents ~ distance_m + duration_s + wait_s + surge_pct + tip_cents + bonus_cents + factor(service) WHERE platform <> 'uber'",
+            "SELECT platform, count(*), avg(wait_s), sum(base_pay_cents) / sum(duration_s) FROM trips GROUP BY platform",
+            "SELECT service, stddev(base_pay_cents), corr(wait_s, surge_pct) FROM trips
+            WHERE NOT (platform = 'uber' AND service = 'ride') GROUP BY 1",
+            "SELECT sum(distance_m) FROM trips GROUP BY platform = 'uber' OR service = 'parcel'",
+            "base_pay_cents ~ distance_m + duration_s + wait_s + surge_pct + factor(service) WHERE platform <> 'uber'",
             "base_pay_cents ~ distance_m + duration_s + surge_pct + factor(platform)",
-            "tip_cents ~ I(distance_m / 1000) * C(platform) + rider_fare_cents + service * platform | quarter(started_at) WHERE year(started_at) = 2025",
+            "base_pay_cents ~ I(distance_m / 1000) * C(platform) + service * platform",
+            "base_pay_cents ~ distance_m | platform",
+        ],
+    );
+}
+
+#[test]
+fn sums_by_date_or_of_tips_bonuses_or_fares_need_review() {
+    let columns = ["tip_cents", "bonus_cents", "rider_fare_cents"];
+    let forms = ["SELECT sum(#) FROM trips", "SELECT corr(wait_s, #) FROM trips", "# ~ wait_s", "wait_s ~ #:platform"];
+    assert_all_are("review", forms.iter().flat_map(|form| columns.map(|column| form.replace('#', column))));
+    assert_all_are(
+        "review",
+        [
+            "SELECT count(*) FROM trips WHERE year(started_at) = 2025",
+            "SELECT sum(wait_s) FROM trips GROUP BY month(started_at)",
+            "SELECT count(rider_fare_cents) FROM trips",
+            "SELECT count(*) FROM trips WHERE rider_fare_cents IS NULL",
+            "SELECT count(DISTINCT driver_id) FROM trips",
+            "SELECT sum(0) FILTER (WHERE day(started_at) = 3) FROM trips",
+            "SELECT count(*), sum(0) FILTER (WHERE city = 'oslo') FROM trips",
+            "wait_s ~ distance_m | quarter(started_at)",
+            "wait_s ~ distance_m - rider_fare_cents",
         ],
     );
 }
@@ -103,27 +138,26 @@ fn whatever_could_tell_of_one_trips_amounts_or_time_needs_review() {
         "hourly_pay > 1500",
         "distance_m > 900000 OR tip_cents = 0",
         "city = 'oslo' OR platform = 'uber'",
-        "NOT (platform = 'uber' AND service = 'ride')",
         "(tip_cents - 500) * (distance_m - 950000) = 0",
         "nullif(tip_cents, 500) IS NULL",
         "1 // (tip_cents - 500) IS NOT NULL",
     ];
     let forms = [
-        "SELECT median(hourly_pay) FROM trips WHERE #",
-        "SELECT median(hourly_pay) FILTER (WHERE #) FROM trips",
-        "SELECT median(hourly_pay) FROM trips GROUP BY #",
-        "SELECT median(CASE WHEN # THEN hourly_pay END) FROM trips",
+        "SELECT median(hourly_pay) FROM trips WHERE # GROUP BY city",
+        "SELECT median(hourly_pay) FILTER (WHERE #) FROM trips GROUP BY city",
+        "SELECT median(hourly_pay) FROM trips GROUP BY city, #",
+        "SELECT median(CASE WHEN # THEN hourly_pay END) FROM trips GROUP BY city",
         "SELECT round(count(*) FILTER (WHERE #), -2) FROM trips",
-        "SELECT sum(tip_cents) FROM trips WHERE #",
-        "SELECT sum(tip_cents) FROM trips GROUP BY #",
+        "SELECT sum(base_pay_cents) FROM trips WHERE #",
+        "SELECT sum(base_pay_cents) FROM trips GROUP BY #",
         "SELECT count_if(#) FROM trips",
-        "SELECT sum(tip_cents * (#)::INT) FROM trips",
-        "SELECT count(*) FROM trips HAVING sum(tip_cents) FILTER (WHERE #) > 9",
-        "SELECT stddev(tip_cents) FILTER (WHERE #) FROM trips",
-        "tip_cents ~ wait_s WHERE #",
-        "tip_cents ~ I(#)",
-        "tip_cents ~ I((#)::INT)",
-        "tip_cents ~ wait_s | I(#)",
+        "SELECT sum(base_pay_cents * (#)::INT) FROM trips",
+        "SELECT count(*) FROM trips HAVING sum(base_pay_cents) FILTER (WHERE #) > 9",
+        "SELECT stddev(base_pay_cents) FILTER (WHERE #) FROM trips",
+        "base_pay_cents ~ wait_s WHERE #",
+        "base_pay_cents ~ I(#)",
+        "base_pay_cents ~ I((#)::INT)",
+        "base_pay_cents ~ wait_s | I(#)",
         &over_drivers(NET, "WHERE #", ""),
         &over_drivers("3600 * sum(PAY) FILTER (WHERE #) // sum(duration_s)", "", ""),
         &format!("SELECT median(r) FROM (SELECT {NET} AS r FROM trips GROUP BY driver_id, #)"),
@@ -132,37 +166,37 @@ fn whatever_could_tell_of_one_trips_amounts_or_time_needs_review() {
     assert_all_are(
         "review",
         [
-            "SELECT median(tip_cents) FROM trips",
-            "SELECT median(hourly_pay * 1000000 + tip_cents) FROM trips",
-            "SELECT median(3600 * (base_pay_cents + bonus_cents) // duration_s) FROM trips",
-            "SELECT median(360000 * PAY // duration_s) FROM trips",
-            "SELECT quantile_disc(hourly_pay, 0.51) FROM trips",
-            "SELECT median(hourly_pay) FROM trips WHERE rider_fare_cents IS NULL",
+            "SELECT median(tip_cents) FROM trips GROUP BY city",
+            "SELECT median(hourly_pay * 1000000 + tip_cents) FROM trips GROUP BY city",
+            "SELECT median(3600 * (base_pay_cents + bonus_cents) // duration_s) FROM trips GROUP BY city",
+            "SELECT median(360000 * PAY // duration_s) FROM trips GROUP BY city",
+            "SELECT quantile_disc(hourly_pay, 0.51) FROM trips GROUP BY city",
+            "SELECT median(hourly_pay) FROM trips WHERE rider_fare_cents IS NULL GROUP BY city",
             "SELECT city, count(*), median(hourly_pay) FROM trips GROUP BY city",
             "SELECT city, median(hourly_pay) FROM trips GROUP BY city HAVING count(*) > 50",
             "SELECT city, round(count(*) + 7, -2) FROM trips GROUP BY city",
             "SELECT city, round(count(*), -1) FROM trips GROUP BY city",
             "SELECT city, round(count(*) / 100) FROM trips GROUP BY city",
-            "SELECT city, sum(tip_cents) FROM trips GROUP BY city",
-            "SELECT sum(tip_cents) FROM trips WHERE started_at >= '2025-03-17'",
-            "SELECT sum(tip_cents) FROM trips WHERE duration_s >= 60",
-            "SELECT sum(tip_cents) FILTER (WHERE platform = 'uber') FROM trips",
-            "SELECT sum(tip_cents * (distance_m // 900000)) FROM trips",
-            "SELECT sum(pow(tip_cents, 3)) FROM trips",
+            "SELECT city, sum(base_pay_cents) FROM trips GROUP BY city",
+            "SELECT sum(base_pay_cents) FROM trips WHERE started_at >= '2025-03-17'",
+            "SELECT sum(base_pay_cents) FROM trips WHERE duration_s >= 60",
+            "SELECT sum(base_pay_cents) FILTER (WHERE platform = 'uber') FROM trips",
+            "SELECT sum(base_pay_cents * (distance_m // 900000)) FROM trips",
+            "SELECT sum(pow(base_pay_cents, 3)) FROM trips",
             "SELECT sum(hourly_pay) FROM trips",
-            "SELECT corr(tip_cents, hourly_pay) FROM trips",
-            "hourly_pay ~ tip_cents",
-            "tip_cents ~ hourly_pay:platform",
-            "SELECT stddev(tip_cents * wait_s) FROM trips",
-            "SELECT sum(tip_cents * hour(started_at)) FROM trips",
+            "SELECT corr(base_pay_cents, hourly_pay) FROM trips",
+            "hourly_pay ~ wait_s",
+            "base_pay_cents ~ hourly_pay:platform",
+            "SELECT stddev(base_pay_cents * wait_s) FROM trips",
+            "SELECT sum(base_pay_cents * hour(started_at)) FROM trips",
             "SELECT sum(n) FROM (SELECT count(*) AS n FROM trips GROUP BY driver_id)",
-            "tip_cents ~ wait_s + city",
-            "tip_cents ~ wait_s | city",
-            "tip_cents ~ wait_s | driver_id",
-            "tip_cents ~ wait_s:distance_m",
-            "tip_cents ~ log(wait_s)",
-            "tip_cents ~ hour(started_at)",
-            "tip_cents ~ I(coalesce(rider_fare_cents, 0))",
+            "base_pay_cents ~ wait_s + city",
+            "base_pay_cents ~ wait_s | city",
+            "base_pay_cents ~ wait_s | driver_id",
+            "base_pay_cents ~ wait_s:distance_m",
+            "base_pay_cents ~ log(wait_s)",
+            "base_pay_cents ~ hour(started_at)",
+            "base_pay_cents ~ I(coalesce(rider_fare_cents, 0))",
             &over_drivers(&NET.replace("42", "43"), "", ""),
             &over_drivers(&NET.replace("wait_s", "2 * wait_s"), "", ""),
             &over_drivers(NET, "", "WHERE r > 1500"),
@@ -170,19 +204,20 @@ fn whatever_could_tell_of_one_trips_amounts_or_time_needs_review() {
         ],
     );
     let robust =
-        Question::Regression { formula: "tip_cents ~ wait_s".into(), filter: None, errors: StandardErrors::Hc1 };
+        Question::Regression { formula: "base_pay_cents ~ wait_s".into(), filter: None, errors: StandardErrors::Hc1 };
     assert_eq!(Plan::new(&schema(), &robust).unwrap().class().name(), "review");
 }
 
 #[test]
 fn only_a_cost_that_the_charter_lists_is_standard_and_the_rewording_that_is_offered_is() {
-    let question = Question::Sql(over_drivers(NET, "", "").replace("PAY", PAY));
+    let by_city = |rate: &str| Question::Sql(format!("SELECT city, median({rate}) FROM trips GROUP BY city"));
+    let question = by_city(&format!("36 * (1000 * {PAY} - 42 * distance_m) // (10 * duration_s)"));
     let schema = schema().with_costs(vec![20, 30]).unwrap();
     let Class::Review(review) = Plan::new(&schema, &question).unwrap().class().clone() else {
         panic!("it is standard")
     };
-    let offered = over_drivers(&review.rewording[review.rewording.rfind("3600 *").unwrap()..], "", "");
-    assert_eq!(Plan::new(&schema, &Question::Sql(offered)).unwrap().class(), &Class::Rates);
+    let offered = by_city(&review.rewording[review.rewording.rfind("3600 *").unwrap()..]);
+    assert_eq!(Plan::new(&schema, &offered).unwrap().class(), &Class::Rates);
     assert!(schema.with_costs(vec![1, 2, 3, 4]).is_err());
 }
 
@@ -192,24 +227,12 @@ fn sums(text: &str) -> Sums {
 }
 
 #[test]
-fn a_question_of_sums_lists_every_set_of_trips_that_it_tells_apart() {
-    let cells = |text| Vec::from_iter(sums(text).groupings.iter().map(|grouping| grouping.cells()));
-    assert_eq!(cells("SELECT avg(tip_cents) FROM trips GROUP BY platform"), [3]);
-    assert_eq!(cells("SELECT sum(tip_cents), sum(tip_cents + 0 * rider_fare_cents) FROM trips GROUP BY platform"), [6]);
-    assert_eq!(cells("SELECT count(*), count(rider_fare_cents) FROM trips"), [2]);
-    assert_eq!(cells("tip_cents ~ platform + service"), [1, 3, 4, 12]);
-
-    let digest = |text| sums(text).digest();
-    let first = digest("tip_cents ~ platform WHERE service = 'ride' AND year(started_at) = 2025");
-    assert_eq!(
-        first,
-        digest("wait_s ~ distance_m + C(platform) WHERE year(started_at) = 2025 AND service IN ('ride')")
-    );
-    assert_ne!(first, digest("tip_cents ~ platform WHERE service = 'ride' AND year(started_at) = 2026"));
-    assert_ne!(
-        first,
-        digest("tip_cents ~ platform + rider_fare_cents WHERE service = 'ride' AND year(started_at) = 2025")
-    );
+fn a_question_of_sums_lists_the_columns_that_it_reads_and_whether_it_multiplies_them() {
+    let read = |text| (sums(text).columns.len(), sums(text).has_products);
+    assert_eq!(read("SELECT avg(wait_s), count(*) FROM trips GROUP BY platform"), (1, false));
+    assert_eq!(read("SELECT sum(wait_s * distance_m) FROM trips"), (2, true));
+    assert_eq!(read("wait_s ~ distance_m + surge_pct + platform"), (3, true));
+    assert_eq!(Sums::cells(&schema()).cells(), 12);
 }
 
 #[test]
@@ -218,7 +241,7 @@ fn a_template_leaves_out_constants_and_spelling_and_nothing_else() {
     let sql = "SELECT city, avg(tip_cents) AS tip FROM trips WHERE distance_m > 5000 AND service = 'ride' GROUP BY 1";
     assert_eq!(
         template(sql),
-        "FROM trips\nWHERE (distance_m > ?) AND (service = ?)\nGROUP BY (city)\nSELECT city, avg(tip_cents)\nCLASS review"
+        "FROM trips\nWHERE (distance_m > ?) AND (service = ?)\nGROUP BY (city)\nSELECT city, avg(tip_cents)"
     );
     let same =
         "SELECT CITY AS c, mean(trips.tip_cents) FROM trips WHERE (distance_m>-1.5) and service='parcel' GROUP BY c";
@@ -238,7 +261,7 @@ fn a_template_leaves_out_constants_and_spelling_and_nothing_else() {
 }
 
 #[test]
-fn a_template_does_not_cover_a_finer_time_or_a_question_of_another_class() {
+fn a_template_tells_how_fine_a_time_is() {
     let distinct = |form: &str, constants: &[&str]| {
         let template = |constant| plan(&form.replace('#', constant)).template().to_owned();
         std::collections::BTreeSet::from_iter(constants.iter().copied().map(template)).len()
@@ -246,7 +269,6 @@ fn a_template_does_not_cover_a_finer_time_or_a_question_of_another_class() {
     let since = "SELECT city, sum(tip_cents) FROM trips WHERE started_at >= # GROUP BY city";
     assert_eq!(distinct(since, &["'2024-03-01'", "'2024-03-05'", "'2024-03-01 10:59:57'"]), 3);
     assert_eq!(distinct(since, &["'2024-03-01'", "DATE '2025-07-01'"]), 1);
-    assert_eq!(distinct("SELECT median(hourly_pay) FROM trips WHERE duration_s >= #", &["60", "120", "61"]), 2);
 }
 
 #[test]
@@ -265,11 +287,7 @@ fn a_description_says_what_is_asked_whatever_the_question_calls_it() {
     let disguised = plan("SELECT sum(tip_cents) AS \"median(hourly_pay)\" FROM trips").description();
     assert!(disguised.iter().all(|line| !line.contains("median")), "{disguised:?}");
     assert!(
-        plan(sql)
-            .explain()
-            .last()
-            .unwrap()
-            .starts_with("It needs review, because it ranks something other than hourly pay")
+        plan(sql).explain().last().unwrap().starts_with("It needs review, because it has figures of single drivers")
     );
 }
 

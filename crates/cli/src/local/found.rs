@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::process::Stdio;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use ledgerline_client::{Client, files};
@@ -48,6 +49,7 @@ impl Blueprint {
 /// Founds a network whose nodes run `program`, and returns when every one of them knows its committee. After a failure,
 /// nodes may be left to [stop](super::stop).
 pub async fn up(program: &Path, dir: &Path, plan: &Blueprint, output: Output) -> anyhow::Result<Home> {
+    let plan = &Blueprint { edition: plan.edition.or(Some(Duration::from_secs(1))), ..plan.clone() };
     plan.check(dir)?;
     let dir = &std::path::absolute(dir)?;
     let site = Site::find(plan.nodes as usize)?;

@@ -1,20 +1,21 @@
-//! Held jobs on a network with the default rules.
+//! Review and editions, on a network with the default rules.
 
 use std::io::{BufRead, BufReader, Lines};
 use std::ops::Range;
 use std::process::{Child, ChildStdout, Stdio};
 
 use ledgerline_client::{Refused, now_ms};
-use ledgerline_ledger::{Approval, Class, Declaration, Entry, JobRequest, Signed};
-use ledgerline_query::{Plan, Question, Trip};
+use ledgerline_ledger::{Declaration, Entry, JobRequest, Signed};
+use ledgerline_query::{Question, Trip};
 use serde_json::{Value, json};
 
 use crate::harness::{Cooperative, Ran, eventually, in_time};
 use crate::log::connect;
 use crate::trips::Row;
 
-const ALL: &str = "SELECT count(*), sum(tip_cents) FROM trips";
-const ALL_BUT_LYFT: &str = "SELECT count(*), sum(tip_cents) FROM trips WHERE platform <> 'lyft'";
+const MAIN_JOB: &str = "SELECT city, median(hourly_pay) FROM trips GROUP BY city";
+const ALL: &str = "SELECT count(*), sum(wait_s) FROM trips";
+const ALL_BUT_LYFT: &str = "SELECT count(*), sum(wait_s) FROM trips WHERE platform <> 'lyft'";
 
 fn trimmed(seconds: u32) -> String {
     format!("SELECT count(*) FROM trips WHERE duration_s > {seconds}")
@@ -31,13 +32,14 @@ impl Asking {
         Self(child, lines)
     }
 
-    /// The next event but progress, which must be of this kind.
+    /// The next event, which must be of this kind. Progress, and further reasons for a hold, are passed over.
     #[track_caller]
     fn next(&mut self, event: &str) -> Value {
         let mut lines = self.1.by_ref().map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
-        let line = lines.find(|line| line["event"] != "progress").unwrap();
-        assert_eq!(line["event"], event, "{line}");
-        line
+        let line = lines
+            .find(|line| line["event"] == event || !["progress", "held"].contains(&line["event"].as_str().unwrap()));
+        assert_eq!(line.as_ref().map(|line| &line["event"]), Some(&json!(event)), "{line:?}");
+        line.unwrap()
     }
 
     #[track_caller]
@@ -46,9 +48,20 @@ impl Asking {
     }
 
     #[track_caller]
+    fn reason(&mut self, event: &str) -> String {
+        self.next(event)["reason"].as_str().unwrap().into()
+    }
+
+    #[track_caller]
     fn done(mut self) -> Value {
         self.next("admitted");
         self.next("done")
+    }
+
+    #[track_caller]
+    fn refused(mut self) -> String {
+        self.next("admitted");
+        self.reason("refused")
     }
 }
 
@@ -62,14 +75,14 @@ impl Drop for Asking {
 impl Cooperative {
     fn reviewed() -> Self {
         let network = Self::up("--nodes 4 --committee 4 --reviewers 2");
-        network.load(&network.tipped(0..40, 12, "uber")).ok();
+        network.load(&network.waited(0..40, 12, "uber")).ok();
         network
     }
 
-    /// Each of some drivers' trips, all with a tip of a dollar.
-    fn tipped(&self, drivers: Range<u32>, trips: u32, platform: &str) -> Vec<Row> {
+    /// Each of some drivers' trips, all after a wait of 100 s.
+    fn waited(&self, drivers: Range<u32>, trips: u32, platform: &str) -> Vec<Row> {
         let like =
-            Trip { platform: platform.into(), tip_cents: 100, duration_s: 600, ..self.synthesize(1, 1).remove(0).1 };
+            Trip { platform: platform.into(), wait_s: 100, duration_s: 600, ..self.synthesize(1, 1).remove(0).1 };
         let trip = |driver: u32, distance_m| (driver.to_string(), Trip { distance_m, ..like.clone() });
         drivers.flat_map(|driver| (0..trips).map(move |at| trip(driver, at))).collect()
     }
@@ -85,12 +98,12 @@ fn a_question_that_is_not_standard_waits_for_two_groups_and_counts_what_came_mea
     let network = Cooperative::reviewed();
     let mut first = Asking::new(&network, &["query", &trimmed(100)]);
     let job = first.held();
-    Asking::new(&network, &["query", "SELECT city, median(hourly_pay) FROM trips GROUP BY city"]).done();
+    Asking::new(&network, &["query", MAIN_JOB]).done();
     for _ in 0..2 {
         assert_eq!(network.as_group(0, &["approve", &job]).ok()[0]["signatures"], 1);
     }
     network.run(&["result", &job, "--timeout", "1s"]).fails(4, "2 member groups");
-    network.load(&network.tipped(40..50, 1, "uber")).ok();
+    network.load(&network.waited(40..50, 1, "uber")).ok();
     network.as_group(1, &["approve", &job]).ok();
     assert_eq!(first.done()["rows"], json!([[490]]));
 
@@ -99,11 +112,32 @@ fn a_question_that_is_not_standard_waits_for_two_groups_and_counts_what_came_mea
     let brief = network.run(&["review"]).ok().remove(0);
     assert_eq!((&brief["job"], &brief["similar"][0]["job"]), (&json!(next), &json!(job)));
     assert_eq!(brief["similar"][0]["difference"], "It differs only in its constants.");
-    (2..4).for_each(|group| drop(network.as_group(group, &["approve", &next, "--template"]).ok()));
-    second.done();
-    Asking::new(&network, &["query", &trimmed(102)]).done();
-    network.as_group(2, &["retract", &job]).ok();
-    Asking::new(&network, &["query", &trimmed(103)]).held();
+    (2..4).for_each(|group| drop(network.as_group(group, &["approve", &next]).ok()));
+    let reason = second.reason("held");
+    assert!(reason.contains("an edition of its own") && !reason.contains("--version"), "{reason}");
+    network.load(&network.waited(0..10, 1, "lyft")).ok();
+    assert_eq!(second.done()["rows"], json!([[500]]));
+}
+
+#[test]
+fn a_job_that_waits_says_for_what_and_how_long_and_is_offered_the_last_common_edition() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --reviewers 2 --edition 100h");
+    network.run(&["query", MAIN_JOB, "--version", "last"]).fails(3, "leave --version out");
+    network.load(&network.waited(0..40, 12, "uber")).ok();
+    let first = Asking::new(&network, &["query", MAIN_JOB]).done();
+    network.load(&network.waited(40..43, 1, "uber")).ok();
+    let mut next = Asking::new(&network, &["query", MAIN_JOB]);
+    let (reason, offer) = (next.reason("held"), format!("--version {}", first["version"]));
+    assert!(
+        ["due in about 4 days", "only 3 of the 10 drivers", &offer].iter().all(|it| reason.contains(it)),
+        "{reason}"
+    );
+    network.load(&network.waited(43..50, 1, "uber")).ok();
+    while next.reason("held").contains("drivers needed") {}
+
+    let again = Asking::new(&network, &["query", ALL, "--version", "last"]).done();
+    assert_eq!((&again["version"], &again["rows"]), (&first["version"], &json!([[480, 48_000]])));
+    network.run(&["query", &trimmed(100), "--version", "last"]).fails(3, "For a standard question");
 }
 
 #[test]
@@ -122,60 +156,47 @@ fn questions_that_were_never_answered_do_not_hide_one_that_was_from_reviewers() 
 }
 
 #[test]
-fn all_platforms_and_all_but_a_small_one_differ_by_a_crowd_of_new_trips() {
+fn a_lone_trip_on_a_platform_stops_every_sum_that_reads_it_and_the_refusal_says_how_to_go_on() {
     let network = Cooperative::reviewed();
-    network.load(&network.tipped(99..100, 1, "lyft")).ok();
-    let all = Asking::new(&network, &["query", ALL]).done();
-    assert_eq!(all["rows"], json!([[481, 48_100]]));
-    let version = all["version"].to_string();
-    Asking::new(&network, &["query", "SELECT avg(distance_m) FROM trips", "--version", &version]).done();
-    Asking::new(&network, &["query", ALL_BUT_LYFT, "--version", &version]).held();
+    network.load(&network.waited(99..100, 1, "lyft")).ok();
+    let reason = Asking::new(&network, &["query", ALL]).refused();
+    let (_, offered) = reason.split_once(" WHERE ").unwrap();
+    let rest = Asking::new(&network, &["query", &format!("{ALL} WHERE {offered}")]).done();
+    assert_eq!(rest["rows"], json!([[480, 48_000]]));
 
     // New trips enough, but outside its cell.
-    network.load(&network.tipped(100..140, 12, "lyft")).ok();
-    let mut rest = Asking::new(&network, &["query", ALL_BUT_LYFT]);
-    rest.held();
-    network.load(&network.tipped(140..180, 12, "uber")).ok();
-    let count = rest.done()["rows"][0][0].as_u64().unwrap();
-    assert!(count >= 480 + 200, "{count}");
+    network.load(&network.waited(100..140, 12, "lyft")).ok();
+    assert!(Asking::new(&network, &["query", ALL_BUT_LYFT]).refused().contains("platform = 'uber'"));
+    Asking::new(&network, &["query", ALL_BUT_LYFT, "--version", &rest["version"].to_string()]).done();
 }
 
 #[test]
 fn old_trips_stay_old_across_a_handoff_and_the_sums_test_outlives_a_member() {
     let network = Cooperative::up("--nodes 10 --committee 4 --epoch 10s --reviewers 2");
     let handoffs = || Vec::from_iter((0..2).map(|at| network.status()["partitions"][at]["handoffs"].as_u64().unwrap()));
-    network.load(&network.tipped(0..40, 12, "uber")).ok();
+    network.load(&network.waited(0..40, 12, "uber")).ok();
     Asking::new(&network, &["query", ALL]).done();
     let before = handoffs();
     eventually("both partitions have handed over", || handoffs().iter().zip(&before).all(|(now, then)| now > then));
 
-    network.load(&network.tipped(40..80, 12, "lyft")).ok();
-    let mut rest = Asking::new(&network, &["query", ALL_BUT_LYFT]);
+    network.load(&network.waited(40..80, 12, "lyft")).ok();
+    let rest = Asking::new(&network, &["query", ALL_BUT_LYFT]);
     network.kill(&network.members(0)[..1]);
-    rest.held();
-    network.load(&network.tipped(80..120, 12, "uber")).ok();
-    let count = rest.done()["rows"][0][0].as_u64().unwrap();
-    assert!(count >= 480 + 200, "{count}");
+    assert!(rest.refused().contains("platform = 'uber'"));
+    network.load(&network.waited(80..120, 12, "uber")).ok();
+    assert_eq!(Asking::new(&network, &["query", ALL_BUT_LYFT]).done()["rows"], json!([[960, 96_000]]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_false_class_or_template_is_refused() {
+async fn a_false_class_is_refused() {
     let network = Cooperative::reviewed();
     let (client, home) = (connect(&network).await, network.home());
-    let declare = |sql: &str| {
-        Declaration::of(&Plan::new(&client.network().charter().schema, &Question::Sql(sql.into())).unwrap())
-    };
-    let (prying, approved) = ("SELECT sum(tip_cents) FROM trips WHERE distance_m <> 7", declare(&trimmed(1)));
-    for group in ["group-0", "group-1"] {
-        let approval = Signed::new(client.network(), &home.key(group).unwrap(), Approval::Template(approved.template));
-        in_time("the log has the approval", client.submit(&Entry::Approval(approval))).await.unwrap();
-    }
+    let prying = "SELECT sum(wait_s) FROM trips WHERE distance_m <> 7";
     let lies = [
-        (prying, Declaration { class: Class::Rates, ..declare(prying) }),
-        (prying, Declaration { class: declare(ALL).class, ..declare(prying) }),
-        (prying, approved),
-        (ALL_BUT_LYFT, Declaration { class: declare(ALL).class, ..declare(ALL_BUT_LYFT) }),
-        (ALL, Declaration { class: Class::Rates, ..declare(ALL) }),
+        (prying, Declaration::Rates),
+        (prying, Declaration::Sums),
+        (ALL, Declaration::Rates),
+        (MAIN_JOB, Declaration::Sums),
     ];
     for (nonce, (sql, declaration)) in (0..).zip(lies) {
         let (question, made_ms) = (Question::Sql(sql.into()), now_ms());

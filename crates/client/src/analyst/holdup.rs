@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
-use ledgerline_ledger::{JobId, Partition, PartitionId, Position, Ranges, Seats, Snapshot, Stage};
+use ledgerline_ledger::{JobId, Partition, PartitionId, Ranges, Seats, Snapshot, Stage};
 use tokio::time::timeout;
 
 use super::Backlog;
@@ -30,10 +30,6 @@ const AT_ONCE: usize = 4;
 pub enum Holdup {
     #[error("the log is not moving: too few of the council are running, or none can be reached")]
     Council,
-    #[error(
-        "only {contributed} of the {needed} drivers needed for a new version have contributed since version {last}; wait, or pass --version {last}"
-    )]
-    Gap { contributed: usize, needed: usize, last: Position },
     #[error("only {answering} members of partition {partition} answer, and {needed} must")]
     Quorum { partition: PartitionId, answering: usize, needed: usize },
     #[error(
@@ -52,6 +48,8 @@ pub enum Holdup {
     Held(String),
     #[error("it is queued behind other jobs")]
     Queue,
+    #[error("it has yet to pass the sums test")]
+    Test,
     #[error("it is still being worked on")]
     Working,
 }
@@ -62,16 +60,12 @@ impl Client {
         const PATIENCE: Duration = Duration::from_millis(500);
         let current = self.replica().current();
         let jobs = current.state.jobs();
-        let stage = job.and_then(|job| Some(jobs.get(&job)?.stage));
         if !is_fresh(current.tip) {
             return Holdup::Council;
         } else if let Some(open) = job.and_then(|job| jobs.get(&job))
             && let Some(reason) = held_because(self.replica(), &current, open).await
         {
             return Holdup::Held(reason);
-        } else if let (Some(Stage::Waiting), Some(last)) = (stage, jobs.last_version()) {
-            let needed = self.network().parameters().version_gap as usize;
-            return Holdup::Gap { contributed: jobs.contributors(), needed, last: last.position };
         }
         let short = current.state.partitions().map(async |partition| {
             let healths = join_all(partition.committee.members.iter().map(|it| self.probe(it.id, PATIENCE))).await;
@@ -82,7 +76,11 @@ impl Client {
             let unheld = rescue.or((holding < needed).then_some(Holdup::Holders { partition, holding, needed }));
             (answering < needed).then_some(Holdup::Quorum { partition, answering, needed }).or(unheld)
         });
-        let otherwise = if let Some(Stage::Queued(_)) = stage { Holdup::Queue } else { Holdup::Working };
+        let otherwise = match job.and_then(|job| jobs.get(&job)) {
+            Some(job) if job.awaits_test() => Holdup::Test,
+            Some(job) if matches!(job.stage, Stage::Queued(_)) => Holdup::Queue,
+            _ => Holdup::Working,
+        };
         join_all(short).await.into_iter().flatten().next().unwrap_or(otherwise)
     }
 

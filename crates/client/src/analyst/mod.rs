@@ -4,6 +4,7 @@ mod backwards;
 mod excluded;
 mod exhibit;
 mod headway;
+mod held;
 mod holdup;
 mod listing;
 mod review;
@@ -22,9 +23,10 @@ use ledgerline_sharing::{Digest, Prg, Seed};
 pub use self::excluded::excluded;
 pub use self::exhibit::{BadExhibit, Exhibit, Shown};
 pub use self::headway::{Backlog, Headway};
+pub use self::held::{held_because, offered_version};
 pub use self::holdup::Holdup;
 pub use self::listing::{Listed, Standing};
-pub use self::review::{Brief, Precedents, Similar, explanation, held_because};
+pub use self::review::{Brief, Precedents, Similar, explanation};
 use crate::{Client, blocking, now_ms};
 
 /// What reading a row and tallying it weighs, in products.

@@ -1,17 +1,13 @@
-//! Held jobs: why one is held, and what a reviewer needs in order to judge it. All of it is public.
+//! What a reviewer needs in order to judge a held job. All of it is public.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::sync::Arc;
+use std::collections::{BTreeSet, HashSet};
 
-use ledgerline_ledger::{
-    self as ledger, Answer, Declaration, Event, Hold, Job, JobId, JobRequest, Network, Snapshot, Stage,
-};
-use ledgerline_query::{Class, Plan, Question, Review, Schema, Sums};
-use ledgerline_sharing::Digest;
+use ledgerline_ledger::{self as ledger, Answer, Declaration, Event, JobId, JobRequest, Network, Snapshot, Stage};
+use ledgerline_query::{Class, Plan, Question, Schema};
 use serde::Serialize;
 
 use super::backwards::Backwards;
-use crate::{Client, Replica, blocking};
+use crate::{Client, Replica, blocking, held_because};
 
 /// How many similar questions a brief shows.
 const SHOWN: usize = 8;
@@ -29,30 +25,6 @@ pub fn explanation(network: &Network, plan: &Plan) -> Vec<String> {
     plan.description().into_iter().chain([class]).collect()
 }
 
-/// Why a job is held, if it is, and what would end that.
-pub async fn held_because(replica: &Replica, current: &Snapshot, job: &Job) -> Option<String> {
-    let (hold, parameters) = (current.state.jobs().hold(job)?, replica.network().parameters());
-    let drivers = u64::from(parameters.version_gap);
-    let gain = format!("{} new trips of {drivers} drivers or more", drivers * Sums::TRIPS_A_DRIVER);
-    if hold == Hold::NewTrips {
-        return Some(format!(
-            "each of its cells must gain {gain} since the last question about sums, so that no two answers can be \
-             subtracted; with the WHERE and cells of an earlier job, it can name that job's version instead"
-        ));
-    }
-    let (format, question) = (replica.format(job.request.version), job.request.question.clone());
-    let why = match blocking(move || Plan::new(format.schema(), &question).map(|plan| plan.class().clone())).await {
-        Ok(Class::Review(Review { reason, .. })) => reason,
-        Ok(Class::Sums(_)) if job.request.version.is_some() => {
-            format!("in the version that it names, not every cell has {gain} that no other sums have counted")
-        }
-        Ok(Class::Sums(_)) => format!("not every cell, or every column in it, gained {gain} within a minute"),
-        Ok(Class::Rates) => "its request says so".into(),
-        Err(refusal) => format!("it cannot be planned ({refusal})"),
-    };
-    Some(format!("it needs the approval of {} member groups, because {why}", parameters.reviewers))
-}
-
 /// A held job, as a reviewer should see it.
 #[derive(Clone, Debug, Serialize)]
 pub struct Brief {
@@ -68,11 +40,9 @@ pub struct Brief {
     pub reason: Option<String>,
     /// What it asks and would publish, in plain words.
     pub description: Vec<String>,
-    /// The question with its constants taken out.
-    pub template: String,
-    /// Whether its request tells the truth about its class and template. If not, its home will refuse it.
+    /// Whether its request tells the truth about its class. If not, its home will refuse it.
     pub is_truthful: bool,
-    /// The member groups that have signed for it, or for its template.
+    /// The member groups that have signed for it.
     pub approvers: Vec<String>,
     /// How many must.
     pub needed: u32,
@@ -115,8 +85,8 @@ impl Precedents {
     /// The requests, each with its rank, lowest first. An analyst can multiply all but those of rank 0 at will, as decoys.
     fn ranked(self, jobs: &ledger::Jobs) -> Vec<(u8, JobId, JobRequest)> {
         let ranked = |(id, request): (JobId, JobRequest)| {
-            let is_released = jobs.get(&id).is_some_and(|job| !matches!(job.stage, Stage::Held(_)));
-            let is_standard = request.declaration.class != ledger::Class::Review;
+            let is_released = jobs.get(&id).is_some_and(|job| job.stage != Stage::Held);
+            let is_standard = request.declaration != Declaration::Review;
             (if is_released || self.answered.contains(&id) { is_standard.into() } else { 2 }, id, request)
         };
         let mut requests = Vec::from_iter(self.requests.into_iter().map(ranked));
@@ -126,7 +96,7 @@ impl Precedents {
 }
 
 impl Brief {
-    /// That of a held job. Only so many of the other questions' templates are `compared`.
+    /// That of a held job. Only so many of the other questions are `compared`.
     pub async fn new(
         replica: &Replica,
         current: &Snapshot,
@@ -135,7 +105,7 @@ impl Brief {
         compared: usize,
     ) -> Option<Self> {
         let (jobs, network) = (current.state.jobs(), replica.network());
-        let job = jobs.get(&id).filter(|job| matches!(job.stage, Stage::Held(_)))?;
+        let job = jobs.get(&id).filter(|job| job.stage == Stage::Held)?;
         let (format, question) = (replica.format(job.request.version), job.request.question.clone());
         let others = others.ranked(jobs);
         let (plan, mut similar) = blocking(move || {
@@ -146,7 +116,7 @@ impl Brief {
             (plan.ok(), similar)
         })
         .await;
-        let approvers = jobs.approvers(job, &current.state.roster().groups().members(network));
+        let approvers = job.approvers(&current.state.roster().groups().members(network));
         Some(Self {
             job: id.to_string(),
             analyst: job.analyst.to_string(),
@@ -154,7 +124,6 @@ impl Brief {
             version: job.request.version.map(|version| version.0),
             reason: held_because(replica, current, job).await,
             description: plan.as_ref().map(Plan::description).unwrap_or_default(),
-            template: plan.as_ref().map_or("", Plan::template).into(),
             is_truthful: plan.is_some_and(|plan| Declaration::of(&plan) == job.request.declaration),
             approvers: approvers.iter().map(ToString::to_string).collect(),
             needed: network.parameters().reviewers,
@@ -171,18 +140,13 @@ fn similar(
     others: impl Iterator<Item = (u8, JobId, JobRequest)>,
     compared: usize,
 ) -> Vec<Similar> {
-    let mut templates = HashMap::<Digest, String>::from([(Declaration::of(plan).template, plan.template().into())]);
-    let (mut seen, mut planned, mut found) = (HashSet::new(), 0, Vec::new());
-    for (rank, job, JobRequest { question: other, declaration, .. }) in others {
-        if !templates.contains_key(&declaration.template) && planned < compared {
-            // Filed under its true template, so that a false declaration cannot hide the honest ones.
-            let plan = Plan::new(schema, &other).ok();
-            templates.extend(plan.map(|plan| (Declaration::of(&plan).template, plan.template().into())));
-            planned += 1;
-        }
-        let Some(template) = templates.get(&declaration.template) else { continue };
+    let (mut seen, mut found) = (HashSet::new(), Vec::new());
+    let distinct = others.filter(|(.., request)| seen.insert(request.question.clone()));
+    for (rank, job, JobRequest { question: other, .. }) in distinct.take(compared) {
+        let Ok(planned) = Plan::new(schema, &other) else { continue };
+        let template = planned.template();
         let distance = distance(plan.template(), template);
-        if distance <= 0.5 && seen.insert(other.clone()) {
+        if distance <= 0.5 {
             let difference = if other == *question {
                 "It is the same question, perhaps on another version.".into()
             } else {
@@ -207,10 +171,9 @@ fn distance(one: &str, other: &str) -> f64 {
     (lacking(one.len().min(other.len())) + lacking(one.union(&other).count())) / 2.0
 }
 
-/// The class follows from the other lines, so it would only distract from them.
 fn difference(own: &str, other: &str) -> String {
     let only_in = |one: &str, other: &str| {
-        let lines = one.lines().filter(|line| !line.starts_with("CLASS ") && !other.lines().any(|it| it == *line));
+        let lines = one.lines().filter(|line| !other.lines().any(|it| it == *line));
         Vec::from_iter(lines.map(str::trim)).join("; ")
     };
     match (only_in(own, other).as_str(), only_in(other, own).as_str()) {
@@ -222,21 +185,6 @@ fn difference(own: &str, other: &str) -> String {
 }
 
 impl Client {
-    /// Tells why a job is held, and again whenever that changes. It never ends.
-    pub async fn report_holds(&self, job: JobId, mut report: impl FnMut(String)) -> std::convert::Infallible {
-        let mut told = None;
-        loop {
-            let changed = |current: &Arc<Snapshot>| {
-                let open = current.state.jobs().get(&job)?;
-                let hold = current.state.jobs().hold(open).filter(|&hold| Some(hold) != told)?;
-                Some((current.clone(), open.clone(), hold))
-            };
-            let (current, open, hold) = self.replica().until(changed).await;
-            held_because(self.replica(), &current, &open).await.into_iter().for_each(&mut report);
-            told = Some(hold);
-        }
-    }
-
     /// The briefs of those of some jobs that are held. Each is compared with the latest `searched` questions.
     pub async fn briefs(&self, jobs: &[JobId], searched: usize) -> Vec<Brief> {
         let current = self.replica().current();

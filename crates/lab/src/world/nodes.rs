@@ -150,6 +150,7 @@ fn charter(scenario: &Scenario, founders: &Founders, ids: &[PublicKey], notary: 
             grace_ms: (scenario.epoch / 3).min(Duration::from_secs(20)).as_millis() as u64,
             min_drivers: 1,
             version_gap: 0,
+            edition_ms: 0,
             reviewers: 1,
             founding_nodes: scenario.founding_nodes as u32,
         },

@@ -1,6 +1,7 @@
 //! Jobs on shares, through real workers, against the same questions answered in the clear.
 
 mod disclosure;
+mod editions;
 mod effects;
 mod estimates;
 mod gains;

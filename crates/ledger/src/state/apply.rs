@@ -76,7 +76,7 @@ impl State {
         if self.musters.end_block(network, &self.clock, now) {
             self.changed_ms = now.time_ms;
         }
-        self.test_sums(network, now);
+        self.make_edition(network, now);
         let council = match last {
             Some(last) => self.council.succeeded(network, self, last),
             None => self.council.advanced(network, self, now.time_ms),
@@ -228,8 +228,8 @@ impl State {
         let outcome = &attested.statement;
         if self.check_at_home(network, &outcome.job, attested)? != outcome.version {
             return Err(Rejection::NotRunning);
-        } else if self.jobs.is_test(&outcome.job) {
-            return Ok(self.conclude_test(network, now, outcome));
+        } else if let Some(job) = self.jobs.tested_by(&outcome.job) {
+            return Ok(self.conclude_test(network, now, job, outcome));
         }
         Ok(self.close(network, now, outcome.job, Event::Answered(outcome.clone())))
     }
@@ -278,10 +278,13 @@ impl State {
     }
 
     pub(super) fn present(&self, network: &Network, now: Moment) -> Present {
-        let version = Version { position: self.next(), extent: self.extent() };
-        let gap = network.parameters().version_gap as usize;
-        let last_version = self.jobs.last_version().filter(|last| self.exclusions.bars(last.position, true).is_none());
-        Present { version, last_version, partitions: self.partitions.len(), gap, time_ms: now.time_ms }
+        Present {
+            version: Version { position: self.next(), extent: self.extent(), since: None },
+            excluded: self.exclusions.changed(),
+            partitions: self.partitions.len(),
+            parameters: *network.parameters(),
+            time_ms: now.time_ms,
+        }
     }
 
     fn file(&mut self, history: History, record: Record) -> Filed {

@@ -231,3 +231,30 @@ fn uploads_that_are_excluded_do_not_count_towards_a_new_version() {
     let (job, _) = ask(&mut log, None, false).unwrap();
     assert_eq!(log.state.jobs().get(&job).unwrap().stage, Stage::Waiting);
 }
+
+#[test]
+fn an_edition_is_reprinted_only_until_an_exclusion_takes_effect() {
+    let mut log = Log::founded(4, 3);
+    let (saved, _) = (log.save(0..9, ALL), version(&mut log));
+    (0..2).for_each(|driver| _ = withdraw(&mut log, driver, saved));
+    let reprint = version(&mut log);
+    withdraw(&mut log, 2, saved);
+    let (job, _) = ask(&mut log, None, false).unwrap();
+    assert_eq!(log.state.jobs().get(&job).unwrap().stage, Stage::Waiting);
+
+    // Who is new in an edition never changes, or its reprints would differ by one driver.
+    let has_withdrawn = |version| log.state.exclusions().has_withdrawn(version, &driver(0));
+    assert_eq!([reprint, log.state.position()].map(has_withdrawn), [false, true]);
+}
+
+#[test]
+fn an_edition_is_not_reprinted_after_a_loss() {
+    let mut log = Log::founded(4, 3);
+    log.save(0..1, ALL);
+    log.save(1..9, ALL);
+    version(&mut log);
+    lose(&mut log, ALL, (0..1).into());
+    exclude(&mut log, lost(0..1), 3).unwrap();
+    let (job, _) = ask(&mut log, None, true).unwrap();
+    assert_eq!(log.state.jobs().get(&job).unwrap().stage, Stage::Waiting);
+}

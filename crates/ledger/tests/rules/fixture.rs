@@ -23,6 +23,7 @@ pub fn charter(nodes: u32, version_gap: u32) -> Charter {
         grace_ms: GRACE_MS,
         min_drivers: 10,
         version_gap,
+        edition_ms: 0,
         reviewers: 2,
         founding_nodes: nodes,
     };
@@ -68,7 +69,12 @@ impl Log {
 
     /// With its nodes, its committees and one analyst.
     pub fn founded(nodes: u32, version_gap: u32) -> Self {
-        let mut log = Self::empty(nodes, version_gap);
+        Self::founded_on(charter(nodes, version_gap))
+    }
+
+    pub fn founded_on(charter: Charter) -> Self {
+        let nodes = charter.parameters.founding_nodes;
+        let mut log = Self { network: Network::new(charter).unwrap(), ..Self::empty(nodes, 0) };
         (0..nodes).for_each(|index| _ = log.apply(&log.join(index, 0)).unwrap());
         log.apply(&reveal(3)).unwrap();
         log.apply(&Entry::Analyst(log.vouch(0, key("analyst", 0).public(), Role::Analyst))).unwrap();

@@ -1,50 +1,58 @@
+//! Review, editions and the sums test.
+
 use std::ops::Range;
 
+use ledgerline_ledger::Declaration::{Rates, Review, Sums};
 use ledgerline_ledger::*;
-use ledgerline_query::{Outputs, Plan, Question};
-use ledgerline_sharing::Digest;
 
 use crate::fixture::*;
-use crate::jobs::weighing;
+use crate::jobs::{outcome, weighing};
 
 const QUORUM: &[u8] = &[0, 1, 2];
-const SUMS: Class = Class::Sums(Digest([1; 32]));
-const OTHER_SUMS: Class = Class::Sums(Digest([2; 32]));
-const TEMPLATE: Digest = Digest([7; 32]);
-const IN_REVIEW: Stage = Stage::Held(Hold::Review);
-const IN_LINE: Stage = Stage::Held(Hold::NewTrips);
+const MINUTE_MS: u64 = 60_000;
 
-/// Two analysts, two reviewers and a gap of three drivers. A cell must gain 60 trips, which is eight uploads.
+/// Two analysts, two reviewers, a gap of three drivers, and editions of an hour.
 fn founded() -> Log {
-    let mut log = Log::founded(4, 3);
+    let mut charter = charter(4, 3);
+    charter.parameters.edition_ms = 60 * MINUTE_MS;
+    let mut log = Log::founded_on(charter);
     log.apply(&Entry::Analyst(log.vouch(0, key("analyst", 1).public(), Role::Analyst))).unwrap();
     log.save(0..8, QUORUM);
     log
 }
 
 impl Log {
-    fn ask(&mut self, analyst: u32, class: Class, version: Option<Position>) -> JobId {
-        let declaration = Declaration { class, template: TEMPLATE };
+    fn try_to_ask(
+        &mut self,
+        analyst: u32,
+        declaration: Declaration,
+        version: Option<Position>,
+    ) -> Result<JobId, Rejection> {
         let request = JobRequest { declaration, ..weighing(self, analyst, version, 1).statement };
         let request = Signed::new(&self.network, &key("analyst", analyst), request);
-        self.apply(&Entry::Job(request.clone())).unwrap();
-        self.end_block_of(0);
-        request.id(&self.network)
+        self.apply(&Entry::Job(request.clone())).map(|_| request.id(&self.network))
     }
 
-    fn approve(&mut self, group: u32, approval: Approval) -> Result<Position, Rejection> {
-        let position = self.apply(&Entry::Approval(Signed::new(&self.network, &key("group", group), approval)));
-        self.end_block_of(0);
-        position
+    fn ask(&mut self, analyst: u32, declaration: Declaration) -> JobId {
+        self.try_to_ask(analyst, declaration, None).unwrap()
     }
 
-    fn contribute(&mut self, drivers: Range<u32>) {
-        self.save(drivers, QUORUM);
-        self.let_pass(0);
+    fn approve(&mut self, group: u32, job: JobId) -> Result<Position, Rejection> {
+        self.apply(&Entry::Approval(Signed::new(&self.network, &key("group", group), Approval(job))))
     }
 
-    fn let_pass(&mut self, seconds: u64) {
-        self.now.time_ms += 1000 * seconds;
+    fn ask_with_approval(&mut self) -> JobId {
+        let job = self.ask(0, Review);
+        (0..2).for_each(|group| _ = self.approve(group, job).unwrap());
+        job
+    }
+
+    fn contribute(&mut self, drivers: Range<u32>) -> Position {
+        self.save(drivers, QUORUM)
+    }
+
+    fn let_pass(&mut self, minutes: u64) {
+        self.now.time_ms += minutes * MINUTE_MS;
         self.end_block_of(0);
     }
 
@@ -52,223 +60,237 @@ impl Log {
         self.state.jobs().get(&job).unwrap().stage
     }
 
-    fn admitted(&self, job: JobId) -> Option<Position> {
-        self.stage(job).version().map(|version| version.position)
+    fn admitted(&self, job: JobId) -> Option<Version> {
+        self.stage(job).version()
+    }
+
+    /// How many drivers a waiting job lacks, and in how many minutes its edition is due.
+    fn wait_of(&self, job: JobId) -> (usize, u64) {
+        let jobs = self.state.jobs();
+        let wait = jobs.wait(jobs.get(&job).unwrap(), self.network.parameters(), self.now.time_ms).unwrap();
+        (wait.lacking, wait.due_ms.saturating_sub(self.now.time_ms) / MINUTE_MS)
     }
 
     /// The running sums test, and its version.
-    fn test(&self) -> Option<(Job, Position)> {
-        let test = self.state.jobs().under_way().find(|(job, ..)| job.tests_gain_since.is_some())?;
-        Some((test.0.clone(), test.1.position))
+    fn test(&self) -> Option<(Job, Version)> {
+        let mut tests = self.state.jobs().under_way().filter(|(job, ..)| job.is_test);
+        let test = tests.next().map(|(job, version, _)| (job.clone(), version));
+        assert!(tests.next().is_none(), "one test runs at a time");
+        test
     }
 
-    fn answer_test(&mut self, answer: Answer) -> Position {
+    fn conclude(&mut self, has_passed: bool) {
         let (test, version) = self.test().expect("a test is running");
-        self.apply(&Entry::Outcome(self.attest(FIRST, QUORUM, Outcome { job: test.id, version, answer }))).unwrap();
-        self.end_block_of(0);
-        version
+        let answer = if has_passed { Answer::Published(Vec::new()) } else { Answer::Refused("too few".into()) };
+        let outcome = Outcome { job: test.id, version: version.position, answer };
+        self.apply(&Entry::Outcome(self.attest(FIRST, QUORUM, outcome))).unwrap();
     }
 
-    fn conclude(&mut self, is_enough: bool) -> Position {
-        self.answer_test(Answer::Published(borsh::to_vec(&Outputs::Gain { is_enough, occupied: vec![] }).unwrap()))
+    fn last_event(&self) -> &Event {
+        &self.filed.last().unwrap().record.event
     }
 }
 
 #[test]
 fn a_job_is_admitted_by_the_second_group_to_sign_and_its_version_is_made_then() {
     let mut log = founded();
-    let job = log.ask(0, Class::Review, None);
-    log.approve(0, Approval::Job(job)).unwrap();
-    assert_eq!(log.approve(0, Approval::Job(job)), Err(Rejection::Repeated));
-    assert_eq!(log.approve(9, Approval::Job(job)), Err(Rejection::UnknownGroup));
-    log.approve(0, Approval::Template(TEMPLATE)).unwrap();
-    assert_eq!(log.stage(job), IN_REVIEW);
+    let job = log.ask(0, Review);
+    log.approve(0, job).unwrap();
+    assert_eq!(log.approve(0, job), Err(Rejection::Repeated));
+    assert_eq!(log.approve(9, job), Err(Rejection::UnknownGroup));
+    assert_eq!(log.stage(job), Stage::Held);
     log.contribute(8..9);
-    let approved = log.approve(1, Approval::Job(job)).unwrap();
-    assert_eq!((log.admitted(job), log.stage(job).version().unwrap().extent.uploads), (Some(approved), 9));
-}
-
-#[test]
-fn a_template_lets_its_questions_through_until_it_is_retracted_for_good() {
-    let mut log = founded();
-    let early = log.ask(0, Class::Review, None);
-    (0..2).for_each(|group| _ = log.approve(group, Approval::Template(TEMPLATE)).unwrap());
-    let late = log.ask(1, Class::Review, None);
-    assert!(log.admitted(early).is_some() && log.admitted(late).is_some());
-    log.approve(1, Approval::Retraction(TEMPLATE)).unwrap();
-    assert_eq!(log.approve(1, Approval::Template(TEMPLATE)), Err(Rejection::Retracted));
-    let after = log.ask(1, Class::Review, None);
-    assert_eq!(log.stage(after), IN_REVIEW);
+    let approved = log.approve(1, job).unwrap();
+    assert_eq!(log.admitted(job).map(|it| (it.position, it.extent.uploads)), Some((approved, 9)));
 }
 
 #[test]
 fn an_expelled_groups_signature_counts_no_more() {
     let mut log = founded();
-    let job = log.ask(0, Class::Review, None);
-    log.approve(3, Approval::Job(job)).unwrap();
+    let job = log.ask(0, Review);
+    log.approve(3, job).unwrap();
     let expulsion = Resolved::new(Resolution::Expel(key("group", 3).public()));
     log.apply(&(0..3).fold(expulsion, |it, group| it.signed_by(&log.network, &key("group", group))).into()).unwrap();
-    log.approve(0, Approval::Job(job)).unwrap();
-    assert_eq!(log.stage(job), IN_REVIEW);
+    log.approve(0, job).unwrap();
+    assert_eq!(log.stage(job), Stage::Held);
 }
 
 #[test]
-fn a_job_that_nobody_approves_is_refused_after_a_month() {
+fn a_job_that_nobody_approves_or_that_gets_no_edition_is_refused_after_a_month() {
     let mut log = founded();
-    let job = log.ask(0, Class::Review, None);
-    assert_eq!(log.apply(&Entry::Abort(job)), Err(Rejection::NotDue));
-    log.now.time_ms += 30 * 86_400_000;
-    log.apply(&Entry::Abort(job)).unwrap();
-    assert_eq!(log.filed.last().unwrap().record.event, Event::Aborted { job, version: None, why: Abort::Unapproved });
-}
-
-#[test]
-fn a_sums_job_is_admitted_at_the_version_that_passes_which_is_the_next_ones_baseline() {
-    let mut log = founded();
-    let first = log.ask(0, SUMS, None);
-    let failed = log.conclude(false);
-    assert!(log.test().is_none() && log.state.jobs().version(failed).is_none());
-    log.contribute(8..11);
-    log.contribute(11..20);
-    let passed = log.conclude(true);
-    assert_eq!((log.admitted(first), log.stage(first).version().unwrap().extent.uploads), (Some(passed), 11));
-    log.ask(0, OTHER_SUMS, None);
-    assert_eq!(log.test().unwrap().0.tests_gain_since, Some(passed));
-}
-
-#[test]
-fn only_the_same_cells_share_a_version_and_they_are_tested_from_the_same_baseline() {
-    let mut log = founded();
-    log.ask(0, SUMS, None);
-    let first = log.conclude(true);
-    log.contribute(8..16);
-    log.ask(0, SUMS, None);
-    let second = log.conclude(true);
-    for version in [first, second] {
-        let other = log.ask(0, OTHER_SUMS, Some(version));
-        assert_eq!(log.stage(other), IN_REVIEW);
-    }
-    let again = log.ask(1, SUMS, Some(second));
-    assert_eq!(log.test().unwrap().0.tests_gain_since, Some(first));
-    log.conclude(true);
-    assert_eq!(log.admitted(again), Some(second));
-    let of_a_rare_column = log.ask(1, SUMS, Some(second));
-    log.conclude(false);
-    assert_eq!(log.stage(of_a_rare_column), IN_REVIEW);
-}
-
-#[test]
-fn an_approved_job_uses_up_the_new_trips_even_of_a_test_that_is_running() {
-    let mut log = founded();
-    let (approved, sums) = (log.ask(0, Class::Review, None), log.ask(1, SUMS, None));
-    assert!(log.test().is_some());
-    (0..2).for_each(|group| _ = log.approve(group, Approval::Job(approved)).unwrap());
-    assert!(log.test().is_none() && log.stage(sums) == IN_LINE);
-    log.contribute(8..16);
-    assert_eq!(log.test().unwrap().0.tests_gain_since, log.admitted(approved));
-}
-
-#[test]
-fn rates_wait_for_no_held_job_and_lose_no_contributors_to_a_test_that_fails() {
-    let mut log = founded();
-    log.ask(0, Class::Rates, None);
-    log.contribute(8..11);
-    let held = [log.ask(0, Class::Review, None), log.ask(0, SUMS, None)];
-    log.save(11..12, QUORUM);
-    log.now.time_ms += 1000;
-    let (test, version) = log.test().unwrap();
-    let answer = Answer::Published(Vec::new());
-    log.apply(&Entry::Outcome(log.attest(FIRST, QUORUM, Outcome { job: test.id, version, answer }))).unwrap();
-    let rates = log.ask(0, Class::Rates, None);
-    assert!(log.admitted(rates).is_some() && held.iter().all(|&job| log.admitted(job).is_none()));
-}
-
-#[test]
-fn on_a_quiet_pool_a_whole_burst_goes_to_review_after_one_minute() {
-    let mut log = founded();
-    let burst = Vec::from_iter((0..20).map(|index| log.ask(index % 2, SUMS, None)));
-    log.conclude(true);
-    log.let_pass(59);
-    assert!(burst[1..].iter().all(|&job| log.stage(job) == IN_LINE));
+    log.ask(0, Rates);
+    let jobs = [(log.ask(0, Review), Abort::Unapproved), (log.ask_with_approval(), Abort::NoNewTrips)];
+    log.let_pass(30 * 24 * 60 - 1);
+    jobs.iter().for_each(|(job, _)| assert_eq!(log.apply(&Entry::Abort(*job)), Err(Rejection::NotDue)));
     log.let_pass(1);
-    assert!(burst[1..].iter().all(|&job| log.stage(job) == IN_REVIEW));
+    for (job, why) in jobs {
+        log.apply(&Entry::Abort(job)).unwrap();
+        assert_eq!(log.last_event(), &Event::Aborted { job, version: None, why });
+    }
 }
 
 #[test]
-fn new_trips_collect_for_a_slow_job_while_another_analysts_burst_waits_its_turn() {
+fn an_edition_needs_its_drivers_and_its_time_and_has_all_that_came_meanwhile() {
     let mut log = founded();
-    let burst = Vec::from_iter((0..50).map(|_| log.ask(0, SUMS, None)));
-    let slow = log.ask(1, OTHER_SUMS, None);
-    let baseline = log.conclude(true);
-    for second in 1..=50 {
-        log.contribute(8 * second..8 * second + 8);
-        if let Some((test, _)) = log.test() {
-            assert_eq!((test.analyst, test.tests_gain_since), (key("analyst", 1).public(), Some(baseline)));
-            log.conclude(false);
+    let first = log.ask(0, Rates);
+    let first = log.admitted(first).unwrap();
+    assert_eq!(first.since, Some(Position(0)));
+    log.contribute(8..10);
+    let job = log.ask(0, Rates);
+    assert_eq!(log.wait_of(job), (1, 60));
+    log.let_pass(59);
+    let last = log.contribute(10..11);
+    assert_eq!(log.wait_of(job), (0, 1));
+    log.let_pass(1);
+    assert_eq!(log.admitted(job).map(|it| (it.position, it.since)), Some((last, Some(first.position))));
+
+    log.contribute(11..13);
+    let job = log.ask(0, Rates);
+    log.let_pass(600);
+    assert_eq!(log.wait_of(job), (1, 0));
+    let enough = log.contribute(13..14);
+    assert_eq!(log.admitted(job).map(|it| (it.position, it.since)), Some((enough, Some(last))));
+}
+
+#[test]
+fn a_reprint_counts_the_same_drivers_as_new_and_neither_delays_the_next_edition_nor_grows_the_state() {
+    let mut log = founded();
+    log.ask(0, Rates);
+    log.contribute(8..11);
+    log.let_pass(60);
+    let mut run = |jobs: usize| {
+        let versions = (0..jobs).map(|_| {
+            log.let_pass(1);
+            let job = log.ask(1, Rates);
+            let version = log.admitted(job).unwrap();
+            log.apply(&Entry::Outcome(log.attest(FIRST, QUORUM, outcome(&log, job)))).unwrap();
+            version
+        });
+        (Vec::from_iter(versions), borsh::object_length(log.state.jobs()).unwrap())
+    };
+    let ((versions, size), (_, later_size)) = (run(300), run(10));
+    assert_eq!(size, later_size);
+    assert!(versions[0].since > Some(Position(0)));
+    assert!(
+        versions.iter().all(|it| it.since == versions[0].since && log.state.jobs().version(it.position) == Some(*it))
+    );
+    log.contribute(11..14);
+    let next = log.ask(0, Rates);
+    assert_eq!(log.admitted(next).unwrap().since, Some(versions[0].position));
+}
+
+#[test]
+fn an_approved_job_shares_its_edition_with_nothing() {
+    let mut log = founded();
+    let common = log.ask(0, Rates);
+    let common = log.admitted(common).unwrap().position;
+    assert_eq!(log.try_to_ask(0, Review, Some(common)), Err(Rejection::NotStandard));
+
+    let [first, second] = [(); 2].map(|()| log.ask_with_approval());
+    log.let_pass(600);
+    assert_eq!(log.wait_of(first).0, 3);
+    let own = log.contribute(8..11);
+    assert_eq!(log.admitted(first).map(|it| (it.position, it.since)), Some((own, Some(common))));
+    assert_eq!(log.try_to_ask(0, Sums, Some(own)), Err(Rejection::UnknownVersion(own)));
+    let standard = log.ask(0, Rates);
+    log.let_pass(600);
+    assert_eq!([second, standard].map(|job| log.stage(job)), [Stage::Waiting; 2]);
+    assert_eq!(log.state.jobs().last_version().unwrap().position, common);
+
+    log.contribute(11..14);
+    assert_eq!((log.admitted(standard).unwrap().since, log.stage(second)), (Some(own), Stage::Waiting));
+}
+
+#[test]
+fn a_burst_of_approved_jobs_and_a_looping_analyst_take_turns() {
+    let mut log = founded();
+    log.ask(1, Rates);
+    let burst = Vec::from_iter((0..40).map(|_| log.ask_with_approval()));
+    log.contribute(0..3);
+    let (mut looping, mut answered, mut approved) = (log.ask(1, Rates), Vec::new(), Vec::new());
+    assert_eq!([burst[0], burst[2], looping].map(|job| log.wait_of(job).1), [2, 7, 60]);
+    for half_minute in 1..=360 {
+        log.now.time_ms += MINUTE_MS / 2;
+        log.contribute(0..3);
+        if log.admitted(looping).is_some() {
+            answered.push(half_minute / 2);
+            approved.push(burst.iter().take_while(|&&job| log.admitted(job).is_some()).count());
+            log.contribute(0..3);
+            looping = log.ask(1, Rates);
         }
-        log.let_pass(1);
     }
-    log.save(500..508, QUORUM);
-    log.let_pass(10);
+    assert_eq!((answered, approved), (vec![60, 120, 180], vec![11, 22, 33]));
+}
+
+#[test]
+fn a_sums_job_is_admitted_before_its_test_and_runs_only_once_that_has_passed() {
+    let mut log = founded();
+    let job = log.ask(0, Sums);
+    let version = log.admitted(job).expect("what is saved from now on comes after its admission");
+    assert_eq!((version.position, log.test().unwrap().1), (log.state.position(), version));
+    log.contribute(8..20);
+    assert_eq!(log.stage(job), Stage::Queued(version));
     log.conclude(true);
-    assert!(log.admitted(slow).is_some());
-    log.let_pass(30);
-    assert!(burst[1..].iter().all(|&job| log.stage(job) == IN_LINE));
+    assert!(log.test().is_none() && matches!(log.stage(job), Stage::Running { version: same, .. } if same == version));
 }
 
 #[test]
-fn an_analyst_whose_jobs_never_pass_holds_the_others_up_only_once() {
-    for cancels in [false, true] {
-        let mut log = founded();
-        let (hopeless, other) = (log.ask(0, SUMS, None), log.ask(1, OTHER_SUMS, None));
-        log.conclude(false);
-        log.let_pass(59);
-        if cancels {
-            log.apply(&Entry::Cancel(Signed::new(&log.network, &key("analyst", 0), Cancellation(hopeless)))).unwrap();
-        }
-        log.let_pass(1);
-        log.conclude(true);
-        assert!(log.admitted(other).is_some());
-        for round in 1..20 {
-            log.contribute(8 * round..8 * round + 8);
-            log.ask(0, SUMS, None);
-            let other = log.ask(1, OTHER_SUMS, None);
-            log.conclude(false);
-            log.conclude(true);
-            assert!(log.admitted(other).is_some());
-            log.let_pass(5);
-        }
-    }
-}
-
-#[test]
-fn a_job_is_tested_before_it_goes_to_review_though_others_take_every_new_version() {
+fn a_job_that_fails_the_test_is_refused_and_its_edition_serves_others() {
     let mut log = founded();
-    let (_hopeless, job) = (log.ask(0, SUMS, None), log.ask(1, OTHER_SUMS, None));
+    let job = log.ask(0, Sums);
+    let version = log.admitted(job).unwrap();
     log.conclude(false);
-    let rates = log.ask(0, Class::Rates, None);
+    let answer = Answer::Refused("too few".into());
+    assert_eq!(log.last_event(), &Event::Answered(Outcome { job, version: version.position, answer }));
+
+    // The next test is ten drivers away, and not one.
     log.contribute(8..9);
     log.let_pass(60);
-    log.conclude(true);
-    assert!(log.admitted(job).is_some() && log.admitted(job) == log.admitted(rates));
-    assert_eq!(log.state.jobs().contributors(), 1);
+    let next = log.ask(0, Sums);
+    assert!(log.stage(next) == Stage::Waiting && log.test().is_none());
+    log.try_to_ask(0, Sums, Some(version.position)).unwrap();
+    assert_eq!(log.test().unwrap().1, version);
 }
 
 #[test]
-fn the_template_of_a_standard_question_is_not_that_of_a_finer_one() {
-    let schema = charter(4, 0).schema;
-    let since = |time: &str| {
-        let question = Question::Sql(format!("SELECT sum(tip_cents) FROM trips WHERE started_at >= '{time}'"));
-        Declaration::of(&Plan::new(&schema, &question).unwrap()).template
-    };
-    assert_eq!(since("2024-03-01"), since("2024-04-01"));
-    assert_ne!(since("2024-03-01"), since("2024-03-05 10:59:57"));
-}
-
-#[test]
-fn a_job_whose_test_the_home_refuses_is_refused_and_leaves_no_version() {
+fn analysts_take_turns_at_the_test_and_rates_wait_for_none() {
     let mut log = founded();
-    let job = log.ask(0, SUMS, None);
-    log.answer_test(Answer::Refused("it lied".into()));
-    assert_eq!((log.state.jobs().finished(&job).unwrap().version, log.state.jobs().last_version()), (None, None));
+    (0..50).for_each(|_| _ = log.ask(0, Sums));
+    log.ask(1, Sums);
+    let rates = log.ask(1, Rates);
+    assert!(matches!(log.stage(rates), Stage::Running { .. }));
+    log.conclude(false);
+    assert_eq!(log.test().unwrap().0.analyst, key("analyst", 1).public());
+}
+
+#[test]
+fn a_test_that_hangs_or_whose_job_is_cancelled_makes_way() {
+    let mut log = founded();
+    let [hung, cancelled, last] = [(); 3].map(|()| log.ask(0, Sums));
+    log.let_pass(10);
+    assert_eq!(log.apply(&Entry::Abort(last)), Err(Rejection::NotDue));
+    log.apply(&Entry::Abort(hung)).unwrap();
+    let (stale, version) = log.test().unwrap();
+    log.apply(&Entry::Cancel(Signed::new(&log.network, &key("analyst", 0), Cancellation(cancelled)))).unwrap();
+    let late = Outcome { job: stale.id, version: version.position, answer: Answer::Published(Vec::new()) };
+    assert_eq!(log.apply(&Entry::Outcome(log.attest(FIRST, QUORUM, late))), Err(Rejection::NotRunning));
+    assert_eq!(log.stage(last), Stage::Queued(version));
+    log.conclude(true);
+    assert!(matches!(log.stage(last), Stage::Running { .. }));
+}
+
+#[test]
+fn without_reviewers_or_without_a_gap_there_are_no_editions_and_no_tests() {
+    for (reviewers, gap) in [(0, 3), (2, 0)] {
+        let mut charter = charter(4, gap);
+        (charter.parameters.reviewers, charter.parameters.edition_ms) = (reviewers, 60 * MINUTE_MS);
+        let mut log = Log::founded_on(charter);
+        for _ in 0..2 {
+            log.contribute(0..3);
+            let sums = log.ask(0, Sums);
+            let version = log.admitted(sums).unwrap();
+            assert!(version.since.is_none() && log.test().is_none());
+            log.try_to_ask(0, Review, Some(version.position)).unwrap();
+        }
+    }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ledgerline_committee::{Context, Halt, Input, Place, Program, one_of_each, one_of_each_and_extra};
+use ledgerline_committee::{Context, Halt, Input, Place, Program, PublicKey, one_of_each, one_of_each_and_extra};
 use ledgerline_engine::{Chunk, ChunkLimit, Gathered, Portion, Round, Run, Summed};
 use ledgerline_ledger::{Position, Ranges, Snapshot};
 use ledgerline_sharing::Digest;
@@ -27,10 +27,10 @@ pub(super) struct Cut {
     first: usize,
 }
 
-/// Cuts the runs that a version counts into chunks within `limit`. Those saved by `since` are old.
+/// Cuts the runs that a version counts into chunks within `limit`.
 pub(super) fn cut(
     Selection { batches: version, excluded }: &Selection,
-    since: Option<Position>,
+    is_old: impl Fn(Position, &PublicKey) -> bool,
     limit: ChunkLimit,
 ) -> Vec<Cut> {
     // For each run its batch, its first row and its header, and for each batch its first row and its first header.
@@ -39,7 +39,7 @@ pub(super) fn cut(
         starts.push((rows, headers));
         for &(driver, length) in saved.runs.iter() {
             if !excluded.contains(&(saved.number, driver)) {
-                runs.push(Run { rows: length, driver: Digest(driver.0), is_old: Some(saved.position) <= since });
+                runs.push(Run { rows: length, driver: Digest(driver.0), is_old: is_old(saved.position, &driver) });
                 places.push((batch, rows, headers));
             }
             (rows, headers) = (rows + length, headers + 1);
@@ -175,8 +175,6 @@ impl Program for SumChunk {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_committee::PublicKey;
-
     use super::*;
     use crate::seat::Saved;
 
@@ -195,7 +193,7 @@ mod tests {
         let owners: Vec<_> = flat.iter().enumerate().flat_map(|(run, &rows)| vec![run; rows]).collect();
         for (rows, runs) in [(1, 1), (7, 3), (16, 100), (1000, 2), (1000, 100)] {
             let mut covered = Vec::new();
-            for cut in cut(&version, None, ChunkLimit { rows, runs, drivers: None, cities: 1 }) {
+            for cut in cut(&version, |_, _| false, ChunkLimit { rows, runs, drivers: None, cities: 1 }) {
                 let [Range { start, end }] = *cut.batches.as_slice() else { panic!("no batch is lost") };
                 let before = lengths[..start as usize].concat();
                 assert_eq!(before.iter().sum::<usize>() + cut.rows.windows[0].start, covered.len());

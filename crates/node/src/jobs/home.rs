@@ -12,7 +12,7 @@ use ledgerline_client::{weigh, wire};
 use ledgerline_committee::{Context, Halt, Input, Program, one_of_each_and_extra};
 use ledgerline_engine::{Conclusion, Progress};
 use ledgerline_ledger::{Answer, Attested, Entry, Milestone, Outcome, Rejection};
-use ledgerline_query::Outputs;
+use ledgerline_query::{Outputs, Sums};
 use ledgerline_sharing::{Digest, Shares};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -43,8 +43,11 @@ pub(super) async fn play(work: Arc<Work>, ballot: Arc<Ballot>, stock: Arc<Stock>
         // The tasks of every round so far, which go on serving those who lag.
         let mut tasks = JoinSet::new();
         let (round, outputs) = home.compute(&tree, &mut tasks).await;
-        let answer = match wire::encode(&outputs) {
-            outputs if outputs.len() <= MOST_OUTPUT_BYTES => Answer::Published(outputs.into()),
+        let answer = match (wire::encode(&outputs), outputs) {
+            (_, Outputs::Short(cells)) if !cells.is_empty() => {
+                Answer::Refused(Sums::refusal(home.work.format.schema(), &cells).to_string())
+            }
+            (outputs, _) if outputs.len() <= MOST_OUTPUT_BYTES => Answer::Published(outputs.into()),
             _ => Answer::Refused("the answer is too long for the log; ask for fewer cells".into()),
         };
         tokio::join!(home.finish(round, answer), supervise(&mut tasks));
@@ -52,16 +55,17 @@ pub(super) async fn play(work: Arc<Work>, ballot: Arc<Ballot>, stock: Arc<Stock>
     home.work.whenever(|current| home.work.tree(current), answer).await;
 }
 
-/// Checks that the job has a plan, is of the class and template that the log was told, and is no heavier.
+/// Checks that the job has a plan, is of the class that the log was told, and is no heavier.
 async fn vet(work: &Arc<Work>) -> Result<(), String> {
     let own = work.clone();
     let weighing = blocking(move || weigh(own.node.network(), own.format.clone(), &own.request.question));
     let (planned, weighed) = tokio::join!(work.plan(), weighing);
-    let weighed = planned.map_err(ToString::to_string).and(weighed.map_err(|refusal| refusal.to_string()))?;
-    work.gauge.expect(weighed.rounds);
+    let weighed = weighed.map_err(|refusal| refusal.to_string())?;
     if weighed.declaration != work.request.declaration {
-        return Err("its request declares a class or a template that is not its question's".into());
+        return Err("its request declares a class that is not its question's".into());
     }
+    planned.map_err(ToString::to_string)?;
+    work.gauge.expect(weighed.rounds);
     match (weighed.weight, work.request.weight) {
         (weight, declared) if weight > declared => {
             Err(format!("it has weight {weight}, and its request says {declared}"))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_committee::{Committee, Place, PublicKey};
 use ledgerline_engine::{Job, Summed};
-use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot};
+use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, Version};
 use ledgerline_sharing::Digest;
 use tokio::sync::watch;
 
@@ -108,9 +108,12 @@ impl Post {
                 continue;
             };
             let (version, job) = (seat.version(self.work.version.position).await, job.clone());
-            let since = self.work.tests_gain_since;
+            let (Version { position, since, .. }, current) = (self.work.version, self.work.node.replica().current());
+            let is_old = move |saved, driver: &PublicKey| {
+                since.is_some_and(|since| saved <= since || current.state.exclusions().has_withdrawn(position, driver))
+            };
             let rows = blocking(move || {
-                let cuts = chunks::cut(&version, since, job.limit());
+                let cuts = chunks::cut(&version, is_old, job.limit());
                 Rows { seat, name: chunks::name(&cuts), cuts: cuts.into_iter().map(Arc::new).collect() }
             });
             self.rows.send_replace(Some(rows.await.into()));

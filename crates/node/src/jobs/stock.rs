@@ -65,7 +65,7 @@ impl Stocks {
 /// then makes stock again only if anybody has ever asked for a job.
 fn occasion(current: &Snapshot, seat: &Seat) -> Option<u64> {
     let (state, partition) = (&current.state, current.state.partition(seat.tenure.partition).ok()?);
-    let is_wanted = state.extent().rows > 0 && (seat.tenure.number == 0 || state.jobs().last_version().is_some());
+    let is_wanted = state.extent().rows > 0 && (seat.tenure.number == 0 || state.jobs().has_versions());
     // The two halves of a split have one committee, and would both make the same lots.
     let is_settled = partition.outgoing().next().is_none() && seat.forebear.is_none();
     (is_wanted && is_settled).then(|| state.public().count())

@@ -6,9 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use ledgerline_committee::{Committee, Task};
 use ledgerline_engine::{Job, Progress, Round, Terms};
-use ledgerline_ledger::{
-    self as ledger, Attested, JobId, JobRequest, Outcome, PartitionId, Position, Snapshot, Version,
-};
+use ledgerline_ledger::{self as ledger, Attested, JobId, JobRequest, Outcome, PartitionId, Snapshot, Version};
 use ledgerline_query::{Format, Plan, Refusal};
 use ledgerline_sharing::Digest;
 use tokio::sync::{OnceCell, watch};
@@ -28,8 +26,8 @@ pub(super) struct Work {
     pub request: JobRequest,
     pub version: Version,
     pub home: PartitionId,
-    /// If this is a held job's sums test, the version that it counts gains from.
-    pub tests_gain_since: Option<Position>,
+    /// Whether this is only a job's sums test.
+    pub is_test: bool,
     /// When this node saw it begin.
     pub began: Instant,
     pub gauge: Gauge,
@@ -70,7 +68,7 @@ impl Work {
             request,
             version,
             home,
-            tests_gain_since: job.tests_gain_since,
+            is_test: job.is_test,
             began: Instant::now(),
             gauge,
             outcome,
@@ -89,10 +87,12 @@ impl Work {
                 seed: Digest::of("drivers' points", &(work.id, work.version)),
             };
             let (format, plan) = (work.format.clone(), Plan::new(work.format.schema(), &work.request.question)?);
-            match work.tests_gain_since {
-                Some(_) => Job::sums_test(format, plan, terms, work.node.network().parameters().version_gap as usize),
-                None => Job::new(format, plan, terms),
+            if !work.is_test {
+                return Job::new(format, plan, terms);
             }
+            // Drivers fall into the same buckets throughout an edition, so that asking again tells nothing.
+            let terms = Terms { seed: Digest::of("sums test", &work.version.since), ..terms };
+            Job::sums_test(format, plan, terms, work.node.network().parameters().version_gap as usize)
         };
         self.plan.get_or_init(|| blocking(plan)).await.as_ref()
     }

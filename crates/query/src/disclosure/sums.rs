@@ -1,98 +1,72 @@
-//! Sums: totals and regressions of plain columns, over cells of platform, service and month.
+//! Sums: totals and regressions of plain columns, over whole pairs of a platform and a service.
 
 use std::collections::BTreeSet;
 
-use ledgerline_sharing::Digest;
-
-use super::Review;
-use super::rates::ROUNDED_COUNTS;
 use super::topic::{Topic, conjuncts, degree, topics};
-use crate::budget::spend;
-use crate::{Attribute, Expr, Filter, Grouping, Key, Level, Measure, Regression, StandardErrors, Table};
+use super::{Review, rates};
+use crate::key::column;
+use crate::{Attribute, Expr, Filter, Grouping, Key, Measure, Refusal, Regression, Schema, StandardErrors, Table};
 
-/// The sets of trips over which a question opens sums. Whatever it opens follows from the sums of the plain columns,
-/// and of their products in pairs, over these.
+/// Tips and bonuses are mostly round, so a sum gives an odd one away. A fare is known for some trips only.
+const UNSUMMED: [Attribute; 3] = [Attribute::Tip, Attribute::Bonus, Attribute::RiderFare];
+
+const NEAREST: &str = "SELECT platform, service, count(*), avg(base_pay_cents) FROM trips GROUP BY platform, service";
+
+/// What a standard question sums. Whatever it opens follows from the sums of these columns, and perhaps of their products in
+/// pairs, over each of the [cells](Self::cells) that its filter chooses.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sums {
-    /// Its WHERE. A regression's also leaves out the trips with no fare, if it reads that.
+    /// Its WHERE, which takes each cell whole or not at all.
     pub filter: Filter,
-    /// Every cell of each of these is one of the sets. A regression has one with no key, one for each factor, and one
-    /// for each pair. A query has its GROUP BY, and whether the fare is known if it reads that.
-    pub groupings: Vec<Grouping>,
     /// The numeric columns that it reads.
     pub columns: BTreeSet<Attribute>,
-    /// Over what it may sum the products of two of those.
-    pub products: Products,
-}
-
-/// Over what a question sums products of columns.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Products {
-    /// It sums none.
-    Nowhere,
-    /// Over all that its WHERE chooses, as a regression without interactions does.
-    Overall,
-    /// Over each cell.
-    ByCell,
+    /// Whether it may sum the products of two of those.
+    pub has_products: bool,
 }
 
 impl Sums {
     /// How many of one driver's new trips count towards what a cell must gain.
     pub const TRIPS_A_DRIVER: u64 = 20;
 
-    /// All its keys together. No two of these cells meet, and each of the question's own is a union of them.
-    pub fn cells(&self) -> Grouping {
-        // The levels of crossed factors are conjunctions of their parts'.
-        let lies_in = |inner: &Level, outer: &Level| {
-            spend(1);
-            conjuncts(&outer.rows).iter().all(|part| conjuncts(&inner.rows).contains(part))
+    /// Each platform with each service. They are the same for every question, whose own cells are unions of them.
+    pub fn cells(schema: &Schema) -> Grouping {
+        let key = |name: &str| Key::new(name.into(), &column(schema, name)?).ok();
+        Grouping::unchecked(["platform", "service"].map(|name| key(name).expect("a column of labels is a key")).into())
+    }
+
+    /// The refusal of a question some of whose cells have failed the sums test.
+    pub fn refusal(schema: &Schema, short: &[u32]) -> Refusal {
+        let cells = Self::cells(schema);
+        let condition = |&cell: &u32| {
+            let labels = cells.labels(cell as usize);
+            format!("NOT (platform = '{}' AND service = '{}')", labels[0], labels[1])
         };
-        let refines = |finer: &Key, key: &Key| {
-            finer.levels.iter().all(|inner| key.levels.iter().any(|outer| lies_in(inner, outer)))
-        };
-        let mut keys = Vec::<Key>::new();
-        for key in self.groupings.iter().flat_map(Grouping::keys) {
-            if !keys.iter().any(|kept| kept == key || refines(kept, key)) {
-                keys.retain(|kept| !refines(key, kept));
-                keys.push(key.clone());
-            }
+        Refusal::TooFewNewTrips(Vec::from_iter(short.iter().map(condition)).join(" AND "))
+    }
+
+    fn new(filter: &Filter, columns: BTreeSet<Attribute>, has_products: bool) -> Result<Self, Review> {
+        match UNSUMMED.iter().find(|column| columns.contains(column)) {
+            Some(column) => Err(Review::new(
+                format!("it sums {}, in which one trip's can stand out", column.column()),
+                "keep to base_pay_cents, distance_m, duration_s, wait_s and surge_pct",
+            )),
+            None => Ok(Self { filter: filter.clone(), columns, has_products }),
         }
-        Grouping::unchecked(keys)
-    }
-
-    /// Is the same for two questions only if they have the same WHERE and the same cells, whatever they call those.
-    pub fn digest(&self) -> Digest {
-        let levels = |key: &Key| Vec::from_iter(key.levels.iter().map(|level| spelt(&level.rows)));
-        let keys = |grouping: &Grouping| Vec::from_iter(grouping.keys().iter().map(levels));
-        Digest::of("cells of sums", &(spelt(&self.filter), Vec::from_iter(self.groupings.iter().map(keys))))
     }
 }
 
-/// A standard filter as text, in which the order of its parts does not show.
-fn spelt(filter: &Filter) -> String {
-    let sorted = |parts: &[Filter]| Vec::from_iter(BTreeSet::from_iter(parts.iter().map(spelt))).join(",");
-    match filter {
-        Filter::All(parts) => format!("all({})", sorted(parts)),
-        Filter::Any(parts) => format!("any({})", sorted(parts)),
-        Filter::Within(scale, set) => format!("{scale:?}{:?}", set.flips()),
-        Filter::Among(.., is_known) => format!("fare {is_known}"),
-    }
+fn review(reason: impl Into<String>) -> Review {
+    Review::new(reason, format!("choose and group trips by platform and service alone, as in {NEAREST}"))
 }
 
-fn check_topics(found: Vec<Topic>) -> Result<(), Review> {
-    found.into_iter().try_for_each(|topic| match topic {
-        Topic::Nothing | Topic::Months | Topic::Platform | Topic::Service | Topic::Fare => Ok(()),
+fn check_topics<'a>(conditions: impl IntoIterator<Item = &'a Filter>, grouping: &Grouping) -> Result<(), Review> {
+    topics(conditions, grouping).map_err(review)?.into_iter().try_for_each(|topic| match topic {
+        Topic::Nothing | Topic::Pair => Ok(()),
         Topic::City => Err(Review::new(
-            "it opens sums or exact counts by city",
-            format!("leave the city out; or by city ask for quantiles of hourly_pay, {ROUNDED_COUNTS}"),
+            "it opens sums or counts by city",
+            format!("leave the city out, or ask {}", rates::NEAREST),
         )),
-        Topic::Days => Err(Review::new(
-            "it opens sums over parts of months",
-            "keep to whole months, as in started_at >= '2024-03-01' AND started_at < '2024-04-01'",
-        )),
-        Topic::LeastDuration => {
-            Err(Review::new("it opens sums of trips chosen by duration", "leave that condition out"))
-        }
+        Topic::LeastDuration => Err(review("it opens sums of trips chosen by duration")),
     })
 }
 
@@ -113,53 +87,37 @@ fn not_plain(of: &Expr) -> Review {
     if !of.visit(&mut |part| !matches!(part, Expr::Column(Attribute::HourlyPay, _))) {
         return Review::new(
             "it sums hourly_pay, which one very short trip can dominate",
-            "ask for quantiles of hourly_pay, or for sum(base_pay_cents + tip_cents + bonus_cents) * 3600 / sum(duration_s)",
+            format!("ask {}, or for sum(base_pay_cents) * 3600 / sum(duration_s)", rates::NEAREST),
         );
     }
     Review::new(
         "it sums something other than plain columns, such as a FILTER, a CASE, a quotient, a logarithm or a power",
-        "use the columns as they are, or scaled as in distance_m / 1000, and put conditions on platform, service or month in WHERE, GROUP BY \
+        "use the columns as they are, or scaled as in distance_m / 1000, and put conditions on platform and service in WHERE, GROUP BY \
          or a factor",
     )
 }
 
 pub(super) fn of_table(table: &Table) -> Result<Sums, Review> {
-    check_topics(topics(conjuncts(&table.filter), &table.grouping)?)?;
-    let (mut columns, mut products) = (BTreeSet::new(), Products::Nowhere);
-    let mut reads_fare = false;
+    check_topics(conjuncts(&table.filter), &table.grouping)?;
+    let (mut columns, mut has_products) = (BTreeSet::new(), false);
     for measure in &table.measures {
         let factors = match measure {
             Measure::Sum(of) => std::slice::from_ref(of),
             Measure::Products(both) => both,
             Measure::Drivers(_) => {
-                return Err(Review::new(
-                    "it counts drivers exactly, or beside sums",
-                    "ask for round(count(DISTINCT driver_id), -1) alone, or beside quantiles of hourly_pay",
-                ));
+                return Err(Review::new("it counts drivers", format!("count trips, as in {NEAREST}")));
             }
             _ => continue,
         };
-        let degrees: Option<usize> = factors.iter().map(degree_by_fare).sum();
-        let culprit = || factors.iter().find(|of| degree_by_fare(of).is_none()).unwrap_or(&factors[0]);
-        if degrees.filter(|&degree| degree <= 2).ok_or_else(|| not_plain(culprit()))? == 2 {
-            products = Products::ByCell;
-        }
+        let degrees: Option<usize> = factors.iter().map(degree).sum();
+        let culprit = || factors.iter().find(|of| degree(of).is_none()).unwrap_or(&factors[0]);
+        has_products |= degrees.filter(|&degree| degree <= 2).ok_or_else(|| not_plain(culprit()))? == 2;
         columns.extend(columns_of(factors));
-        reads_fare |= factors.iter().any(|of| of.is_nullable() || degree(of).is_none());
     }
-    let (mut keys, known) = (table.grouping.keys().to_vec(), Attribute::RiderFare.expr().known());
-    if reads_fare && !conjuncts(&table.filter).contains(&known) {
-        keys.extend(Key::new("rider_fare_cents IS NOT NULL".to_owned(), &Expr::indicator(known)));
-    }
-    Ok(Sums { filter: table.filter.clone(), groupings: vec![Grouping::unchecked(keys)], columns, products })
-}
-
-/// Its degree, if it is one polynomial where the fare is known and another where it is not.
-fn degree_by_fare(of: &Expr) -> Option<usize> {
-    let Expr::Case(arms) = of else { return degree(of) };
-    arms.iter().try_fold(0, |most, (rows, arm)| {
-        degree_by_fare(arm).filter(|_| Topic::of(rows) == Ok(Topic::Fare)).map(|it| it.max(most))
-    })
+    // An aggregate that is fed by some rows only, as one with a FILTER is, opens whether those have enough drivers.
+    let tested = table.measures.iter().filter_map(|it| if let Measure::Enough(rows) = it { Some(rows) } else { None });
+    let sums = Sums::new(&table.filter, columns, has_products)?;
+    check_topics(tested.chain([&table.guard]).flat_map(conjuncts), &Grouping::default()).map(|()| sums)
 }
 
 pub(super) fn of_regression(regression: &Regression) -> Result<Sums, Review> {
@@ -167,7 +125,7 @@ pub(super) fn of_regression(regression: &Regression) -> Result<Sums, Review> {
     let keys = Vec::from_iter(groupings.iter().filter(|it| it.keys().len() == 1).map(|it| &it.keys()[0]));
     // The levels of crossed factors are conjunctions.
     let levels = || keys.iter().flat_map(|key| &key.levels).map(|level| &level.rows);
-    check_topics(topics(conjuncts(filter).iter().chain(levels().flat_map(conjuncts)), &Grouping::default())?)?;
+    check_topics(conjuncts(filter).iter().chain(levels().flat_map(conjuncts)), &Grouping::default())?;
     for number in shifts {
         let plain = match &number.of {
             Expr::Case(arms) => match &arms[..] {
@@ -190,11 +148,5 @@ pub(super) fn of_regression(regression: &Regression) -> Result<Sums, Review> {
             "ask for classical errors",
         ));
     }
-    let has_slopes_by_level = shifts.iter().any(|number| matches!(number.of, Expr::Case(_)));
-    Ok(Sums {
-        filter: filter.clone(),
-        groupings: groupings.clone(),
-        columns: columns_of(shifts.iter().map(|number| &number.of)),
-        products: if has_slopes_by_level { Products::ByCell } else { Products::Overall },
-    })
+    Sums::new(filter, columns_of(shifts.iter().map(|number| &number.of)), true)
 }

@@ -1,69 +1,44 @@
 //! What a standard question may choose and group its trips by.
 
-use super::Review;
 use crate::{Attribute, Expr, Filter, Grouping, Op, Ranges, Scale};
 
 /// The least durations that may be asked for are whole minutes, up to so many.
 const MOST_MINUTES: i128 = 5;
 
 /// The one thing that a condition is about.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Topic {
     /// It holds of every trip, or of none.
     Nothing,
-    Months,
-    Days,
     City,
-    Platform,
-    Service,
+    /// The platform, the service, or both.
+    Pair,
     LeastDuration,
-    /// Whether the rider's fare is known.
-    Fare,
 }
 
 impl Topic {
-    pub fn of(filter: &Filter) -> Result<Self, Review> {
+    fn of(filter: &Filter) -> Result<Self, String> {
         match filter {
             Filter::All(parts) | Filter::Any(parts) => Self::of_all(parts),
             Filter::Within(Scale::City, _) => Ok(Self::City),
-            Filter::Within(Scale::Attribute(Attribute::Platform), _) => Ok(Self::Platform),
-            Filter::Within(Scale::Attribute(Attribute::Service), _) => Ok(Self::Service),
-            Filter::Within(Scale::Attribute(Attribute::Year | Attribute::Month), _) => Ok(Self::Months),
-            Filter::Within(Scale::Attribute(Attribute::Day | Attribute::Weekday), _) => Ok(Self::Days),
-            Filter::Within(Scale::Clock, set) if is_cut_at(set, Scale::MONTH) => Ok(Self::Months),
-            Filter::Within(Scale::Clock, set) if is_cut_at(set, Scale::DAY) => Ok(Self::Days),
-            Filter::Within(..) => Err(Review::new(
-                "it tells trips apart by the time of day",
-                "keep to whole days, as in started_at >= '2024-03-01' AND started_at < '2024-04-01'",
-            )),
-            Filter::Among(of, set, _) if *set == Ranges::from(0) && degree(of).is_some() && of.is_nullable() => {
-                Ok(Self::Fare)
-            }
+            Filter::Within(Scale::Attribute(Attribute::Platform | Attribute::Service), _) => Ok(Self::Pair),
+            Filter::Within(..) => Err("it tells trips apart by their date or time".into()),
             Filter::Among(Expr::Column(Attribute::Duration, _), set, true) if is_least_duration(set) => {
                 Ok(Self::LeastDuration)
             }
-            Filter::Among(Expr::Column(Attribute::Duration, _), ..) => Err(Review::new(
-                "it tells trips apart by their duration",
-                "keep to a least duration of whole minutes, from duration_s >= 60 to duration_s >= 300, in a question about rates",
-            )),
-            Filter::Among(of, ..) => Err(Review::new(
-                format!("it tells trips apart by {}", column_read(of)),
-                "leave that out, and choose trips by platform, service and dates",
-            )),
+            Filter::Among(Expr::Column(Attribute::Duration, _), ..) => {
+                Err("it tells trips apart by their duration, other than by a least one of one to five whole minutes"
+                    .into())
+            }
+            Filter::Among(of, ..) => Err(format!("it tells trips apart by {}", column_read(of))),
         }
     }
 
-    fn of_all<'a>(filters: impl IntoIterator<Item = &'a Filter>) -> Result<Self, Review> {
-        filters.into_iter().try_fold(Self::Nothing, |so_far, filter| {
-            let next = Self::of(filter)?;
-            match (so_far.min(next), so_far.max(next)) {
-                (Self::Nothing, only) | (Self::Months, only @ Self::Days) => Ok(only),
-                _ if so_far == next => Ok(next),
-                _ => Err(Review::new(
-                    "one of its conditions or keys mixes different things, as an OR does",
-                    "join conditions on different columns with AND, or ask for each alternative alone",
-                )),
-            }
+    fn of_all<'a>(filters: impl IntoIterator<Item = &'a Filter>) -> Result<Self, String> {
+        filters.into_iter().try_fold(Self::Nothing, |so_far, filter| match (so_far, Self::of(filter)?) {
+            (Self::Nothing, only) | (only, Self::Nothing) => Ok(only),
+            (one, other) if one == other => Ok(one),
+            _ => Err("one of its conditions or keys mixes different things, as an OR does".into()),
         })
     }
 }
@@ -77,7 +52,7 @@ pub(super) fn conjuncts(filter: &Filter) -> &[Filter] {
 pub(super) fn topics<'a>(
     conditions: impl IntoIterator<Item = &'a Filter>,
     grouping: &Grouping,
-) -> Result<Vec<Topic>, Review> {
+) -> Result<Vec<Topic>, String> {
     let keys = grouping.keys().iter().map(|key| Topic::of_all(key.levels.iter().map(|level| &level.rows)));
     conditions.into_iter().map(Topic::of).chain(keys).collect()
 }
@@ -96,10 +71,6 @@ pub(super) fn degree(of: &Expr) -> Option<usize> {
     }
 }
 
-fn is_cut_at(set: &Ranges, unit: u64) -> bool {
-    set.flips().iter().all(|flip| flip % unit == 0)
-}
-
 fn is_least_duration(set: &Ranges) -> bool {
     (0..=MOST_MINUTES).any(|minutes| *set == Ranges::from(Ranges::position(60 * minutes)))
         // Every trip lasts a second.
@@ -108,7 +79,7 @@ fn is_least_duration(set: &Ranges) -> bool {
 
 /// The first column that an expression reads.
 fn column_read(of: &Expr) -> &'static str {
-    let mut found = "a driver's totals";
+    let mut found = "something that it works out";
     of.visit(&mut |part| match part {
         Expr::Column(attribute, _) => {
             found = attribute.column();
