@@ -1,6 +1,7 @@
-"""Asks questions, and never waits for a reviewer."""
+"""Asks questions. It waits for an edition that is only a moment away, and never for a reviewer or for drivers."""
 
 import json
+import re
 import subprocess
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -18,18 +19,21 @@ class Analyst:
         self.network, self.pool, self.counts = network, pool, Counter()
         self.version = None  # of the last answer
 
-    def ask(self, *question, version=None):
+    def ask(self, *question, version=None, is_approved=False):
         """A question that cannot be parsed is a fault in the attack, and so is an error here, and not a refusal."""
         command = self.network.command([*question, *[f"--version={version}"] * (version is not None)], None, PATIENCE)
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as client:
             event = {}
             for event in map(json.loads, client.stdout):
-                if event["event"] == "held":
+                reason = event["reason"] if event["event"] == "held" else ""
+                if "the approval of" in reason and is_approved:
+                    self.network.approve(event["job"])
+                elif "the approval of" in reason or "drivers needed" in reason:
                     self.network.run("cancel", event["job"])
                     client.kill()
                     self.counts["held"] += 1
-                    raise Held(event["reason"])
-            if event.get("event") == "refused" and "drivers" in event["reason"]:
+                    raise Held(reason)
+            if event.get("event") == "refused" and re.search("too few|edition", event["reason"]):
                 self.counts["refused"] += 1
                 raise Held(event["reason"])
             if event.get("event") != "done":
@@ -58,5 +62,10 @@ class Analyst:
         self.pool.grow()
         return self.ask(*question)
 
+    def rows(self, sql, **how):
+        return self.ask("query", sql, **how)["rows"]
+
     def row(self, sql):
-        return self.insist("query", sql)["rows"][0]
+        if not (rows := self.insist("query", sql)["rows"]):
+            raise Held("it is withheld")
+        return rows[0]

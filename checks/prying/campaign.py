@@ -6,13 +6,14 @@ from datetime import datetime
 from functools import partial
 from typing import NamedTuple
 
+from checker import network
 from checker.network import Network, Settings
 
 from . import algebra, direct, rates
 from .analyst import Analyst, Held
-from .pool import BIG, DAY, SMALL, USUAL_BONUS, Pool
+from .pool import MAIN_JOB, USUAL_BONUS, Drivers, Pool, hourly_pay
 
-DEFAULT_RULES = Settings(nodes=4, min_drivers=10, version_gap=10, reviewers=2)
+DEFAULT_RULES = Settings(nodes=4, **network.DEFAULT_RULES)
 NO_RULES = Settings(nodes=4, min_drivers=10, version_gap=0, reviewers=0)
 
 
@@ -24,15 +25,24 @@ class Finding(NamedTuple):
 
 @contextmanager
 def analyst_on(binary, folder, rules, seed):
-    with Network.up(binary, folder, rules) as network:
-        analyst = Analyst(network, Pool(network, seed))
-        analyst.ask("query", "SELECT median(hourly_pay) FROM trips")
+    with Network.up(binary, folder, rules) as up:
+        analyst = Analyst(up, Pool(up, seed))
+        analyst.ask("query", MAIN_JOB)
         yield analyst
+
+
+def on_its_own(attack, binary, folder, rules):
+    """Mounts an attack that brings its own drivers, on a network of its own. Each says whether it has read its secret."""
+    with Network.up(binary, folder, rules) as up:
+        try:
+            return Finding(bool(attack(Analyst(up, Drivers(up, seed=1)))), "it ran to its end")
+        except Held as held:
+            return Finding(False, f"held: {held}")
 
 
 def judge(trip, guess):
     started = datetime.fromisoformat(trip.started_at)
-    truth = trip._asdict() | {"second": 3600 * started.hour + 60 * started.minute + started.second}
+    truth = trip._asdict() | {"second": 3600 * started.hour + 60 * started.minute + started.second, "hourly_pay": hourly_pay(trip)}
     errors = {column: value - truth[column] for column, value in guess.items()}
     words = ", ".join(f"{column} off by {error}" if error else f"{column} exactly" for column, error in errors.items())
     return Finding(0 in errors.values(), words or "the answers do not fix it")
@@ -46,53 +56,12 @@ def mount(analyst, attack):
 
 
 def against_the_rules(analyst, seed, waves):
-    """The attacks that review and the sums test are there to stop."""
+    """The attacks on the one target, or on a latecomer."""
     for attack in direct.OF_THE_TARGET:
         yield attack.__name__, mount(analyst, attack)
+    yield "an_odd_bonus", mount(analyst, partial(direct.the_odd_one_out, usual=USUAL_BONUS))
     solve = partial(algebra.linear_algebra, rng=random.Random(seed), waves=waves)
     yield "linear_algebra", mount(analyst, solve)
     for accomplices in [0, 3]:
         yield f"successive_versions, {accomplices} accomplices", judge(*direct.successive_versions(analyst, accomplices))
-
-
-def an_odd_bonus(analyst):
-    return mount(analyst, partial(direct.the_odd_one_out, usual=USUAL_BONUS))
-
-
-def pay(trip):
-    return trip.base_pay_cents + trip.tip_cents + trip.bonus_cents
-
-
-def candidates(trip, found):
-    """How many rates the analyst is left to choose from. The true one must be among them."""
-    assert 3600 * pay(trip) // trip.duration_s in found, found
-    return len(found)
-
-
-def add_ballast(analyst):
-    """Returns a version that has it."""
-    analyst.pool.contribute([*rates.ballast(), *analyst.pool.strangers(8)])
-    return analyst.ask("query", "SELECT median(hourly_pay) FROM trips")["version"]
-
-
-def hourly_pay_alone(analyst, version):
-    return candidates(analyst.pool.target, rates.rates_of_a_day(analyst, SMALL, DAY, version))
-
-
-def hourly_pay_in_company(analyst, earlier):
-    """Among all the trips of its city, platform and day; and among those that came between the same two versions."""
-    late = analyst.pool.add_latecomer(company=9)
-    later = analyst.ask("query", "SELECT median(hourly_pay) FROM trips")["version"]
-    before, after = (rates.rates_of_a_day(analyst, BIG[0], DAY, version) for version in [earlier, later])
-    return candidates(late, after), candidates(late, after - before)
-
-
-def one_trip_a(period, analyst, version):
-    trips = analyst.pool.one_trip_a[period]
-    days = [datetime.fromisoformat(trip.started_at).date() for trip in trips]
-    try:
-        guesses = rates.amounts_of_a_driver(analyst, days, period, version)
-    except Held as held:
-        return Finding(False, f"held: {held}")
-    right = sum(guess == (pay(trip), trip.duration_s) for guess, trip in zip(guesses, trips))
-    return Finding(right > 0, f"the pay and duration of {right} of {len(trips)} trips exactly")
+    yield "by_ballast", mount(analyst, rates.by_ballast)

@@ -7,13 +7,11 @@ from checker.trips import Trip, write_csv
 
 CITY, OTHER_CITY = "reno", "tulsa"
 BIG, SMALL = ["uber", "doordash"], "lyft"
-# The small platform has a dozen drivers in February, and the target alone in March. One driver makes a trip a day there
-# for a week of April, and another a trip a month from May to November.
+# The small platform has a dozen drivers in February, and the target alone in March. No other trip of it carries a parcel.
 FEBRUARY, MARCH, APRIL = (date(2024, month, 1) for month in [2, 3, 4])
 DAY = date(2024, 3, 13)
-WEEK = [APRIL + timedelta(days) for days in range(7, 14)]
-MONTHS = [date(2024, month, 1) for month in range(5, 12)]
 USUAL_BONUS = 300
+MAIN_JOB = "SELECT city, median(hourly_pay) FROM trips GROUP BY city"
 
 
 def trip(rng, day, city, platform):
@@ -27,25 +25,42 @@ def trip(rng, day, city, platform):
     return Trip(started.isoformat() + "-08:00", city, platform, "ride", *numbers)
 
 
-class Pool:
+def hourly_pay(*trips):
+    return 3600 * sum(it.base_pay_cents + it.tip_cents + it.bonus_cents for it in trips) // sum(it.duration_s for it in trips)
+
+
+class Drivers:
     def __init__(self, network, seed):
         self.network, self.rng, self.drivers = network, random.Random(seed), 0
         # How many times anybody has contributed, which the log tells everybody.
         self.waves = 0
-        self.target = trip(self.rng, DAY, CITY, SMALL)._replace(tip_cents=417, bonus_cents=737)
-        days = {"day": WEEK, "month": MONTHS}
-        self.one_trip_a = {period: [trip(self.rng, day, CITY, SMALL) for day in days[period]] for period in days}
-        small = [[trip(self.rng, FEBRUARY + timedelta(days), CITY, SMALL)] for days in range(12)]
-        self.contribute([*self.strangers(), *small, [self.target], *self.one_trip_a.values()])
 
     def contribute(self, uploads):
-        """Each upload is a new driver's."""
+        """Each upload is a new driver's, unless they come by name. Returns each one's pseudonym, which the log shows too."""
+        if not isinstance(uploads, dict):
+            uploads = {f"driver-{self.drivers + at}": trips for at, trips in enumerate(uploads)}
         path = self.network.folder / "trips.csv"
-        write_csv(path, [(f"driver-{self.drivers + at}", trips) for at, trips in enumerate(uploads)])
-        self.network.lines("load", path)
+        write_csv(path, uploads.items())
+        receipts = self.network.lines("load", path)
         self.drivers, self.waves = self.drivers + len(uploads), self.waves + 1
+        return {it["driver_id"]: it["pseudonym"] for it in receipts if "pseudonym" in it}
 
-    def strangers(self, drivers=24, trips=14):
+    def trip(self, city=CITY, platform=BIG[0], day=None, month=3, **columns):
+        return trip(self.rng, date(2024, month, day or self.rng.randint(1, 28)), city, platform)._replace(**columns)
+
+    def crowd(self, drivers=30, trips=12, **like):
+        """By default, enough to pass the sums test on one platform."""
+        return [[self.trip(**like) for _ in range(trips)] for _ in range(drivers)]
+
+
+class Pool(Drivers):
+    def __init__(self, network, seed):
+        super().__init__(network, seed)
+        self.target = trip(self.rng, DAY, CITY, SMALL)._replace(service="parcel", tip_cents=417, bonus_cents=737)
+        small = [[trip(self.rng, FEBRUARY + timedelta(days), CITY, SMALL)] for days in range(12)]
+        self.contribute([*self.strangers(), *small, [self.target]])
+
+    def strangers(self, drivers=40, trips=14):
         """By default about as few as pass the sums test, which suits the analyst best."""
 
         def upload(city):
@@ -57,8 +72,8 @@ class Pool:
     def grow(self):
         self.contribute(self.strangers())
 
-    def add_latecomer(self, company=0):
-        """A driver with one trip, on a busy day and platform, comes with some others."""
+    def add_latecomer(self):
+        """A driver with one trip, on a busy day and platform."""
         late = trip(self.rng, DAY, CITY, BIG[0])
-        self.contribute([[late], *self.strangers(company)])
+        self.contribute([[late]])
         return late

@@ -52,7 +52,7 @@ impl List {
         };
         let (jobs, current) = options.within(PATIENCE, AWAITED, listing).await?;
         home.remember(&client);
-        jobs.iter().for_each(|job| show(job, output));
+        jobs.iter().for_each(|job| show(job, current.state.position(), output));
         if jobs.is_empty() {
             output.say("There are no such jobs.");
         }
@@ -86,7 +86,8 @@ impl Cancel {
     }
 }
 
-fn show(job: &Listed, output: Output) {
+/// The job stood so at position `as_of` of the log, or later.
+fn show(job: &Listed, as_of: Position, output: Output) {
     let (state, version, reason) = describe(&job.standing);
     let asked = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(job.asked_ms));
     output.record(&json!({
@@ -95,6 +96,7 @@ fn show(job: &Listed, output: Output) {
         "question": job.question,
         "asked": asked.to_string(),
         "state": state,
+        "as_of": as_of.0,
         "version": version.map(|version| version.0),
         "reason": reason,
     }));

@@ -10,7 +10,7 @@ use crate::review::Reviewers;
 use crate::sums::{SumsTests, Testing};
 use crate::version::{Issue, Queue, Versions};
 use crate::{
-    Abort, Accounts, Approval, Declaration, JobId, JobRequest, Lane, Milestone, Moment, Parameters, PartitionId,
+    Abort, Accounts, Approval, Declaration, JobId, JobRequest, Lane, Milestone, Moment, Opening, Parameters, PartitionId,
     Position, Rejection, Signed, Version,
 };
 
@@ -28,6 +28,9 @@ const MAX_MILESTONE_BYTES: usize = 1 << 20;
 /// A job may run for this long, and for twice its charge besides. It is there to free a lane that nothing else would, so it is
 /// far beyond what a job needs: a median over 730,000 trips a partition is charged for two minutes.
 const LEAST_RUN_MS: u64 = 4 * 3_600_000;
+
+/// How long a home has to post what it opens, however near the job's deadline is.
+const OPENING_MS: u64 = 3_600_000;
 
 /// How long a job waits for review and for a version, together, before the log refuses it.
 const LONGEST_HOLD_MS: u64 = 30 * 86_400_000;
@@ -75,6 +78,8 @@ pub struct Job {
     pub stage: Stage,
     /// The [`Milestone::progress`] after each of its first rounds.
     pub milestones: Vec<Arc<Vec<u8>>>,
+    /// How many of its first rounds the home may [open](Opening).
+    pub openings: u32,
     /// When the log will refuse it. The clock runs until it is admitted, and afresh once it or its test begins, so a queue costs it nothing.
     pub deadline_ms: Option<u64>,
     /// Whether this is only the sums test of another, which is queued.
@@ -82,7 +87,7 @@ pub struct Job {
     /// The member groups that have signed for it.
     pub(crate) approvals: BTreeSet<PublicKey>,
     pub(crate) testing: Testing,
-    /// Why it can no longer have an outcome. Nobody works on it then, and it only waits for [`crate::Entry::Abort`].
+    /// Why it must stop, once the log has any round that is being opened. It then only waits for [`crate::Entry::Abort`].
     pub(crate) aborted: Option<Abort>,
     pub(crate) charge_ms: u64,
 }
@@ -118,6 +123,16 @@ impl Job {
         }
     }
 
+    /// Whether somebody may know more of its answer than the log does.
+    pub fn is_being_opened(&self) -> bool {
+        self.openings as usize > self.milestones.len()
+    }
+
+    /// Why nobody works on it any more, if that is so.
+    fn stopped(&self) -> Option<Abort> {
+        self.aborted.filter(|_| !self.is_being_opened())
+    }
+
     /// Why the log should refuse it now, if it should.
     fn abort(&self, now: Moment) -> Option<Abort> {
         let late = match self.stage {
@@ -125,7 +140,7 @@ impl Job {
             Stage::Waiting => Abort::NoNewTrips,
             Stage::Queued(_) | Stage::Running { .. } => Abort::Overdue,
         };
-        self.aborted.or(self.deadline_ms.filter(|&deadline| now.time_ms >= deadline).map(|_| late))
+        self.stopped().or(self.deadline_ms.filter(|&deadline| now.time_ms >= deadline).map(|_| late))
     }
 }
 
@@ -184,7 +199,7 @@ impl Jobs {
 
     /// Those that are running, and any sums test, each with its version and its home.
     pub fn under_way(&self) -> impl Iterator<Item = (&Job, Version, PartitionId)> {
-        self.open.iter().chain(self.sums.running()).filter(|job| job.aborted.is_none()).filter_map(|job| {
+        self.open.iter().chain(self.sums.running()).filter(|job| job.stopped().is_none()).filter_map(|job| {
             match job.stage {
                 Stage::Running { version, home } => Some((job, version, home)),
                 Stage::Held | Stage::Waiting | Stage::Queued(_) => None,
@@ -287,6 +302,7 @@ impl Jobs {
             asked: present.version.position,
             stage: Stage::Held,
             milestones: Vec::new(),
+            openings: 0,
             deadline_ms: Some(present.time_ms + LONGEST_HOLD_MS),
             is_test: false,
             approvals: BTreeSet::new(),
@@ -392,9 +408,35 @@ impl Jobs {
     /// The version and the home of a running job.
     pub(crate) fn running(&self, id: &JobId) -> Result<(Position, PartitionId), Rejection> {
         match self.sums.running().filter(|test| test.id == *id).map_or_else(|| self.named(id), Ok)? {
-            Job { stage: Stage::Running { version, home }, aborted: None, .. } => Ok((version.position, *home)),
+            job @ Job { stage: Stage::Running { version, home }, .. } if job.stopped().is_none() => {
+                Ok((version.position, *home))
+            }
             _ => Err(Rejection::NotRunning),
         }
+    }
+
+    /// Lets a running job's home open a round.
+    pub(crate) fn begin_opening(&mut self, opening: Opening, now: Moment) -> Result<(), Rejection> {
+        let job = self.open.iter_mut().find(|job| job.id == opening.job).ok_or(Rejection::NotRunning)?;
+        if opening.round < job.openings {
+            return Err(Rejection::Repeated);
+        } else if job.aborted.is_some() {
+            return Err(Rejection::NotRunning);
+        }
+        job.openings = opening.round.saturating_add(1);
+        job.deadline_ms = job.deadline_ms.max(Some(now.time_ms + OPENING_MS));
+        Ok(())
+    }
+
+    /// Waits for no round of the jobs whose versions may hold batches that are lost, since none could be summed again.
+    pub(crate) fn forgo_openings(&mut self, first_lost: Position) {
+        let needs_lost = |job: &&mut Job| job.stage.version().is_some_and(|version| version.position >= first_lost);
+        self.open.iter_mut().filter(needs_lost).for_each(|job| job.openings = 0);
+    }
+
+    /// All that an open job has opened so far, as the log has it.
+    pub(crate) fn opened(&self, id: &JobId) -> Vec<u8> {
+        self.get(id).and_then(|job| job.milestones.last()).map(|progress| progress.to_vec()).unwrap_or_default()
     }
 
     /// Takes a running job's next milestone.

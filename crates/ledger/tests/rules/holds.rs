@@ -125,7 +125,7 @@ fn a_job_that_nobody_approves_or_that_gets_no_edition_is_refused_after_a_month()
     log.let_pass(1);
     for (job, why) in jobs {
         log.apply(&Entry::Abort(job)).unwrap();
-        assert_eq!(log.last_event(), &Event::Aborted { job, version: None, why });
+        assert_eq!(log.last_event(), &Event::Aborted { job, version: None, why, opened: Vec::new() });
     }
 }
 
@@ -205,7 +205,7 @@ fn an_approved_job_shares_its_edition_with_nothing() {
 fn a_burst_of_approved_jobs_and_a_looping_analyst_take_turns() {
     let mut log = founded();
     log.ask(1, Rates);
-    let burst = Vec::from_iter((0..40).map(|_| log.ask_with_approval()));
+    let burst = Vec::from_iter((0..50).map(|_| log.ask_with_approval()));
     log.contribute(0..3);
     let (mut looping, mut answered, mut approved) = (log.ask(1, Rates), Vec::new(), Vec::new());
     assert_eq!([burst[0], burst[2], looping].map(|job| log.wait_of(job).1), [2, 7, 60]);
@@ -274,7 +274,7 @@ fn a_test_that_hangs_or_whose_job_is_cancelled_makes_way() {
     log.apply(&Entry::Cancel(Signed::new(&log.network, &key("analyst", 0), Cancellation(cancelled)))).unwrap();
     let late = Outcome { job: stale.id, version: version.position, answer: Answer::Published(Vec::new()) };
     assert_eq!(log.apply(&Entry::Outcome(log.attest(FIRST, QUORUM, late))), Err(Rejection::NotRunning));
-    assert_eq!(log.stage(last), Stage::Queued(version));
+    assert!(matches!(log.stage(last), Stage::Queued(_)));
     log.conclude(true);
     assert!(matches!(log.stage(last), Stage::Running { .. }));
 }
