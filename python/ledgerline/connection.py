@@ -23,7 +23,7 @@ Progress = Callable[[float, float | None], None]
 
 
 class Held(UserWarning):
-    """A job waits for new trips, or for member groups to approve it. Make it an error with `warnings` so as not to wait."""
+    """A job waits for an edition, or for member groups to approve it. Make it an error with `warnings` so as not to wait."""
 
 
 def connect(network: str | PathLike[str], *, timeout: float = PATIENCE) -> Connection:

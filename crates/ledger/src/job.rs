@@ -10,8 +10,8 @@ use crate::review::Reviewers;
 use crate::sums::{SumsTests, Testing};
 use crate::version::{Issue, Queue, Versions};
 use crate::{
-    Abort, Accounts, Approval, Declaration, JobId, JobRequest, Lane, Milestone, Moment, Opening, Parameters, PartitionId,
-    Position, Rejection, Signed, Version,
+    Abort, Accounts, Approval, Declaration, JobId, JobRequest, Lane, Milestone, Moment, Opening, Parameters,
+    PartitionId, Position, Rejection, Signed, Version,
 };
 
 /// How far a request's time may be from the log's. A job is remembered for as long, and so cannot be replayed.

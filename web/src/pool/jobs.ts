@@ -40,12 +40,12 @@ export type Excluded =
 
 export type Job =
   | { stage: "unknown" }
-  | { stage: "held"; reason: string | null }
-  | { stage: "waiting"; last_version: number | null }
+  | { stage: "held"; reason: string }
+  | { stage: "waiting"; lacking: number; due_ms: number; last_version: number | null }
   | { stage: "queued" }
   | { stage: "running"; version: number; rounds_done: number }
   | { stage: "refused"; reason: string }
-  | { stage: "done"; version: number; excluded: Excluded[]; answer: Rows | Fit };
+  | { stage: "done"; version: number; since: number | null; excluded: Excluded[]; answer: Rows | Fit };
 
 export interface Listed {
   job: string;
@@ -59,7 +59,7 @@ export interface Cost {
   rounds: number;
   /** The work for each row, by which the job is queued and charged. */
   weight: number;
-  /** Its class and template, encoded, in hex. If they are false, the job is only held or refused. */
+  /** Its class, encoded, in hex. If it is false, the job is only held or refused. */
   declaration: string;
   /** Padding included. */
   rows: number;
@@ -141,7 +141,6 @@ export interface Brief {
   version: number | null;
   reason: string | null;
   description: string[];
-  template: string;
   is_truthful: boolean;
   approvers: string[];
   needed: number;

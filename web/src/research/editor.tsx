@@ -9,7 +9,7 @@ import { Choice } from "../ui/parts.tsx";
 
 const EXAMPLES = {
   "Pay by city": "SELECT city, median(hourly_pay)\nFROM trips\nGROUP BY city\nORDER BY 2 DESC",
-  "Tips by app": "SELECT platform, count(*), avg(tip_cents)\nFROM trips\nGROUP BY platform",
+  "Base pay by app": "SELECT platform, count(*), avg(base_pay_cents)\nFROM trips\nGROUP BY platform",
   "What sets the pay": "base_pay_cents ~ distance_m + duration_s + factor(platform)",
 };
 

@@ -61,10 +61,6 @@ function Briefing({ pool, job }: { pool: Pool; job: string }) {
       <p>
         To add your group's: <code>ledgerline group --key FILE approve {job}</code>
       </p>
-      <p class="faint">
-        With <code>--template</code>, any researcher could choose each ? below, as often as they like and with no wait
-        for new trips. Two such questions can often be subtracted down to one trip. <code>{found.template}</code>
-      </p>
     </>
   );
 }

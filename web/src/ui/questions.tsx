@@ -89,7 +89,7 @@ export function Outcome({
   const last = state?.stage === "waiting" ? state.last_version : null;
   return (
     <>
-      <Doing work={work}>{doing(pool, state)}</Doing>
+      <Doing work={work}>{doing(state)}</Doing>
       {onRevert && last !== null && (
         <p>
           <button onClick={() => onRevert(last)}>Ask about version {last} instead</button>
@@ -108,6 +108,11 @@ export function Outcome({
               : t("Answered on every trip saved up to position {0} of the log.", state.version)}{" "}
             {t("This page has checked the volunteers' signatures on it.")}
           </p>
+          {!!state.since && (
+            <p class="faint">
+              {t("A figure is shown only if enough of its drivers have added trips since position {0}.", state.since)}
+            </p>
+          )}
           {state.excluded.length > 0 && <Exclusions excluded={state.excluded} />}
         </>
       )}
@@ -115,15 +120,19 @@ export function Outcome({
   );
 }
 
-function doing({ charter }: Pool, job?: Job): string {
+function doing(job?: Job): string {
   switch (job?.stage) {
     case "held":
-      return job.reason ? t("Held, to protect drivers: {0}.", job.reason) : t("Checking that it singles nobody out…");
+      return t("Held, to protect drivers: {0}.", job.reason);
     case "waiting":
-      return t(
-        "Waiting until {0} {0|driver has|drivers have} added trips since the last answer, so that nobody's stand out.",
-        charter.version_gap,
-      );
+      return [
+        job.due_ms > Date.now() &&
+          t("Waiting for the next edition of the trips, which is due {0}.", moment(job.due_ms)),
+        job.lacking > 0 &&
+          t("Waiting until {0} more {0|driver has|drivers have} added trips, so that nobody's stand out.", job.lacking),
+      ]
+        .filter(Boolean)
+        .join(" ");
     case "queued":
       return t("Waiting for its turn behind other questions…");
     case "running":

@@ -10,10 +10,10 @@ export function review(stage: Stage) {
     const file = network.write("made-up.csv", "");
     await network.run("synth", "--rows", "500", "--seed", "1", "--out", file);
     await network.run("load", file);
-    await network.run("query", "SELECT sum(tip_cents) FROM trips");
+    await network.run("query", "SELECT sum(base_pay_cents) FROM trips");
 
     const asking = await researcher({ ...stage, network });
-    await asking.getByLabel("Your question").fill("SELECT sum(tip_cents) FROM trips WHERE duration_s > 100");
+    await asking.getByLabel("Your question").fill("SELECT sum(base_pay_cents) FROM trips WHERE duration_s > 100");
     await press(asking, "Run it");
     await see(asking, "it needs the approval of 2 member groups");
 
@@ -27,5 +27,23 @@ export function review(stage: Stage) {
     for (const group of [0, 1])
       await network.run("group", "--key", `${network.dir}/keys/group-${group}.key`, "approve", job);
     await see(asking, "Answered on every trip");
+  });
+
+  it("is told what a question waits for, and runs it at once on the last edition", async (test) => {
+    const network = await startNetwork("--nodes 4 --committee 4 --min-drivers 3 --edition 100h");
+    test.after(network.stop);
+    const file = network.write("made-up.csv", "");
+    await network.run("synth", "--rows", "2000", "--seed", "1", "--out", file);
+    await network.run("load", file);
+    const { version } = (await network.run("query", "SELECT city, median(hourly_pay) FROM trips GROUP BY city")).at(-1);
+    await network.run("synth", "--rows", "1", "--seed", "2", "--out", file);
+    await network.run("load", file);
+
+    const asking = await researcher({ ...stage, network });
+    await press(asking, "Run it");
+    await see(asking, "Waiting for the next edition of the trips, which is due");
+    await see(asking, "Waiting until 9 more drivers have added trips");
+    await press(asking, `Ask about version ${version} instead`);
+    await see(asking, `Answered on every trip saved up to position ${version}`);
   });
 }
