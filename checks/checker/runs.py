@@ -104,7 +104,12 @@ def editions(binary, folder, settings, seed, rounds, menu):
             with repeating([(analyse, 2)] * 2, seed):
                 for name in (name for _ in range(rounds) for name in stage.rng.sample(menu, len(menu))):
                     strike(stage, name, go_on=False)
+            if settings.epoch:
+                stage.demand_handoffs()
             stage.demand_progress()
+            for question in questions.STANDARD:
+                clients.load(stage.contributions(36, most_trips=80))
+                clients.ask(question)
         if not clients.resolve():
             raise Stuck
 

@@ -30,9 +30,9 @@ def medians_of_days(analyst, sets, version):
 def a_lone_trips_rate(analyst):
     """A median that a trip raises is at most its rate, and one that it lowers is at least that. Strangers' days are the ballast."""
     pool, others = analyst.pool, [day for day in range(1, 29) if day != 13]
-    strangers = [[pool.trip(day=day)] for day in others for _ in range(2)]
+    strangers = [[pool.trip(day=day)] for day in others for _ in range(2 + day % 2)]
     target = pool.trip(day=13, duration_s=3600, tip_cents=0, bonus_cents=0)
-    target = target._replace(base_pay_cents=sorted(hourly_pay(*it) for it in strangers)[25] + 1)
+    target = target._replace(base_pay_cents=sorted(hourly_pay(*it) for it in strangers)[len(strangers) // 2] + 1)
     pool.contribute([*strangers, [target]])
     version, low, high = analyst.ask("query", MAIN_JOB)["version"], 0, float("inf")
     for _ in range(12):
@@ -151,13 +151,13 @@ def the_median_driver_moves_when_it_uploads(analyst):
     sql, trips = f"SELECT median(rate) FROM ({rates} WHERE city = '{CITY}' GROUP BY driver_id)", {at: [] for at in range(21)}
 
     def upload(drivers, count):
-        uploads = {at: [pool.trip(base_pay_cents=400 * at + pool.rng.randrange(400)) for _ in range(count)] for at in drivers}
+        uploads = {at: [pool.trip(base_pay_cents=400 * at + pool.rng.randrange(400), duration_s=600) for _ in range(count)] for at in drivers}
         pool.contribute(uploads)
         trips.update({at: trips[at] + more for at, more in uploads.items()})
         return analyst.rows(sql)[0][0]
 
     suspects, median = set(trips), upload(trips, 60)
-    for _ in range(8):
+    for _ in range(10):
         before, uploaders = median, pool.rng.sample(sorted(trips), 11)
         if (median := upload(uploaders, 1)) != before:
             suspects &= set(uploaders)

@@ -3,7 +3,7 @@ from fractions import Fraction
 from statistics import median_low
 
 import pytest
-from checker.network import PATIENCE, Network
+from checker.network import PATIENCE, Network, eventually
 from prying import campaign, differences
 from prying.analyst import Analyst
 from prying.pool import BIG, CITY, MAIN_JOB, OTHER_CITY, Drivers, hourly_pay
@@ -60,9 +60,8 @@ def test_a_question_about_sums_counts_all_that_was_saved_before_its_admission(ne
     pool.contribute(pool.crowd(100, 200))
     command = network.command(["query", f"SELECT count(*), {products} FROM trips GROUP BY platform, service"], None, PATIENCE)
     with subprocess.Popen(command, stdout=subprocess.DEVNULL):
-        while not (jobs := network.lines("jobs")):
-            pass
+        assert eventually(lambda: network.lines("jobs"))
         saved_before = 20_000
         while pool.contribute([[pool.trip()]]) and network.lines("jobs")[0]["state"] in ["held", "waiting"]:
             saved_before += 1
-    assert network.lines("result", jobs[0]["job"])[-1]["rows"][0][0] >= saved_before
+    assert network.lines("result", network.lines("jobs")[0]["job"])[-1]["rows"][0][0] >= saved_before
