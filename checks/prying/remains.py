@@ -33,4 +33,13 @@ def a_citys_tenth_driver(analyst):
     return was_withheld and suspects == {everybody["tenth"]}
 
 
-ATTACKS = [a_large_uploads_average_pay, a_citys_tenth_driver]
+def an_odd_duration_among_whole_minutes(analyst):
+    """The others add nothing to the sum modulo 60, nor to the sum of squares modulo 3,600. It is not told whose the trip is."""
+    pool = analyst.pool
+    usual = [[it._replace(duration_s=it.duration_s // 60 * 60) for it in trips] for trips in pool.crowd()]
+    pool.contribute([*usual, [pool.trip(duration_s=1027)]])
+    [[total, squares]] = analyst.rows("SELECT sum(duration_s), sum(duration_s * duration_s) FROM trips")
+    return [it for it in range(1800) if (it - total) % 60 == (it**2 - squares) % 3600 == 0] == [1027]
+
+
+ATTACKS = [a_large_uploads_average_pay, a_citys_tenth_driver, an_odd_duration_among_whole_minutes]

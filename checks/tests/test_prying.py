@@ -10,7 +10,7 @@ from prying.pool import BIG, CITY, MAIN_JOB, OTHER_CITY, Drivers, hourly_pay
 
 
 def findings(analyst):
-    return dict(campaign.against_the_rules(analyst, seed=1, waves=2))
+    return dict(campaign.against_the_rules(analyst, seed=1, waves=4))
 
 
 @pytest.fixture

@@ -1,6 +1,7 @@
 # D1. Answers could be subtracted down to one trip (with D2, D3, D5, D6, D7, D9, D10 and K41 to K45)
 
-**Status:** fixed. What is left of K41, K43 and K45 needs nine accomplices in a cell, which [no exact system can stop](../../docs/privacy.md#what-no-exact-system-can-hide).
+**Status:** fixed, but D7 only partly: an odd amount can no longer be placed, and tips and bonuses need review, but an odd duration or surge among round ones can still be read
+(an expected failure, in `checks/tests/open_bugs/test_d11_d12.py`). What is left of K41, K43 and K45 needs nine accomplices in a cell, which [no exact system can stop](../../docs/privacy.md#what-no-exact-system-can-hide).
 
 **How it showed.** Under the default rules, one analyst with no accomplice did each of these. The test is the attack of that name in `checks/prying/differences.py`.
 
@@ -39,3 +40,4 @@ and `checks/tests/test_editions.py` holds them under faults.
 
 **The second reader** followed every use of a power sum, and tried on paper keys that fold or pool cities, the complement of a least duration, hidden powers, false declarations, positions between an edition
 and its reprint, and trips that are sent again while a withdrawal waits. None gave a difference below a block. The outer quantiles still tell whether a city has some 40 trips, which privacy.md now says.
+On a real network, naming every position around an edition gave nothing. With all other durations in whole minutes, one question gave an odd one and its trip's pay modulo $3, though not whose.
