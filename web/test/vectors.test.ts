@@ -72,7 +72,7 @@ test("testimony and job requests are signed alike", () => {
       madeMs: 13,
       nonce: u64(14),
       weight: 16,
-      declaration: "00".repeat(33),
+      declaration: "00",
       withoutLost,
     };
     assert.equal(hex(signRequest(terms.network, filled(0x22), request).signed), signed);
