@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
 
-use crate::{Accumulator, Forebear, Holding, Position, Ranges, Rejection, Resharing, Seats};
+use crate::{Accumulator, Forebear, Holding, PartitionId, Position, Ranges, Rejection, Resharing, Seats, Statement};
 
 /// What the log knows of one seat's disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -11,6 +11,22 @@ struct Shelf {
     missing: Ranges,
     /// The position of the member's last [`Holding`].
     claimed: Position,
+    /// That of the last in which it had lost anything.
+    bereft: Position,
+}
+
+/// A member's word that it has lost the epoch key that it was drawn with. It can still send what it holds, but it can
+/// receive nothing, so its seat is vacant. The node stays a candidate, with the key that it has now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Resignation {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The committee.
+    pub tenure: u64,
+}
+
+impl Statement for Resignation {
+    const DOMAIN: &'static str = "resignation";
 }
 
 /// A committee, and its sharings of a partition's batches. It has at most one current sharing of each.
@@ -20,6 +36,8 @@ pub struct Custody {
     pub tenure: u64,
     /// Who holds the shares.
     pub committee: Committee,
+    /// Those of them who have sent a [`Resignation`].
+    pub resigned: Seats,
     /// The position of its last re-sharing, or 0.
     pub reshared: Position,
     /// Its re-sharings.
@@ -41,8 +59,18 @@ impl Custody {
     /// A committee that has none of the batches in the history so far, and lacks all but the `lost`.
     pub(crate) fn new(tenure: u64, committee: Committee, drawn_after: Accumulator, lost: &Ranges) -> Self {
         let (unshared, resharings) = (Ranges::from(0..drawn_after.count()).without(lost), Accumulator::default());
-        let shelves = vec![Shelf { missing: unshared.clone(), claimed: Position(0) }; committee.n()];
-        Self { tenure, committee, reshared: Position(0), resharings, drawn_after, forebear: None, unshared, shelves }
+        let shelves = vec![Shelf { missing: unshared.clone(), ..Shelf::default() }; committee.n()];
+        Self {
+            tenure,
+            committee,
+            resigned: Seats::default(),
+            reshared: Position(0),
+            resharings,
+            drawn_after,
+            forebear: None,
+            unshared,
+            shelves,
+        }
     }
 
     /// The batches that this committee has never had a sharing of.
@@ -79,6 +107,26 @@ impl Custody {
         (0..self.shelves.len()).filter(|&seat| test(&self.shelves[seat].missing)).collect()
     }
 
+    /// The batches that a seat is known to have lacked ever since a position.
+    pub(crate) fn lacked_since(&self, since: Position, seat: usize) -> Option<&Ranges> {
+        if self.shelves.get(seat)?.bereft > since { Some(&self.unshared) } else { self.missing(seat) }
+    }
+
+    /// How many seats have been resigned, or are those of members who do not stay.
+    pub(crate) fn vacancies(&self, stays: impl Fn(&PublicKey) -> bool) -> usize {
+        let members = self.committee.members.iter().enumerate();
+        members.filter(|&(seat, member)| self.resigned.contains(seat) || !stays(&member.id)).count()
+    }
+
+    pub(crate) fn resign(&mut self, member: &PublicKey) -> Result<(), Rejection> {
+        let seat = self.committee.seat_of(member).ok_or(Rejection::NotAMember)?;
+        if self.resigned.contains(seat) {
+            return Err(Rejection::Repeated);
+        }
+        self.resigned = self.resigned.with(seat);
+        Ok(())
+    }
+
     /// Takes a member's word on its own disk. The caller has checked that the log has the batches that it speaks of.
     pub(crate) fn claim(&mut self, at: Position, member: &PublicKey, claim: &Holding) -> Result<(), Rejection> {
         let seat = self.committee.seat_of(member).ok_or(Rejection::NotAMember)?;
@@ -91,6 +139,9 @@ impl Custody {
             return Err(Rejection::Outdated);
         }
         shelf.claimed = at;
+        if !claim.missing.without(&shelf.missing).is_empty() {
+            shelf.bereft = at;
+        }
         shelf.missing.remove(0..claim.batches);
         for range in claim.missing.as_slice().iter().chain(self.unshared.as_slice()) {
             shelf.missing.insert(range.clone());

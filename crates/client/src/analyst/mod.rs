@@ -25,7 +25,7 @@ pub use self::exhibit::{BadExhibit, Exhibit, Shown};
 pub use self::headway::{Backlog, Headway};
 pub use self::held::{held_because, offered_version};
 pub use self::holdup::Holdup;
-pub use self::listing::{Listed, Standing};
+pub use self::listing::{Listed, Listing, Standing};
 pub use self::review::{Brief, Precedents, Similar, explanation};
 use crate::{Client, blocking, now_ms};
 

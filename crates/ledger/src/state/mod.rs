@@ -62,10 +62,10 @@ impl State {
         &self.clock
     }
 
-    /// Whether a member may raise an [`Alarm`].
+    /// Whether a node may raise an [`Alarm`]: one that serves on a committee, or on the council.
     pub fn may_alarm(&self, network: &Network, member: &PublicKey, now: Moment) -> bool {
-        self.custodies_of(*member).any(|(_, custody, seat)| self.roster.serving(&custody.committee).contains(seat))
-            && self.musters.may_alarm(network.parameters(), member, now)
+        let has_seat = self.council.has(network, member) || self.custodies_of(*member).next().is_some();
+        has_seat && self.roster.serves(member) && self.musters.may_alarm(network.parameters(), member, now)
     }
 
     /// Where the draw stands.
@@ -147,9 +147,11 @@ impl State {
         &self.public
     }
 
-    /// The partition whose committees keep a volume of it, once that is old.
-    pub fn keeper_of(&self, volume: u64) -> Option<&Partition> {
-        self.partitions().find(|partition| partition.range.contains(Volumes::place(volume)))
+    /// The partitions whose committees keep a volume of it, once that is old: the one that it falls to, and the next few.
+    pub fn keepers_of(&self, volume: u64) -> impl Iterator<Item = &Partition> {
+        let first = self.partitions().position(|partition| partition.range.contains(Volumes::place(volume)));
+        let round = self.partitions.iter().cycle().skip(first.unwrap_or(0));
+        round.take(Volumes::KEEPERS.min(self.partitions.len())).map(Arc::as_ref)
     }
 
     /// The commitment to a history.
