@@ -22,7 +22,7 @@ pub(crate) enum Command {
         #[arg(long, required = true, value_delimiter = ',', value_parser = resolve)]
         hosts: Vec<SocketAddr>,
         #[command(flatten)]
-        plan: Blueprint,
+        plan: Box<Blueprint>,
     },
     /// Wait until all the nodes have started and committees are drawn, and let the folder's analyst in
     Open { dir: PathBuf },

@@ -338,7 +338,7 @@ fn an_edition_is_not_reprinted_after_a_loss() {
     log.save(1..9, ALL);
     version(&mut log);
     lose(&mut log, ALL, (0..1).into());
-    exclude(&mut log, lost(0..1), 3).unwrap();
+    give_up(&mut log, 0..1).unwrap();
     let (job, _) = ask(&mut log, None, true).unwrap();
     assert_eq!(log.state.jobs().get(&job).unwrap().stage, Stage::Waiting);
 }
