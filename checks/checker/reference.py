@@ -15,6 +15,8 @@ from .questions import CALENDAR, CENSUS, NUMERIC, Query, Regression, written
 from .trips import RANGES, SERVICES, Trip
 
 ABSORBED = "| "
+# How many of one driver's new trips count in the sums test.
+TRIPS_A_DRIVER = 20
 
 
 class Wrong(Exception):
@@ -59,7 +61,7 @@ def in_duckdb(function, column, *rest):
 class Reference:
     def __init__(self, charter, added_cities, positions):
         """`positions` maps each (driver, trip, how often the driver had withdrawn) to the position that saved it."""
-        self.min_drivers = charter["min_drivers"]
+        self.min_drivers, self.gap = charter["min_drivers"], charter["version_gap"]
         self.cities, self.added_cities = charter["cities"], added_cities
         self.domains = {"platform": charter["platforms"], "service": SERVICES, **CALENDAR}
         self.db = duckdb.connect(config={"threads": 1})
@@ -75,16 +77,24 @@ class Reference:
                 FROM read_csv('{file.name}', header = false, auto_detect = false, columns = {types})""")
         self.leave_out([])
 
-    def leave_out(self, ranges):
-        """The checks that follow do without these, each of which is (driver, first position, last position)."""
-        excluded = [f"driver = '{driver}' AND position BETWEEN {first} AND {last}" for driver, first, last in ranges if driver]
-        self.db.execute(f"CREATE OR REPLACE VIEW saved AS FROM sent WHERE NOT ({' OR '.join(excluded) or 'false'})")
+    def leave_out(self, ranges, since=None, withdrawers=()):
+        """The checks that follow do without these, each of which is (driver, first position, last position).
 
-    def check(self, question, version, outcome):
+        In an edition, a driver counts towards the threshold only by trips saved after `since`, and never after a withdrawal.
+        """
+        excluded = [f"driver = '{driver}' AND position BETWEEN {first} AND {last}" for driver, first, last in ranges if driver]
+        is_new = "true" if since is None else " AND ".join([f"position > {since}", *(f"driver <> '{it}'" for it in withdrawers)])
+        saved = f"SELECT *, if({is_new}, driver, NULL) AS counted FROM sent WHERE NOT ({' OR '.join(excluded) or 'false'})"
+        self.db.execute(f"CREATE OR REPLACE VIEW saved AS {saved}")
+        self.is_edition = since is not None
+
+    def check(self, question, version, outcome, is_approved=False):
         """Raises `Wrong` unless the `done` or `refused` event is right. Returns what was notable about the case."""
         self.domains["city"] = self._cities(version, outcome)
         if isinstance(question, (Query, Regression)):
             selection = f"FROM saved WHERE position <= {version} AND ({question.where or 'true'})"
+            if self.is_edition and not is_approved and not self._passes_the_sums_test(question, selection, outcome):
+                return ["jobs refused by the sums test"]
             cases = (self._query if isinstance(question, Query) else self._regression)(question, selection, outcome)
         else:
             cases = self._wide_query(question, version, outcome)
@@ -100,6 +110,19 @@ class Reference:
         shown = {key for cell in outcome.get("withheld", []) for key in cell}
         added = (it for it in self.added_cities if it["by"] <= version or it["after"] < version and it["name"] in shown)
         return self.cities + [it["name"] for it in added]
+
+    def _passes_the_sums_test(self, question, selection, outcome):
+        """Drivers who are hashed together count as one, so a pair may be refused with up to twice the trips that it needs."""
+        if isinstance(question, Query) and question.aggregates[0][0] in ("median", "quantile_disc"):
+            return True
+        by_driver = f"SELECT platform, service, least(count(counted), {TRIPS_A_DRIVER}) AS trips {selection} GROUP BY 1, 2, driver"
+        gains = {(platform, service): trips for platform, service, trips in self._rows(f"SELECT platform, service, sum(trips) FROM ({by_driver}) GROUP BY ALL")}
+        named, needed = set(re.findall(r"platform = '(.*?)' AND service = '(.*?)'", outcome.get("reason", ""))), self.gap * TRIPS_A_DRIVER
+        if any(trips < needed and pair not in named for pair, trips in gains.items()):
+            raise Wrong(f"the sums test passed some of {gains} that had too few new trips: {outcome}")
+        if any(gains.get(pair, math.inf) > 2 * needed for pair in named):
+            raise Wrong(f"the sums test failed some of {gains} that were empty or had plenty of new trips: {outcome}")
+        return not named
 
     def _query(self, query, selection, outcome):
         same("the outcome", outcome.get("reason", outcome["event"]), "done")
@@ -138,7 +161,7 @@ class Reference:
 
     def _feeding(self, function, column, *rest):
         """SQL for the number of drivers who feed an aggregate, or zero if it is a quantile too near an end."""
-        drivers = f"count(DISTINCT driver) FILTER ({'true' if column == '*' else f'{column} IS NOT NULL'})"
+        drivers = f"count(DISTINCT counted) FILTER ({'true' if column == '*' else f'{column} IS NOT NULL'})"
         if function != "quantile_disc":
             return drivers
         return f"if({wide.rows_beyond('true', rest[0])} >= {(self.min_drivers - 1) // 2}, {drivers}, 0)"
@@ -160,8 +183,8 @@ class Reference:
     def _regression(self, regression, selection, outcome):
         terms = [regression.response, *regression.terms, *filter(None, [regression.absorbed])]
         known = " AND ".join(f"{term} IS NOT NULL" for term in terms)
-        rows = self._rows(f"SELECT driver, {', '.join(terms)} {selection} AND {known}".replace("driver_id", "driver"))
-        values = {term: [row[at] for row in rows] for at, term in enumerate(["driver", *terms])}
+        rows = self._rows(f"SELECT driver, counted, {', '.join(terms)} {selection} AND {known}".replace("driver_id", "driver"))
+        values = {term: [row[at] for row in rows] for at, term in enumerate(["driver", "counted", *terms])}
 
         factors = [term for term in terms if term not in (*NUMERIC, "driver_id")]
         is_secret = regression.absorbed == "driver_id"
@@ -205,13 +228,13 @@ class Reference:
 
     def _thin(self, factors, values):
         """The cells of a regression that have too few drivers, each as the names of its levels."""
-        if len(set(values["driver"])) < self.min_drivers:
+        if len(set(values["counted"]) - {None}) < self.min_drivers:
             return [()]
         drivers = defaultdict(set)
         for group in [*combinations(factors, 1), *combinations(factors, 2)]:
-            for driver, *levels in zip(values["driver"], *(values[factor] for factor in group)):
+            for driver, *levels in zip(values["counted"], *(values[factor] for factor in group)):
                 drivers[tuple(f"factor({factor}){level}" for factor, level in zip(group, levels))].add(driver)
-        return [cell for cell, feeding in drivers.items() if len(feeding) < self.min_drivers]
+        return [cell for cell, feeding in drivers.items() if len(feeding - {None}) < self.min_drivers]
 
     def _rows(self, sql):
         return self.db.execute(sql).fetchall()

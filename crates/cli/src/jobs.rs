@@ -3,8 +3,8 @@
 use std::time::{Duration, SystemTime};
 
 use clap::Args;
-use ledgerline_client::{Listed, Standing};
-use ledgerline_ledger::{Answer, Hold, JobId, Position, Rejection, Stage};
+use ledgerline_client::{Listed, Listing, Standing};
+use ledgerline_ledger::{Answer, JobId, Position, Rejection, Stage};
 use ledgerline_query::Question;
 use serde_json::json;
 
@@ -43,17 +43,25 @@ impl List {
         let me = self.mine.then(|| home.key("analyst")).transpose()?.map(|key| key.public());
         let is_mine = |analyst| me.is_none_or(|me| me == analyst);
         let client = home.client(&anonymous());
-        let listing = async {
+        let mut listing = Listing::default();
+        let walk = async {
             let current = client.ready().await;
             let open = current.state.jobs().open().iter().filter(|job| is_mine(job.analyst)).count();
             let wanted =
                 |job: &Listed| is_mine(job.analyst) && (!self.open || matches!(job.standing, Standing::Open(_)));
-            (client.jobs(if self.open { self.limit.min(open) } else { self.limit }, wanted).await, current)
+            client.list(if self.open { self.limit.min(open) } else { self.limit }, wanted, &mut listing).await;
+            current
         };
-        let (jobs, current) = options.within(PATIENCE, AWAITED, listing).await?;
+        let walked = options.within(PATIENCE, AWAITED, walk).await;
+        listing.jobs.iter().for_each(|job| show(job, listing.as_of, output));
+        let current = walked.map_err(|failure| match listing.volume {
+            Some(volume) => {
+                anyhow::Error::from(failure).context(format!("the list stops at volume {volume} of the public history"))
+            }
+            None => failure.into(),
+        })?;
         home.remember(&client);
-        jobs.iter().for_each(|job| show(job, output));
-        if jobs.is_empty() {
+        if listing.jobs.is_empty() {
             output.say("There are no such jobs.");
         }
         if let Some(me) = me {
@@ -86,7 +94,8 @@ impl Cancel {
     }
 }
 
-fn show(job: &Listed, output: Output) {
+/// The job stood so at position `as_of` of the log.
+fn show(job: &Listed, as_of: Position, output: Output) {
     let (state, version, reason) = describe(&job.standing);
     let asked = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(job.asked_ms));
     output.record(&json!({
@@ -95,6 +104,7 @@ fn show(job: &Listed, output: Output) {
         "question": job.question,
         "asked": asked.to_string(),
         "state": state,
+        "as_of": as_of.0,
         "version": version.map(|version| version.0),
         "reason": reason,
     }));
@@ -119,9 +129,8 @@ pub(crate) fn words(question: &Question) -> String {
 
 fn describe(standing: &Standing) -> (&'static str, Option<Position>, Option<String>) {
     match standing {
-        Standing::Open(Stage::Held(Hold::NewTrips)) => ("held", None, Some("it waits for new trips".into())),
-        Standing::Open(Stage::Held(Hold::Review)) => ("held", None, Some("it waits for review".into())),
-        Standing::Open(Stage::Waiting) => ("waiting", None, None),
+        Standing::Open(Stage::Held) => ("held", None, Some("it waits for review".into())),
+        Standing::Open(Stage::Waiting) => ("waiting", None, Some("it waits for new trips, or for an edition".into())),
         Standing::Open(Stage::Queued(version)) => ("queued", Some(version.position), None),
         Standing::Open(Stage::Running { version, .. }) => ("running", Some(version.position), None),
         Standing::Answered { version, answer: Answer::Published(_), .. } => ("done", Some(*version), None),

@@ -18,14 +18,14 @@ pub mod testimony;
 pub mod wire;
 
 pub use analyst::{
-    Backlog, BadExhibit, Brief, Exhibit, Headway, Holdup, Listed, Precedents, Refused, Scope, Shown, Similar, Standing,
-    Weighed, excluded, explanation, held_because, weigh,
+    Backlog, BadExhibit, Brief, Exhibit, Headway, Holdup, Listed, Listing, Precedents, Refused, Scope, Shown, Similar,
+    Standing, Weighed, excluded, explanation, held_because, offered_version, weigh,
 };
-pub use client::Client;
+pub use client::{Client, recall};
 pub use clock::{age, is_fresh, now_ms};
 pub use follower::Follower;
 pub use replica::{Applied, BadUpdate, Replica, Step, Verified};
-pub use survey::{Survey, survey};
+pub use survey::{Survey, gather_pledges, survey};
 
 /// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.
 pub fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

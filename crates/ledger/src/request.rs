@@ -22,7 +22,7 @@ pub struct JobRequest {
     /// What it costs for each row, in products. The log cannot plan a question, so it queues and charges the job by this,
     /// and the home refuses a job that is heavier.
     pub weight: u32,
-    /// Its class and template. The log holds the job by these, and the home refuses it if they are not its plan's.
+    /// Its class. The log holds the job by this, and the home refuses it if it is not its plan's.
     pub declaration: Declaration,
     /// Whether it may go on without batches that the member groups have given up as lost.
     pub without_lost: bool,
@@ -61,6 +61,7 @@ pub struct Opening {
 
 impl Statement for Opening {
     const DOMAIN: &'static str = "opening of a round";
+    const IS_OF_AN_ERA: bool = true;
 }
 
 /// All that a job has opened so far, which is part of its answer. In the log, it outlives the home that opened it.
@@ -76,6 +77,7 @@ pub struct Milestone {
 
 impl Statement for Milestone {
     const DOMAIN: &'static str = "milestone";
+    const IS_OF_AN_ERA: bool = true;
 }
 
 /// An analyst's word that it no longer wants one of its jobs.
@@ -102,6 +104,8 @@ pub enum Abort {
     Incomplete,
     #[error("it was held for a month, and too few member groups approved it")]
     Unapproved,
+    #[error("it waited for a month, and too few drivers contributed for a new version to be made")]
+    NoNewTrips,
 }
 
 /// What became of a job.
@@ -126,4 +130,5 @@ pub struct Outcome {
 
 impl Statement for Outcome {
     const DOMAIN: &'static str = "outcome";
+    const IS_OF_AN_ERA: bool = true;
 }

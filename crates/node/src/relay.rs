@@ -140,8 +140,10 @@ mod tests {
             grace_ms: 1000,
             min_drivers: 1,
             version_gap: 0,
+            edition_ms: 0,
             reviewers: 0,
             founding_nodes: 9999,
+            partition_rows: 1 << 22,
         };
         let charter = Charter {
             schema: Schema::new(vec!["oakland".into()], vec!["lyft".into()]).unwrap(),

@@ -9,8 +9,8 @@ use crate::job::Present;
 use crate::{
     Abort, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Entry, Event, Filed,
     Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network, Node, Opening,
-    Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resolution, Resolved, Reveal,
-    Role, Signed, Version, Volumes, Vouch,
+    Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resignation, Resolution,
+    Resolved, Reveal, Role, Signed, Version, Volumes, Vouch,
 };
 
 /// What an entry that counted did.
@@ -35,6 +35,7 @@ impl State {
         now: Moment,
         entry: &Entry,
     ) -> Result<Accepted, Rejection> {
+        let network = &network.in_era(self.era());
         let filing = match entry {
             Entry::Node { vouch, contact, reached } => self.add_node(network, now, vouch, contact, reached),
             Entry::Analyst(vouch) => self.add_analyst(network, vouch),
@@ -45,6 +46,7 @@ impl State {
             }
             Entry::Batch(batch) => self.save(network, now, batch),
             Entry::Holding(claim) => self.claim(network, claim),
+            Entry::Resignation(resignation) => self.resign(network, resignation),
             Entry::Resharing(resharing) => self.reshare(network, now, resharing),
             Entry::Job(request) => self.ask(network, now, request),
             Entry::Outcome(outcome) => self.answer(network, now, outcome),
@@ -77,7 +79,7 @@ impl State {
         if self.musters.end_block(network, &self.clock, now) {
             self.changed_ms = now.time_ms;
         }
-        self.test_sums(network, now);
+        self.make_edition(network, now);
         let council = match last {
             Some(last) => self.council.succeeded(network, self, last),
             None => self.council.advanced(network, self, now.time_ms),
@@ -174,7 +176,7 @@ impl State {
         }
         let seed = beacon.value(reveal.round, &reveal.proof).ok_or(Rejection::BadBeacon)?;
         let (size, plan) = (network.parameters().committee_size as usize, self.musters.reveal(seed, now));
-        plan.carry_out(size, &mut self.partitions, Arc::make_mut(&mut self.musters.vacated), seed);
+        plan.carry_out(size, &mut self.partitions, Arc::make_mut(&mut self.musters.vacated), seed, now);
         if !self.turnout(network).misses_some() {
             let custodies = || self.partitions.iter().flat_map(|partition| partition.custodies());
             Arc::make_mut(&mut self.roster).prune(|id| custodies().any(|it| it.committee.seat_of(&id).is_some()));
@@ -189,7 +191,7 @@ impl State {
             return Err(Rejection::NotTheSuccessor);
         }
         let signers = attested.verify(network, &partition.committee, partition.committee.quorum())?;
-        partition.save(network, at, batch, signers)?;
+        partition.save(at, batch, signers)?;
         let present = self.present(network, now);
         let counted = self.note_uploads(batch);
         Arc::make_mut(&mut self.jobs).note_contributors(&counted, present);
@@ -201,6 +203,12 @@ impl State {
         let at = self.next();
         self.partition_mut(claim.statement.partition)?.claim(at, &claim.signer, &claim.statement)?;
         Ok(None)
+    }
+
+    fn resign(&mut self, network: &Network, resignation: &Signed<Resignation>) -> Result<Filing, Rejection> {
+        resignation.verify(network)?;
+        let Resignation { partition, tenure } = resignation.statement;
+        self.partition_mut(partition)?.custody_mut(tenure)?.resign(&resignation.signer).map(|()| None)
     }
 
     fn reshare(&mut self, network: &Network, now: Moment, attested: &Attested<Resharing>) -> Result<Filing, Rejection> {
@@ -229,8 +237,8 @@ impl State {
         let outcome = &attested.statement;
         if self.check_at_home(network, &outcome.job, attested)? != outcome.version {
             return Err(Rejection::NotRunning);
-        } else if self.jobs.is_test(&outcome.job) {
-            return Ok(self.conclude_test(network, now, outcome));
+        } else if let Some(job) = self.jobs.tested_by(&outcome.job) {
+            return Ok(self.conclude_test(network, now, job, outcome));
         }
         Ok(self.close(network, now, outcome.job, Event::Answered(outcome.clone())))
     }
@@ -287,10 +295,13 @@ impl State {
     }
 
     pub(super) fn present(&self, network: &Network, now: Moment) -> Present {
-        let version = Version { position: self.next(), extent: self.extent() };
-        let gap = network.parameters().version_gap as usize;
-        let last_version = self.jobs.last_version().filter(|last| self.exclusions.bars(last.position, true).is_none());
-        Present { version, last_version, partitions: self.partitions.len(), gap, time_ms: now.time_ms }
+        Present {
+            version: Version { position: self.next(), extent: self.extent(), since: None },
+            excluded: self.exclusions.changed(),
+            partitions: self.partitions.len(),
+            parameters: *network.parameters(),
+            time_ms: now.time_ms,
+        }
     }
 
     fn file(&mut self, history: History, record: Record) -> Filed {

@@ -15,8 +15,8 @@ use crate::clock::Clock;
 use crate::muster::Musters;
 use crate::split::Growth;
 use crate::{
-    Accumulator, Attested, Cities, Council, Custody, Draw, Exclusions, Extent, History, JobId, Jobs, Moment, Named,
-    Network, Partition, PartitionId, Position, Rejection, Roster, Span, Statement, Volumes,
+    Accumulator, Attested, Cities, Council, Custody, Draw, Era, Exclusions, Extent, History, JobId, Jobs, Moment,
+    Named, Network, Partition, PartitionId, Position, Rejection, Roster, Span, Statement, Volumes,
 };
 
 /// What the log adds up to. A clone shares the large parts, and a change copies only the part that it touches.
@@ -43,6 +43,11 @@ impl State {
         self.position
     }
 
+    /// The era of the last decree. A position means something only within its era and those that kept it.
+    pub fn era(&self) -> Era {
+        self.council.restarts().last().map_or(Era::default(), |restart| restart.era)
+    }
+
     /// When the state last changed.
     pub fn changed_ms(&self) -> u64 {
         self.changed_ms
@@ -62,10 +67,10 @@ impl State {
         &self.clock
     }
 
-    /// Whether a member may raise an [`Alarm`].
+    /// Whether a node may raise an [`Alarm`]: one that serves on a committee, or on the council.
     pub fn may_alarm(&self, network: &Network, member: &PublicKey, now: Moment) -> bool {
-        self.custodies_of(*member).any(|(_, custody, seat)| self.roster.serving(&custody.committee).contains(seat))
-            && self.musters.may_alarm(network.parameters(), member, now)
+        let has_seat = self.council.has(network, member) || self.custodies_of(*member).next().is_some();
+        has_seat && self.roster.serves(member) && self.musters.may_alarm(network.parameters(), member, now)
     }
 
     /// Where the draw stands.
@@ -147,9 +152,11 @@ impl State {
         &self.public
     }
 
-    /// The partition whose committees keep a volume of it, once that is old.
-    pub fn keeper_of(&self, volume: u64) -> Option<&Partition> {
-        self.partitions().find(|partition| partition.range.contains(Volumes::place(volume)))
+    /// The partitions whose committees keep a volume of it, once that is old: the one that it falls to, and the next few.
+    pub fn keepers_of(&self, volume: u64) -> impl Iterator<Item = &Partition> {
+        let first = self.partitions().position(|partition| partition.range.contains(Volumes::place(volume)));
+        let round = self.partitions.iter().cycle().skip(first.unwrap_or(0));
+        round.take(Volumes::KEEPERS.min(self.partitions.len())).map(Arc::as_ref)
     }
 
     /// The commitment to a history.
@@ -172,6 +179,6 @@ impl State {
     ) -> Result<Position, Rejection> {
         let (version, home) = self.jobs.running(job)?;
         let home = &self.partition(home)?.committee;
-        attested.verify(network, home, home.t() + 1).map(|_| version)
+        attested.verify(&network.in_era(self.era()), home, home.t() + 1).map(|_| version)
     }
 }
