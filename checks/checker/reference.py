@@ -192,12 +192,14 @@ class Reference:
 
     def _within(self, outcome, fit, reported):
         """Secret means are rounded, so a coefficient is held to the exact one within a thousandth of its standard error, or
-        a millionth of itself."""
+        a millionth of itself. It must say so, and be within its own bound too."""
+        same("what is rounded", outcome["rounded"][:1], ["means"])
         same("terms", sorted(outcome["coef"]), sorted(reported))
         close("r2", outcome["r2"], fit.r2, within=1e-6)
         for term in reported:
             exact, error = fit.coefficients[term], math.sqrt(fit.variances[term] or 0)
-            if abs(Fraction(outcome["coef"][term]) - exact) > max(error / 1000, abs(exact) / 10**6):
+            bound = min(max(error / 1000, abs(exact) / 10**6), outcome["coef_bound"][term] + abs(exact) / 10**15)
+            if not isinstance(outcome["coef"][term], float) or abs(Fraction(outcome["coef"][term]) - exact) > bound:
                 same(term, outcome["coef"][term], ratio(exact))
             if fit.variances[term] != 0:
                 close(f"se of {term}", outcome["se"][term], fit.variances[term] and error, within=1e-3)

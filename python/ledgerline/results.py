@@ -1,9 +1,9 @@
-"""Answers. They hold exact numbers; floats appear only in what is made for printing, pandas and plots."""
+"""Answers. An exact number is an int or a Fraction, until it is made a float for pandas or a plot."""
 
 from __future__ import annotations
 
-import re
 from collections.abc import Callable
+from decimal import Decimal
 from fractions import Fraction
 from math import erfc, nan, sqrt
 from os import PathLike
@@ -43,8 +43,12 @@ class Table(Result):
     def __init__(self, job: str, version: int, question: dict[str, Any], answer: Any, exhibit: Callable[[], bytes]) -> None:
         super().__init__(job, version, question, exhibit)
         self.columns: list[str] = answer["columns"]
-        self.rows: list[tuple[Value, ...]] = [tuple(map(_exact, row)) for row in answer["rows"]]
-        self.withheld: list[tuple[Value, ...]] = [tuple(map(_exact, keys)) for keys in answer["withheld"]]
+        #: For each column: text, date, boolean, integer, fraction or float.
+        self.types: list[str] = answer["types"]
+        #: For each column: cents, cents_per_hour, seconds, metres or None.
+        self.units: list[str | None] = answer["units"]
+        self.rows: list[tuple[Value, ...]] = [tuple(map(_exact, row, self.types)) for row in answer["rows"]]
+        self.withheld: list[tuple[Value, ...]] = [tuple(map(_exact, keys, answer["key_types"])) for keys in answer["withheld"]]
         #: The row and the column of each value that too few drivers feed. It is None, or a list with None in it.
         self.withheld_values: list[tuple[int, int]] = [(row, column) for row, column in answer["withheld_values"]]
 
@@ -64,7 +68,7 @@ class Table(Result):
         return axes
 
     def __repr__(self) -> str:
-        rows = [[f"{float(v):.2f}" if isinstance(v, Fraction) else str(v) for v in row] for row in self.rows]
+        rows = [list(map(_printed, row)) for row in self.rows]
         return f"{_aligned([self.columns, *rows])}\n{self._caption()}"
 
     def _caption(self) -> str:
@@ -79,7 +83,12 @@ class Fit(Result):
         super().__init__(job, version, question, exhibit)
         self.nobs: int = answer["n"]
         self.rsquared: float | None = answer["r2"]
-        self.params: dict[str, Fraction] = {term: Fraction(text) for term, text in answer["coef"].items()}
+        #: Fractions if they are exact, and floats if they rest on rounding.
+        self.params: dict[str, Fraction | float] = {term: Fraction(it) if isinstance(it, str) else it for term, it in answer["coef"].items()}
+        #: What was rounded on the way: logarithms, the means of secret levels, or the residuals for robust errors.
+        self.rounded: list[str] = answer["rounded"]
+        #: The furthest that each coefficient which is a float can be from the true one.
+        self.bounds: dict[str, float] = answer["coef_bound"]
         self.bse: dict[str, float] = {term: nan if error is None else error for term, error in answer["se"].items()}
         #: Terms that were dropped, as combinations of earlier ones.
         self.aliased: list[str] = answer["aliased"]
@@ -101,8 +110,9 @@ class Fit(Result):
             "R-squared": None if self.rsquared is None else f"{self.rsquared:.4f}",
             "Covariance Type": asked["errors"],
             "Aliased": ", ".join(self.aliased) or None,
+            "Rests on rounded": ", ".join(self.rounded) or None,
         }
-        rows = [[term, *(f"{number:.5g}" for number in line.values())] for term, line in lines.items()]
+        rows = [[term, *(f"{number:.6g}" for number in line.values())] for term, line in lines.items()]
         table = _aligned([["", *next(iter(lines.values()), {})], *rows])
         rule = "=" * len(table.partition("\n")[0])
         head = [f"{name + ':':18}{fact}" for name, fact in facts.items() if fact is not None]
@@ -136,10 +146,23 @@ class Summary(str):
         return str(self)
 
 
-def _exact(value: Value) -> Value:
+def _exact(value: Value, kind: str) -> Value:
     if isinstance(value, list):
-        return list(map(_exact, value))
-    return Fraction(value) if isinstance(value, str) and re.fullmatch(r"-?\d+/\d+", value) else value
+        return [_exact(item, kind) for item in value]
+    if not isinstance(value, str) or kind not in ("integer", "fraction"):
+        return value
+    return int(Fraction(value)) if kind == "integer" else Fraction(value)
+
+
+def _printed(value: Value) -> str:
+    """A number exactly if that is short, and otherwise to at least six digits."""
+    if isinstance(value, list):
+        return f"[{', '.join(map(_printed, value))}]"
+    if not isinstance(value, Fraction):
+        return str(value)
+    exact = [places for places in range(13) if (value * 10**places).denominator == 1]
+    enough = exact or [places for places in range(2, 10) if abs(value) * 10**places >= 10**5]
+    return f"{Decimal(f'{round(value * 10 ** enough[0])}e-{enough[0]}'):f}" if enough else f"{float(value):.5e}"
 
 
 def _rounded(value: Value) -> Value:

@@ -127,3 +127,19 @@ def test_a_held_job_says_why_and_is_answered_once_it_is_approved(folder, trips):
         assert job.result(**PATIENT).rows == [((trips.tip_cents > 0).sum(),)]
     finally:
         run("local", "down", reviewed)
+
+
+def test_a_label_stays_text_and_a_number_keeps_its_digits(pool, trips):
+    label = "CASE WHEN platform = 'uber' THEN '24/7' WHEN wait_s < 0 THEN '1/0' ELSE '9/5' END"
+    table = pool.query(f"SELECT {label}, sum(wait_s) * 10000000000000000000, 4 / 3000 FROM trips GROUP BY 1", **PATIENT)
+    waited = int(trips[trips.platform == "uber"].wait_s.sum()) * 10**19
+    assert table.rows[0] == ("24/7", waited, Fraction(1, 750)) and table.rows[1][0] == "9/5"
+    assert type(table.rows[0][1]) is int and table.withheld in ([], [("1/0",)])
+    assert repr(table).splitlines()[1].split() == ["24/7", str(waited), "0.00133333"]
+
+
+def test_a_fit_that_rests_on_rounding_says_so(pool, trips):
+    fit = pool.regress("base_pay_cents ~ log(duration_s)", **PATIENT)
+    slope = numpy.polyfit(numpy.log(trips.duration_s), trips.base_pay_cents, 1)[0]
+    assert type(fit.params["log(duration_s)"]) is float and fit.params["log(duration_s)"] == pytest.approx(slope, rel=1e-9)
+    assert fit.rounded == ["logarithms"] and fit.bounds.keys() == fit.params.keys() and "logarithms" in fit.summary()

@@ -8,7 +8,7 @@ use clap::{Args, ValueEnum};
 use ledgerline_client::{Client, Holdup, Refused, Scope, excluded};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{JobId, Position, Rejection};
-use ledgerline_query::{Answer, Fit, Fraction, Plan, Question, Refusal, Rows, StandardErrors, Value};
+use ledgerline_query::{Answer, Fit, Float, Plan, Question, Refusal, Rounded, Rows, StandardErrors, Value};
 use ledgerline_sharing::Digest;
 use serde_json::json;
 
@@ -136,7 +136,10 @@ impl Asking {
         let (client, version, asked) = (home.client(&key), self.version.map(Position), Cell::new(None));
         let work = async {
             // A mistake in the question is told before anything else is waited for.
-            Plan::new(client.format(version).await.schema(), &question).map_err(|why| refuse(why.into(), output))?;
+            let (latest, format) = (client.format(None).await, client.format(version).await);
+            let planned =
+                Plan::proofread(latest.schema(), &question).and_then(|()| Plan::new(format.schema(), &question));
+            planned.map_err(|why| refuse(why.into(), output))?;
             if self.explain {
                 return explain(&client, &question, output).await.map_err(|refusal| refuse(refusal.into(), output));
             }
@@ -245,11 +248,18 @@ async fn finish(
 }
 
 fn refuse(why: Refused, output: Output) -> Failure {
-    use Refusal::{Extreme, ForeignOutputs, SinglesOut, TooFewDrivers, TooIntricate, TooLarge, TooWide};
+    use Refusal::{Extreme, ForeignOutputs, SinglesOut, TooFewDrivers, TooIntricate, TooLarge, TooWide, Uncertain};
     output.record(&json!({"event": "refused", "reason": why.to_string()}));
     match why {
         Refused::Planned(
-            SinglesOut(_) | Extreme(_) | TooFewDrivers(_) | TooIntricate | TooLarge { .. } | TooWide | ForeignOutputs,
+            SinglesOut(_)
+            | Extreme(_)
+            | TooFewDrivers(_)
+            | TooIntricate
+            | TooLarge { .. }
+            | TooWide
+            | Uncertain(_)
+            | ForeignOutputs,
         ) => Failure::Refused(why.to_string()),
         Refused::Planned(_) | Refused::Rejected(Rejection::UnknownVersion(_)) => Failure::BadInput(why.to_string()),
         Refused::Rejected(_) | Refused::AtHome(_) | Refused::Cancelled | Refused::Aborted(_) | Refused::Stranded(_) => {
@@ -258,9 +268,9 @@ fn refuse(why: Refused, output: Output) -> Failure {
     }
 }
 
-fn show_rows(Rows { columns, rows, withheld, withheld_values }: &Rows, output: Output) {
+fn show_rows(Rows { columns, rows, withheld, withheld_values, .. }: &Rows, output: Output) {
     const MOST_LISTED: usize = 12;
-    let cells = |row: &Vec<Value>| Vec::from_iter(row.iter().map(cell));
+    let cells = |row: &Vec<Value>| Vec::from_iter(row.iter().map(Value::printed));
     let mut shown = Vec::from_iter(rows.iter().map(cells));
     withheld_values
         .iter()
@@ -280,25 +290,24 @@ fn show_rows(Rows { columns, rows, withheld, withheld_values }: &Rows, output: O
     }
 }
 
-fn cell(value: &Value) -> String {
-    match value {
-        Value::Fraction(fraction) => format!("{:.2}", fraction.to_f64()),
-        Value::Float(float) => format!("{:.4}", float.to_f64()),
-        Value::List(items) => format!("[{}]", Vec::from_iter(items.iter().map(cell)).join(", ")),
-        other => other.to_string(),
-    }
-}
-
 fn show_fit(fit: &Fit, output: Output) {
-    let number = |value: Option<f64>| value.map(|value| format!("{value:.6}")).unwrap_or_default();
-    let row = |((term, coefficient), (_, error)): (&(String, Fraction), &(String, Option<f64>))| {
-        vec![term.clone(), number(Some(coefficient.to_f64())), number(*error)]
+    let row = |((term, coefficient), (_, error)): (&(String, Value), &(String, Option<f64>))| {
+        vec![term.clone(), coefficient.printed(), error.map(Float::printed).unwrap_or_default()]
     };
     output.say("");
     output.table(&["term", "coefficient", "standard error"], &Vec::from_iter(fit.coef.iter().zip(&fit.se).map(row)));
     output.say(format!("\n{} trips{}.", fit.n, fit.r2.map(|r2| format!(", R² {r2:.4}")).unwrap_or_default()));
     if !fit.aliased.is_empty() {
         output.say(format!("Dropped, as combinations of earlier terms: {}.", plain(&fit.aliased.join(", "))));
+    }
+    for rounded in &fit.rounded {
+        output.say(match rounded {
+            Rounded::Logarithms => "The fit rests on rounded logarithms. --json bounds each coefficient's error.",
+            Rounded::Means => {
+                "The fit rests on the rounded means of secret levels. --json bounds each coefficient's error."
+            }
+            Rounded::Residuals => "The standard errors rest on rounded residuals.",
+        });
     }
 }
 

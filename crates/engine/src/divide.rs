@@ -3,7 +3,9 @@
 //! Masks are dear and gates are cheap. So a secret divisor is brought into [1, 2) by its leading digit, its reciprocal is
 //! read off a table, and each estimate finds 17 digits of the quotient for two masks. One comparison makes it exact.
 
-use ledgerline_query::{Bounds, LOG_FRACTION_BITS};
+use std::f64::consts::LN_2;
+
+use ledgerline_query::{Bounds, LOG_FRACTION_BITS, LOG_REST_BITS};
 use ledgerline_sharing::Fp;
 
 use crate::binary::{Binary, two_to, width};
@@ -12,7 +14,7 @@ use crate::wire::{Wire, element};
 
 /// A table has an entry for each value of so many digits after the leading one.
 const TABLE_BITS: u32 = 6;
-/// A function that is read off a table comes out times 2^this.
+/// A reciprocal comes out times 2^this.
 const SCALE: u32 = 40;
 /// How many digits of the distance from an entry go into the linear term, and into the quadratic one.
 const DISTANCE_BITS: [u32; 2] = [22, 14];
@@ -22,6 +24,25 @@ const PRECISION: u32 = 19;
 const GAIN: u32 = PRECISION - 2;
 /// The last estimate is rounded by so many of its digits. With its own error that keeps it less than 1 from the truth.
 const ROUNDING_DEPTH: u32 = 8;
+
+/// A logarithm is `ln(m + h + l)`, where `m` is the middle of its table's entry, `h` is a whole number of 2^-this, and `l` is
+/// no more than one of those. Both are known to far more places than their product with a coefficient has room for.
+const STEP_BITS: u32 = 14;
+/// The terms of its series are added up times 2^this. Their sum is under 2^-7.
+const SERIES_SCALE: u32 = 66;
+/// For each term, the power of `h`, that of `l`, and the binary places of `l`. All that is rounded or left out is under 2^-35.
+const SERIES: [[u32; 3]; 10] = [
+    [1, 0, 0],
+    [2, 0, 0],
+    [3, 0, 0],
+    [4, 0, 0],
+    [0, 1, 38],
+    [1, 1, 32],
+    [2, 1, 26],
+    [3, 1, 20],
+    [0, 2, 26],
+    [1, 2, 20],
+];
 
 /// A number that is not negative, seen from its leading digit.
 struct Normal {
@@ -80,7 +101,7 @@ impl Circuit {
     fn long_division(&mut self, above: &Wire, below: &Wire, [top, bottom, result]: [Bounds; 3]) -> Number {
         let divisor = self.normal(below, bottom.high);
         let known: Wire = divisor.leading.iter().sum();
-        let reciprocal = self.read_table(&divisor, |at| [1.0 / at, -1.0 / (at * at), 1.0 / (at * at * at)]);
+        let reciprocal = self.reciprocal(&divisor);
         // What is left of the quotient is below 2^left.
         let (mut quotient, mut left, mut rest) = (Wire::ZERO, width(result.magnitude()), (above.clone(), top));
         self.is_too_wide |= left >= SCALE + PRECISION;
@@ -128,20 +149,47 @@ impl Circuit {
         Wire::present().plus(-Fp::new(2), &self.is_negative(of, bounds))
     }
 
-    /// The natural logarithm, in fixed point. It is NULL unless the number is positive.
-    pub fn logarithm(&mut self, of: &Wire, bounds: Bounds) -> Number {
+    /// The natural logarithm in fixed point, and its rest. They are NULL unless the number is positive.
+    pub fn logarithm(&mut self, of: &Wire, bounds: Bounds) -> [Number; 2] {
         let is_counted = self.is_negative(of, bounds).not();
         let of = self.times(of, &is_counted);
         let normal = self.normal(&of, bounds.high);
-        let known: Wire = normal.leading.iter().sum();
-        let fraction = self.read_table(&normal, |at| [libm::log(at), 1.0 / at, -0.5 / (at * at)]);
-        let doublings = normal.leading.iter().zip(0..);
-        let whole = doublings
-            .fold(Wire::ZERO, |sum, (is, place)| sum.plus(fixed(f64::from(place) * std::f64::consts::LN_2, SCALE), is));
-        let point = SCALE - LOG_FRACTION_BITS;
-        let exact = self.times(&known, &fraction) + &whole + &Wire::constant(1 << (point - 1));
-        let digits = self.binary(&exact, Bounds::new(0, (normal.leading.len() as i128 + 1) << SCALE));
-        Number { value: self.shifted(&digits, point as i32), known }
+        let entries = self.entries(&normal);
+        let [known, above_one] = [0, 1].map(|skipped| normal.leading.iter().skip(skipped).sum::<Wire>());
+
+        // The logarithms of the leading digit and of `m` are too large for the series, which takes only their last digits.
+        let point = SERIES_SCALE - LOG_FRACTION_BITS;
+        let [whole, last] = [(f64::floor as fn(f64) -> f64, 0), (f64::fract, point)].map(|(part, bits)| {
+            let part = |log: f64| part(log * f64::from(1 << LOG_FRACTION_BITS));
+            let doubling = |sum: Wire, (is, place)| sum.plus(fixed(part(f64::from(place) * LN_2), bits), is);
+            normal.leading.iter().zip(0..).fold(column(&entries, |middle| part(libm::log(middle)), bits), doubling)
+        });
+        let series = self.series(&normal, &entries) + &last;
+        let (lift, dropped) = (1 << 60, point - LOG_REST_BITS);
+        let lifted = self.times(&above_one, &series) + &Wire::constant(lift + (1 << (dropped - 1)));
+        let digits = self.binary(&lifted, Bounds::new(0, 2 * lift - 1));
+        let [coarse, fine] = [point, dropped].map(|places| self.shifted(&digits, places as i32));
+        let log = self.times(&above_one, &whole) + &coarse - &Wire::constant(lift >> point);
+        [log, fine.plus(-two_to(LOG_REST_BITS), &coarse)].map(|value| Number { value, known: known.clone() })
+    }
+
+    /// `ln(1 + (h + l) / m)`, times 2^[`SERIES_SCALE`]. The result means nothing if the number is zero.
+    fn series(&mut self, normal: &Normal, entries: &[Wire]) -> Wire {
+        let step = &self.top(normal, STEP_BITS - 1) * Fp::new(2) + &Wire::present();
+        let h = step.clone() - &column(entries, |middle| middle, STEP_BITS);
+        let term = |[i, j, places]: [u32; 3]| {
+            let mut power = (0..i).fold(Wire::present(), |power, _| self.times(&power, &h));
+            if j > 0 {
+                let l = self.top(normal, places).plus(-two_to(places - STEP_BITS), &step);
+                power = (0..j).fold(power, |power, _| self.times(&power, &l));
+            }
+            // The binomial coefficient, with the sign, over the degree.
+            let weight = (1..=j).fold(-1.0, |it, k| it * f64::from(i + k) / f64::from(k)) / f64::from(i + j);
+            let coefficient = |middle: f64| (0..i + j).fold(weight, |it, _| it / -middle);
+            (power, column(entries, coefficient, SERIES_SCALE - i * STEP_BITS - j * places))
+        };
+        let terms = SERIES.map(term);
+        self.dot(terms)
     }
 
     fn normal(&mut self, of: &Wire, most: i128) -> Normal {
@@ -150,27 +198,36 @@ impl Circuit {
         Normal { leading: self.leading(&bits), digits, bits }
     }
 
-    /// A smooth function of the number, once that is brought into [1, 2). `series` gives its first three Taylor
-    /// coefficients at a point. The result means nothing if the number is zero.
-    fn read_table(&mut self, Normal { digits, bits, leading }: &Normal, series: fn(f64) -> [f64; 3]) -> Wire {
+    /// For each entry of a table, whether the number has it, once that is brought into [1, 2).
+    fn entries(&mut self, Normal { bits, leading, .. }: &Normal) -> Vec<Wire> {
         let bit = |after: usize| self.dot(leading.iter().skip(after).cloned().zip(bits.iter().cloned()));
         let index = Vec::from_iter((1..=TABLE_BITS as usize).map(bit));
-        let entries = self.joint(index.into_iter().map(|bit| vec![bit.not(), bit]));
-        let middle = |entry: u32| 1.0 + (f64::from(entry) + 0.5) / f64::from(1 << TABLE_BITS);
-        let column = |of: &dyn Fn(f64) -> f64, bits| {
-            entries.iter().zip(0..).fold(Wire::ZERO, |sum, (is, entry)| sum.plus(fixed(of(middle(entry)), bits), is))
-        };
-        let [fine, coarse] = DISTANCE_BITS.map(|bits| {
-            let top = Vec::from_iter(
-                leading.iter().cloned().zip((0..).map(|place| self.shifted(digits, place - bits as i32))),
-            );
-            self.dot(top) - &column(&|middle| middle, bits)
-        });
-        let square = self.times(&coarse, &coarse);
-        let [linear, quadratic] =
-            [1, 2].map(|power| column(&|at| series(at)[power], SCALE - power as u32 * DISTANCE_BITS[power - 1]));
-        self.dot([(fine, linear), (square, quadratic)]) + &column(&|at| series(at)[0], SCALE)
+        self.joint(index.into_iter().map(|bit| vec![bit.not(), bit]))
     }
+
+    /// The number, brought into [1, 2), and rounded down to so many binary places.
+    fn top(&mut self, Normal { digits, leading, .. }: &Normal, places: u32) -> Wire {
+        let shifts = (0..).map(|leading| self.shifted(digits, leading - places as i32));
+        let terms = Vec::from_iter(leading.iter().cloned().zip(shifts));
+        self.dot(terms)
+    }
+
+    /// That of the number, once it is brought into [1, 2), from three terms of its series. It means nothing for zero.
+    fn reciprocal(&mut self, normal: &Normal) -> Wire {
+        let entries = self.entries(normal);
+        let [fine, coarse] =
+            DISTANCE_BITS.map(|bits| self.top(normal, bits) - &column(&entries, |middle| middle, bits));
+        let square = self.times(&coarse, &coarse);
+        let linear = column(&entries, |at| -1.0 / (at * at), SCALE - DISTANCE_BITS[0]);
+        let quadratic = column(&entries, |at| 1.0 / (at * at * at), SCALE - 2 * DISTANCE_BITS[1]);
+        self.dot([(fine, linear), (square, quadratic)]) + &column(&entries, |at| 1.0 / at, SCALE)
+    }
+}
+
+/// A function of the middle of the entry that a number has, to so many binary places.
+fn column(entries: &[Wire], of: impl Fn(f64) -> f64, bits: u32) -> Wire {
+    let middle = |entry: u32| 1.0 + (f64::from(entry) + 0.5) / f64::from(1 << TABLE_BITS);
+    entries.iter().zip(0..).fold(Wire::ZERO, |sum, (is, entry)| sum.plus(fixed(of(middle(entry)), bits), is))
 }
 
 /// Every machine rounds these alike: only division and `libm` come before.

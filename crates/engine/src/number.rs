@@ -32,9 +32,12 @@ impl Circuit {
             Expr::Total(measure, _) => never_null(Wire::of(Source::Stored(1 + measure))),
             Expr::Bounded(inner, _) => never_null(self.number(inner).value),
             Expr::Binary(op, sides) => self.arithmetic(*op, &sides[0], &sides[1]),
-            Expr::Log(inner) => {
+            Expr::Log(inner) | Expr::LogRest(inner) => {
                 let (value, bounds) = (self.number(inner).value, self.bounds(inner));
-                self.logarithm(&value, bounds)
+                let [log, rest] = self.logarithm(&value, bounds);
+                self.numbers.insert(Expr::Log(inner.clone()), log.clone());
+                self.numbers.insert(Expr::LogRest(inner.clone()), rest.clone());
+                if let Expr::Log(_) = of { log } else { rest }
             }
             Expr::Case(arms) if let Some(by_city) = self.by_city(arms) => never_null(by_city),
             Expr::Case(arms) => {

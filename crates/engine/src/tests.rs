@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_committee::gadget::{Masked, Place};
-use ledgerline_query::{Expr, Filter, Format, Grouping, LOG_FRACTION_BITS, Op, Ranges, Schema};
+use ledgerline_query::{Expr, Filter, Format, Grouping, LOG_FRACTION_BITS, LOG_REST_BITS, Op, Ranges, Schema};
 use ledgerline_sharing::{Field, Fp, Prg, Seed};
 
 use crate::circuit::{Circuit, Subject};
@@ -120,12 +120,16 @@ fn division_by_a_constant_is_exact() {
 
 #[test]
 fn a_logarithm_is_within_its_last_place_and_null_unless_the_number_is_positive() {
-    let (mut coins, mut circuit, range) = (Prg::new(&Seed([3; 32])), circuit(), [-100, 1 << 40]);
-    let number = circuit.number(&Expr::Log(Expr::Total(0, range).into()));
-    for x in (-2..200).chain((0..500).map(|_| draw(&mut coins, range))) {
-        let found = evaluate(&circuit, &[&number.value, &number.known], &[1, x]);
-        let exact = (x.max(1) as f64).ln() * f64::from(1 << LOG_FRACTION_BITS);
-        assert!((found[0] as f64 - exact).abs() < 0.6 && found[1] == i128::from(x > 0), "{x}: {found:?}");
+    let (mut coins, mut circuit, range) = (Prg::new(&Seed([3; 32])), circuit(), [-100, 1 << 60]);
+    let [log, rest] = [Expr::Log, Expr::LogRest].map(|part| circuit.number(&part(Expr::Total(0, range).into())));
+    // The series is worst at the ends of the first entries.
+    let ends = (64..72).flat_map(|entry| [(entry << 50) - 1, entry << 50, (entry << 50) + (1 << 43) - 1]);
+    for x in (-2..300).chain(ends).chain((0..3000).map(|_| draw(&mut coins, range))) {
+        let found = evaluate(&circuit, &[&log.value, &rest.value, &log.known], &[1, x]);
+        let exact = (x.max(1) as f64).ln() * (1u64 << (LOG_FRACTION_BITS + LOG_REST_BITS)) as f64;
+        let error = (((found[0] << LOG_REST_BITS) + found[1]) as f64 - exact).abs();
+        assert!(error < if x > 1 { 0.9 } else { 0.1 } && found[1] >> LOG_REST_BITS == 0, "{x}: {found:?}, {error}");
+        assert_eq!(found[2], i128::from(x > 0));
     }
 }
 

@@ -64,6 +64,7 @@ async fn uploads(node: &Node, intake: &Intake, driver: PublicKey, from: u64) -> 
 async fn cost(node: Arc<Node>, question: Question) -> Value {
     let describe = move || {
         let format = node.replica().format(None);
+        Plan::proofread(format.schema(), &question)?;
         let plan = Plan::new(format.schema(), &question)?;
         let Weighed { weight, rounds, declaration } = weigh(node.network(), format, &question)?;
         let (lines, declaration) = (explanation(node.network(), &plan), hex::encode(wire::encode(&declaration)));

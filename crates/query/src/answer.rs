@@ -4,10 +4,11 @@ use std::fmt;
 use std::mem::discriminant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use dashu_base::UnsignedAbs;
 use dashu_ratio::RBig;
 use serde::{Serialize, Serializer};
 
-use crate::Op;
+use crate::{Op, Unit};
 
 /// All that a job opens. The home signs it and posts it to the log.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,6 +46,12 @@ pub enum Answer {
 pub struct Rows {
     /// The names of the columns.
     pub columns: Vec<String>,
+    /// The type of each, or of the items of its lists. JSON alone cannot tell the label `24/7` from a fraction.
+    pub types: Vec<Type>,
+    /// The unit of each, if it has one.
+    pub units: Vec<Option<Unit>>,
+    /// The types of the keys, in the order of GROUP BY.
+    pub key_types: Vec<Type>,
     /// A row for each published cell.
     pub rows: Vec<Vec<Value>>,
     /// The keys of each cell that has too few drivers, in the order of GROUP BY.
@@ -60,14 +67,44 @@ pub struct Fit {
     pub n: u64,
     /// The share of variance explained, or of the squares if there is no intercept. `None` if there is none to explain.
     pub r2: Option<f64>,
-    /// The coefficient of each term that is not aliased.
+    /// The coefficient of each term that is not aliased: a fraction if it is exact, and otherwise a float.
     #[serde(serialize_with = "as_map")]
-    pub coef: Vec<(String, Fraction)>,
+    pub coef: Vec<(String, Value)>,
     /// Their standard errors. `None` if no degree of freedom is left.
     #[serde(serialize_with = "as_map")]
     pub se: Vec<(String, Option<f64>)>,
     /// The terms that are combinations of earlier ones.
     pub aliased: Vec<String>,
+    /// What was rounded on the way, if anything.
+    pub rounded: Vec<Rounded>,
+    /// For each coefficient that is not exact, the furthest that it can be from the true one.
+    #[serde(serialize_with = "as_map")]
+    pub coef_bound: Vec<(String, f64)>,
+}
+
+/// Something in a fit that is not exact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rounded {
+    /// Those of the formula.
+    Logarithms,
+    /// Those of levels that stay secret.
+    Means,
+    /// For robust errors. The coefficients do not rest on these.
+    Residuals,
+}
+
+/// What the values in a column are, unless they are NULL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "they are those of a value")]
+pub enum Type {
+    Text,
+    Date,
+    Boolean,
+    Integer,
+    Fraction,
+    Float,
 }
 
 fn as_map<S: Serializer>(pairs: &[(String, impl Serialize)], serializer: S) -> Result<S::Ok, S::Error> {
@@ -97,6 +134,26 @@ pub enum Value {
 }
 
 impl Value {
+    /// As it is printed for people: a number exactly if that is short, and otherwise to at least six digits.
+    pub fn printed(&self) -> String {
+        match self {
+            Self::Fraction(fraction) => fraction.decimal(),
+            Self::Float(float) => Float::printed(float.to_f64()),
+            Self::List(items) => format!("[{}]", Vec::from_iter(items.iter().map(Self::printed)).join(", ")),
+            other => other.to_string(),
+        }
+    }
+
+    /// The type of a label or a whole number. NULL counts as the latter.
+    pub(crate) fn plain_type(&self) -> Type {
+        match self {
+            Self::Text(_) => Type::Text,
+            Self::Date(_) => Type::Date,
+            Self::Boolean(_) => Type::Boolean,
+            _ => Type::Integer,
+        }
+    }
+
     pub(crate) fn with(&self, op: Op, other: &Self) -> Self {
         match (self, other) {
             (Self::Integer(a), Self::Integer(b)) => op.apply(*a, *b).map_or(Self::Null, Self::Integer),
@@ -133,6 +190,20 @@ impl Fraction {
     pub fn to_f64(&self) -> f64 {
         self.0.to_f64().value()
     }
+
+    fn decimal(&self) -> String {
+        let shifted = |places: usize| &self.0 * RBig::from(10).pow(places as isize);
+        let has_six_digits = |&places: &usize| shifted(places).trunc().unsigned_abs() >= 100_000u32.into();
+        let exact = (0..=12).find(|&places| shifted(places).is_int());
+        let Some(places) = exact.or_else(|| (2..=9).find(has_six_digits)) else {
+            return format!("{:.5e}", self.to_f64());
+        };
+        let mut digits = format!("{:0>1$}", shifted(places).round().unsigned_abs().to_string(), places + 1);
+        if places > 0 {
+            digits.insert(digits.len() - places, '.');
+        }
+        if self.0 < RBig::ZERO { format!("-{digits}") } else { digits }
+    }
 }
 
 impl fmt::Display for Fraction {
@@ -152,6 +223,21 @@ impl Serialize for Fraction {
 pub struct Float(pub(crate) Fraction);
 
 impl Float {
+    /// Any float, as it is printed for people: in full if that is short, and otherwise to six digits.
+    pub fn printed(number: f64) -> String {
+        let (full, scientific) = (number.to_string(), format!("{number:.5e}"));
+        match scientific.split_once('e').and_then(|(_, exponent)| exponent.parse::<i32>().ok()) {
+            _ if full.len() <= 12 => full,
+            Some(exponent @ -4..=5) => format!("{number:.0$}", (5 - exponent) as usize),
+            _ => scientific,
+        }
+    }
+
+    /// What it was worked out as, before that was made a float.
+    pub fn unrounded(&self) -> &Fraction {
+        &self.0
+    }
+
     /// Its value.
     pub fn to_f64(&self) -> f64 {
         self.0.to_f64()

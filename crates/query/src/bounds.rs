@@ -3,7 +3,7 @@
 
 use crate::budget::spend;
 use crate::expr::is_too_large;
-use crate::{Expr, Filter, LOG_FRACTION_BITS, Op, Value};
+use crate::{Expr, Filter, LOG_FRACTION_BITS, LOG_REST_BITS, Op, Value};
 
 /// The most rows that one driver may ever save, padding included. It is decades of full-time work, uploaded daily, and it
 /// bounds each driver's sums.
@@ -101,11 +101,12 @@ impl Expr {
                 }
             }
             Self::Bounded(_, [low, high]) => Bounds::new(*low, *high),
-            Self::Log(of) => {
-                let of = of.bounds_given(rows, met)?;
+            Self::Log(inner) | Self::LogRest(inner) => {
+                let of = inner.bounds_given(rows, met)?;
                 // ln 2 is under 7/10.
-                let high = i128::from(of.high.max(1).ilog2() + 1) << LOG_FRACTION_BITS;
-                Bounds { low: 0, high: high * 7 / 10, is_nullable: of.is_nullable || of.low < 1 }
+                let whole = (i128::from(of.high.max(1).ilog2() + 1) << LOG_FRACTION_BITS) * 7 / 10;
+                let high = if let Self::Log(_) = self { whole } else { (1 << LOG_REST_BITS) - 1 };
+                Bounds { low: 0, high, is_nullable: of.is_nullable || of.low < 1 }
             }
         };
         for [low, high] in met.iter().map(|filter| filter.limits(self)) {

@@ -9,7 +9,8 @@ use crate::{Refusal, Schema};
 
 const MAX_DENOMINATOR: i128 = 1_000_000;
 
-pub(crate) fn tree(schema: &Schema, tree: &Tree) -> Result<(), Refusal> {
+/// Slips are looked for only if there are `labels` to compare with.
+pub(crate) fn tree(labels: Option<&Schema>, tree: &Tree) -> Result<(), Refusal> {
     let refuse = |what: &str| Err(Refusal::Clause(what.to_owned()));
     let operators = tree.printed(Style::Sql);
     let mut groups_left = operators.iter().filter(|(it, _)| matches!(it, Operator::Group { .. })).count();
@@ -19,7 +20,7 @@ pub(crate) fn tree(schema: &Schema, tree: &Tree) -> Result<(), Refusal> {
     let mut types = Type::of_trips();
     for (operator, texts) in operators {
         groups_left -= usize::from(matches!(operator, Operator::Group { .. }));
-        let (input, is_subquery) = (Input { schema, types: &types, texts: &texts }, groups_left > 0);
+        let (input, is_subquery) = (Input { labels, types: &types, texts: &texts }, groups_left > 0);
         match operator {
             Operator::Sort(_) | Operator::Limit { .. } if is_subquery => {
                 return refuse("ORDER BY or LIMIT in a subquery");

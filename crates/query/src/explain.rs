@@ -113,8 +113,11 @@ fn of_regression(regression: &Regression) -> Vec<String> {
     }
     lines.push(format!(
         "Publishes the number of trips, and the sums and all sums of products of the response and {} numeric columns.",
-        regression.numbers.len() - 1
+        regression.numbers.len() - regression.rests.len() - 1
     ));
+    if !regression.rests.is_empty() {
+        lines.push("A column with a logarithm is summed in two parts, its first digits and its last.".to_owned());
+    }
     lines.extend(regression.groupings[1..].iter().map(|grouping| match regression.summed_by(grouping) {
         0 => format!("Publishes the number of trips by {}.", keys(grouping)),
         _ => format!("Publishes the number of trips, and those sums, by {}.", keys(grouping)),

@@ -11,6 +11,8 @@ use crate::{Attribute, Filter, Ranges, Scale, Value};
 pub(crate) const MAX_CHOICES: usize = 2048;
 /// A logarithm is a whole number of 2^-this.
 pub const LOG_FRACTION_BITS: u32 = 16;
+/// Its rest has so many more binary places. The two together are right to within the last of those.
+pub const LOG_REST_BITS: u32 = 18;
 
 /// The steps of making or copying one part of an expression or a filter.
 pub(crate) const COPY: usize = 8;
@@ -60,8 +62,10 @@ pub enum Expr {
     Binary(Op, Arc<[Expr; 2]>),
     /// The value whose filter the row meets. Each row meets exactly one.
     Case(Arc<[(Filter, Expr)]>),
-    /// The natural logarithm, in fixed point. It is NULL unless the number is positive.
+    /// The natural logarithm, in fixed point and rounded down. It is NULL unless the number is positive.
     Log(Arc<Expr>),
+    /// The digits that follow those.
+    LogRest(Arc<Expr>),
     /// A number that is known to lie from the one to the other, though its parts' bounds do not show it.
     Bounded(Arc<Expr>, [i128; 2]),
 }
@@ -76,7 +80,7 @@ impl PartialEq for Expr {
             (Self::Total(a, ends), Self::Total(b, same)) => (a, ends) == (b, same),
             (Self::Binary(op, a), Self::Binary(same, b)) => op == same && **a == **b,
             (Self::Case(a), Self::Case(b)) => **a == **b,
-            (Self::Log(a), Self::Log(b)) => **a == **b,
+            (Self::Log(a), Self::Log(b)) | (Self::LogRest(a), Self::LogRest(b)) => **a == **b,
             (Self::Bounded(a, ends), Self::Bounded(b, same)) => ends == same && **a == **b,
             _ => false,
         }
@@ -220,7 +224,7 @@ impl Expr {
             && match self {
                 Self::Binary(_, sides) => sides.iter().all(|side| side.visit(visit)),
                 Self::Case(arms) => arms.iter().all(|(filter, arm)| filter.visit(visit) && arm.visit(visit)),
-                Self::Log(of) | Self::Bounded(of, _) => of.visit(visit),
+                Self::Log(of) | Self::LogRest(of) | Self::Bounded(of, _) => of.visit(visit),
                 _ => true,
             }
     }

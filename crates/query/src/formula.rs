@@ -38,7 +38,13 @@ pub(crate) struct Variable {
 
 impl Variable {
     /// `text` is a part of the formula. Text and conditions are factors, as in R.
-    fn new(schema: &Schema, formula: &str, text: &str, is_absorbed: bool) -> Result<Self, Refusal> {
+    fn new(
+        schema: &Schema,
+        labels: Option<&Schema>,
+        formula: &str,
+        text: &str,
+        is_absorbed: bool,
+    ) -> Result<Self, Refusal> {
         let unsupported = || Refusal::Term(if text.is_empty() { "an empty term" } else { text }.to_owned());
         let expr = sql::variable(text).map_err(|_| unsupported())?;
         let call = Call::new(&expr).filter(Call::is_plain);
@@ -61,7 +67,7 @@ impl Variable {
             _ => expr.to_string().replace(" / ", "/"),
         };
         let (types, texts) = (Type::of_trips(), trip_columns());
-        let (scope, input) = (Scope::of_formula(schema, &texts), Input { schema, types: &types, texts: &texts });
+        let (scope, input) = (Scope::of_formula(schema, &texts), Input { labels, types: &types, texts: &texts });
         let scalar = scope.scalar(inner)?;
         let pooled = pooled.iter().map(|level| scope.scalar(level)).collect::<Result<Vec<_>, _>>()?;
         pooled.iter().all(|level| matches!(level, Scalar::Constant(_))).then_some(()).ok_or_else(unsupported)?;
@@ -106,20 +112,26 @@ impl Variable {
 }
 
 impl Formula {
-    pub fn new(schema: &Schema, text: &str, filter: Option<&str>, errors: StandardErrors) -> Result<Self, Refusal> {
+    pub fn new(
+        schema: &Schema,
+        labels: Option<&Schema>,
+        text: &str,
+        filter: Option<&str>,
+        errors: StandardErrors,
+    ) -> Result<Self, Refusal> {
         let malformed = || Refusal::Term(text.to_owned());
         let [(_, left), (_, right)] = split(text, &['~'])[..] else { return Err(malformed()) };
-        let mut variables = vec![Variable::new(schema, text, left, false)?];
+        let mut variables = vec![Variable::new(schema, labels, text, left, false)?];
         if variables[0].is_factor {
             return Err(Refusal::Term(format!("{left} as the response")));
         }
         let (right, absorbed) = match split(right, &['|'])[..] {
             [(_, right)] => (right, None),
-            [(_, right), (_, absorbed)] => (right, Some(Variable::new(schema, text, absorbed, true)?)),
+            [(_, right), (_, absorbed)] => (right, Some(Variable::new(schema, labels, text, absorbed, true)?)),
             _ => return Err(malformed()),
         };
         let number = |part: &str| {
-            let new = Variable::new(schema, text, part, false)?;
+            let new = Variable::new(schema, labels, text, part, false)?;
             crate::budget::spend(8 * variables.len());
             let at = variables.iter().position(|it| it.is(&new)).unwrap_or(variables.len());
             match variables.get_mut(at) {
@@ -134,7 +146,7 @@ impl Formula {
         terms.retain(|term| *term != Term::from([0]));
 
         let selection = bind::selection(schema, filter.map(sql::expression).transpose()?.as_ref())?;
-        check::tree(schema, &selection)?;
+        check::tree(labels, &selection)?;
         Ok(Self {
             selection,
             variables,

@@ -23,8 +23,8 @@ pub(crate) struct Estimate {
     pub unit_variance: f64,
 }
 
-/// Solves `gram * b = moments`.
-pub(crate) fn solve(gram: &[Vec<RBig>], moments: &[RBig]) -> Solution {
+/// Solves `gram * b = moments`. The first so many columns are `hidden`, and their variances are left at zero.
+pub(crate) fn solve(gram: &[Vec<RBig>], moments: &[RBig], hidden: usize) -> Solution {
     let mut columns: Vec<_> = (0..gram.len()).collect();
     columns.sort_by_key(|&i| gram[i].iter().filter(|entry| !entry.is_zero()).count());
     let mut factors = Factors::new(gram, &columns);
@@ -43,7 +43,7 @@ pub(crate) fn solve(gram: &[Vec<RBig>], moments: &[RBig]) -> Solution {
     let coefficients = factors.backward(scaled);
     let mut estimates = vec![None; gram.len()];
     for &Step { column, .. } in factors.regular() {
-        let spread = factors.forward(factors.unit(column));
+        let spread = if column < hidden { vec![RBig::ZERO; gram.len()] } else { factors.forward(factors.unit(column)) };
         let terms = factors.regular().filter(|step| !spread[step.column].is_zero());
         let float = |fraction: &RBig| fraction.to_f64().value();
         let unit_variance = terms.map(|step| float(&spread[step.column]).powi(2) / float(&step.pivot)).sum();

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use crate::budget::{FOR_A_PLAN, metered};
 use crate::formula::Formula;
 use crate::regression::Wording;
-use crate::{Answer, Class, Measure, Outputs, Question, Refusal, Regression, Schema, StandardErrors, Table};
-use crate::{bind, check, disclosure, explain, lower, sql};
+use crate::{Answer, Class, Measure, Outputs, Question, Refusal, Regression, Schema, StandardErrors, Table, Unit};
+use crate::{bind, check, disclosure, explain, lower, sql, unit};
 
 /// Enough to list every city.
 const MAX_TEXT_BYTES: usize = 16 << 10;
@@ -26,6 +26,8 @@ pub struct Plan {
     asks: Vec<String>,
     /// A regression's.
     wording: Wording,
+    /// Those of a query's columns.
+    units: Vec<Option<Unit>>,
 }
 
 /// The two kinds of plan.
@@ -40,24 +42,42 @@ pub enum Analysis {
 impl Plan {
     /// Plans a question, or says why not.
     pub fn new(schema: &Schema, question: &Question) -> Result<Self, Refusal> {
+        Self::bounded(question, || Self::unmetered(schema, question))
+    }
+
+    /// Refuses a question that names a city, a platform or a service which is all but one of the `latest` schema's. That is no
+    /// part of its plan: a version has only the cities of its time, and a later one matches nothing there.
+    pub fn proofread(latest: &Schema, question: &Question) -> Result<(), Refusal> {
+        Self::bounded(question, || match question {
+            Question::Sql(text) => check::tree(Some(latest), &bind::query(latest, &*sql::query(text)?)?),
+            Question::Regression { formula, filter, errors } => {
+                Formula::new(latest, Some(latest), formula, filter.as_deref(), *errors).map(drop)
+            }
+        })
+    }
+
+    /// Works on a question within the limits on its length, its steps and its stack.
+    fn bounded<T>(question: &Question, work: impl FnOnce() -> Result<T, Refusal>) -> Result<T, Refusal> {
         let bytes = match question {
             Question::Sql(text) => text.len(),
             Question::Regression { formula, filter, .. } => formula.len() + filter.as_ref().map_or(0, String::len),
         };
         Refusal::at_most(MAX_TEXT_BYTES, bytes, "bytes")?;
-        stacker::grow(STACK + STACK_A_BYTE * bytes, || metered(FOR_A_PLAN, || Self::unmetered(schema, question)))
+        stacker::grow(STACK + STACK_A_BYTE * bytes, || metered(FOR_A_PLAN, work))
     }
 
     fn unmetered(schema: &Schema, question: &Question) -> Result<Self, Refusal> {
+        let mut units = Vec::new();
         let (analysis, template, asks, wording) = match question {
             Question::Sql(text) => {
                 let tree = bind::query(schema, &*sql::query(text)?)?;
-                check::tree(schema, &tree)?;
+                check::tree(None, &tree)?;
                 let table = lower::table(schema, &tree)?;
+                units = unit::of_columns(&tree);
                 (Analysis::Table(table.into()), tree.template(), explain::query(&tree), Wording::default())
             }
             Question::Regression { formula, filter, errors } => {
-                let formula = Formula::new(schema, formula, filter.as_deref(), *errors)?;
+                let formula = Formula::new(schema, None, formula, filter.as_deref(), *errors)?;
                 let (regression, wording) = lower::regression(schema, &formula)?;
                 (Analysis::Regression(regression.into()), formula.template(), explain::formula(&formula), wording)
             }
@@ -65,7 +85,7 @@ impl Plan {
         let class = disclosure::classify(schema, &analysis);
         // Other constants can make a standard question a prying one, which must not share its approval.
         let template = format!("{template}\nCLASS {}", class.name());
-        Ok(Self { analysis, class, template, asks, wording })
+        Ok(Self { analysis, class, template, asks, wording, units })
     }
 
     /// Whether the question is a standard one, or needs review.
@@ -109,7 +129,7 @@ impl Plan {
     /// The answer that some outputs amount to. A regression on too few drivers is refused here.
     pub fn finish(&self, outputs: &Outputs) -> Result<Answer, Refusal> {
         match (&self.analysis, outputs) {
-            (Analysis::Table(table), Outputs::Cells(cells)) => table.finish(cells).map(Answer::Rows),
+            (Analysis::Table(table), Outputs::Cells(cells)) => table.finish(cells, &self.units).map(Answer::Rows),
             (Analysis::Regression(regression), Outputs::CrossProducts(sums)) => {
                 regression.finish(sums, false).map(Answer::Fit)
             }

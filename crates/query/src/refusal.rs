@@ -63,6 +63,11 @@ pub enum Refusal {
     Namesakes(String),
     #[error("{0}")]
     TooFewDrivers(Thin),
+    #[error(
+        "rounding leaves {0} uncertain within six digits; clip a variable that could be very large with least(), or \
+         leave out a term that is nearly a combination of others"
+    )]
+    Uncertain(String),
     #[error("the outputs are not those of this question")]
     ForeignOutputs,
 }

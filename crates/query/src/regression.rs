@@ -1,8 +1,10 @@
 //! The plan of a regression, and the way from its cross-products to a fit as R would report it.
 
 mod design;
+mod logarithms;
 mod moments;
 mod robust;
+mod rounding;
 mod thin;
 mod within;
 
@@ -10,17 +12,19 @@ use dashu_ratio::RBig;
 
 use self::design::Column;
 pub(crate) use self::design::{Block, Part};
+pub(crate) use self::logarithms::rest;
 pub(crate) use self::moments::Shifted;
 use self::moments::{Moments, Variable};
+pub(crate) use self::robust::MAX_SCORES;
 pub use self::robust::Scores;
-pub(crate) use self::robust::{MAX_SCORES, WIDEST};
+use self::rounding::{Rounding, float};
 pub use self::thin::Thin;
 pub(crate) use self::thin::Wording;
 pub use self::within::Between;
 pub(crate) use self::within::MAX_WITHIN;
 use self::within::Within;
 use crate::least_squares::{self, Estimate, Solution};
-use crate::{Expr, Filter, Fit, Fraction, Grouping, Refusal, StandardErrors};
+use crate::{Expr, Filter, Fit, Float, Fraction, Grouping, LOG_REST_BITS, Refusal, Rounded, StandardErrors, Value};
 
 /// The plan of a regression.
 ///
@@ -34,7 +38,7 @@ use crate::{Expr, Filter, Fit, Fraction, Grouping, Refusal, StandardErrors};
 pub struct Regression {
     /// Which trips count. It leaves out those with a NULL in any term, as R does.
     pub filter: Filter,
-    /// The response, and then the numeric columns of the design. None is negative.
+    /// The response, the numeric columns of the design, and the rests of those that have logarithms. None is negative.
     pub numbers: Vec<Expr>,
     /// No key, then each factor, then each pair of factors. Every cell must be empty or have enough drivers, and the
     /// first must have enough. An indicator's complement is a union of cells, so it needs no test of its own.
@@ -44,6 +48,8 @@ pub struct Regression {
     /// Whether each driver has an intercept of their own.
     pub absorbs_drivers: bool,
     pub(crate) shifts: Vec<Shifted>,
+    /// Each number that has a [rest], and that. Once the sums are read, the first stands for the two together.
+    pub(crate) rests: Vec<[usize; 2]>,
     /// What the response has been multiplied by.
     pub(crate) scale: i128,
     pub(crate) has_intercept: bool,
@@ -61,11 +67,32 @@ struct Solved {
     columns: Vec<(Column, Option<Estimate>)>,
     /// The sum of the squares of the residuals.
     residual: RBig,
+    /// That of the response, less its mean if there is an intercept.
+    total: RBig,
+    /// If any column is rounded, [how far](Rounding::bound) the coefficients can be from the true ones.
+    bound: Option<f64>,
 }
 
 const RESPONSE: Variable = Variable::Number(0);
 
 impl Solved {
+    /// The sums of products that are fitted.
+    fn products(&self) -> &Moments {
+        self.within.as_ref().map_or(&self.moments, |within| &within.products)
+    }
+
+    /// Fits the columns that are not known to be aliased.
+    fn fit(&mut self, aliased: &[bool]) {
+        let kept = Vec::from_iter((0..self.columns.len()).filter(|&at| !aliased[at]));
+        let with = |a| Vec::from_iter(kept.iter().map(|&b| self.products().get(a, self.columns[b].0.variable)));
+        let gram = Vec::from_iter(kept.iter().map(|&at| with(self.columns[at].0.variable)));
+        let absorbed = kept.iter().filter(|&&at| self.columns[at].0.name.is_none()).count();
+        let Solution { estimates, explained } = least_squares::solve(&gram, &with(RESPONSE), absorbed);
+        self.residual = self.products().get(RESPONSE, RESPONSE) - explained;
+        self.columns.iter_mut().for_each(|(_, estimate)| *estimate = None);
+        kept.into_iter().zip(estimates).for_each(|(at, estimate)| self.columns[at].1 = estimate);
+    }
+
     fn estimated(&self) -> impl Iterator<Item = (&Column, &Estimate)> {
         self.columns.iter().filter_map(|(column, estimate)| Some((column, estimate.as_ref()?)))
     }
@@ -83,57 +110,75 @@ impl Regression {
         if grouping.keys().len() < 2 { self.numbers.len() } else { 0 }
     }
 
-    /// Reads the first pass's sums off the front of a list.
-    fn solve(&self, sums: &mut impl Iterator<Item = u128>, is_secret: bool) -> Option<Solved> {
-        let moments = Moments::read(self, sums, is_secret).filter(|moments| !moments.trips().is_zero())?;
-        let within = if is_secret { Some(Within::read(self, &moments, sums)?) } else { None };
-        let mut design =
-            self.design(|factor, level| !moments.get(Variable::Level(factor, level), Variable::One).is_zero());
-        design.retain(|column| column.name.is_some() || !is_secret);
-        let variables = Vec::from_iter(design.iter().map(|column| column.variable));
-        let aliased =
-            within.as_ref().map_or(vec![false; design.len()], |within| within.aliased(&variables, &moments.trips()));
+    fn rest_of(&self, variable: Variable) -> Option<usize> {
+        self.rests.iter().find(|[number, _]| variable == Variable::Number(*number)).map(|[_, rest]| *rest)
+    }
 
-        let product = |a, b| within.as_ref().map_or_else(|| moments.get(a, b), |within| within.get(a, b));
-        let kept =
-            Vec::from_iter(variables.iter().zip(&aliased).filter(|(_, is_aliased)| !**is_aliased).map(|(of, _)| *of));
-        let with = |a| Vec::from_iter(kept.iter().map(|&b| product(a, b)));
-        let Solution { estimates, explained } =
-            least_squares::solve(&Vec::from_iter(kept.iter().copied().map(with)), &with(RESPONSE));
-        let (residual, mut estimates) = (product(RESPONSE, RESPONSE) - explained, estimates.into_iter());
-        let estimates =
-            aliased.into_iter().map(|is_aliased| if is_aliased { None } else { estimates.next().flatten() });
-        Some(Solved { columns: design.into_iter().zip(estimates).collect(), residual, moments, within })
+    /// Reads the first pass's sums off the front of a list.
+    fn solve(&self, sums: &mut impl Iterator<Item = u128>, is_secret: bool) -> Result<Solved, Refusal> {
+        let moments = Moments::read(self, sums, is_secret).filter(|moments| !moments.trips().is_zero());
+        let mut moments = moments.ok_or(Refusal::ForeignOutputs)?;
+        let within =
+            is_secret.then(|| Within::read(self, &moments, sums).ok_or(Refusal::ForeignOutputs)).transpose()?;
+        moments.add_rests(&self.rests);
+        let design = self.design(|factor, level| !moments.get(Variable::Level(factor, level), Variable::One).is_zero());
+        let columns = design.into_iter().filter(|it| it.name.is_some() || !is_secret).map(|it| (it, None)).collect();
+        let mean = if self.has_intercept { moments.get(RESPONSE, Variable::One) } else { RBig::ZERO };
+        let total = moments.get(RESPONSE, RESPONSE) - mean.sqr() / moments.trips();
+
+        let rounding = Rounding::new(self, &moments, within.as_ref());
+        let mut solved = Solved { moments, within, columns, residual: RBig::ZERO, total, bound: None };
+        solved.fit(&vec![false; solved.columns.len()]);
+        if rounding.may_hide_an_alias(&solved) {
+            solved.fit(&rounding.aliased(&solved)?);
+        }
+        solved.bound = (!rounding.is_none()).then(|| rounding.bound(&solved)).transpose()?;
+        Ok(solved)
     }
 
     /// `is_secret` says whether the absorbed levels have stayed so.
     pub(crate) fn finish(&self, sums: &[u128], is_secret: bool) -> Result<Fit, Refusal> {
         let mut sums = sums.iter().copied();
         let is_possible = if is_secret { self.between().is_some() } else { !self.absorbs_drivers };
-        let solved = is_possible.then(|| self.solve(&mut sums, is_secret)).flatten().ok_or(Refusal::ForeignOutputs)?;
-        let (Solved { moments, columns, residual, .. }, float) = (&solved, |exact: RBig| exact.to_f64().value());
-        let mean = if self.has_intercept { moments.get(RESPONSE, Variable::One) } else { RBig::ZERO };
-        let total = moments.get(RESPONSE, RESPONSE) - mean.sqr() / moments.trips();
-        let r2 = (!total.is_zero()).then(|| float(RBig::ONE - residual / total));
+        is_possible.then_some(()).ok_or(Refusal::ForeignOutputs)?;
+        let solved = self.solve(&mut sums, is_secret)?;
+        let Solved { moments, columns, residual, total, bound, .. } = &solved;
 
         let reported = || solved.estimated().filter(|(column, _)| column.name.is_some());
-        let variances: Vec<_> = if solved.freedom() <= RBig::ZERO {
-            reported().map(|_| None).collect()
-        } else if let Some(sandwich) = self.sandwich(&solved) {
+        let sandwich = (solved.freedom() > RBig::ZERO).then(|| self.sandwich(&solved)).flatten();
+        let variances: Vec<_> = if let Some(sandwich) = &sandwich {
             sandwich.variances(&solved, &Vec::from_iter(sums.by_ref())).ok_or(Refusal::ForeignOutputs)?
         } else {
-            let variance = float(residual / solved.freedom());
-            reported().map(|(_, estimate)| Some(variance * estimate.unit_variance)).collect()
+            let variance = (solved.freedom() > RBig::ZERO).then(|| float(&(residual / solved.freedom())));
+            reported().map(|(_, estimate)| Some(variance? * estimate.unit_variance)).collect()
         };
         let n = u64::try_from(moments.trips().trunc()).ok().filter(|_| sums.next().is_none());
-        let aliased =
-            columns.iter().filter(|(_, estimate)| estimate.is_none()).flat_map(|it| it.0.name.clone()).collect();
-        let mut fit = Fit { n: n.ok_or(Refusal::ForeignOutputs)?, r2, coef: Vec::new(), se: Vec::new(), aliased };
+        let rounded = [
+            (!self.rests.is_empty()).then_some(Rounded::Logarithms),
+            is_secret.then_some(Rounded::Means),
+            sandwich.map(|_| Rounded::Residuals),
+        ];
+        let mut fit = Fit {
+            n: n.ok_or(Refusal::ForeignOutputs)?,
+            r2: (!total.is_zero()).then(|| float(&(RBig::ONE - residual / total))),
+            coef: Vec::new(),
+            se: Vec::new(),
+            aliased: columns.iter().filter(|it| it.1.is_none()).flat_map(|it| it.0.name.clone()).collect(),
+            rounded: rounded.into_iter().flatten().collect(),
+            coef_bound: Vec::new(),
+        };
+        let scale =
+            |of, scale: i128| RBig::from(scale) * RBig::from(self.rest_of(of).map_or(1, |_| 1 << LOG_REST_BITS));
         for ((column, estimate), variance) in reported().zip(variances) {
-            let (name, unit) =
-                (column.name.clone().unwrap_or_default(), RBig::from(column.scale) / RBig::from(self.scale));
-            fit.coef.push((name.clone(), Fraction(&estimate.coefficient * &unit)));
-            fit.se.push((name, variance.map(|variance| variance.sqrt() * float(unit))));
+            let name = column.name.clone().unwrap_or_default();
+            let unit = scale(column.variable, column.scale) / scale(RESPONSE, self.scale);
+            let value = Fraction(&estimate.coefficient * &unit);
+            fit.coef.push((
+                name.clone(),
+                if bound.is_some() { Value::Float(Float(value)) } else { Value::Fraction(value) },
+            ));
+            fit.coef_bound.extend(bound.map(|it| (name.clone(), it * estimate.unit_variance.sqrt() * float(&unit))));
+            fit.se.push((name, variance.map(|variance| variance.sqrt() * float(&unit))));
         }
         Ok(fit)
     }

@@ -9,7 +9,7 @@ use crate::expr::COPY;
 use crate::least_squares::times;
 use crate::ratio::Ratio;
 use crate::tree::Sign;
-use crate::{Fraction, Refusal, Value};
+use crate::{Fraction, Refusal, Type, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Shown {
@@ -53,38 +53,57 @@ impl Shown {
         })
     }
 
+    /// The type of its values, or of their items.
+    pub fn kind(&self) -> Type {
+        match self {
+            Self::Exact(Ratio { above, below: None }) => above.sample().plain_type(),
+            Self::Exact(_) => Type::Fraction,
+            Self::Arithmetic(sign, sides) => {
+                let least = if *sign == Sign::Over { Type::Fraction } else { Type::Integer };
+                sides.iter().map(Self::kind).fold(least, Type::max)
+            }
+            Self::Round(of, digits) => match of.kind() {
+                Type::Fraction if *digits <= 0 => Type::Integer,
+                same => same,
+            },
+            Self::Sqrt(_) => Type::Float,
+            Self::List(items) => items[0].kind(),
+        }
+    }
+
     /// Its value, given those of its leaves.
     pub fn value(&self, leaf: &impl Fn(&Ratio) -> Result<Value, Refusal>) -> Result<Value, Refusal> {
         Ok(match self {
             Self::Exact(value) => leaf(value)?,
             Self::List(items) => Value::List(items.iter().map(|item| item.value(leaf)).collect::<Result<_, _>>()?),
-            _ => match self.number(leaf)? {
-                None => Value::Null,
-                Some(Number(Kind::Integer, whole)) => {
-                    Value::Integer(whole.trunc().try_into().map_err(|_| Refusal::TooWide)?)
-                }
-                Some(Number(Kind::Fraction, exact)) => Value::Fraction(Fraction(exact)),
+            _ => match (self.number(leaf)?, self.kind()) {
+                (None, _) => Value::Null,
+                (Some(whole), Type::Integer) => Value::Integer(whole.trunc().try_into().map_err(|_| Refusal::TooWide)?),
                 // This is the one rounding that shows.
-                Some(Number(Kind::Float, near)) => {
+                (Some(near), Type::Float) => {
                     Value::Float(Float(Fraction(near.to_f64().value().try_into().map_err(|_| Refusal::TooWide)?)))
                 }
+                (Some(exact), _) => Value::Fraction(Fraction(exact)),
             },
         })
     }
 
     /// `None` for NULL.
-    fn number(&self, leaf: &impl Fn(&Ratio) -> Result<Value, Refusal>) -> Result<Option<Number>, Refusal> {
+    fn number(&self, leaf: &impl Fn(&Ratio) -> Result<Value, Refusal>) -> Result<Option<RBig>, Refusal> {
         Ok(match self {
-            Self::Exact(_) | Self::List(_) => Number::of(self.value(leaf)?),
+            Self::Exact(_) | Self::List(_) => match self.value(leaf)? {
+                Value::Integer(whole) => Some(whole.into()),
+                Value::Fraction(Fraction(exact)) => Some(exact),
+                _ => None,
+            },
             Self::Arithmetic(sign, sides) => {
-                sides[0].number(leaf)?.zip(sides[1].number(leaf)?).and_then(|(a, b)| a.with(*sign, b))
+                sides[0].number(leaf)?.zip(sides[1].number(leaf)?).and_then(|(a, b)| arithmetic(*sign, a, b))
             }
-            Self::Round(of, digits) => of.number(leaf)?.map(|Number(kind, of)| {
+            Self::Round(of, digits) => of.number(leaf)?.map(|of| {
                 let unit = RBig::from(10).pow(*digits as isize);
-                let kind = if kind == Kind::Fraction && *digits <= 0 { Kind::Integer } else { kind };
-                Number(kind, RBig::from((of * &unit).round()) / unit)
+                RBig::from((of * &unit).round()) / unit
             }),
-            Self::Sqrt(of) => of.number(leaf)?.and_then(|Number(_, of)| Some(Number(Kind::Float, root(&of)?))),
+            Self::Sqrt(of) => of.number(leaf)?.and_then(|of| root(&of)),
         })
     }
 }
@@ -96,34 +115,13 @@ fn root(of: &RBig) -> Option<RBig> {
     (*of >= RBig::ZERO).then(|| RBig::from(square.sqrt()) / below)
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Kind {
-    Integer,
-    Fraction,
-    Float,
-}
-
-struct Number(Kind, RBig);
-
-impl Number {
-    /// `None` for NULL.
-    fn of(value: Value) -> Option<Self> {
-        match value {
-            Value::Integer(whole) => Some(Self(Kind::Integer, whole.into())),
-            Value::Fraction(Fraction(exact)) => Some(Self(Kind::Fraction, exact)),
-            _ => None,
-        }
-    }
-
-    fn with(self, sign: Sign, Self(other_kind, b): Self) -> Option<Self> {
-        let (kind, a) = (self.0.max(other_kind), self.1);
-        // Whatever the sign, this pays for the length of the two.
-        let product = times(&a, &b);
-        match sign {
-            Sign::Plus => Some(Self(kind, a + b)),
-            Sign::Minus => Some(Self(kind, a - b)),
-            Sign::Times => Some(Self(kind, product)),
-            _ => (!b.is_zero()).then(|| Self(kind.max(Kind::Fraction), a / b)),
-        }
+fn arithmetic(sign: Sign, a: RBig, b: RBig) -> Option<RBig> {
+    // Whatever the sign, this pays for the length of the two.
+    let product = times(&a, &b);
+    match sign {
+        Sign::Plus => Some(a + b),
+        Sign::Minus => Some(a - b),
+        Sign::Times => Some(product),
+        _ => (!b.is_zero()).then(|| a / b),
     }
 }

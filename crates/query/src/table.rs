@@ -8,7 +8,7 @@ use crate::budget::spend;
 use crate::expr::is_too_large;
 use crate::ratio::Ratio;
 use crate::shown::Shown;
-use crate::{Attribute, Expr, Filter, Fraction, Grouping, Ranges, Refusal, Rows, Scale, Value};
+use crate::{Attribute, Expr, Filter, Fraction, Grouping, Ranges, Refusal, Rows, Scale, Unit, Value};
 
 /// A number that each cell has.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -143,7 +143,7 @@ impl Table {
         of_one_year.flat_map(in_other_years).collect()
     }
 
-    pub(crate) fn finish(&self, cells: &[Option<Vec<i128>>]) -> Result<Rows, Refusal> {
+    pub(crate) fn finish(&self, cells: &[Option<Vec<i128>>], units: &[Option<Unit>]) -> Result<Rows, Refusal> {
         if cells.len() != self.grouping.cells() || cells.iter().flatten().any(|cell| cell.len() != self.measures.len())
         {
             return Err(Refusal::ForeignOutputs);
@@ -177,6 +177,9 @@ impl Table {
         }
         Ok(Rows {
             columns: self.columns.iter().map(|(name, _)| name.clone()).collect(),
+            types: columns().map(|column| column.of.kind()).collect(),
+            units: units.to_vec(),
+            key_types: self.grouping.keys().iter().map(|key| key.levels[0].label.plain_type()).collect(),
             rows,
             withheld: withheld.into_iter().map(|keys| keys.into_iter().map(written).collect()).collect(),
             withheld_values,
@@ -264,7 +267,7 @@ impl Cell<'_> {
                 }
                 Ok(Value::Null)
             }
-            Expr::Column(..) | Expr::Log(_) | Expr::Bounded(..) => Err(Refusal::ForeignOutputs),
+            Expr::Column(..) | Expr::Log(_) | Expr::LogRest(_) | Expr::Bounded(..) => Err(Refusal::ForeignOutputs),
         }
     }
 

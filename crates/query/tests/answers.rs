@@ -1,6 +1,6 @@
 //! What could be read in two ways is refused, and what is answered is written as it is.
 
-use ledgerline_query::{Outputs, Plan, Question, Refusal, Schema, StandardErrors};
+use ledgerline_query::{Analysis, Answer, Outputs, Plan, Question, Refusal, Schema, StandardErrors};
 use serde_json::json;
 
 fn plan(question: Question) -> Result<Plan, Refusal> {
@@ -140,5 +140,88 @@ fn a_root_is_the_nearest_float() {
         assert_eq!(value("sqrt(sum(wait_s))", vec![whole]), (whole as f64).sqrt());
         assert_eq!(value("sqrt(sum(wait_s) / count(*))", vec![whole * whole, 49]), whole as f64 / 7.0, "{whole}");
         assert_eq!(value("corr(wait_s, wait_s)", vec![13, whole, 7 * whole * whole]), 1.0, "{whole}");
+    }
+}
+
+/// The types and the units of a query's columns.
+fn described(query: &str) -> [serde_json::Value; 2] {
+    let Analysis::Table(table) = sql(query).unwrap().analysis().clone() else { panic!("no table") };
+    let answer = finished(query, vec![None; table.grouping.cells()]);
+    [answer["types"].clone(), answer["units"].clone()]
+}
+
+#[test]
+fn the_plan_gives_each_column_its_type() {
+    let query =
+        "SELECT '24/7', date_trunc('year', started_at), count(*) > 9, count(*), avg(wait_s), round(avg(wait_s)),
+        var_pop(wait_s), round(stddev(wait_s)), quantile_disc(wait_s / 60, [0.5]) FROM trips GROUP BY 2";
+    let types = ["text", "date", "boolean", "integer", "fraction", "integer", "fraction", "float", "fraction"];
+    assert_eq!(described(query)[0], json!(types));
+}
+
+#[test]
+fn a_column_has_a_unit_only_if_it_surely_has_that_one() {
+    let net = "3600 * (1000 * (base_pay_cents + tip_cents) - 42 * distance_m) // (1000 * (duration_s + wait_s))";
+    for (item, unit) in [
+        ("quantile_disc(hourly_pay, [0.25, 0.5])", Some("cents_per_hour")),
+        (&format!("median({net})"), Some("cents_per_hour")),
+        ("sum(base_pay_cents) * 3600 / sum(duration_s)", Some("cents_per_hour")),
+        ("round(sum(coalesce(rider_fare_cents, 0) - tip_cents) / count(*))", Some("cents")),
+        ("stddev(least(tip_cents, 500))", Some("cents")),
+        ("avg(duration_s) FILTER (WHERE tip_cents > 0)", Some("seconds")),
+        ("corr(tip_cents, base_pay_cents)", None),
+        ("variance(tip_cents)", None),
+        ("100 * sum(tip_cents) // sum(base_pay_cents)", None),
+        ("sum(tip_cents) / sum(base_pay_cents)", None),
+        ("sum(tip_cents) / 100", None),
+        ("sum(tip_cents + distance_m)", None),
+        ("sum(CASE WHEN tip_cents > 0 THEN 1 ELSE 0 END) AS tip_cents", None),
+        ("median(least(hourly_pay // 500, 20))", None),
+    ] {
+        assert_eq!(described(&format!("SELECT {item} FROM trips"))[1], json!([unit]), "{item}");
+    }
+    let inner =
+        "SELECT sum(tip_cents) * 3600 // sum(duration_s) AS rate, count(*) AS cents FROM trips GROUP BY driver_id";
+    let units = &described(&format!("SELECT median(rate), median(cents) FROM ({inner})"))[1];
+    assert_eq!(*units, json!(["cents_per_hour", null]));
+}
+
+#[test]
+fn a_number_is_printed_exactly_or_to_six_digits() {
+    let printed = |select: &str, measures: [i128; 2]| {
+        let plan = sql(&format!("SELECT {select} FROM trips")).unwrap();
+        let Ok(Answer::Rows(answer)) = plan.finish(&Outputs::Cells(vec![Some(measures.into())])) else {
+            panic!("no rows")
+        };
+        answer.rows[0][0].printed()
+    };
+    for (measures, expected) in [
+        ([391_283_252_385_876_103_015, 1], "391283252385876103015"),
+        ([391_283_252_385_876_103_016, 3], "130427750795292034338.67"),
+        ([2707, 10_000], "0.2707"),
+        ([-4, 3000], "-0.00133333"),
+        ([2000, 3], "666.667"),
+        ([1, 3_000_000_000], "3.33333e-10"),
+        ([0, 7], "0"),
+    ] {
+        assert_eq!(printed("avg(tip_cents - wait_s)", measures), expected);
+    }
+    let roots = [[2, 1], [2, 100_000_000_000_000], [961, 100]].map(|it| printed("sqrt(avg(wait_s))", it));
+    assert_eq!(roots, ["1.41421", "1.41421e-7", "3.1"]);
+}
+
+#[test]
+fn a_city_that_was_added_later_is_no_slip_in_a_question_about_an_earlier_version() {
+    let schema = |cities: &[&str]| Schema::new(cities.iter().map(ToString::to_string).collect(), vec!["uber".into()]);
+    let [old, latest] = [&["portland"][..], &["portland", "portland-me"]].map(|cities| schema(cities).unwrap());
+    let count = |city: &str| Question::Sql(format!("SELECT count(*) FROM trips WHERE city = '{city}'"));
+    let fit = |city: &str| {
+        let (formula, filter) = (format!("tip_cents ~ I(city = '{city}')"), Some(format!("city <> '{city}'")));
+        Question::Regression { formula, filter, errors: StandardErrors::Classical }
+    };
+    for question in [count, fit] {
+        Plan::proofread(&latest, &question("portland-me")).unwrap();
+        Plan::new(&old, &question("portland-me")).unwrap();
+        assert!(matches!(Plan::proofread(&latest, &question("protland")), Err(Refusal::UnknownLabel { .. })));
     }
 }

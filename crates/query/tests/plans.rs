@@ -126,7 +126,8 @@ fn a_refusal_names_the_nearest_thing_that_works() {
         ("sum(floor(wait_s / 60))", "a // b"),
         ("count(week(started_at))", "date_trunc('week'"),
     ] {
-        let refusal = Plan::new(&schema, &Question::Sql(format!("SELECT {asked} FROM trips"))).unwrap_err().to_string();
+        let refusal =
+            Plan::proofread(&schema, &Question::Sql(format!("SELECT {asked} FROM trips"))).unwrap_err().to_string();
         assert!(refusal.contains(nearest), "{asked}: {refusal}");
     }
 }
@@ -174,6 +175,9 @@ fn rows_are_named_sorted_and_cut() {
     let answer = plan.finish(&Outputs::Cells(vec![Some(vec![40, 10]), Some(vec![30, 20]), None])).unwrap();
     let expected = json!({
         "columns": ["city", "tip", "count_star()"],
+        "types": ["text", "fraction", "integer"],
+        "units": [null, "cents", null],
+        "key_types": ["text"],
         "rows": [["lima", "4/1", 10], ["oslo", "3/2", 20]],
         "withheld": [["pune"]],
         "withheld_values": [],

@@ -19,6 +19,8 @@ export type Value = string | number | boolean | null | Value[];
 
 export interface Rows {
   columns: string[];
+  types: ("text" | "date" | "boolean" | "integer" | "fraction" | "float")[];
+  units: ("cents" | "cents_per_hour" | "seconds" | "metres" | null)[];
   rows: Value[][];
   withheld: Value[][];
   /** The row and the column of each value that too few drivers feed. */
@@ -28,9 +30,13 @@ export interface Rows {
 export interface Fit {
   n: number;
   r2: number | null;
-  coef: Record<string, string>;
+  /** A fraction if it is exact, and otherwise a float. */
+  coef: Record<string, string | number>;
   se: Record<string, number | null>;
   aliased: string[];
+  rounded: ("logarithms" | "means" | "residuals")[];
+  /** How far each float can be from the true coefficient. */
+  coef_bound: Record<string, number>;
 }
 
 /** Uploads that a version leaves out: crates/client/src/analyst/excluded.rs. */

@@ -32,7 +32,7 @@ export function weigh<T>(network: string, members: Member[], asked: Asked, testi
   const statement = sworn(network, String(testimony.account));
   const swore = ({ id }: Member) => testimony.signatures?.[id] && signed(id, statement, testimony.signatures[id]);
   if (members.filter(swore).length <= tolerated(members.length)) throw new Trouble("forged");
-  const account: { asked: Asked; found: T } = JSON.parse(testimony.account, exactly);
+  const account: { asked: Asked; found: T } = JSON.parse(withDigits(testimony.account));
   if (name(account.asked) !== name(asked)) throw new Trouble("forged");
   return account.found;
 }
@@ -47,8 +47,8 @@ const name = (value: unknown): string =>
       : value,
   );
 
-/** A whole number that a float would round is kept as its digits. */
-function exactly(_key: string, value: unknown, parsed?: { source?: string }) {
-  const isLarge = typeof value === "number" && !Number.isSafeInteger(value) && /^-?\d+$/.test(parsed?.source ?? "");
-  return isLarge ? parsed?.source : value;
-}
+const TEXT_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+
+/** Puts each whole number that a float would round in quotes. An older browser gives a reviver only the float. */
+const withDigits = (json: string) =>
+  json.replace(TEXT_OR_NUMBER, (it) => (/^-?\d+$/.test(it) && !Number.isSafeInteger(Number(it)) ? `"${it}"` : it));

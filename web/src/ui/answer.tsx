@@ -21,22 +21,41 @@ type Shown = Rows & { meanings?: Meanings };
 const heading = ({ columns, meanings }: Shown, column: number) =>
   (meanings && columnName(meanings[column] ?? "")) ?? columns[column];
 
-const isNumber = (value: Value) => typeof value === "number" || /^-?\d+(\/\d+)?$/.test(String(value ?? 0));
+const isNumeric = ({ types }: Rows, column: number) => ["integer", "fraction", "float"].includes(types[column]);
+
+const parts = (exact: string) => [...exact.split("/"), "1"].map(BigInt);
 
 /** The nearest float, or near it. A fraction's two parts may each be too long for one. */
 function approximate(value: Value): number {
   if (typeof value !== "string") return Number(value ?? NaN);
-  const [above, below = 1n] = value.split("/").map(BigInt);
-  return Number((above * 10n ** 60n) / below) / 1e60;
+  const [above, below] = parts(value);
+  const places = Math.max(0, 20 + String(below).length - String(above).length);
+  return Number(`${(above * 10n ** BigInt(places)) / below}e-${places}`);
+}
+
+/** A number exactly if that is short, and otherwise to at least six digits: crates/query/src/answer.rs. */
+function digits(value: string | number): string {
+  if (typeof value === "number")
+    return Number.isSafeInteger(value) || String(value).length <= 12 ? String(value) : value.toPrecision(6);
+  const [signed, below] = parts(value);
+  const shifted = (places: number) => (signed < 0n ? -signed : signed) * 10n ** BigInt(places);
+  const upTo12 = [...Array(13).keys()];
+  const places =
+    upTo12.find((it) => shifted(it) % below === 0n) ??
+    upTo12.slice(2, 10).find((it) => shifted(it) / below >= 100_000n);
+  if (places === undefined) return approximate(value).toExponential(5);
+  const all = String((2n * shifted(places) + below) / (2n * below)).padStart(places + 1, "0");
+  return (signed < 0n ? "-" : "") + (places ? `${all.slice(0, -places)}.${all.slice(-places)}` : all);
 }
 
 function shown(answer: Shown, value: Value, column: number): string {
-  const { columns, meanings } = answer;
   if (Array.isArray(value)) return value.map((item) => shown(answer, item, column) || t("withheld")).join(", ");
-  if (value === null || !isNumber(value)) return meanings ? named(String(value ?? "")) : String(value ?? "");
-  const name = meanings?.[column] ?? columns[column];
-  if (/cents|hourly_pay/i.test(name) && !/count|var/i.test(name)) return money(approximate(value));
-  return String(value).includes("/") ? approximate(value).toFixed(2) : String(value);
+  if (value === null || typeof value === "boolean" || !isNumeric(answer, column))
+    return answer.meanings ? named(String(value ?? "")) : String(value ?? "");
+  if (!answer.units[column]?.startsWith("cents")) return digits(value);
+  // Dollars and cents would lose an amount that is very small or very large.
+  const cents = Math.abs(approximate(value));
+  return cents === 0 || (cents >= 1 && cents < 1e14) ? money(approximate(value)) : `${digits(value)}¢`;
 }
 
 /** What a spreadsheet would run. An analyst names the columns, and anybody may download them. */
@@ -47,7 +66,8 @@ const csv = (columns: string[], rows: Value[][]) =>
 
 function Cells(answer: Shown) {
   const { columns, rows, withheld } = answer;
-  const texts = columns.findLastIndex((_, column) => rows.some((row) => !isNumber(row[column]))) + 1;
+  const isWords = (column: number) => !isNumeric(answer, column) || rows.some((row) => Array.isArray(row[column]));
+  const texts = columns.findLastIndex((_, column) => isWords(column)) + 1;
   const keys = Math.min(columns.length - 1, Math.max(texts, withheld[0]?.length ?? 0, rows.length > 1 ? 1 : 0));
   const cells = rows.slice(0, MOST_ROWS).map((row) => row.map((value, column) => shown(answer, value, column)));
   for (const [row, column] of answer.withheld_values) if (cells[row]) cells[row][column] ||= t("withheld");
@@ -134,17 +154,14 @@ function Withheld({ cells }: { cells: Value[][] }) {
   );
 }
 
-function Terms({ n, r2, coef, se, aliased }: Fit) {
-  const terms = Object.entries(coef).map(([term, exact]) => [term, approximate(exact), se[term], exact] as const);
-  const rows = terms.map(([term, estimate, error]) => [
-    term,
-    estimate.toPrecision(5),
-    error?.toPrecision(3) ?? t("none"),
-  ]);
+function Terms({ n, r2, coef, se, aliased, rounded, coef_bound }: Fit) {
+  const terms = Object.entries(coef);
+  const rows = terms.map(([term, value]) => [term, digits(value), se[term]?.toPrecision(3) ?? t("none")]);
+  const isExact = Object.keys(coef_bound).length === 0;
   const file = () =>
     csv(
-      ["term", "coefficient", "standard_error", "exact_coefficient"],
-      terms.map((term) => [...term]),
+      ["term", "coefficient", "standard_error", isExact ? "exact_coefficient" : "bound_on_rounding"],
+      terms.map(([term, value]) => [term, approximate(value), se[term], isExact ? value : coef_bound[term]]),
     );
   return (
     <>
@@ -165,6 +182,8 @@ function Terms({ n, r2, coef, se, aliased }: Fit) {
           {t("{0} {0|term|terms} dropped, as combinations of earlier ones: {1}.", aliased.length, aliased.join(", "))}
         </p>
       )}
+      {!isExact && <p class="faint">{t("These coefficients rest on rounding. The file bounds the error of each.")}</p>}
+      {rounded.includes("residuals") && <p class="faint">{t("The standard errors rest on rounding.")}</p>}
       <p>
         <Download name="coefficients.csv" text={file}>
           {t("Download as CSV")}

@@ -94,7 +94,9 @@ impl Client {
         Scope { version, without_lost }: Scope,
     ) -> Result<JobId, Refused> {
         let (network, format, asked) = (self.network().clone(), self.format(version).await, question.clone());
-        let Weighed { weight, declaration, .. } = blocking(move || weigh(&network, format, &asked)).await?;
+        let latest = self.replica().format(None);
+        let weighing = move || Plan::proofread(latest.schema(), &asked).and_then(|()| weigh(&network, format, &asked));
+        let Weighed { weight, declaration, .. } = blocking(weighing).await?;
         self.ready().await;
         let nonce = u64::from_le_bytes(Prg::new(&Seed::fresh()).bytes());
         let request = JobRequest { question, version, made_ms: now_ms(), nonce, weight, declaration, without_lost };
@@ -144,12 +146,14 @@ impl Client {
         report: impl FnMut(Headway),
     ) -> Result<Answer, Refused> {
         let version = self.admission(job).await?;
-        let plan = Plan::new(self.replica().format(Some(version)).schema(), question)?;
+        let (format, question) = (self.replica().format(Some(version)), question.clone());
+        let plan = blocking(move || Plan::new(format.schema(), &question)).await?;
         let answer = tokio::select! {
             logged = self.logged_answer(job) => logged?,
             never = self.watch(job, report) => match never {},
         };
-        finish(&plan, answer)
+        // A large regression takes long to solve, and its caller may have a deadline.
+        blocking(move || finish(&plan, answer)).await
     }
 
     async fn logged_answer(&self, job: JobId) -> Result<ledger::Answer, Refused> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use dashu_ratio::RBig;
 use ledgerline_engine::MAX_ROWS;
 use ledgerline_lab::rehearsal::Rehearsal;
-use ledgerline_query::{Answer, Fit, Question, Refusal, StandardErrors, Trip};
+use ledgerline_query::{Answer, Fit, Question, Refusal, StandardErrors, Trip, Value};
 
 use crate::oracle::{self, Dice, Trips};
 use crate::pool;
@@ -51,7 +51,10 @@ fn slope(trips: &Trips, level: impl Fn(&(u64, Trip)) -> String, places: [u32; 2]
 }
 
 fn first_coefficient(fit: &Fit) -> RBig {
-    fit.coef[0].1.to_string().parse().unwrap()
+    match &fit.coef[0].1 {
+        Value::Float(rounded) => rounded.unrounded().to_string().parse().unwrap(),
+        exact => exact.to_string().parse().unwrap(),
+    }
 }
 
 #[test]

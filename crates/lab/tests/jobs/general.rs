@@ -153,3 +153,14 @@ fn odd_questions_are_answered_exactly_or_refused() {
         assert!(matches!(refusal, Some(Refusal::TooWide | Refusal::Key(_) | Refusal::TooLarge { .. })), "{sql}");
     }
 }
+
+#[test]
+fn a_drivers_cities_can_be_counted_and_compared_however_many_the_network_has() {
+    let sql =
+        "SELECT count(*) FROM (SELECT count(DISTINCT city) AS cities FROM trips GROUP BY driver_id) WHERE cities > 1";
+    ledgerline_lab::fuzz::plan(&Question::Sql(sql.into())).unwrap();
+    let trips = Dice::new(14).trips(12, 30);
+    let cities = grouped(trips.iter().map(|(driver, trip)| (driver, &trip.city)));
+    let travellers = cities.into_values().filter(|own| BTreeSet::from_iter(own).len() > 1).count();
+    assert_eq!(json!(rows(&pool(&oracle::schema(), &trips, 1), sql).rows), json!([[travellers]]));
+}

@@ -9,6 +9,7 @@ mod nulls;
 mod oracle;
 mod queries;
 mod regressions;
+mod rounding;
 mod secrecy;
 mod statistics;
 

@@ -55,7 +55,8 @@ impl Type {
 
 /// The columns that some scalars read.
 pub(crate) struct Input<'a> {
-    pub schema: &'a Schema,
+    /// The cities and platforms, if slips are looked for.
+    pub labels: Option<&'a Schema>,
     pub types: &'a [Type],
     pub texts: &'a [String],
 }
@@ -263,11 +264,12 @@ impl Input<'_> {
         }
     }
 
-    /// A label that the version does not have matches nothing. But one that is all but another is a slip.
+    /// A label that the network does not have matches nothing. But one that is all but another is a slip.
     fn label(&self, category: Category, label: &str) -> Result<(), Refusal> {
+        let Some(schema) = self.labels else { return Ok(()) };
         let (column, known) = match category {
-            Category::City => ("city", Vec::from_iter(self.schema.cities().iter().map(String::as_str))),
-            Category::Platform => ("platform", Vec::from_iter(self.schema.platforms().iter().map(String::as_str))),
+            Category::City => ("city", Vec::from_iter(schema.cities().iter().map(String::as_str))),
+            Category::Platform => ("platform", Vec::from_iter(schema.platforms().iter().map(String::as_str))),
             Category::Service => ("service", Service::ALL.map(Service::name).into()),
         };
         crate::budget::spend(known.len());

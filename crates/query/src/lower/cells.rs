@@ -81,10 +81,12 @@ impl Cells {
         let mut terms = Vec::from_iter(
             known.map(|level| Expr::indicator(self.count(Filter::all([among.clone(), level.rows])).positive())),
         );
+        let most = terms.len() as i128;
         while terms.len() > 1 {
             terms = terms.chunks(2).filter_map(|pair| pair.iter().cloned().reduce(|a, b| a.with(Op::Add, b))).collect();
         }
-        Ok(terms.pop().unwrap_or(Expr::integer(0)))
+        // As a plain sum of indicators it would be compared by listing every way to reach each value.
+        Ok(Expr::Bounded(terms.pop().unwrap_or(Expr::integer(0)).into(), [0, most]))
     }
 
     fn of_numbers(&mut self, rows: &Rows, aggregate: &Aggregate, among: Filter) -> Result<Shown, Refusal> {

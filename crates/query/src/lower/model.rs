@@ -9,7 +9,7 @@ use crate::bind::parse_moment;
 use crate::formula::{self, Formula, Term};
 use crate::key::MAX_CELLS;
 use crate::ratio::Ratio;
-use crate::regression::{Block, MAX_SCORES, MAX_WITHIN, Part, Shifted, WIDEST, Wording};
+use crate::regression::{Block, MAX_SCORES, MAX_WITHIN, Part, Shifted, Wording, rest};
 use crate::tree::Operator;
 use crate::{Expr, Filter, Fraction, Grouping, Key, Level, Refusal, Regression, Schema, StandardErrors, Value};
 
@@ -30,11 +30,13 @@ impl Variable {
         let name = of.name.clone();
         if *is_factor {
             let (value, key) = rows.key(of)?;
+            rest(&value)?;
             let labels = pooled.iter().map(|level| label(&rows.value(level)?, &value));
             let key = pool(key, &labels.collect::<Result<_, Refusal>>()?);
             return Ok(Self { name, value: value.into(), key: Some(key) });
         }
         let value = rows.value(&of.scalar)?;
+        rest(&value.above)?;
         if value.scale().is_some() { Ok(Self { name, value, key: None }) } else { Err(Refusal::Fraction(name)) }
     }
 }
@@ -88,12 +90,14 @@ pub(crate) fn regression(schema: &Schema, formula: &Formula) -> Result<(Regressi
             places.extend(written.places.clone());
         }
     }
+    let rests = model.rests()?;
     let regression = Regression {
         filter,
         numbers: model.numbers.iter().map(|number| number.shifted()).collect(),
         groupings: model.groupings()?,
         errors,
         shifts: model.numbers,
+        rests,
         scale: variables[0].value.scale().unwrap_or(1),
         has_intercept: formula.has_intercept,
         absorbs_drivers,
@@ -114,7 +118,7 @@ fn check_size(regression: &Regression) -> Result<(), Refusal> {
     }
     if regression.errors != StandardErrors::Classical {
         Refusal::at_most(MAX_SCORES, regression.most_columns(), "coefficients with robust errors, unless absorbed")?;
-        if regression.shifts.iter().any(|number| number.of.bounds(1).magnitude() >> WIDEST != 0) {
+        if !regression.has_room_for_scores() {
             return Err(Refusal::TooWide);
         }
     }
@@ -132,6 +136,15 @@ impl Model {
     fn number(&mut self, of: Expr) -> usize {
         self.numbers.push(Shifted::new(of));
         self.numbers.len() - 1
+    }
+
+    /// Adds the rest of each number that has one.
+    fn rests(&mut self) -> Result<Vec<[usize; 2]>, Refusal> {
+        let mut rests = Vec::new();
+        for at in 0..self.numbers.len() {
+            rests.extend(rest(&self.numbers[at].of)?.map(|rest| [at, self.number(rest)]));
+        }
+        Ok(rests)
     }
 
     fn known(&self, key: &Key) -> Option<usize> {

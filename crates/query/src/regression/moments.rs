@@ -1,10 +1,10 @@
 //! The sums of products that a regression's first pass opens.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use dashu_ratio::RBig;
 
-use crate::{Expr, MAX_DRIVER_ROWS, Op, Regression};
+use crate::{Expr, LOG_REST_BITS, MAX_DRIVER_ROWS, Op, Regression};
 
 /// A number, which is summed with enough added to keep it from being negative.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +33,7 @@ pub(crate) enum Variable {
 }
 
 /// The sums of products that are not zero by construction, by pairs in rising order.
+#[derive(Default)]
 pub(super) struct Moments(BTreeMap<(Variable, Variable), RBig>);
 
 impl Moments {
@@ -62,7 +63,22 @@ impl Moments {
         terms
     }
 
-    fn set(&mut self, a: Variable, b: Variable, sum: RBig) {
+    /// Makes each number stand for itself times 2^18 plus its rest.
+    pub fn add_rests(&mut self, rests: &[[usize; 2]]) {
+        let variables = BTreeSet::from_iter(self.0.keys().filter(|_| !rests.is_empty()).flat_map(|&(a, b)| [a, b]));
+        for [own, rest] in rests.iter().map(|both| both.map(Variable::Number)) {
+            let whole = |moments: &Self, with| {
+                moments.get(own, with) * RBig::from(1 << LOG_REST_BITS) + moments.get(rest, with)
+            };
+            let squares = whole(self, own) * RBig::from(1 << LOG_REST_BITS) + whole(self, rest);
+            for &other in variables.iter().filter(|&&other| other != own) {
+                self.set(own, other, whole(self, other));
+            }
+            self.set(own, own, squares);
+        }
+    }
+
+    pub fn set(&mut self, a: Variable, b: Variable, sum: RBig) {
         self.0.insert((a.min(b), a.max(b)), sum);
     }
 

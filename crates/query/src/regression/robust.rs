@@ -10,6 +10,7 @@ use ledgerline_sharing::Fp;
 
 use super::moments::{Moments, Variable};
 use super::{RESPONSE, Solved};
+use crate::expr::LOG_REST_BITS;
 use crate::least_squares::times;
 use crate::{Expr, Filter, Grouping, Op, Regression, StandardErrors, Subquery, least_squares};
 
@@ -18,7 +19,7 @@ pub(crate) const MAX_SCORES: usize = 40;
 /// Residuals and scores are within 2^this of zero.
 const ROOM: u32 = 60;
 /// A variable must be within 2^this of zero, so that it still has room once a mean is taken from it.
-pub(crate) const WIDEST: u32 = ROOM - 1;
+const WIDEST: u32 = ROOM - 1;
 /// Rounding a coefficient moves the residuals by half its column's length. So a column longer than 2^this is taken in two parts.
 const LONGEST: i32 = 32;
 /// Nothing is scaled up by more than 2^this.
@@ -74,23 +75,39 @@ impl Regression {
         (self.errors != StandardErrors::Classical).then_some(())?;
         let solved = self
             .solve(&mut sums.iter().copied(), self.absorbs_drivers)
+            .ok()
             .filter(|solved| solved.freedom() > RBig::ZERO)?;
         Some(self.sandwich(&solved)?.scores)
     }
 
-    /// A second pass as costly as most that could follow. Each very long column adds a mask or two.
+    pub(crate) fn has_room_for_scores(&self) -> bool {
+        (0..self.numbers.len()).all(|at| self.value(Variable::Number(at)).bounds(1).magnitude() >> WIDEST == 0)
+    }
+
+    /// A second pass as costly as most that could follow. Each very long column adds a mask or two, and one with a
+    /// logarithm always is.
     pub fn plausible_scores(&self) -> Option<Scores> {
         let design = (self.errors != StandardErrors::Classical).then(|| self.design(|_, _| true))?;
         let residual =
             self.combination(design.iter().zip(2..).map(|(column, at)| (column.variable, Expr::integer(at))));
-        let reported = design.iter().filter(|column| column.name.is_some()).map(|column| self.value(column.variable));
+        let high =
+            |&[number, _]: &[usize; 2]| self.value(Variable::Number(number)).with(Op::Divide, Expr::integer(1 << 20));
+        let residual = self.rests.iter().map(high).fold(residual, |sum, term| sum.with(Op::Add, term));
+        let column = |of| self.rest_of(of).map_or_else(|| self.value(of), |_| self.coarse(self.value(of), 20));
+        let reported = design.iter().filter(|it| it.name.is_some()).map(|it| column(it.variable));
         Some(self.pass(self.coarse(residual.with(Op::Add, self.value(RESPONSE)), COLUMN as u32), reported.collect()))
     }
 
     pub(super) fn value(&self, variable: Variable) -> Expr {
         match variable {
             Variable::One => Expr::ONE,
-            Variable::Number(number) => self.shifts[number].of.clone(),
+            Variable::Number(number) => match self.rest_of(variable) {
+                None => self.shifts[number].of.clone(),
+                Some(rest) => {
+                    let [coarse, rest] = [number, rest].map(|at| self.shifts[at].of.clone());
+                    coarse.with(Op::Multiply, Expr::integer(1 << LOG_REST_BITS)).with(Op::Add, rest)
+                }
+            },
             Variable::Level(factor, level) => Expr::indicator(self.factor(factor).levels[level].rows.clone()),
         }
     }
@@ -166,7 +183,7 @@ impl Regression {
                 .iter()
                 .fold(moments.get(a, b), |rest, &level| rest - moments.mean(a, level) * moments.get(b, level))
         };
-        let product = |a, b| solved.within.as_ref().map_or_else(|| centred(a, b), |within| within.get(a, b));
+        let product = |a, b| solved.within.as_ref().map_or_else(|| centred(a, b), |within| within.products.get(a, b));
         let gram = Vec::from_iter(reported.iter().map(|&a| Vec::from_iter(reported.iter().map(|&b| product(a, b)))));
         let column = |&of| self.column(&solved.moments, of, &absorbed, &centred(of, of));
         let (mut columns, mut taken) = (Vec::from_iter(reported.iter().map(column)), Vec::new());
@@ -267,7 +284,7 @@ struct Scaled {
 /// The least squares of one column on some others: their weights, and the sum of the squares that is left.
 fn explain(gram: &[Vec<RBig>], column: usize, others: &[usize]) -> (Vec<(usize, RBig)>, RBig) {
     let with = |at: usize| Vec::from_iter(others.iter().map(|&other| gram[at][other].clone()));
-    let fit = least_squares::solve(&Vec::from_iter(others.iter().copied().map(with)), &with(column));
+    let fit = least_squares::solve(&Vec::from_iter(others.iter().copied().map(with)), &with(column), 0);
     let weights = others.iter().zip(fit.estimates).filter_map(|(&other, it)| Some((other, it?.coefficient)));
     (weights.collect(), &gram[column][column] - fit.explained)
 }

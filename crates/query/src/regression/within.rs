@@ -5,14 +5,17 @@
 //! products, less a part that lies *between* the levels. Each level's means are found in secret, rounded down to a fixed
 //! point, and only that part is opened, added over all levels. With `m` a level's mean and `t = 2 * sum - trips * m`, a
 //! level adds `(m_a * t_b + m_b * t_a) / 2` to it. So the result is exactly that of subtracting the rounded means.
+//!
+//! A variable that could be very large leaves its means few binary places, however small its real values are. Then all this is
+//! done a second time, to what the first means have left of each level's sums.
 
 use std::collections::BTreeMap;
 
 use dashu_ratio::RBig;
 
+use super::RESPONSE;
 use super::moments::{Moments, Variable};
-use crate::least_squares::times;
-use crate::{Expr, Filter, MAX_DRIVER_ROWS, Op, Regression, StandardErrors};
+use crate::{Expr, Filter, LOG_REST_BITS, MAX_DRIVER_ROWS, Op, Regression, StandardErrors};
 
 /// Each costs a division for each level.
 pub(crate) const MAX_WITHIN: usize = 48;
@@ -23,6 +26,10 @@ const FRACTION_BITS: u32 = 32;
 const ROOM: u32 = 60;
 /// Room is left for a factor's level to have 2^this trips.
 const LEVEL_BITS: u32 = 28;
+/// A term whose means have fewer places than this needs second ones. Its rounding is squared, and the response's is not.
+const FEWEST_BITS: u32 = 12;
+/// Second means add so many places.
+const SECOND_BITS: u32 = 20;
 
 /// What to work out from each level's sums, and add up over the levels.
 pub struct Between {
@@ -40,9 +47,9 @@ pub struct Between {
 pub(super) struct Within {
     /// How many have trips.
     pub levels: RBig,
-    products: BTreeMap<(Variable, Variable), RBig>,
+    pub products: Moments,
     /// How far each variable's means may be from the true ones.
-    errors: BTreeMap<Variable, RBig>,
+    pub errors: BTreeMap<Variable, f64>,
 }
 
 impl Regression {
@@ -58,6 +65,18 @@ impl Regression {
         numbers.chain(levels).collect()
     }
 
+    /// For each time that means are taken, the binary places that this adds to the variables' own.
+    fn stages(&self) -> &'static [u32] {
+        let variables = self.demeaned();
+        let is_coarse = |&(of, places): &(Variable, u32)| match of {
+            // A logarithm has places of its own.
+            Variable::Number(at) if self.rests.as_flattened().contains(&at) => false,
+            RESPONSE => places < FEWEST_BITS - 4,
+            _ => places < FEWEST_BITS,
+        };
+        if 2 * variables.len() <= MAX_WITHIN && variables.iter().any(is_coarse) { &[0, SECOND_BITS] } else { &[0] }
+    }
+
     /// What to do for drivers, or for the absorbed factor if some of its levels are thin. `None` if that cannot be done:
     /// robust errors need a factor's means on each trip, and a term's own coefficients would give its levels away.
     pub fn between(&self) -> Option<Between> {
@@ -68,14 +87,23 @@ impl Regression {
         let sums = Vec::from_iter([Expr::ONE].into_iter().chain(variables.iter().map(|(of, _)| summed(*of))));
 
         let (trips, mut numbers) = (Expr::Total(0, [1, 1]), vec![Expr::ONE]);
-        for (at, (_, places)) in variables.iter().enumerate() {
-            let sum =
-                Expr::Total(1 + at, [0, sums[1 + at].bounds(1).high]).with(Op::Multiply, Expr::integer(1 << places));
-            let [mean, rest] = [Op::Divide, Op::Remainder].map(|op| sum.clone().with(op, trips.clone()));
-            numbers.extend([mean, sum.with(Op::Add, rest)]);
+        let mut entries = vec![vec![[0, 0]]];
+        let scaled = |(at, (_, places)): (usize, &(_, u32))| {
+            Expr::Total(1 + at, [0, sums[1 + at].bounds(1).high]).with(Op::Multiply, Expr::integer(1 << places))
+        };
+        let mut left = Vec::from_iter(variables.iter().enumerate().map(scaled));
+        for &more in self.stages() {
+            let first = numbers.len();
+            for left in &mut left {
+                let sum = left.clone().with(Op::Multiply, Expr::integer(1 << more));
+                let [mean, rest] = [Op::Divide, Op::Remainder].map(|op| sum.clone().with(op, trips.clone()));
+                let mean = if more == 0 { mean } else { Expr::Bounded(mean.into(), [0, (1 << more) - 1]) };
+                numbers.extend([mean, sum.with(Op::Add, rest.clone())]);
+                *left = rest;
+            }
+            let entry = |(a, b)| [[a, b], [b, a]].map(|[a, b]: [usize; 2]| [first + 2 * a, first + 2 * b + 1]).to_vec();
+            entries.extend(pairs(variables.len()).map(entry));
         }
-        let entry = |(a, b): (usize, usize)| vec![[1 + 2 * a, 2 + 2 * b], [1 + 2 * b, 2 + 2 * a]];
-        let entries = [vec![[0, 0]]].into_iter().chain(pairs(variables.len()).map(entry)).collect();
         Some(Between { sums, filter: trips.positive(), numbers, entries })
     }
 
@@ -111,45 +139,23 @@ impl Within {
     pub fn read(regression: &Regression, moments: &Moments, sums: &mut impl Iterator<Item = u128>) -> Option<Self> {
         let (variables, levels) = (regression.demeaned(), RBig::from(sums.next()?));
         let shift = |of| RBig::from(if let Variable::Number(at) = of { regression.shifts[at].by } else { 0 });
-        let mut products = BTreeMap::new();
-        for ((a, a_places), (b, b_places)) in pairs(variables.len()).map(|(a, b)| (variables[a], variables[b])) {
+        let (mut products, stages) = (Moments::default(), regression.stages());
+        let pairs = || pairs(variables.len()).map(|(a, b)| (variables[a], variables[b]));
+        for ((a, _), (b, _)) in pairs() {
             let sum = |of| moments.get(of, Variable::One);
-            let shifted =
-                moments.get(a, b) + shift(a) * sum(b) + shift(b) * sum(a) + shift(a) * shift(b) * moments.trips();
-            products.insert((a, b), shifted - RBig::from(sums.next()?) / RBig::from(2u128 << (a_places + b_places)));
+            let added = shift(a) * sum(b) + shift(b) * sum(a) + shift(a) * shift(b) * moments.trips();
+            products.set(a, b, moments.get(a, b) + added);
         }
-        let errors = variables.into_iter().map(|(of, places)| (of, RBig::ONE / RBig::from(1u64 << places))).collect();
+        for (more, ((a, a_places), (b, b_places))) in stages.iter().flat_map(|more| pairs().map(move |it| (more, it))) {
+            let between = RBig::from(sums.next()?) / RBig::from(2u128 << (a_places + b_places + 2 * more));
+            products.set(a, b, products.get(a, b) - between);
+        }
+        let error = |places: u32| 1.0 / (1u64 << (places + stages[stages.len() - 1])) as f64;
+        let mut errors = BTreeMap::from_iter(variables.iter().map(|&(of, places)| (of, error(places))));
+        for [own, rest] in regression.rests.iter().map(|both| both.map(Variable::Number)) {
+            errors.insert(own, errors[&own] * f64::from(1 << LOG_REST_BITS) + errors[&rest]);
+        }
+        products.add_rests(&regression.rests);
         Some(Self { levels, products, errors })
-    }
-
-    pub fn get(&self, a: Variable, b: Variable) -> RBig {
-        self.products.get(&(a.min(b), a.max(b))).cloned().unwrap_or_default()
-    }
-
-    /// Whether each column is a combination of earlier ones, as far as the rounding of the means can have hidden that.
-    pub fn aliased(&self, columns: &[Variable], trips: &RBig) -> Vec<bool> {
-        // Gram and Schmidt: what the earlier columns leave of each that is kept, as weights on all, with its sum of squares.
-        let mut kept = Vec::<(Vec<RBig>, RBig)>::new();
-        let is_aliased = |(at, &own): (usize, &Variable)| {
-            let with_own = |weights: &[RBig]| {
-                weights
-                    .iter()
-                    .zip(columns)
-                    .fold(RBig::ZERO, |sum, (weight, &other)| sum + times(weight, &self.get(own, other)))
-            };
-            let mut weights = Vec::from_iter((0..=at).map(|other| RBig::from(u8::from(other == at))));
-            for (earlier, squares) in &kept {
-                let part = with_own(earlier) / squares;
-                weights.iter_mut().zip(earlier).for_each(|(weight, taken)| *weight -= times(&part, taken));
-            }
-            let size = |weight: &RBig| if *weight < RBig::ZERO { -weight } else { weight.clone() };
-            let error =
-                weights.iter().zip(columns).fold(RBig::ZERO, |sum, (weight, of)| sum + size(weight) * &self.errors[of]);
-            let squares = with_own(&weights);
-            let is_aliased = squares <= trips * error.sqr();
-            kept.extend((!is_aliased).then_some((weights, squares)));
-            is_aliased
-        };
-        columns.iter().enumerate().map(is_aliased).collect()
     }
 }

@@ -1,0 +1,62 @@
+//! No job ends a node for good, or keeps its analyst's client from doing anything else.
+
+use std::fs;
+
+use ledgerline_ledger::JobId;
+use ledgerline_query::{Answer, Question, StandardErrors, budget};
+use ledgerline_sharing::Digest;
+
+use crate::handoffs::apart_from_the_council;
+use crate::harness::{eventually, in_time};
+use crate::jobs::loaded;
+use crate::log::connect;
+
+const COUNT: &str = "SELECT count(*) FROM trips";
+
+#[test]
+fn a_panic_in_a_job_ends_the_nodes_part_in_it_and_not_the_node() {
+    let (network, rows) = loaded("--nodes 4", 300);
+    network.corrupt(3, "shirker --panicking");
+    let count = || assert_eq!(network.run(&["query", COUNT]).ok().pop().unwrap()["rows"][0][0], rows.len());
+    // The others may be done before it comes to vote.
+    eventually("it has gone on after two panics", || {
+        count();
+        assert_eq!(network.running().len(), 4);
+        fs::read_to_string(network.log(3)).unwrap().matches("takes no more part in it").count() >= 2
+    });
+}
+
+#[test]
+fn a_node_that_keeps_dying_in_one_job_stays_out_of_it_for_a_while() {
+    let (network, books) = apart_from_the_council(1..5, 300);
+    // With two members the job can neither end nor be given up.
+    network.kill(&[1, 2]);
+    let job = network.run(&["query", COUNT, "--detach"]).ok()[0]["job"].as_str().unwrap().to_owned();
+    let has_noted = || fs::read(network.data(3).join("jobs")).ok().filter(|noted| noted.len() > 4);
+    let mut noted = None;
+    for _ in 0..2 {
+        eventually("it has noted the job anew", || has_noted() != noted);
+        noted = has_noted();
+        assert!(!fs::read_to_string(network.log(3)).unwrap().contains("stays out"));
+        network.kill(&[3]);
+        network.local("start", "3").ok();
+    }
+    eventually("it stays out", || fs::read_to_string(network.log(3)).unwrap().contains("stays out"));
+    network.run(&["cancel", &job]).ok();
+    network.restart();
+    books.check(&network);
+}
+
+/// A fit can take a minute to solve. Meanwhile its caller's timers must run, and Python's check for Ctrl-C.
+#[tokio::test]
+async fn a_fit_is_not_solved_on_the_task_that_waits_for_it() {
+    let (network, _) = loaded("--nodes 4", 300);
+    let formula = "tip_cents ~ distance_m";
+    let job = network.run(&["regress", formula]).ok()[0]["job"].as_str().unwrap().to_owned();
+    let (client, job) = (connect(&network).await, JobId(Digest(hex::FromHex::from_hex(job).unwrap())));
+    let question = Question::Regression { formula: formula.into(), filter: None, errors: StandardErrors::Classical };
+    client.format(None).await;
+    let steps = budget::taken();
+    assert!(matches!(in_time("it is answered", client.answer(job, &question, drop)).await, Ok(Answer::Fit(_))));
+    assert_eq!(budget::taken(), steps);
+}
