@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use ledgerline_council::{Config, Convened, Council, Member, Successor};
-use ledgerline_ledger::Councillor;
+use ledgerline_ledger::{Councillor, Decree};
 use tokio::sync::watch;
 
 pub(crate) use self::duties::read_letter;
@@ -44,8 +44,24 @@ impl Chamber {
 }
 
 /// Holds a folder for each term of which this node still has something.
-pub(crate) fn terms_path(folder: &Folder) -> PathBuf {
+fn terms_path(folder: &Folder) -> PathBuf {
     folder.data().join("council")
+}
+
+/// Where the share that was made for a draft waits, until its decree is in force.
+pub(crate) fn draft_path(folder: &Folder, decree: &Decree) -> PathBuf {
+    terms_path(folder).join(format!("{}.{}", decree.term, decree.draft()))
+}
+
+/// Each term of which this node still has something, with its folder. A draft's has its term's number before a dot.
+fn terms_on_disk(folder: &Folder) -> impl Iterator<Item = (u32, PathBuf)> {
+    let entries = std::fs::read_dir(terms_path(folder)).into_iter().flatten().flatten();
+    entries.filter_map(|entry| Some((entry.path().file_stem()?.to_str()?.parse().ok()?, entry.path())))
+}
+
+/// Whether there is any such term.
+pub(crate) fn is_on_disk(folder: &Folder) -> bool {
+    terms_on_disk(folder).next().is_some()
 }
 
 /// This node's settings as one of the `members` of a term.
