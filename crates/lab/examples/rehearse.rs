@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use clap::Parser;
 use ledgerline_lab::rehearsal::Rehearsal;
-use ledgerline_query::{Question, Refusal, Schema};
+use ledgerline_query::{Answer, Question, Refusal, Schema};
 use ledgerline_trips::{Reader, cities, default_platforms, synthesize};
 use serde_json::{Value, json};
 
@@ -65,7 +65,13 @@ fn report(pool: &Rehearsal, question: &Question, only_explain: bool) -> Result<V
         report["estimate"] = json!({"products": estimate.products, "bytes": estimate.bytes, "masks": estimate.masks});
         report["rounds"] = json!(outcome.progress.len() + 1);
         match outcome.answer {
-            Ok(answer) => report["answer"] = json!(answer),
+            Ok(answer) => {
+                if let Answer::Rows(table) = &answer {
+                    let printed = table.rows.iter().map(|row| Vec::from_iter(row.iter().map(|it| it.printed())));
+                    report["printed"] = json!(Vec::from_iter(printed));
+                }
+                report["answer"] = json!(answer);
+            }
             Err(refusal) => report = json!({"refused": refusal.to_string(), "ran": true}),
         }
     }

@@ -60,6 +60,15 @@ fn a_city_that_a_majority_adds_takes_trips_through_a_handoff_and_changes_no_earl
 
     let again = ask(&network, &["query", BY_CITY, "--version", &before["version"].to_string()]);
     assert_eq!(table(&again), table(&before));
+    assert_eq!(network.status()["spare_cities"], 1);
+    (0..3).for_each(|group| drop(sign(&network, group, "chicago-heights").ok()));
+    let named = |city| format!("SELECT count(*), count_if(city = '{city}') FROM trips");
+    let early_version = before["version"].to_string();
+    assert_eq!(
+        ask(&network, &["query", &named("chicago-heights"), "--version", &early_version])["rows"],
+        json!([[600, null]])
+    );
+    network.run(&["query", &named("aberden"), "--version", &early_version]).fails(2, "'aberdeen' is meant");
     let [exhibit, charter] = ["exhibit", "charter"].map(|name| network.dir().join(name).to_str().unwrap().to_owned());
     for answer in [&before, &after] {
         let job = answer["job"].as_str().unwrap();
@@ -68,5 +77,4 @@ fn a_city_that_a_majority_adds_takes_trips_through_a_handoff_and_changes_no_earl
         network.run(&["export", job, "--out", &exhibit, "--timeout", "180s"]).ok();
         assert_eq!(table(&ask(&network, &["verify", &exhibit, "--charter", &charter])), table(answer));
     }
-    assert_eq!(network.status()["spare_cities"], 1);
 }

@@ -19,6 +19,8 @@ import duckdb
 from dice import CITIES, NUMBERS, PLATFORMS, THIN_CITY, pick, trip
 
 USUAL = ["queries"] * 3 + ["careless", "regressions"]
+# The most of each kind's questions that may be refused. A planner that refused everything would never be wrong.
+MOST_REFUSED = {"queries": 0.15, "careless": 0.75, "regressions": 0.2, "effects": 0.35}
 
 
 def simulate(program, file, questions, min_drivers):
@@ -62,7 +64,8 @@ def main(program, seed, count, *kinds):
             (base_pay_cents + tip_cents + bonus_cents)::HUGEINT * 3600 // duration_s AS hourly_pay
             FROM read_csv('{file}', types = {types})""")
         kinds = [importlib.import_module(kind) for kind in kinds or USUAL]
-        checks = [pick(kinds).check(db) for _ in range(int(count))]
+        drawn = [pick(kinds) for _ in range(int(count))]
+        checks = [kind.check(db) for kind in drawn]
         questions = [next(check) for check in checks]
         answers = list((simulate if "rehearse" in program else on_nodes)(program, file, questions, str(getattr(kinds[0], "MIN_DRIVERS", 1))))
     outcomes = []
@@ -73,6 +76,11 @@ def main(program, seed, count, *kinds):
             print(json.dumps(question), repr(error)[:1500], str(answer)[:300], sep="\n", file=sys.stderr)
             outcomes.append("WRONG")
     print(json.dumps({outcome: outcomes.count(outcome) for outcome in sorted(set(outcomes))}))
+    for kind, most in MOST_REFUSED.items():
+        refused = ["refused" in answer for module, answer in zip(drawn, answers) if module.__name__ == kind]
+        # So few may be refused by chance.
+        if sum(refused) > most * len(refused) + 3:
+            sys.exit(f"{sum(refused)} of {len(refused)} {kind} were refused")
     sys.exit("WRONG" in outcomes)
 
 

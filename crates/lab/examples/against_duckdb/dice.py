@@ -75,7 +75,8 @@ def expression(depth, leaves=None, test=None):
         lambda: f"{pick(['least', 'greatest', 'coalesce', 'nullif'])}({a}, {pick([b, constant])})",
         lambda: f"abs({a} - {b})",
         lambda: pick([f"round({a} - {b}, {pick([-1, -2, 1])})", f"round(({a} % 9999 - 5000) / {pick([2, 8, -4])})::HUGEINT"]),
-        lambda: f"({test()})::INTEGER",
+        lambda: pick([f"({test()})::INTEGER", f"CAST({a} AS HUGEINT)", f"round(({a} % 9999)::DOUBLE / 8)::HUGEINT"]),
+        lambda: f"({a} {pick(['//', '%'])} CASE WHEN {pick([test(), f'{b} % 7 > 9'])} THEN {constant} END)",
     ])()
 
 

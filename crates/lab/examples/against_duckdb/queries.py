@@ -24,7 +24,7 @@ def aggregate(of, test, kinds):
         "count": pick([("count(*)", "1"), (f"count({x})", x)]),
         "drivers": ("count(DISTINCT driver_id)", "1"),
         "distinct": (f"count(DISTINCT {pick(['platform', 'service', 'city', 'nullif(month(started_at), 2)'])})", "1"),
-        "count_if": (f"count_if({test()})", "1"),
+        "count_if": (f"count_if({(met := test())})", f"CASE WHEN {met} THEN 1 END"),
         "sum": (f"sum({x})", x),
         "avg": (f"avg({x})", x),
         "quantile": (pick([f"median({x})", f"quantile_disc({x}, {pick([0.01, 0.25, 0.333, 0.9])})"]), x),
@@ -65,6 +65,16 @@ def agrees(ours, theirs):
     return ours == (str(theirs)[:10] if hasattr(theirs, "year") else theirs) and isinstance(ours, bool) == isinstance(theirs, bool)
 
 
+def is_printed(value, kind, text):
+    """A whole number to its last digit, and any other to six."""
+    if isinstance(value, list):
+        return all(is_printed(item, kind, part) for item, part in zip(value, text.strip("[]").split(", "), strict=True))
+    if value is None or kind in ("text", "date", "boolean"):
+        return text == {None: "NULL", True: "TRUE", False: "FALSE"}.get(value, value)
+    assert isinstance(value, float) == (kind == "float"), kind
+    return abs(Fraction(text) - Fraction(value)) <= (kind != "integer") * abs(Fraction(value)) / 199_999
+
+
 def check(db):
     """With a threshold of one driver, an aggregate is published just if it has a row, and a cell if any of its aggregates is."""
     dates = window() if random.random() < 0.2 else None
@@ -74,24 +84,28 @@ def check(db):
     where = pick(["true", test()])
     if dates and table == "trips":
         keys, where = [*keys[:1], pick([period(), period(), "year(started_at)"])], f"{dates} AND {where}"
-    selected = [aggregate(of, test, ["count", "sum", "avg", "quantile", "quantile", "drivers"]) for _ in range(pick([1, 1, 2]))]
+    selected = [aggregate(of, test, ["count", "sum", "avg", "quantile", "quantile", "drivers", "count_if"]) for _ in range(pick([1, 1, 2]))]
     selected += pick([[], [], [aggregate(of, test, ["list", "spread", "spread"])], [rounded(of, test)]])
     (a, fed_a), (b, fed_b) = (aggregate(lambda: of(), test, ["count", "sum", "drivers"]) for _ in range(2))
     having, fed = "true", [count for _, count in selected]
     if random.random() < 0.35:
-        arithmetic = [f"{a} - {b}", f"100 * {a} // {b}", f"{a} / {b}", f"{a} > {b}", f"greatest({a}, {b}) % 1000"]
+        arithmetic = [f"({a} IS NULL) = ({b} IS NOT NULL)", f"{a} - {b}", f"100 * {a} // {b}", f"{a} / {b}", f"{a} > {b}", f"greatest({a}, {b}) % 1000"]
         selected, fed = [*selected, (pick(arithmetic), f"{fed_a} * {fed_b}")], [*fed, fed_a, fed_b]
     elif random.random() < 0.2:
         having = f"{a} {pick('<>')} {pick([b, 20])}"
+    elif random.random() < 0.2:
+        having = f"{a} IS {pick(['', 'NOT ', 'NOT '])}NULL"
     needed = [count for call, count in [(a, fed_a), (b, fed_b)] if having.startswith(f"{call} ") or having.endswith(f" {call}")]
     names = [f"key{i}" for i in range(len(keys))]
     grouping = f"GROUP BY {', '.join(names)}" if keys else ""
     sorts = [pick([f"{len(keys) + 1} DESC", f"{len(keys) + 1} NULLS FIRST", "1 DESC"]), *names]
     order = f"ORDER BY {', '.join(sorts)} LIMIT {pick([3, 10000])}"
 
+    start, source = pick([("", table), (f"WITH drivers AS {table} ", "drivers")]) if table != "trips" else ("", table)
+
     def query(values, having):
         columns = ", ".join([f"{key} AS {name}" for key, name in zip(keys, names)] + values)
-        return f"SELECT {columns} FROM {table} WHERE {where} {grouping} HAVING {having} {order}"
+        return f"{start}SELECT {columns} FROM {source} WHERE {where} {grouping} HAVING {having} {order}"
 
     found = yield {"sql": query([call for call, _ in selected], having)}
     if "refused" in found:
@@ -101,6 +115,8 @@ def check(db):
     published = query([f"CASE WHEN {count} > 0 THEN {call} END" for call, count in selected], kept)
     rows, expected = found["answer"]["rows"], db.execute(with_lower_medians(published)).fetchall()
     assert len(rows) == len(expected) and all(all(map(agrees, *pair)) for pair in zip(rows, expected)), (rows, expected)
+    for row, printed in zip(rows, found.get("printed", [])):
+        assert all(map(is_printed, row, found["answer"]["types"], printed)), (row, printed)
     yield "all withheld" if not rows else "tables of trips" if table == "trips" else "tables of drivers"
 
 

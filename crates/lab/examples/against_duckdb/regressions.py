@@ -10,26 +10,15 @@ FACTORS = {"city": "city", "platform": "platform", "factor(service)": "service",
 FACTORS["factor(quarter(started_at))"] = "quarter(started_at)"
 
 
-def log(x):
-    """The fixed point of docs/queries.md."""
-    place = x.bit_length() - 1
-    top = lambda bits: x << bits >> place
-    middle = (top(6) + 0.5) / 64
-    fixed = lambda number, bits: math.floor(abs(number) * 2**bits + 0.5) * (-1 if number < 0 else 1)
-    exact = fixed(place * math.log(2), 40) + fixed(math.log(middle), 40) + (top(22) - fixed(middle, 22)) * fixed(1 / middle, 18)
-    rounded = Fraction(exact + (top(14) - fixed(middle, 14)) ** 2 * fixed(-0.5 / middle**2, 12) + 2**23 >> 24, 2**16)
-    assert abs(rounded - math.log(x)) < 2**-16
-    return rounded
-
-
 def numeric(name):
     """A variable's name, its SQL, and what is then done to that."""
     same = lambda x: x
     return pick([(name, name, same)] * 5 + [
-        (f"log({name})", f"nullif({name}, 0)", log),
+        (f"log({name})", f"nullif({name}, 0)", lambda x: Fraction(math.log(x))),
         (f"I({name}/1000)", name, lambda x: Fraction(x, 1000)),
         (f"I({name} - wait_s)", f"{name} - wait_s", same),
         (f"I({name} // 7)", f"{name} // 7", same),
+        (f"I(({name} // 1000)^2)", f"({name} // 1000) * ({name} // 1000)", same),
     ] + [(f"I({name}^2)", f"{name} * {name}", same)] * (name != "hourly_pay") + [
         (f"I({name} * 9000000 - wait_s)", f"{name} * 9000000 - wait_s", same),
         (f"I({name} + 9000000000)", f"{name} + 9000000000", same),
@@ -88,6 +77,11 @@ def variances(errors, estimates, columns, y, drivers, residual):
     return found
 
 
+def is_within_bound(fit, name, exact):
+    """A rounded coefficient is a float, and no further from the truth than its answer says."""
+    return isinstance(fit["coef"][name], float) and abs(Fraction(fit["coef"][name]) - exact) <= fit["coef_bound"][name] + abs(exact) / 10**15
+
+
 def check(db):
     response, *numbers = map(numeric, random.sample([*NUMBERS, "hourly_pay"], pick([2, 3, 4])))
     factors = random.sample(list(FACTORS), pick([0, 1, 1, 2]))
@@ -107,6 +101,9 @@ def check(db):
     if re.search("too large for exact|at most .* are supported", found.get("refused", "")):
         assert not found.get("ran"), "it was refused only after it had run"
         yield "formulas refused as too large"
+    is_rounded = "log(" in formula
+    if is_rounded and "uncertain" in found.get("refused", ""):
+        yield "formulas refused as uncertain"
     if not rows:
         assert "too few drivers" in found.get("refused", ""), found
         yield "too few drivers"
@@ -117,10 +114,15 @@ def check(db):
     y, fit = values[response[0]], found["answer"]
     estimates, residual = least_squares(columns, y)
     assert fit["n"] == len(y) and fit["aliased"] == [name for name in columns if name not in estimates], fit
-    reported = {name: f"{b.numerator}/{b.denominator}" for name, (b, _) in estimates.items() if name not in hidden}
-    assert fit["coef"] == reported, (fit, reported)
+    reported = {name: b for name, (b, _) in estimates.items() if name not in hidden}
     total = dot(y, y) - intercept * Fraction(sum(y) ** 2) / len(y)
-    assert fit["r2"] == (float(1 - residual / total) if total else None), fit
+    r2 = float(1 - residual / total) if total else None
+    assert ("logarithms" in fit["rounded"]) == is_rounded and fit["coef"].keys() == reported.keys(), fit
+    if is_rounded:
+        assert all(is_within_bound(fit, name, b) for name, b in reported.items()), (fit, {name: float(b) for name, b in reported.items()})
+        assert fit["r2"] == r2 or math.isclose(fit["r2"], r2, abs_tol=1e-6), fit
+    else:
+        assert (fit["coef"], fit["r2"]) == ({name: f"{b.numerator}/{b.denominator}" for name, b in reported.items()}, r2), (fit, reported)
     if len(y) > len(estimates):
         expected, classical = (variances(kind, estimates, columns, y, [row[0] for row in rows], residual) for kind in [errors, "classical"])
         for name in reported if residual else []:

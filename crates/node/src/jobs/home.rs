@@ -4,9 +4,11 @@
 //! What a round opens goes in the log too. A new home, or a restarted member, takes up the log's last round at once. Beside
 //! that it gets the earlier rounds' totals again, and recalls from them what the home keeps in secret.
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use ledgerline_client::rounds::Order;
 use ledgerline_client::{weigh, wire};
 use ledgerline_committee::{Context, Halt, Input, Program, one_of_each_and_extra};
@@ -35,7 +37,9 @@ const MOST_OUTPUT_BYTES: usize = ledgerline_council::MAX_ENTRY_BYTES - (16 << 10
 
 pub(super) async fn play(work: Arc<Work>, ballot: Arc<Ballot>, stock: Arc<Stock>, pace: Pace) {
     let behind = (pace == Pace::Behind).then(|| work.last_logged());
-    let (refusal, home) = (vet(&work).await.err(), &Arc::new(Home { work, ballot, stock, behind }));
+    // Planning is the same at every member, and so is a panic in it.
+    let vetted = AssertUnwindSafe(vet(&work)).catch_unwind().await.unwrap_or_else(|_| Err("planning it failed".into()));
+    let (refusal, home) = (vetted.err(), &Arc::new(Home { work, ballot, stock, behind }));
     if let Some(reason) = refusal {
         return home.finish(0, Answer::Refused(reason)).await;
     }

@@ -3,7 +3,7 @@
 //! A job is a sequence of rounds. In each, every partition [sums its chunks](partition) and sends the total up a
 //! [tree](tree) to the job's [home](home), which opens what the round publishes and orders the next.
 //!
-//! Nothing here is written to disk, and nothing is agreed beyond what the log says. Every task of a job stays open until
+//! Nothing here is written to disk but [what a node has begun](wariness), and nothing is agreed beyond what the log says. Every task of a job stays open until
 //! the job ends, and each member keeps at a task until it has a result of its own. What was opened goes in the log, and
 //! what was summed is passed to each new committee as a [baton](baton). Where that is lost too, it is worked out again.
 
@@ -24,24 +24,28 @@ mod slot;
 mod stock;
 mod summing;
 mod tree;
+mod wariness;
 mod work;
 
 use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures::FutureExt;
 use ledgerline_client::rounds::{News, Order, Vote, Watch};
 use ledgerline_client::wire::{Inventory, Stocked};
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Custody, JobId, Partition, PartitionId, Snapshot};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::ballot::Ballot;
 use self::post::Post;
 use self::stock::Stocks;
 use self::tree::has_rows;
+use self::wariness::Wariness;
 use self::work::Work;
 use crate::seat::Seating;
 use crate::tasks::{Pace, Tasks};
@@ -89,16 +93,18 @@ impl Jobs {
     /// Takes up and lays down roles as the log begins and finishes jobs.
     pub async fn run(self: Arc<Self>) -> Result<(), NodeError> {
         let (mut states, mut playing) = (self.node.replica().watch(), JoinSet::new());
-        let current = self.node.caught_up().await;
+        let mut current = self.node.caught_up().await;
+        let mut wariness = Wariness::recall(self.node.folder.data().join("jobs")).await;
         playing.spawn(pulse::keep(self.node.clone(), self.tasks.clone()));
-        // These jobs may be far along by now.
-        self.cast(&current, Pace::Behind, &mut playing);
+        // The first jobs may be far along by now.
+        let mut pace = Pace::Behind;
         loop {
+            self.cast(&current, (pace, &wariness), &mut playing);
+            let has_seat = current.state.custodies_of(self.node.id()).next().is_some();
+            let under_way = current.state.jobs().under_way().filter(|_| has_seat);
+            wariness.note(under_way.map(|(job, ..)| (job.id, job.milestones.len())).collect()).await;
             tokio::select! {
-                _ = states.changed() => {
-                    let current = states.borrow_and_update().clone();
-                    self.cast(&current, Pace::InTurn, &mut playing);
-                }
+                _ = states.changed() => (current, pace) = (states.borrow_and_update().clone(), Pace::InTurn),
                 Some(Err(error)) = playing.join_next() => if error.is_panic() {
                     return Err(NodeError::Panicked);
                 },
@@ -143,7 +149,7 @@ impl Jobs {
         News { thousandths: lock(&self.works).get(&id).map_or(0, |work| work.gauge.thousandths()) }
     }
 
-    fn cast(&self, current: &Snapshot, pace: Pace, playing: &mut JoinSet<()>) {
+    fn cast(&self, current: &Snapshot, (pace, wariness): (Pace, &Wariness), playing: &mut JoinSet<()>) {
         let mut roles = lock(&self.roles);
         let (mut old, mut works) = (std::mem::take(&mut *roles), BTreeMap::new());
         for (job, version, home) in current.state.jobs().under_way() {
@@ -156,7 +162,9 @@ impl Jobs {
                     let key = (job.id, part, partition.id, custody.tenure);
                     // A committee that waits for its release can only pass on what it already has.
                     let may_begin = partition.receives(custody.tenure);
-                    let begin = || may_begin.then(|| self.take_up(&work, part, (partition, custody), pace, playing));
+                    let from = wariness.stays_out(&(job.id, job.milestones.len()));
+                    let begin =
+                        || may_begin.then(|| self.take_up(&work, part, (partition, custody), (pace, from), playing));
                     roles.extend(old.remove(&key).or_else(begin).map(|role| (key, role)));
                 }
             }
@@ -171,21 +179,34 @@ impl Jobs {
         work: &Arc<Work>,
         part: Part,
         (partition, custody): (&Partition, &Custody),
-        pace: Pace,
+        (pace, from): (Pace, Option<Instant>),
         playing: &mut JoinSet<()>,
     ) -> Role {
         match part {
             Part::Home => {
                 let stock = self.stocks.of(&custody.committee);
                 let ballot = Arc::new(Ballot::new(work.node.clone(), work.id, custody.committee.clone()));
-                let playing = playing.spawn(home::play(work.clone(), ballot.clone(), stock, pace));
+                let playing =
+                    playing.spawn(contained(work.id, from, home::play(work.clone(), ballot.clone(), stock, pace)));
                 Role { mailbox: Mailbox::Home(ballot), playing }
             }
             Part::Partition => {
                 let (post, (orders, inbox)) = (Post::new(work.clone(), partition, custody), mpsc::channel(ORDERS));
-                let playing = playing.spawn(post.clone().play(self.seating.clone(), inbox, pace));
+                let playing =
+                    playing.spawn(contained(work.id, from, post.clone().play(self.seating.clone(), inbox, pace)));
                 Role { mailbox: Mailbox::Partition(post, orders), playing }
             }
         }
+    }
+}
+
+/// Plays a role, but not before a time. A panic ends only the role, since the job would cause it again after any restart.
+async fn contained(job: JobId, from: Option<Instant>, role: impl Future<Output = ()>) {
+    if let Some(from) = from.filter(|from| *from > Instant::now()) {
+        tracing::warn!(%job, "the node has died in this job more than once, and stays out of it for a while");
+        sleep_until(from).await;
+    }
+    if AssertUnwindSafe(role).catch_unwind().await.is_err() {
+        tracing::error!(%job, "the node has failed in this job, and takes no more part in it");
     }
 }

@@ -36,7 +36,7 @@ impl Wariness {
         Self { path, started: Instant::now(), deaths, noted: None }
     }
 
-    /// Notes what the node is about to work on. It is the process that dies, so the disk is not waited for.
+    /// Notes what the node works on. It is the process that dies, so the disk is not waited for.
     pub async fn note(&mut self, stages: Vec<Stage>) {
         if self.noted.as_ref() == Some(&stages) {
             return;
