@@ -28,20 +28,20 @@ fn a_panic_in_a_job_ends_the_nodes_part_in_it_and_not_the_node() {
 
 #[test]
 fn a_node_that_keeps_dying_in_one_job_stays_out_of_it_for_a_while() {
-    let (network, books) = apart_from_the_council(1..5, 300);
+    let (network, books) = apart_from_the_council(4..8, 300);
     // With two members the job can neither end nor be given up.
-    network.kill(&[1, 2]);
+    network.kill(&[4, 5]);
     let job = network.run(&["query", COUNT, "--detach"]).ok()[0]["job"].as_str().unwrap().to_owned();
-    let has_noted = || fs::read(network.data(3).join("jobs")).ok().filter(|noted| noted.len() > 4);
+    let has_noted = || fs::read(network.data(6).join("jobs")).ok().filter(|noted| noted.len() > 4);
     let mut noted = None;
     for _ in 0..2 {
         eventually("it has noted the job anew", || has_noted() != noted);
         noted = has_noted();
-        assert!(!fs::read_to_string(network.log(3)).unwrap().contains("stays out"));
-        network.kill(&[3]);
-        network.local("start", "3").ok();
+        assert!(!fs::read_to_string(network.log(6)).unwrap().contains("stays out"));
+        network.kill(&[6]);
+        network.local("start", "6").ok();
     }
-    eventually("it stays out", || fs::read_to_string(network.log(3)).unwrap().contains("stays out"));
+    eventually("it stays out", || fs::read_to_string(network.log(6)).unwrap().contains("stays out"));
     network.run(&["cancel", &job]).ok();
     network.restart();
     books.check(&network);

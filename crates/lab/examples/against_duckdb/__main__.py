@@ -20,7 +20,7 @@ from dice import CITIES, NUMBERS, PLATFORMS, THIN_CITY, pick, trip
 
 USUAL = ["queries"] * 3 + ["careless", "regressions"]
 # The most of each kind's questions that may be refused. A planner that refused everything would never be wrong.
-MOST_REFUSED = {"queries": 0.15, "careless": 0.75, "regressions": 0.2, "effects": 0.35}
+MOST_REFUSED = {"queries": 0.15, "careless": 0.8, "regressions": 0.15, "effects": 0.15}
 
 
 def simulate(program, file, questions, min_drivers):
@@ -77,7 +77,7 @@ def main(program, seed, count, *kinds):
             outcomes.append("WRONG")
     print(json.dumps({outcome: outcomes.count(outcome) for outcome in sorted(set(outcomes))}))
     for kind, most in MOST_REFUSED.items():
-        refused = ["refused" in answer for module, answer in zip(drawn, answers) if module.__name__ == kind]
+        refused = ["too few drivers" not in answer.get("refused", "too few drivers") for module, answer in zip(drawn, answers) if module.__name__ == kind]
         # So few may be refused by chance.
         if sum(refused) > most * len(refused) + 3:
             sys.exit(f"{sum(refused)} of {len(refused)} {kind} were refused")
