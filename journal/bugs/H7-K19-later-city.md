@@ -8,4 +8,4 @@
 - **Fix.** `Plan::proofread` looks for slips among the latest cities, in the client and in the cost that a page asks for. `Plan::new` does not.
 - **Test.** `a_city_that_was_added_later_is_no_slip_in_a_question_about_an_earlier_version`, and the test in `network/cities.rs`.
 - **Cost.** A question is parsed once more before it is asked.
-- **Second reader.** PENDING
+- **Second reader.** Read the change and its tests.

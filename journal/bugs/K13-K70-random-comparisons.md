@@ -10,4 +10,4 @@
   are refused.
 - **Test.** `checks/tests/test_against_duckdb.py` is a short run of it.
 - **Cost.** None.
-- **Second reader.** PENDING
+- **Second reader.** Read the change and its tests.

@@ -7,4 +7,4 @@
 - **Fix.** It is marked as a number within bounds, and compared like any other.
 - **Test.** `a_drivers_cities_can_be_counted_and_compared_however_many_the_network_has`.
 - **Cost.** One more comparison for each driver.
-- **Second reader.** PENDING
+- **Second reader.** Read the change and its tests.

@@ -7,4 +7,4 @@
 - **Fix.** It is planned and solved on another thread, and without those variances.
 - **Test.** `a_fit_is_not_solved_on_the_task_that_waits_for_it`.
 - **Cost.** None.
-- **Second reader.** PENDING
+- **Second reader.** Read the change and its tests.

@@ -14,7 +14,7 @@
 - **Cost.** A column with a logarithm counts as two, takes about twenty more products, and two more masks with robust errors. Second means double the
   divisions for each level. Both publish their sums in two parts. A logarithm may no longer be compared or rounded, and leaves a variable 21 bits
   beside it with robust errors. A refusal comes after the sums are published.
-- **Second reader.** PENDING
+- **Second reader.** Followed the derivation, and held three fits to their bounds against true logarithms.
 
 ## The bound
 
@@ -24,6 +24,8 @@ it is orthogonal to every true column. Let `b` be the computed coefficients, `r`
 
 Any weights `z` have `|z_k| ≤ d_k ‖Xz‖`, so rounding changes `‖Xz‖` by at most `ρ` of itself, and a true `d` is at most `d / (1 − ρ)`. The true coefficients less `b` are the
 true fit of the true residuals of `b`. Since `r` is orthogonal to the computed columns, coefficient j is off by at most `d_j (W_e + ρ_e ‖r‖ + ρ_m W_m) / (1 − ρ)²`.
+That is loose for a weak term that has nothing to do with the logarithms. So the main part of `d_j ρ_e` is taken as `Σ |V_jk| e_k`, with the computed covariances, which are
+within `d_j d_k (1 / (1 − ρ)² − 1)` of the true ones.
 If `ρ < 1`, no column can be a combination of others, so the slow search for aliases is needed only otherwise.
 
 A coefficient that is truly zero has no six digits, so it is measured by its standard error. That shrinks with the trips, and a bound for the worst case does not.

@@ -10,4 +10,4 @@
   them.
 - **Test.** `web/test/answer.test.ts`; the last tests of `crates/query/tests/answers.rs` and of `python/tests/test_client.py`.
 - **Cost.** Three more fields in an answer. Printed columns no longer have two decimals throughout.
-- **Second reader.** PENDING
+- **Second reader.** Read the change and its tests.

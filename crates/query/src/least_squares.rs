@@ -21,6 +21,15 @@ pub(crate) struct Estimate {
     /// The coefficient's variance if the errors' is 1. It is a sum of positive terms on its way to a square root, so
     /// each term is exact and their sum is a float.
     pub unit_variance: f64,
+    /// The roots of those terms, with their signs, by column.
+    spread: Vec<f64>,
+}
+
+impl Estimate {
+    /// With another of the same fit, if the errors' variance is 1.
+    pub fn unit_covariance(&self, other: &Self) -> f64 {
+        self.spread.iter().zip(&other.spread).map(|(a, b)| a * b).sum()
+    }
 }
 
 /// Solves `gram * b = moments`. The first so many columns are `hidden`, and their variances are left at zero.
@@ -46,8 +55,13 @@ pub(crate) fn solve(gram: &[Vec<RBig>], moments: &[RBig], hidden: usize) -> Solu
         let spread = if column < hidden { vec![RBig::ZERO; gram.len()] } else { factors.forward(factors.unit(column)) };
         let terms = factors.regular().filter(|step| !spread[step.column].is_zero());
         let float = |fraction: &RBig| fraction.to_f64().value();
-        let unit_variance = terms.map(|step| float(&spread[step.column]).powi(2) / float(&step.pivot)).sum();
-        estimates[column] = Some(Estimate { coefficient: coefficients[column].clone(), unit_variance });
+        let (mut unit_variance, mut roots) = (0.0, vec![0.0; gram.len()]);
+        for step in terms {
+            let (own, pivot) = (float(&spread[step.column]), float(&step.pivot));
+            unit_variance += own.powi(2) / pivot;
+            roots[step.column] = own / pivot.sqrt();
+        }
+        estimates[column] = Some(Estimate { coefficient: coefficients[column].clone(), unit_variance, spread: roots });
     }
     Solution { estimates, explained }
 }

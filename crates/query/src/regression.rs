@@ -69,8 +69,8 @@ struct Solved {
     residual: RBig,
     /// That of the response, less its mean if there is an intercept.
     total: RBig,
-    /// If any column is rounded, [how far](Rounding::bound) the coefficients can be from the true ones.
-    bound: Option<f64>,
+    /// If any column is rounded, [how far](Rounding::bounds) each reported coefficient can be from the true one.
+    bounds: Option<Vec<f64>>,
 }
 
 const RESPONSE: Variable = Variable::Number(0);
@@ -127,12 +127,12 @@ impl Regression {
         let total = moments.get(RESPONSE, RESPONSE) - mean.sqr() / moments.trips();
 
         let rounding = Rounding::new(self, &moments, within.as_ref());
-        let mut solved = Solved { moments, within, columns, residual: RBig::ZERO, total, bound: None };
+        let mut solved = Solved { moments, within, columns, residual: RBig::ZERO, total, bounds: None };
         solved.fit(&vec![false; solved.columns.len()]);
         if rounding.may_hide_an_alias(&solved) {
             solved.fit(&rounding.aliased(&solved)?);
         }
-        solved.bound = (!rounding.is_none()).then(|| rounding.bound(&solved)).transpose()?;
+        solved.bounds = (!rounding.is_none()).then(|| rounding.bounds(&solved)).transpose()?;
         Ok(solved)
     }
 
@@ -142,7 +142,7 @@ impl Regression {
         let is_possible = if is_secret { self.between().is_some() } else { !self.absorbs_drivers };
         is_possible.then_some(()).ok_or(Refusal::ForeignOutputs)?;
         let solved = self.solve(&mut sums, is_secret)?;
-        let Solved { moments, columns, residual, total, bound, .. } = &solved;
+        let Solved { moments, columns, residual, total, bounds, .. } = &solved;
 
         let reported = || solved.estimated().filter(|(column, _)| column.name.is_some());
         let sandwich = (solved.freedom() > RBig::ZERO).then(|| self.sandwich(&solved)).flatten();
@@ -170,14 +170,15 @@ impl Regression {
         let scale =
             |of, scale: i128| RBig::from(scale) * RBig::from(self.rest_of(of).map_or(1, |_| 1 << LOG_REST_BITS));
         for ((column, estimate), variance) in reported().zip(variances) {
-            let name = column.name.clone().unwrap_or_default();
+            let (name, bound) =
+                (column.name.clone().unwrap_or_default(), bounds.as_ref().map(|all| all[fit.coef.len()]));
             let unit = scale(column.variable, column.scale) / scale(RESPONSE, self.scale);
             let value = Fraction(&estimate.coefficient * &unit);
             fit.coef.push((
                 name.clone(),
                 if bound.is_some() { Value::Float(Float(value)) } else { Value::Fraction(value) },
             ));
-            fit.coef_bound.extend(bound.map(|it| (name.clone(), it * estimate.unit_variance.sqrt() * float(&unit))));
+            fit.coef_bound.extend(bound.map(|it| (name.clone(), it * float(&unit))));
             fit.se.push((name, variance.map(|variance| variance.sqrt() * float(&unit))));
         }
         Ok(fit)

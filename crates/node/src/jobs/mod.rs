@@ -202,7 +202,7 @@ impl Jobs {
 
 /// Plays a role, but not before a time. A panic ends only the role, since the job would cause it again after any restart.
 async fn contained(job: JobId, from: Option<Instant>, role: impl Future<Output = ()>) {
-    if let Some(from) = from.filter(|from| *from > Instant::now()) {
+    if let Some(from) = from {
         tracing::warn!(%job, "the node has died in this job more than once, and stays out of it for a while");
         sleep_until(from).await;
     }

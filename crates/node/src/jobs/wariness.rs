@@ -14,7 +14,8 @@ use tokio::time::Instant;
 
 use crate::blocking;
 
-const FIRST_PAUSE: Duration = Duration::from_secs(30);
+/// Short, since a node may as well have been restarted by chance.
+const FIRST_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
 /// A job, and how many of its rounds are done.
@@ -74,6 +75,6 @@ mod tests {
             assert_eq!(wariness.stays_out(&(JobId(Digest([1; 32])), round)), None);
             wariness.note(vec![(job, round)]).await;
         }
-        assert_eq!(pauses, [0, 0, 30, 60, 0, 0, 30]);
+        assert_eq!(pauses, [0, 0, 2, 4, 0, 0, 2]);
     }
 }

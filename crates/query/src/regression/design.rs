@@ -69,6 +69,15 @@ impl Regression {
         constants.into_iter().chain(self.blocks.iter().flat_map(|block| block.columns(&is_present))).collect()
     }
 
+    /// The trips outside which a number is zero: those of its level, if its term has a factor.
+    pub(super) fn support(&self, number: usize) -> Variable {
+        let level = |block: &Block| {
+            let (factor, level) = (block.factor?, number.checked_sub(block.first_number?)?);
+            (level < self.factor(factor).levels.len()).then_some(Variable::Level(factor, level))
+        };
+        self.blocks.iter().find_map(level).unwrap_or(Variable::One)
+    }
+
     /// A name that two columns could have. An answer gives its coefficients by name.
     pub(crate) fn namesake(&self) -> Option<String> {
         let mut seen = BTreeSet::new();

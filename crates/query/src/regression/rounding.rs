@@ -13,7 +13,7 @@ use super::logarithms::Error;
 use super::moments::{Moments, Variable};
 use super::{RESPONSE, Solved, Within};
 use crate::expr::LOG_REST_BITS;
-use crate::least_squares::times;
+use crate::least_squares::{Estimate, times};
 use crate::{Refusal, Regression};
 
 /// Six digits.
@@ -42,9 +42,9 @@ impl Rounding {
         let (root, mut all) = (float(&moments.trips()).sqrt(), BTreeMap::<_, Lengths>::new());
         for &[number, _] in &regression.rests {
             let (of, error) = (Variable::Number(number), Error::of(&regression.shifts[number].of));
+            let by_trips = float(&moments.get(regression.support(number), Variable::One)).sqrt() * error.absolute;
             let by_length = error.relative * float(&moments.get(of, of)).sqrt();
-            all.entry(of).or_default().logarithms =
-                by_length.min(root * error.absolute * f64::from(1 << LOG_REST_BITS));
+            all.entry(of).or_default().logarithms = by_length.min(by_trips * f64::from(1 << LOG_REST_BITS));
         }
         for (&of, error) in within.iter().flat_map(|within| &within.errors) {
             all.entry(of).or_default().means = root * error;
@@ -109,14 +109,22 @@ impl Rounding {
         columns.iter().enumerate().map(is_aliased).collect()
     }
 
-    /// How far any coefficient can be from the true one, as a multiple of the root of its unit variance. It is refused unless
-    /// that leaves each six digits, and the length of the residuals, and so the errors and R², five.
-    pub fn bound(&self, solved: &Solved) -> Result<f64, Refusal> {
+    /// How far each reported coefficient can be from the true one. It is refused unless that leaves each six digits, and the
+    /// length of the residuals, and so the errors and R², five.
+    pub fn bounds(&self, solved: &Solved) -> Result<Vec<f64>, Refusal> {
         let weights = solved.estimated().map(|(column, estimate)| (column.variable, float(&estimate.coefficient)));
         let (error, strain) = (self.of(weights.chain([(RESPONSE, 1.0)])), self.strain(solved));
         let (residual, room) = (float(&solved.residual).sqrt(), (1.0 - strain.logarithms - strain.means).max(0.0));
-        let bound = (error.logarithms + strain.logarithms * residual + strain.means * error.means) / (room * room);
+        let growth = (1.0 + 1e-12) / (room * room);
+        let shared =
+            growth * (error.logarithms + strain.means * error.means) + (growth - 1.0) * strain.logarithms * residual;
+        let rounded = Vec::from_iter(solved.estimated().filter(|(column, _)| self.0.contains_key(&column.variable)));
+        let bound = |own: &Estimate| {
+            let covariances = rounded.iter().map(|(column, other)| (column.variable, own.unit_covariance(other)));
+            own.unit_variance.sqrt() * shared + self.of(covariances).logarithms * residual
+        };
 
+        let mut bounds = Vec::new();
         let (trips, spread) = (float(&solved.moments.trips()), float(&solved.total).sqrt());
         // A perfect fit has errors of zero, which would be no measure.
         let deviation = (residual / float(&solved.freedom()).max(1.0).sqrt()).max(spread / trips.sqrt() / 1000.0);
@@ -125,13 +133,13 @@ impl Rounding {
                 check_negligible(self.of([(column.variable, 1.0)].into_iter()).logarithms, column, solved)?;
                 continue;
             };
-            let size = float(&estimate.coefficient).abs() / estimate.unit_variance.sqrt();
-            let is_certain = bound <= CERTAIN * size.max(deviation * (trips / TRIPS).max(1.0).sqrt());
-            is_certain.then_some(()).ok_or_else(|| uncertain(column))?;
+            let error = deviation * (estimate.unit_variance * (trips / TRIPS).max(1.0)).sqrt();
+            let is_certain = |bound: &f64| *bound <= CERTAIN * float(&estimate.coefficient).abs().max(error);
+            bounds.push(Some(bound(estimate)).filter(is_certain).ok_or_else(|| uncertain(column))?);
         }
         let shift = error.logarithms + error.means.min(error.means * error.means / residual);
         let is_certain = shift <= 10.0 * CERTAIN * residual.max(spread / 10.0);
-        is_certain.then_some(bound).ok_or_else(|| Refusal::Uncertain("the residuals".to_owned()))
+        is_certain.then_some(bounds).ok_or_else(|| Refusal::Uncertain("the residuals".to_owned()))
     }
 }
 
