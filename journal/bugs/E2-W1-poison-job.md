@@ -11,4 +11,5 @@
 - **Test.** `web/test/poison.test.ts`, `network/poison.rs`, and the test in `jobs/wariness.rs`.
 - **Cost.** A small file is rewritten whenever a round begins or ends. A node that is restarted twice in one round for any reason sits that job out
   for a while. A job in which more than t members panic holds its place until it is cancelled or overdue.
+  A job cannot be cancelled for an hour once its home has begun to open a round, so one that strikes just then lasts that long.
 - **Second reader.** Found that a first pause of 30 s would soon hold a job up when nodes are killed again and again by chance. It is now 2 s.

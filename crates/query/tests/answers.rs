@@ -225,3 +225,16 @@ fn a_city_that_was_added_later_is_no_slip_in_a_question_about_an_earlier_version
         assert!(matches!(Plan::proofread(&latest, &question("protland")), Err(Refusal::UnknownLabel { .. })));
     }
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// K13.
+    #[test]
+    #[should_panic(expected = "DuckDB refuses these")]
+    fn what_duckdb_refuses_is_not_answered() {
+        let careless =
+            ["SELECT count(*) hour FROM trips", "SELECT count(*) FROM trips WHERE wait_s <> tip_cents = true"];
+        assert!(careless.iter().all(|query| sql(query).is_err()), "DuckDB refuses these");
+    }
+}

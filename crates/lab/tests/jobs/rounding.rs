@@ -166,3 +166,18 @@ fn robust_errors_say_that_they_are_rounded_and_leave_the_coefficients_exact() {
     assert_eq!([&classical["rounded"], &robust["rounded"]], [&json!([]), &json!(["residuals"])]);
     assert!(robust["coef"]["wait_s"].is_string() && robust["coef"] == classical["coef"]);
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// K14. Each driver has a level of their own, so every driver's scores add up to zero.
+    #[test]
+    #[should_panic(expected = "a robust error is only rounding")]
+    fn a_robust_error_is_certain_or_refused() {
+        let mut trips = usual_trips();
+        trips.retain(|(driver, _)| *driver < 3);
+        let found = fit(&pool(&oracle::schema(), &trips, 1), "tip_cents ~ city", StandardErrors::Cluster);
+        let is_right = |fit: &Fit| fit.se.iter().all(|(_, error)| error.is_none_or(|it| it == 0.0));
+        assert!(found.as_ref().map_or(true, is_right), "a robust error is only rounding: {found:?}");
+    }
+}

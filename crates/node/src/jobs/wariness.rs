@@ -77,4 +77,18 @@ mod tests {
         }
         assert_eq!(pauses, [0, 0, 2, 4, 0, 0, 2]);
     }
+
+    mod open_bugs {
+        use super::*;
+
+        /// E2. A node that is killed for its memory leaves no sign of that.
+        #[tokio::test]
+        #[should_panic(expected = "the job may end it again")]
+        async fn no_job_ends_a_node_twice() {
+            let (folder, stage) = (tempfile::tempdir().unwrap(), (JobId(Digest::default()), 0));
+            Wariness::recall(folder.path().join("jobs")).await.note(vec![stage]).await;
+            let restarted = Wariness::recall(folder.path().join("jobs")).await;
+            assert!(restarted.stays_out(&stage).is_some(), "the job may end it again");
+        }
+    }
 }
