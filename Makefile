@@ -47,7 +47,7 @@ package: pages
 check:
 	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web privacy prying)
 
-CHECKS := answers-4 answers-13 wide soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn cities withdrawals history \
+CHECKS := answers-4 answers-13 wide soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn cities withdrawals editions history \
 	new-disks old-disks liars-1 liars-2 liars-3 liars-epochs liars-crashes kings full-disks cuts-4 cuts-13
 answers-4 := answers --questions 600
 answers-13 := answers --questions 150 --committee 13
@@ -77,6 +77,7 @@ strand := soak --rounds 2 --nodes 19 --faults strand
 churn := soak --rounds 2 --epoch 20s --faults churn corrupt-wrong-opening
 cities := soak --rounds 3 --epoch 20s --spare-cities 4 --faults add-city
 withdrawals := soak --rounds 3 --epoch 20s --faults withdraw grow wipe
+editions := soak --editions --rounds 2 --epoch 20s --faults withdraw-and-resend kill-t kill-all grow wipe corrupt-wrong-product
 # Long enough that old questions are put away in volumes, which then have to outlive their keepers.
 history := soak --minutes 10 --rounds 1 --epoch 20s --pace 2 0.05 inf --faults replace leave wipe rot kill-all corrupt-wrong-product
 # These need root: to mount small disks, and to cut links with `nft` (from the package nftables).

@@ -6,9 +6,9 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from . import diagnosis, justice, publicity, questions
-from .clients import EXPLAIN, FINISH, REFUSE, WAIT, first_rows
-from .exclusions import Exclusions
+from . import diagnosis, editions, justice, publicity, questions
+from .clients import EXPLAIN, FINISH, REFUSE, WAIT, first_rows, is_for_too_few
+from .exclusions import Exclusions, job_ids
 from .reference import Reference, Wrong
 from .trips import Trip
 
@@ -63,6 +63,8 @@ class Audit:
         self.check_versions()
         for violation in self.exclusions.judge(self.receipts):
             self.violate(*violation)
+        for violation in editions.judge(self.entries, self.receipts, self.exclusions, self.report.counts):
+            self.violate(*violation)
         self.check_answers()
         self.check_observations()
         self.report.violations.sort(key=lambda violation: violation.at)
@@ -114,7 +116,7 @@ class Audit:
             lines = [line for _, line in run["lines"]]
             story = f"a {run['kind']} begun at {run['began']:.1f} s ended with {run['exit']}: {run['stderr'].strip()}"
             # Whether a refusal for want of drivers is right is for `check_answers` to say.
-            ended = run["exit"] == 0 or any("too few drivers" in line.get("reason", "") for line in lines)
+            ended = run["exit"] == 0 or any(is_for_too_few(line.get("reason", "")) for line in lines)
             if run["killed"] and run["exit"] == -9:
                 self.report.counts["clients killed"] += 1
             elif run["exit"] not in (0, 3, 4) or any("garbled" in line for line in lines):
@@ -148,8 +150,12 @@ class Audit:
                 self.violate("versions", admitted, f"a job that asked for {job['version']} named {versions}")
             if job["version"] is not None:
                 continue
+            # Whatever the log had while the job was seen to wait also came before its admission.
+            [name] = job_ids(job)
+            waited = max((it["jobs"].get(name, 0) for it in self.entries["unadmitted"]), default=0)
+            self.report.counts["jobs seen before their admission"] += waited > 0
             for receipt in self.receipts:
-                if receipt.seen < job["began"] and receipt.position > version:
+                if (receipt.seen < job["began"] or receipt.position <= waited) and receipt.position > version:
                     self.violate("versions", admitted, f"version {version} lacks {receipt.position}, which came before")
                     break
                 if receipt.first_sent > admitted and receipt.position <= version:
@@ -165,14 +171,15 @@ class Audit:
                 continue
             question = questions.decode(job["question"])
             version = events.get("admitted", outcome).get("version", job["version"])
-            if "refused" in events and "too few drivers" not in outcome["reason"]:
+            if "refused" in events and not is_for_too_few(outcome["reason"]):
                 continue  # Whether it might be refused is for `check_commands` to say.
             try:
                 if version is None:
                     raise Wrong(f"it was not admitted: {outcome}")
-                reference.leave_out(excluded := self.exclusions.ranges(job))
+                since = events.get("admitted", outcome).get("since")
+                reference.leave_out(excluded := self.exclusions.ranges(job), since, self.exclusions.withdrawers(job))
                 counts["jobs that exclude some trips"] += bool(excluded)
-                counts.update(reference.check(question, version, outcome))
+                counts.update(reference.check(question, version, outcome, job.get("approved")))
                 counts["jobs checked"] += 1
                 if question == questions.CENSUS and job["version"] is None:
                     self.all_there = max(self.all_there, job["began"])

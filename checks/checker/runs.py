@@ -1,4 +1,4 @@
-"""The two runs that make a record: questions on a calm network, and the soak."""
+"""The runs that make a record: questions on a calm network, the soak, and a soak under the default rules."""
 
 import itertools
 import math
@@ -86,6 +86,34 @@ def soak(binary, folder, settings, seed, rounds, menu, minutes=0, pace=Pace()):
         settle(stage)
 
 
+def editions(binary, folder, settings, seed, rounds, menu):
+    """A soak with reviewers and editions. Every census needs approval and new drivers, so those keep coming to the end."""
+    with staged(binary, folder, settings, seed) as stage:
+        clients = stage.clients
+
+        def trickle(rng, **how):
+            drivers = [f"{leaks.DRIVER}-regular-{at}" for at in rng.sample(range(60), rng.choice([3, 12, 36]))]
+            clients.load([trips.Contribution(driver, trips.some_trips(rng, rng.choice([2, 40]))) for driver in drivers], **how)
+
+        def analyse(rng, **how):
+            version = rng.choice(clients.answered)[1] if clients.answered and rng.random() < 0.25 else None
+            clients.ask(rng.choice(questions.STANDARD), version, **how)
+
+        with repeating([(trickle, 3), (lambda rng, **_: clients.look_at_jobs(), 1)], f"{seed} drivers"):
+            stage.demand_progress()
+            with repeating([(analyse, 2)] * 2, seed):
+                for name in (name for _ in range(rounds) for name in stage.rng.sample(menu, len(menu))):
+                    strike(stage, name, go_on=False)
+            if settings.epoch:
+                stage.demand_handoffs()
+            stage.demand_progress()
+            for question in questions.STANDARD:
+                clients.load(stage.contributions(36, most_trips=80))
+                clients.ask(question)
+        if not clients.resolve():
+            raise Stuck
+
+
 def strike(stage, name, go_on):
     try:
         stage.linger(3)
@@ -109,13 +137,19 @@ def settle(stage):
     stage.demand_holders()
 
 
-@contextmanager
 def crowd(stage, seed, pace):
     """Two devices that contribute for the same drivers, and two analysts, until the block ends."""
-    stop, sent = threading.Event(), []
+    sent = []
     homes = [stage.network.home, stage.network.device("second-device")]
     turns = [(Device(stage, home, sent).turn, pace.drivers) for home in homes]
     turns += [(Analyst(stage, pace).turn, pace.analysts)] * 2
+    return repeating(turns, seed)
+
+
+@contextmanager
+def repeating(turns, seed):
+    """Takes each of some turns again and again, with rests of up to so long, until the block ends."""
+    stop = threading.Event()
 
     def repeat(turn, pause, rng):
         while not stop.wait(rng.uniform(0, pause)):

@@ -6,7 +6,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import campaign
+from . import campaign, differences, remains
 
 parser = argparse.ArgumentParser(prog="prying", description=__doc__)
 parser.add_argument("--binary", type=Path, required=True, help="the ledgerline program")
@@ -21,38 +21,42 @@ def show(name, finding):
     return finding.is_recovered
 
 
-def attack(analyst):
-    findings = campaign.against_the_rules(analyst, options.seed, options.waves)
-    return [show(name, finding) for name, finding in findings]
-
-
-def what_remains(analyst):
-    """These holes are open, and are measured so that the documents stay true. They do not fail the check."""
-    show("an odd bonus", campaign.an_odd_bonus(analyst))
-    version = campaign.add_ballast(analyst)
-    print(f"  rates left for a trip that is alone: {campaign.hourly_pay_alone(analyst, version)}", flush=True)
-    by_day, by_version = campaign.hourly_pay_in_company(analyst, version)
-    print(f"  for one that is not: {by_day}, and with two versions {by_version}", flush=True)
-    for period in ["month", "day"]:
-        show(f"a driver with one trip a {period}", campaign.one_trip_a(period, analyst, version))
-    return True
-
-
-PARTS = {
-    "no-rules": (campaign.NO_RULES, lambda analyst: all(attack(analyst))),
-    "default-rules": (campaign.DEFAULT_RULES, lambda analyst: not any(attack(analyst))),
-    "what-remains": (campaign.DEFAULT_RULES, what_remains),
-}
-
-
-def run(part):
-    print(part, flush=True)
-    rules, check = PARTS[part]
+def on_the_target(rules):
     with tempfile.TemporaryDirectory(prefix="ledgerline-prying-") as folder:
         with campaign.analyst_on(options.binary, Path(folder), rules, options.seed) as analyst:
-            held = check(analyst)
-            print(f"  {'' if held else 'FAILED; '}questions: {dict(analyst.counts)}")
-            return held
+            found = [show(*finding) for finding in campaign.against_the_rules(analyst, options.seed, options.waves)]
+            print(f"  questions: {dict(analyst.counts)}")
+            return found
 
 
-sys.exit(0 if all([run(part) for part in PARTS if options.only in [None, part]]) else 1)
+def each_on_its_own(attacks, rules):
+    def mount(attack):
+        with tempfile.TemporaryDirectory(prefix="ledgerline-prying-") as folder:
+            return show(attack.__name__, campaign.on_its_own(attack, options.binary, Path(folder), rules))
+
+    return [mount(attack) for attack in attacks]
+
+
+def no_rules():
+    return all(on_the_target(campaign.NO_RULES) + each_on_its_own(differences.ATTACKS, campaign.NO_RULES))
+
+
+def default_rules():
+    attacks = differences.ATTACKS + differences.OF_VERDICTS
+    return not any(on_the_target(campaign.DEFAULT_RULES) + each_on_its_own(attacks, campaign.DEFAULT_RULES))
+
+
+def what_remains():
+    """These holes are open, and are measured so that the documents stay true. They do not fail the check."""
+    return bool(each_on_its_own(remains.ATTACKS, campaign.DEFAULT_RULES))
+
+
+def run(name, part):
+    print(name, flush=True)
+    if not (held := part()):
+        print("  FAILED")
+    return held
+
+
+PARTS = {"no-rules": no_rules, "default-rules": default_rules, "what-remains": what_remains}
+sys.exit(0 if all([run(*part) for part in PARTS.items() if options.only in [None, part[0]]]) else 1)

@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::beacon::Beacons;
 use crate::chain::{Finalization, Link, Marshal, Rules};
+use crate::clocks::Clocks;
 use crate::config::Seats;
 use crate::endorse::Endorser;
 use crate::feed::{Feed, Settler};
@@ -121,11 +122,19 @@ impl Engine {
         };
         tasks.push(spawn(&context, "feed", feed.run(from_height, out).map(drop)));
 
-        let patience = config.patience;
-        let floor =
-            Rejoin { seats, scheme: &scheme, inquirer, marshal: marshal.clone(), epoch: epoch.0, journal, patience }
-                .floor()
-                .await;
+        let (patience, outside) = (config.patience, config.outside.clone());
+        let floor = Rejoin {
+            seats,
+            scheme: &scheme,
+            inquirer,
+            marshal: marshal.clone(),
+            epoch: epoch.0,
+            journal,
+            outside,
+            patience,
+        }
+        .floor()
+        .await;
         if journal == Journal::Lost {
             // Not before now: a share on disk says that the journal beside it was kept.
             keys.save(&config.folder)?;
@@ -150,6 +159,7 @@ impl Engine {
             settled: ballot.settled,
             closing: self.closing.clone(),
             conduct: self.config.conduct.clone(),
+            clocks: Clocks::new(self.seats.all().len()).into(),
             heartbeat,
             spacing,
         };

@@ -42,7 +42,7 @@ mod unit;
 
 pub use answer::{Answer, Fit, Float, Fraction, Outputs, Rounded, Rows, Type, Value};
 pub use bounds::{Bounds, MAX_DRIVER_ROWS};
-pub use disclosure::{Class, Products, Review, Sums};
+pub use disclosure::{Class, Review, Sums};
 pub use encoding::{Encoding, Form, PRESENT, padded_rows};
 pub use expr::{Expr, LOG_FRACTION_BITS, LOG_REST_BITS, Op};
 pub use filter::{Filter, Ranges, Scale};

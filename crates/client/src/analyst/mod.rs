@@ -4,6 +4,7 @@ mod backwards;
 mod excluded;
 mod exhibit;
 mod headway;
+mod held;
 mod holdup;
 mod listing;
 mod review;
@@ -22,9 +23,10 @@ use ledgerline_sharing::{Digest, Prg, Seed};
 pub use self::excluded::excluded;
 pub use self::exhibit::{BadExhibit, Exhibit, Shown};
 pub use self::headway::{Backlog, Headway};
+pub use self::held::{held_because, offered_version};
 pub use self::holdup::Holdup;
 pub use self::listing::{Listed, Listing, Standing};
-pub use self::review::{Brief, Precedents, Similar, explanation, held_because};
+pub use self::review::{Brief, Precedents, Similar, explanation};
 use crate::{Client, blocking, now_ms};
 
 /// What reading a row and tallying it weighs, in products.
@@ -47,6 +49,9 @@ pub enum Refused {
     /// Its analyst gave it up.
     #[error("its analyst cancelled it")]
     Cancelled,
+    /// A decree dropped the block that admitted it.
+    #[error("the member groups have restarted the log from before its admission; ask again")]
+    Dropped,
     /// The log ended it.
     #[error(transparent)]
     Aborted(Abort),
@@ -146,9 +151,15 @@ impl Client {
         report: impl FnMut(Headway),
     ) -> Result<Answer, Refused> {
         let version = self.admission(job).await?;
+        let era = self.replica().current().state.era();
+        let is_dropped = |now: &Arc<Snapshot>| {
+            now.state.council().restarts().iter().any(|it| it.era > era && it.position < version).then_some(())
+        };
         let (format, question) = (self.replica().format(Some(version)), question.clone());
         let plan = blocking(move || Plan::new(format.schema(), &question)).await?;
         let answer = tokio::select! {
+            biased;
+            () = self.replica().until(is_dropped) => return Err(Refused::Dropped),
             logged = self.logged_answer(job) => logged?,
             never = self.watch(job, report) => match never {},
         };
