@@ -5,6 +5,7 @@
 | charter | the network's settings, and the seed |
 | load, job | what was sent, each line that came back with its time, the exit code, and what was `expected` of it |
 | fault, strike | a fault's name, and then each thing that it did to some nodes |
+| unadmitted | the jobs that a listing showed as held or waiting, each with the position of the log at which it was |
 | city | one that was added, between two positions of the log |
 | exclusion | a driver who withdrew or was revoked, between two positions of the log, and the tenures until then |
 | standstill | a time in which no contribution could reach 2t+1 members and the log |

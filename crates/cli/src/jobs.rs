@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use clap::Args;
 use ledgerline_client::{Listed, Listing, Standing};
-use ledgerline_ledger::{Answer, Hold, JobId, Position, Rejection, Stage};
+use ledgerline_ledger::{Answer, JobId, Position, Rejection, Stage};
 use ledgerline_query::Question;
 use serde_json::json;
 
@@ -53,7 +53,7 @@ impl List {
             current
         };
         let walked = options.within(PATIENCE, AWAITED, walk).await;
-        listing.jobs.iter().for_each(|job| show(job, output));
+        listing.jobs.iter().for_each(|job| show(job, listing.as_of, output));
         let current = walked.map_err(|failure| match listing.volume {
             Some(volume) => {
                 anyhow::Error::from(failure).context(format!("the list stops at volume {volume} of the public history"))
@@ -94,7 +94,8 @@ impl Cancel {
     }
 }
 
-fn show(job: &Listed, output: Output) {
+/// The job stood so at position `as_of` of the log.
+fn show(job: &Listed, as_of: Position, output: Output) {
     let (state, version, reason) = describe(&job.standing);
     let asked = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(job.asked_ms));
     output.record(&json!({
@@ -103,6 +104,7 @@ fn show(job: &Listed, output: Output) {
         "question": job.question,
         "asked": asked.to_string(),
         "state": state,
+        "as_of": as_of.0,
         "version": version.map(|version| version.0),
         "reason": reason,
     }));
@@ -127,9 +129,8 @@ pub(crate) fn words(question: &Question) -> String {
 
 fn describe(standing: &Standing) -> (&'static str, Option<Position>, Option<String>) {
     match standing {
-        Standing::Open(Stage::Held(Hold::NewTrips)) => ("held", None, Some("it waits for new trips".into())),
-        Standing::Open(Stage::Held(Hold::Review)) => ("held", None, Some("it waits for review".into())),
-        Standing::Open(Stage::Waiting) => ("waiting", None, None),
+        Standing::Open(Stage::Held) => ("held", None, Some("it waits for review".into())),
+        Standing::Open(Stage::Waiting) => ("waiting", None, Some("it waits for new trips, or for an edition".into())),
         Standing::Open(Stage::Queued(version)) => ("queued", Some(version.position), None),
         Standing::Open(Stage::Running { version, .. }) => ("running", Some(version.position), None),
         Standing::Answered { version, answer: Answer::Published(_), .. } => ("done", Some(*version), None),

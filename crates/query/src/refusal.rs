@@ -63,6 +63,16 @@ pub enum Refusal {
     Namesakes(String),
     #[error("{0}")]
     TooFewDrivers(Thin),
+    #[error(
+        "rounding leaves {0} uncertain within six digits; clip a variable that could be very large with least(), or \
+         leave out a term that is nearly a combination of others"
+    )]
+    Uncertain(String),
+    #[error(
+        "some platforms and services have too few new trips or new drivers in this edition, or too few with each column \
+         that is read; ask again of a later edition, or leave them out with WHERE {0}"
+    )]
+    TooFewNewTrips(String),
     #[error("the outputs are not those of this question")]
     ForeignOutputs,
 }

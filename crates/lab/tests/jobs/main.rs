@@ -1,6 +1,7 @@
 //! Jobs on shares, through real workers, against the same questions answered in the clear.
 
 mod disclosure;
+mod editions;
 mod effects;
 mod estimates;
 mod gains;
@@ -9,6 +10,7 @@ mod nulls;
 mod oracle;
 mod queries;
 mod regressions;
+mod rounding;
 mod secrecy;
 mod statistics;
 
