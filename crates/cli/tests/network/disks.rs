@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use ledgerline_cli::local::folders;
 use ledgerline_client::files;
 use ledgerline_ledger::{CertifiedSnapshot, Snapshot};
-use ledgerline_node::Folder;
 use serde_json::Value;
 
 use crate::books::{Books, holders};
@@ -210,15 +209,14 @@ fn councillors_make_the_records_again_from_their_own_blocks_though_a_relay_offer
     eventually("the relay has a snapshot that is past the batch", || snapshot_position(&network, 4) >= position);
     network.kill(&[0, 1, 2, 3]);
     (0..4).for_each(|index| fs::remove_dir_all(network.data(index).join("log")).unwrap());
-    // Their seats cannot start while these ports are taken, so the relays are first.
-    let take = |folder: &Folder| TcpListener::bind(folder.config().unwrap().council_address().unwrap()).unwrap();
-    let ports = Vec::from_iter(folders(network.dir()).unwrap()[..4].iter().map(take));
-    std::thread::scope(|scope| {
-        scope.spawn(|| network.restart());
-        let has_failed =
-            |index| fs::read_to_string(network.log(index)).unwrap().matches("council has failed").count() > 1;
-        eventually("each has tried its seat twice", || (0..4).all(has_failed));
-        drop(ports);
-    });
+    // Each is first offered the snapshot while it is alone, and its seat cannot start.
+    for (index, folder) in folders(network.dir()).unwrap().into_iter().enumerate().take(4) {
+        let _taken = TcpListener::bind(folder.config().unwrap().council_address().unwrap()).unwrap();
+        network.local("start", &index.to_string()).ok();
+        let has_declined = || fs::read_to_string(network.log(index)).unwrap().contains("takes no snapshot yet");
+        eventually("it has been offered one", || has_declined() || snapshot_position(&network, index).is_some());
+        network.kill(&[index]);
+    }
+    network.restart();
     books.check(&network);
 }

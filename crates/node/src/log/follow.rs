@@ -51,6 +51,9 @@ pub async fn follow(node: &Arc<Node>) -> Infallible {
     let replay = Replay::of(node);
     let take = |update| {
         let (node, is_barred) = (node.clone(), replay.as_ref().is_some_and(|replay| replay.bars(&update)));
+        if is_barred {
+            tracing::info!("this node takes no snapshot yet, since its seat may have the blocks before it");
+        }
         blocking(move || if is_barred { Ok(()) } else { node.log.take(node.replica(), update) })
     };
     let mut pulse = node.chamber.pulse.subscribe();
