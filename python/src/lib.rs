@@ -76,8 +76,7 @@ impl Session {
         let (job, client, (tell, headway)) = (parse(job)?, &self.client, watch::channel((0.0, None)));
         let (tell_hold, holds) = mpsc::channel();
         let answering = async {
-            let question: Question =
-                client.question(job).await.ok_or_else(|| bad_input("no recent job has this name"))?;
+            let question: Question = client.question(job).await.ok_or_else(|| bad_input("no job has this name"))?;
             let version = client.admission(job).await.map_err(refused)?;
             let note = |headway| {
                 if let Headway::Running { done, left } = headway {

@@ -122,7 +122,7 @@ impl Rejoin {
         let (client, output) = (home.client(&anonymous()), options.output());
         let work = async {
             client.ready().await;
-            let unknown = || Failure::BadInput(format!("{} is neither open nor among the recent jobs", self.job));
+            let unknown = || Failure::BadInput(format!("the log has no job {}", self.job));
             let question = client.question(self.job).await.ok_or_else(unknown)?;
             follow(&client, self.job, Some(&question), output).await.map_err(|why| refuse(why, output))
         };

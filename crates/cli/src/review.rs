@@ -5,11 +5,10 @@ use std::time::Duration;
 use clap::Args;
 use ledgerline_client::{Brief, Client};
 use ledgerline_committee::SigningKey;
-use ledgerline_ledger::{Approval, Declaration, Entry, Hold, JobId, Jobs, Signed, Stage};
+use ledgerline_ledger::{Approval, Declaration, Entry, Hold, JobId, Signed, Stage};
 use ledgerline_query::Plan;
 use ledgerline_sharing::Digest;
 use serde_json::json;
-use tokio::time::timeout;
 
 use crate::analysis::parse_job;
 use crate::group::post;
@@ -19,7 +18,6 @@ use crate::output::plain;
 use crate::{Failure, Options, Output};
 
 const PATIENCE: Duration = Duration::from_secs(300);
-const HEARING: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct Show {
@@ -37,10 +35,7 @@ impl Show {
         let (home, output) = (options.home()?, options.output());
         let client = home.client(&anonymous());
         let reading = async {
-            if let Some(job) = self.job {
-                hear_of(&client, job).await;
-            }
-            let current = client.ready().await;
+            let current = client.catch_up().await;
             let waiting = current.state.jobs().open().iter().filter(|job| job.stage == Stage::Held(Hold::Review));
             let jobs = self.job.map_or_else(|| waiting.map(|job| job.id).collect(), |job| vec![job]);
             client.briefs(&jobs, self.search).await
@@ -92,13 +87,6 @@ fn show(brief: &Brief, output: Output) {
     output.say(format!("To add yours: ledgerline group --key FILE approve {job}\n"));
 }
 
-/// Whether the log has a job among its open and recent ones. It may have been asked a moment ago.
-async fn hear_of(client: &Client, job: JobId) -> bool {
-    client.ready().await;
-    let has_it = |jobs: &Jobs| jobs.get(&job).is_some() || jobs.finished(&job).is_some();
-    timeout(HEARING, client.replica().until(|current| has_it(current.state.jobs()).then_some(()))).await.is_ok()
-}
-
 fn not_held(job: JobId) -> Failure {
     Failure::BadInput(format!("{job} is not a held job; `ledgerline review` lists those"))
 }
@@ -110,7 +98,7 @@ pub(crate) async fn approve(
     template: bool,
     output: Output,
 ) -> Result<String, Failure> {
-    let is_known = hear_of(client, job).await;
+    let is_known = client.hear_of(job).await;
     if !is_known && !template {
         return Err(not_held(job));
     }
@@ -129,7 +117,7 @@ pub(crate) async fn approve(
 }
 
 pub(crate) async fn retract(client: &Client, group: &SigningKey, job: JobId) -> Result<String, Failure> {
-    client.ready().await;
+    client.hear_of(job).await;
     let retraction = Approval::Retraction(template_of(client, job).await?);
     post(client, &Entry::Approval(Signed::new(client.network(), group, retraction))).await?;
     Ok("This group no longer approves that template. Jobs that it has let through go on.".into())

@@ -1,7 +1,7 @@
 //! The light client.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ledgerline_committee::SigningKey;
@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use crate::files::{self, FileError};
 use crate::wire::{self, Update};
-use crate::{BadUpdate, Follower, Replica, age, is_fresh};
+use crate::{BadUpdate, Follower, Listed, Replica, age, is_fresh};
 
 /// How long a client looks for a fresh state before it settles for one that is merely younger than an epoch.
 const SEARCH: Duration = Duration::from_secs(3);
@@ -24,6 +24,8 @@ const SEARCH: Duration = Duration::from_secs(3);
 pub struct Client {
     follower: Arc<Follower>,
     _following: Arc<JoinSet<()>>,
+    /// The last job that had to be looked for in the history.
+    pub(crate) old_job: Arc<Mutex<Option<Listed>>>,
 }
 
 impl Client {
@@ -38,7 +40,7 @@ impl Client {
         let follower = Arc::new(Follower::new(replica, Endpoint::client(key), hints));
         let mut following = JoinSet::new();
         following.spawn(follow(follower.clone()));
-        Self { follower, _following: Arc::new(following) }
+        Self { follower, _following: Arc::new(following), old_job: Arc::default() }
     }
 
     /// Waits for a node to answer, and for a state that is at most an epoch old by this machine's clock.
@@ -73,9 +75,22 @@ impl Client {
         &self.follower
     }
 
+    /// Waits for a state that has all that was final when this was called. Whatever says "there is none", or "it is done
+    /// already", must come from one: a state that is merely [ready](Self::ready) can be hours old.
+    pub async fn catch_up(&self) -> Arc<Snapshot> {
+        self.follower.catch_up().await
+    }
+
     /// Puts an entry in the log, and says what became of it. See [`Follower::settle`].
     pub async fn submit(&self, entry: &Entry) -> Result<Accepted, Rejection> {
-        self.follower.settle(entry, |again| self.follower.post(entry, again)).await
+        let settle = || self.follower.settle(entry, |again| self.follower.post(entry, again));
+        match settle().await {
+            Err(rejection) if !matches!(rejection, Rejection::Repeated | Rejection::TooLarge) => {
+                self.catch_up().await;
+                settle().await
+            }
+            outcome => outcome,
+        }
     }
 
     /// One record of a history, proved against the state: a receipt, a question or an answer.

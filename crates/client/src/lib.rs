@@ -23,7 +23,7 @@ pub use analyst::{
 };
 pub use client::Client;
 pub use clock::{age, is_fresh, now_ms};
-pub use follower::Follower;
+pub use follower::{Follower, Gatherer};
 pub use replica::{Applied, BadUpdate, Replica, Step, Verified};
 pub use survey::{Survey, survey};
 

@@ -65,11 +65,13 @@ pub struct Step {
     pub applied: Vec<Applied>,
     /// The block's endorsements, unchecked.
     pub endorsements: Vec<Endorsed>,
+    /// What the block has gathered into [`ledgerline_ledger::State::marked`].
+    pub marks: Vec<Digest>,
 }
 
 impl From<Snapshot> for Step {
     fn from(snapshot: Snapshot) -> Self {
-        Self { reached: Arc::new(snapshot), applied: Vec::new(), endorsements: Vec::new() }
+        Self { reached: Arc::new(snapshot), applied: Vec::new(), endorsements: Vec::new(), marks: Vec::new() }
     }
 }
 
@@ -188,7 +190,7 @@ impl Replica {
     pub fn step(&self, block: &Block) -> Step {
         let moment = Moment { round: block.header.round, time_ms: block.header.time_ms };
         let (mut state, beacon) = (self.current().state.clone(), CouncilBeacon(self.council_key()));
-        let (mut applied, mut endorsements) = (Vec::new(), Vec::new());
+        let (mut applied, mut endorsements, mut marks) = (Vec::new(), Vec::new(), Vec::new());
         for item in block.entries.iter().filter_map(|bytes| borsh::from_slice(bytes).ok()) {
             match item {
                 Item::Entry(entry) => {
@@ -196,14 +198,16 @@ impl Replica {
                     applied.push(Applied { entry: Applied::name(&entry), outcome });
                 }
                 Item::Endorsement(endorsement) => endorsements.push(endorsement),
+                Item::Mark(mark) => marks.push(mark),
             }
         }
+        state.mark(moment, &mut marks);
         let Header { height, time_ms, stage, .. } = block.header;
         let last = (stage == Stage::Last).then(|| LastBlock { height, time_ms, digest: block.header.digest() });
         state.led_by(&self.network, leader(moment.round, state.council().members(&self.network)), moment);
         state.end_block(&self.network, moment, last);
         let reached = Arc::new(Snapshot { tip: Tip { height, moment }, state });
-        Step { reached, applied, endorsements }
+        Step { reached, applied, endorsements, marks }
     }
 
     /// Makes a step known. Subscribers have it before the state moves, so whoever finds an entry repeated in the state

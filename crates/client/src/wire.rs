@@ -9,7 +9,7 @@ use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Pouch};
 use ledgerline_committee::{Signature, Verdict};
 use ledgerline_council::{CertifiedBlock, Letter};
-use ledgerline_ledger::{CertifiedSnapshot, Entry, History, Item, PartitionId, Position, Proved, Tip};
+use ledgerline_ledger::{CertifiedSnapshot, Entry, History, Item, PartitionId, Position, Proved, Tip, Trail};
 use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
@@ -81,6 +81,7 @@ calls! {
     Follow => Update,
     Records => Vec<Proved>,
     Probe => Health,
+    Mark => Option<Trail>,
     Watch => News,
     Judge => Option<Signature>,
     Bequeath => Option<Vec<u8>>,
@@ -135,6 +136,10 @@ pub struct Records {
     /// The history's length in the caller's state, against which they are to be proved.
     pub of: u64,
 }
+
+/// Asks a member of the council to put a mark in the log. It answers with a trail to the item that it has offered.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Mark(pub Digest);
 
 /// Asks a juror to check evidence that is too long for the log, and to sign its [`ledgerline_ledger::Finding`].
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -39,6 +39,7 @@ pub async fn serve(listener: TcpListener, host: Arc<dyn Host>) -> Infallible {
     let routes = Router::new()
         .route("/v1/openapi.json", get(description))
         .route("/v1/bulletin", get(status::bulletin))
+        .route("/v1/marks", post(status::bulletin_after))
         .route("/v1/health", get(status::health))
         .route("/v1/members/{member}/offer", post(relay::offer))
         .route("/v1/members/{member}/inquire", post(relay::inquire))

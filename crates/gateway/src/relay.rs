@@ -62,13 +62,16 @@ fn describe(fate: Fate) -> Json<Value> {
 #[derive(Deserialize)]
 struct Summons {
     members: BTreeSet<String>,
+    /// Whether 2t+1 must sign.
+    #[serde(default)]
+    quorum: bool,
     #[serde(flatten)]
     testify: Testify,
 }
 
-/// Asks all the members at once, and answers with the first account that t+1 of them sign.
+/// Asks all the members at once, and answers with the first account that enough of them sign.
 pub async fn testimony(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Json<Value>, Problem> {
-    let (Summons { members, testify }, gateway) = (parse(&body)?, &gateway);
+    let (Summons { members, quorum, testify }, gateway) = (parse(&body)?, &gateway);
     let network = gateway.host.follower().replica().network();
     let size = network.parameters().committee_size as usize;
     if members.len() != size {
@@ -83,7 +86,7 @@ pub async fn testimony(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Json
         if member.signed(&testimony.account.digest(network), &testimony.signature) {
             let signatures = accounts.entry(testimony.account.clone()).or_default();
             signatures.insert(member.to_string(), hex::encode(testimony.signature.0));
-            if signatures.len() > size / 3 {
+            if signatures.len() > size / 3 * (1 + usize::from(quorum)) {
                 return Ok(Json(json!({"account": testimony.account, "signatures": signatures})));
             }
         }

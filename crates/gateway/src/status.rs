@@ -6,12 +6,14 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::State;
+use borsh::BorshDeserialize;
 use futures::future::join_all;
 use ledgerline_client::wire::{self, Inventory, Probe};
 use ledgerline_client::{age, lock};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{CertifiedBulletin, Partition};
+use ledgerline_ledger::{CertifiedBulletin, Partition, Trail};
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::Gateway;
 use crate::http::Problem;
@@ -19,6 +21,8 @@ use crate::http::Problem;
 /// How long a node has to answer a probe, and how long the answers are then served.
 const PATIENCE: Duration = Duration::from_secs(2);
 const SERVED: Duration = Duration::from_secs(10);
+/// A snapshot is certified just after the step that endorses it, so that is looked for between steps too.
+const LOOK: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Remembered {
@@ -33,6 +37,41 @@ pub async fn bulletin(gateway: State<Arc<Gateway>>) -> Result<Bytes, Problem> {
         *known = CertifiedBulletin::of(&latest).map(|bulletin| (latest.height, wire::encode(&bulletin)));
     }
     known.clone().map(|(_, bytes)| bytes).ok_or_else(|| Problem::unavailable("no checkpoint has been endorsed yet"))
+}
+
+/// A trail from the caller's mark to a bulletin, and then that bulletin. It waits for the next checkpoint.
+pub async fn bulletin_after(gateway: State<Arc<Gateway>>, body: Bytes) -> Result<Vec<u8>, Problem> {
+    let (mark, follower) = (borsh::from_slice(&body).map_err(Problem::malformed)?, gateway.host.follower());
+    let mut steps = follower.replica().subscribe();
+    let (trail, step) = follower.mark(mark).await;
+    // From each height on, how the trail goes on.
+    let (mut end, mut height, mut legs) = (trail.follow(mark), step.reached.tip.height, Vec::new());
+    let mut next = Some(step);
+    loop {
+        if let Some(step) = next.filter(|step| !step.marks.is_empty()) {
+            let place = step.marks.iter().position(|&it| it == end).ok_or_else(missed)?;
+            legs.push((height, Trail::gather(&step.marks).1.swap_remove(place)));
+            end = step.reached.state.marked();
+        }
+        if gateway.host.certified().is_some_and(|it| (legs[0].0..=height).contains(&it.height)) {
+            let certified = bulletin(gateway.clone()).await?;
+            let made_at = u64::deserialize(&mut &certified[..]).map_err(Problem::unavailable)?;
+            if (legs[0].0..=height).contains(&made_at) {
+                let trail = legs.iter().filter(|leg| leg.0 <= made_at).fold(trail, |trail, leg| trail.then(&leg.1));
+                return Ok([wire::encode(&trail), certified].concat());
+            }
+        }
+        next = timeout(LOOK, steps.recv()).await.ok().and_then(Result::ok).filter(|it| it.reached.tip.height > height);
+        match next.as_ref().map(|step| step.reached.tip.height) {
+            Some(reached) if reached == height + 1 => height = reached,
+            Some(_) => return Err(missed()),
+            None => {}
+        }
+    }
+}
+
+fn missed() -> Problem {
+    Problem::unavailable("this gateway has missed some blocks")
 }
 
 /// Each node's own word on how it is doing, or null if it gave none, and one member's word on each partition's stock.

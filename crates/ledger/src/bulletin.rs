@@ -19,6 +19,8 @@ pub struct Bulletin {
     pub nodes: u32,
     pub absent: u32,
     pub open_jobs: u32,
+    /// See [`crate::State::marked`].
+    pub marked: Digest,
     pub partitions: Vec<Sitting>,
     /// Each node that has been named, with its offence and the verdict's position.
     pub verdicts: Vec<(PublicKey, String, u64)>,
@@ -52,6 +54,7 @@ impl Bulletin {
             nodes: roster.nodes().len() as u32,
             absent: roster.nodes().filter(|node| roster.is_absent(&node.id)).count() as u32,
             open_jobs: state.jobs().open().len() as u32,
+            marked: state.marked(),
             partitions: state.partitions().map(|partition| Sitting::of(partition, roster)).collect(),
             verdicts: state.verdicts().iter().map(|it| (it.node, it.offence.to_string(), it.position.0)).collect(),
             cities: state.cities().added(state.position()).collect(),

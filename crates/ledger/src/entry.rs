@@ -3,6 +3,7 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_sharing::Digest;
 
 use crate::{
     Abort, Accusation, Alarm, Approval, Attested, Batch, Cancellation, Chime, Contact, Endorsed, Exclusion, Handover,
@@ -38,6 +39,8 @@ pub enum Item {
     /// The council's word on what the state was. The log only carries it: if it changed the state, each snapshot
     /// would call for another.
     Endorsement(Endorsed),
+    /// The root of some [marks](crate::Trail). It takes no position.
+    Mark(Digest),
 }
 
 impl Item {
@@ -45,7 +48,11 @@ impl Item {
     pub fn weight(&self) -> usize {
         /// A pairing, or evidence. No committee is larger, and a longer list of signatures fails before it is checked.
         const HEAVY: usize = 64;
-        let Self::Entry(entry) = self else { return HEAVY };
+        let entry = match self {
+            Self::Entry(entry) => entry,
+            Self::Endorsement(_) => return HEAVY,
+            Self::Mark(_) => return 1,
+        };
         let signatures = match entry {
             Entry::Node { .. } => 2 + Reached::SIGNERS,
             Entry::Draw(_) | Entry::Verdict(Accusation::Proved(_)) => HEAVY,

@@ -16,7 +16,7 @@ use crate::{
 
 /// How long an exclusion waits for others to take effect with.
 const LONGEST_WAIT_MS: u64 = 30 * 86_400_000;
-/// How far a withdrawal's time may be from the log's. Held back for longer, it could take uploads that its driver made since.
+/// How far a withdrawal's time may be from the log's. One that is held back cannot surprise its driver for longer.
 const WITHDRAWAL_LIFE_MS: u64 = 3_600_000;
 
 /// The entry that excludes uploads.
@@ -38,6 +38,8 @@ pub struct Withdrawal {
     pub batch: u64,
     /// That batch's record. Without it a driver could have versions refused that hold nothing of its own.
     pub receipt: Proved,
+    /// The position of the last upload that it takes back. So one that is held back takes none that were saved since.
+    pub through: Position,
     /// When it was made, in Unix time.
     pub made_ms: u64,
 }
@@ -59,7 +61,7 @@ impl Statement for Withdrawal {
 impl Signed<Withdrawal> {
     /// A receipt's proof goes out of date as the history grows, the sooner the younger it is. The driver then gets another.
     pub(crate) fn check(&self, network: &Network, state: &State, now: Moment) -> Result<(), Rejection> {
-        let (driver, Withdrawal { enrolment, batch, receipt, made_ms }) = (self.signer, &self.statement);
+        let (driver, Withdrawal { enrolment, batch, receipt, through, made_ms }) = (self.signer, &self.statement);
         let is_its = |it: &Batch| it.uploads.iter().any(|upload| upload.driver == driver);
         if enrolment.driver != driver {
             return Err(Rejection::NotEnrolled);
@@ -67,7 +69,11 @@ impl Signed<Withdrawal> {
             return Err(Rejection::Expired);
         } else if state.exclusions().withdrawals(&driver).any(|it| receipt.record.position <= *it.saved.end()) {
             return Err(Rejection::Repeated);
-        } else if !matches!(&receipt.record.event, Event::Saved { batch, .. } if is_its(batch)) {
+        } else if *through > state.position() {
+            return Err(Rejection::Premature);
+        } else if *through < receipt.record.position
+            || !matches!(&receipt.record.event, Event::Saved { batch, .. } if is_its(batch))
+        {
             return Err(Rejection::Malformed);
         } else if !receipt.holds(&state.partition_of(&driver)?.history, *batch) {
             return Err(Rejection::Outdated);
@@ -127,7 +133,7 @@ pub enum Ground {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Removal {
     ground: Ground,
-    /// The positions of the uploads. It ends at the entry's own, or at [`FOR_GOOD`].
+    /// The positions of the uploads. It ends at the last that was signed for, or at [`FOR_GOOD`].
     saved: RangeInclusive<Position>,
     /// The first version that leaves them out.
     effective: Option<Position>,
@@ -219,9 +225,10 @@ impl Exclusions {
         self.removals(driver).filter(|removal| removal.ground == Ground::Withdrawn)
     }
 
-    pub(crate) fn withdraw(&mut self, at: Position, now: Moment, driver: PublicKey, from: Position) {
-        let through = if self.withdrawals(&driver).count() + 1 < Withdrawal::LAST { at } else { FOR_GOOD };
-        self.add(now, driver, Ground::Withdrawn, from..=through);
+    pub(crate) fn withdraw(&mut self, now: Moment, driver: PublicKey, withdrawal: &Withdrawal) {
+        let is_last = self.withdrawals(&driver).count() + 1 >= Withdrawal::LAST;
+        let through = if is_last { FOR_GOOD } else { withdrawal.through };
+        self.add(now, driver, Ground::Withdrawn, withdrawal.first_saved()..=through);
     }
 
     pub(crate) fn revoke(&mut self, now: Moment, driver: PublicKey) -> Result<(), Rejection> {

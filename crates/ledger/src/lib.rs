@@ -23,6 +23,7 @@ mod handoff;
 mod history;
 mod job;
 mod loss;
+mod mark;
 mod merkle;
 mod muster;
 mod partition;
@@ -58,6 +59,7 @@ pub use exclusion::{Excluded, Exclusion, Exclusions, Ground, Target, Withdrawal}
 pub use handoff::{Handover, Stride};
 pub use history::{Event, Filed, History, Proved, Record};
 pub use job::{Finished, Hold, Job, Jobs, Stage};
+pub use mark::Trail;
 pub use merkle::{Accumulator, Tree};
 pub use muster::{Alarm, Chime, Draw};
 pub use partition::{Partition, PartitionId, Seats};

@@ -15,6 +15,11 @@ impl Partition {
         })
     }
 
+    /// The batches that the member groups could give up. No receipt is given for those.
+    pub fn in_doubt(&self, roster: &Roster) -> Ranges {
+        self.scarce(self.committee.quorum(), |committee| roster.serving(committee))
+    }
+
     /// Gives up some batches, so that nobody lacks them any more. Returns a position that none of them was saved before.
     ///
     /// With t liars among them, 2t holders may be unable to rescue a batch. So it is the groups who judge, below a quorum.

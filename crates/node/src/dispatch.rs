@@ -67,6 +67,7 @@ impl Parts {
             Request::Follow(call) => answer(call, |call| log::serve_update(&self.node, call)).await,
             Request::Records(call) => answer(call, |call| log::serve_records(self.node.clone(), call)).await,
             Request::Probe(call) => answer(call, |Probe| async { self.node.health() }).await,
+            Request::Mark(call) => answer(call, |call| self.node.log.marks.take(&self.node, call)).await,
             Request::DialBack(call) => answer(call, |call| reach::dial_back(&self.node, from, call)).await,
             Request::Inventory(call) => answer(call, |call| self.jobs.inventory(call)).await,
             Request::Watch(call) => answer(call, |call| self.jobs.news(call)).await,

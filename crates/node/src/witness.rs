@@ -32,6 +32,10 @@ const FINISHING: u64 = 1 << 27;
 static TURN: Semaphore = Semaphore::const_new(1);
 
 pub async fn testify(node: &Arc<Node>, intake: &Intake, asked: Testify) -> Option<Testimony> {
+    if let Matter::Held | Matter::Brief { .. } = asked.matter {
+        // "None is held" is a final word too. A page that is told of no such job asks again.
+        node.follower().catch_up().await;
+    }
     let found = match asked.matter.clone() {
         Matter::Uploads { driver, from } => uploads(node, intake, PublicKey(driver), from).await?,
         Matter::Cost { question } => cost(node.clone(), question).await,
@@ -45,17 +49,30 @@ pub async fn testify(node: &Arc<Node>, intake: &Intake, asked: Testify) -> Optio
     Some(Testimony { signature: node.keys.signing.sign(&account.digest(node.network())), account })
 }
 
-/// An upload that is withdrawn or lost has no tags, so that its trips can be sent again.
+/// Receipts and withdrawals rest on this, so it is of a state that is later than the call. An upload that is withdrawn or
+/// lost has no tags, so that its trips can be sent again. `kept` has the positions of all the others, asked for or not.
 async fn uploads(node: &Node, intake: &Intake, driver: PublicKey, from: u64) -> Option<Value> {
-    let recalled = intake.recall(Recall { driver, from }).await?;
-    let current = node.replica().current();
+    let seen = node.follower().catch_up().await.state.position();
+    let recalled = intake.recall(Recall { driver, from, seen: Some(seen) }).await?;
+    let (mut places, current) = (intake.places_of(&driver)?, node.replica().current());
+    let (partition, exclusions) = (current.state.partition_of(&driver).ok()?, current.state.exclusions());
+    let is_kept = |batch, position| !partition.lost.contains(batch) && !exclusions.is_withdrawn(&driver, position);
     let uploads = recalled.filings.iter().map(|filing @ &Filing { position, .. }| {
-        let papers = filing.papers.as_ref().filter(|_| !current.state.exclusions().is_withdrawn(&driver, position));
+        let papers = filing.papers.as_ref().filter(|_| is_kept(filing.record, position));
         let (nonce, tags) =
             papers.map(|it| (hex::encode(it.manifest.nonce), hex::encode(&it.tags))).unwrap_or_default();
         json!({"position": position.0, "batch": filing.record, "nonce": nonce, "tags": tags, "link": filing.link().to_string()})
     });
-    Some(json!({"count": recalled.uploads, "uploads": Vec::from_iter(uploads)}))
+    places.truncate(recalled.uploads as usize);
+    places.retain(|&(batch, position)| is_kept(batch, position));
+    let in_doubt = partition.in_doubt(current.state.roster());
+    Some(json!({
+        "count": recalled.uploads,
+        "uploads": Vec::from_iter(uploads),
+        "kept": Vec::from_iter(places.iter().map(|place| place.1.0)),
+        "in_doubt": Vec::from_iter(places.iter().filter(|place| in_doubt.contains(place.0)).map(|place| place.1.0)),
+        "revoked": exclusions.is_revoked(&driver),
+    }))
 }
 
 async fn cost(node: Arc<Node>, question: Question) -> Value {

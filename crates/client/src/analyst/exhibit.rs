@@ -99,6 +99,7 @@ fn certified(network: &Arc<Network>, log: Update) -> Result<Arc<Snapshot>, BadUp
 impl Client {
     /// The file for a job, once it has ended. `None` if the log has no outcome for it.
     pub async fn exhibit(&self, job: JobId) -> Option<Vec<u8>> {
+        self.hear_of(job).await;
         self.replica().until(|current| current.state.jobs().get(&job).is_none().then_some(())).await;
         let [asked, answered] = self.records_of(job).await?;
         let (log, certified) = self.certified_beyond(answered).await;

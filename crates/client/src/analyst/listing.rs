@@ -1,13 +1,14 @@
 //! The public record of questions. Anybody who has the charter can read it, and all of it is proved against the log.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Abort, Answer, Event, JobId, Outcome, Position, Record, Stage};
+use ledgerline_ledger::{Abort, Answer, Event, JobId, Outcome, Position, Record, Snapshot, Stage};
 use ledgerline_query::Question;
 
 use super::backwards::Backwards;
-use crate::Client;
+use crate::{Client, lock};
 
 /// A job, as the log has it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,35 +53,70 @@ impl Client {
         let mut standings: HashMap<_, _> = open.map(|job| (job.id, Standing::Open(job.stage))).collect();
         let (mut records, mut listed) = (Backwards::new(self.follower(), &current.state), Vec::new());
         while listed.len() < limit
-            && let Some((_, Record { time_ms, event, .. })) = records.next().await
+            && let Some((_, record)) = records.next().await
         {
-            match event {
-                Event::Answered(Outcome { job, version, answer }) => {
-                    standings.insert(job, Standing::Answered { version, answer, at_ms: time_ms });
-                }
-                Event::Cancelled { job, version, .. } => drop(standings.insert(job, Standing::Cancelled(version))),
-                Event::Aborted { job, version, why, .. } => {
-                    drop(standings.insert(job, Standing::Aborted(version, why)))
-                }
+            match record.event {
                 Event::Asked(request) => {
                     let (id, analyst) = (request.id(self.network()), request.signer);
                     let Some(standing) = standings.remove(&id) else { continue };
-                    let job = Listed { id, analyst, question: request.statement.question, asked_ms: time_ms, standing };
+                    let (question, asked_ms) = (request.statement.question, record.time_ms);
+                    let job = Listed { id, analyst, question, asked_ms, standing };
                     listed.extend(Some(job).filter(&wanted));
                 }
-                _ => {}
+                _ => standings.extend(end_in(record)),
             }
         }
         listed
     }
 
-    /// The question of a job that is open, or finished recently.
-    pub async fn question(&self, job: JobId) -> Option<Question> {
-        let current = self.replica().current();
-        if let Some(open) = current.state.jobs().get(&job) {
-            return Some(open.request.question.clone());
-        }
-        current.state.jobs().finished(&job)?;
-        self.jobs(1, |listed| listed.id == job).await.pop().map(|listed| listed.question)
+    /// Whether a job is open or among the recent ones. It may have been asked a moment ago, and elsewhere.
+    pub async fn hear_of(&self, job: JobId) -> bool {
+        knows(&self.replica().current(), job) || knows(&*self.catch_up().await, job)
     }
+
+    /// A job's question, however old.
+    pub async fn question(&self, job: JobId) -> Option<Question> {
+        self.hear_of(job).await;
+        let open = self.replica().current().state.jobs().get(&job).map(|open| open.request.question.clone());
+        if open.is_some() { open } else { Some(self.look_back_for(job).await?.question) }
+    }
+
+    /// Waits until a job has ended, and says how, however long ago that was.
+    pub(super) async fn ending(&self, job: JobId) -> Standing {
+        loop {
+            let closed = |current: &Arc<Snapshot>| current.state.jobs().get(&job).is_none().then(|| current.clone());
+            let current = self.replica().until(closed).await;
+            let standing = match current.state.jobs().finished(&job) {
+                Some(finished) => end_in(self.public_record(finished.record).await).map(|(_, standing)| standing),
+                None => self.look_back_for(job).await.map(|listed| listed.standing),
+            };
+            match standing {
+                None | Some(Standing::Open(_)) => self.replica().until(|now| knows(now, job).then_some(())).await,
+                Some(ended) => return ended,
+            }
+        }
+    }
+
+    async fn look_back_for(&self, job: JobId) -> Option<Listed> {
+        let known = lock(&self.old_job).clone().filter(|it| it.id == job && !matches!(it.standing, Standing::Open(_)));
+        let found = if known.is_some() { known } else { self.jobs(1, |listed| listed.id == job).await.pop() };
+        lock(&self.old_job).clone_from(&found);
+        found
+    }
+}
+
+fn knows(current: &Snapshot, job: JobId) -> bool {
+    current.state.jobs().get(&job).is_some() || current.state.jobs().finished(&job).is_some()
+}
+
+/// The job that a record ends, if any, and how.
+fn end_in(record: Record) -> Option<(JobId, Standing)> {
+    Some(match record.event {
+        Event::Answered(Outcome { job, version, answer }) => {
+            (job, Standing::Answered { version, answer, at_ms: record.time_ms })
+        }
+        Event::Cancelled { job, version, .. } => (job, Standing::Cancelled(version)),
+        Event::Aborted { job, version, why, .. } => (job, Standing::Aborted(version, why)),
+        _ => return None,
+    })
 }

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use ledgerline_committee::SigningKey;
 use ledgerline_engine::{Cost, Job, Terms};
 use ledgerline_ledger::{
-    self as ledger, Abort, Cancellation, Declaration, Entry, Event, JobId, JobRequest, Network, Position, Rejection,
-    Signed, Snapshot,
+    self as ledger, Abort, Cancellation, Declaration, Entry, JobId, JobRequest, Network, Position, Rejection, Signed,
+    Snapshot,
 };
 use ledgerline_query::{Answer, Format, Plan, Question, Refusal};
 use ledgerline_sharing::{Digest, Prg, Seed};
@@ -121,13 +121,19 @@ impl Client {
 
     /// Waits for a job's admission, and returns its version.
     pub async fn admission(&self, job: JobId) -> Result<Position, Refused> {
+        self.hear_of(job).await;
         let version = |current: &Arc<Snapshot>| match current.state.jobs().get(&job) {
             Some(open) => open.stage.version().map(|version| Some(version.position)),
-            None => current.state.jobs().finished(&job).map(|finished| finished.version),
+            None => Some(current.state.jobs().finished(&job).and_then(|finished| finished.version)),
         };
-        match self.replica().until(version).await {
-            Some(version) => Ok(version),
-            None => Err(match self.logged_answer(job).await? {
+        if let Some(version) = self.replica().until(version).await {
+            return Ok(version);
+        }
+        let is_recent = self.replica().current().state.jobs().finished(&job).is_some();
+        match self.ending(job).await {
+            Standing::Answered { version, .. } if !is_recent => Ok(version),
+            Standing::Cancelled(Some(version)) | Standing::Aborted(Some(version), _) => Ok(version),
+            ended => Err(match answer_in(ended)? {
                 ledger::Answer::Refused(reason) => Refused::AtHome(reason),
                 ledger::Answer::Published(_) => Refusal::ForeignOutputs.into(),
             }),
@@ -146,20 +152,18 @@ impl Client {
         let version = self.admission(job).await?;
         let plan = Plan::new(self.replica().format(Some(version)).schema(), question)?;
         let answer = tokio::select! {
-            logged = self.logged_answer(job) => logged?,
+            ended = self.ending(job) => answer_in(ended)?,
             never = self.watch(job, report) => match never {},
         };
         finish(&plan, answer)
     }
+}
 
-    async fn logged_answer(&self, job: JobId) -> Result<ledger::Answer, Refused> {
-        let record =
-            self.replica().until(|current| current.state.jobs().finished(&job).map(|finished| finished.record)).await;
-        match self.public_record(record).await.event {
-            Event::Answered(outcome) if outcome.job == job => Ok(outcome.answer),
-            Event::Aborted { why, .. } => Err(Refused::Aborted(why)),
-            _ => Err(Refused::Cancelled),
-        }
+fn answer_in(ended: Standing) -> Result<ledger::Answer, Refused> {
+    match ended {
+        Standing::Answered { answer, .. } => Ok(answer),
+        Standing::Aborted(_, why) => Err(Refused::Aborted(why)),
+        Standing::Cancelled(_) | Standing::Open(_) => Err(Refused::Cancelled),
     }
 }
 

@@ -4,21 +4,24 @@
 //! stalls or withholds costs no time at all, and is replaced in the background. Entries travel the same links the other
 //! way, since those are known to be alive.
 
+mod marking;
 mod posting;
 mod records;
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::Snapshot;
+use ledgerline_ledger::{Snapshot, Trail};
 use ledgerline_net::{Endpoint, Peer};
 use ledgerline_sharing::{Prg, Seed};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+pub use self::marking::Gatherer;
 use crate::wire::{self, Follow, NoReply, Update};
-use crate::{BadUpdate, Replica, is_fresh};
+use crate::{BadUpdate, Replica, Step, is_fresh};
 
 /// How long an answer may take beyond [`Follow::WAIT`]. It doubles after each late one, for the sake of slow links.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -42,12 +45,20 @@ pub struct Follower {
     upstreams: watch::Sender<[Option<Peer>; 2]>,
     /// Whether any answer has been good.
     heard: watch::Sender<bool>,
+    marks: Gatherer<(Trail, Arc<Step>)>,
 }
 
 impl Follower {
     /// A follower that hears nothing until it is [run](Self::run).
     pub fn new(replica: Replica, endpoint: Endpoint, hints: Vec<Peer>) -> Self {
-        Self { replica, endpoint, hints, upstreams: watch::Sender::default(), heard: watch::Sender::default() }
+        Self {
+            replica,
+            endpoint,
+            hints,
+            upstreams: watch::Sender::default(),
+            heard: watch::Sender::default(),
+            marks: Gatherer::default(),
+        }
     }
 
     /// The state.

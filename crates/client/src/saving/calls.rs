@@ -86,6 +86,8 @@ pub struct Recall {
     pub driver: PublicKey,
     /// The sequence number of the first.
     pub from: u64,
+    /// A position that the caller has seen. The member then answers only once it has read that far.
+    pub seen: Option<Position>,
 }
 
 /// A member's answer to a [`Recall`].

@@ -1,6 +1,6 @@
 //! Contributing: leaving out what is already saved, and having the rest acknowledged.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -9,13 +9,14 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{
-    Enrolment, Entry, Exclusion, History, Partition, PartitionId, Position, Rejection, Signed, Snapshot, Withdrawal,
+    Enrolment, Entry, Exclusion, History, Partition, PartitionId, Position, Ranges, Rejection, Signed, Snapshot, State,
+    Withdrawal,
 };
 use ledgerline_query::{Trip, TripError};
 use ledgerline_sharing::Seed;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::delivery::{Delivery, Depot};
 use super::draft::Draft;
@@ -111,15 +112,18 @@ impl Courier {
     /// Withdraws all that the driver has saved, and says whether there was anything. It may then send those trips again.
     pub async fn withdraw(&self, driver: &mut Driver) -> Result<bool, Rejection> {
         let (pseudonym, replica, mut had_any) = (driver.pseudonym(), self.client.replica(), false);
+        self.client.catch_up().await;
         let outcome = loop {
             let partition = replica.until(|current| current.state.partition_of(&pseudonym).ok().cloned()).await;
             let attempt = async {
                 let uploads = self.count_uploads(&partition.committee, pseudonym).await;
                 self.recall(partition.id, &partition.committee, driver, uploads).await;
-                driver.forget(replica.current().state.exclusions());
-                let Some(batch) = driver.first_batch() else { return Ok(()) };
-                had_any = true;
-                self.withdraw_from(&partition, driver, batch).await
+                loop {
+                    self.forget(driver);
+                    let Some(span) = driver.span() else { return Ok(()) };
+                    had_any = true;
+                    self.withdraw_span(&partition, driver, span).await?;
+                }
             };
             let reseated = |current: &Arc<Snapshot>| {
                 (current.state.partition_of(&pseudonym).ok()?.tenure > partition.tenure).then_some(())
@@ -132,14 +136,20 @@ impl Courier {
         outcome.map(|()| had_any)
     }
 
-    /// Withdraws the driver's uploads from a batch on.
-    async fn withdraw_from(&self, partition: &Partition, driver: &Driver, batch: u64) -> Result<(), Rejection> {
+    /// Withdraws the driver's uploads between two positions. An earlier withdrawal may get in first, and take only some.
+    async fn withdraw_span(
+        &self,
+        partition: &Partition,
+        driver: &Driver,
+        (from, through): (Position, Position),
+    ) -> Result<(), Rejection> {
+        let batch = driver.batch_at(from);
         let (follower, replica, history) =
             (self.client.follower(), self.client.replica(), History::Partition(partition.id));
         let against = || replica.until(|current| current.state.history(history).ok().cloned());
         let receipt = follower.proofs(history, batch, 1, against).await.swap_remove(0);
-        let withdrawal = Withdrawal { enrolment: driver.enrolment, batch, receipt, made_ms: now_ms() };
-        let (pseudonym, from) = (driver.pseudonym(), withdrawal.first_saved());
+        let withdrawal = Withdrawal { enrolment: driver.enrolment, batch, receipt, through, made_ms: now_ms() };
+        let pseudonym = driver.pseudonym();
         let entry = Entry::Exclusion(Exclusion::ByDriver(Signed::new(self.client.network(), &driver.key, withdrawal)));
         let post = |again| {
             follower.post(&entry, again);
@@ -155,11 +165,12 @@ impl Courier {
         Ok(())
     }
 
-    /// A count of a driver's uploads that lies between two honest members' counts. No upload follows a withdrawal to show
-    /// that one member hid the earlier ones.
+    /// A count of a driver's uploads that lies between two honest members' counts, each made after reading as far as
+    /// this client has. No upload follows a withdrawal to show that one member hid the earlier ones.
     async fn count_uploads(&self, committee: &Committee, driver: PublicKey) -> u64 {
+        let seen = Some(self.client.replica().current().state.position());
         let ask = async |member| loop {
-            match self.depot.links.call(member, Recall { driver, from: u64::MAX }, MAX_PATIENCE).await {
+            match self.depot.links.call(member, Recall { driver, from: u64::MAX, seen }, MAX_PATIENCE).await {
                 Some(Some(recalled)) => return recalled.uploads,
                 _ => sleep(PAUSE).await,
             }
@@ -183,18 +194,29 @@ impl Courier {
         driver: &mut Driver,
         trips: &[(Tag, Trip)],
     ) -> Result<Receipt, ContributeError> {
-        let mut new_trips = 0;
+        let (replica, mut new_trips, mut own) = (self.client.replica(), 0, None);
+        // Whether the state is known to be later than this call: by an upload of its own, or else by a mark.
+        let mut is_current = false;
         self.recall(partition, committee, driver, 0).await;
         loop {
-            let current = self.client.replica().current();
+            let current = self.forget(driver);
             if current.state.exclusions().is_revoked(&driver.pseudonym()) {
                 return Err(ContributeError::Refused(Refusal::Revoked));
             }
-            driver.forget(current.state.exclusions());
             let new: Vec<_> = trips.iter().filter(|(tag, _)| driver.saved_at(tag).is_none()).collect();
             if new.is_empty() {
-                let position = trips.iter().filter_map(|(tag, _)| driver.saved_at(tag)).max();
-                return Ok(Receipt { position: position.ok_or(ContributeError::Empty)?, new_trips });
+                let positions = BTreeSet::from_iter(trips.iter().filter_map(|(tag, _)| driver.saved_at(tag)));
+                let position = *positions.last().ok_or(ContributeError::Empty)?;
+                let earlier = positions.into_iter().filter(|&at| Some(at) != own).map(|at| driver.batch_at(at));
+                if !std::mem::replace(&mut is_current, true) {
+                    self.client.catch_up().await;
+                } else if are_in_doubt(&current.state, driver, earlier.collect()) {
+                    // They will be rescued, or else given up and sent again.
+                    replica.until(|next| (next.state.position() != current.state.position()).then_some(())).await;
+                } else {
+                    return Ok(Receipt { position, new_trips });
+                }
+                continue;
             }
             // Always the latest list of cities, whichever these trips need, since the manifest says how long it is.
             let (network, format) = (self.client.network().id(), self.client.replica().format(None));
@@ -206,12 +228,22 @@ impl Courier {
             let taken = delivery.run().await.map_err(ContributeError::Refused)?;
             if let Some(papers) = delivery.draft.papers().filter(|papers| papers.digest() == taken.digest) {
                 driver.learn(&Filing { record: taken.record, position: taken.position, papers: Some(papers) });
-                new_trips = new.len();
+                (new_trips, own, is_current) = (new.len(), Some(taken.position), true);
+                replica.until(|current| (current.state.position() >= taken.position).then_some(())).await;
             } else {
                 // Another device, or this one before a crash, got there first.
                 self.recall(partition, committee, driver, delivery.draft.manifest.sequence + 1).await;
             }
         }
+    }
+
+    /// Has a driver forget what the present state no longer keeps, and returns that state.
+    fn forget(&self, driver: &mut Driver) -> Arc<Snapshot> {
+        let current = self.client.replica().current();
+        if let Ok(partition) = current.state.partition_of(&driver.pseudonym()) {
+            driver.forget(partition, current.state.exclusions());
+        }
+        current
     }
 
     async fn window(&self, partition: PartitionId, trips: usize) -> OwnedSemaphorePermit {
@@ -225,8 +257,11 @@ impl Courier {
         let mut patience = PATIENCE;
         loop {
             for member in self.depot.links.likeliest(committee) {
-                loop {
-                    let recall = Recall { driver: driver.pseudonym(), from: driver.next_sequence() };
+                // One that drips its answers is left too, and the next goes on from there.
+                let began = Instant::now();
+                while began.elapsed() < patience {
+                    self.forget(driver);
+                    let recall = Recall { driver: driver.pseudonym(), from: driver.next_sequence(), seen: None };
                     let Some(Some(recalled)) = self.depot.links.call(member, recall, patience).await else { break };
                     _ = timeout(patience, self.learn(partition, driver, recalled.filings)).await;
                     if driver.next_sequence() >= recalled.uploads.max(at_least) {
@@ -259,4 +294,9 @@ impl Courier {
             }
         }
     }
+}
+
+fn are_in_doubt(state: &State, driver: &Driver, batches: Ranges) -> bool {
+    let meets = |partition: &Partition| partition.in_doubt(state.roster()).meets(&batches);
+    !batches.is_empty() && state.partition_of(&driver.pseudonym()).is_ok_and(meets)
 }

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use ledgerline_committee::{PublicKey, SigningKey};
-use ledgerline_ledger::{Enrolment, Exclusions, Position};
+use ledgerline_ledger::{Enrolment, Exclusions, Partition, Position};
 use ledgerline_query::Trip;
 use ledgerline_sharing::{Digest, Prg, Seed};
 
@@ -29,7 +29,7 @@ pub struct Driver {
     pub(super) previous: Digest,
     /// The position that saved each of their trips.
     saved: HashMap<Tag, Position>,
-    /// The number of the batch at each of those positions.
+    /// The number of the batch at the position of each upload.
     batches: HashMap<Position, u64>,
 }
 
@@ -76,21 +76,33 @@ impl Driver {
         if let Some(papers) = &filing.papers {
             let tags = self.cipher(papers.manifest.nonce, papers.tags.as_chunks().0.iter());
             self.saved.extend(tags.filter(|tag| *tag != PADDING).map(|tag| (tag, filing.position)));
-            self.batches.insert(filing.position, filing.record);
         }
+        self.batches.insert(filing.position, filing.record);
         self.uploads += 1;
         self.previous = filing.link();
     }
 
-    /// Forgets the trips that it has withdrawn, so that it can send them again.
-    pub(super) fn forget(&mut self, exclusions: &Exclusions) {
+    /// Forgets the trips that are withdrawn or lost, so that it can send them again. A partition that has lost everything
+    /// has forgotten the chain too.
+    pub(super) fn forget(&mut self, partition: &Partition, exclusions: &Exclusions) {
         let pseudonym = self.pseudonym();
-        self.saved.retain(|_, position| !exclusions.is_withdrawn(&pseudonym, *position));
+        self.saved
+            .retain(|_, at| !exclusions.is_withdrawn(&pseudonym, *at) && !partition.lost.contains(self.batches[at]));
+        if self.batches.values().any(|&batch| batch < partition.forgotten.count()) {
+            (self.uploads, self.previous) = (0, Digest(pseudonym.0));
+            self.saved.clear();
+            self.batches.clear();
+        }
     }
 
-    /// The number of the first batch that has a trip of its own.
-    pub(super) fn first_batch(&self) -> Option<u64> {
-        self.saved.values().min().map(|position| self.batches[position])
+    /// The number of the batch that saved one of its uploads.
+    pub(super) fn batch_at(&self, position: Position) -> u64 {
+        self.batches[&position]
+    }
+
+    /// The positions of the first and the last upload that have a trip of its own.
+    pub(super) fn span(&self) -> Option<(Position, Position)> {
+        Some((*self.saved.values().min()?, *self.batches.keys().max()?))
     }
 
     /// AES in counter mode, under a key for this upload alone. The log vouches for the ciphertext.

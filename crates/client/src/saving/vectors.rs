@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ledgerline_committee::{Committee, EpochSecret, Keys, SigningKey};
 use ledgerline_ledger::{
     Bulletin, CertifiedBulletin, CertifiedSnapshot, Checkpoint, Enrolment, JobRequest, Position, Signed, Sitting, Span,
-    Statement,
+    Statement, Trail,
 };
 use ledgerline_query::{Format, Question, Schema, StandardErrors, Trip, padded_rows};
 use ledgerline_sharing::{Digest, Field, Fp, Seed};
@@ -90,6 +90,7 @@ fn bulletin(driver: &Driver) -> Value {
     };
     let partitions = vec![sitting(0, (0, place - 1)), sitting(1, (place, place)), sitting(2, (place + 1, u64::MAX))];
     let verdicts = vec![(committee(4).members[1].id, "wrong-product".into(), 10)];
+    let (marked, trails) = Trail::gather(&[1, 2, 3].map(|byte| Digest([byte; 32])));
     let bulletin = Bulletin {
         time_ms: 1,
         position: 2,
@@ -97,6 +98,7 @@ fn bulletin(driver: &Driver) -> Value {
         nodes: 4,
         absent: 5,
         open_jobs: 6,
+        marked,
         partitions,
         verdicts,
         cities: vec!["tulsa".into()],
@@ -106,6 +108,7 @@ fn bulletin(driver: &Driver) -> Value {
         CertifiedSnapshot { height, bytes: vec![12], bulletin: bulletin.digest(), endorsement: None, decreed: None };
     json!({
         "certified": hex::encode(encode(&CertifiedBulletin { height, state: snapshot.state(), endorsement, bulletin })),
+        "trail": hex::encode(encode(&trails[1])),
         "checkpoint": statement::<Checkpoint>(&snapshot.checkpoint()).to_string(),
     })
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
+use ledgerline_sharing::Digest;
 
 use super::State;
 use crate::job::Present;
@@ -10,7 +11,7 @@ use crate::{
     Abort, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Entry, Event, Filed,
     Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network, Node, Opening,
     Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resolution, Resolved, Reveal,
-    Role, Signed, Version, Volumes, Vouch,
+    Role, Signed, Trail, Version, Volumes, Vouch,
 };
 
 /// What an entry that counted did.
@@ -65,6 +66,15 @@ impl State {
         (self.position, self.changed_ms) = (position, now.time_ms);
         let filed = filing.map(|(history, event)| self.file(history, Record { position, time_ms: now.time_ms, event }));
         Ok(Accepted { position, filed })
+    }
+
+    /// Takes a block's marks, if it has any, and adds to them where the earlier ones led. That is a change, so a checkpoint
+    /// follows, from which a browser can tell that its bulletin is later than its mark.
+    pub fn mark(&mut self, now: Moment, marks: &mut Vec<Digest>) {
+        if !marks.is_empty() {
+            marks.push(self.marked);
+            (self.marked, self.changed_ms) = (Trail::gather(marks).0, now.time_ms);
+        }
     }
 
     /// Takes note of who made a block, which deadlines depend on. It comes just before [`Self::end_block`].

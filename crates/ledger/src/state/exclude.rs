@@ -13,7 +13,7 @@ impl State {
         match exclusion {
             Exclusion::ByDriver(signed) => {
                 signed.check(network, self, now)?;
-                Arc::make_mut(&mut self.exclusions).withdraw(at, now, signed.signer, signed.statement.first_saved());
+                Arc::make_mut(&mut self.exclusions).withdraw(now, signed.signer, &signed.statement);
             }
             Exclusion::ByGroups(resolved) => {
                 let (roster, groups) = (self.roster.clone(), self.roster.groups());

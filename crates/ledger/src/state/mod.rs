@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
+use ledgerline_sharing::Digest;
 
 pub use self::apply::Accepted;
 use crate::clock::Clock;
@@ -24,6 +25,7 @@ use crate::{
 pub struct State {
     position: Position,
     changed_ms: u64,
+    marked: Digest,
     clock: Clock,
     musters: Musters,
     roster: Arc<Roster>,
@@ -46,6 +48,11 @@ impl State {
     /// When the state last changed.
     pub fn changed_ms(&self) -> u64 {
         self.changed_ms
+    }
+
+    /// Where the [trail](crate::Trail) of every mark so far leads.
+    pub fn marked(&self) -> Digest {
+        self.marked
     }
 
     /// How many epochs have begun.

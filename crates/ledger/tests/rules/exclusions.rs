@@ -24,7 +24,7 @@ fn receipt(log: &Log, saved: Position) -> (u64, Proved) {
 fn withdrawal(log: &Log, signer: u32, enrolled: u32, from: Position) -> Entry {
     let enrolment = Enrolment::new(&log.network, &key("enrolment", 0), driver(enrolled));
     let (batch, receipt) = receipt(log, from);
-    let withdrawal = Withdrawal { enrolment, batch, receipt, made_ms: log.now.time_ms };
+    let withdrawal = Withdrawal { enrolment, batch, receipt, through: log.state.position(), made_ms: log.now.time_ms };
     Entry::Exclusion(Exclusion::ByDriver(Signed::new(&log.network, &key("driver", signer), withdrawal)))
 }
 
@@ -84,6 +84,18 @@ fn only_its_enrolled_driver_withdraws_an_upload_and_a_replay_takes_no_later_one(
     log.wait(DAY_MS);
     assert_eq!(log.apply(&held_back), Err(Rejection::Expired));
     assert_eq!([(0, saved), (0, again), (1, saved)].map(|(who, at)| is_excluded(&log, who, at)), [true, false, false]);
+}
+
+#[test]
+fn a_withdrawal_that_is_held_back_takes_no_upload_that_was_saved_since() {
+    let mut log = Log::founded(4, 0);
+    let saved = log.save(0..1, ALL);
+    let held_back = withdrawal(&log, 0, 0, saved);
+    let later = log.save(0..1, ALL);
+    log.apply(&held_back).unwrap();
+    assert_eq!([saved, later].map(|at| is_excluded(&log, 0, at)), [true, false]);
+    withdraw(&mut log, 0, later);
+    assert!(is_excluded(&log, 0, later));
 }
 
 #[test]

@@ -9,8 +9,8 @@ use ledgerline_client::saving::{
     DRIVERS_ROWS, DRIVERS_UPLOADS, Fate, Filing, MAX_ROWS, Manifest, Offer, PIECE, Papers, Recall, Recalled, Refusal,
     TAG_BYTES,
 };
-use ledgerline_committee::UploadError;
-use ledgerline_ledger::State;
+use ledgerline_committee::{PublicKey, UploadError};
+use ledgerline_ledger::{Position, State};
 use ledgerline_sharing::Fp;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, timeout};
@@ -25,7 +25,7 @@ const SMALL_ROOM: usize = 1 << 24;
 /// Its room for longer ones, which is apart so that they never keep short ones waiting.
 const LARGE_ROOM: usize = 1 << 26;
 /// How long an offer waits for room, or for this member to see in the log what the driver has seen there.
-const WAIT: Duration = Duration::from_secs(10);
+pub const WAIT: Duration = Duration::from_secs(10);
 /// How many parcels are opened at once.
 const OPENERS: usize = 2;
 /// How many recalls read the disk at once. Anybody may ask, and must not get a thread for it.
@@ -72,7 +72,7 @@ impl Desk {
         self.spent(manifest).unwrap_or(fate)
     }
 
-    pub async fn recall(&self, Recall { driver, from }: Recall) -> Recalled {
+    pub async fn recall(&self, Recall { driver, from, .. }: Recall) -> Recalled {
         let (uploads, batches) = {
             let index = self.index.borrow();
             let numbers = index.uploads_of(&driver);
@@ -95,6 +95,11 @@ impl Desk {
             }
         }
         Recalled { uploads, filings }
+    }
+
+    pub fn places_of(&self, driver: &PublicKey) -> Vec<(u64, Position)> {
+        let index = self.index.borrow();
+        index.uploads_of(driver).iter().map(|&number| (number, index.batches[number as usize].position)).collect()
     }
 
     /// Drops from the pool what no batch will take.
@@ -219,7 +224,6 @@ fn is_over_quota(index: &Index, manifest: &Manifest) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_committee::PublicKey;
     use ledgerline_sharing::Digest;
 
     use super::*;

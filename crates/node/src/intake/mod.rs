@@ -18,7 +18,8 @@ use std::sync::{Arc, Mutex, Weak};
 use ledgerline_client::saving::{Fate, Inquire, Introduce, Offer, Recall, Recalled, Refusal};
 use ledgerline_client::wire::BatchSignature;
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::PartitionId;
+use ledgerline_ledger::{PartitionId, Position};
+use tokio::time::timeout;
 
 use self::desk::Desk;
 use self::guests::Guests;
@@ -75,7 +76,24 @@ impl Intake {
     }
 
     pub async fn recall(&self, recall: Recall) -> Option<Recalled> {
-        Some(self.desk_of(&recall.driver).ok()?.recall(recall).await)
+        Some(self.desk_after(&recall.driver, recall.seen).await?.recall(recall).await)
+    }
+
+    /// The batch and the position of each of a driver's uploads.
+    pub fn places_of(&self, driver: &PublicKey) -> Option<Vec<(u64, Position)>> {
+        Some(self.desk_of(driver).ok()?.places_of(driver))
+    }
+
+    /// A driver's desk, once it has every batch up to a position, unless that takes too long.
+    async fn desk_after(&self, driver: &PublicKey, seen: Option<Position>) -> Option<Arc<Desk>> {
+        let Some(seen) = seen else { return self.desk_of(driver).ok() };
+        let reading = async {
+            let current = self.node.replica().until(|now| (now.state.position() >= seen).then(|| now.clone())).await;
+            let (desk, batches) = (self.desk_of(driver).ok()?, current.state.partition_of(driver).ok()?.extent.batches);
+            desk.seat.index().wait_for(|index| index.batches.len() as u64 >= batches).await.ok()?;
+            Some(desk)
+        };
+        timeout(desk::WAIT, reading).await.ok()?
     }
 
     pub fn take_signature(&self, from: PublicKey, signed: BatchSignature) {

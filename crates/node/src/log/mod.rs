@@ -7,6 +7,7 @@ mod book;
 mod follow;
 mod frames;
 mod histories;
+mod marks;
 mod serve;
 mod snapshots;
 mod tail;
@@ -29,6 +30,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 
 use self::frames::Frames;
 use self::histories::{Histories, Title};
+use self::marks::Marks;
 pub(crate) use self::serve::{serve_records, serve_update};
 use self::snapshots::Candidates;
 use self::tail::Tail;
@@ -51,6 +53,7 @@ pub(crate) struct Log {
     pub secured: watch::Sender<u64>,
     readers: Arc<Semaphore>,
     pub histories: Histories,
+    pub marks: Marks,
 }
 
 struct Writer {
@@ -80,6 +83,7 @@ impl Log {
             secured: watch::Sender::default(),
             readers: Arc::new(Semaphore::new(READERS)),
             histories: Histories::new(folder),
+            marks: Marks::default(),
         };
         for update in [Update { snapshot, ..Update::default() }, Update { blocks, ..Update::default() }] {
             if let Err(error) = log.take(replica, update) {
