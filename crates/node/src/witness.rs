@@ -32,7 +32,9 @@ const FINISHING: u64 = 1 << 27;
 static TURN: Semaphore = Semaphore::const_new(1);
 
 pub async fn testify(node: &Arc<Node>, intake: &Intake, asked: Testify) -> Option<Testimony> {
-    if let Matter::Held | Matter::Brief { .. } = asked.matter {
+    if asked.matter.is_too_long() {
+        return None;
+    } else if let Matter::Held | Matter::Brief { .. } = asked.matter {
         // "None is held" is a final word too. A page that is told of no such job asks again.
         node.follower().catch_up().await;
     }
