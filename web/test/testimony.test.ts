@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { Charter } from "../src/pool/charter.ts";
+import { Pool } from "../src/pool/pool.ts";
 import { type Asked, sworn, weigh } from "../src/pool/testimony.ts";
 import { hex } from "../src/sharing/borsh.ts";
 import { publicKey, sign } from "../src/sharing/keys.ts";
@@ -9,8 +11,8 @@ const secret = (node: number) => new Uint8Array(32).fill(node);
 const members = [0, 1, 2, 3, 4, 5, 6].map((node) => ({ id: hex(publicKey(secret(node))), epochKey: "" }));
 const asked: Asked = { matter: { about: "job", job: "aa" }, nonce: "01" };
 
-function testimony(nodes: number[], answering = asked, network = NETWORK) {
-  const account = JSON.stringify({ asked: answering, found: "yes" });
+function testimony(nodes: number[], answering = asked, network = NETWORK, found = "yes") {
+  const account = JSON.stringify({ asked: answering, found });
   const signature = (node: number) => [hex(publicKey(secret(node))), hex(sign(secret(node), sworn(network, account)))];
   return { account, signatures: Object.fromEntries(nodes.map(signature)) };
 }
@@ -29,4 +31,31 @@ test("true testimony is no answer to another question, at another time, or on an
   ]) {
     assert.throws(() => weigh(NETWORK, members, asked, other), FORGED);
   }
+});
+
+test("a receipt takes 2t+1", () => {
+  assert.equal(weigh(NETWORK, members, asked, testimony([0, 1, 2, 3, 4]), true), "yes");
+  assert.throws(() => weigh(NETWORK, members, asked, testimony([0, 1, 2, 3]), true), FORGED);
+});
+
+test("one captured committee is not believed, though the gateway lets no other answer", async (context) => {
+  const seats = (first: number) => [first, first + 1, first + 2, first + 3];
+  const committee = (first: number) => seats(first).map((node) => ({ id: hex(publicKey(secret(node))), epochKey: "" }));
+  const bulletin = async () => ({ partitions: [0, 4, 8].map((first) => ({ members: committee(first) })) });
+  const charter = { network: NETWORK, gateways: ["http://gateway.invalid"] } as Charter;
+  const pool: Pool = Object.assign(new Pool(charter, () => {}), { bulletin, sitting: bulletin }) as never;
+  let isSteering = true;
+  context.mock.method(globalThis, "fetch", async (_: string, { body }: RequestInit) => {
+    const { members, matter, nonce } = JSON.parse(String(body));
+    const first = [0, 4, 8].find((first) => committee(first)[0].id === members[0])!;
+    if (isSteering && first !== 0) return new Response("", { status: 503 });
+    return Response.json(testimony(seats(first), { matter, nonce }, NETWORK, first === 0 ? "false" : "true"));
+  });
+  const heard = async () => {
+    const tries = Array.from({ length: 60 }, () => pool.askAny(asked.matter).catch(() => undefined));
+    return [...new Set(await Promise.all(tries))].filter(Boolean);
+  };
+  assert.deepEqual(await heard(), []);
+  isSteering = false;
+  assert.deepEqual(await heard(), ["true"]);
 });

@@ -2,13 +2,13 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { checkpoint, decode, partitionOf } from "../src/pool/bulletin.ts";
+import { checkpoint, decode, follow, partitionOf } from "../src/pool/bulletin.ts";
 import { type Question, signRequest } from "../src/pool/jobs.ts";
 import { sworn } from "../src/pool/testimony.ts";
 import { type Terms, draft, portion } from "../src/saving/draft.ts";
 import { Driver } from "../src/saving/driver.ts";
 import { paddedRows, setBits } from "../src/saving/row.ts";
-import { hex, u64, unhex } from "../src/sharing/borsh.ts";
+import { Reader, hex, u64, unhex } from "../src/sharing/borsh.ts";
 import { digest } from "../src/sharing/digest.ts";
 import vectors from "../vectors.json";
 
@@ -52,7 +52,8 @@ test("a bulletin reads as it was written, under the checkpoint that the council 
   const certified = unhex(vectors.bulletin.certified);
   assert.equal(hex(checkpoint(terms.network, certified)), vectors.bulletin.checkpoint);
   const [bulletin, members] = [decode(certified), membersOf(vectors.uploads[0].members)];
-  const { partitions: _, verdicts, addedCities, ...numbers } = bulletin;
+  const { partitions: _, verdicts, addedCities, marked, ...numbers } = bulletin;
+  assert.equal(follow(new Uint8Array(32).fill(2), new Reader(unhex(vectors.bulletin.trail))), marked);
   assert.deepEqual(numbers, { timeMs: 1, position: 2, epoch: 3, nodes: 4, absent: 5, openJobs: 6 });
   assert.deepEqual(verdicts, [{ node: members[1].id, offence: "wrong-product", position: 10 }]);
   assert.deepEqual(addedCities, ["tulsa"]);

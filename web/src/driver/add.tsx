@@ -105,7 +105,7 @@ function Opened({
       {imported && imported.skipped.length > 0 && <LeftOut {...imported} />}
       {trips.length > 0 && (
         <Contribute
-          key={JSON.stringify([recipe, trips.length, own.wallet.takenBack])}
+          key={JSON.stringify([recipe, trips.length, own.wallet.resets])}
           {...own}
           trips={trips}
           onSending={onSending}

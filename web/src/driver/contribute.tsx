@@ -32,6 +32,7 @@ export function Contribute({
   onSending,
 }: Own & { trips: Trip[]; onSending(is: boolean): void }) {
   const [[progress, setProgress], [receipt, setReceipt], work] = [useState<Progress>(), useState<Receipt>(), useWork()];
+  const [isKept, setKept] = useState(false);
   useEffect(() => onSending(work.busy), [work.busy]);
   const send = () =>
     work.start(async (watch) => {
@@ -40,8 +41,9 @@ export function Contribute({
       const isNew = (kept: Receipt[]) =>
         !kept.some(({ position, trips }) => position === got.position && trips === got.trips);
       amend(({ receipts = [], ...kept }) => ({ ...kept, receipts: isNew(receipts) ? [got, ...receipts] : receipts }));
+      setKept(true);
     });
-  if (receipt) return <Saved receipt={receipt} />;
+  if (receipt) return <Saved receipt={receipt} isKept={isKept} />;
 
   const { row, committee_size: seats } = pool.charter;
   const megabytes = (paddedRows(trips.length) * row.width * 8 * (seats - tolerated(seats))) / 1e6;
@@ -72,7 +74,7 @@ export function Contribute({
   );
 }
 
-function Saved({ receipt }: { receipt: Receipt }) {
+function Saved({ receipt, isKept }: { receipt: Receipt; isKept: boolean }) {
   const { trips, new_trips, position } = receipt;
   return (
     <section class="card">
@@ -85,7 +87,11 @@ function Saved({ receipt }: { receipt: Receipt }) {
           new_trips < trips &&
           t("The other {0} had been sent before, and {0|counts|count} once.", trips - new_trips)}
       </p>
-      <p class="faint">{t("Your receipt is under Receipts, where you can check it at any time.")}</p>
+      {isKept ? (
+        <p class="faint">{t("Your receipt is under Receipts, where you can check it at any time.")}</p>
+      ) : (
+        <p class="notice warn">{t("This device has no room to keep the receipt, so download it.")}</p>
+      )}
       <p>
         <KeepReceipt receipt={receipt} />
       </p>

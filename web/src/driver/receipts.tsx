@@ -18,8 +18,8 @@ export function Receipts(own: Own) {
   const [held, work] = useLoaded(async (watch) => {
     const driver = driverOf(wallet);
     await pool.persist(watch, () => pool.bulletin(0));
-    return { driver, partition: await new Courier(pool, driver, watch).recall() };
-  }, `${checks} ${wallet.takenBack}`);
+    return { driver, partition: await new Courier(pool, driver, watch, false).recall() };
+  }, `${checks} ${hasWithdrawn}`);
   const seats = pool.charter.committee_size;
   const holders = held?.partition.holds.filter(Boolean).length ?? 0;
   return (

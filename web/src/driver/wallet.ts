@@ -12,8 +12,8 @@ export interface Wallet {
   enrolment?: string;
   backedUp?: boolean;
   receipts?: Receipt[];
-  /** The nonces of the uploads that were last taken back from this device. */
-  takenBack?: string[];
+  /** Goes up as a withdrawal begins and ends here, which stops any sending and clears its receipt from the screen. */
+  resets?: number;
 }
 
 export type Amend = (change: (wallet: Wallet) => Wallet) => void;
@@ -30,8 +30,7 @@ export function useWallet(network: string): [Wallet, Amend] {
   return [wallet, amend];
 }
 
-export const driverOf = ({ secret, enrolment, takenBack }: Wallet) =>
-  new Driver(unhex(secret!), unhex(enrolment!), takenBack);
+export const driverOf = ({ secret, enrolment }: Wallet) => new Driver(unhex(secret!), unhex(enrolment!));
 
 /** What each part of the driver's page is given. */
 export interface Own {

@@ -19,10 +19,12 @@ const delay = (gap: number) =>
 /** `driver` knows its uploads. */
 export function Withdraw({ pool, amend, driver, onDone }: Own & { driver: Driver; onDone(): void }) {
   const [[isSure, setSure], work] = [useState(false), useWork()];
+  const reset = () => amend((kept) => ({ ...kept, resets: (kept.resets ?? 0) + 1 }));
   const take = () =>
     work.start(async (watch) => {
-      const takenBack = await withdraw(pool, watch, driver);
-      amend((kept) => ({ ...kept, takenBack }));
+      reset();
+      await withdraw(pool, watch, driver);
+      reset();
       onDone();
     });
   return (

@@ -27,6 +27,14 @@ export function verify(charter: Charter, certified: Bytes): Bulletin {
   return decode(certified);
 }
 
+/** Reads a trail, and returns where it leads from a mark: crates/ledger/src/mark.rs. */
+export function follow(mark: Bytes, read: Reader): string {
+  for (let left = read.u32(); left > 0; left--) {
+    mark = read.flag() ? digest("two marks", read.bytes(32), mark) : digest("two marks", mark, read.bytes(32));
+  }
+  return hex(mark);
+}
+
 /** Whether it is at most an epoch old by this device's clock. */
 export const isCurrent = (charter: Charter, bulletin: Bulletin) =>
   Date.now() - bulletin.timeMs < Math.max(charter.epoch_ms, LEAST_LIFE_MS);
@@ -47,6 +55,7 @@ export function decode(certified: Bytes) {
     nodes: read.u32(),
     absent: read.u32(),
     openJobs: read.u32(),
+    marked: key(),
     partitions: read.list(() => ({
       id: read.u32(),
       first: read.u64(),

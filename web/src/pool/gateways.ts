@@ -1,7 +1,7 @@
 // Calls to gateways. Nothing that comes back from here has been checked.
 
 import type { Bytes } from "../sharing/borsh.ts";
-import { translated } from "../ui/language.ts";
+import { t, translated } from "../ui/language.ts";
 import { Refusal, Trouble } from "./trouble.ts";
 
 /** How long a call may take, and a parcel on a poor link. */
@@ -59,7 +59,10 @@ export class Gateways {
   /** Calls the current gateway. `check` makes sense of its reply, or throws. */
   async call<T>(path: string, body: Bytes | object | undefined, check: (reply: Bytes) => T): Promise<T> {
     const url = this.current;
-    const reply = await request(`${url}/v1/${path}`, body);
+    const reply = await request(`${url}/v1/${path}`, body).catch((error) => {
+      if (!(error instanceof Refusal)) throw error;
+      throw new Refusal(t("A gateway turned it down, in words that nobody has signed: “{0}”", error.message));
+    });
     try {
       return check(reply);
     } catch (error) {

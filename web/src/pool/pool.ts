@@ -2,8 +2,8 @@
 
 import { equalBytes } from "@noble/curves/utils.js";
 import { randomBytes } from "@noble/hashes/utils.js";
-import { type Bytes, hex } from "../sharing/borsh.ts";
-import { type Bulletin, type Member, isCurrent, verify } from "./bulletin.ts";
+import { type Bytes, Reader, hex } from "../sharing/borsh.ts";
+import { type Bulletin, type Member, follow, isCurrent, verify } from "./bulletin.ts";
 import type { Charter } from "./charter.ts";
 import { Gateways, json } from "./gateways.ts";
 import { type Matter, type Testimony, weigh } from "./testimony.ts";
@@ -12,10 +12,16 @@ import { Trouble, type Watch, backoff, sleep } from "./trouble.ts";
 /** A bulletin is used for this long without asking for a later one, unless something goes wrong. */
 const REUSE_MS = 60_000;
 
+/** One can be set back, and the other stands still while the device sleeps. */
+const clocks = () => [Date.now(), performance.now()];
+
 export class Pool {
   readonly gateways: Gateways;
   private known?: { certified: Bytes; bulletin: Bulletin };
   private askedAt = -Infinity;
+  /** When the last mark was made that a bulletin has been shown to follow. */
+  private markedAt = [-Infinity, -Infinity];
+  private marking?: Promise<void>;
 
   constructor(
     readonly charter: Charter,
@@ -27,15 +33,43 @@ export class Pool {
   /** The latest bulletin that any gateway has shown. */
   async bulletin(reuseMs = REUSE_MS): Promise<Bulletin> {
     if (!this.known || Date.now() - this.askedAt >= reuseMs) {
-      await this.gateways.call("bulletin", undefined, (certified) => {
-        if (this.known && equalBytes(certified, this.known.certified)) return;
-        const bulletin = verify(this.charter, certified);
-        if (!this.known || bulletin.timeMs > this.known.bulletin.timeMs) this.known = { certified, bulletin };
-      });
+      await this.gateways.call("bulletin", undefined, (certified) => this.take(certified));
       this.askedAt = Date.now();
     }
     if (!this.known || !isCurrent(this.charter, this.known.bulletin)) throw new Trouble("stale");
     return this.known.bulletin;
+  }
+
+  /**
+   * A bulletin whose committees were sitting within the last minute, whatever this device's clock says. One that has been
+   * released may since have been captured, so no other is dealt to or believed.
+   */
+  async sitting(): Promise<Bulletin> {
+    await this.bulletin();
+    while (clocks().some((now, which) => now - this.markedAt[which] >= REUSE_MS)) {
+      await (this.marking ??= this.mark().finally(() => (this.marking = undefined)));
+    }
+    return this.known!.bulletin;
+  }
+
+  private async mark() {
+    const [mark, madeAt] = [randomBytes(32), clocks()];
+    await this.gateways.call("marks", mark, (reply) => {
+      const read = new Reader(reply);
+      try {
+        if (follow(mark, read) !== this.take(read.rest).marked) throw new Trouble("forged");
+      } catch {
+        throw new Trouble("forged");
+      }
+    });
+    this.markedAt = madeAt;
+  }
+
+  private take(certified: Bytes): Bulletin {
+    if (this.known && equalBytes(certified, this.known.certified)) return this.known.bulletin;
+    const bulletin = verify(this.charter, certified);
+    if (!this.known || bulletin.timeMs > this.known.bulletin.timeMs) this.known = { certified, bulletin };
+    return bulletin;
   }
 
   /** The charter, with the cities that the council says have been added. With no spare place, there is nothing to ask. */
@@ -45,20 +79,24 @@ export class Pool {
     return { ...this.charter, cities: [...cities, ...added] };
   }
 
-  /** What a committee of the bulletin finds in the log, and the signatures for it. */
-  ask<T>(members: Member[], matter: Matter): Promise<{ found: T; testimony: Testimony }> {
+  /** What a committee of the bulletin finds in the log, and the signatures for it: t+1, or 2t+1 for a `quorum`. */
+  ask<T>(members: Member[], matter: Matter, quorum = false): Promise<{ found: T; testimony: Testimony }> {
     const asked = { matter, nonce: hex(randomBytes(16)) };
-    return this.gateways.call("testimony", { members: members.map(({ id }) => id), ...asked }, (reply) => {
+    return this.gateways.call("testimony", { members: members.map(({ id }) => id), quorum, ...asked }, (reply) => {
       const testimony = json<Testimony>(reply);
-      return { found: weigh<T>(this.charter.network, members, asked, testimony), testimony };
+      return { found: weigh<T>(this.charter.network, members, asked, testimony, quorum), testimony };
     });
   }
 
-  /** For what every node knows. The page picks the committee, so that a gateway cannot. */
+  /** For what every node knows. Two committees must say the same, so that not even a captured one is believed alone. */
   async askAny<T>(matter: Matter): Promise<T> {
-    const { partitions } = await this.bulletin();
+    const partitions = [...(await this.sitting()).partitions];
     if (partitions.length === 0) throw new Trouble("waiting");
-    return (await this.ask<T>(partitions[Math.floor(Math.random() * partitions.length)].members, matter)).found;
+    const draw = () => partitions.splice(Math.floor(Math.random() * partitions.length), 1);
+    const asking = [...draw(), ...draw()].map(({ members }) => this.ask<T>(members, matter));
+    const [{ found }, ...others] = await Promise.all(asking);
+    if (others.some((other) => JSON.stringify(other.found) !== JSON.stringify(found))) throw new Trouble("waiting");
+    return found;
   }
 
   /** Tries `work` until it gets past all trouble, through one gateway after another. */

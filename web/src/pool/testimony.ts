@@ -27,11 +27,11 @@ export interface Testimony {
 /** What a witness signs. */
 export const sworn = (network: string, account: string) => digest("testimony", unhex(network), text(account));
 
-/** What was found, if t+1 of `members` signed for it in answer to this very question. */
-export function weigh<T>(network: string, members: Member[], asked: Asked, testimony: Testimony): T {
+/** What was found, if t+1 of `members`, or else a `quorum` of 2t+1, signed for it in answer to this very question. */
+export function weigh<T>(network: string, members: Member[], asked: Asked, testimony: Testimony, quorum = false): T {
   const statement = sworn(network, String(testimony.account));
   const swore = ({ id }: Member) => testimony.signatures?.[id] && signed(id, statement, testimony.signatures[id]);
-  if (members.filter(swore).length <= tolerated(members.length)) throw new Trouble("forged");
+  if (members.filter(swore).length <= tolerated(members.length) * (quorum ? 2 : 1)) throw new Trouble("forged");
   const account: { asked: Asked; found: T } = JSON.parse(testimony.account, exactly);
   if (name(account.asked) !== name(asked)) throw new Trouble("forged");
   return account.found;

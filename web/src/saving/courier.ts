@@ -4,9 +4,10 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { type Member, type Partition, partitionOf } from "../pool/bulletin.ts";
 import type { Pool } from "../pool/pool.ts";
 import type { Testimony } from "../pool/testimony.ts";
-import { Trouble, type Watch, sleep } from "../pool/trouble.ts";
+import { Refusal, Trouble, type Watch, sleep } from "../pool/trouble.ts";
 import { hex } from "../sharing/borsh.ts";
 import type { Trip } from "../trips/trip.ts";
+import { t } from "../ui/language.ts";
 import { Delivery } from "./delivery.ts";
 import { draft, portion } from "./draft.ts";
 import { type Driver, type Saved, isGone } from "./driver.ts";
@@ -27,7 +28,7 @@ export interface Receipt {
   position: number;
   /** The uploads that hold them. */
   uploads: { sequence: number; nonce: string; position: number }[];
-  /** Members' signed word for those uploads. */
+  /** Members' signed word that the driver has uploads at those positions. It holds no tags, so it is short. */
   testimony: Testimony[];
 }
 
@@ -41,9 +42,18 @@ export interface Progress {
   members: number;
 }
 
+/** What members say of a driver's uploads, each from a state that is later than the question. */
+interface Account {
+  count: number;
+  /** Some of them, from the one that was asked for. */
+  uploads: Saved[];
+  /** The positions of all that are neither withdrawn nor lost, and of those among them that too few members hold. */
+  kept: number[];
+  in_doubt: number[];
+  revoked: boolean;
+}
+
 export class Courier {
-  /** By sequence number. */
-  private readonly testimony: Testimony[] = [];
   /** The nonces of the uploads that were made here. */
   private readonly drafted = new Set<string>();
 
@@ -51,6 +61,8 @@ export class Courier {
     private readonly pool: Pool,
     private readonly driver: Driver,
     private readonly watch: Watch,
+    /** Whether 2t+1 members must testify, as for a receipt or a withdrawal. */
+    private readonly quorum = true,
   ) {}
 
   /** Saves those of `trips` that the driver has not sent before. It may be stopped and begun again at any moment. */
@@ -68,7 +80,7 @@ export class Courier {
       advance({ saved: tagged.size - left.length, moving: next.length });
       await this.upload(next, advance);
     }
-    return this.receipt([...tagged.keys()]);
+    return pool.persist(this.watch, () => this.receipt([...tagged.keys()]));
   }
 
   /** Learns all of the driver's uploads from the committee that holds them now, and returns that. */
@@ -84,7 +96,7 @@ export class Courier {
   private async upload(trips: Trip[], advance: (change: Partial<Progress>) => void) {
     const { pool, driver, watch } = this;
     const sequence = driver.uploads.length;
-    const isTaken = async (members: Member[]) => (await this.learn(members)) > sequence;
+    const isTaken = async (members: Member[]) => (await this.learn(members)).found.count > sequence;
     let delivery: Delivery | undefined;
     await pool.persist(watch, async () => {
       const { members } = await this.partition();
@@ -106,14 +118,22 @@ export class Courier {
   }
 
   /** For tags that are all saved. */
-  private receipt(tags: string[]): Receipt {
+  private async receipt(tags: string[]): Promise<Receipt> {
     const { pool, driver } = this;
+    const { found, testimony } = await this.learn((await this.partition()).members);
+    if (found.revoked)
+      throw new Refusal(t("The volunteers turned it down: {0}.", "the driver's enrolment has been revoked"));
     const places = tags.map((tag) => driver.saved.get(tag)!);
     const sequences = [...new Set(places)].sort((a, b) => a - b);
     const uploads = sequences.map((sequence) => {
       const { nonce, position } = driver.uploads[sequence];
       return { sequence, nonce, position };
     });
+    // Those in doubt will be rescued, or else given up. Its own were signed for a moment ago.
+    const isInDoubt = uploads.some(
+      ({ nonce, position }) => !this.drafted.has(nonce) && found.in_doubt.includes(position),
+    );
+    if (isInDoubt || found.uploads.length > 0) throw new Trouble("waiting");
     return {
       network: pool.charter.network,
       pseudonym: hex(driver.pseudonym),
@@ -122,25 +142,26 @@ export class Courier {
       new_trips: places.filter((sequence) => this.drafted.has(driver.uploads[sequence].nonce)).length,
       position: uploads[uploads.length - 1].position,
       uploads,
-      testimony: [...new Set(sequences.map((sequence) => this.testimony[sequence]))],
+      testimony: [testimony],
     };
   }
 
   private async partition(): Promise<Partition> {
-    return partitionOf(await this.pool.bulletin(), this.driver.pseudonym);
+    return partitionOf(await this.pool.sitting(), this.driver.pseudonym);
   }
 
-  /** Returns how many uploads the driver has. Members who are behind may leave out the latest. */
-  private async learn(members: Member[]): Promise<number> {
+  /** Learns the driver's latest uploads, and stops if any that it knew of has gone since. Returns the last account. */
+  private async learn(members: Member[]) {
     const { pseudonym, uploads } = this.driver;
     for (;;) {
       const matter = { about: "uploads", driver: hex(pseudonym), from: uploads.length } as const;
-      const { found, testimony } = await this.pool.ask<{ count: number; uploads: Saved[] }>(members, matter);
-      for (const upload of found.uploads) {
-        this.testimony[uploads.length] = testimony;
-        this.driver.learn(upload);
+      const { found, testimony } = await this.pool.ask<Account>(members, matter, this.quorum);
+      const kept = new Set(found.kept);
+      if (found.count < uploads.length || uploads.some((upload) => !isGone(upload) && !kept.has(upload.position))) {
+        throw new Refusal(t("Some of your trips were taken back or lost meanwhile. Try again."));
       }
-      if (uploads.length >= found.count) return uploads.length;
+      found.uploads.forEach((upload) => this.driver.learn(upload));
+      if (uploads.length >= found.count) return { found, testimony };
       if (found.uploads.length === 0) throw new Trouble("waiting");
     }
   }

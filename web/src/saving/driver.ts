@@ -35,11 +35,6 @@ export class Driver {
     readonly secret: Bytes,
     /** The cooperative's signature on the pseudonym. */
     readonly enrolment: Bytes,
-    /**
-     * The nonces of uploads that it knows to be withdrawn. Members who are a moment behind would vouch for them.
-     * A sequence number would not do, since a partition that has lost everything gives those out again.
-     */
-    private readonly withdrawn: string[] = [],
   ) {
     this.pseudonym = publicKey(secret);
     this.tagging = derive(secret, text("tags"));
@@ -61,8 +56,7 @@ export class Driver {
   }
 
   /** Takes note of its next upload. */
-  learn(told: Saved) {
-    const upload = this.withdrawn.includes(told.nonce) ? { ...told, nonce: "", tags: "" } : told;
+  learn(upload: Saved) {
     const tags = this.cipher(unhex(upload.nonce), unhex(upload.tags));
     for (let at = 0; at < tags.length; at += TAG_BYTES) {
       this.saved.set(hex(tags.subarray(at, at + TAG_BYTES)), this.uploads.length);

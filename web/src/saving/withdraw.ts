@@ -11,19 +11,19 @@ import { Courier } from "./courier.ts";
 import { Driver, type Saved, isGone } from "./driver.ts";
 
 /** The page signs the receipt unread. It names the batch itself, and the log takes no receipt but that batch's. */
-async function post(pool: Pool, { pseudonym, enrolment, secret }: Driver, batch: number) {
+async function post(pool: Pool, { pseudonym, enrolment, secret }: Driver, { batch }: Saved, last: Saved) {
   const partition = partitionOf(await pool.bulletin(), pseudonym);
   const receipt = await pool.gateways.call("receipts", join(u32(partition.id), u64(batch)), (bytes) => bytes);
-  const withdrawal = join(pseudonym, enrolment, u64(batch), receipt, u64(Date.now()));
+  const withdrawal = join(pseudonym, enrolment, u64(batch), receipt, u64(last.position), u64(Date.now()));
   const signature = sign(secret, digest("withdrawal", unhex(pool.charter.network), withdrawal));
   await pool.gateways.call("withdrawals", join(withdrawal, pseudonym, signature), json);
 }
 
 /**
  * Ends only on the committee's testimony that they are gone, since a gateway could drop the entry and say that it had not.
- * Returns the nonces of the uploads that it took back. Any that another device saves meanwhile may stay.
+ * It takes all that was saved when it began. Any upload that another device saves meanwhile may stay.
  */
-export async function withdraw(pool: Pool, watch: Watch, driver: Driver): Promise<string[]> {
+export async function withdraw(pool: Pool, watch: Watch, driver: Driver): Promise<void> {
   // That the committee answers does not mean that the trouble is over.
   const recalling: Watch = { signal: watch.signal, heldUp: (trouble) => trouble && watch.heldUp(trouble) };
   const recall = async (): Promise<Saved[]> => {
@@ -31,14 +31,15 @@ export async function withdraw(pool: Pool, watch: Watch, driver: Driver): Promis
     await new Courier(pool, fresh, recalling).recall();
     return fresh.uploads;
   };
-  const count = driver.uploads.length;
-  let uploads = driver.uploads;
-  const firstKept = () => uploads.slice(0, count).find((upload) => !isGone(upload));
+  let uploads = await recall();
+  const last = uploads.at(-1);
+  if (!last) return;
+  const firstKept = () => uploads.find((upload) => !isGone(upload) && upload.position <= last.position);
   return pool.persist(watch, async () => {
     const first = firstKept();
-    if (first) await post(pool, driver, first.batch);
+    if (!first) return;
+    await post(pool, driver, first, last);
     uploads = await recall();
-    if (uploads.length < count || firstKept()) throw new Trouble("waiting");
-    return driver.uploads.filter((upload) => !isGone(upload)).map(({ nonce }) => nonce);
+    if (firstKept()) throw new Trouble("waiting");
   });
 }

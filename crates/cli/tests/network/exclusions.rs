@@ -210,6 +210,18 @@ fn jobs_go_on_without_lost_batches_only_if_they_ask_and_drivers_can_send_those_t
 }
 
 #[test]
+fn trips_that_too_few_members_hold_get_no_receipt_until_they_are_saved_anew() {
+    let (network, lost) = lose_disks(3);
+    let file = network.file(&lost);
+    let ran = network.run(&["load", file.to_str().unwrap(), "--timeout", "10s"]);
+    assert!(ran.code == Some(4) && ran.lines.iter().all(|line| line["position"].is_null()), "{ran:?}");
+    let mut waiting = network.begin("load", &lost);
+    exclude(&network, ["--lost", "0"]).ok();
+    assert!(waiting.wait().unwrap().success());
+    check(&network, &["--without-lost"], &[&lost]);
+}
+
+#[test]
 fn a_partition_that_has_lost_its_records_with_its_shares_begins_again() {
     let (network, lost) = lose_disks(4);
     exclude(&network, ["--lost", "0"]).ok();

@@ -41,6 +41,13 @@ impl Gateway {
     }
 }
 
+/// Cuts a recall down to its first upload.
+pub fn drip(reply: Bytes) -> Bytes {
+    let mut recalled: Option<Recalled> = borsh::from_slice(&reply).unwrap_or_default();
+    recalled.iter_mut().for_each(|recalled| recalled.filings.truncate(1));
+    wire::encode(&recalled)
+}
+
 fn forge_update(mut update: Update, turn: u64) -> Update {
     let Update { height, snapshot, blocks } = &mut update;
     match turn % 5 {
