@@ -53,7 +53,12 @@ async fn a_member_that_is_behind_bears_out_no_receipt_no_empty_withdrawal_and_no
     .await;
     fs::remove_file(network.dir().join("checkpoint")).unwrap();
     let file = network.file(&withdrawn);
-    let commands = [&["load", file.to_str().unwrap()][..], &["withdraw", "--driver-id", "late"], &["result", &job], &["cancel", &job]];
+    let commands = [
+        &["load", file.to_str().unwrap()][..],
+        &["withdraw", "--driver-id", "late"],
+        &["result", &job],
+        &["cancel", &job],
+    ];
     let codes = std::thread::scope(|scope| {
         let run = |command: &[&str]| network.run(&[command, &["--timeout", "10s"]].concat()).code;
         commands.map(|command| scope.spawn(move || run(command))).map(|running| running.join().unwrap())
@@ -100,7 +105,7 @@ async fn a_job_that_is_no_longer_among_the_recent_ones_is_rejoined() {
         }
     })
     .await;
-    client.remember(&network.home().checkpoint()).unwrap();
+    network.home().remember(&client);
     assert_eq!(network.run(&["result", &old.to_string()]).ok().pop().unwrap()["rows"], json!([[rows.len()]]));
 }
 

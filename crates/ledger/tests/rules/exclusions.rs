@@ -90,6 +90,8 @@ fn only_its_enrolled_driver_withdraws_an_upload_and_a_replay_takes_no_later_one(
 fn a_withdrawal_that_is_held_back_takes_no_upload_that_was_saved_since() {
     let mut log = Log::founded(4, 0);
     let saved = log.save(0..1, ALL);
+    // With a second batch beside it, the receipt's proof outlasts a third.
+    log.save(1..2, ALL);
     let held_back = withdrawal(&log, 0, 0, saved);
     let later = log.save(0..1, ALL);
     log.apply(&held_back).unwrap();
