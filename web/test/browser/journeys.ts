@@ -219,7 +219,7 @@ function assertSealed(request: Request, texts: string[], { trips }: ReturnType<t
   if (body.toString("latin1").startsWith('{"') && !request.url().endsWith("/offer")) {
     const names = new Set<string>();
     JSON.parse(body.toString(), (name, value) => (names.add(name), value));
-    const allowed = /^(\d*|pseudonym|invitation|members|nonce|matter|about|driver|from|job|text)$/;
+    const allowed = /^(\d*|pseudonym|invitation|members|quorum|nonce|matter|about|driver|from|job|text)$/;
     assert.deepEqual(
       [...names].filter((name) => !allowed.test(name)),
       [],
