@@ -1,17 +1,20 @@
 //! Taking a seat, leaving it, and erasing what is left of it.
 
+use std::fs::{self, File};
+use std::io;
 use std::mem::{Discriminant, discriminant};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::{files, is_fresh};
 use ledgerline_committee::PublicKey;
-use ledgerline_council::{Blocks, Convened, Council, Error, GroupKey, Opening};
+use ledgerline_council::{Blocks, Config, Convened, Council, Error, GroupKey, Opening};
 use ledgerline_ledger::{LastBlock, Rotation, Snapshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::{duties, settings, sitting_members, terms_on_disk};
+use super::{draft_path, duties, settings, sitting_members, terms_on_disk};
 use crate::{Node, NodeError, blocking, lock};
 
 /// The pause before a seat that failed is taken again. It doubles with each failure in a term, five times at most.
@@ -123,6 +126,13 @@ impl Usher {
         // After a jump over several terms the two seats may have the same port.
         self.dismiss().await;
         let mut config = settings(&node.folder, council.term(), &sitting_members(&node.folder, council)?)?;
+        if let Some(decree) = council.decree().filter(|decree| decree.term == council.term()) {
+            // The members may have founded the draft once more since, with another key.
+            let draft = Config { folder: draft_path(&node.folder, decree), ..config.clone() };
+            if ledgerline_council::founded(&draft)? == Some(GroupKey(decree.key)) {
+                adopt(&draft.folder, &config.folder).map_err(Error::from)?;
+            }
+        }
         node.tap.convening(&mut config);
         Ok(Convened::resume(config, GroupKey(council.key(node.network())))?)
     }
@@ -205,6 +215,15 @@ impl Usher {
             }
         }
     }
+}
+
+/// Makes a draft's folder its term's. Whatever has that number already was made in blocks that the decree dropped.
+fn adopt(draft: &Path, term: &Path) -> io::Result<()> {
+    if term.exists() {
+        ledgerline_council::erase(term)?;
+    }
+    fs::rename(draft, term)?;
+    term.parent().map_or(Ok(()), |terms| File::open(terms)?.sync_all())
 }
 
 fn opening(node: &Node, current: &Snapshot) -> Opening {
