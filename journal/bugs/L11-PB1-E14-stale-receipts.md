@@ -16,4 +16,6 @@ A page wants 2t+1 members' testimony, and gives a revoked driver no receipt.
 `exclusions::trips_that_too_few_members_hold_get_no_receipt_until_they_are_saved_anew`. For pages, `members that cannot hear the log` and `trips that too few members hold`, in `web/test/resending.test.ts`.
 
 **Cost.** A repeat takes one more block, and waits while the log is stopped or its batches have under 2t+1 holders. So does a page's list of receipts.
-Anybody can make the council add small blocks. Blocks have a new kind of item, and the state one more hash.
+Any stranger can keep the council making small blocks, up to ten a second for each member, and a checkpoint every four seconds. Blocks have a new kind of item, and the state one more hash.
+
+**Second reader.** Tried forged and extended trails, floods of marks, callers who go away, and a jump over the mark's block, by reading. Nothing broke.

@@ -21,12 +21,15 @@ use crate::{Config, Folder, Keyring, seat};
 /// A running node's keys, links and view of the log.
 pub struct Node {
     pub(crate) folder: Folder,
+    /// In the era of its log, which does not change while it runs.
+    pub(crate) network: Arc<Network>,
     pub(crate) config: Config,
     pub(crate) keys: Keyring,
     pub(crate) follower: Follower,
     pub(crate) tap: Arc<dyn Tap>,
     pub(crate) log: Log,
     pub(crate) chamber: Chamber,
+    pub(crate) ailments: seat::Ailments,
     pub(crate) used: Mutex<Consumption>,
     /// What others last said when they were asked to dial this node.
     pub(crate) reachability: watch::Sender<Reachability>,
@@ -50,7 +53,7 @@ impl Node {
 
     /// Its network.
     pub fn network(&self) -> &Arc<Network> {
-        self.replica().network()
+        &self.network
     }
 
     /// The log's state, and the ways to wait on it.

@@ -45,28 +45,42 @@ pub enum Standing {
     Aborted(Option<Position>, Abort),
 }
 
+/// How far a walk back through the public history has come.
+#[derive(Debug, Default)]
+pub struct Listing {
+    /// The jobs so far.
+    pub jobs: Vec<Listed>,
+    /// The volume that it is reading, once it has begun.
+    pub volume: Option<u64>,
+}
+
 impl Client {
     /// The latest `limit` jobs that are `wanted`, newest first, however old.
     pub async fn jobs(&self, limit: usize, wanted: impl Fn(&Listed) -> bool) -> Vec<Listed> {
+        let mut listing = Listing::default();
+        self.list(limit, wanted, &mut listing).await;
+        listing.jobs
+    }
+
+    /// The same for a caller that may give up waiting for some volume, and wants what there is by then.
+    pub async fn list(&self, limit: usize, wanted: impl Fn(&Listed) -> bool, listing: &mut Listing) {
         let current = self.replica().current();
         let open = current.state.jobs().open().iter();
         let mut standings: HashMap<_, _> = open.map(|job| (job.id, Standing::Open(job.stage))).collect();
-        let (mut records, mut listed) = (Backwards::new(self.follower(), &current.state), Vec::new());
-        while listed.len() < limit
-            && let Some((_, record)) = records.next().await
-        {
+        let mut records = Backwards::new(self.follower(), &current.state);
+        while listing.jobs.len() < limit {
+            listing.volume = Some(records.volume());
+            let Some((_, record)) = records.next().await else { break };
             match record.event {
                 Event::Asked(request) => {
                     let (id, analyst) = (request.id(self.network()), request.signer);
                     let Some(standing) = standings.remove(&id) else { continue };
                     let (question, asked_ms) = (request.statement.question, record.time_ms);
-                    let job = Listed { id, analyst, question, asked_ms, standing };
-                    listed.extend(Some(job).filter(&wanted));
+                    listing.jobs.extend(Some(Listed { id, analyst, question, asked_ms, standing }).filter(&wanted));
                 }
                 _ => standings.extend(end_in(record)),
             }
         }
-        listed
     }
 
     /// Whether a job is open or among the recent ones. It may have been asked a moment ago, and elsewhere.

@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use ledgerline_client::{files, is_fresh};
 use ledgerline_committee::PublicKey;
-use ledgerline_council::{Blocks, Config, Convened, Council, Error, GroupKey, Opening};
+use ledgerline_council::{Blocks, Config, Convened, Council, Error, GroupKey, Opening, Outside};
 use ledgerline_ledger::{LastBlock, Rotation, Snapshot};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::{draft_path, duties, settings, sitting_members, terms_on_disk};
+use super::{bearings, draft_path, duties, settings, sitting_members, terms_on_disk};
 use crate::{Node, NodeError, blocking, lock};
 
 /// The pause before a seat that failed is taken again. It doubles with each failure in a term, five times at most.
@@ -31,8 +32,12 @@ pub async fn run(node: Arc<Node>) -> Result<(), NodeError> {
         return Err(Error::Crashed.into());
     }
     let (mut states, mut secured) = (node.replica().watch(), node.log.secured.subscribe());
-    let mut usher = Usher::default();
+    let (mut usher, mut pledged) = (Usher::default(), node.log.pledged.subscribe());
     loop {
+        if pledged.borrow_and_update().is_some() {
+            usher.resign(&node).await;
+            return std::future::pending().await;
+        }
         let current = states.borrow_and_update().clone();
         usher.change_seats(&node, &current).await;
         usher.rotate(&node, &current).await;
@@ -42,6 +47,7 @@ pub async fn run(node: Arc<Node>) -> Result<(), NodeError> {
         tokio::select! {
             _ = states.changed() => {}
             _ = secured.changed() => {}
+            _ = pledged.changed() => {}
             Some(ended) = usher.feed.join_next() => {
                 ended.map_err(|_| NodeError::Panicked)?;
                 usher.fail(&node, Error::Crashed.into()).await;
@@ -68,6 +74,7 @@ struct Usher {
     /// Whether the hints on disk name those members.
     hinted: bool,
     feed: JoinSet<()>,
+    bearings: JoinSet<()>,
     failures: u32,
     setback: Option<Setback>,
     /// The term before, which goes on voting in case others still lack its last block.
@@ -85,6 +92,7 @@ impl Usher {
             return;
         }
         self.feed.shutdown().await;
+        self.bearings.shutdown().await;
         self.dismiss().await;
         (self.failures, self.setback) = (0, None);
         self.outgoing = node.chamber.council();
@@ -115,7 +123,7 @@ impl Usher {
     }
 
     /// The sitting term's engine: the one that has been waiting since this node got its share, or else one from the disk.
-    async fn convene(&mut self, node: &Node, current: &Snapshot) -> Result<Convened, NodeError> {
+    async fn convene(&mut self, node: &Arc<Node>, current: &Snapshot) -> Result<Convened, NodeError> {
         let council = current.state.council();
         let incoming = lock(&node.chamber.incoming).take_if(|(term, _)| *term <= council.term());
         match incoming {
@@ -133,6 +141,10 @@ impl Usher {
                 adopt(&draft.folder, &config.folder).map_err(Error::from)?;
             }
         }
+        let (tell, outside) = watch::channel(Outside::Unknown);
+        config.outside = outside;
+        self.bearings.shutdown().await;
+        self.bearings.spawn(bearings::take(node.clone(), tell));
         node.tap.convening(&mut config);
         Ok(Convened::resume(config, GroupKey(council.key(node.network())))?)
     }
@@ -166,6 +178,15 @@ impl Usher {
             blocking(move || erase(&node, |term| term == failed)).await;
         }
         self.sit(node, &current).await;
+    }
+
+    /// A node that has pledged itself to a decree votes no more under the old key.
+    async fn resign(&mut self, node: &Node) {
+        self.feed.shutdown().await;
+        self.duties.shutdown().await;
+        self.dismiss().await;
+        self.outgoing = lock(&node.chamber.sitting).take();
+        self.dismiss().await;
     }
 
     async fn dismiss(&mut self) {

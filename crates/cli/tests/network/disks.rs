@@ -1,0 +1,213 @@
+//! Members whose disks are new, old, rotten or out of order, and who go on answering musters.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use ledgerline_cli::local::folders;
+use ledgerline_client::files;
+use ledgerline_ledger::{CertifiedSnapshot, Snapshot};
+use serde_json::Value;
+
+use crate::books::{Books, holders};
+use crate::handoffs::{apart_from_the_council, await_no_handoff, leave, names_in};
+use crate::harness::{Cooperative, eventually};
+
+fn partition(network: &Cooperative) -> Value {
+    network.status()["partitions"][0].take()
+}
+
+/// Waits until a committee that is later than the sitting one has taken over, despite a fault.
+fn repaired_after(network: &Cooperative, fault: impl FnOnce()) {
+    let tenure = partition(network)["tenure"].as_u64();
+    fault();
+    eventually("another committee sits", || partition(network)["tenure"].as_u64() > tenure);
+    await_no_handoff(network);
+}
+
+/// Restarts some nodes without their epoch keys, and without their data too unless it is `spared`.
+fn lose_keys(network: &Cooperative, indices: &[usize], spared: bool) {
+    network.kill(indices);
+    for &index in indices {
+        fs::remove_dir_all(folders(network.dir()).unwrap()[index].path().join("epoch-keys")).unwrap();
+        if !spared {
+            network.wipe(index);
+        }
+    }
+    network.restart();
+}
+
+/// The folder of a member's only seat.
+fn seat_folder(network: &Cooperative, index: usize) -> PathBuf {
+    let seats = network.data(index).join("seats");
+    eventually("its old seats are erased", || names_in(&seats).len() == 1);
+    seats.join(names_in(&seats).remove(0))
+}
+
+#[test]
+fn the_data_outlives_a_new_disk_at_each_member_in_turn_with_no_node_to_spare() {
+    let (network, books) = apart_from_the_council(4..8, 300);
+    for index in 4..8 {
+        repaired_after(&network, || lose_keys(&network, &[index], false));
+    }
+    books.check(&network);
+}
+
+#[test]
+fn members_that_have_all_lost_their_epoch_keys_still_hand_their_shares_over() {
+    let (network, books) = apart_from_the_council(4..9, 300);
+    repaired_after(&network, || lose_keys(&network, &network.members(0), true));
+    books.check(&network);
+    assert!(network.run(&["verdicts"]).ok().is_empty());
+}
+
+#[test]
+fn one_new_disk_among_seven_is_repaired_without_waiting_for_the_epoch() {
+    let network = Cooperative::up("--nodes 7 --committee 7 --min-drivers 1 --version-gap 0 --grace 4s");
+    let mut books = Books::default();
+    books.load(&network, 100);
+    repaired_after(&network, || lose_keys(&network, &[0], false));
+    network.kill(&[1]);
+    books.check(&network);
+}
+
+#[test]
+fn a_member_that_cannot_open_its_seat_is_no_holder_and_is_replaced_once_there_is_another() {
+    let (network, books) = apart_from_the_council(4..8, 300);
+    let shares = seat_folder(&network, 4).join("shares");
+    network.kill(&[4]);
+    fs::remove_dir_all(&shares).and_then(|()| fs::write(&shares, "")).unwrap();
+    network.restart();
+    eventually("it says so", || holders(&network, &partition(&network)) == [5, 6, 7]);
+
+    repaired_after(&network, || _ = network.local("add", "1 --no-council").ok());
+    assert!(!network.members(0).contains(&4));
+    books.check(&network);
+}
+
+#[test]
+fn a_member_that_cannot_read_its_shares_is_no_holder_until_it_can() {
+    let (network, books) = apart_from_the_council(4..8, 300);
+    let (shares, aside) = (seat_folder(&network, 4).join("shares"), network.dir().join("aside"));
+    let segment = shares.join(names_in(&shares).into_iter().find(|name| name != "key").unwrap());
+    network.kill(&[4]);
+    // A link to itself cannot be opened, and not for a reason that counts as rot.
+    fs::rename(&segment, &aside).and_then(|()| std::os::unix::fs::symlink(&segment, &segment)).unwrap();
+    network.restart();
+    eventually("it says so", || holders(&network, &partition(&network)) == [5, 6, 7]);
+
+    network.kill(&[4]);
+    fs::rename(aside, segment).unwrap();
+    network.restart();
+    await_no_handoff(&network);
+    books.check(&network);
+}
+
+#[test]
+fn a_member_that_cannot_write_is_replaced() {
+    let (network, mut books) = apart_from_the_council(4..9, 300);
+    let member = network.members(0)[0];
+    let bids = seat_folder(&network, member).join("bids");
+    repaired_after(&network, || {
+        fs::remove_dir_all(&bids).and_then(|()| fs::write(&bids, "")).unwrap();
+        books.load(&network, 10);
+    });
+    assert!(!network.members(0).contains(&member));
+    books.check(&network);
+}
+
+#[test]
+fn a_committee_that_vanishes_whole_is_missed_by_the_council() {
+    let (network, books) = apart_from_the_council(4..8, 300);
+    network.kill(&network.members(0));
+    eventually("they are absent", || network.status()["absent"].as_array().unwrap().len() == 4);
+    network.restart();
+    books.check(&network);
+}
+
+/// Flips a bit so many eighths of the way through a file. Returns a test of whether the file is as it was.
+fn rot(path: &Path, eighths: usize) -> impl Fn() -> bool + use<> {
+    let (path, whole) = (path.to_owned(), fs::read(path).unwrap());
+    let at = whole.len() * eighths / 8;
+    fs::File::options().write(true).open(&path).unwrap().write_all_at(&[whole[at] ^ 1], at as u64).unwrap();
+    move || fs::read(&path).unwrap() == whole
+}
+
+#[test]
+fn rot_in_every_members_keys_is_mended_before_a_restart_finds_it() {
+    let (network, books) = apart_from_the_council(4..8, 300);
+    await_no_handoff(&network);
+    let mut mended = Vec::new();
+    for (index, folder) in folders(network.dir()).unwrap().into_iter().enumerate().skip(4) {
+        let (epoch_keys, store_key) =
+            (folder.path().join("epoch-keys"), seat_folder(&network, index).join("shares/key"));
+        let last = names_in(&epoch_keys).into_iter().max_by_key(|name| name.parse::<u64>().unwrap()).unwrap();
+        mended.extend([store_key, epoch_keys.join(last), folder.identity_path()].map(|path| rot(&path, 4)));
+    }
+    eventually("the keys are as they were", || mended.iter().all(|is_mended| is_mended()));
+    network.kill(&[4, 5, 6, 7]);
+    network.restart();
+    books.check(&network);
+}
+
+/// The committee alone has the records, and no block has them any more.
+fn with_archived_records(batches: usize) -> (Cooperative, Books) {
+    let (network, mut books) = apart_from_the_council(4..9, 3);
+    (1..batches).for_each(|_| books.load(&network, 3));
+    leave(&network, [network.members(0)[0]]);
+    await_no_handoff(&network);
+    (network, books)
+}
+
+#[test]
+fn rot_in_another_record_at_each_member_is_mended_from_the_good_copies() {
+    let (network, books) = with_archived_records(4);
+    let members = network.members(0);
+    let books_of = Vec::from_iter(members.iter().map(|&index| network.data(index).join("log/history-partition-0")));
+    let mended = Vec::from_iter(books_of.iter().zip([1, 3, 5, 7]).map(|(path, eighths)| rot(path, eighths)));
+    eventually("the records are as they were", || mended.iter().all(|is_mended| is_mended()));
+    network.kill(&members);
+    network.restart();
+    books.check(&network);
+}
+
+/// The position of the snapshot on a node's disk.
+fn snapshot_position(network: &Cooperative, index: usize) -> Option<u64> {
+    let certified: CertifiedSnapshot = files::read(&network.data(index).join("log/snapshot")).ok()?;
+    Some(borsh::from_slice::<Snapshot>(&certified.bytes).unwrap().state.position().0)
+}
+
+#[test]
+fn members_whose_records_are_lost_repair_their_other_books_and_are_no_holders() {
+    let (network, _) = with_archived_records(1);
+    let (members, tenure) = (network.members(0), partition(&network)["tenure"].clone());
+    let book = |index, name: &str| network.data(index).join("log").join(name);
+    let (keepers, position) = ([&members[..], &[0, 1, 2, 3]].concat(), network.status()["position"].as_u64());
+    eventually("no block has the records", || {
+        keepers.iter().all(|&index| snapshot_position(&network, index) >= position)
+    });
+    let batches = book(members[0], "history-partition-0");
+    let whole = fs::read(&batches).unwrap();
+    network.kill(&keepers);
+    for &index in &keepers {
+        fs::remove_file(book(index, &format!("history-partition-0-tenure-{tenure}"))).unwrap();
+    }
+    fs::remove_file(&batches).unwrap();
+    network.restart();
+    eventually("the other book is back", || fs::read(&batches).is_ok_and(|now| now == whole));
+    eventually("they say that they hold nothing", || holders(&network, &partition(&network)).is_empty());
+}
+
+#[test]
+fn councillors_make_the_records_again_from_their_own_blocks_though_a_relay_offers_a_snapshot() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --min-drivers 1 --version-gap 0");
+    let mut books = Books::default();
+    books.load(&network, 30);
+    network.local("add", "2 --no-council").ok();
+    let position = network.status()["position"].as_u64();
+    eventually("the relay has a snapshot that is past the batch", || snapshot_position(&network, 4) >= position);
+    network.kill(&[0, 1, 2, 3]);
+    (0..4).for_each(|index| fs::remove_dir_all(network.data(index).join("log")).unwrap());
+    network.restart();
+    books.check(&network);
+}
