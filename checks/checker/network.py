@@ -33,6 +33,13 @@ class Settings:
     reviewers: int = 0
     spare_cities: int = 0
 
+    @property
+    def has_editions(self):
+        return self.version_gap > 0 and self.reviewers > 0
+
+
+DEFAULT_RULES = {"min_drivers": 10, "version_gap": 10, "reviewers": 2}
+
 
 def seconds(duration):
     """Of an epoch, such as 20s or 2m."""
@@ -72,6 +79,11 @@ class Remote:
 
     def status(self):
         return self.lines("status")[0]
+
+    def approve(self, job):
+        """Has as many groups sign as must. Returns whether all could."""
+        keys = [self.home / f"keys/group-{group}.key" for group in range(self.settings.reviewers)]
+        return all(self.run("group", "--key", key, "approve", job).returncode == 0 for key in keys)
 
     def tenures(self, **how):
         """Of each partition's newest committee, so any draw changes them. None if the log cannot be read in time."""

@@ -1,14 +1,14 @@
-"""Asks for standard sums and regressions at random, of every version, and solves all the answers together for the target's tip.
+"""Asks for standard sums and regressions at random, of every version, and solves all the answers together for the target's base pay.
 
-An unknown is the total of the tips of one wave of uploads, on one platform, in one month. The target is alone in its own.
+An unknown is the total base pay of one wave of uploads, on one platform and service. The target is alone in its own.
 """
 
 from fractions import Fraction
 
-from .pool import BIG, SMALL
+from .pool import BIG, MAIN_JOB, SMALL
 
-PLATFORMS, MONTHS = [*BIG, SMALL], [2, 3, 4]
-TARGET = (1, SMALL, 3)
+PLATFORMS, SERVICES = [*BIG, SMALL], ["ride", "parcel", "grocery"]
+TARGET = (1, SMALL, "parcel")
 
 
 class Equations:
@@ -39,50 +39,49 @@ def eliminate(row, pivot, by):
     return {unknown: weight for unknown, weight in weights.items() if weight}
 
 
-def unknowns(waves, platforms, months):
-    """The analyst is even told which are empty: only the first wave has the small platform, and the big ones only March."""
-    cells = [(wave, platform, month) for wave in range(1, waves + 1) for platform in platforms for month in months]
-    return [(wave, platform, month) for wave, platform, month in cells if (wave == 1 if platform == SMALL else month == 3)]
+def unknowns(waves, platforms, services):
+    """The analyst is even told which are empty: only the first wave has the small platform, and the big ones only rides."""
+    cells = [(wave, platform, service) for wave in range(1, waves + 1) for platform in platforms for service in services]
+    return [it for it in cells if it in [TARGET, (1, SMALL, "ride")] or it[1] in BIG and it[2] == "ride"]
 
 
 def question(rng):
-    """The words, and a way to read the answer as totals by platforms and months."""
-    platforms, months = (rng.sample(values, rng.randint(1, 3)) for values in [PLATFORMS, MONTHS])
-    where = f"platform IN ({str(platforms)[1:-1]}) AND month(started_at) IN ({str(months)[1:-1]})"
-    query = f"SELECT {{}}sum(tip_cents) FROM trips WHERE {where}"
+    """The words, and a way to read the answer as totals by platforms and services."""
+    platforms, services = (rng.sample(values, rng.randint(1, 3)) for values in [PLATFORMS, SERVICES])
+    where = f"platform IN ({str(platforms)[1:-1]}) AND service IN ({str(services)[1:-1]})"
+    query = f"SELECT {{}}sum(base_pay_cents) FROM trips WHERE {where}"
     return rng.choice(
         [
-            (["query", query.format("")], lambda it: [(platforms, months, total) for (total,) in it["rows"]]),
+            (["query", query.format("")], lambda it: [(platforms, services, total) for (total,) in it["rows"]]),
             (
                 ["query", query.format("platform, ") + " GROUP BY 1"],
-                lambda it: [([platform], months, total) for platform, total in it["rows"]],
+                lambda it: [([platform], services, total) for platform, total in it["rows"]],
             ),
             (
-                ["query", query.format("month(started_at), ") + " GROUP BY 1"],
-                lambda it: [(platforms, [month], total) for month, total in it["rows"]],
+                ["query", query.format("service, ") + " GROUP BY 1"],
+                lambda it: [(platforms, [service], total) for service, total in it["rows"]],
             ),
             (
-                ["regress", "tip_cents ~ 1", f"--where={where}"],
-                lambda it: [(platforms, months, it["n"] * Fraction(it["coef"]["(Intercept)"]))],
+                ["regress", "base_pay_cents ~ 1", f"--where={where}"],
+                lambda it: [(platforms, services, it["n"] * Fraction(it["coef"]["(Intercept)"]))],
             ),
         ]
     )
 
 
 def linear_algebra(analyst, rng, waves):
-    """Asks 50 questions after each wave of new trips. Returns nothing unless the answers fix the tip."""
+    """Asks 50 questions after each wave of new trips. Returns nothing unless the answers fix the pay."""
     equations, versions = Equations(), {}
     for _ in range(waves):
         analyst.pool.grow()
-        # A question about rates makes a version that no sums have used yet.
-        latest = analyst.ask("query", "SELECT round(count(*), -2) FROM trips")["version"]
+        latest = analyst.ask("query", MAIN_JOB)["version"]
         versions[latest] = analyst.pool.waves
         asked = [(*question(rng), rng.choice([latest, rng.choice([*versions])])) for _ in range(50)]
         answers = analyst.ask_all([(words, version) for words, _, version in asked])
         for (_, read, version), answer in zip(asked, answers):
-            for platforms, months, total in read(answer) if answer else []:
-                equations.add(unknowns(versions[version], platforms, months), total)
-        if (tip := equations.value(TARGET)) is not None:
-            return {"tip_cents": tip}
+            for platforms, services, total in read(answer) if answer else []:
+                equations.add(unknowns(versions[version], platforms, services), total)
+        if (pay := equations.value(TARGET)) is not None:
+            return {"base_pay_cents": pay}
     assert equations.rows, "no question was answered, so this has shown nothing"
     return {}

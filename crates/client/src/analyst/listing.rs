@@ -52,6 +52,8 @@ pub struct Listing {
     pub jobs: Vec<Listed>,
     /// The volume that it is reading, once it has begun.
     pub volume: Option<u64>,
+    /// The position of the log at which they stood so.
+    pub as_of: Position,
 }
 
 impl Client {
@@ -65,6 +67,7 @@ impl Client {
     /// The same for a caller that may give up waiting for some volume, and wants what there is by then.
     pub async fn list(&self, limit: usize, wanted: impl Fn(&Listed) -> bool, listing: &mut Listing) {
         let current = self.replica().current();
+        listing.as_of = current.state.position();
         let open = current.state.jobs().open().iter();
         let mut standings: HashMap<_, _> = open.map(|job| (job.id, Standing::Open(job.stage))).collect();
         let mut records = Backwards::new(self.follower(), &current.state);
