@@ -13,7 +13,7 @@ pub struct Errand {
     pub from: u64,
     /// The tenure of the committee that receives, which may be the same.
     pub to: u64,
-    /// The receivers' last re-sharing.
+    /// The receivers' last re-sharing that the leader knows of. Nobody joins before it has seen that.
     pub previous: Position,
     /// Which batches.
     pub batches: Ranges,

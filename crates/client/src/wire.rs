@@ -9,7 +9,7 @@ use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Pouch};
 use ledgerline_committee::{Signature, Verdict};
 use ledgerline_council::{CertifiedBlock, Letter};
-use ledgerline_ledger::{CertifiedSnapshot, Entry, History, Item, PartitionId, Position, Proved, Tip};
+use ledgerline_ledger::{CertifiedSnapshot, DatedSignature, Entry, History, Item, PartitionId, Position, Proved, Tip};
 use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
@@ -47,7 +47,7 @@ pub struct BatchSignature {
     /// The batch's digest.
     pub batch: Digest,
     /// On that digest.
-    pub signature: Signature,
+    pub signature: DatedSignature,
 }
 
 /// A request, and the type of its answer.

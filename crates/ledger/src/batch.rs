@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
-use crate::{PartitionId, Position, Ranges, Seats, Statement};
+use crate::{Network, PartitionId, Position, Ranges, Seats, Statement};
 
 /// All that is public about an upload.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,6 +43,11 @@ impl Statement for Batch {
 }
 
 impl Batch {
+    /// What the next batch names as its [`previous`](Self::previous).
+    pub fn head(&self, network: &Network) -> Digest {
+        Digest::of("batch", &(network.id(), self))
+    }
+
     /// How much it adds.
     pub fn extent(&self) -> Extent {
         let runs = self.uploads.iter().flat_map(|upload| &upload.runs);
@@ -101,16 +106,17 @@ impl Statement for Holding {
 
 /// New sharings of some batches, which the signers hold.
 ///
-/// The log takes them in place of the committee's old ones if each batch gains a holder, and if every holder has signed
-/// or is passed over. Counting holders would not do, since the dead and the liars count too.
+/// The log takes them in place of the committee's old ones if some batch gains a holder, and if every holder has signed
+/// or is passed over. Counting holders would not do, since the dead and the liars count too. No re-sharing voids another,
+/// or a liar's smallest could void everybody's.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Resharing {
     /// The partition.
     pub partition: PartitionId,
     /// The signers' committee.
     pub tenure: u64,
-    /// That committee's last re-sharing, which is [`crate::Custody::reshared`]. The log takes one successor.
-    pub previous: Position,
+    /// When they signed, by the council's clock. Each has read the log up to then, and found none of the loads in it.
+    pub made_ms: u64,
     /// What each errand has brought. No two have a batch in common.
     pub loads: Vec<Load>,
     /// Holders that each signer has itself found to be silent, or to take no part.
@@ -120,6 +126,8 @@ pub struct Resharing {
 impl Resharing {
     /// The most loads in one.
     pub const MAX_LOADS: usize = 64;
+    /// How long the signatures count. Kept for later, they could drop a holder that is back, once a signer's disk was gone.
+    pub const LIFE_MS: u64 = 15_000;
 
     /// All of its batches, unless it is malformed.
     pub fn batches(&self) -> Option<Ranges> {
@@ -132,7 +140,7 @@ impl Resharing {
 
     /// The batches of one of its loads, each with the name of its new sharing.
     pub fn sharings(&self, load: &Load) -> impl Iterator<Item = (u64, Digest)> {
-        load.batches.iter().map(|batch| (batch, load.sharing(self.partition, self.tenure, self.previous, batch)))
+        load.batches.iter().map(|batch| (batch, load.sharing(self.partition, self.tenure, batch)))
     }
 }
 
@@ -158,9 +166,9 @@ impl Load {
             && (1..=Self::MAX_BATCHES).contains(&batches.count())
     }
 
-    /// The name of one batch's new sharing. What is staged under it was staged for one place in the log and no other.
-    pub fn sharing(&self, partition: PartitionId, tenure: u64, previous: Position, batch: u64) -> Digest {
-        Digest::of("new sharing", &(partition, tenure, previous, self, batch))
+    /// The name of one batch's new sharing.
+    pub fn sharing(&self, partition: PartitionId, tenure: u64, batch: u64) -> Digest {
+        Digest::of("new sharing", &(partition, tenure, self, batch))
     }
 }
 

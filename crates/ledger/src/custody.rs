@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
+use ledgerline_sharing::Digest;
 
 use crate::{Accumulator, Forebear, Holding, Position, Ranges, Rejection, Resharing, Seats};
 
@@ -24,6 +25,9 @@ pub struct Custody {
     pub reshared: Position,
     /// Its re-sharings.
     pub resharings: Accumulator,
+    /// The transcripts of the loads whose signatures may still count, and when each was taken. Taken again, one would
+    /// stand for shares that its signers have replaced.
+    recent: Vec<(Digest, u64)>,
     /// The partition's history when it was drawn.
     pub(crate) drawn_after: Accumulator,
     /// Where its first sharings are from, if it has this partition by a split.
@@ -42,7 +46,8 @@ impl Custody {
     pub(crate) fn new(tenure: u64, committee: Committee, drawn_after: Accumulator, lost: &Ranges) -> Self {
         let (unshared, resharings) = (Ranges::from(0..drawn_after.count()).without(lost), Accumulator::default());
         let shelves = vec![Shelf { missing: unshared.clone(), claimed: Position(0) }; committee.n()];
-        Self { tenure, committee, reshared: Position(0), resharings, drawn_after, forebear: None, unshared, shelves }
+        let (reshared, recent) = Default::default();
+        Self { tenure, committee, reshared, resharings, recent, drawn_after, forebear: None, unshared, shelves }
     }
 
     /// The batches that this committee has never had a sharing of.
@@ -99,20 +104,31 @@ impl Custody {
         Ok(())
     }
 
-    /// Puts new sharings in place of the old, if each gains a holder and loses none but those that the signers pass over.
-    pub(crate) fn reshare(&mut self, at: Position, resharing: &Resharing, by: Seats) -> Result<(), Rejection> {
+    /// Puts new sharings in place of the old, if one gains a holder, and none loses any but those that the signers pass over.
+    pub(crate) fn reshare(
+        &mut self,
+        at: Position,
+        now_ms: u64,
+        resharing: &Resharing,
+        by: Seats,
+    ) -> Result<(), Rejection> {
         let batches = resharing.batches().ok_or(Rejection::Malformed)?;
-        let held_by_all = by.iter().fold(batches.clone(), |held, seat| held.without(&self.shelves[seat].missing));
-        if resharing.previous > self.reshared {
+        let is_live = |since_ms: u64| now_ms <= since_ms.saturating_add(Resharing::LIFE_MS);
+        let transcripts = || resharing.loads.iter().map(|load| load.transcripts);
+        if resharing.made_ms > now_ms {
             return Err(Rejection::Premature);
-        } else if resharing.previous < self.reshared {
+        } else if !is_live(resharing.made_ms) {
             return Err(Rejection::Outdated);
-        } else if !held_by_all.is_empty() {
+        } else if self.recent.iter().any(|&(taken, ms)| is_live(ms) && transcripts().any(|it| it == taken)) {
+            return Err(Rejection::Repeated);
+        } else if by.without(self.holders_of_all(&batches)).is_empty() {
             return Err(Rejection::NoNewHolder);
         } else if !self.holders_of_any(&batches).without(by).without(resharing.passed_over).is_empty() {
             return Err(Rejection::HolderLeftOut);
         }
         self.reshared = at;
+        self.recent.retain(|&(_, ms)| is_live(ms));
+        self.recent.extend(transcripts().map(|it| (it, now_ms)));
         self.set_holders(&batches, by);
         Ok(())
     }

@@ -5,9 +5,9 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Abort, Accusation, Alarm, Approval, Attested, Batch, Cancellation, Chime, Contact, Endorsed, Exclusion, Handover,
-    Holding, JobId, JobRequest, Milestone, Motion, Outcome, PartitionId, Reached, Resharing, Resolved, Reveal, Signed,
-    Target, Vouch,
+    Abort, Accusation, Alarm, Approval, Attested, Batch, Cancellation, Chime, Contact, Dated, Endorsed, Exclusion,
+    Handover, Holding, JobId, JobRequest, Milestone, Motion, Outcome, PartitionId, Reached, Resharing, Resolved,
+    Reveal, Signed, Target, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -50,8 +50,8 @@ impl Item {
             Entry::Node { .. } => 2 + Reached::SIGNERS,
             Entry::Draw(_) | Entry::Verdict(Accusation::Proved(_)) => HEAVY,
             Entry::Verdict(Accusation::Sworn { jurors, .. }) => jurors.len(),
-            Entry::Batch(Attested { signatures, .. })
-            | Entry::Resharing(Attested { signatures, .. })
+            Entry::Batch(batch) => batch.signatures.len(),
+            Entry::Resharing(Attested { signatures, .. })
             | Entry::Outcome(Attested { signatures, .. })
             | Entry::Handover(Attested { signatures, .. })
             | Entry::Milestone(Attested { signatures, .. }) => signatures.len(),
@@ -81,7 +81,7 @@ pub enum Entry {
     /// The beacon's value for the round that the log named, from which committees are drawn.
     Draw(Reveal),
     /// 2t+1 members or more hold a batch. This acknowledges its uploads.
-    Batch(Attested<Batch>),
+    Batch(Dated<Batch>),
     /// A member says which batches it holds.
     Holding(Signed<Holding>),
     /// New sharings of some batches take the place of the old.
@@ -170,7 +170,7 @@ pub enum Rejection {
     NotTheSuccessor,
     #[error("it names a batch or a position that the log does not have")]
     Premature,
-    #[error("the partition's sharings have changed since this was signed")]
+    #[error("it was signed too long ago, or the partition's sharings have changed since")]
     Outdated,
     #[error("a new sharing must have a holder that the old one lacks")]
     NoNewHolder,

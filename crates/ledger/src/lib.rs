@@ -69,7 +69,7 @@ pub use resolution::{Groups, Resolution, Resolved};
 pub use review::{Approval, Class, Declaration};
 pub use roster::{Contact, Enrolment, Node, Role, Roster, Vouch};
 pub use schedule::{Accounts, Lane};
-pub use signed::{Attested, Signed, Statement};
+pub use signed::{Attested, Dated, DatedSignature, Signed, Statement};
 pub use snapshot::{CertifiedSnapshot, Checkpoint, Endorsed, Snapshot, SnapshotError, Tip};
 pub use span::Span;
 pub use split::Forebear;

@@ -10,7 +10,7 @@ use ledgerline_sharing::Digest;
 use crate::handoff::Succession;
 use crate::{
     Accumulator, Attested, Batch, Custody, Extent, Holding, Moment, Network, Position, Ranges, Rejection, Resharing,
-    Span, Statement,
+    Span,
 };
 
 /// Names a partition.
@@ -163,7 +163,7 @@ impl Partition {
     }
 
     pub(crate) fn save(&mut self, network: &Network, at: Position, batch: &Batch, by: Seats) -> Result<(), Rejection> {
-        let digest = batch.digest(network);
+        let digest = batch.head(network);
         if digest == self.head {
             return Err(Rejection::Repeated);
         } else if batch.number > self.extent.batches {
@@ -207,7 +207,7 @@ impl Partition {
         let stocks = tenure == self.tenure && batches.meets(self.unshared());
         let custody = self.custody_mut(tenure)?;
         let signers = attested.verify(network, &custody.committee, custody.committee.quorum())?;
-        custody.reshare(at, &attested.statement, signers)?;
+        custody.reshare(at, now.time_ms, &attested.statement, signers)?;
         if stocks {
             self.succession.stocked_ms = now.time_ms;
         }

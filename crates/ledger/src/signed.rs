@@ -53,19 +53,80 @@ pub struct Attested<T> {
 impl<T: Statement> Attested<T> {
     /// Checks that at least `needed` distinct members signed, and returns their seats. One bad signature spoils all.
     pub fn verify(&self, network: &Network, committee: &Committee, needed: usize) -> Result<Seats, Rejection> {
-        if self.signatures.len() < needed {
-            return Err(Rejection::TooFewSignatures { given: self.signatures.len(), needed });
-        }
         let digest = self.statement.digest(network);
-        let mut seats = Seats::default();
-        for (seat, signature) in &self.signatures {
-            let seat = usize::from(*seat);
-            let member = committee.members.get(seat).ok_or(Rejection::NotAMember)?;
-            if seats.contains(seat) || !member.id.signed(&digest, signature) {
-                return Err(Rejection::BadSignature);
-            }
-            seats = seats.with(seat);
-        }
-        Ok(seats)
+        signers(&self.signatures, committee, needed, |member, signature| member.signed(&digest, signature))
     }
+}
+
+/// A statement that each of several members has signed at a time of its own, so that they need agree on none.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Dated<T> {
+    /// What they say.
+    pub statement: T,
+    /// Seats, each with its member's word.
+    pub signatures: Vec<(u8, DatedSignature)>,
+}
+
+/// One member's word that a statement was true at some time.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize, PartialEq, Eq)]
+pub struct DatedSignature {
+    /// When, by the council's clock.
+    pub made_ms: u64,
+    /// On that and the statement's digest.
+    pub signature: Signature,
+}
+
+impl DatedSignature {
+    /// How long it counts. Kept for later, it could get a receipt for a batch that its signer has lost since.
+    pub const LIFE_MS: u64 = 30_000;
+
+    /// Signs the statement that has this digest.
+    pub fn new(key: &SigningKey, statement: &Digest, made_ms: u64) -> Self {
+        Self { made_ms, signature: key.sign(&Self::digest(statement, made_ms)) }
+    }
+
+    /// Whether it is that signer's, on the statement that has this digest.
+    pub fn is_genuine(&self, signer: &PublicKey, statement: &Digest) -> bool {
+        signer.signed(&Self::digest(statement, self.made_ms), &self.signature)
+    }
+
+    /// Whether it still counts.
+    pub fn is_live(&self, now_ms: u64) -> bool {
+        now_ms <= self.made_ms.saturating_add(Self::LIFE_MS)
+    }
+
+    fn digest(statement: &Digest, made_ms: u64) -> Digest {
+        Digest::of("dated statement", &(statement, made_ms))
+    }
+}
+
+impl<T: Statement> Dated<T> {
+    /// Checks that the word of a quorum of distinct members still counts, and returns their seats.
+    pub fn verify(&self, network: &Network, committee: &Committee, now_ms: u64) -> Result<Seats, Rejection> {
+        let (digest, needed) = (self.statement.digest(network), committee.quorum());
+        signers(&self.signatures, committee, needed, |member, it| it.is_genuine(member, &digest))?;
+        let live: Seats = self.signatures.iter().filter(|it| it.1.is_live(now_ms)).map(|it| it.0.into()).collect();
+        (live.count() >= needed).then_some(live).ok_or(Rejection::Outdated)
+    }
+}
+
+fn signers<S>(
+    signatures: &[(u8, S)],
+    committee: &Committee,
+    needed: usize,
+    is_genuine: impl Fn(&PublicKey, &S) -> bool,
+) -> Result<Seats, Rejection> {
+    if signatures.len() < needed {
+        return Err(Rejection::TooFewSignatures { given: signatures.len(), needed });
+    }
+    let mut seats = Seats::default();
+    for (seat, signature) in signatures {
+        let seat = usize::from(*seat);
+        let member = committee.members.get(seat).ok_or(Rejection::NotAMember)?;
+        if seats.contains(seat) || !is_genuine(&member.id, signature) {
+            return Err(Rejection::BadSignature);
+        }
+        seats = seats.with(seat);
+    }
+    Ok(seats)
 }

@@ -93,7 +93,11 @@ pub(crate) struct Running<O> {
     reports: mpsc::Receiver<Report<O>>,
     again: watch::Sender<Pace>,
     news: Arc<Notify>,
+    aftermath: watch::Receiver<Aftermath>,
 }
+
+/// See [`Worker::aftermath`].
+pub(crate) type Aftermath = Option<Vec<(Place, Place)>>;
 
 impl<O> Running<O> {
     /// The next report.
@@ -112,6 +116,11 @@ impl<O> Running<O> {
     /// The same, at either pace.
     pub fn conduct_at(&self, pace: Pace) {
         self.again.send_replace(pace);
+    }
+
+    /// What becomes of this member's own attempt at the others, once it has its result.
+    pub fn aftermath(&self) -> watch::Receiver<Aftermath> {
+        self.aftermath.clone()
     }
 
     /// Ends the worker without its lingering, because no other member needs it any more.
@@ -176,10 +185,11 @@ impl Tasks {
     pub fn stand_by<P: Program>(self: &Arc<Self>, task: Arc<Task>, place: Place, program: P) -> Running<P::Output> {
         let ((inbox, deliveries), (reporter, reports)) = (mpsc::unbounded_channel(), mpsc::channel(REPORTS));
         let (again, orders) = watch::channel(Pace::InTurn);
+        let (chronicle, aftermath) = watch::channel(None);
         let room = (0..task.places()).map(|_| Arc::new(Semaphore::new(INBOX))).collect();
         let (address, route) =
             ((task.id(), place), Arc::new(Route { task: task.clone(), inbox, room, lost: Mutex::default() }));
-        let (tasks, running) = (self.clone(), Running { reports, again, news: Arc::default() });
+        let (tasks, running) = (self.clone(), Running { reports, again, news: Arc::default(), aftermath });
         // Without the key, the committee has been released, and whoever asked for this is about to find out.
         let Some(keys) = task.member(place).and_then(|me| self.node.keys().behind(&me.epoch_key)) else {
             return running;
@@ -205,6 +215,7 @@ impl Tasks {
                 task: route.task.clone(),
                 worker,
                 reporter,
+                chronicle,
                 timeout,
                 origin: Instant::now(),
             };
@@ -296,6 +307,7 @@ struct Driver<P: Program> {
     task: Arc<Task>,
     worker: Worker<P>,
     reporter: mpsc::Sender<Report<P::Output>>,
+    chronicle: watch::Sender<Aftermath>,
     /// On a machine that is not busy.
     timeout: Duration,
     origin: Instant,
@@ -335,6 +347,8 @@ impl<P: Program> Driver<P> {
                 let tasks = self.tasks.clone();
                 self.worker.set_timeout(tasks.strain.stretch(self.timeout));
                 let due = tasks.strain.measure(|| self.work(first, &mut deliveries));
+                let aftermath = self.worker.aftermath();
+                self.chronicle.send_if_modified(|known| std::mem::replace(known, aftermath) != *known);
                 (self, deliveries, due)
             })
             .await;

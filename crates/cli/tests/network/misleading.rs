@@ -16,7 +16,6 @@ use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::books::await_full_strength;
 use crate::harness::{Cooperative, DEADLINE, in_time};
-use crate::log::connect;
 
 /// One committee of all the nodes.
 fn committee_of(size: usize, grace: &str) -> Cooperative {
@@ -125,14 +124,12 @@ fn a_leader_holds_no_more_of_a_senders_memory_than_its_lanes_take() {
     let victim = Peer { key: folders[0].id().unwrap(), address: folders[0].config().unwrap().address };
     Runtime::new().unwrap().block_on(async {
         let endpoint = Arc::new(Endpoint::client(&folders[3].keys().unwrap().signing));
-        let client = connect(&network).await;
         let join = async |nonce| {
-            let previous = client.replica().current().state.partition(PartitionId(0)).unwrap().reshared;
             let errand = Errand {
                 partition: PartitionId(0),
                 from: 0,
                 to: 0,
-                previous,
+                previous: Default::default(),
                 batches: Ranges::from(0..1),
                 rescue: false,
                 is_hopeful: true,

@@ -95,7 +95,7 @@ impl<O: Send> Attempt<O> {
     }
 
     /// Step, member and dealer, earliest first.
-    fn debts(&self) -> Vec<(usize, Place, Place)> {
+    pub fn debts(&self) -> Vec<(usize, Place, Place)> {
         let steps = self.steps.iter().enumerate();
         let cases = steps.flat_map(|(index, step)| step.witnessed.cases.iter().map(move |case| (index, case)));
         let debts = cases.filter(|(_, (_, case))| matches!(case, Case::Demanded | Case::Disputed(_)));

@@ -145,6 +145,14 @@ impl<P: Program> Worker<P> {
         self.follow_up(conductor);
     }
 
+    /// `None` while somebody may yet finish this member's last attempt. Then each member that is still owed a parcel in it,
+    /// with the dealer that owes it. The first of those dealers have been struck.
+    pub fn aftermath(&self) -> Option<Vec<(Place, Place)>> {
+        let Some(run) = &self.following.get(&self.me)?.run else { return Some(Vec::new()) };
+        let debts = || run.attempt.debts().into_iter().map(|(_, member, dealer)| (member, dealer)).collect();
+        (run.waited >= STALL).then(debts)
+    }
+
     /// Credits a successful attempt's conductor, and each member that it had to wait for.
     pub(super) fn credit(&self, plan: &Plan) {
         let speakers = plan.crew(&self.task).into_iter().chain(plan.senders(&self.task));

@@ -1,7 +1,9 @@
 //! Entries that only their signatures give away, so that each costs a check.
 
 use ledgerline_committee::SigningKey;
-use ledgerline_ledger::{Accusation, Attested, Batch, Entry, Finding, Network, Role, Signed, Snapshot, Vouch};
+use ledgerline_ledger::{
+    Accusation, Batch, Dated, DatedSignature, Entry, Finding, Network, Role, Signed, Snapshot, Vouch,
+};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
 /// Endless different ones: a group's word for an analyst, a committee's for a batch, and a jury's against a member.
@@ -18,7 +20,7 @@ pub(crate) fn forgeries(network: &Network, current: &Snapshot) -> impl Iterator<
                 let statement = Vouch { key: ledgerline_committee::PublicKey(novelty.0), role: Role::Analyst };
                 Entry::Analyst(Signed { statement, signer: group, signature })
             }
-            1 => Entry::Batch(Attested {
+            1 => Entry::Batch(Dated {
                 statement: Batch {
                     partition: partition.id,
                     tenure: partition.tenure,
@@ -27,7 +29,9 @@ pub(crate) fn forgeries(network: &Network, current: &Snapshot) -> impl Iterator<
                     sharing: novelty,
                     uploads: Vec::new(),
                 },
-                signatures: (0..partition.committee.quorum() as u8).map(|seat| (seat, signature)).collect(),
+                signatures: (0..partition.committee.quorum() as u8)
+                    .map(|seat| (seat, DatedSignature { made_ms: u64::MAX, signature }))
+                    .collect(),
             }),
             _ => Entry::Verdict(Accusation::Sworn {
                 finding: Finding {

@@ -84,7 +84,8 @@ impl Misleader {
     /// Collects the signatures of those who give them, and adds its own.
     pub async fn attest(&self, errand: &Errand, loads: Vec<Load>, passed_over: Seats) -> Option<Attested<Resharing>> {
         let (partition, tenure, committee) = (self.partition, errand.to, self.committee(errand.to)?);
-        let statement = Resharing { partition, tenure, previous: errand.previous, loads, passed_over };
+        let made_ms = self.node.replica().current().tip.moment.time_ms;
+        let statement = Resharing { partition, tenure, made_ms, loads, passed_over };
         let mut replies = self.ask(&committee, (0..committee.n()).collect(), Countersign(statement.clone())).await;
         let own = self.node.keys().signing.sign(&statement.digest(self.node.network()));
         replies.push((committee.seat_of(&self.node.id())?, Some(own)));

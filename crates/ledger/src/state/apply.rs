@@ -7,10 +7,10 @@ use ledgerline_committee::PublicKey;
 use super::State;
 use crate::job::Present;
 use crate::{
-    Abort, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Entry, Event, Filed,
-    Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network, Node, Outcome,
-    Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resolution, Resolved, Reveal, Role,
-    Signed, Version, Volumes, Vouch,
+    Abort, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Dated, Entry, Event,
+    Filed, Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network, Node,
+    Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resolution, Resolved, Reveal,
+    Role, Signed, Version, Volumes, Vouch,
 };
 
 /// What an entry that counted did.
@@ -181,13 +181,13 @@ impl State {
         Ok(None)
     }
 
-    fn save(&mut self, network: &Network, now: Moment, attested: &Attested<Batch>) -> Result<Filing, Rejection> {
+    fn save(&mut self, network: &Network, now: Moment, attested: &Dated<Batch>) -> Result<Filing, Rejection> {
         let (batch, at) = (&attested.statement, self.next());
         let partition = self.partition_mut(batch.partition)?;
         if batch.tenure != partition.tenure {
             return Err(Rejection::NotTheSuccessor);
         }
-        let signers = attested.verify(network, &partition.committee, partition.committee.quorum())?;
+        let signers = attested.verify(network, &partition.committee, now.time_ms)?;
         partition.save(network, at, batch, signers)?;
         let present = self.present(network, now);
         let counted = self.note_uploads(batch);

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ledgerline_client::wire::{BatchSignature, Message};
-use ledgerline_committee::{Place, Signature};
-use ledgerline_ledger::{Attested, Batch, Entry, Statement};
+use ledgerline_committee::Place;
+use ledgerline_ledger::{Batch, Dated, DatedSignature, Entry, Statement};
 use ledgerline_sharing::Digest;
 use tokio::time::Instant;
 
@@ -18,13 +18,15 @@ pub(super) const RIVALS: usize = 16;
 const GRACE: Duration = Duration::from_millis(500);
 /// How long each signer leaves the one before it to put the batch in the log.
 const TURN: Duration = Duration::from_millis(500);
+/// A signature of this age is made again, so that it has time left to reach the log.
+const RENEWAL_MS: u64 = DatedSignature::LIFE_MS / 3;
 
 /// Each member's latest signatures, unchecked: they may come before this member has the batch.
 #[derive(Default)]
-pub(super) struct Signatures(BTreeMap<Place, VecDeque<(Digest, Signature)>>);
+pub(super) struct Signatures(BTreeMap<Place, VecDeque<(Digest, DatedSignature)>>);
 
 impl Signatures {
-    pub fn keep(&mut self, seat: Place, batch: Digest, signature: Signature) {
+    pub fn keep(&mut self, seat: Place, batch: Digest, signature: DatedSignature) {
         let latest = self.0.entry(seat).or_default();
         latest.retain(|signed| signed.0 != batch);
         latest.truncate(RIVALS - 1);
@@ -32,8 +34,8 @@ impl Signatures {
     }
 
     /// Takes out the signatures on one batch.
-    pub fn take(&mut self, batch: Digest) -> Vec<(Place, Signature)> {
-        let take = |(&seat, latest): (&Place, &mut VecDeque<(Digest, Signature)>)| {
+    pub fn take(&mut self, batch: Digest) -> Vec<(Place, DatedSignature)> {
+        let take = |(&seat, latest): (&Place, &mut VecDeque<(Digest, DatedSignature)>)| {
             Some((seat, latest.remove(latest.iter().position(|signed| signed.0 == batch)?)?.1))
         };
         self.0.iter_mut().filter_map(take).collect()
@@ -45,7 +47,7 @@ pub(super) struct Ballot {
     pub batch: Batch,
     pub digest: Digest,
     expected: Vec<Place>,
-    signatures: BTreeMap<Place, Signature>,
+    signatures: BTreeMap<Place, DatedSignature>,
     /// When the first signer in turn should put it in the log.
     closes: Option<Instant>,
     submitted: bool,
@@ -55,8 +57,21 @@ impl Ballot {
     /// Signs a batch that has been staged, and that the `expected` members should be staging too.
     pub fn sign(seat: &Seat, batch: Batch, expected: Vec<Place>) -> Self {
         let digest = batch.digest(seat.node.network());
-        let signatures = [(seat.place, seat.node.keys().signing.sign(&digest))].into();
+        let signatures = [(seat.place, DatedSignature::new(&seat.node.keys().signing, &digest, now_ms(seat)))].into();
         Self { batch, digest, expected, signatures, closes: None, submitted: false }
+    }
+
+    /// Whether this member should [sign again](Self::renew), if it still has the batch.
+    pub fn is_ageing(&self, seat: &Seat) -> bool {
+        now_ms(seat) >= self.signatures[&seat.place].made_ms + RENEWAL_MS
+    }
+
+    /// Signs again, and goes to the log again with the signatures that still count.
+    pub fn renew(&mut self, seat: &Seat) {
+        let now_ms = now_ms(seat);
+        self.signatures.retain(|_, signature| signature.is_live(now_ms));
+        self.signatures.insert(seat.place, DatedSignature::new(&seat.node.keys().signing, &self.digest, now_ms));
+        (self.closes, self.submitted) = (None, false);
     }
 
     /// Sends this member's signature to the others.
@@ -67,10 +82,11 @@ impl Ballot {
     }
 
     /// Counts the genuine ones among some signatures.
-    pub fn count(&mut self, seat: &Seat, signatures: Vec<(Place, Signature)>) {
+    pub fn count(&mut self, seat: &Seat, signatures: Vec<(Place, DatedSignature)>) {
         for (signer, signature) in signatures {
-            if !self.signatures.contains_key(&signer)
-                && seat.committee.members[signer].id.signed(&self.digest, &signature)
+            if self.signatures.get(&signer).is_none_or(|known| known.made_ms < signature.made_ms)
+                && signature.is_live(now_ms(seat))
+                && signature.is_genuine(&seat.committee.members[signer].id, &self.digest)
             {
                 self.signatures.insert(signer, signature);
             }
@@ -98,6 +114,10 @@ impl Ballot {
     pub fn submit(&mut self) -> Entry {
         self.submitted = true;
         let signatures = self.signatures.iter().map(|(&seat, &signature)| (seat as u8, signature)).collect();
-        Entry::Batch(Attested { statement: self.batch.clone(), signatures })
+        Entry::Batch(Dated { statement: self.batch.clone(), signatures })
     }
+}
+
+fn now_ms(seat: &Seat) -> u64 {
+    seat.node.replica().current().tip.moment.time_ms
 }

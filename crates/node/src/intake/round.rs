@@ -99,9 +99,11 @@ impl Round {
                 () = until(beat) => {
                     beat = Some(Instant::now() + BEAT);
                     self.desk.prune();
+                    while self.submitting.try_join_next().is_some() {}
                     if pool.borrow().is_empty() && self.submitting.is_empty() {
                         return None;
                     }
+                    self.renew().await;
                     self.ballots.iter().for_each(|ballot| ballot.announce(&self.desk.seat));
                     self.offer();
                 }
@@ -149,6 +151,17 @@ impl Round {
         self.offer();
     }
 
+    /// Signs again for the batches that the log is slow to take, if they are still on disk.
+    async fn renew(&mut self) {
+        let (seat, store) = (&self.desk.seat, self.desk.seat.store.clone());
+        if self.ballots.iter().any(|ballot| ballot.is_ageing(seat)) {
+            let staged = blocking(move || store.staged()).await.unwrap_or_default();
+            self.ballots.retain(|ballot| staged.contains(&ballot.batch.sharing));
+            self.ballots.iter_mut().for_each(|ballot| ballot.renew(seat));
+            self.count();
+        }
+    }
+
     fn count(&mut self) {
         for ballot in &mut self.ballots {
             let mut taken = Vec::new();
@@ -166,7 +179,7 @@ impl Round {
             let (node, entry) = (seat.node.clone(), ballot.submit());
             self.submitting.spawn(async move {
                 match node.submit(&entry).await {
-                    Ok(_) | Err(Rejection::Repeated | Rejection::NotTheSuccessor) => {}
+                    Ok(_) | Err(Rejection::Repeated | Rejection::NotTheSuccessor | Rejection::Outdated) => {}
                     Err(rejection) => tracing::error!(%rejection, "the log refused a batch"),
                 }
             });

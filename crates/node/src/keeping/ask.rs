@@ -1,5 +1,7 @@
 //! Calling a committee's members together.
 
+use std::future::ready;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -12,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{Keeper, READYING};
 use crate::lock;
 
-/// How long those who lag are waited for once 2t+1 have answered: enough to get a parcel through the witnesses.
+/// How long those who lag are waited for once 2t+1 have answered, and they have no excuse left.
 const STRAGGLING: Duration = Duration::from_secs(4);
 /// The same, for those who can be done without.
 const GLANCE: Duration = Duration::from_millis(200);
@@ -40,7 +42,7 @@ impl Keeper {
     {
         let (members, digest) = (&self.seat.committee.members, statement.digest(self.seat.node.network()));
         let genuine = |seat: usize, reply: C::Reply| reply.filter(|it| members[seat].id.signed(&digest, it));
-        let replies = self.ask(self.fellows(seats), request(statement.clone()), READYING, genuine).await;
+        let replies = self.ask(self.fellows(seats), request(statement.clone()), READYING, ready(()), genuine).await;
         Attested { statement, signatures: replies.into_iter().map(|(seat, it)| (seat as u8, it)).collect() }
     }
 
@@ -49,7 +51,22 @@ impl Keeper {
     where
         C: Call<Reply = bool> + Clone,
     {
-        self.ask(audience, call, patience, |_, yes| yes.then_some(())).await.iter().map(|reply| reply.0).collect()
+        self.poll_until(audience, call, patience, ready(())).await
+    }
+
+    /// The same, but those who lag have an excuse until `overdue`.
+    pub(super) async fn poll_until<C>(
+        &self,
+        audience: Audience<'_>,
+        call: C,
+        patience: Duration,
+        overdue: impl Future<Output = ()>,
+    ) -> Seats
+    where
+        C: Call<Reply = bool> + Clone,
+    {
+        let replies = self.ask(audience, call, patience, overdue, |_, yes| yes.then_some(())).await;
+        replies.iter().map(|reply| reply.0).collect()
     }
 
     async fn ask<C: Call + Clone, T>(
@@ -57,6 +74,7 @@ impl Keeper {
         Audience { committee, seats, spare }: Audience<'_>,
         call: C,
         patience: Duration,
+        overdue: impl Future<Output = ()>,
         accept: impl Fn(usize, C::Reply) -> Option<T>,
     ) -> Vec<(usize, T)> {
         let mut calls = FuturesUnordered::new();
@@ -64,13 +82,26 @@ impl Keeper {
             calls.push(async move { (seat, self.presence.ask(&committee.members[seat].id, call, patience).await) });
         }
         let (began, mut heard, mut good) = (Instant::now(), spare, Vec::new());
+        let (mut overdue, mut is_overdue) = (pin!(overdue), false);
+        let mut quorate_after = None;
         let mut deadline = began + patience;
-        while let Ok(Some((seat, reply))) = timeout_at(deadline, calls.next()).await {
-            heard = heard.with(seat);
-            good.extend(reply.and_then(|reply| Some((seat, accept(seat, reply)?))));
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut overdue, if !is_overdue => is_overdue = true,
+                answer = timeout_at(deadline, calls.next()) => {
+                    let Ok(Some((seat, reply))) = answer else { break };
+                    heard = heard.with(seat);
+                    good.extend(reply.and_then(|reply| Some((seat, accept(seat, reply)?))));
+                }
+            }
             if good.len() >= committee.quorum() {
-                let extra = if seats.without(heard).is_empty() { GLANCE } else { STRAGGLING };
-                deadline = deadline.min(Instant::now() + began.elapsed() + extra);
+                let took = *quorate_after.get_or_insert(began.elapsed());
+                if seats.without(heard).is_empty() {
+                    deadline = deadline.min(Instant::now() + took + GLANCE);
+                } else if is_overdue {
+                    deadline = deadline.min(Instant::now() + took + STRAGGLING);
+                }
             }
         }
         good

@@ -9,7 +9,7 @@ use ledgerline_sharing::{Digest, Field, Fp, Shares};
 use crate::seat::Shape;
 
 /// About the most elements in one attempt. A dealer has 2t+1 times as many in memory.
-const PART: usize = 1 << 18;
+pub const PART: usize = 1 << 18;
 /// The most elements in an errand of more than one batch. It is read from the disk, and written, in one go.
 pub const LOAD: usize = 4 * PART;
 

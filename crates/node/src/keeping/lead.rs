@@ -1,12 +1,14 @@
 //! Leading errands: for the batches that this member lacks, and now and then for its fellows'.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::errands::Errand;
-use ledgerline_committee::Committee;
-use ledgerline_ledger::{Entry, Position, Ranges, Resharing, Seats, Snapshot};
+use ledgerline_committee::{Committee, Place};
+use ledgerline_ledger::{Custody, Position, Ranges, Seats, Snapshot};
 use ledgerline_sharing::Digest;
+use ledgerline_store::BatchId;
 use tokio::time::{Instant, sleep};
 
 use super::allowance::FORGIVENESS;
@@ -16,6 +18,7 @@ use super::route::Route;
 use super::serve::ABANDONED;
 use super::{ATTEMPTS, Keeper, TURN, custody_of};
 use crate::lock;
+use crate::seat::Index;
 
 /// A member that did not sign a batch may be about to have it. It waits this long, which also gathers small batches.
 const SETTLING: Duration = Duration::from_millis(2500);
@@ -32,8 +35,29 @@ pub struct Leading {
     idlers: Option<(Seats, Instant)>,
     /// Whether the senders of any have disagreed.
     pub doubts_senders: bool,
-    /// What it would not sign, because a holder that seems alive was passed over.
-    pub plea: Option<Resharing>,
+    /// The dealers that have kept a parcel from a receiver, each as the senders' tenure and its place.
+    withholders: BTreeSet<(u64, Place)>,
+    /// The last that each leader has made.
+    pub pleas: BTreeMap<Place, Plea>,
+}
+
+/// What a member would not sign, because a holder that seems alive was passed over.
+pub struct Plea {
+    passed_over: Seats,
+    /// The sharings that were to be replaced.
+    sharings: Vec<BatchId>,
+}
+
+impl Plea {
+    pub fn new(passed_over: Seats, batches: &Ranges, index: &Index) -> Self {
+        let sharings = batches.iter().filter_map(|batch| Some(index.batches.get(batch as usize)?.id())).collect();
+        Self { passed_over, sharings }
+    }
+
+    /// Its batches that nobody has shared anew since.
+    fn unmet(&self, index: &Index) -> Ranges {
+        self.sharings.iter().filter(|id| index.has(id)).map(|id| id.sequence).collect()
+    }
 }
 
 impl Leading {
@@ -45,6 +69,14 @@ impl Leading {
         let known = self.idlers.filter(|_| !seats.is_empty() && seats.without(self.idlers()).is_empty());
         self.idlers = Some((seats, known.map_or_else(Instant::now, |(_, at)| at)));
     }
+
+    /// Takes note of the parcels that were never handed to members who then `missed` a part. Says whether it is worth
+    /// carrying again, without a dealer that has only now been found out. One that cannot be done without must stop nothing.
+    pub fn note_debts(&mut self, from: u64, debts: &[(Place, Place)], missed: Seats) -> bool {
+        let known = self.withholders.len();
+        self.withholders.extend(debts.iter().filter(|debt| missed.contains(debt.0)).map(|debt| (from, debt.1)));
+        self.withholders.len() > known
+    }
 }
 
 impl Keeper {
@@ -53,30 +85,33 @@ impl Keeper {
         let (mut failures, mut failed, mut settled) = (0, Ranges::default(), 0);
         let (mut failed_transfers, mut rescues_until) = (0, Instant::now());
         loop {
+            if self.wants(&self.seat.node.replica().current(), u64::MAX).is_none() {
+                lock(&self.rivals).forgive();
+            }
+            self.serving.await_dock(self.seat.place).await;
             let current = self.seat.node.replica().until(|it| self.wants(it, u64::MAX).map(|_| it.clone())).await;
-            let (Some(wanted), Some((_, own))) = (self.wants(&current, settled), custody_of(&self.seat, &current))
-            else {
+            if self.wants(&current, settled).is_none() {
                 settled = custody_of(&self.seat, &current).map_or(0, |(partition, _)| partition.extent.batches);
                 sleep(SETTLING).await;
                 continue;
-            };
-            let rescue = Instant::now() < rescues_until;
-            let in_turn = async {
-                let turn = self.turn(&current);
-                sleep(turn).await;
-                let route = self.route(&*self.seat.node.caught_up().await, &wanted, &failed, rescue).await?;
-                self.await_rivals(own.reshared, turn).await;
-                Some(route)
-            };
-            let Some(route) = self.unless_overtaken(own.reshared, in_turn).await else { continue };
+            }
+            // Only a wait for a rival starts this again, since that is charged. A liar can have a re-sharing in every block.
+            let turn = self.turn(&current);
+            self.unless(|it| self.wants(it, settled).is_none(), sleep(turn)).await;
+            let current = self.seat.node.caught_up().await;
+            let Some(wanted) = self.wants(&current, settled) else { continue };
+            let route = self.route(&current, &wanted, &failed, Instant::now() < rescues_until).await;
+            if route.is_some() && self.await_rivals(turn).await {
+                continue;
+            }
             if let Some(route) = route {
                 let first = &route.errands[0];
                 if first.batches.meets(&failed) {
                     failed = Ranges::default();
                 }
-                match self.lead(&route, failures).await {
+                match self.lead(&route, Seats::default().with(self.seat.place), failures).await {
                     Ok(()) if !first.rescue => (failures, failed_transfers) = (0, 0),
-                    Ok(()) | Err(Setback::Overtaken) => failures = 0,
+                    Ok(()) | Err(Setback::Overtaken | Setback::Withheld) => failures = 0,
                     // Slowness is more often a crowd than liars, and a rescue would add to it. So it gets a second try.
                     Err(why @ (Setback::Senders | Setback::Slow))
                         if !first.rescue && (failures > 0 || matches!(why, Setback::Senders)) =>
@@ -101,18 +136,35 @@ impl Keeper {
 
     /// Leads an errand that another could not finish without passing over a holder. The other may have left the holder
     /// out on purpose, or the holder may take no part on purpose, and only an errand of its own tells a member which.
+    ///
+    /// A plea costs a liar little, so leaders are heard by turns, and only with what this member's allowance can spare.
     pub(super) async fn stand_in(&self) {
+        let (index, mut last) = (self.seat.index(), 0);
         loop {
-            self.pleaded.notified().await;
-            let Some(plea) = lock(&self.leading).plea.take() else { continue };
-            let turn = sleep(TURN * self.tasks.turn(&self.seat.committee, &Digest::of("turn to stand in", &plea)));
-            if self.unless_overtaken(plea.previous, turn).await.is_some()
+            while !self.serving.can_spare(self.seat.place) {
+                sleep(TURN).await;
+            }
+            let next = {
+                let pleas = &mut lock(&self.leading).pleas;
+                let leader = pleas.range(last + 1..).chain(&*pleas).next().map(|(&leader, _)| leader);
+                leader.and_then(|leader| pleas.remove_entry(&leader))
+            };
+            let Some((leader, plea)) = next else {
+                self.pleaded.notified().await;
+                continue;
+            };
+            last = leader;
+            let occasion = Digest::of("turn to stand in", &(leader as u64, plea.passed_over));
+            sleep(TURN * self.tasks.turn(&self.seat.committee, &occasion)).await;
+            self.serving.await_dock(self.seat.place).await;
+            let current = self.seat.node.caught_up().await;
+            self.seat.reach(&current).await;
+            let unmet = plea.unmet(&index.borrow());
+            if !unmet.is_empty()
                 && !plea.passed_over.without(lock(&self.leading).idlers()).is_empty()
-                && let Some(batches) = plea.batches()
-                && let Some(route) =
-                    self.route(&*self.seat.node.caught_up().await, &batches, &Ranges::default(), true).await
+                && let Some(route) = self.route(&current, &unmet, &Ranges::default(), true).await
             {
-                _ = self.lead(&route, 0).await;
+                _ = self.lead(&route, route.receivers.without(plea.passed_over), 0).await;
             }
         }
     }
@@ -124,7 +176,7 @@ impl Keeper {
         loop {
             let (previous, holders, lacked) = node.replica().until(|current| self.scarcity(current)).await;
             let (since, turn) = (Instant::now(), self.turn_among(holders, &Digest::of("turn to relieve", &previous)));
-            if self.unless_overtaken(previous, sleep(COURTESY * (1 + turn))).await.is_none() {
+            if self.unless(|it| self.is_past(it, previous), sleep(COURTESY * (1 + turn))).await.is_none() {
                 continue;
             }
             let current = node.caught_up().await;
@@ -132,7 +184,7 @@ impl Keeper {
                 && !lock(&self.rivals).have_advanced_since(since)
                 && let Some(route) = self.route(&current, &lacked, &Ranges::default(), false).await
             {
-                _ = self.lead(&route, 0).await;
+                _ = self.lead(&route, route.receivers, 0).await;
                 sleep(FORGIVENESS).await;
             }
         }
@@ -151,12 +203,12 @@ impl Keeper {
 
     /// What this member lacks, if anything, leaving out what its own committee has saved from batch `settled` on.
     fn wants(&self, current: &Snapshot, settled: u64) -> Option<Ranges> {
-        let (_, own) = custody_of(&self.seat, current).filter(|(partition, own)| partition.receives(own.tenure))?;
+        let own = self.receiving(current)?;
         let unsettled = Ranges::from(settled..u64::MAX).without(own.unshared());
         Some(own.missing(self.seat.place)?.without(&unsettled)).filter(|wanted| !wanted.is_empty())
     }
 
-    /// The log takes one re-sharing at a time, so the members that lack batches take turns.
+    /// One convoy serves all the members that lack its batches, so they take turns.
     fn turn(&self, current: &Snapshot) -> Duration {
         let Some((_, own)) = custody_of(&self.seat, current) else { return TURN };
         let lacking = (0..own.committee.n()).filter(|&seat| !own.holders().contains(seat)).collect();
@@ -169,41 +221,60 @@ impl Keeper {
         self.tasks.turn(&Committee { members }, occasion)
     }
 
-    async fn await_rivals(&self, previous: Position, turn: Duration) {
-        let began = Instant::now();
-        while began.elapsed() < ABANDONED && lock(&self.rivals).defer(previous, TURN + turn, Instant::now()) {
-            sleep(TURN + turn).await;
+    /// Leaves the floor to fellows who have it. Says whether this member has waited, and seen a re-sharing come of that.
+    async fn await_rivals(&self, turn: Duration) -> bool {
+        let (replica, began, pause) = (self.seat.node.replica(), Instant::now(), TURN + turn);
+        let before = replica.current();
+        let Some((_, own)) = custody_of(&self.seat, &before) else { return true };
+        let mut is_overtaken = false;
+        while !is_overtaken
+            && began.elapsed() < ABANDONED
+            && lock(&self.rivals).defer(own.reshared, pause, Instant::now())
+        {
+            is_overtaken = self.unless(|it| self.is_past(it, own.reshared), sleep(pause)).await.is_none();
         }
+        let lacked = |state: &Snapshot| self.wants(state, u64::MAX).unwrap_or_default();
+        let (gained, index) = (lacked(&before).without(&lacked(&replica.current())), self.seat.index());
+        let size = |batch| index.borrow().batches.get(batch as usize).map_or(0, |it| self.seat.shape(it).stored_len());
+        let gained = gained.iter().map(size).sum();
+        lock(&self.rivals).settle(gained);
+        is_overtaken
     }
 
-    /// Gives up on `work` when the log takes a successor to the re-sharing at `previous`.
-    async fn unless_overtaken<T>(&self, previous: Position, work: impl Future<Output = T>) -> Option<T> {
-        let overtaken = |current: &Arc<Snapshot>| {
-            let receiving = custody_of(&self.seat, current).filter(|(partition, own)| partition.receives(own.tenure));
-            receiving.is_none_or(|(_, own)| own.reshared > previous).then_some(())
-        };
+    /// Whether the log has taken a re-sharing after the one at `previous`, or will take none.
+    fn is_past(&self, current: &Snapshot, previous: Position) -> bool {
+        self.receiving(current).is_none_or(|own| own.reshared > previous)
+    }
+
+    /// This member's committee, while that may be given new sharings.
+    fn receiving<'a>(&self, current: &'a Snapshot) -> Option<&'a Custody> {
+        custody_of(&self.seat, current).filter(|(partition, own)| partition.receives(own.tenure)).map(|(_, own)| own)
+    }
+
+    /// Gives up on `work` when the log makes it needless.
+    async fn unless<T>(&self, is_needless: impl Fn(&Snapshot) -> bool, work: impl Future<Output = T>) -> Option<T> {
         tokio::select! {
             biased;
-            () = self.seat.node.replica().until(overtaken) => None,
+            () = self.seat.node.replica().until(|current: &Arc<Snapshot>| is_needless(current).then_some(())) => None,
             done = work => Some(done),
         }
     }
 
-    async fn lead(&self, route: &Route, failures: u32) -> Result<(), Setback> {
-        let (Errand { partition, from, to, previous, rescue, .. }, began) = (route.errands[0].clone(), Instant::now());
-        let mut submitted = false;
-        let run = async {
-            let attested = Convoy::new(self, route, ATTEMPTS * (1 + failures.min(7))).gather().await?;
-            let (loads, holders, took) = (&attested.statement.loads, attested.signatures.len(), began.elapsed());
-            let (errands, batches) = (loads.len(), loads.iter().map(|load| load.batches.count()).sum::<u64>());
-            tracing::info!(%partition, from, to, rescue, errands, batches, holders, ?took, "made new sharings");
-            submitted = true;
-            Ok(self.seat.node.submit(&Entry::Resharing(attested)).await.map(drop)?)
+    /// Leads a convoy for as long as any of the `needy` lacks any of its batches.
+    async fn lead(&self, route: &Route, needy: Seats, failures: u32) -> Result<(), Setback> {
+        let (Errand { partition, from, to, rescue, .. }, mut batches) = (route.errands[0].clone(), Ranges::default());
+        route.errands.iter().for_each(|errand| batches.add(&errand.batches));
+        let is_needless = |current: &Snapshot| {
+            self.receiving(current).is_none_or(|own| needy.without(own.holders_of_all(&batches)).is_empty())
         };
-        let outcome = self.unless_overtaken(previous, run).await.unwrap_or(Err(Setback::Overtaken));
-        if let Some(setback) = outcome.as_ref().err().filter(|_| !submitted) {
-            tracing::warn!(%partition, from, to, rescue, %setback, "an errand came to nothing");
-        }
-        outcome
+        let run = async {
+            let _helm = self.helm.lock().await;
+            self.serving.await_dock(self.seat.place).await;
+            let outcome = Convoy::new(self, route, ATTEMPTS * (1 + failures.min(7))).run().await;
+            outcome.inspect_err(
+                |setback| tracing::warn!(%partition, from, to, rescue, %setback, "an errand came to nothing"),
+            )
+        };
+        self.unless(is_needless, run).await.unwrap_or(Err(Setback::Overtaken))
     }
 }

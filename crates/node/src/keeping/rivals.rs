@@ -1,7 +1,10 @@
-//! Leaving the floor to fellows who lead errands already. Of two convoys at once, one is wasted.
+//! Leaving the floor to fellows who lead errands already. Two convoys at once mostly carry the same batches.
 //!
 //! A liar can hold the floor and do nothing with it. That is a turn wasted like any other, so it goes on the bench, where
 //! it counts only if few waste theirs: when a crowd makes every leader slow, they still wait for each other.
+//!
+//! Or it can end convoy after convoy that brings next to nothing. So each owes a member the time for which that has waited,
+//! and what the member gains meanwhile pays that off. It waits no more for the t who owe most.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +13,7 @@ use ledgerline_committee::{Bench, Committee, PublicKey};
 use ledgerline_ledger::Position;
 use tokio::time::Instant;
 
+use super::cargo::PART;
 use super::serve::ABANDONED;
 
 /// How long a part may take to arrive, from the call to join it.
@@ -22,6 +26,10 @@ pub struct Rivals {
     leaders: BTreeMap<PublicKey, Rival>,
     /// When a part of any of their errands last arrived.
     arrival: Option<Instant>,
+    /// What each owes for waits since this member last lacked nothing.
+    debts: BTreeMap<PublicKey, Duration>,
+    /// Those who owe too much to be waited for.
+    defaulters: Vec<PublicKey>,
 }
 
 struct Rival {
@@ -37,7 +45,14 @@ struct Rival {
 
 impl Rivals {
     pub fn new(committee: Committee, bench: Bench) -> Self {
-        Self { committee, bench, leaders: BTreeMap::new(), arrival: None }
+        Self {
+            committee,
+            bench,
+            leaders: BTreeMap::new(),
+            arrival: None,
+            debts: BTreeMap::new(),
+            defaulters: Vec::new(),
+        }
     }
 
     /// Notes that a fellow has called for a part of an errand, which is to follow the log's last re-sharing.
@@ -54,8 +69,22 @@ impl Rivals {
         }
     }
 
+    /// Notes that a wait has ended, and has brought this member so many elements that it lacked.
+    pub fn settle(&mut self, gained: usize) {
+        let paying = self.debts.iter_mut().filter(|(leader, _)| !self.defaulters.contains(leader));
+        paying.for_each(|(_, debt)| *debt = debt.saturating_sub(COURTESY.mul_f64(gained as f64 / PART as f64)));
+        let mut owing = Vec::from_iter(self.debts.iter().filter(|(_, debt)| **debt >= COURTESY));
+        owing.sort_by_key(|(_, debt)| std::cmp::Reverse(**debt));
+        self.defaulters = owing.into_iter().take(self.committee.t()).map(|(leader, _)| *leader).collect();
+    }
+
+    /// Notes that this member lacks nothing.
+    pub fn forgive(&mut self) {
+        (self.debts, self.defaulters) = Default::default();
+    }
+
     pub fn have_called_since(&self, moment: Instant) -> bool {
-        let counts = |leader| !self.bench.wastes_turns(&self.committee, leader);
+        let counts = |leader| !self.bench.wastes_turns(&self.committee, leader) && !self.defaulters.contains(leader);
         self.leaders.iter().any(|(leader, rival)| rival.heard > moment && counts(leader))
     }
 
@@ -65,14 +94,15 @@ impl Rivals {
 
     /// Whether to leave the successor of `previous` to others for a further `pause`, which is charged to them.
     pub fn defer(&mut self, previous: Position, pause: Duration, now: Instant) -> bool {
-        let (Self { committee, bench, leaders, .. }, mut deferred) = (self, false);
+        let (Self { committee, bench, leaders, debts, defaulters, .. }, mut deferred) = (self, false);
         for (leader, rival) in leaders.iter_mut().filter(|(_, rival)| rival.previous >= previous) {
             if !rival.is_marked && (rival.idled >= COURTESY || rival.waited >= ABANDONED) {
                 bench.mark_conductor(*leader, COURTESY.as_secs_f32());
                 rival.is_marked = true;
             }
             let is_live = now < rival.heard + COURTESY + pause && bench.is_expected(leader);
-            if is_live && !bench.wastes_turns(committee, leader) {
+            if is_live && !bench.wastes_turns(committee, leader) && !defaulters.contains(leader) {
+                *debts.entry(*leader).or_default() += pause;
                 (rival.waited, rival.idled, deferred) = (rival.waited + pause, rival.idled + pause, true);
             }
         }
@@ -114,6 +144,20 @@ mod tests {
             assert_eq!(wait(&mut rivals, 0, &[1, 2], parts_arrive), first);
             assert_eq!(wait(&mut rivals, 1, &[1, 2], parts_arrive), Duration::ZERO);
             assert!(!rivals.have_called_since(began));
+        }
+    }
+
+    #[test]
+    fn a_leader_is_waited_for_through_many_convoys_only_if_they_bring_enough() {
+        for (gained, convoys) in [(PART / 100, 4), (PART, 100)] {
+            let (mut rivals, now) = (rivals(), Instant::now());
+            let is_awaited = |&convoy: &u64| {
+                rivals.hear(PublicKey([1; 32]), Position(convoy), now);
+                let deferred = rivals.defer(Position(convoy), 10 * SECOND, now);
+                rivals.settle(gained);
+                deferred
+            };
+            assert_eq!((0..100).take_while(is_awaited).count(), convoys);
         }
     }
 

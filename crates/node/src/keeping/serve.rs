@@ -10,10 +10,13 @@ use ledgerline_client::saving::Papers;
 use ledgerline_committee::{Committee, Place, PublicKey, Signature, Task};
 use ledgerline_ledger::{Load, Resharing, Snapshot, Statement};
 use ledgerline_sharing::{Digest, Shares};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::allowance::Allowance;
 use super::cargo::{Cargo, Carry};
+use super::dock::Dock;
+use super::lead::Plea;
 use super::{Keeper, custody_of};
 use crate::seat::{Bid, Saved};
 use crate::tasks::{Report, Running};
@@ -21,6 +24,8 @@ use crate::{blocking, lock};
 
 /// An errand whose leader has said nothing for this long is forgotten.
 pub const ABANDONED: Duration = Duration::from_secs(180);
+/// How often the seat looks for staged loads that are as old as that.
+const EXPIRY_PERIOD_MS: u64 = 30_000;
 
 /// The errands that a member is in: at most one in each lane of each leader, as a sender and as a receiver.
 pub struct Serving {
@@ -46,6 +51,8 @@ struct Sending {
 struct Desk {
     allowance: Mutex<Allowance>,
     berths: [Berth; Errand::LANES],
+    /// Its receivers wake when a pledge ends.
+    dock: watch::Sender<Dock>,
 }
 
 type Berth = tokio::sync::Mutex<Option<Receiving>>;
@@ -79,6 +86,28 @@ impl Serving {
     pub fn berth(&self, leader: Place, errand: &Errand) -> Option<&Berth> {
         self.desks.get(leader)?.berths.get(usize::from(errand.lane))
     }
+
+    /// Waits until nothing that this member has signed for a leader can still reach the log.
+    pub async fn await_dock(&self, leader: Place) {
+        _ = self.desks[leader].dock.subscribe().wait_for(|dock| !dock.is_pledged()).await;
+    }
+
+    /// Whether a leader could repeat an errand, and still have its next one soon.
+    pub fn can_spare(&self, leader: Place) -> bool {
+        lock(&self.desks[leader].allowance).can_spare(Instant::now())
+    }
+}
+
+impl Desk {
+    /// Changes the dock, and wakes nobody.
+    fn with_dock<T>(&self, change: impl FnOnce(&mut Dock) -> Option<T>) -> Option<T> {
+        let mut outcome = None;
+        self.dock.send_if_modified(|dock| {
+            outcome = change(dock);
+            false
+        });
+        outcome
+    }
 }
 
 /// What an errand has brought, once its parts have these names.
@@ -89,8 +118,7 @@ pub fn load(errand: &Errand, names: &[Digest]) -> Load {
 /// An errand's committees, receivers first, while the log can still take its result.
 fn committees<'a>(errand: &Errand, current: &'a Snapshot) -> Option<(&'a Committee, &'a Committee)> {
     let partition = current.state.partition(errand.partition).ok().filter(|it| it.receives(errand.to))?;
-    let receivers = partition.custody(errand.to).filter(|custody| custody.reshared == errand.previous)?;
-    Some((&receivers.committee, &partition.custody(errand.from)?.committee))
+    Some((&partition.custody(errand.to)?.committee, &partition.custody(errand.from)?.committee))
 }
 
 impl Keeper {
@@ -176,6 +204,7 @@ impl Keeper {
         task: Arc<Task>,
         carry: Carry,
     ) -> Option<()> {
+        self.serving.await_dock(carry.leader).await;
         let mut berth = self.serving.berth(carry.leader, &errand)?.lock().await;
         let earlier = berth.take().and_then(|earlier| {
             earlier.running.end();
@@ -196,7 +225,7 @@ impl Keeper {
     }
 
     /// Waits for the result that the leader names, and keeps it. With the last part it stages the batches.
-    pub(super) async fn adopt(&self, caller: PublicKey, Adopt { errand, part, name }: Adopt) -> Option<()> {
+    pub(super) async fn adopt(self: Arc<Self>, caller: PublicKey, Adopt { errand, part, name }: Adopt) -> Option<()> {
         let leader = self.seat.committee.seat_of(&caller)?;
         let mut berth = self.serving.berth(leader, &errand)?.lock().await;
         let part = part as usize;
@@ -220,27 +249,51 @@ impl Keeper {
             return Some(());
         }
         // The worker stays, for the sake of members that lag.
-        let (seat, batches, papers, elements) = (self.seat.clone(), take(batches), take(papers), take(elements));
-        let (bid, load) = (Bid::Resharing(errand.previous), load(&errand, names));
+        let (keeper, batches, papers, elements) = (self.clone(), take(batches), take(papers), take(elements));
+        let load = load(&errand, names);
+        blocking(move || keeper.stage(leader, load, batches, &papers, &elements)).await
+    }
+
+    /// Writes a load to disk, in place of those that it pushes out of its leader's dock. This blocks.
+    fn stage(
+        &self,
+        leader: Place,
+        load: Load,
+        batches: Vec<Saved>,
+        papers: &[Vec<Papers>],
+        elements: &Shares,
+    ) -> Option<()> {
+        let (seat, desk) = (&self.seat, &self.serving.desks[leader]);
         let anew = |saved: Saved| Saved {
-            sharing: load.sharing(errand.partition, errand.to, errand.previous, saved.number),
+            sharing: load.sharing(seat.tenure.partition, seat.tenure.number, saved.number),
             ..saved
         };
         let batches = Vec::from_iter(batches.into_iter().map(anew));
-        let staged = blocking(move || seat.stage_together(bid, &batches, &papers, &elements)).await;
+        let until_ms = seat.node.replica().current().tip.moment.time_ms + ABANDONED.as_millis() as u64;
+        let name = batches[0].sharing;
+        let ousted = desk.with_dock(|dock| dock.admit(name, load.batches, until_ms))?;
+        let staged = seat
+            .discard_loads(&ousted)
+            .and_then(|()| seat.stage_together(Bid::Load { until_ms }, &batches, papers, elements));
+        // Another lane may have pushed it out before it was there to be discarded.
+        if !desk.dock.borrow().has(&name) {
+            _ = seat.discard_loads(&[name]);
+        }
         staged.inspect_err(|error| tracing::warn!(%error, "cannot stage a new sharing")).ok()
     }
 
     /// Signs for sharings that are on this member's disk, unless that would drop a holder that it has no reason to.
-    pub(super) async fn countersign(&self, leader: PublicKey, resharing: Resharing) -> Option<Signature> {
-        self.seat.committee.seat_of(&leader).and(resharing.batches())?;
-        let store = self.seat.store.clone();
+    pub(super) async fn countersign(&self, caller: PublicKey, resharing: Resharing) -> Option<Signature> {
+        let (node, leader, batches) = (&self.seat.node, self.seat.committee.seat_of(&caller)?, resharing.batches()?);
+        // So the signature is not dated ahead, nor after the log took any of its loads, which it then soon forgets.
+        let reached = |now: &Arc<Snapshot>| (now.tip.moment.time_ms >= resharing.made_ms).then(|| now.clone());
+        self.seat.reach(&*node.replica().until(reached).await).await;
+        let names =
+            Vec::from_iter(resharing.loads.iter().flat_map(|load| resharing.sharings(load).take(1)).map(|it| it.1));
+        let (desk, store) = (&self.serving.desks[leader], self.seat.store.clone());
+        desk.dock.borrow().can_pledge(&names, resharing.made_ms).then_some(())?;
         let staged = blocking(move || store.staged()).await.ok()?;
-        if !resharing
-            .loads
-            .iter()
-            .all(|load| resharing.sharings(load).next().is_some_and(|first| staged.contains(&first.1)))
-        {
+        if !names.iter().all(|name| staged.contains(name) && !self.seat.index().borrow().has_load(name)) {
             return None;
         }
         let mut doubtful = resharing.passed_over.without(lock(&self.leading).idlers());
@@ -248,12 +301,30 @@ impl Keeper {
             doubtful = doubtful.among(self.presence.of(&self.seat.committee).await);
         }
         if !doubtful.is_empty() {
-            lock(&self.leading).plea = Some(resharing);
+            let plea = Plea::new(resharing.passed_over, &batches, &self.seat.index().borrow());
+            lock(&self.leading).pleas.insert(leader, plea);
             self.pleaded.notify_one();
             return None;
         }
-        let node = &self.seat.node;
+        desk.with_dock(|dock| dock.pledge(&names, resharing.made_ms))?;
         Some(node.keys().signing.sign(&resharing.digest(node.network())))
+    }
+
+    /// Keeps the docks in step with the log, and has the seat discard the loads that have been abandoned.
+    pub(super) async fn clear_docks(&self) {
+        let (mut states, index, mut due_ms) = (self.seat.node.replica().watch(), self.seat.index(), 0);
+        while states.changed().await.is_ok() {
+            let current = self.seat.node.replica().current();
+            self.seat.reach(&current).await;
+            let (seat, now_ms) = (self.seat.clone(), current.tip.moment.time_ms);
+            for desk in &self.serving.desks {
+                desk.dock.send_if_modified(|dock| dock.follow(now_ms, |name| index.borrow().has_load(name)));
+            }
+            if now_ms >= due_ms {
+                due_ms = now_ms + EXPIRY_PERIOD_MS;
+                _ = blocking(move || seat.expire_loads(&current)).await;
+            }
+        }
     }
 
     /// Lets go of the shares and workers of errands that are over.

@@ -8,26 +8,28 @@ use std::io;
 use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_ledger::Position;
 use ledgerline_sharing::Digest;
 
 use super::Index;
 
-/// The place in the log that a sharing is staged for. The log gives each to one entry.
+/// What a sharing is staged for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Bid {
-    /// The batch of this number.
+    /// The batch of this number. The log gives that to one entry.
     Batch(u64),
-    /// The re-sharing that follows the one at this position.
-    Resharing(Position),
+    /// A load of a re-sharing.
+    Load {
+        /// The member gives no signature for it that counts after this time.
+        until_ms: u64,
+    },
 }
 
 impl Bid {
-    /// Whether the place is taken.
-    pub(super) fn is_closed(self, index: &Index) -> bool {
+    /// Whether the log has taken the sharing of this name, or never will on this member's word.
+    pub(super) fn is_closed(self, name: &Digest, index: &Index) -> bool {
         match self {
             Self::Batch(number) => number < index.batches.len() as u64,
-            Self::Resharing(previous) => previous < index.reshared,
+            Self::Load { until_ms } => index.has_load(name) || until_ms < index.complete_ms,
         }
     }
 }

@@ -51,9 +51,8 @@ mod tests {
 
     /// A re-sharing of one load, which the log takes at the position after `previous`.
     fn resharing(previous: u64, batches: Range<u64>) -> Resharing {
-        let loads = vec![Load { batches: batches.into(), transcripts: Digest::default() }];
-        let (partition, previous) = (PartitionId(0), Position(previous));
-        Resharing { partition, tenure: 0, previous, loads, passed_over: Seats::default() }
+        let loads = vec![Load { batches: batches.into(), transcripts: Digest([previous as u8; 32]) }];
+        Resharing { partition: PartitionId(0), tenure: 0, made_ms: previous, loads, passed_over: Seats::default() }
     }
 
     impl Member {
@@ -76,7 +75,7 @@ mod tests {
         /// Reads some records in one go, and returns the batches whose current sharings it then holds.
         fn read(&self, resharings: &[&Resharing]) -> Vec<u64> {
             for resharing in resharings {
-                self.index.send_modify(|index| index.reshare(Position(resharing.previous.0 + 1), resharing));
+                self.index.send_modify(|index| index.reshare(Position(resharing.made_ms + 1), resharing));
             }
             commit_taken(&self.index, &self.store, &self.store.staged().unwrap()).unwrap();
             let held = self.store.batches(..).unwrap().into_iter().filter(|held| self.index.borrow().has(&held.id));

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Event, Load, Network, Position, Ranges, Record, Resharing, Span, Statement};
+use ledgerline_ledger::{Event, Load, Network, Position, Ranges, Record, Resharing, Span};
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
 
@@ -56,8 +56,8 @@ pub struct Index {
     pub batches: Vec<Saved>,
     /// The digest of the last batch, or zeros.
     pub head: Digest,
-    /// The position of this committee's last re-sharing, or 0.
-    pub reshared: Position,
+    /// It has every record from before this time.
+    pub(super) complete_ms: u64,
     drivers: HashMap<PublicKey, Vec<u64>>,
     /// Each load, with the position of the re-sharing that took it, by the name of its first batch's sharing.
     loads: HashMap<Digest, (Position, Taken)>,
@@ -86,6 +86,11 @@ impl Index {
     /// Whether a sharing is its batch's current one.
     pub fn has(&self, id: &BatchId) -> bool {
         self.batches.get(id.sequence as usize).is_some_and(|saved| saved.sharing == id.name)
+    }
+
+    /// Whether the log has ever taken the load that is staged under this name.
+    pub fn has_load(&self, name: &Digest) -> bool {
+        self.loads.contains_key(name)
     }
 
     /// Whether a sharing is known to have made way for another.
@@ -123,7 +128,7 @@ impl Index {
                 let sharing = if is_own(batch.tenure) { batch.sharing } else { Digest::default() };
                 let (number, position) = (batch.number, record.position);
                 self.batches.push(Saved { number, position, sharing, runs: runs.into() });
-                self.head = batch.digest(network);
+                self.head = batch.head(network);
             }
             Event::Reshared { resharing, .. } => self.reshare(record.position, resharing),
             _ => {}
@@ -138,6 +143,5 @@ impl Index {
             let first = load.batches.iter().next().map(|number| &self.batches[number as usize]);
             self.loads.extend(first.map(|first| (first.sharing, (at, first.leading(load.batches.clone())))));
         }
-        self.reshared = at;
     }
 }

@@ -234,12 +234,27 @@ impl Seat {
         self.bids.add(bid, name)?;
         stage()?;
         let settling = lock(&self.settling);
-        if !bid.is_closed(&self.index.borrow()) {
+        if !bid.is_closed(&name, &self.index.borrow()) {
             return Ok(());
         }
         // If it closed meanwhile, it has been removed.
         self.bids.add(bid, name)?;
         self.settle(settling)
+    }
+
+    /// Discards staged loads on which no signature of this member's counts any more. This blocks.
+    pub fn discard_loads(&self, names: &[Digest]) -> Result<(), Error> {
+        let _settling = lock(&self.settling);
+        names.iter().filter(|name| !self.index.borrow().has_load(name)).try_for_each(|name| self.store.discard(name))
+    }
+
+    /// Discards the loads whose time had run out in a state that the seat has [reached](Self::reach). This blocks.
+    pub fn expire_loads(&self, reached: &Snapshot) -> Result<(), Error> {
+        self.index.send_if_modified(|index| {
+            index.complete_ms = reached.tip.moment.time_ms;
+            false
+        });
+        self.settle(lock(&self.settling))
     }
 
     /// Reads this member's shares of some batches: each table in turn, and each column through all of them. This blocks.
@@ -345,7 +360,7 @@ impl Seat {
     fn settle(&self, _settling: MutexGuard<'_, ()>) -> Result<(), Error> {
         let (staged, mut closed) = (self.store.staged()?, self.bids.list()?);
         // The index only grows, so whatever won a bid that is closed now is taken below.
-        closed.retain(|(bid, _)| bid.is_closed(&self.index.borrow()));
+        closed.retain(|(bid, name)| bid.is_closed(name, &self.index.borrow()));
         commit_taken(&self.index, &self.store, &staged)?;
         for (bid, name) in closed {
             // One that was staged since the listing may be the winner, and whoever staged it settles again.
