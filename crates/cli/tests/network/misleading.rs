@@ -1,21 +1,23 @@
 //! Members who lie as the leaders of errands. Each runs in the test's own process, and makes its calls by hand.
 
 use std::fs;
+use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_client::errands::{Errand, Join};
 use ledgerline_client::wire;
-use ledgerline_lab::misleading::{Asked, Impostor, Misleader};
-use ledgerline_ledger::{PartitionId, Ranges, Seats};
+use ledgerline_lab::misleading::{Asked, Impostor, Misleader, Slighter};
+use ledgerline_ledger::{PartitionId, Ranges, Resharing, Seats, Snapshot};
 use ledgerline_net::{Endpoint, Peer};
 use serde_json::Value;
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use crate::books::await_full_strength;
-use crate::harness::{Cooperative, DEADLINE, in_time};
+use crate::books::{Books, await_full_strength, holders, wipe_and_restart};
+use crate::harness::{Cooperative, DEADLINE, eventually, in_time};
 
 /// One committee of all the nodes.
 fn committee_of(size: usize, grace: &str) -> Cooperative {
@@ -69,7 +71,7 @@ fn assert_unspoilt_by_a_stutter(network: &Cooperative, batches: u64, rescue: boo
 }
 
 fn has_panicked(network: &Cooperative) -> bool {
-    fs::read_to_string(network.log(0)).unwrap().contains("panicked")
+    network.running().into_iter().any(|index| fs::read_to_string(network.log(index)).unwrap().contains("panicked"))
 }
 
 /// With one run, the batch has an even number of elements, and its two parts are of one length.
@@ -149,4 +151,235 @@ fn a_leader_holds_no_more_of_a_senders_memory_than_its_lanes_take() {
     });
     let after = peak_mb(&network, 0);
     assert!(after < before + 400, "{REQUESTS} requests took an honest member from {before} MB to {after} MB");
+}
+
+fn seats_of(network: &Cooperative, indices: &[usize]) -> Seats {
+    network.members(0).iter().enumerate().filter(|(_, index)| indices.contains(index)).map(|(seat, _)| seat).collect()
+}
+
+fn indices(list: &[usize]) -> String {
+    Vec::from_iter(list.iter().map(usize::to_string)).join(" ")
+}
+
+/// The last t nodes have a re-sharing signed while t honest holders restart. When those have long been back, node 0 loses
+/// its disk, and the liars post it. All the other honest members keep theirs.
+fn hold_back(t: usize) {
+    let (network, runtime, mut books) = (committee_of(3 * t + 1, "1h"), Runtime::new().unwrap(), Books::default());
+    books.load(&network, 50);
+    await_full_strength(&network);
+    let (restarted, accomplices) = (Vec::from_iter(1..=t), Vec::from_iter(2 * t + 1..3 * t));
+    let (passed_over, folders) =
+        (seats_of(&network, &restarted), ledgerline_cli::local::folders(network.dir()).unwrap());
+    network.kill(&accomplices);
+    let (mut liar, _) = replace(&network, 3 * t, &runtime);
+    let staged = async {
+        loop {
+            let errand = liar.errand(0, (0..1).into(), true).await.unwrap();
+            if let Some(load) = liar.carry(&errand, passed_over).await {
+                return (errand, load);
+            }
+        }
+    };
+    let (errand, load) = runtime.block_on(in_time("the errand is over", staged));
+    let accomplices = Vec::from_iter(accomplices.iter().map(|&it| Impostor::start(folders[it].clone(), &runtime).0));
+    network.kill(&restarted);
+    let signed = async {
+        loop {
+            let own = liar.attest(&errand, vec![load.clone()], passed_over).await;
+            let attested = accomplices.iter().fold(own, |attested, it| it.cosign(attested?)).unwrap();
+            if attested.signatures.len() > 2 * t {
+                return attested;
+            }
+        }
+    };
+    let attested = runtime.block_on(in_time("a quorum has signed", signed));
+    network.local("start", &indices(&restarted)).ok();
+    books.check(&network);
+    let long_after = attested.statement.made_ms + Resharing::LIFE_MS;
+    let has_passed = |current: &Arc<Snapshot>| (current.tip.moment.time_ms > long_after).then_some(());
+    runtime.block_on(in_time("time has passed", liar.node().replica().until(has_passed)));
+
+    network.kill(&[0]);
+    network.wipe(0);
+    _ = runtime.block_on(in_time("the log answers", liar.submit(attested)));
+    network.local("start", "0").ok();
+    books.check(&network);
+}
+
+#[test]
+fn a_re_sharing_that_was_signed_long_ago_loses_nothing() {
+    hold_back(1);
+}
+
+#[test]
+fn a_resharing_that_a_liar_has_kept_back_drops_no_honest_holder() {
+    hold_back(2);
+}
+
+fn bytes_in(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| bytes_in(&entry.path())).sum(),
+        Err(_) => path.metadata().map_or(0, |file| file.len()),
+    }
+}
+
+/// A liar has a batch that everybody holds staged again and again, and takes nothing to the log.
+fn hoard(copies: usize, has_them_signed: bool) {
+    let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
+    upload(&network, "a", 1_000, &["boston"]);
+    let seats = network.data(0).join("seats");
+    let (before, (mut liar, _)) = (bytes_in(&seats), replace(&network, 3, &runtime));
+    for _ in 0..copies {
+        let stage = async {
+            loop {
+                let errand = liar.errand(0, (0..1).into(), false).await.unwrap();
+                match liar.carry(&errand, Seats::default()).await {
+                    Some(load) if has_them_signed => {
+                        return drop(liar.attest(&errand, vec![load], Seats::default()).await);
+                    }
+                    Some(_) => return,
+                    // Its allowance calls for a pause.
+                    None => tokio::time::sleep(Duration::from_millis(200)).await,
+                }
+            }
+        };
+        runtime.block_on(in_time("one more copy is staged", stage));
+        let now = bytes_in(&seats);
+        assert!(now < 3 * before, "an honest member's shares have grown from {before} to {now} bytes");
+    }
+}
+
+#[test]
+fn a_leader_that_never_ends_its_convoys_fills_no_disk() {
+    hoard(7, false);
+}
+
+#[test]
+fn a_leader_that_takes_nothing_to_the_log_cannot_fill_its_fellows_disks() {
+    hoard(3, true);
+}
+
+/// A committee of four, with at least so many small batches.
+fn with_batches(batches: u64, grace: &str) -> (Cooperative, Books) {
+    let (network, mut books) = (committee_of(4, grace), Books::default());
+    (0..batches).for_each(|_| books.load(&network, 1));
+    await_full_strength(&network);
+    (network, books)
+}
+
+/// Waits until the log has taken node 0 for no holder, and then for one again.
+fn await_top_up(network: &Cooperative) {
+    let has_been_served = || {
+        (0..network.nodes().len()).any(|it| fs::read_to_string(network.log(it)).unwrap().contains("made new sharings"))
+    };
+    eventually("the member holds its batches again", || {
+        has_been_served() && holders(network, &network.status()["partitions"][0]).contains(&0)
+    });
+}
+
+/// At 15 s a batch it would take eight minutes.
+#[test]
+fn a_leader_of_tiny_convoys_keeps_nobody_from_being_topped_up() {
+    const BATCHES: u64 = 31;
+    let ((network, books), runtime) = (with_batches(BATCHES, "1h"), Runtime::new().unwrap());
+    let (mut liar, _) = replace(&network, 3, &runtime);
+    runtime.spawn(async move {
+        for batch in (0..BATCHES).cycle() {
+            if liar.hog(0, batch).await.is_none()
+                && let Some(errand) = liar.errand(0, (0..1).into(), true).await
+            {
+                tokio::join!(liar.call_fellows(errand), tokio::time::sleep(Duration::from_millis(200)));
+            }
+        }
+    });
+    wipe_and_restart(&network, 0);
+    await_top_up(&network);
+    books.check(&network);
+}
+
+/// There are so many batches, and the liar takes turns with all but the first. So it is never made to pause for long.
+const OVERTAKERS_BATCHES: u64 = 12;
+
+/// Whenever a fellow asks node 3 to sign, that first takes a small re-sharing of its own to the log. Returns how often it has.
+fn overtake(network: &Cooperative, runtime: &Runtime, left_out: Seats) -> Arc<AtomicUsize> {
+    let ((mut liar, mut asked), overtaken) = (replace(network, 3, runtime), Arc::<AtomicUsize>::default());
+    let count = overtaken.clone();
+    runtime.spawn(async move {
+        for batch in (1..OVERTAKERS_BATCHES).cycle() {
+            let Some((theirs, _hold)) = asked.recv().await else { return };
+            let come_first = tokio::time::timeout(Duration::from_secs(5), liar.reshare(theirs.tenure, batch, left_out));
+            count.fetch_add(come_first.await.ok().flatten().into_iter().count(), Relaxed);
+        }
+    });
+    overtaken
+}
+
+#[test]
+fn one_liar_keeps_no_empty_disk_from_being_topped_up() {
+    let ((network, books), runtime) = (with_batches(OVERTAKERS_BATCHES, "1h"), Runtime::new().unwrap());
+    let overtaken = overtake(&network, &runtime, seats_of(&network, &[0]));
+    wipe_and_restart(&network, 0);
+    await_top_up(&network);
+    books.check(&network);
+    eprintln!("{overtaken:?} convoys were overtaken");
+}
+
+#[test]
+fn one_liar_stops_no_handoff() {
+    let ((network, books), runtime) = (with_batches(OVERTAKERS_BATCHES, "20s"), Runtime::new().unwrap());
+    let overtaken = overtake(&network, &runtime, Seats::default());
+    replace_node_0(&network);
+    eventually("the handoff is over", || network.status()["partitions"][0]["handoffs"] != 0);
+    books.check(&network);
+    eprintln!("{overtaken:?} convoys were overtaken");
+}
+
+fn replace_node_0(network: &Cooperative) {
+    network.local("add", "1 --no-council").ok();
+    ledgerline_cli::local::folders(network.dir()).unwrap()[0].leave().unwrap();
+}
+
+/// Seven members with parts so long that a follower is slow to complain. Two then lie, until the runtime is dropped.
+fn with_slighters(grace: &str, withholds: bool) -> (Runtime, Cooperative) {
+    const LIARS: [usize; 2] = [5, 6];
+    let (network, runtime) = (committee_of(7, grace), Runtime::new().unwrap());
+    Books::default().load(&network, 4_000);
+    await_full_strength(&network);
+    let folders = ledgerline_cli::local::folders(network.dir()).unwrap();
+    for liar in LIARS {
+        network.kill(&[liar]);
+        let slighter = Slighter::new(LIARS.map(|liar| folders[liar].id().unwrap()).into(), withholds);
+        runtime.spawn(ledgerline_node::run_tapped(folders[liar].clone(), slighter));
+        eventually("the liar runs", || folders[liar].is_locked());
+    }
+    (runtime, network)
+}
+
+fn await_seven_holders(network: &Cooperative, handoffs: u64) {
+    eventually("there are seven holders", || {
+        let partition = &network.status()["partitions"][0];
+        partition["handoffs"] == handoffs && holders(network, partition).len() == 7
+    });
+}
+
+#[test]
+fn an_empty_disk_is_topped_up() {
+    let (_liars, network) = with_slighters("1h", false);
+    wipe_and_restart(&network, 0);
+    await_top_up(&network);
+    await_seven_holders(&network, 0);
+}
+
+#[test]
+fn a_handoff_reaches_every_member_though_parcels_are_late() {
+    let (_liars, network) = with_slighters("20s", false);
+    replace_node_0(&network);
+    await_seven_holders(&network, 1);
+}
+
+#[test]
+fn a_handoff_reaches_every_member_though_parcels_are_withheld() {
+    let (_liars, network) = with_slighters("20s", true);
+    replace_node_0(&network);
+    await_seven_holders(&network, 1);
 }

@@ -146,7 +146,7 @@ impl<P: Program> Worker<P> {
     }
 
     /// `None` while somebody may yet finish this member's last attempt. Then each member that is still owed a parcel in it,
-    /// with the dealer that owes it. The first of those dealers have been struck.
+    /// with the dealer that owes it. Those dealers have been struck.
     pub fn aftermath(&self) -> Option<Vec<(Place, Place)>> {
         let Some(run) = &self.following.get(&self.me)?.run else { return Some(Vec::new()) };
         let debts = || run.attempt.debts().into_iter().map(|(_, member, dealer)| (member, dealer)).collect();

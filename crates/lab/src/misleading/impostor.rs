@@ -13,10 +13,7 @@ use ledgerline_node::{Folder, Node, Tap};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot};
 
-use super::Misleader;
-
-/// How many messages wait for the misleader. It empties the queue before each attempt.
-const UNHEARD: usize = 4096;
+use super::{Misleader, UNHEARD};
 
 /// What a fellow wants signed. It waits for its answer until the sender is dropped.
 pub type Asked = (Resharing, oneshot::Sender<()>);

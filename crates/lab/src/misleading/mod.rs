@@ -5,6 +5,7 @@
 
 mod impostor;
 mod ploys;
+mod slighter;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,11 +25,15 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 pub use self::impostor::{Asked, Impostor};
+pub use self::slighter::Slighter;
 
 /// How long a fellow has to answer, or to take an attempt a step further.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// How often the roll is called.
 const RECALL: Duration = Duration::from_secs(1);
+
+/// How many messages wait for a misleader. It empties the queue before each attempt.
+pub(crate) const UNHEARD: usize = 4096;
 
 /// A lying leader of one partition's errands.
 pub struct Misleader {
@@ -49,7 +54,7 @@ struct Part {
 }
 
 impl Misleader {
-    fn new(node: Arc<Node>, partition: PartitionId, heard: mpsc::Receiver<Envelope>) -> Self {
+    pub(crate) fn new(node: Arc<Node>, partition: PartitionId, heard: mpsc::Receiver<Envelope>) -> Self {
         Self { node, partition, heard, coins: Prg::new(&Seed::fresh()) }
     }
 
@@ -86,11 +91,22 @@ impl Misleader {
         let (partition, tenure, committee) = (self.partition, errand.to, self.committee(errand.to)?);
         let made_ms = self.node.replica().current().tip.moment.time_ms;
         let statement = Resharing { partition, tenure, made_ms, loads, passed_over };
-        let mut replies = self.ask(&committee, (0..committee.n()).collect(), Countersign(statement.clone())).await;
-        let own = self.node.keys().signing.sign(&statement.digest(self.node.network()));
-        replies.push((committee.seat_of(&self.node.id())?, Some(own)));
+        let replies = self.ask(&committee, (0..committee.n()).collect(), Countersign(statement.clone())).await;
         let signatures = replies.into_iter().filter_map(|(seat, signature)| Some((seat as u8, signature?))).collect();
-        Some(Attested { statement, signatures })
+        self.cosign(Attested { statement, signatures })
+    }
+
+    /// Adds its signature, whatever it holds.
+    pub fn cosign(&self, mut attested: Attested<Resharing>) -> Option<Attested<Resharing>> {
+        let seat = self.committee(attested.statement.tenure)?.seat_of(&self.node.id())?;
+        let digest = attested.statement.digest(self.node.network());
+        attested.signatures.push((seat as u8, self.node.keys().signing.sign(&digest)));
+        Some(attested)
+    }
+
+    /// Its node.
+    pub fn node(&self) -> &Node {
+        &self.node
     }
 
     /// The log takes a re-sharing only if it gains a holder, so it first says that it lacks the batches.

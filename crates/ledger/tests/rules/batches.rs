@@ -13,8 +13,11 @@ fn resharing(log: &Log, batch: u64, seats: &[u8], passed_over: &[usize]) -> Entr
     let resharing = Resharing {
         partition: FIRST,
         tenure: 0,
-        previous: log.first().reshared,
-        loads: vec![Load { batches: (batch..batch + 1).into(), transcripts: Digest([7; 32]) }],
+        made_ms: log.now.time_ms,
+        loads: vec![Load {
+            batches: (batch..batch + 1).into(),
+            transcripts: Digest::of("transcripts", &(batch, log.state.position())),
+        }],
         passed_over: passed_over.iter().copied().collect(),
     };
     Entry::Resharing(log.attest(FIRST, seats, resharing))
@@ -27,7 +30,7 @@ fn holders(log: &Log) -> Vec<usize> {
 #[test]
 fn a_batch_needs_a_quorum_of_distinct_genuine_signatures() {
     let mut log = Log::founded(4, 0);
-    let signed_by = |seats: &[u8]| log.attest(FIRST, seats, log.batch(0..2));
+    let signed_by = |seats: &[u8]| log.date(FIRST, seats, log.batch(0..2));
     let (few, doubled, mut altered) = (signed_by(&[0, 1]), signed_by(&[0, 1, 1]), signed_by(&[0, 1, 2]));
     altered.statement.uploads.pop();
     assert_eq!(log.apply(&Entry::Batch(few)), Err(Rejection::TooFewSignatures { given: 2, needed: 3 }));
@@ -40,7 +43,7 @@ fn a_batch_needs_a_quorum_of_distinct_genuine_signatures() {
 #[test]
 fn the_log_takes_one_successor_once() {
     let mut log = Log::founded(4, 0);
-    let [one, rival] = [0..1, 1..2].map(|drivers| Entry::Batch(log.attest(FIRST, &[0, 1, 2], log.batch(drivers))));
+    let [one, rival] = [0..1, 1..2].map(|drivers| Entry::Batch(log.date(FIRST, &[0, 1, 2], log.batch(drivers))));
     log.apply(&one).unwrap();
     assert_eq!(log.apply(&one), Err(Rejection::Repeated));
     assert_eq!(log.apply(&rival), Err(Rejection::NotTheSuccessor));
@@ -51,9 +54,9 @@ fn the_log_takes_one_successor_once() {
 #[test]
 fn a_committee_saves_only_for_its_own_partition() {
     let mut log = Log::founded(14, 0);
-    let strays = Entry::Batch(log.attest(FIRST, &[0, 1, 2], log.batch(0..20)));
+    let strays = Entry::Batch(log.date(FIRST, &[0, 1, 2], log.batch(0..20)));
     assert_eq!(log.apply(&strays), Err(Rejection::WrongPartition));
-    let usurped = Entry::Batch(log.attest(PartitionId(1), &[0, 1, 2], log.batch(0..0)));
+    let usurped = Entry::Batch(log.date(PartitionId(1), &[0, 1, 2], log.batch(0..0)));
     assert_eq!(log.apply(&usurped), Err(Rejection::BadSignature));
 }
 
@@ -101,25 +104,75 @@ fn a_new_sharing_needs_a_new_holder_and_voids_claims_on_the_old() {
     let (on_the_old, new) = (holding(&log, 0, &[]), resharing(&log, 0, &[1, 2, 3], &[]));
     log.apply(&new).unwrap();
     assert_eq!(log.apply(&on_the_old), Err(Rejection::Outdated));
-    assert_eq!(log.apply(&new), Err(Rejection::Outdated));
+    assert_eq!(log.apply(&new), Err(Rejection::Repeated));
     assert_eq!(holders(&log), [1, 2, 3]);
 }
 
 #[test]
-fn one_entry_takes_many_loads_if_they_are_apart_and_each_batch_gains_a_holder() {
+fn one_entry_takes_many_loads_if_they_are_apart_and_some_batch_gains_a_holder() {
     let mut log = Log::founded(4, 0);
     (0..4).for_each(|driver| _ = log.save(driver..driver + 1, &[0, 1, 2, 3][..3 + driver as usize / 3]));
     let convoy = |log: &Log, loads: &[&[u64]]| {
         let load = |batches: &&[u64]| Load { batches: batches.iter().copied().collect(), transcripts: Digest([7; 32]) };
-        let (loads, previous, passed_over) = (loads.iter().map(load).collect(), Position(0), Seats::default());
-        let resharing = Resharing { partition: FIRST, tenure: 0, previous, loads, passed_over };
+        let (loads, made_ms, passed_over) = (loads.iter().map(load).collect(), log.now.time_ms, Seats::default());
+        let resharing = Resharing { partition: FIRST, tenure: 0, made_ms, loads, passed_over };
         Entry::Resharing(log.attest(FIRST, &[0, 1, 2, 3], resharing))
     };
     assert_eq!(log.apply(&convoy(&log, &[])), Err(Rejection::Malformed));
     assert_eq!(log.apply(&convoy(&log, &[&[0, 1], &[1, 2]])), Err(Rejection::Malformed));
-    assert_eq!(log.apply(&convoy(&log, &[&[0, 1], &[2, 3]])), Err(Rejection::NoNewHolder));
-    log.apply(&convoy(&log, &[&[0, 2], &[1]])).unwrap();
+    assert_eq!(log.apply(&convoy(&log, &[&[3]])), Err(Rejection::NoNewHolder));
+    log.apply(&convoy(&log, &[&[0, 2], &[1, 3]])).unwrap();
     assert_eq!(holders(&log), [0, 1, 2, 3]);
+}
+
+#[test]
+fn a_batch_is_saved_only_on_the_fresh_word_of_a_quorum() {
+    let mut log = Log::founded(4, 0);
+    let old = log.date(FIRST, &[0, 1, 2, 3], log.batch(0..1));
+    log.now.time_ms += DatedSignature::LIFE_MS + 1;
+    let renewed_by = |log: &Log, seats: &[u8]| {
+        let mut batch = log.date(FIRST, seats, old.statement.clone());
+        batch.signatures.extend(&old.signatures[seats.len()..]);
+        batch
+    };
+    for seats in [&[][..], &[0, 1]] {
+        assert_eq!(log.apply(&Entry::Batch(renewed_by(&log, seats))), Err(Rejection::Outdated));
+    }
+    let mut redated = old.clone();
+    redated.signatures.iter_mut().for_each(|(_, signature)| signature.made_ms = log.now.time_ms);
+    assert_eq!(log.apply(&Entry::Batch(redated)), Err(Rejection::BadSignature));
+    log.apply(&Entry::Batch(renewed_by(&log, &[0, 1, 2]))).unwrap();
+    assert_eq!(holders(&log), [0, 1, 2]);
+}
+
+#[test]
+fn a_resharing_counts_only_for_a_moment_after_it_is_signed() {
+    let mut log = Log::founded(4, 0);
+    log.save(0..1, &[0, 1, 2]);
+    let (entry, made_ms) = (resharing(&log, 0, &[1, 2, 3], &[0]), log.now.time_ms);
+    for (now_ms, why) in [(made_ms - 1, Rejection::Premature), (made_ms + Resharing::LIFE_MS + 1, Rejection::Outdated)]
+    {
+        log.now.time_ms = now_ms;
+        assert_eq!(log.apply(&entry), Err(why));
+    }
+}
+
+#[test]
+fn no_resharing_voids_another_and_none_is_taken_twice() {
+    let mut log = Log::founded(4, 0);
+    log.save(0..1, &[0, 1, 2]);
+    let first = resharing(&log, 0, &[0, 1, 2, 3], &[]);
+    log.apply(&holding(&log, 3, &[0])).unwrap();
+    let second = resharing(&log, 0, &[0, 1, 2, 3], &[]);
+    for entry in [&second, &first] {
+        log.apply(entry).unwrap();
+        log.apply(&holding(&log, 3, &[0])).unwrap();
+    }
+    // By now its signers have put the other's shares in place of its own.
+    log.now.time_ms += Resharing::LIFE_MS;
+    assert_eq!(log.apply(&second), Err(Rejection::Repeated));
+    log.now.time_ms += 1;
+    assert_eq!(log.apply(&second), Err(Rejection::Outdated));
 }
 
 #[test]
