@@ -1,5 +1,7 @@
 //! One committee's charge of a partition's batches, and which of its members hold which.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_sharing::Digest;
@@ -12,6 +14,19 @@ struct Shelf {
     missing: Ranges,
     /// The position of the member's last [`Holding`].
     claimed: Position,
+    /// Where `missing` has been coarsened. The member may well hold what that lists here.
+    vague: Range<u64>,
+}
+
+impl Shelf {
+    fn coarsen(&mut self) {
+        while self.missing.as_slice().len() > Custody::MAX_MISSING_RANGES
+            && let Some(merged) = self.missing.coarsen(Custody::EXACT_RANGES)
+        {
+            let known = if self.vague.is_empty() { &merged } else { &self.vague };
+            self.vague = known.start.min(merged.start)..known.end.max(merged.end);
+        }
+    }
 }
 
 /// A committee, and its sharings of a partition's batches. It has at most one current sharing of each.
@@ -38,14 +53,16 @@ pub struct Custody {
 }
 
 impl Custody {
-    /// The most ranges of missing batches that are kept for one seat. Beyond that the member is taken to lack the batches
-    /// in the narrowest gaps too, until it says otherwise: a member that signs every other batch must not bloat the state.
+    /// The most ranges of missing batches that are kept for one seat. Beyond that the log forgets which batches the member
+    /// holds in the narrowest gaps, until it says so again: a member that signs every other batch must not bloat the state.
     pub const MAX_MISSING_RANGES: usize = 64;
+    /// It forgets nothing among so many first ones. So the earliest can always be topped up, which makes room for the next.
+    pub const EXACT_RANGES: usize = Self::MAX_MISSING_RANGES / 2;
 
     /// A committee that has none of the batches in the history so far, and lacks all but the `lost`.
     pub(crate) fn new(tenure: u64, committee: Committee, drawn_after: Accumulator, lost: &Ranges) -> Self {
         let (unshared, resharings) = (Ranges::from(0..drawn_after.count()).without(lost), Accumulator::default());
-        let shelves = vec![Shelf { missing: unshared.clone(), claimed: Position(0) }; committee.n()];
+        let shelves = vec![Shelf { missing: unshared.clone(), ..Shelf::default() }; committee.n()];
         let (reshared, recent) = Default::default();
         Self { tenure, committee, reshared, resharings, recent, drawn_after, forebear: None, unshared, shelves }
     }
@@ -58,6 +75,14 @@ impl Custody {
     /// The batches whose current sharing a seat is not known to hold.
     pub fn missing(&self, seat: usize) -> Option<&Ranges> {
         self.shelves.get(seat).map(|shelf| &shelf.missing)
+    }
+
+    /// Those of them that it is known to lack.
+    pub fn lacked(&self, seat: usize) -> Option<Ranges> {
+        let shelf = self.shelves.get(seat)?;
+        let mut lacked = shelf.missing.without(&shelf.vague.clone().into());
+        lacked.add(&self.unshared);
+        Some(lacked)
     }
 
     /// The seats that hold every batch.
@@ -75,9 +100,10 @@ impl Custody {
         self.seats_where(|missing| batches.without(missing) == *batches)
     }
 
-    /// The seats that hold the current sharing of any of some saved batches.
+    /// The seats that may hold the current sharing of any of some saved batches.
     pub fn holders_of_any(&self, batches: &Ranges) -> Seats {
-        self.seats_where(|missing| !batches.without(missing).is_empty())
+        let may_hold = |&seat: &usize| self.lacked(seat).is_some_and(|lacked| !batches.without(&lacked).is_empty());
+        (0..self.shelves.len()).filter(may_hold).collect()
     }
 
     fn seats_where(&self, test: impl Fn(&Ranges) -> bool) -> Seats {
@@ -97,9 +123,10 @@ impl Custody {
         }
         shelf.claimed = at;
         shelf.missing.remove(0..claim.batches);
+        shelf.vague.start = shelf.vague.start.max(claim.batches);
         for range in claim.missing.as_slice().iter().chain(self.unshared.as_slice()) {
             shelf.missing.insert(range.clone());
-            shelf.missing.coarsen(Self::MAX_MISSING_RANGES);
+            shelf.coarsen();
         }
         Ok(())
     }
@@ -147,7 +174,10 @@ impl Custody {
         mark(&mut self.unshared, !holders.is_empty());
         for (seat, shelf) in self.shelves.iter_mut().enumerate() {
             mark(&mut shelf.missing, holders.contains(seat));
-            shelf.missing.coarsen(Self::MAX_MISSING_RANGES);
+            if shelf.missing.is_empty() {
+                shelf.vague = 0..0;
+            }
+            shelf.coarsen();
         }
     }
 }

@@ -6,11 +6,11 @@ use ledgerline_sharing::Digest;
 use crate::{Custody, Partition, Position, Ranges, Rejection, Roster, Seats};
 
 impl Partition {
-    /// The batches that no committee has `needed` holders of among those `present`, but for those that are given up.
+    /// The batches that no committee can have `needed` holders of among those `present`, but for those that are given up.
     pub fn scarce(&self, needed: usize, present: impl Fn(&Committee) -> Seats) -> Ranges {
         let kept = Ranges::from(0..self.extent.batches).without(&self.lost);
         self.custodies().fold(kept.clone(), |scarce, custody| {
-            let missing = present(&custody.committee).iter().filter_map(|seat| custody.missing(seat));
+            let missing = present(&custody.committee).iter().filter_map(|seat| custody.lacked(seat));
             scarce.without(&held_by(needed, &kept, missing))
         })
     }
@@ -48,12 +48,12 @@ impl Partition {
 }
 
 /// Those of `all` that at least `needed` members hold, given what each is missing.
-fn held_by<'a>(needed: usize, all: &Ranges, members: impl Iterator<Item = &'a Ranges>) -> Ranges {
+fn held_by(needed: usize, all: &Ranges, members: impl Iterator<Item = Ranges>) -> Ranges {
     let mut at_least = vec![Ranges::default(); needed + 1];
     at_least[0] = all.clone();
     for missing in members {
         for count in (0..needed).rev() {
-            let gained = at_least[count].without(missing);
+            let gained = at_least[count].without(&missing);
             at_least[count + 1].add(&gained);
         }
     }
@@ -67,7 +67,7 @@ mod tests {
     #[test]
     fn holders_are_counted_for_each_batch_and_not_for_all_together() {
         let (all, missing) = (Ranges::from(0..4), [0..1, 1..2, 2..4, 3..4].map(Ranges::from));
-        let held = [1, 2, 3, 4].map(|needed| held_by(needed, &all, missing.iter()));
+        let held = [1, 2, 3, 4].map(|needed| held_by(needed, &all, missing.iter().cloned()));
         assert_eq!(held, [all.clone(), all, Ranges::from(0..3), Ranges::default()]);
     }
 }

@@ -81,13 +81,12 @@ impl Ranges {
         }
     }
 
-    /// Fills the narrowest gaps until at most `limit` ranges are left.
-    pub(crate) fn coarsen(&mut self, limit: usize) {
-        while self.0.len() > limit {
-            let gaps = self.0.windows(2).map(|pair| pair[0].end..pair[1].start);
-            let Some(narrowest) = gaps.min_by_key(|gap| gap.end - gap.start) else { return };
-            self.insert(narrowest);
-        }
+    /// Fills the narrowest gap after the first `spared` ranges, and returns the range that this makes.
+    pub(crate) fn coarsen(&mut self, spared: usize) -> Option<Range<u64>> {
+        let narrowest = self.0.get(spared..)?.windows(2).min_by_key(|pair| pair[1].start - pair[0].end)?;
+        let merged = narrowest[0].start..narrowest[1].end;
+        self.insert(merged.clone());
+        Some(merged)
     }
 
     /// Whether ranges that came from a peer are in order and all below `bound`.
@@ -138,7 +137,8 @@ mod tests {
     #[test]
     fn coarsening_fills_the_narrowest_gaps_and_loses_nothing() {
         let mut ranges: Ranges = [0, 2, 10, 13, 30].into_iter().collect();
-        ranges.coarsen(3);
+        assert_eq!([ranges.coarsen(0), ranges.coarsen(0)], [Some(0..3), Some(10..14)]);
         assert_eq!(ranges.as_slice(), [0..3, 10..14, 30..31]);
+        assert_eq!([ranges.coarsen(1), ranges.coarsen(1)], [Some(10..31), None]);
     }
 }

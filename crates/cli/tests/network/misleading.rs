@@ -1,16 +1,16 @@
 //! Members who lie as the leaders of errands. Each runs in the test's own process, and makes its calls by hand.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::errands::{Errand, Join};
+use ledgerline_client::errands::{Approve, Errand, Join};
 use ledgerline_client::wire;
 use ledgerline_lab::misleading::{Asked, Impostor, Misleader, Slighter};
-use ledgerline_ledger::{PartitionId, Ranges, Resharing, Seats, Snapshot};
+use ledgerline_ledger::{Handover, PartitionId, Ranges, Resharing, Seats, Snapshot, Stride};
 use ledgerline_net::{Endpoint, Peer};
 use serde_json::Value;
 use tokio::runtime::Runtime;
@@ -337,6 +337,42 @@ fn one_liar_stops_no_handoff() {
 fn replace_node_0(network: &Cooperative) {
     network.local("add", "1 --no-council").ok();
     ledgerline_cli::local::folders(network.dir()).unwrap()[0].leave().unwrap();
+}
+
+/// Node 3 never holds anything, so Release waits for a grace period, and the test asks for the signatures itself.
+#[test]
+fn a_member_whose_shares_have_rotted_signs_no_release() {
+    let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
+    upload(&network, "a", 1_000, &["boston"]);
+    let (liar, _) = replace(&network, 3, &runtime);
+    replace_node_0(&network);
+    let is_seated = |current: &Arc<Snapshot>| {
+        let partition = current.state.partition(PartitionId(0)).ok()?;
+        (partition.tenure > 0 && partition.holders().count() == 3).then_some(partition.tenure)
+    };
+    let tenure = runtime.block_on(in_time("the new committee sits", liar.node().replica().until(is_seated)));
+    let (follower, folders) = (liar.node().follower(), ledgerline_cli::local::folders(network.dir()).unwrap());
+    let signs = |index: usize| {
+        let made_ms = follower.replica().current().tip.moment.time_ms;
+        let approve = Approve(Handover { partition: PartitionId(0), tenure, stride: Stride::Release(0), made_ms });
+        let member = follower.peer(&folders[index].id().unwrap()).unwrap();
+        runtime.block_on(wire::call(follower.endpoint(), member, approve, DEADLINE)).is_ok_and(|it| it.is_some())
+    };
+    eventually("a sound member signs", || signs(1));
+
+    let shares = network.data(2).join(format!("seats/partition-0-tenure-{tenure}/shares"));
+    let is_committed = |path: &PathBuf| path.extension().is_some_and(|it| it == "merged" || it == "batch");
+    let segments = || fs::read_dir(&shares).unwrap().map(|file| file.unwrap().path()).filter(is_committed);
+    eventually("the member has committed the batch", || segments().next().is_some());
+    // Now too few receive for the file to be mended.
+    network.kill(&[1]);
+    for segment in segments() {
+        let mut bytes = fs::read(&segment).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        fs::write(segment, bytes).unwrap();
+    }
+    assert!(!signs(2), "a member has signed for shares that it cannot read");
 }
 
 /// Seven members with parts so long that a follower is slow to complain. Two then lie, until the runtime is dropped.

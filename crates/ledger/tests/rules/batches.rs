@@ -185,6 +185,34 @@ fn the_state_does_not_grow_with_drivers_or_with_a_fickle_member() {
     assert_eq!(holders(&log), [0, 1, 2]);
 }
 
+/// 600 batches, each held by all but one seat in turn.
+fn scattered() -> Log {
+    let mut log = Log::founded(4, 0);
+    for number in 0..600 {
+        log.save(number..number + 1, &Vec::from_iter((0..4).filter(|&seat| u32::from(seat) != number % 4)));
+    }
+    log
+}
+
+#[test]
+fn a_batch_that_a_quorum_signed_for_and_holds_is_never_taken_for_lost() {
+    let mut log = scattered();
+    for seat in 0..4 {
+        let missing = Vec::from_iter((0..600).filter(|number| number % 4 == u64::from(seat)));
+        log.apply(&holding(&log, seat, &missing)).unwrap();
+    }
+    let scarce = log.first().scarce(3, |committee| log.state.roster().serving(committee));
+    assert_eq!(scarce.count(), 0, "no errand is led for these, and `group exclude --lost` gives them up: {scarce:?}");
+    assert!((0..4 * Custody::EXACT_RANGES as u64).all(|batch| log.first().holders_of(batch).count() == 3));
+}
+
+#[test]
+fn a_holder_that_the_log_has_lost_track_of_is_not_dropped_unheard() {
+    let mut log = scattered();
+    let forgotten = (0..600).find(|&batch| batch % 4 == 1 && !log.first().holders_of(batch).contains(0)).unwrap();
+    assert_eq!(log.apply(&resharing(&log, forgotten, &[1, 2, 3], &[])), Err(Rejection::HolderLeftOut));
+}
+
 #[test]
 fn a_receipt_proves_its_position_against_any_later_state() {
     let mut log = Log::founded(4, 0);

@@ -196,7 +196,7 @@ impl Keeper {
         let holders = own.holders().among(current.state.roster().serving(&own.committee));
         (holders.contains(self.seat.place) && holders.count() < own.committee.quorum()).then(|| {
             let mut lacked = Ranges::default();
-            (0..own.committee.n()).filter_map(|seat| own.missing(seat)).for_each(|missing| lacked.add(missing));
+            (0..own.committee.n()).filter_map(|seat| own.lacked(seat)).for_each(|theirs| lacked.add(&theirs));
             (own.reshared, holders, lacked)
         })
     }
@@ -205,7 +205,7 @@ impl Keeper {
     fn wants(&self, current: &Snapshot, settled: u64) -> Option<Ranges> {
         let own = self.receiving(current)?;
         let unsettled = Ranges::from(settled..u64::MAX).without(own.unshared());
-        Some(own.missing(self.seat.place)?.without(&unsettled)).filter(|wanted| !wanted.is_empty())
+        Some(own.lacked(self.seat.place)?.without(&unsettled)).filter(|wanted| !wanted.is_empty())
     }
 
     /// One convoy serves all the members that lack its batches, so they take turns.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_client::errands::Approve;
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_ledger::{
-    Alarm, Entry, Handover, History, Seats, Signed, Snapshot, Statement, Stride, vacancies_to_repair,
+    Alarm, Entry, Handover, History, Ranges, Seats, Signed, Snapshot, Statement, Stride, vacancies_to_repair,
 };
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, timeout};
@@ -22,6 +22,12 @@ const TAIL: usize = 4;
 /// A job goes on under a new committee, but without its rows in play. So a routine Seat waits for the jobs that are running,
 /// for an eighth of an epoch and at most this long.
 const FOR_JOBS: Duration = Duration::from_secs(60);
+
+/// What has read back is taken to be sound for as long as a signature counts, and for this many times as long as that took.
+const READ_BACK_REST: u32 = 4;
+
+/// The batches that a member has last read every byte of, and until when it relies on that.
+pub type ReadBack = Option<(Ranges, Instant)>;
 
 impl Keeper {
     /// Raises the alarm when so many fellows are silent that the log would replace them.
@@ -130,11 +136,44 @@ impl Keeper {
         self.seat.reach(&current).await;
         let (partition, _) = custody_of(&self.seat, &current)?;
         let (signers, batches) = partition.demands(handover.stride, current.state.roster())?;
-        let holds = signers.tenure == handover.tenure && lacking(&self.seat, batches, Depth::Listing).await?.is_empty();
+        let holds =
+            signers.tenure == handover.tenure && lacking(&self.seat, batches.clone(), Depth::Listing).await?.is_empty();
+        if holds && handover.stride != Stride::Seat {
+            self.await_read_back(&batches).await?;
+        }
         // The old committee and the council let go of the records on this word, and shares are of no use without them.
         let (own, histories) =
             (node.clone(), [History::Partition(partition.id), History::Custody(partition.id, signers.tenure)]);
         let holds = holds && blocking(move || histories.into_iter().all(|it| own.log.histories.secure(it))).await;
         holds.then(|| node.keys().signing.sign(&handover.digest(node.network())))
+    }
+
+    /// `None` unless some batches have lately read back whole. A file that is listed may have rotted since the last scrub.
+    async fn await_read_back(&self, batches: &Ranges) -> Option<()> {
+        let (batches, mut read_back) = (batches.without(&self.seat.lost()), self.read_back.subscribe());
+        let covers = |it: &ReadBack| {
+            it.as_ref().is_some_and(|(sound, until)| Instant::now() < *until && batches.without(sound).is_empty())
+        };
+        if !covers(&read_back.borrow_and_update()) {
+            self.unread.notify_one();
+            read_back.changed().await.ok()?;
+        }
+        covers(&read_back.borrow()).then_some(())
+    }
+
+    /// Reads the whole store when a Release is asked for. That may outlast the request, and then serves the next.
+    pub(super) async fn read_back(&self) {
+        loop {
+            self.unread.notified().await;
+            let (began, all) = (Instant::now(), Ranges::from(0..self.seat.index().borrow().batches.len() as u64));
+            let lacked = lacking(&self.seat, all.clone(), Depth::Scrub).await;
+            if lacked.as_ref().is_none_or(|lacked| !lacked.is_empty()) {
+                self.seat.doubt();
+            }
+            let took = began.elapsed();
+            let until = Instant::now() + Duration::from_millis(Handover::LIFE_MS) + took * READ_BACK_REST;
+            self.read_back.send_replace(lacked.map(|lacked| (all.without(&lacked), until)));
+            sleep(took).await;
+        }
     }
 }
