@@ -267,14 +267,18 @@ fn with_batches(batches: u64, grace: &str) -> (Cooperative, Books) {
     (network, books)
 }
 
-/// Waits until the log has taken node 0 for no holder, and then for one again.
+/// Waits until node 0, which has been wiped, has shares again, and the log takes it for a holder of all.
 fn await_top_up(network: &Cooperative) {
-    let has_been_served = || {
-        (0..network.nodes().len()).any(|it| fs::read_to_string(network.log(it)).unwrap().contains("made new sharings"))
-    };
     eventually("the member holds its batches again", || {
-        has_been_served() && holders(network, &network.status()["partitions"][0]).contains(&0)
+        !segments(network, 0, 0).is_empty() && holders(network, &network.status()["partitions"][0]).contains(&0)
     });
+}
+
+/// The files that a node has committed in a tenure.
+fn segments(network: &Cooperative, index: usize, tenure: u64) -> Vec<PathBuf> {
+    let files = fs::read_dir(network.data(index).join(format!("seats/partition-0-tenure-{tenure}/shares")));
+    let is_committed = |path: &PathBuf| path.extension().is_some_and(|it| it == "merged" || it == "batch");
+    files.into_iter().flatten().flatten().map(|file| file.path()).filter(is_committed).collect()
 }
 
 /// At 15 s a batch it would take eight minutes.
@@ -285,11 +289,7 @@ fn a_leader_of_tiny_convoys_keeps_nobody_from_being_topped_up() {
     let (mut liar, _) = replace(&network, 3, &runtime);
     runtime.spawn(async move {
         for batch in (0..BATCHES).cycle() {
-            if liar.hog(0, batch).await.is_none()
-                && let Some(errand) = liar.errand(0, (0..1).into(), true).await
-            {
-                tokio::join!(liar.call_fellows(errand), tokio::time::sleep(Duration::from_millis(200)));
-            }
+            liar.hog(0, batch).await;
         }
     });
     wipe_and_restart(&network, 0);
@@ -360,13 +360,10 @@ fn a_member_whose_shares_have_rotted_signs_no_release() {
     };
     eventually("a sound member signs", || signs(1));
 
-    let shares = network.data(2).join(format!("seats/partition-0-tenure-{tenure}/shares"));
-    let is_committed = |path: &PathBuf| path.extension().is_some_and(|it| it == "merged" || it == "batch");
-    let segments = || fs::read_dir(&shares).unwrap().map(|file| file.unwrap().path()).filter(is_committed);
-    eventually("the member has committed the batch", || segments().next().is_some());
+    eventually("the member has committed the batch", || !segments(&network, 2, tenure).is_empty());
     // Now too few receive for the file to be mended.
     network.kill(&[1]);
-    for segment in segments() {
+    for segment in segments(&network, 2, tenure) {
         let mut bytes = fs::read(&segment).unwrap();
         let middle = bytes.len() / 2;
         bytes[middle] ^= 1;
@@ -376,7 +373,7 @@ fn a_member_whose_shares_have_rotted_signs_no_release() {
 }
 
 /// Seven members with parts so long that a follower is slow to complain. Two then lie, until the runtime is dropped.
-fn with_slighters(grace: &str, withholds: bool) -> (Runtime, Cooperative) {
+fn with_slighters(grace: &str, withholds: bool) -> (Cooperative, Runtime) {
     const LIARS: [usize; 2] = [5, 6];
     let (network, runtime) = (committee_of(7, grace), Runtime::new().unwrap());
     Books::default().load(&network, 4_000);
@@ -384,11 +381,14 @@ fn with_slighters(grace: &str, withholds: bool) -> (Runtime, Cooperative) {
     let folders = ledgerline_cli::local::folders(network.dir()).unwrap();
     for liar in LIARS {
         network.kill(&[liar]);
-        let slighter = Slighter::new(LIARS.map(|liar| folders[liar].id().unwrap()).into(), withholds);
-        runtime.spawn(ledgerline_node::run_tapped(folders[liar].clone(), slighter));
-        eventually("the liar runs", || folders[liar].is_locked());
+        Slighter::start(
+            folders[liar].clone(),
+            LIARS.map(|liar| folders[liar].id().unwrap()).into(),
+            withholds,
+            &runtime,
+        );
     }
-    (runtime, network)
+    (network, runtime)
 }
 
 fn await_seven_holders(network: &Cooperative, handoffs: u64) {
@@ -400,7 +400,7 @@ fn await_seven_holders(network: &Cooperative, handoffs: u64) {
 
 #[test]
 fn an_empty_disk_is_topped_up() {
-    let (_liars, network) = with_slighters("1h", false);
+    let (network, _liars) = with_slighters("1h", false);
     wipe_and_restart(&network, 0);
     await_top_up(&network);
     await_seven_holders(&network, 0);
@@ -408,14 +408,14 @@ fn an_empty_disk_is_topped_up() {
 
 #[test]
 fn a_handoff_reaches_every_member_though_parcels_are_late() {
-    let (_liars, network) = with_slighters("20s", false);
+    let (network, _liars) = with_slighters("20s", false);
     replace_node_0(&network);
     await_seven_holders(&network, 1);
 }
 
 #[test]
 fn a_handoff_reaches_every_member_though_parcels_are_withheld() {
-    let (_liars, network) = with_slighters("20s", true);
+    let (network, _liars) = with_slighters("20s", true);
     replace_node_0(&network);
     await_seven_holders(&network, 1);
 }

@@ -13,7 +13,7 @@ use ledgerline_node::{Folder, Node, Tap};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot};
 
-use super::{Misleader, UNHEARD};
+use super::{Misleader, UNHEARD, run_here};
 
 /// What a fellow wants signed. It waits for its answer until the sender is dropped.
 pub type Asked = (Resharing, oneshot::Sender<()>);
@@ -31,11 +31,7 @@ impl Impostor {
     pub fn start(folder: Folder, runtime: &Runtime) -> (Misleader, mpsc::UnboundedReceiver<Asked>) {
         let ((ear, heard), (asker, asked)) = (mpsc::channel(UNHEARD), mpsc::unbounded_channel());
         let impostor = Arc::new(Self { node: OnceLock::new(), heard: ear, asked: asker });
-        let running = runtime.spawn(ledgerline_node::run_tapped(folder, impostor.clone()));
-        while impostor.node.get().is_none() {
-            assert!(!running.is_finished(), "the impostor's node did not start");
-            std::thread::sleep(std::time::Duration::from_millis(10));
-        }
+        run_here(folder, impostor.clone(), &impostor.node, runtime);
         (Misleader::new(impostor.node.wait().clone(), PartitionId(0), heard), asked)
     }
 }

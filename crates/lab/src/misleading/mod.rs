@@ -7,7 +7,7 @@ mod impostor;
 mod ploys;
 mod slighter;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -19,8 +19,9 @@ use ledgerline_committee::{Committee, Place, Plan, Task, Ticket};
 use ledgerline_ledger::{
     Attested, Entry, Holding, Load, PartitionId, Ranges, Rejection, Resharing, Seats, Signed, Statement,
 };
-use ledgerline_node::Node;
+use ledgerline_node::{Folder, Node, Tap};
 use ledgerline_sharing::{Digest, Prg, Seed};
+use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -227,4 +228,16 @@ impl Misleader {
 /// What an errand has brought, if its parts have these names.
 fn load(errand: &Errand, names: &[Digest]) -> Load {
     Load { batches: errand.batches.clone(), transcripts: Digest::of("parts of an errand", &names) }
+}
+
+/// Runs a node in this process, and waits until its tap has been `started`. Drop the runtime before the network.
+fn run_here(folder: Folder, tap: Arc<dyn Tap>, started: &OnceLock<Arc<Node>>, runtime: &Runtime) {
+    let lock = folder.path().join("lock");
+    let running = runtime.spawn(ledgerline_node::run_tapped(folder, tap));
+    while started.get().is_none() {
+        assert!(!running.is_finished(), "the liar's node did not start");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    // `local down` would kill the process that this names.
+    std::fs::write(lock, []).expect("the node has just written it");
 }

@@ -44,10 +44,10 @@ impl Misleader {
     /// Keeps the floor for a long while, and then takes one batch to the log. It calls for more in the same moment.
     pub async fn hog(&mut self, to: u64, batch: u64) -> Option<()> {
         let (errand, began) = (self.errand(to, (batch..batch + 1).into(), true).await?, Instant::now());
-        let load = self.carry(&errand, Seats::default()).await?;
         while began.elapsed() < HOLD {
             tokio::join!(self.call_fellows(errand.clone()), sleep(BEAT));
         }
+        let load = self.carry(&errand, Seats::default()).await?;
         self.claim(to, load.batches.clone()).await.ok()?;
         let entry = Entry::Resharing(self.attest(&errand, vec![load], Seats::default()).await?);
         // This waits at the fellows until the log has taken the entry.
@@ -56,7 +56,7 @@ impl Misleader {
     }
 
     /// Tells the receivers that it is leading.
-    pub async fn call_fellows(&self, errand: Errand) {
+    async fn call_fellows(&self, errand: Errand) {
         let Some(committee) = self.committee(errand.to) else { return };
         self.poll(&committee, (0..committee.n()).collect(), Join { errand, part: 0, sending: false }).await;
     }

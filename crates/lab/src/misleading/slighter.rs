@@ -7,8 +7,11 @@ use std::time::Duration;
 use ledgerline_client::{lock, wire};
 use ledgerline_committee::message::{Envelope, Message, Word};
 use ledgerline_committee::{Keys, Place, PublicKey, Task};
-use ledgerline_node::{Node, Tap};
+use ledgerline_node::{Folder, Node, Tap};
 use ledgerline_sharing::Digest;
+use tokio::runtime::Runtime;
+
+use super::run_here;
 
 /// In a long part a member complains only after this.
 const LATE: Duration = Duration::from_secs(5);
@@ -25,9 +28,11 @@ pub struct Slighter {
 }
 
 impl Slighter {
-    /// One of the `accomplices`. If it `withholds`, it never sends the parcel, even when a witness demands it.
-    pub fn new(accomplices: Vec<PublicKey>, withholds: bool) -> Arc<Self> {
-        Arc::new(Self { accomplices, withholds, ..Self::default() })
+    /// Runs the stopped node of one of the `accomplices` as one, until the runtime is dropped. If it `withholds`, it never
+    /// sends the parcel, even when a witness demands it.
+    pub fn start(folder: Folder, accomplices: Vec<PublicKey>, withholds: bool, runtime: &Runtime) {
+        let slighter = Arc::new(Self { accomplices, withholds, ..Self::default() });
+        run_here(folder, slighter.clone(), &slighter.node, runtime);
     }
 
     fn note_plan(&self, message: &wire::Message) -> Option<()> {
