@@ -37,6 +37,8 @@ pub enum Message {
     Signed(BatchSignature),
     /// From one worker to another, with shares that leave their committee.
     Pouch(Pouch),
+    /// The sender's convoy for this partition and tenure has come to nothing, so nobody need wait for it.
+    GaveUp(PartitionId, u64),
 }
 
 /// A member's signature on a batch, for whichever member puts that in the log.

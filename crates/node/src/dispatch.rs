@@ -11,7 +11,7 @@ use crate::intake::Intake;
 use crate::jobs::Jobs;
 use crate::keeping::Keeping;
 use crate::relay::Relay;
-use crate::seat::Seating;
+use crate::seat::{Seating, Tenure};
 use crate::tasks::Tasks;
 use crate::{Node, council, log, reach, witness};
 
@@ -57,6 +57,7 @@ impl Parts {
             Message::Vote(vote) => self.jobs.take_vote(&from, &vote),
             Message::Order(order) => self.jobs.take_order(&from, &order),
             Message::Signed(signed) => self.intake.take_signature(from, signed),
+            Message::GaveUp(partition, number) => self.keeping.dismiss(&from, Tenure { partition, number }),
         }
     }
 

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use ledgerline_client::errands::{Approve, Errand, Join};
 use ledgerline_client::wire;
 use ledgerline_lab::misleading::{Asked, Impostor, Misleader, Slighter};
-use ledgerline_ledger::{Handover, PartitionId, Ranges, Resharing, Seats, Snapshot, Stride};
+use ledgerline_ledger::{Attested, Handover, PartitionId, Ranges, Resharing, Seats, Snapshot, Stride};
 use ledgerline_net::{Endpoint, Peer};
 use serde_json::Value;
 use tokio::runtime::Runtime;
@@ -157,21 +157,14 @@ fn seats_of(network: &Cooperative, indices: &[usize]) -> Seats {
     network.members(0).iter().enumerate().filter(|(_, index)| indices.contains(index)).map(|(seat, _)| seat).collect()
 }
 
-fn indices(list: &[usize]) -> String {
-    Vec::from_iter(list.iter().map(usize::to_string)).join(" ")
-}
-
-/// The last t nodes have a re-sharing signed while t honest holders restart. When those have long been back, node 0 loses
-/// its disk, and the liars post it. All the other honest members keep theirs.
-fn hold_back(t: usize) {
-    let (network, runtime, mut books) = (committee_of(3 * t + 1, "1h"), Runtime::new().unwrap(), Books::default());
-    books.load(&network, 50);
-    await_full_strength(&network);
+/// The last t nodes lie, and have a re-sharing of the one batch signed while nodes 1 to t are down.
+fn sign_during_a_restart(network: &Cooperative, t: usize, runtime: &Runtime) -> (Misleader, Attested<Resharing>) {
+    await_full_strength(network);
     let (restarted, accomplices) = (Vec::from_iter(1..=t), Vec::from_iter(2 * t + 1..3 * t));
     let (passed_over, folders) =
-        (seats_of(&network, &restarted), ledgerline_cli::local::folders(network.dir()).unwrap());
+        (seats_of(network, &restarted), ledgerline_cli::local::folders(network.dir()).unwrap());
     network.kill(&accomplices);
-    let (mut liar, _) = replace(&network, 3 * t, &runtime);
+    let (mut liar, _) = replace(network, 3 * t, runtime);
     let staged = async {
         loop {
             let errand = liar.errand(0, (0..1).into(), true).await.unwrap();
@@ -181,7 +174,7 @@ fn hold_back(t: usize) {
         }
     };
     let (errand, load) = runtime.block_on(in_time("the errand is over", staged));
-    let accomplices = Vec::from_iter(accomplices.iter().map(|&it| Impostor::start(folders[it].clone(), &runtime).0));
+    let accomplices = Vec::from_iter(accomplices.iter().map(|&it| Impostor::start(folders[it].clone(), runtime).0));
     network.kill(&restarted);
     let signed = async {
         loop {
@@ -193,7 +186,15 @@ fn hold_back(t: usize) {
         }
     };
     let attested = runtime.block_on(in_time("a quorum has signed", signed));
-    network.local("start", &indices(&restarted)).ok();
+    (liar, attested)
+}
+
+/// When the honest have long been back, node 0 loses its disk, and the liars post the re-sharing. All others keep theirs.
+fn hold_back(t: usize) {
+    let (network, runtime, mut books) = (committee_of(3 * t + 1, "1h"), Runtime::new().unwrap(), Books::default());
+    books.load(&network, 50);
+    let (liar, attested) = sign_during_a_restart(&network, t, &runtime);
+    network.restart();
     books.check(&network);
     let long_after = attested.statement.made_ms + Resharing::LIFE_MS;
     let has_passed = |current: &Arc<Snapshot>| (current.tip.moment.time_ms > long_after).then_some(());
@@ -202,7 +203,7 @@ fn hold_back(t: usize) {
     network.kill(&[0]);
     network.wipe(0);
     _ = runtime.block_on(in_time("the log answers", liar.submit(attested)));
-    network.local("start", "0").ok();
+    network.restart();
     books.check(&network);
 }
 
@@ -342,7 +343,7 @@ fn replace_node_0(network: &Cooperative) {
 /// Node 3 never holds anything, so Release waits for a grace period, and the test asks for the signatures itself.
 #[test]
 fn a_member_whose_shares_have_rotted_signs_no_release() {
-    let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
+    let (network, runtime) = (committee_of(4, "120s"), Runtime::new().unwrap());
     upload(&network, "a", 1_000, &["boston"]);
     let (liar, _) = replace(&network, 3, &runtime);
     replace_node_0(&network);
@@ -418,4 +419,29 @@ fn a_handoff_reaches_every_member_though_parcels_are_withheld() {
     let (network, _liars) = with_slighters("20s", true);
     replace_node_0(&network);
     await_seven_holders(&network, 1);
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// K4. Node 1 is passed over while it restarts, and node 0 then loses its disk. Nodes 1 and 2 have kept theirs throughout.
+    #[test]
+    #[should_panic(expected = "two honest disks were not enough")]
+    fn a_holder_that_was_passed_over_still_counts_towards_a_rescue() {
+        let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
+        Books::default().load(&network, 50);
+        let (mut liar, mut attested) = sign_during_a_restart(&network, 1, &runtime);
+        let post = async {
+            while liar.submit(attested.clone()).await.is_err() {
+                let (errand, old) = (liar.errand(0, (0..1).into(), true).await.unwrap(), attested.statement);
+                attested = liar.attest(&errand, old.loads, old.passed_over).await.unwrap();
+            }
+        };
+        runtime.block_on(in_time("the log has taken it", post));
+        network.kill(&[0]);
+        network.wipe(0);
+        network.restart();
+        let asked = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "45s"]);
+        assert!(asked.code == Some(0), "two honest disks were not enough: {}", asked.stderr);
+    }
 }

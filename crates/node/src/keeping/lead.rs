@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::errands::Errand;
+use ledgerline_client::wire::Message;
 use ledgerline_committee::{Committee, Place};
 use ledgerline_ledger::{Custody, Position, Ranges, Seats, Snapshot};
 use ledgerline_sharing::Digest;
@@ -270,10 +271,10 @@ impl Keeper {
         let run = async {
             let _helm = self.helm.lock().await;
             self.serving.await_dock(self.seat.place).await;
-            let outcome = Convoy::new(self, route, ATTEMPTS * (1 + failures.min(7))).run().await;
-            outcome.inspect_err(
-                |setback| tracing::warn!(%partition, from, to, rescue, %setback, "an errand came to nothing"),
-            )
+            Convoy::new(self, route, ATTEMPTS * (1 + failures.min(7))).run().await.inspect_err(|setback| {
+                tracing::warn!(%partition, from, to, rescue, %setback, "an errand came to nothing");
+                self.seat.node.tell_fellows(&self.seat.committee, &Message::GaveUp(partition, to));
+            })
         };
         self.unless(is_needless, run).await.unwrap_or(Err(Setback::Overtaken))
     }

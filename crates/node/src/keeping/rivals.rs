@@ -41,6 +41,8 @@ struct Rival {
     idled: Duration,
     /// Whether that has been counted against it.
     is_marked: bool,
+    /// Whether it has given up since it was last heard. Its account stays, or a liar would give up now and then.
+    has_given_up: bool,
 }
 
 impl Rivals {
@@ -57,9 +59,16 @@ impl Rivals {
 
     /// Notes that a fellow has called for a part of an errand, which is to follow the log's last re-sharing.
     pub fn hear(&mut self, leader: PublicKey, previous: Position, now: Instant) {
-        let fresh = Rival { previous, heard: now, waited: Duration::ZERO, idled: Duration::ZERO, is_marked: false };
+        let fresh = Rival {
+            previous,
+            heard: now,
+            waited: Duration::ZERO,
+            idled: Duration::ZERO,
+            is_marked: false,
+            has_given_up: false,
+        };
         let known = self.leaders.remove(&leader).filter(|rival| rival.previous == previous);
-        self.leaders.insert(leader, Rival { heard: now, ..known.unwrap_or(fresh) });
+        self.leaders.insert(leader, Rival { heard: now, has_given_up: false, ..known.unwrap_or(fresh) });
     }
 
     /// Notes that the part has arrived.
@@ -67,6 +76,11 @@ impl Rivals {
         if let Some(rival) = self.leaders.get_mut(leader) {
             (rival.heard, rival.idled, self.arrival) = (now, Duration::ZERO, Some(now));
         }
+    }
+
+    /// Notes that a fellow's convoy has come to nothing.
+    pub fn dismiss(&mut self, leader: &PublicKey) {
+        self.leaders.entry(*leader).and_modify(|rival| rival.has_given_up = true);
     }
 
     /// Notes that a wait has ended, and has brought this member so many elements that it lacked.
@@ -83,9 +97,13 @@ impl Rivals {
         (self.debts, self.defaulters) = Default::default();
     }
 
-    pub fn have_called_since(&self, moment: Instant) -> bool {
+    /// Whether to cut a convoy short that began at some moment, for a fellow who has called since. It is charged the `loss`.
+    pub fn give_way(&mut self, began: Instant, loss: Duration) -> bool {
         let counts = |leader| !self.bench.wastes_turns(&self.committee, leader) && !self.defaulters.contains(leader);
-        self.leaders.iter().any(|(leader, rival)| rival.heard > moment && counts(leader))
+        let callers =
+            Vec::from_iter(self.leaders.iter().filter(|(leader, rival)| rival.heard > began && counts(leader)));
+        callers.iter().for_each(|(leader, _)| *self.debts.entry(**leader).or_default() += loss);
+        !callers.is_empty()
     }
 
     pub fn have_advanced_since(&self, moment: Instant) -> bool {
@@ -100,7 +118,7 @@ impl Rivals {
                 bench.mark_conductor(*leader, COURTESY.as_secs_f32());
                 rival.is_marked = true;
             }
-            let is_live = now < rival.heard + COURTESY + pause && bench.is_expected(leader);
+            let is_live = !rival.has_given_up && now < rival.heard + COURTESY + pause && bench.is_expected(leader);
             if is_live && !bench.wastes_turns(committee, leader) && !defaulters.contains(leader) {
                 *debts.entry(*leader).or_default() += pause;
                 (rival.waited, rival.idled, deferred) = (rival.waited + pause, rival.idled + pause, true);
@@ -143,7 +161,7 @@ mod tests {
             let (mut rivals, began) = (rivals(), Instant::now());
             assert_eq!(wait(&mut rivals, 0, &[1, 2], parts_arrive), first);
             assert_eq!(wait(&mut rivals, 1, &[1, 2], parts_arrive), Duration::ZERO);
-            assert!(!rivals.have_called_since(began));
+            assert!(!rivals.give_way(began, SECOND));
         }
     }
 

@@ -48,9 +48,10 @@ impl Keeper {
         let is_short = |batch| holders((source, senders), batch) < source.committee.quorum();
         let rescue = rescue || is_short(first);
         let is_hopeful = !crate::lock(&self.leading).doubts_senders;
+        // A rescue takes the others along, or a liar could make one batch after another short, and a convoy of each.
         let is_alike = |batch: u64| {
             failed.contains(batch) == failed.contains(first)
-                && is_short(batch) == is_short(first)
+                && (rescue || !is_short(batch))
                 && best_source(&sources, batch).is_some_and(|best| best.0.tenure == source.tenure)
         };
         stretches.retain(|stretch| is_alike(stretch.start));

@@ -1,0 +1,16 @@
+# M3. Late parcels kept honest members without shares
+
+**Status:** fixed
+
+**How it showed.** In each transfer a liar sent one parcel to the members outside the crew late, or never. No attempt failed. A handoff among seven ended with
+three honest holders, and a wiped member was never topped up.
+
+**Cause.** Such a member complains after up to six seconds, and the leader waited for four. So the dealer was never in debt, and its victims were taken for idlers.
+
+**Fix.** The leader waits for as long as its worker keeps the attempt's clock, which ends with a strike for each dealer that still owes a parcel. If one that was not
+known for it has cost a receiver the part, the errand is made again, and nobody is taken for idle.
+
+**Tests.** In `network/misleading.rs`: `an_empty_disk_is_topped_up`, and `a_handoff_reaches_every_member_though_parcels_are_late` and `_withheld`.
+
+**Cost.** A receiver that joins and then falls silent, or a dealer that withholds, costs a leader up to 30 seconds where it cost four: the first once in two minutes,
+the second once.

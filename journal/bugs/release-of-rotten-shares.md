@@ -1,0 +1,13 @@
+# Release. Members signed for shares that they had only listed
+
+**Status:** fixed
+
+**How it showed.** It was found by reading. A member whose new shares had rotted since its last scrub signed for the erasure of the old ones.
+
+**Cause.** It looked only at what its files say that they hold.
+
+**Fix.** It reads its whole store back first, and relies on that for 15 seconds and four times as long as it took.
+
+**Test.** `misleading::a_member_whose_shares_have_rotted_signs_no_release`.
+
+**Cost.** One more reading of the partition at each member in each handoff, for which Release waits.
