@@ -288,6 +288,7 @@ fn a_leader_of_tiny_convoys_keeps_nobody_from_being_topped_up() {
     const BATCHES: u64 = 31;
     let ((network, books), runtime) = (with_batches(BATCHES, "1h"), Runtime::new().unwrap());
     let (mut liar, _) = replace(&network, 3, &runtime);
+    runtime.block_on(in_time("the liar has caught up", liar.node().caught_up()));
     runtime.spawn(async move {
         for batch in (0..BATCHES).cycle() {
             liar.hog(0, batch).await;

@@ -48,7 +48,6 @@ impl Misleader {
             tokio::join!(self.call_fellows(errand.clone()), sleep(BEAT));
         }
         let load = self.carry(&errand, Seats::default()).await?;
-        self.claim(to, load.batches.clone()).await.ok()?;
         let entry = Entry::Resharing(self.attest(&errand, vec![load], Seats::default()).await?);
         // This waits at the fellows until the log has taken the entry.
         let previous = Position(self.node.replica().current().state.position().0 + 1);

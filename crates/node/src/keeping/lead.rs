@@ -112,7 +112,7 @@ impl Keeper {
                 }
                 match self.lead(&route, Seats::default().with(self.seat.place), failures).await {
                     Ok(()) if !first.rescue => (failures, failed_transfers) = (0, 0),
-                    Ok(()) | Err(Setback::Overtaken | Setback::Withheld) => failures = 0,
+                    Ok(()) | Err(Setback::Overtaken) => failures = 0,
                     // Slowness is more often a crowd than liars, and a rescue would add to it. So it gets a second try.
                     Err(why @ (Setback::Senders | Setback::Slow))
                         if !first.rescue && (failures > 0 || matches!(why, Setback::Senders)) =>
