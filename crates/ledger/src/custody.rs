@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_sharing::Digest;
 
-use crate::{Accumulator, Forebear, Holding, Position, Ranges, Rejection, Resharing, Seats};
+use crate::{Accumulator, Forebear, Holding, PartitionId, Position, Ranges, Rejection, Resharing, Seats, Statement};
 
 /// What the log knows of one seat's disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -16,6 +16,8 @@ struct Shelf {
     claimed: Position,
     /// Where `missing` has been coarsened. The member may well hold what that lists here.
     vague: Range<u64>,
+    /// The position of the last [`Holding`] in which the member had lost anything.
+    bereft: Position,
 }
 
 impl Shelf {
@@ -29,6 +31,20 @@ impl Shelf {
     }
 }
 
+/// A member's word that it has lost the epoch key that it was drawn with. It can still send what it holds, but it can
+/// receive nothing, so its seat is vacant. The node stays a candidate, with the key that it has now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Resignation {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The committee.
+    pub tenure: u64,
+}
+
+impl Statement for Resignation {
+    const DOMAIN: &'static str = "resignation";
+}
+
 /// A committee, and its sharings of a partition's batches. It has at most one current sharing of each.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Custody {
@@ -36,6 +52,8 @@ pub struct Custody {
     pub tenure: u64,
     /// Who holds the shares.
     pub committee: Committee,
+    /// Those of them who have sent a [`Resignation`].
+    pub resigned: Seats,
     /// The position of its last re-sharing, or 0.
     pub reshared: Position,
     /// Its re-sharings.
@@ -63,8 +81,18 @@ impl Custody {
     pub(crate) fn new(tenure: u64, committee: Committee, drawn_after: Accumulator, lost: &Ranges) -> Self {
         let (unshared, resharings) = (Ranges::from(0..drawn_after.count()).without(lost), Accumulator::default());
         let shelves = vec![Shelf { missing: unshared.clone(), ..Shelf::default() }; committee.n()];
-        let (reshared, recent) = Default::default();
-        Self { tenure, committee, reshared, resharings, recent, drawn_after, forebear: None, unshared, shelves }
+        Self {
+            tenure,
+            committee,
+            resigned: Seats::default(),
+            reshared: Position(0),
+            resharings,
+            recent: Vec::new(),
+            drawn_after,
+            forebear: None,
+            unshared,
+            shelves,
+        }
     }
 
     /// The batches that this committee has never had a sharing of.
@@ -110,10 +138,30 @@ impl Custody {
         (0..self.shelves.len()).filter(|&seat| test(&self.shelves[seat].missing)).collect()
     }
 
+    /// The batches that a seat is known to have lacked ever since a position.
+    pub(crate) fn lacked_since(&self, since: Position, seat: usize) -> Option<Ranges> {
+        if self.shelves.get(seat)?.bereft > since { Some(self.unshared.clone()) } else { self.lacked(seat) }
+    }
+
+    /// How many seats have been resigned, or are those of members who do not stay.
+    pub(crate) fn vacancies(&self, stays: impl Fn(&PublicKey) -> bool) -> usize {
+        let members = self.committee.members.iter().enumerate();
+        members.filter(|&(seat, member)| self.resigned.contains(seat) || !stays(&member.id)).count()
+    }
+
+    pub(crate) fn resign(&mut self, member: &PublicKey) -> Result<(), Rejection> {
+        let seat = self.committee.seat_of(member).ok_or(Rejection::NotAMember)?;
+        if self.resigned.contains(seat) {
+            return Err(Rejection::Repeated);
+        }
+        self.resigned = self.resigned.with(seat);
+        Ok(())
+    }
+
     /// Takes a member's word on its own disk. The caller has checked that the log has the batches that it speaks of.
     pub(crate) fn claim(&mut self, at: Position, member: &PublicKey, claim: &Holding) -> Result<(), Rejection> {
         let seat = self.committee.seat_of(member).ok_or(Rejection::NotAMember)?;
-        let shelf = &mut self.shelves[seat];
+        let (lacked, shelf) = (self.lacked(seat).unwrap_or_default(), &mut self.shelves[seat]);
         if !claim.missing.is_tidy_below(claim.batches) {
             return Err(Rejection::Malformed);
         } else if claim.as_of < shelf.claimed {
@@ -122,6 +170,9 @@ impl Custody {
             return Err(Rejection::Outdated);
         }
         shelf.claimed = at;
+        if !claim.missing.without(&lacked).is_empty() {
+            shelf.bereft = at;
+        }
         shelf.missing.remove(0..claim.batches);
         shelf.vague.start = shelf.vague.start.max(claim.batches);
         for range in claim.missing.as_slice().iter().chain(self.unshared.as_slice()) {

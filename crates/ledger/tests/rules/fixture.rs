@@ -25,6 +25,7 @@ pub fn charter(nodes: u32, version_gap: u32) -> Charter {
         version_gap,
         reviewers: 2,
         founding_nodes: nodes,
+        partition_rows: 1 << 22,
     };
     let seat = |index| CouncilSeat { id: key("node", index).public(), address: ([127, 0, 0, 1], 1).into() };
     Charter {
@@ -38,7 +39,7 @@ pub fn charter(nodes: u32, version_gap: u32) -> Charter {
 }
 
 /// A beacon whose proof of a round is the round itself.
-struct Plain;
+pub struct Plain;
 
 impl Beacon for Plain {
     fn value(&self, round: u64, proof: &[u8]) -> Option<Digest> {
