@@ -15,3 +15,5 @@ the loads in it. The log remembers each load for those 15 seconds, and takes non
 and `no_resharing_voids_another_and_none_is_taken_twice`.
 
 **Cost.** The entry, the state and the names of sharings change. No re-sharing gets in while entries take over 15 seconds to reach the log.
+
+**Second reader.** By reading, it tried a load again within the 15 seconds and after them, signed anew with a later time, and two overlapping re-sharings in either order. None got through.

@@ -13,3 +13,5 @@ if 2t+1 still count, and lists only those as holders. A member that still has th
 **Test.** `a_batch_is_saved_only_on_the_fresh_word_of_a_quorum` in `rules/batches.rs`.
 
 **Cost.** Eight bytes for each signature, and one more exchange after a stall.
+
+**Second reader.** By reading, it tried a liar's signature that is dated ahead or about to run out, which costs 10 seconds at most, and a stalled log.

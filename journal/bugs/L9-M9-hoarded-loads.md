@@ -12,4 +12,7 @@ counts, nothing is pushed out and nothing comes in. Any load goes three minutes 
 **Tests.** `a_leader_that_never_ends_its_convoys_fills_no_disk` and `a_leader_that_takes_nothing_to_the_log_cannot_fill_its_fellows_disks` in
 `network/misleading.rs`, and the dock's own.
 
-**Cost.** A leader whose convoy was signed and then came to nothing leads no other for 15 seconds. Each liar can still have one more copy of up to 64 loads kept.
+**Cost.** A leader whose convoy was signed and then came to nothing leads no other for 15 seconds of the log's time. Each liar can still have one more copy of up to 64 loads kept.
+
+**Second reader.** It tried to have a signed load pushed out, also across a restart, and found one way: a member that came back after a split took a state without its
+committee for one without re-sharings, and could discard a load that the log had taken. Nothing is discarded on such a state now. No test shows that race.

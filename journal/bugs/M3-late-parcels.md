@@ -8,7 +8,7 @@ three honest holders, and a wiped member was never topped up.
 **Cause.** Such a member complains after up to six seconds, and the leader waited for four. So the dealer was never in debt, and its victims were taken for idlers.
 
 **Fix.** The leader waits for as long as its worker keeps the attempt's clock, which ends with a strike for each dealer that still owes a parcel. If one that was not
-known for it has cost a receiver the part, the errand is made again, and nobody is taken for idle.
+known for it has cost a receiver the part, the same leader makes the errand again, and nobody is taken for idle.
 
 **Tests.** In `network/misleading.rs`: `an_empty_disk_is_topped_up`, and `a_handoff_reaches_every_member_though_parcels_are_late` and `_withheld`.
 

@@ -92,7 +92,8 @@ impl Client {
     /// Saves the state, so that the next client starts from here, and is never shown an older one.
     pub fn remember(&self, cache: &Path) -> Result<(), FileError> {
         let current = self.replica().current();
-        if recall(self.network(), cache).is_some_and(|known| known.tip.height >= current.tip.height) {
+        let reach = |snapshot: &Snapshot| (snapshot.state.era(), snapshot.tip.height);
+        if recall(self.network(), cache).is_some_and(|known| reach(&known) >= reach(&current)) {
             return Ok(());
         }
         files::replace(cache, &wire::encode(&(checksum(self.network(), &current), &*current)))
@@ -103,8 +104,8 @@ fn checksum(network: &Network, snapshot: &Snapshot) -> Digest {
     Digest::of("remembered state", &(network.id(), snapshot))
 }
 
-/// A cache that is damaged, or is another network's, is as good as none.
-fn recall(network: &Network, cache: &Path) -> Option<Snapshot> {
+/// The state that a client has [remembered](Client::remember). A cache that is damaged, or is another network's, is as good as none.
+pub fn recall(network: &Network, cache: &Path) -> Option<Snapshot> {
     let (sum, snapshot): (Digest, Snapshot) = files::read(cache).ok()?;
     (sum == checksum(network, &snapshot)).then_some(snapshot)
 }

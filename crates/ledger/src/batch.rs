@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
-use crate::{Network, PartitionId, Position, Ranges, Seats, Statement};
+use crate::{PartitionId, Position, Ranges, Seats, Statement};
 
 /// All that is public about an upload.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,12 +40,13 @@ pub struct Batch {
 
 impl Statement for Batch {
     const DOMAIN: &'static str = "batch";
+    const IS_OF_AN_ERA: bool = true;
 }
 
 impl Batch {
-    /// What the next batch names as its [`previous`](Self::previous).
-    pub fn head(&self, network: &Network) -> Digest {
-        Digest::of("batch", &(network.id(), self))
+    /// What the next batch names as its `previous`, in any era.
+    pub fn head(&self) -> Digest {
+        Digest::of("saved batch", self)
     }
 
     /// How much it adds.
@@ -102,6 +103,7 @@ pub struct Holding {
 
 impl Statement for Holding {
     const DOMAIN: &'static str = "holding";
+    const IS_OF_AN_ERA: bool = true;
 }
 
 /// New sharings of some batches, which the signers hold.
@@ -174,4 +176,5 @@ impl Load {
 
 impl Statement for Resharing {
     const DOMAIN: &'static str = "resharing";
+    const IS_OF_AN_ERA: bool = true;
 }

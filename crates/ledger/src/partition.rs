@@ -162,8 +162,8 @@ impl Partition {
         self.custodies_mut().find(|custody| custody.tenure == tenure).ok_or(Rejection::Outdated)
     }
 
-    pub(crate) fn save(&mut self, network: &Network, at: Position, batch: &Batch, by: Seats) -> Result<(), Rejection> {
-        let digest = batch.head(network);
+    pub(crate) fn save(&mut self, at: Position, batch: &Batch, by: Seats) -> Result<(), Rejection> {
+        let digest = batch.head();
         if digest == self.head {
             return Err(Rejection::Repeated);
         } else if batch.number > self.extent.batches {

@@ -315,6 +315,10 @@ impl Keeper {
         let (mut states, index, mut due_ms) = (self.seat.node.replica().watch(), self.seat.index(), 0);
         while states.changed().await.is_ok() {
             let current = self.seat.node.replica().current();
+            // A state without this committee says nothing of its re-sharings, and after a split the store still counts.
+            if custody_of(&self.seat, &current).is_none() {
+                return;
+            }
             self.seat.reach(&current).await;
             let (seat, now_ms) = (self.seat.clone(), current.tip.moment.time_ms);
             for desk in &self.serving.desks {

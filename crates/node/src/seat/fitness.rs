@@ -109,7 +109,7 @@ fn nothing_held(node: &Node, current: &Snapshot, tenure: Tenure) -> Option<Holdi
     let partition = current.state.partition(tenure.partition).ok()?;
     let (custody, batches) = (partition.custody(tenure.number)?, partition.extent.batches);
     let missing = Ranges::from(0..batches).without(&partition.lost);
-    let is_news = !missing.without(custody.missing(custody.committee.seat_of(&node.id())?)?).is_empty();
+    let is_news = !missing.without(&custody.lacked(custody.committee.seat_of(&node.id())?)?).is_empty();
     let as_of = current.state.position();
     is_news.then_some(Holding { partition: partition.id, tenure: tenure.number, as_of, batches, missing })
 }
