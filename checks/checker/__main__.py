@@ -4,12 +4,13 @@ import argparse
 import shutil
 import sys
 import tempfile
+from dataclasses import replace
 from pathlib import Path
 
 from . import afar, faults, planted, record, runs
 from .audit import audit
 from .inspection import inspect
-from .network import Network, Remote, Settings
+from .network import DEFAULT_RULES, Network, Remote, Settings
 
 
 def parse():
@@ -41,6 +42,7 @@ def parse():
     option, names = command(soak, run, local, busy), [*faults.GROUPS, *faults.MENU]
     option("--rounds", type=int, default=3, help="how many times each fault strikes (default: 3)")
     option("--faults", nargs="+", choices=names, metavar="FAULT", help="faults or groups: " + ", ".join(names))
+    option("--editions", action="store_true", help="with the default rules: reviewers, editions and ten new drivers")
     option("--liars", action="store_true", help="add every corrupt-KIND; needs ledgerline-lab beside it")
     option = command(planted_)
     option("folder", type=Path, help="what checks/planted/build made")
@@ -94,6 +96,8 @@ def soak(options):
             sys.exit("a handoff may save a committee that was to be stranded: leave out --epoch")
         if faults.CUTS.keys() & menu:
             faults.cuts.isolate()
+        if options.editions:
+            return runs.editions(options.binary, folder, replace(settings, **DEFAULT_RULES), options.seed, options.rounds, menu)
         pace = runs.Pace(*options.pace, options.wide)
         runs.soak(options.binary, folder, settings, options.seed, options.rounds, menu, options.minutes, pace)
 

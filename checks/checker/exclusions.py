@@ -21,6 +21,11 @@ class Exclusions:
         listed = next((line["excluded"] for _, line in job["lines"] if "excluded" in line), [])
         return [(self.drivers.get(it.get("pseudonym")), it.get("from"), it.get("through")) for it in listed]
 
+    def withdrawers(self, job):
+        """The drivers of whom a job says that it leaves out what they have withdrawn."""
+        listed = next((line["excluded"] for _, line in job["lines"] if "excluded" in line), [])
+        return {self.drivers.get(it.get("pseudonym")) for it in listed if it["reason"] == "withdrawn"}
+
     def settler(self, made):
         """The exclusion that gave effect to this one by making up the number of drivers, if any has."""
         waiting = []

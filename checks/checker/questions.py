@@ -62,6 +62,15 @@ def written(term):
 # Reads every row and every number, so any trip that is lost, doubled or changed shows in it.
 CENSUS = Query([["count", "*"], *(["sum", column] for column in NUMERIC)])
 
+# Those that need no review. DoorDash has one service, which often passes the sums test, and the other platforms seldom do.
+STANDARD = [
+    Query([["median", "hourly_pay"]], [["city", "city"]], group_by="GROUP BY city"),
+    Query([["median", "hourly_pay"]], [["city", "city"]], "duration_s >= 300", "GROUP BY city"),
+    Query([["count", "*"], ["sum", "base_pay_cents"]], where="platform = 'doordash'"),
+    Query([["count", "*"]], [["platform", "platform"]], group_by="GROUP BY platform"),
+    Regression("base_pay_cents", ["duration_s"], where="platform = 'doordash'"),
+]
+
 
 def encode(question):
     return asdict(question)

@@ -22,6 +22,18 @@ def withdraw(stage):
     stage.demand_progress()
 
 
+def withdraw_and_resend(stage):
+    """Enough drivers withdraw for it to take effect, and send the same files again, which must not count as new."""
+    sent = stage.contributions(max(1, stage.network.settings.version_gap))
+    stage.clients.load(sent)
+    stage.demand_census()
+    with killed(stage, stage.tolerable()):
+        for contribution in sent:
+            exclude(stage, contribution.driver, "driver")
+        stage.clients.load(sent)
+    stage.demand_progress()
+
+
 def exclude(stage, driver, by):
     network = stage.network
     before = {"after": network.status()["position"], "tenures": network.tenures(), "began": stage.record.now()}

@@ -1,0 +1,45 @@
+"""Attacks that still work under the default rules. docs/privacy.md says why, under "What remains"."""
+
+from .pool import CITY, MAIN_JOB, OTHER_CITY
+
+
+def a_large_uploads_average_pay(analyst):
+    """A newcomer sends years of trips at once. The others' new trips are taken to be as many as their old, and as well paid."""
+    pool, sql = analyst.pool, "SELECT count(*), sum(base_pay_cents) FROM trips"
+    pool.contribute(pool.crowd(60))
+    [[count, pay]] = analyst.rows(sql)
+    own = [it._replace(base_pay_cents=round(0.8 * it.base_pay_cents)) for it in pool.crowd(1, 4000)[0]]
+    pool.contribute([own, *pool.crowd(60)])
+    [[new_count, new_pay]] = analyst.rows(sql)
+    guess, truth = (new_pay - 2 * pay) / (new_count - 2 * count), sum(it.base_pay_cents for it in own) / len(own)
+    return abs(guess / truth - 1) < 0.02
+
+
+def a_citys_tenth_driver(analyst):
+    """Nine drivers of a city upload every day. It is shown just when a tenth does too, and the log shows who has."""
+    pool, regulars = analyst.pool, {f"regular-{at}": OTHER_CITY for at in range(9)}
+    others = {"tenth": OTHER_CITY} | {f"other-{at}": CITY for at in range(30)}
+
+    def day(cities):
+        pseudonyms = pool.contribute({name: [pool.trip(city)] for name, city in cities.items()})
+        return pseudonyms, OTHER_CITY in dict(analyst.rows(MAIN_JOB))
+
+    everybody, _ = day(regulars | others)
+    suspects, was_withheld = set(everybody.values()), False
+    for _ in range(12):
+        uploaders, is_shown = day(regulars | {name: city for name, city in others.items() if pool.rng.random() < 0.5})
+        suspects = suspects & set(uploaders.values()) if is_shown else suspects - set(uploaders.values())
+        was_withheld |= not is_shown
+    return was_withheld and suspects == {everybody["tenth"]}
+
+
+def an_odd_duration_among_whole_minutes(analyst):
+    """The others add nothing to the sum modulo 60, nor to the sum of squares modulo 3,600. It is not told whose the trip is."""
+    pool = analyst.pool
+    usual = [[it._replace(duration_s=it.duration_s // 60 * 60) for it in trips] for trips in pool.crowd()]
+    pool.contribute([*usual, [pool.trip(duration_s=1027)]])
+    [[total, squares]] = analyst.rows("SELECT sum(duration_s), sum(duration_s * duration_s) FROM trips")
+    return [it for it in range(1800) if (it - total) % 60 == (it**2 - squares) % 3600 == 0] == [1027]
+
+
+ATTACKS = [a_large_uploads_average_pay, a_citys_tenth_driver, an_odd_duration_among_whole_minutes]
