@@ -11,7 +11,8 @@ use ledgerline_committee::message::{Envelope, Pouch};
 use ledgerline_committee::{PublicKey, Signature, Verdict};
 use ledgerline_council::{CertifiedBlock, Letter};
 use ledgerline_ledger::{
-    CertifiedSnapshot, Decree, Entry, Era, History, Item, PartitionId, Position, Proved, Snapshot, Tip, Trail,
+    CertifiedSnapshot, DatedSignature, Decree, Entry, Era, History, Item, PartitionId, Position, Proved, Snapshot, Tip,
+    Trail,
 };
 use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
@@ -42,6 +43,8 @@ pub enum Message {
     Pouch(Pouch),
     /// A state of a later era, for a node that may still follow the council that was replaced.
     Decreed(CertifiedSnapshot),
+    /// The sender's convoy for this partition and tenure has come to nothing, so nobody need wait for it.
+    GaveUp(PartitionId, u64),
 }
 
 /// A member's signature on a batch, for whichever member puts that in the log.
@@ -52,7 +55,7 @@ pub struct BatchSignature {
     /// The batch's digest.
     pub batch: Digest,
     /// On that digest.
-    pub signature: Signature,
+    pub signature: DatedSignature,
 }
 
 /// A request, and the type of its answer.

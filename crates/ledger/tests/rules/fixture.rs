@@ -154,6 +154,13 @@ impl Log {
         Attested { statement, signatures }
     }
 
+    /// A batch that some seats sign now.
+    pub fn date(&self, partition: PartitionId, seats: &[u8], statement: Batch) -> Dated<Batch> {
+        let digest = statement.digest(&self.network);
+        let sign = |&seat: &u8| (seat, DatedSignature::new(&self.member(partition, seat), &digest, self.now.time_ms));
+        Dated { statement, signatures: seats.iter().map(sign).collect() }
+    }
+
     /// The first partition's next batch.
     pub fn batch(&self, drivers: Range<u32>) -> Batch {
         let upload = |index| Upload {
@@ -174,6 +181,6 @@ impl Log {
     }
 
     pub fn save(&mut self, drivers: Range<u32>, seats: &[u8]) -> Position {
-        self.apply(&Entry::Batch(self.attest(FIRST, seats, self.batch(drivers)))).unwrap()
+        self.apply(&Entry::Batch(self.date(FIRST, seats, self.batch(drivers)))).unwrap()
     }
 }

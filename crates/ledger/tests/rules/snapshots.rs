@@ -165,11 +165,11 @@ fn nothing_that_a_committee_signed_before_a_decree_counts_after_it() {
     let entries = |log: &Log| {
         let loads = vec![Load { batches: (0..1).into(), transcripts: Digest::default() }];
         let resharing =
-            Resharing { partition: FIRST, tenure: 0, previous: Position(0), loads, passed_over: Seats::default() };
+            Resharing { partition: FIRST, tenure: 0, made_ms: log.now.time_ms, loads, passed_over: Seats::default() };
         let as_of = log.state.position();
         let holding = Holding { partition: FIRST, tenure: 0, as_of, batches: 1, missing: Ranges::default() };
         [
-            Entry::Batch(log.attest(FIRST, QUORUM, log.batch(1..2))),
+            Entry::Batch(log.date(FIRST, QUORUM, log.batch(1..2))),
             Entry::Resharing(log.attest(FIRST, ALL, resharing)),
             Entry::Holding(Signed::new(&log.network, &log.member(FIRST, 3), holding)),
         ]

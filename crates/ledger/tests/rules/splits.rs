@@ -85,7 +85,7 @@ fn nothing_signed_for_the_whole_counts_for_a_half_and_each_half_saves_only_its_o
     let mut save = |partition, driver, tenure| {
         let batch = Batch { partition, tenure, number: 2, ..log.batch(driver..driver + 1) };
         let previous = log.state.partition(partition).unwrap().head;
-        log.apply(&Entry::Batch(log.attest(partition, ALL, Batch { previous, ..batch }))).map(drop)
+        log.apply(&Entry::Batch(log.date(partition, ALL, Batch { previous, ..batch }))).map(drop)
     };
     assert_eq!(save(FIRST, low, whole), Err(Rejection::NotTheSuccessor));
     assert_eq!(save(FIRST, high, whole + 1), Err(Rejection::WrongPartition));

@@ -1,7 +1,10 @@
-//! Leaving the floor to fellows who lead errands already. Of two convoys at once, one is wasted.
+//! Leaving the floor to fellows who lead errands already. Two convoys at once mostly carry the same batches.
 //!
 //! A liar can hold the floor and do nothing with it. That is a turn wasted like any other, so it goes on the bench, where
 //! it counts only if few waste theirs: when a crowd makes every leader slow, they still wait for each other.
+//!
+//! Or it can end convoy after convoy that brings next to nothing. So each owes a member the time for which that has waited,
+//! and what the member gains meanwhile pays that off. It waits no more for the t who owe most.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +13,7 @@ use ledgerline_committee::{Bench, Committee, PublicKey};
 use ledgerline_ledger::Position;
 use tokio::time::Instant;
 
+use super::cargo::PART;
 use super::serve::ABANDONED;
 
 /// How long a part may take to arrive, from the call to join it.
@@ -22,6 +26,10 @@ pub struct Rivals {
     leaders: BTreeMap<PublicKey, Rival>,
     /// When a part of any of their errands last arrived.
     arrival: Option<Instant>,
+    /// What each owes for waits since this member last lacked nothing.
+    debts: BTreeMap<PublicKey, Duration>,
+    /// Those who owe too much to be waited for.
+    defaulters: Vec<PublicKey>,
 }
 
 struct Rival {
@@ -33,18 +41,34 @@ struct Rival {
     idled: Duration,
     /// Whether that has been counted against it.
     is_marked: bool,
+    /// Whether it has given up since it was last heard. Its account stays, or a liar would give up now and then.
+    has_given_up: bool,
 }
 
 impl Rivals {
     pub fn new(committee: Committee, bench: Bench) -> Self {
-        Self { committee, bench, leaders: BTreeMap::new(), arrival: None }
+        Self {
+            committee,
+            bench,
+            leaders: BTreeMap::new(),
+            arrival: None,
+            debts: BTreeMap::new(),
+            defaulters: Vec::new(),
+        }
     }
 
     /// Notes that a fellow has called for a part of an errand, which is to follow the log's last re-sharing.
     pub fn hear(&mut self, leader: PublicKey, previous: Position, now: Instant) {
-        let fresh = Rival { previous, heard: now, waited: Duration::ZERO, idled: Duration::ZERO, is_marked: false };
+        let fresh = Rival {
+            previous,
+            heard: now,
+            waited: Duration::ZERO,
+            idled: Duration::ZERO,
+            is_marked: false,
+            has_given_up: false,
+        };
         let known = self.leaders.remove(&leader).filter(|rival| rival.previous == previous);
-        self.leaders.insert(leader, Rival { heard: now, ..known.unwrap_or(fresh) });
+        self.leaders.insert(leader, Rival { heard: now, has_given_up: false, ..known.unwrap_or(fresh) });
     }
 
     /// Notes that the part has arrived.
@@ -54,9 +78,32 @@ impl Rivals {
         }
     }
 
-    pub fn have_called_since(&self, moment: Instant) -> bool {
-        let counts = |leader| !self.bench.wastes_turns(&self.committee, leader);
-        self.leaders.iter().any(|(leader, rival)| rival.heard > moment && counts(leader))
+    /// Notes that a fellow's convoy has come to nothing.
+    pub fn dismiss(&mut self, leader: &PublicKey) {
+        self.leaders.entry(*leader).and_modify(|rival| rival.has_given_up = true);
+    }
+
+    /// Notes that a wait has ended, and has brought this member so many elements that it lacked.
+    pub fn settle(&mut self, gained: usize) {
+        let paying = self.debts.iter_mut().filter(|(leader, _)| !self.defaulters.contains(leader));
+        paying.for_each(|(_, debt)| *debt = debt.saturating_sub(COURTESY.mul_f64(gained as f64 / PART as f64)));
+        let mut owing = Vec::from_iter(self.debts.iter().filter(|(_, debt)| **debt >= COURTESY));
+        owing.sort_by_key(|(_, debt)| std::cmp::Reverse(**debt));
+        self.defaulters = owing.into_iter().take(self.committee.t()).map(|(leader, _)| *leader).collect();
+    }
+
+    /// Notes that this member lacks nothing.
+    pub fn forgive(&mut self) {
+        (self.debts, self.defaulters) = Default::default();
+    }
+
+    /// Whether to cut a convoy short that began at some moment, for a fellow who has called since. It is charged the `loss`.
+    pub fn give_way(&mut self, began: Instant, loss: Duration) -> bool {
+        let counts = |leader| !self.bench.wastes_turns(&self.committee, leader) && !self.defaulters.contains(leader);
+        let callers =
+            Vec::from_iter(self.leaders.iter().filter(|(leader, rival)| rival.heard > began && counts(leader)));
+        callers.iter().for_each(|(leader, _)| *self.debts.entry(**leader).or_default() += loss);
+        !callers.is_empty()
     }
 
     pub fn have_advanced_since(&self, moment: Instant) -> bool {
@@ -65,14 +112,15 @@ impl Rivals {
 
     /// Whether to leave the successor of `previous` to others for a further `pause`, which is charged to them.
     pub fn defer(&mut self, previous: Position, pause: Duration, now: Instant) -> bool {
-        let (Self { committee, bench, leaders, .. }, mut deferred) = (self, false);
+        let (Self { committee, bench, leaders, debts, defaulters, .. }, mut deferred) = (self, false);
         for (leader, rival) in leaders.iter_mut().filter(|(_, rival)| rival.previous >= previous) {
             if !rival.is_marked && (rival.idled >= COURTESY || rival.waited >= ABANDONED) {
                 bench.mark_conductor(*leader, COURTESY.as_secs_f32());
                 rival.is_marked = true;
             }
-            let is_live = now < rival.heard + COURTESY + pause && bench.is_expected(leader);
-            if is_live && !bench.wastes_turns(committee, leader) {
+            let is_live = !rival.has_given_up && now < rival.heard + COURTESY + pause && bench.is_expected(leader);
+            if is_live && !bench.wastes_turns(committee, leader) && !defaulters.contains(leader) {
+                *debts.entry(*leader).or_default() += pause;
                 (rival.waited, rival.idled, deferred) = (rival.waited + pause, rival.idled + pause, true);
             }
         }
@@ -113,7 +161,21 @@ mod tests {
             let (mut rivals, began) = (rivals(), Instant::now());
             assert_eq!(wait(&mut rivals, 0, &[1, 2], parts_arrive), first);
             assert_eq!(wait(&mut rivals, 1, &[1, 2], parts_arrive), Duration::ZERO);
-            assert!(!rivals.have_called_since(began));
+            assert!(!rivals.give_way(began, SECOND));
+        }
+    }
+
+    #[test]
+    fn a_leader_is_waited_for_through_many_convoys_only_if_they_bring_enough() {
+        for (gained, convoys) in [(PART / 100, 4), (PART, 100)] {
+            let (mut rivals, now) = (rivals(), Instant::now());
+            let is_awaited = |&convoy: &u64| {
+                rivals.hear(PublicKey([1; 32]), Position(convoy), now);
+                let deferred = rivals.defer(Position(convoy), 10 * SECOND, now);
+                rivals.settle(gained);
+                deferred
+            };
+            assert_eq!((0..100).take_while(is_awaited).count(), convoys);
         }
     }
 
