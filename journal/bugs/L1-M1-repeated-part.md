@@ -15,3 +15,6 @@ second in the place of the next part, and signed. Three sums over 2,000 trips be
 `a_part_that_is_adopted_in_a_longer_ones_place_makes_nobody_panic` passes with either check.
 
 **Cost.** Four bytes in a call, so the wire format changes.
+
+**Second reader.** By reading, it tried `Adopt` twice, for the next part and after a repeated `Join`, and results of the wrong length. Nothing got through.
+`world.rs` also has liars who make a leader's calls at random.

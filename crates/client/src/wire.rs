@@ -11,7 +11,8 @@ use ledgerline_committee::message::{Envelope, Pouch};
 use ledgerline_committee::{PublicKey, Signature, Verdict};
 use ledgerline_council::{CertifiedBlock, Letter};
 use ledgerline_ledger::{
-    CertifiedSnapshot, Decree, Entry, Era, History, Item, PartitionId, Position, Proved, Snapshot, Tip,
+    CertifiedSnapshot, DatedSignature, Decree, Entry, Era, History, Item, PartitionId, Position, Proved, Snapshot, Tip,
+    Trail,
 };
 use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
@@ -42,6 +43,8 @@ pub enum Message {
     Pouch(Pouch),
     /// A state of a later era, for a node that may still follow the council that was replaced.
     Decreed(CertifiedSnapshot),
+    /// The sender's convoy for this partition and tenure has come to nothing, so nobody need wait for it.
+    GaveUp(PartitionId, u64),
 }
 
 /// A member's signature on a batch, for whichever member puts that in the log.
@@ -52,7 +55,7 @@ pub struct BatchSignature {
     /// The batch's digest.
     pub batch: Digest,
     /// On that digest.
-    pub signature: Signature,
+    pub signature: DatedSignature,
 }
 
 /// A request, and the type of its answer.
@@ -86,6 +89,7 @@ calls! {
     Follow => Update,
     Records => Vec<Proved>,
     Probe => Health,
+    Mark => Option<Trail>,
     Watch => News,
     Judge => Option<Signature>,
     Bequeath => Option<Vec<u8>>,
@@ -169,6 +173,10 @@ pub struct Records {
     /// The history's length in the caller's state, against which they are to be proved.
     pub of: u64,
 }
+
+/// Asks a member of the council to put a mark in the log. It answers with a trail to the item that it has offered.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Mark(pub Digest);
 
 /// Asks a juror to check evidence that is too long for the log, and to sign its [`ledgerline_ledger::Finding`].
 #[derive(BorshSerialize, BorshDeserialize)]

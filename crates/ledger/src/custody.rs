@@ -1,7 +1,10 @@
 //! One committee's charge of a partition's batches, and which of its members hold which.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
+use ledgerline_sharing::Digest;
 
 use crate::{Accumulator, Forebear, Holding, PartitionId, Position, Ranges, Rejection, Resharing, Seats, Statement};
 
@@ -11,8 +14,21 @@ struct Shelf {
     missing: Ranges,
     /// The position of the member's last [`Holding`].
     claimed: Position,
-    /// That of the last in which it had lost anything.
+    /// Where `missing` has been coarsened. The member may well hold what that lists here.
+    vague: Range<u64>,
+    /// The position of the last [`Holding`] in which the member had lost anything.
     bereft: Position,
+}
+
+impl Shelf {
+    fn coarsen(&mut self) {
+        while self.missing.as_slice().len() > Custody::MAX_MISSING_RANGES
+            && let Some(merged) = self.missing.coarsen(Custody::EXACT_RANGES)
+        {
+            let known = if self.vague.is_empty() { &merged } else { &self.vague };
+            self.vague = known.start.min(merged.start)..known.end.max(merged.end);
+        }
+    }
 }
 
 /// A member's word that it has lost the epoch key that it was drawn with. It can still send what it holds, but it can
@@ -43,6 +59,9 @@ pub struct Custody {
     pub reshared: Position,
     /// Its re-sharings.
     pub resharings: Accumulator,
+    /// The transcripts of the loads whose signatures may still count, and when each was taken. Taken again, one would
+    /// stand for shares that its signers have replaced.
+    recent: Vec<(Digest, u64)>,
     /// The partition's history when it was drawn.
     pub(crate) drawn_after: Accumulator,
     /// Where its first sharings are from, if it has this partition by a split.
@@ -53,9 +72,11 @@ pub struct Custody {
 }
 
 impl Custody {
-    /// The most ranges of missing batches that are kept for one seat. Beyond that the member is taken to lack the batches
-    /// in the narrowest gaps too, until it says otherwise: a member that signs every other batch must not bloat the state.
+    /// The most ranges of missing batches that are kept for one seat. Beyond that the log forgets which batches the member
+    /// holds in the narrowest gaps, until it says so again: a member that signs every other batch must not bloat the state.
     pub const MAX_MISSING_RANGES: usize = 64;
+    /// It forgets nothing among so many first ones. So the earliest can always be topped up, which makes room for the next.
+    pub const EXACT_RANGES: usize = Self::MAX_MISSING_RANGES / 2;
 
     /// A committee that has none of the batches in the history so far, and lacks all but the `lost`.
     pub(crate) fn new(tenure: u64, committee: Committee, drawn_after: Accumulator, lost: &Ranges) -> Self {
@@ -67,6 +88,7 @@ impl Custody {
             resigned: Seats::default(),
             reshared: Position(0),
             resharings,
+            recent: Vec::new(),
             drawn_after,
             forebear: None,
             unshared,
@@ -84,6 +106,14 @@ impl Custody {
         self.shelves.get(seat).map(|shelf| &shelf.missing)
     }
 
+    /// Those of them that it is known to lack.
+    pub fn lacked(&self, seat: usize) -> Option<Ranges> {
+        let shelf = self.shelves.get(seat)?;
+        let mut lacked = shelf.missing.without(&shelf.vague.clone().into());
+        lacked.add(&self.unshared);
+        Some(lacked)
+    }
+
     /// The seats that hold every batch.
     pub fn holders(&self) -> Seats {
         self.seats_where(Ranges::is_empty)
@@ -99,9 +129,10 @@ impl Custody {
         self.seats_where(|missing| batches.without(missing) == *batches)
     }
 
-    /// The seats that hold the current sharing of any of some saved batches.
+    /// The seats that may hold the current sharing of any of some saved batches.
     pub fn holders_of_any(&self, batches: &Ranges) -> Seats {
-        self.seats_where(|missing| !batches.without(missing).is_empty())
+        let may_hold = |&seat: &usize| self.lacked(seat).is_some_and(|lacked| !batches.without(&lacked).is_empty());
+        (0..self.shelves.len()).filter(may_hold).collect()
     }
 
     fn seats_where(&self, test: impl Fn(&Ranges) -> bool) -> Seats {
@@ -109,8 +140,8 @@ impl Custody {
     }
 
     /// The batches that a seat is known to have lacked ever since a position.
-    pub(crate) fn lacked_since(&self, since: Position, seat: usize) -> Option<&Ranges> {
-        if self.shelves.get(seat)?.bereft > since { Some(&self.unshared) } else { self.missing(seat) }
+    pub(crate) fn lacked_since(&self, since: Position, seat: usize) -> Option<Ranges> {
+        if self.shelves.get(seat)?.bereft > since { Some(self.unshared.clone()) } else { self.lacked(seat) }
     }
 
     /// How many seats have been resigned, or are those of members who do not stay.
@@ -131,7 +162,7 @@ impl Custody {
     /// Takes a member's word on its own disk. The caller has checked that the log has the batches that it speaks of.
     pub(crate) fn claim(&mut self, at: Position, member: &PublicKey, claim: &Holding) -> Result<(), Rejection> {
         let seat = self.committee.seat_of(member).ok_or(Rejection::NotAMember)?;
-        let shelf = &mut self.shelves[seat];
+        let (lacked, shelf) = (self.lacked(seat).unwrap_or_default(), &mut self.shelves[seat]);
         if !claim.missing.is_tidy_below(claim.batches) {
             return Err(Rejection::Malformed);
         } else if claim.as_of < shelf.claimed {
@@ -140,31 +171,43 @@ impl Custody {
             return Err(Rejection::Outdated);
         }
         shelf.claimed = at;
-        if !claim.missing.without(&shelf.missing).is_empty() {
+        if !claim.missing.without(&lacked).is_empty() {
             shelf.bereft = at;
         }
         shelf.missing.remove(0..claim.batches);
+        shelf.vague.start = shelf.vague.start.max(claim.batches);
         for range in claim.missing.as_slice().iter().chain(self.unshared.as_slice()) {
             shelf.missing.insert(range.clone());
-            shelf.missing.coarsen(Self::MAX_MISSING_RANGES);
+            shelf.coarsen();
         }
         Ok(())
     }
 
-    /// Puts new sharings in place of the old, if each gains a holder and loses none but those that the signers pass over.
-    pub(crate) fn reshare(&mut self, at: Position, resharing: &Resharing, by: Seats) -> Result<(), Rejection> {
+    /// Puts new sharings in place of the old, if one gains a holder, and none loses any but those that the signers pass over.
+    pub(crate) fn reshare(
+        &mut self,
+        at: Position,
+        now_ms: u64,
+        resharing: &Resharing,
+        by: Seats,
+    ) -> Result<(), Rejection> {
         let batches = resharing.batches().ok_or(Rejection::Malformed)?;
-        let held_by_all = by.iter().fold(batches.clone(), |held, seat| held.without(&self.shelves[seat].missing));
-        if resharing.previous > self.reshared {
+        let is_live = |since_ms: u64| now_ms <= since_ms.saturating_add(Resharing::LIFE_MS);
+        let transcripts = || resharing.loads.iter().map(|load| load.transcripts);
+        if resharing.made_ms > now_ms {
             return Err(Rejection::Premature);
-        } else if resharing.previous < self.reshared {
+        } else if !is_live(resharing.made_ms) {
             return Err(Rejection::Outdated);
-        } else if !held_by_all.is_empty() {
+        } else if self.recent.iter().any(|&(taken, ms)| is_live(ms) && transcripts().any(|it| it == taken)) {
+            return Err(Rejection::Repeated);
+        } else if by.without(self.holders_of_all(&batches)).is_empty() {
             return Err(Rejection::NoNewHolder);
         } else if !self.holders_of_any(&batches).without(by).without(resharing.passed_over).is_empty() {
             return Err(Rejection::HolderLeftOut);
         }
         self.reshared = at;
+        self.recent.retain(|&(_, ms)| is_live(ms));
+        self.recent.extend(transcripts().map(|it| (it, now_ms)));
         self.set_holders(&batches, by);
         Ok(())
     }
@@ -183,7 +226,10 @@ impl Custody {
         mark(&mut self.unshared, !holders.is_empty());
         for (seat, shelf) in self.shelves.iter_mut().enumerate() {
             mark(&mut shelf.missing, holders.contains(seat));
-            shelf.missing.coarsen(Self::MAX_MISSING_RANGES);
+            if shelf.missing.is_empty() {
+                shelf.vague = 0..0;
+            }
+            shelf.coarsen();
         }
     }
 }

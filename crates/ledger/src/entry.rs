@@ -3,11 +3,12 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_sharing::Digest;
 
 use crate::{
-    Abort, Accusation, Alarm, Approval, Attested, Batch, Cancellation, Chime, Contact, Endorsed, Exclusion, Handover,
-    Holding, JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId, Reached, Resharing, Resignation,
-    Resolved, Reveal, Signed, Target, Vouch,
+    Abort, Accusation, Alarm, Approval, Attested, Batch, Cancellation, Chime, Contact, Dated, Endorsed, Exclusion,
+    Handover, Holding, JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId, Reached, Resharing,
+    Resignation, Resolved, Reveal, Signed, Target, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -38,6 +39,8 @@ pub enum Item {
     /// The council's word on what the state was. The log only carries it: if it changed the state, each snapshot
     /// would call for another.
     Endorsement(Endorsed),
+    /// The root of some [marks](crate::Trail). It takes no position.
+    Mark(Digest),
 }
 
 impl Item {
@@ -45,13 +48,17 @@ impl Item {
     pub fn weight(&self) -> usize {
         /// A pairing, or evidence. No committee is larger, and a longer list of signatures fails before it is checked.
         const HEAVY: usize = 64;
-        let Self::Entry(entry) = self else { return HEAVY };
+        let entry = match self {
+            Self::Entry(entry) => entry,
+            Self::Endorsement(_) => return HEAVY,
+            Self::Mark(_) => return 1,
+        };
         let signatures = match entry {
             Entry::Node { .. } => 2 + Reached::SIGNERS,
             Entry::Draw(_) | Entry::Verdict(Accusation::Proved(_)) => HEAVY,
             Entry::Verdict(Accusation::Sworn { jurors, .. }) => jurors.len(),
-            Entry::Batch(Attested { signatures, .. })
-            | Entry::Resharing(Attested { signatures, .. })
+            Entry::Batch(batch) => batch.signatures.len(),
+            Entry::Resharing(Attested { signatures, .. })
             | Entry::Outcome(Attested { signatures, .. })
             | Entry::Handover(Attested { signatures, .. })
             | Entry::Opening(Attested { signatures, .. })
@@ -82,7 +89,7 @@ pub enum Entry {
     /// The beacon's value for the round that the log named, from which committees are drawn.
     Draw(Reveal),
     /// 2t+1 members or more hold a batch. This acknowledges its uploads.
-    Batch(Attested<Batch>),
+    Batch(Dated<Batch>),
     /// A member says which batches it holds.
     Holding(Signed<Holding>),
     /// New sharings of some batches take the place of the old.
@@ -175,7 +182,7 @@ pub enum Rejection {
     NotTheSuccessor,
     #[error("it names a batch or a position that the log does not have")]
     Premature,
-    #[error("the partition's sharings have changed since this was signed")]
+    #[error("it was signed too long ago, or the partition's sharings have changed since")]
     Outdated,
     #[error("a new sharing must have a holder that the old one lacks")]
     NoNewHolder,

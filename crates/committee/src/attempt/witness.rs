@@ -77,7 +77,9 @@ impl<O: Send> Attempt<O> {
         let debts: Vec<_> = self.debts().into_iter().filter(|&(_, member, _)| !is_barred(member)).collect();
         match debts.first() {
             Some(first) => {
-                Vec::from_iter(BTreeSet::from_iter(debts.iter().filter(|it| it.0 == first.0).map(|it| it.2)))
+                // Nor has a later debtor any excuse, if it has been heard in that step.
+                let is_due = |it: &&(usize, Place, Place)| it.0 == first.0 || self.steps[it.0].heard.contains(&it.2);
+                Vec::from_iter(BTreeSet::from_iter(debts.iter().filter(is_due).map(|it| it.2)))
             }
             None => self.awaited(),
         }
@@ -95,7 +97,7 @@ impl<O: Send> Attempt<O> {
     }
 
     /// Step, member and dealer, earliest first.
-    fn debts(&self) -> Vec<(usize, Place, Place)> {
+    pub fn debts(&self) -> Vec<(usize, Place, Place)> {
         let steps = self.steps.iter().enumerate();
         let cases = steps.flat_map(|(index, step)| step.witnessed.cases.iter().map(move |case| (index, case)));
         let debts = cases.filter(|(_, (_, case))| matches!(case, Case::Demanded | Case::Disputed(_)));
