@@ -138,13 +138,15 @@ fn rot(path: &Path, eighths: usize) -> impl Fn() -> bool + use<> {
 fn rot_in_every_members_keys_is_mended_before_a_restart_finds_it() {
     let (network, books) = apart_from_the_council(4..8, 300);
     await_no_handoff(&network);
-    let mut mended = Vec::new();
+    let mut keys = Vec::new();
     for (index, folder) in folders(network.dir()).unwrap().into_iter().enumerate().skip(4) {
         let (epoch_keys, store_key) =
             (folder.path().join("epoch-keys"), seat_folder(&network, index).join("shares/key"));
         let last = names_in(&epoch_keys).into_iter().max_by_key(|name| name.parse::<u64>().unwrap()).unwrap();
-        mended.extend([store_key, epoch_keys.join(last), folder.identity_path()].map(|path| rot(&path, 4)));
+        keys.extend([store_key, epoch_keys.join(last), folder.identity_path()]);
     }
+    // The harness reads the nodes' identities, so it is not asked anything until they are mended.
+    let mended = Vec::from_iter(keys.iter().map(|path| rot(path, 4)));
     eventually("the keys are as they were", || mended.iter().all(|is_mended| is_mended()));
     network.kill(&[4, 5, 6, 7]);
     network.restart();
