@@ -105,6 +105,7 @@ impl Jobs {
             wariness.note(under_way.map(|(job, ..)| (job.id, job.milestones.len())).collect()).await;
             tokio::select! {
                 _ = states.changed() => (current, pace) = (states.borrow_and_update().clone(), Pace::InTurn),
+                () = wariness.a_pause_ends() => {}
                 Some(Err(error)) = playing.join_next() => if error.is_panic() {
                     return Err(NodeError::Panicked);
                 },

@@ -10,13 +10,14 @@ use std::time::Duration;
 
 use ledgerline_client::{files, wire};
 use ledgerline_ledger::JobId;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::blocking;
 
 /// Short, since a node may as well have been restarted by chance.
 const FIRST_PAUSE: Duration = Duration::from_secs(2);
-const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
+/// Time enough for the log to take a cancellation.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 /// A job, and how many of its rounds are done.
 type Stage = (JobId, usize);
@@ -26,7 +27,9 @@ pub(super) struct Wariness {
     started: Instant,
     /// How many of the node's earlier lives have ended in each.
     deaths: BTreeMap<Stage, u32>,
-    noted: Option<Vec<Stage>>,
+    /// What the file says, and when that was last worked out.
+    noted: Option<BTreeMap<Stage, u32>>,
+    looked: Instant,
 }
 
 impl Wariness {
@@ -34,18 +37,31 @@ impl Wariness {
     pub async fn recall(path: PathBuf) -> Self {
         let file = path.clone();
         let deaths = blocking(move || files::read(&file).unwrap_or_default()).await;
-        Self { path, started: Instant::now(), deaths, noted: None }
+        Self { path, started: Instant::now(), deaths, noted: None, looked: Instant::now() }
     }
 
     /// Notes what the node works on. It is the process that dies, so the disk is not waited for.
     pub async fn note(&mut self, stages: Vec<Stage>) {
-        if self.noted.as_ref() == Some(&stages) {
+        self.looked = Instant::now();
+        // A death while it stays out of a job is not that job's doing.
+        let is_in = |stage: &Stage| self.stays_out(stage).is_none_or(|until| until <= self.looked);
+        let life = |stage: Stage| (stage, self.deaths(&stage).saturating_add(is_in(&stage).into()));
+        let lives = BTreeMap::from_iter(stages.into_iter().map(life));
+        if self.noted.as_ref() == Some(&lives) {
             return;
         }
-        let lives = stages.iter().map(|stage| (*stage, self.deaths(stage).saturating_add(1)));
-        let (path, bytes) = (self.path.clone(), wire::encode(&BTreeMap::from_iter(lives)));
-        self.noted = Some(stages);
+        let (path, bytes) = (self.path.clone(), wire::encode(&lives));
+        self.noted = Some(lives);
         _ = blocking(move || files::replace(&path, &bytes)).await;
+    }
+
+    /// Waits until the node takes up a job that it has stayed out of, which may be never.
+    pub async fn a_pause_ends(&self) {
+        let ends = self.deaths.keys().filter_map(|stage| self.stays_out(stage));
+        match ends.filter(|end| *end > self.looked).min() {
+            Some(end) => sleep_until(end).await,
+            None => std::future::pending().await,
+        }
     }
 
     /// Until when the node stays out of a job, if it does.
@@ -65,17 +81,30 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_node_stays_out_ever_longer_of_a_round_that_it_has_died_in_twice_and_of_no_other() {
+    /// How many seconds a node stays out of a job, in each of some lives. Each has a round, and lasts so many seconds.
+    async fn pauses(lives: &[(usize, u64)]) -> Vec<u64> {
         let (folder, job) = (tempfile::tempdir().unwrap(), JobId(Digest::default()));
         let mut pauses = Vec::new();
-        for round in [0, 0, 0, 0, 1, 1, 1] {
+        for &(round, seconds) in lives {
             let mut wariness = Wariness::recall(folder.path().join("jobs")).await;
             pauses.push(wariness.stays_out(&(job, round)).map_or(0, |until| (until - wariness.started).as_secs()));
             assert_eq!(wariness.stays_out(&(JobId(Digest([1; 32])), round)), None);
             wariness.note(vec![(job, round)]).await;
+            _ = tokio::time::timeout(Duration::from_secs(seconds), wariness.a_pause_ends()).await;
+            wariness.note(vec![(job, round)]).await;
         }
-        assert_eq!(pauses, [0, 0, 2, 4, 0, 0, 2]);
+        pauses
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_stays_out_ever_longer_of_a_round_that_it_has_died_in_twice_and_of_no_other() {
+        assert_eq!(pauses(&[0, 0, 0, 0, 1, 1, 1].map(|round| (round, 100))).await, [0, 0, 2, 4, 0, 0, 2]);
+        assert_eq!(pauses(&[(0, 100); 9]).await[5..], [16, 32, 60, 60]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_death_while_a_node_stays_out_of_a_job_is_not_that_jobs_doing() {
+        assert_eq!(pauses(&[(0, 1); 6]).await, [0, 0, 2, 2, 2, 2]);
     }
 
     mod open_bugs {
