@@ -81,30 +81,35 @@ mod tests {
 
     use super::*;
 
-    /// How many seconds a node stays out of a job, in each of some lives. Each has a round, and lasts so many seconds.
-    async fn pauses(lives: &[(usize, u64)]) -> Vec<u64> {
+    /// How many seconds a node stays out of a job, in each of some lives. Each has a round, and may outlast its pause.
+    async fn pauses(lives: &[(usize, bool)]) -> Vec<u64> {
         let (folder, job) = (tempfile::tempdir().unwrap(), JobId(Digest::default()));
         let mut pauses = Vec::new();
-        for &(round, seconds) in lives {
+        for &(round, outlasts) in lives {
             let mut wariness = Wariness::recall(folder.path().join("jobs")).await;
             pauses.push(wariness.stays_out(&(job, round)).map_or(0, |until| (until - wariness.started).as_secs()));
             assert_eq!(wariness.stays_out(&(JobId(Digest([1; 32])), round)), None);
+            let hour = Duration::from_secs(3600);
+            wariness.started += hour;
             wariness.note(vec![(job, round)]).await;
-            _ = tokio::time::timeout(Duration::from_secs(seconds), wariness.a_pause_ends()).await;
-            wariness.note(vec![(job, round)]).await;
+            if outlasts && pauses.last() > Some(&0) {
+                (wariness.started, wariness.looked) = (wariness.started - 2 * hour, wariness.looked - 2 * hour);
+                wariness.a_pause_ends().await;
+                wariness.note(vec![(job, round)]).await;
+            }
         }
         pauses
     }
 
-    #[tokio::test(start_paused = true)]
+    #[tokio::test]
     async fn a_node_stays_out_ever_longer_of_a_round_that_it_has_died_in_twice_and_of_no_other() {
-        assert_eq!(pauses(&[0, 0, 0, 0, 1, 1, 1].map(|round| (round, 100))).await, [0, 0, 2, 4, 0, 0, 2]);
-        assert_eq!(pauses(&[(0, 100); 9]).await[5..], [16, 32, 60, 60]);
+        assert_eq!(pauses(&[0, 0, 0, 0, 1, 1, 1].map(|round| (round, true))).await, [0, 0, 2, 4, 0, 0, 2]);
+        assert_eq!(pauses(&[(0, true); 9]).await[5..], [16, 32, 60, 60]);
     }
 
-    #[tokio::test(start_paused = true)]
+    #[tokio::test]
     async fn a_death_while_a_node_stays_out_of_a_job_is_not_that_jobs_doing() {
-        assert_eq!(pauses(&[(0, 1); 6]).await, [0, 0, 2, 2, 2, 2]);
+        assert_eq!(pauses(&[(0, false); 6]).await, [0, 0, 2, 2, 2, 2]);
     }
 
     mod open_bugs {
