@@ -22,7 +22,11 @@ One gap is left. A committee that was both drawn and seated in dropped blocks is
 `a_node_pledges_only_to_a_signed_decree_that_keeps_all_it_has_and_then_takes_no_more`. The ledger's `snapshots.rs` has the rules for pledges. One of its tests
 held that a reader beyond a decree refuses it, which was C2, and now holds that it obeys.
 
-**Cost.** Every node syncs each block that has entries, and each snapshot. A receipt takes a round trip more, and needs 2t+1 members even for trips that were saved before.
+The first case of C1 can no longer be staged: its driver gets no receipt until the trips are safe. By hand, ten nodes with epochs of 12 s lost their council three times under a steady load.
+All 5,560 acknowledged trips were counted, and clients that started from each of the ten followed one log.
+
+**Cost.** Loading five trips on a local committee of four took a median of 105 ms, against 101 ms before (25 runs each, by turns, on a busy machine). Real links add a round trip.
+Every node syncs each block that has entries, and each snapshot. A receipt takes a round trip more, and needs 2t+1 members even for trips that were saved before.
 A signed decree can be called off only by hand. Decrees, the state, `Follow` and a batch's link have new formats.
 
 **Second reading.** It tried liars and laggards among the pledgers, crashes between the writes, and rival decrees. A decree that was signed and given up could have stopped any node that was
