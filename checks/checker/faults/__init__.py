@@ -29,7 +29,7 @@ GROUPS = {"crashes": CRASHES, "losses": LOSSES, "full-disks": FULL_DISKS, "cuts"
 GROUPS |= {"liars": LIARS, "crashes-amid-liars": CRASHES_AMID_LIARS, "bulk-amid-liars": BULK}
 MENU = {name: strike for group in GROUPS.values() for name, strike in group.items()}
 MENU |= named(losses.pull_the_plug, losses.new_disk, losses.old_disk)
-MENU |= named(crashes.strand, liars.flood, cities.add_city, withdrawals.withdraw)
+MENU |= named(crashes.strand, liars.flood, cities.add_city, withdrawals.withdraw, withdrawals.withdraw_and_resend)
 
 
 def menu(settings):

@@ -108,16 +108,17 @@ impl Statement for Holding {
 
 /// New sharings of some batches, which the signers hold.
 ///
-/// The log takes them in place of the committee's old ones if each batch gains a holder, and if every holder has signed
-/// or is passed over. Counting holders would not do, since the dead and the liars count too.
+/// The log takes them in place of the committee's old ones if some batch gains a holder, and if every holder has signed
+/// or is passed over. Counting holders would not do, since the dead and the liars count too. No re-sharing voids another,
+/// or a liar's smallest could void everybody's.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Resharing {
     /// The partition.
     pub partition: PartitionId,
     /// The signers' committee.
     pub tenure: u64,
-    /// That committee's last re-sharing, which is [`crate::Custody::reshared`]. The log takes one successor.
-    pub previous: Position,
+    /// When they signed, by the council's clock. Each has read the log up to then, and found none of the loads in it.
+    pub made_ms: u64,
     /// What each errand has brought. No two have a batch in common.
     pub loads: Vec<Load>,
     /// Holders that each signer has itself found to be silent, or to take no part.
@@ -127,6 +128,8 @@ pub struct Resharing {
 impl Resharing {
     /// The most loads in one.
     pub const MAX_LOADS: usize = 64;
+    /// How long the signatures count. Kept for later, they could drop a holder that is back, once a signer's disk was gone.
+    pub const LIFE_MS: u64 = 15_000;
 
     /// All of its batches, unless it is malformed.
     pub fn batches(&self) -> Option<Ranges> {
@@ -139,7 +142,7 @@ impl Resharing {
 
     /// The batches of one of its loads, each with the name of its new sharing.
     pub fn sharings(&self, load: &Load) -> impl Iterator<Item = (u64, Digest)> {
-        load.batches.iter().map(|batch| (batch, load.sharing(self.partition, self.tenure, self.previous, batch)))
+        load.batches.iter().map(|batch| (batch, load.sharing(self.partition, self.tenure, batch)))
     }
 }
 
@@ -165,9 +168,9 @@ impl Load {
             && (1..=Self::MAX_BATCHES).contains(&batches.count())
     }
 
-    /// The name of one batch's new sharing. What is staged under it was staged for one place in the log and no other.
-    pub fn sharing(&self, partition: PartitionId, tenure: u64, previous: Position, batch: u64) -> Digest {
-        Digest::of("new sharing", &(partition, tenure, previous, self, batch))
+    /// The name of one batch's new sharing.
+    pub fn sharing(&self, partition: PartitionId, tenure: u64, batch: u64) -> Digest {
+        Digest::of("new sharing", &(partition, tenure, self, batch))
     }
 }
 

@@ -3,11 +3,12 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_sharing::Digest;
 
 use crate::{
-    Abort, Accusation, Alarm, Approval, Attested, Batch, Cancellation, Chime, Contact, Endorsed, Exclusion, Handover,
-    Holding, JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId, Reached, Resharing, Resignation,
-    Resolved, Reveal, Signed, Target, Vouch,
+    Abort, Accusation, Alarm, Approval, Attested, Batch, Cancellation, Chime, Contact, Dated, Endorsed, Exclusion,
+    Handover, Holding, JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId, Reached, Resharing,
+    Resignation, Resolved, Reveal, Signed, Target, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -38,6 +39,8 @@ pub enum Item {
     /// The council's word on what the state was. The log only carries it: if it changed the state, each snapshot
     /// would call for another.
     Endorsement(Endorsed),
+    /// The root of some [marks](crate::Trail). It takes no position.
+    Mark(Digest),
 }
 
 impl Item {
@@ -45,13 +48,17 @@ impl Item {
     pub fn weight(&self) -> usize {
         /// A pairing, or evidence. No committee is larger, and a longer list of signatures fails before it is checked.
         const HEAVY: usize = 64;
-        let Self::Entry(entry) = self else { return HEAVY };
+        let entry = match self {
+            Self::Entry(entry) => entry,
+            Self::Endorsement(_) => return HEAVY,
+            Self::Mark(_) => return 1,
+        };
         let signatures = match entry {
             Entry::Node { .. } => 2 + Reached::SIGNERS,
             Entry::Draw(_) | Entry::Verdict(Accusation::Proved(_)) => HEAVY,
             Entry::Verdict(Accusation::Sworn { jurors, .. }) => jurors.len(),
-            Entry::Batch(Attested { signatures, .. })
-            | Entry::Resharing(Attested { signatures, .. })
+            Entry::Batch(batch) => batch.signatures.len(),
+            Entry::Resharing(Attested { signatures, .. })
             | Entry::Outcome(Attested { signatures, .. })
             | Entry::Handover(Attested { signatures, .. })
             | Entry::Opening(Attested { signatures, .. })
@@ -82,7 +89,7 @@ pub enum Entry {
     /// The beacon's value for the round that the log named, from which committees are drawn.
     Draw(Reveal),
     /// 2t+1 members or more hold a batch. This acknowledges its uploads.
-    Batch(Attested<Batch>),
+    Batch(Dated<Batch>),
     /// A member says which batches it holds.
     Holding(Signed<Holding>),
     /// New sharings of some batches take the place of the old.
@@ -111,7 +118,7 @@ pub enum Entry {
     Resolution(Resolved),
     /// A driver, or a majority of the groups, leaves some uploads out of later versions.
     Exclusion(Exclusion),
-    /// A member group signs for a held job, or for a template.
+    /// A member group signs for a held job.
     Approval(Signed<Approval>),
     /// t+1 members of a job's home committee have a round's totals, and are about to open what it publishes.
     Opening(Attested<Opening>),
@@ -175,7 +182,7 @@ pub enum Rejection {
     NotTheSuccessor,
     #[error("it names a batch or a position that the log does not have")]
     Premature,
-    #[error("the partition's sharings have changed since this was signed")]
+    #[error("it was signed too long ago, or the partition's sharings have changed since")]
     Outdated,
     #[error("a new sharing must have a holder that the old one lacks")]
     NoNewHolder,
@@ -183,7 +190,7 @@ pub enum Rejection {
     HolderLeftOut,
     #[error("the request's time is more than an hour from the log's; check the clock")]
     Expired,
-    #[error("{0} is not the version of an earlier job")]
+    #[error("{0} is not the version of an earlier job, or is an edition that an approved job had to itself")]
     UnknownVersion(Position),
     #[error("the analyst already has too many jobs that are not finished")]
     TooManyJobs,
@@ -207,8 +214,8 @@ pub enum Rejection {
     NotLost,
     #[error(transparent)]
     Barred(Abort),
-    #[error("the member group has retracted its approval of that template for good")]
-    Retracted,
+    #[error("only a standard question may name a version; one that is approved gets an edition of its own")]
+    NotStandard,
     #[error("the job's home is opening a round, and the log must first have what comes of that")]
     BeingOpened,
 }

@@ -16,7 +16,7 @@ use crate::{
 
 /// How long an exclusion waits for others to take effect with.
 const LONGEST_WAIT_MS: u64 = 30 * 86_400_000;
-/// How far a withdrawal's time may be from the log's. Held back for longer, it could take uploads that its driver made since.
+/// How far a withdrawal's time may be from the log's. One that is held back cannot surprise its driver for longer.
 const WITHDRAWAL_LIFE_MS: u64 = 3_600_000;
 
 /// The entry that excludes uploads.
@@ -38,6 +38,8 @@ pub struct Withdrawal {
     pub batch: u64,
     /// That batch's record. Without it a driver could have versions refused that hold nothing of its own.
     pub receipt: Proved,
+    /// The position of the last upload that it takes back. So one that is held back takes none that were saved since.
+    pub through: Position,
     /// When it was made, in Unix time.
     pub made_ms: u64,
 }
@@ -59,7 +61,7 @@ impl Statement for Withdrawal {
 impl Signed<Withdrawal> {
     /// A receipt's proof goes out of date as the history grows, the sooner the younger it is. The driver then gets another.
     pub(crate) fn check(&self, network: &Network, state: &State, now: Moment) -> Result<(), Rejection> {
-        let (driver, Withdrawal { enrolment, batch, receipt, made_ms }) = (self.signer, &self.statement);
+        let (driver, Withdrawal { enrolment, batch, receipt, through, made_ms }) = (self.signer, &self.statement);
         let is_its = |it: &Batch| it.uploads.iter().any(|upload| upload.driver == driver);
         if enrolment.driver != driver {
             return Err(Rejection::NotEnrolled);
@@ -67,7 +69,11 @@ impl Signed<Withdrawal> {
             return Err(Rejection::Expired);
         } else if state.exclusions().withdrawals(&driver).any(|it| receipt.record.position <= *it.saved.end()) {
             return Err(Rejection::Repeated);
-        } else if !matches!(&receipt.record.event, Event::Saved { batch, .. } if is_its(batch)) {
+        } else if *through > state.position() {
+            return Err(Rejection::Premature);
+        } else if *through < receipt.record.position
+            || !matches!(&receipt.record.event, Event::Saved { batch, .. } if is_its(batch))
+        {
             return Err(Rejection::Malformed);
         } else if !receipt.holds(&state.partition_of(&driver)?.history, *batch) {
             return Err(Rejection::Outdated);
@@ -127,7 +133,7 @@ pub enum Ground {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Removal {
     ground: Ground,
-    /// The positions of the uploads. It ends at the entry's own, or at [`FOR_GOOD`].
+    /// The positions of the uploads. It ends at the last that was signed for, or at [`FOR_GOOD`].
     saved: RangeInclusive<Position>,
     /// The first version that leaves them out.
     effective: Option<Position>,
@@ -162,6 +168,8 @@ pub struct Exclusions {
     need_erased: Ranges,
     /// The versions that may hold lost batches.
     need_lost: Ranges,
+    /// The position at which the last one took effect.
+    changed: Position,
 }
 
 impl Exclusions {
@@ -185,6 +193,11 @@ impl Exclusions {
         self.withdrawals(driver).any(|removal| removal.saved.contains(&saved))
     }
 
+    /// Whether a version leaves out anything that a driver has withdrawn. Its later trips may be those very ones, sent again.
+    pub fn has_withdrawn(&self, version: Position, driver: &PublicKey) -> bool {
+        self.withdrawals(driver).any(|removal| removal.effective.is_some_and(|effective| effective <= version))
+    }
+
     /// Whether the committee of some tenure is given zeros in place of an upload. This is fixed when it is drawn.
     pub fn is_erased(&self, tenure: u64, driver: &PublicKey, saved: Position) -> bool {
         self.removals(driver).any(|it| it.erased.is_some_and(|first| first <= tenure) && it.saved.contains(&saved))
@@ -201,7 +214,7 @@ impl Exclusions {
     }
 
     /// Why a job cannot run on a version, if it cannot.
-    pub(crate) fn bars(&self, version: Position, without_lost: bool) -> Option<Abort> {
+    pub fn bars(&self, version: Position, without_lost: bool) -> Option<Abort> {
         if self.need_erased.contains(version.0) {
             Some(Abort::Erased)
         } else if self.need_lost.contains(version.0) {
@@ -209,6 +222,10 @@ impl Exclusions {
         } else {
             (!without_lost && self.losses.first().is_some_and(|loss| loss.0 <= version)).then_some(Abort::Incomplete)
         }
+    }
+
+    pub(crate) fn changed(&self) -> Position {
+        self.changed
     }
 
     fn removals(&self, driver: &PublicKey) -> impl Iterator<Item = &Removal> {
@@ -219,9 +236,10 @@ impl Exclusions {
         self.removals(driver).filter(|removal| removal.ground == Ground::Withdrawn)
     }
 
-    pub(crate) fn withdraw(&mut self, at: Position, now: Moment, driver: PublicKey, from: Position) {
-        let through = if self.withdrawals(&driver).count() + 1 < Withdrawal::LAST { at } else { FOR_GOOD };
-        self.add(now, driver, Ground::Withdrawn, from..=through);
+    pub(crate) fn withdraw(&mut self, now: Moment, driver: PublicKey, withdrawal: &Withdrawal) {
+        let is_last = self.withdrawals(&driver).count() + 1 >= Withdrawal::LAST;
+        let through = if is_last { FOR_GOOD } else { withdrawal.through };
+        self.add(now, driver, Ground::Withdrawn, withdrawal.first_saved()..=through);
     }
 
     pub(crate) fn revoke(&mut self, now: Moment, driver: PublicKey) -> Result<(), Rejection> {
@@ -245,6 +263,7 @@ impl Exclusions {
     pub(crate) fn lose(&mut self, at: Position, partition: PartitionId, batches: Ranges, first_saved: Position) {
         self.losses.push((at, partition, batches));
         self.need_lost.insert(first_saved.0..at.0);
+        self.changed = at;
     }
 
     /// Takes note of an upload by a driver who is among the [pending](Self::pending).
@@ -260,6 +279,7 @@ impl Exclusions {
         if self.pending.len() >= gap || now.time_ms >= self.pending_since_ms.saturating_add(LONGEST_WAIT_MS) {
             for driver in std::mem::take(&mut self.pending) {
                 self.drivers.get_mut(&driver).into_iter().flatten().for_each(|it| _ = it.effective.get_or_insert(at));
+                self.changed = at;
             }
         }
     }

@@ -11,7 +11,7 @@ use crate::intake::Intake;
 use crate::jobs::Jobs;
 use crate::keeping::Keeping;
 use crate::relay::Relay;
-use crate::seat::Seating;
+use crate::seat::{Seating, Tenure};
 use crate::tasks::Tasks;
 use crate::{Node, council, log, reach, witness};
 
@@ -60,6 +60,7 @@ impl Parts {
             Message::Vote(vote) => self.jobs.take_vote(&from, &vote),
             Message::Order(order) => self.jobs.take_order(&from, &order),
             Message::Signed(signed) => self.intake.take_signature(from, signed),
+            Message::GaveUp(partition, number) => self.keeping.dismiss(&from, Tenure { partition, number }),
         }
     }
 
@@ -72,6 +73,7 @@ impl Parts {
             Request::Secured(call) => answer(call, |call| log::serve_secured(&self.node, call)).await,
             Request::Summon(call) => answer(call, |call| log::pledge(self.node.clone(), call)).await,
             Request::Probe(call) => answer(call, |Probe| async { self.node.health() }).await,
+            Request::Mark(call) => answer(call, |call| self.node.log.marks.take(&self.node, call)).await,
             Request::DialBack(call) => answer(call, |call| reach::dial_back(&self.node, from, call)).await,
             Request::Inventory(call) => answer(call, |call| self.jobs.inventory(call)).await,
             Request::Watch(call) => answer(call, |call| self.jobs.news(call)).await,

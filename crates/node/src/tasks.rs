@@ -102,7 +102,11 @@ pub(crate) struct Running<O> {
     reports: mpsc::Receiver<Report<O>>,
     again: watch::Sender<Pace>,
     news: Arc<Notify>,
+    aftermath: watch::Receiver<Aftermath>,
 }
+
+/// See [`Worker::aftermath`].
+pub(crate) type Aftermath = Option<Vec<(Place, Place)>>;
 
 impl<O> Running<O> {
     /// The next report.
@@ -121,6 +125,11 @@ impl<O> Running<O> {
     /// The same, at either pace.
     pub fn conduct_at(&self, pace: Pace) {
         self.again.send_replace(pace);
+    }
+
+    /// What becomes of this member's own attempt at the others, once it has its result.
+    pub fn aftermath(&self) -> watch::Receiver<Aftermath> {
+        self.aftermath.clone()
     }
 
     /// Ends the worker without its lingering, because no other member needs it any more.
@@ -185,10 +194,11 @@ impl Tasks {
     pub fn stand_by<P: Program>(self: &Arc<Self>, task: Arc<Task>, place: Place, program: P) -> Running<P::Output> {
         let ((inbox, deliveries), (reporter, reports)) = (mpsc::unbounded_channel(), mpsc::channel(REPORTS));
         let (again, orders) = watch::channel(Pace::InTurn);
+        let (chronicle, aftermath) = watch::channel(None);
         let room = (0..task.places()).map(|_| Arc::new(Semaphore::new(INBOX))).collect();
         let (address, route) =
             ((task.id(), place), Arc::new(Route { task: task.clone(), inbox, room, lost: Mutex::default() }));
-        let (tasks, running) = (self.clone(), Running { reports, again, news: Arc::default() });
+        let (tasks, running) = (self.clone(), Running { reports, again, news: Arc::default(), aftermath });
         // Without the key, the committee has been released, and whoever asked for this is about to find out.
         let Some(keys) = self.keys_for(&task, place) else { return running };
         let timeout = TIMEOUT * program.leisure();
@@ -213,6 +223,7 @@ impl Tasks {
                 worker,
                 waiting: Turns::default(),
                 reporter,
+                chronicle,
                 timeout,
                 origin: Instant::now(),
             };
@@ -317,6 +328,7 @@ struct Driver<P: Program> {
     /// What has arrived. Senders are heard by turns, so that one's flood keeps no other's note waiting.
     waiting: Turns<PublicKey, Delivery>,
     reporter: mpsc::Sender<Report<P::Output>>,
+    chronicle: watch::Sender<Aftermath>,
     /// On a machine that is not busy.
     timeout: Duration,
     origin: Instant,
@@ -356,6 +368,8 @@ impl<P: Program> Driver<P> {
                 let tasks = self.tasks.clone();
                 self.worker.set_timeout(tasks.strain.stretch(self.timeout));
                 let due = tasks.strain.measure(|| self.work(first, &mut deliveries));
+                let aftermath = self.worker.aftermath();
+                self.chronicle.send_if_modified(|known| std::mem::replace(known, aftermath) != *known);
                 (self, deliveries, due)
             })
             .await;

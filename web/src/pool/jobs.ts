@@ -19,6 +19,8 @@ export type Value = string | number | boolean | null | Value[];
 
 export interface Rows {
   columns: string[];
+  types: ("text" | "date" | "boolean" | "integer" | "fraction" | "float")[];
+  units: ("cents" | "cents_per_hour" | "seconds" | "metres" | null)[];
   rows: Value[][];
   withheld: Value[][];
   /** The row and the column of each value that too few drivers feed. */
@@ -28,9 +30,13 @@ export interface Rows {
 export interface Fit {
   n: number;
   r2: number | null;
-  coef: Record<string, string>;
+  /** A fraction if it is exact, and otherwise a float. */
+  coef: Record<string, string | number>;
   se: Record<string, number | null>;
   aliased: string[];
+  rounded: ("logarithms" | "means" | "residuals")[];
+  /** How far each float can be from the true coefficient. */
+  coef_bound: Record<string, number>;
 }
 
 /** Uploads that a version leaves out: crates/client/src/analyst/excluded.rs. */
@@ -41,12 +47,12 @@ export type Excluded =
 
 export type Job =
   | { stage: "unknown" }
-  | { stage: "held"; reason: string | null }
-  | { stage: "waiting"; last_version: number | null }
+  | { stage: "held"; reason: string }
+  | { stage: "waiting"; lacking: number; due_ms: number; last_version: number | null }
   | { stage: "queued" }
   | { stage: "running"; version: number; rounds_done: number }
   | { stage: "refused"; reason: string }
-  | { stage: "done"; version: number; excluded: Excluded[]; answer: Rows | Fit };
+  | { stage: "done"; version: number; since: number | null; excluded: Excluded[]; answer: Rows | Fit };
 
 export interface Listed {
   job: string;
@@ -60,7 +66,7 @@ export interface Cost {
   rounds: number;
   /** The work for each row, by which the job is queued and charged. */
   weight: number;
-  /** Its class and template, encoded, in hex. If they are false, the job is only held or refused. */
+  /** Its class, encoded, in hex. If it is false, the job is only held or refused. */
   declaration: string;
   /** Padding included. */
   rows: number;
@@ -142,7 +148,6 @@ export interface Brief {
   version: number | null;
   reason: string | null;
   description: string[];
-  template: string;
   is_truthful: boolean;
   approvers: string[];
   needed: number;

@@ -4,6 +4,7 @@ mod backwards;
 mod excluded;
 mod exhibit;
 mod headway;
+mod held;
 mod holdup;
 mod listing;
 mod review;
@@ -13,8 +14,8 @@ use std::sync::Arc;
 use ledgerline_committee::SigningKey;
 use ledgerline_engine::{Cost, Job, Terms};
 use ledgerline_ledger::{
-    self as ledger, Abort, Cancellation, Declaration, Entry, Event, JobId, JobRequest, Network, Position, Rejection,
-    Signed, Snapshot,
+    self as ledger, Abort, Cancellation, Declaration, Entry, JobId, JobRequest, Network, Position, Rejection, Signed,
+    Snapshot,
 };
 use ledgerline_query::{Answer, Format, Plan, Question, Refusal};
 use ledgerline_sharing::{Digest, Prg, Seed};
@@ -22,9 +23,10 @@ use ledgerline_sharing::{Digest, Prg, Seed};
 pub use self::excluded::excluded;
 pub use self::exhibit::{BadExhibit, Exhibit, Shown};
 pub use self::headway::{Backlog, Headway};
+pub use self::held::{held_because, offered_version};
 pub use self::holdup::Holdup;
 pub use self::listing::{Listed, Listing, Standing};
-pub use self::review::{Brief, Precedents, Similar, explanation, held_because};
+pub use self::review::{Brief, Precedents, Similar, explanation};
 use crate::{Client, blocking, now_ms};
 
 /// What reading a row and tallying it weighs, in products.
@@ -97,7 +99,9 @@ impl Client {
         Scope { version, without_lost }: Scope,
     ) -> Result<JobId, Refused> {
         let (network, format, asked) = (self.network().clone(), self.format(version).await, question.clone());
-        let Weighed { weight, declaration, .. } = blocking(move || weigh(&network, format, &asked)).await?;
+        let latest = self.replica().format(None);
+        let weighing = move || Plan::proofread(latest.schema(), &asked).and_then(|()| weigh(&network, format, &asked));
+        let Weighed { weight, declaration, .. } = blocking(weighing).await?;
         self.ready().await;
         let nonce = u64::from_le_bytes(Prg::new(&Seed::fresh()).bytes());
         let request = JobRequest { question, version, made_ms: now_ms(), nonce, weight, declaration, without_lost };
@@ -124,13 +128,19 @@ impl Client {
 
     /// Waits for a job's admission, and returns its version.
     pub async fn admission(&self, job: JobId) -> Result<Position, Refused> {
+        self.hear_of(job).await;
         let version = |current: &Arc<Snapshot>| match current.state.jobs().get(&job) {
             Some(open) => open.stage.version().map(|version| Some(version.position)),
-            None => current.state.jobs().finished(&job).map(|finished| finished.version),
+            None => Some(current.state.jobs().finished(&job).and_then(|finished| finished.version)),
         };
-        match self.replica().until(version).await {
-            Some(version) => Ok(version),
-            None => Err(match self.logged_answer(job).await? {
+        if let Some(version) = self.replica().until(version).await {
+            return Ok(version);
+        }
+        let is_recent = self.replica().current().state.jobs().finished(&job).is_some();
+        match self.ending(job).await {
+            Standing::Answered { version, .. } if !is_recent => Ok(version),
+            Standing::Cancelled(Some(version)) | Standing::Aborted(Some(version), _) => Ok(version),
+            ended => Err(match answer_in(ended)? {
                 ledger::Answer::Refused(reason) => Refused::AtHome(reason),
                 ledger::Answer::Published(_) => Refusal::ForeignOutputs.into(),
             }),
@@ -147,28 +157,28 @@ impl Client {
         report: impl FnMut(Headway),
     ) -> Result<Answer, Refused> {
         let version = self.admission(job).await?;
-        let plan = Plan::new(self.replica().format(Some(version)).schema(), question)?;
         let era = self.replica().current().state.era();
         let is_dropped = |now: &Arc<Snapshot>| {
             now.state.council().restarts().iter().any(|it| it.era > era && it.position < version).then_some(())
         };
+        let (format, question) = (self.replica().format(Some(version)), question.clone());
+        let plan = blocking(move || Plan::new(format.schema(), &question)).await?;
         let answer = tokio::select! {
             biased;
             () = self.replica().until(is_dropped) => return Err(Refused::Dropped),
-            logged = self.logged_answer(job) => logged?,
+            ended = self.ending(job) => answer_in(ended)?,
             never = self.watch(job, report) => match never {},
         };
-        finish(&plan, answer)
+        // A large regression takes long to solve, and its caller may have a deadline.
+        blocking(move || finish(&plan, answer)).await
     }
+}
 
-    async fn logged_answer(&self, job: JobId) -> Result<ledger::Answer, Refused> {
-        let record =
-            self.replica().until(|current| current.state.jobs().finished(&job).map(|finished| finished.record)).await;
-        match self.public_record(record).await.event {
-            Event::Answered(outcome) if outcome.job == job => Ok(outcome.answer),
-            Event::Aborted { why, .. } => Err(Refused::Aborted(why)),
-            _ => Err(Refused::Cancelled),
-        }
+fn answer_in(ended: Standing) -> Result<ledger::Answer, Refused> {
+    match ended {
+        Standing::Answered { answer, .. } => Ok(answer),
+        Standing::Aborted(_, why) => Err(Refused::Aborted(why)),
+        Standing::Cancelled(_) | Standing::Open(_) => Err(Refused::Cancelled),
     }
 }
 

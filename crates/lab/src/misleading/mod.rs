@@ -5,8 +5,9 @@
 
 mod impostor;
 mod ploys;
+mod slighter;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -18,17 +19,22 @@ use ledgerline_committee::{Committee, Place, Plan, Task, Ticket};
 use ledgerline_ledger::{
     Attested, Entry, Holding, Load, PartitionId, Ranges, Rejection, Resharing, Seats, Signed, Statement,
 };
-use ledgerline_node::Node;
+use ledgerline_node::{Folder, Node, Tap};
 use ledgerline_sharing::{Digest, Prg, Seed};
+use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 pub use self::impostor::{Asked, Impostor};
+pub use self::slighter::Slighter;
 
 /// How long a fellow has to answer, or to take an attempt a step further.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// How often the roll is called.
 const RECALL: Duration = Duration::from_secs(1);
+
+/// How many messages wait for a misleader. It empties the queue before each attempt.
+pub(crate) const UNHEARD: usize = 4096;
 
 /// A lying leader of one partition's errands.
 pub struct Misleader {
@@ -49,7 +55,7 @@ struct Part {
 }
 
 impl Misleader {
-    fn new(node: Arc<Node>, partition: PartitionId, heard: mpsc::Receiver<Envelope>) -> Self {
+    pub(crate) fn new(node: Arc<Node>, partition: PartitionId, heard: mpsc::Receiver<Envelope>) -> Self {
         Self { node, partition, heard, coins: Prg::new(&Seed::fresh()) }
     }
 
@@ -84,12 +90,24 @@ impl Misleader {
     /// Collects the signatures of those who give them, and adds its own.
     pub async fn attest(&self, errand: &Errand, loads: Vec<Load>, passed_over: Seats) -> Option<Attested<Resharing>> {
         let (partition, tenure, committee) = (self.partition, errand.to, self.committee(errand.to)?);
-        let statement = Resharing { partition, tenure, previous: errand.previous, loads, passed_over };
-        let mut replies = self.ask(&committee, (0..committee.n()).collect(), Countersign(statement.clone())).await;
-        let own = self.node.keys().signing.sign(&statement.digest(self.node.network()));
-        replies.push((committee.seat_of(&self.node.id())?, Some(own)));
+        let made_ms = self.node.replica().current().tip.moment.time_ms;
+        let statement = Resharing { partition, tenure, made_ms, loads, passed_over };
+        let replies = self.ask(&committee, (0..committee.n()).collect(), Countersign(statement.clone())).await;
         let signatures = replies.into_iter().filter_map(|(seat, signature)| Some((seat as u8, signature?))).collect();
-        Some(Attested { statement, signatures })
+        self.cosign(Attested { statement, signatures })
+    }
+
+    /// Adds its signature, whatever it holds.
+    pub fn cosign(&self, mut attested: Attested<Resharing>) -> Option<Attested<Resharing>> {
+        let seat = self.committee(attested.statement.tenure)?.seat_of(&self.node.id())?;
+        let digest = attested.statement.digest(self.node.network());
+        attested.signatures.push((seat as u8, self.node.keys().signing.sign(&digest)));
+        Some(attested)
+    }
+
+    /// Its node.
+    pub fn node(&self) -> &Node {
+        &self.node
     }
 
     /// The log takes a re-sharing only if it gains a holder, so it first says that it lacks the batches.
@@ -210,4 +228,16 @@ impl Misleader {
 /// What an errand has brought, if its parts have these names.
 fn load(errand: &Errand, names: &[Digest]) -> Load {
     Load { batches: errand.batches.clone(), transcripts: Digest::of("parts of an errand", &names) }
+}
+
+/// Runs a node in this process, and waits until its tap has been `started`. Drop the runtime before the network.
+fn run_here(folder: Folder, tap: Arc<dyn Tap>, started: &OnceLock<Arc<Node>>, runtime: &Runtime) {
+    let lock = folder.path().join("lock");
+    let running = runtime.spawn(ledgerline_node::run_tapped(folder, tap));
+    while started.get().is_none() {
+        assert!(!running.is_finished(), "the liar's node did not start");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    // `local down` would kill the process that this names.
+    std::fs::write(lock, []).expect("the node has just written it");
 }

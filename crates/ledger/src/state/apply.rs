@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
+use ledgerline_sharing::Digest;
 
 use super::State;
 use crate::job::Present;
 use crate::{
-    Abort, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Entry, Event, Filed,
-    Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network, Node, Opening,
-    Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resignation, Resolution,
-    Resolved, Reveal, Role, Signed, Version, Volumes, Vouch,
+    Abort, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Dated, Entry, Event,
+    Filed, Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network, Node,
+    Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resignation, Resolution,
+    Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
 };
 
 /// What an entry that counted did.
@@ -69,6 +70,15 @@ impl State {
         Ok(Accepted { position, filed })
     }
 
+    /// Takes a block's marks, if it has any, and adds to them where the earlier ones led. That is a change, so a checkpoint
+    /// follows, from which a browser can tell that its bulletin is later than its mark.
+    pub fn mark(&mut self, now: Moment, marks: &mut Vec<Digest>) {
+        if !marks.is_empty() {
+            marks.push(self.marked);
+            (self.marked, self.changed_ms) = (Trail::gather(marks).0, now.time_ms);
+        }
+    }
+
     /// Takes note of who made a block, which deadlines depend on. It comes just before [`Self::end_block`].
     pub fn led_by(&mut self, network: &Network, leader: PublicKey, now: Moment) {
         self.clock.note(&self.council.members(network), network.council_faults(), leader, now.time_ms);
@@ -79,7 +89,7 @@ impl State {
         if self.musters.end_block(network, &self.clock, now) {
             self.changed_ms = now.time_ms;
         }
-        self.test_sums(network, now);
+        self.make_edition(network, now);
         let council = match last {
             Some(last) => self.council.succeeded(network, self, last),
             None => self.council.advanced(network, self, now.time_ms),
@@ -184,13 +194,13 @@ impl State {
         Ok(None)
     }
 
-    fn save(&mut self, network: &Network, now: Moment, attested: &Attested<Batch>) -> Result<Filing, Rejection> {
+    fn save(&mut self, network: &Network, now: Moment, attested: &Dated<Batch>) -> Result<Filing, Rejection> {
         let (batch, at) = (&attested.statement, self.next());
         let partition = self.partition_mut(batch.partition)?;
         if batch.tenure != partition.tenure {
             return Err(Rejection::NotTheSuccessor);
         }
-        let signers = attested.verify(network, &partition.committee, partition.committee.quorum())?;
+        let signers = attested.verify(network, &partition.committee, now.time_ms)?;
         partition.save(at, batch, signers)?;
         let present = self.present(network, now);
         let counted = self.note_uploads(batch);
@@ -237,8 +247,8 @@ impl State {
         let outcome = &attested.statement;
         if self.check_at_home(network, &outcome.job, attested)? != outcome.version {
             return Err(Rejection::NotRunning);
-        } else if self.jobs.is_test(&outcome.job) {
-            return Ok(self.conclude_test(network, now, outcome));
+        } else if let Some(job) = self.jobs.tested_by(&outcome.job) {
+            return Ok(self.conclude_test(network, now, job, outcome));
         }
         Ok(self.close(network, now, outcome.job, Event::Answered(outcome.clone())))
     }
@@ -295,10 +305,13 @@ impl State {
     }
 
     pub(super) fn present(&self, network: &Network, now: Moment) -> Present {
-        let version = Version { position: self.next(), extent: self.extent() };
-        let gap = network.parameters().version_gap as usize;
-        let last_version = self.jobs.last_version().filter(|last| self.exclusions.bars(last.position, true).is_none());
-        Present { version, last_version, partitions: self.partitions.len(), gap, time_ms: now.time_ms }
+        Present {
+            version: Version { position: self.next(), extent: self.extent(), since: None },
+            excluded: self.exclusions.changed(),
+            partitions: self.partitions.len(),
+            parameters: *network.parameters(),
+            time_ms: now.time_ms,
+        }
     }
 
     fn file(&mut self, history: History, record: Record) -> Filed {

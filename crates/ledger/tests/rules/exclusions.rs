@@ -24,7 +24,7 @@ fn receipt(log: &Log, saved: Position) -> (u64, Proved) {
 fn withdrawal(log: &Log, signer: u32, enrolled: u32, from: Position) -> Entry {
     let enrolment = Enrolment::new(&log.network, &key("enrolment", 0), driver(enrolled));
     let (batch, receipt) = receipt(log, from);
-    let withdrawal = Withdrawal { enrolment, batch, receipt, made_ms: log.now.time_ms };
+    let withdrawal = Withdrawal { enrolment, batch, receipt, through: log.state.position(), made_ms: log.now.time_ms };
     Entry::Exclusion(Exclusion::ByDriver(Signed::new(&log.network, &key("driver", signer), withdrawal)))
 }
 
@@ -89,6 +89,20 @@ fn only_its_enrolled_driver_withdraws_an_upload_and_a_replay_takes_no_later_one(
     log.wait(DAY_MS);
     assert_eq!(log.apply(&held_back), Err(Rejection::Expired));
     assert_eq!([(0, saved), (0, again), (1, saved)].map(|(who, at)| is_excluded(&log, who, at)), [true, false, false]);
+}
+
+#[test]
+fn a_withdrawal_that_is_held_back_takes_no_upload_that_was_saved_since() {
+    let mut log = Log::founded(4, 0);
+    let saved = log.save(0..1, ALL);
+    // With a second batch beside it, the receipt's proof outlasts a third.
+    log.save(1..2, ALL);
+    let held_back = withdrawal(&log, 0, 0, saved);
+    let later = log.save(0..1, ALL);
+    log.apply(&held_back).unwrap();
+    assert_eq!([saved, later].map(|at| is_excluded(&log, 0, at)), [true, false]);
+    withdraw(&mut log, 0, later);
+    assert!(is_excluded(&log, 0, later));
 }
 
 #[test]
@@ -298,7 +312,7 @@ fn a_petition_outlasts_the_departure_of_those_who_are_left_and_their_repeated_cl
 fn a_partition_that_loses_everything_takes_no_batch_that_was_signed_before() {
     let mut log = Log::founded(4, 0);
     log.save(0..1, ALL);
-    let stale = Entry::Batch(log.attest(FIRST, ALL, log.batch(0..1)));
+    let stale = Entry::Batch(log.date(FIRST, ALL, log.batch(0..1)));
     lose(&mut log, ALL, (0..1).into());
     give_up(&mut log, 0..1).unwrap();
     assert_eq!(log.apply(&stale), Err(Rejection::NotTheSuccessor));
@@ -313,5 +327,32 @@ fn uploads_that_are_excluded_do_not_count_towards_a_new_version() {
     (0..2).for_each(|driver| _ = withdraw(&mut log, driver, saved));
     log.save(0..3, ALL);
     let (job, _) = ask(&mut log, None, false).unwrap();
+    assert_eq!(log.state.jobs().get(&job).unwrap().stage, Stage::Waiting);
+}
+
+#[test]
+fn an_edition_is_reprinted_only_until_an_exclusion_takes_effect() {
+    let mut log = Log::founded(4, 3);
+    let (saved, _) = (log.save(0..9, ALL), version(&mut log));
+    (0..2).for_each(|driver| _ = withdraw(&mut log, driver, saved));
+    let reprint = version(&mut log);
+    withdraw(&mut log, 2, saved);
+    let (job, _) = ask(&mut log, None, false).unwrap();
+    assert_eq!(log.state.jobs().get(&job).unwrap().stage, Stage::Waiting);
+
+    // Who is new in an edition never changes, or its reprints would differ by one driver.
+    let has_withdrawn = |version| log.state.exclusions().has_withdrawn(version, &driver(0));
+    assert_eq!([reprint, log.state.position()].map(has_withdrawn), [false, true]);
+}
+
+#[test]
+fn an_edition_is_not_reprinted_after_a_loss() {
+    let mut log = Log::founded(4, 3);
+    log.save(0..1, ALL);
+    log.save(1..9, ALL);
+    version(&mut log);
+    lose(&mut log, ALL, (0..1).into());
+    give_up(&mut log, 0..1).unwrap();
+    let (job, _) = ask(&mut log, None, true).unwrap();
     assert_eq!(log.state.jobs().get(&job).unwrap().stage, Stage::Waiting);
 }

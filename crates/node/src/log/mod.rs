@@ -11,6 +11,7 @@ mod decrees;
 mod follow;
 mod frames;
 mod histories;
+mod marks;
 mod serve;
 mod snapshots;
 mod tail;
@@ -37,6 +38,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 pub(crate) use self::decrees::{hear_decree, pledge};
 use self::frames::Frames;
 use self::histories::{Histories, Title};
+use self::marks::Marks;
 pub(crate) use self::serve::{serve_records, serve_secured, serve_update};
 use self::snapshots::Candidates;
 use self::tail::Tail;
@@ -67,6 +69,7 @@ pub(crate) struct Log {
     superseded: Notify,
     readers: Arc<Semaphore>,
     pub histories: Histories,
+    pub marks: Marks,
 }
 
 struct Writer {
@@ -100,6 +103,7 @@ impl Log {
             superseded: Notify::new(),
             readers: Arc::new(Semaphore::new(READERS)),
             histories: Histories::new(folder.clone()),
+            marks: Marks::default(),
         };
         let snapshot = files::read(&path(node, "snapshot")).ok();
         for update in [Update { snapshot, ..Update::default() }, Update { blocks, ..Update::default() }] {

@@ -58,8 +58,8 @@ pub struct Index {
     pub rows: u64,
     /// The digest of the last batch, or zeros.
     pub head: Digest,
-    /// The position of this committee's last re-sharing, or 0.
-    pub reshared: Position,
+    /// It has every record from before this time.
+    pub(super) complete_ms: u64,
     /// Whether it has ever had all the records of the node's state. No sharing in the store is then too new for it.
     pub(super) is_complete: bool,
     drivers: HashMap<PublicKey, Vec<u64>>,
@@ -90,6 +90,11 @@ impl Index {
     /// Whether a sharing is its batch's current one.
     pub fn has(&self, id: &BatchId) -> bool {
         self.batches.get(id.sequence as usize).is_some_and(|saved| saved.sharing == id.name)
+    }
+
+    /// Whether the log has ever taken the load that is staged under this name.
+    pub fn has_load(&self, name: &Digest) -> bool {
+        self.loads.contains_key(name)
     }
 
     /// Whether the log has ever named a sharing. A decree may have dropped one that is still in the store, and given its
@@ -149,6 +154,5 @@ impl Index {
             let first = load.batches.iter().next().map(|number| &self.batches[number as usize]);
             self.loads.extend(first.map(|first| (first.sharing, (at, first.leading(load.batches.clone())))));
         }
-        self.reshared = at;
     }
 }
