@@ -1,6 +1,6 @@
 # C1, C2, C3, K1. A decree dropped acknowledged trips, stranded a committee, and left two logs
 
-**Status:** fixed
+**Status:** partly fixed
 
 **How it showed.** 1,003 trips had receipts, and after a decree `count(*)` gave 1,000 with nothing excluded (C1). Holders that were a few empty blocks beyond a decree
 never followed it, and the documented cure deleted their shares (C2). An old council that came back went on beside the new, and gave receipts (C3).
@@ -16,7 +16,12 @@ nobody was told to, and a node beyond the decree's start could not go back.
 - Every node and client obeys a decree whatever its height. A node does so by starting again, with its books cut where the logs part. Its seats stay.
 - A caller of an earlier era is always sent the decree, and the new council pushes it to the whole roster.
 
-One gap is left. A committee that was both drawn and seated in dropped blocks is not asked. That takes an empty partition or a rescue, or else 2t+1 of its predecessors would have synced the draw.
+**What is left** of C2: a decree with `--unpledged` may drop a re-sharing by that committee. Its members have replaced the sharing that the new log names, so those batches show as lost,
+though every disk has a good sharing. The test below met this by chance, through a top-up, and now stages each case apart: see
+`open_bugs::trips_that_an_unpledged_committee_shared_anew_in_dropped_blocks_still_count`. The fix is yet to be tried: keep the dropped `Reshared` records of the batches that
+the decree kept, and have their signers sign them again in the new era.
+
+There is one more gap. A committee that was both drawn and seated in dropped blocks is not asked. That takes an empty partition or a rescue, or else 2t+1 of its predecessors would have synced the draw.
 
 **Tests.** In `decrees.rs`: `a_decree_keeps_the_trips_of_a_committee_that_missed_their_block`, `a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_it` and
 `a_node_pledges_only_to_a_signed_decree_that_keeps_all_it_has_and_then_takes_no_more`. The ledger's `snapshots.rs` has the rules for pledges. One of its tests

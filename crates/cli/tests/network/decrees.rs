@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_cli::local::{folders, spawn};
 use ledgerline_client::wire::{self, Call, Follow, Probe, Secured, Summon};
 use ledgerline_client::{Client, now_ms};
-use ledgerline_ledger::{Decree, Entry, Era, Item, Position, Restart, Statement};
+use ledgerline_ledger::{Decree, Entry, Era, Item, Position, Restart, Snapshot, Statement};
 use ledgerline_net::Peer;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -132,13 +132,19 @@ async fn a_decree_keeps_the_trips_of_a_committee_that_missed_their_block() {
     assert_eq!((&answer["rows"], &answer["excluded"]), (&totals(early.iter().chain(&late)), &json!([])));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_it() {
+/// The groups decree without the founders, who hold all the trips. Those come back and go on with their own log for a while, in
+/// which they top one of them up if it `is_emptied`. Returns once they obey the decree.
+async fn decree_without_the_holders(is_emptied: bool) -> (Cooperative, Vec<Row>, Decree) {
     let network = together();
     let rows = network.synthesize(100, 1);
     network.load(&rows).ok();
     let client = connect(&network).await;
-    pass(&network, &client, &OTHERS, client.replica().current().tip.height).await;
+    let custody = |now: &Snapshot| now.state.partitions().next().map(|it| (it.holders().count(), it.reshared));
+    let all_hold = |after| {
+        client.replica().until(move |now| custody(now).filter(|it| it.0 == 4 && it.1 >= after).map(|_| now.tip.height))
+    };
+    client.catch_up().await;
+    pass(&network, &client, &OTHERS, in_time("all four hold the trips", all_hold(Position(0))).await).await;
     network.kill(&FOUNDERS);
     eventually("the groups are told to wait", || network.local("recover", "").stderr.contains("too few members"));
     recover(&network, "--unpledged 0");
@@ -147,8 +153,13 @@ async fn a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_i
     let newcomer = connect(&network).await;
     let decreed = in_time("it is decreed", newcomer.replica().until(|now| now.state.council().decree().cloned())).await;
     network.signal(Signal::STOP, &OTHERS);
+    if is_emptied {
+        fs::remove_dir_all(network.data(0).join("seats")).unwrap();
+    }
     start(&network, &FOUNDERS);
-    pass(&network, &client, &FOUNDERS, decreed.from.height + 8).await;
+    let since = Position(if is_emptied { decreed.restart.position.0 + 1 } else { 0 });
+    let height = in_time("all four hold the trips again", all_hold(since)).await.max(decreed.from.height);
+    pass(&network, &client, &FOUNDERS, height + 8).await;
     network.signal(Signal::CONT, &OTHERS);
 
     let obeys = Secured { era: decreed.restart.era, position: Position(0) };
@@ -161,6 +172,12 @@ async fn a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_i
         .await;
     }
     in_time("their client does", client.replica().until(|now| (now.state.era() == obeys.era).then_some(()))).await;
+    (network, rows, decreed)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_it() {
+    let (network, rows, decreed) = decree_without_the_holders(false).await;
     let answer = answer(&network);
     let excluded = json!([{"reason": "decree", "partition": 0, "after": decreed.restart.position.0}]);
     assert_eq!((&answer["rows"], &answer["excluded"]), (&totals(&rows), &excluded));
@@ -328,4 +345,18 @@ async fn an_exhibit_counts_only_under_the_key_that_its_reader_trusts() {
     fs::remove_file(network.dir().join("checkpoint")).unwrap();
     network.run(&["verify", &after, "--charter", &charter]).fails(3, "not the one that is trusted");
     network.run(&["verify", &after, "--charter", &charter, "--council-key", &key]).ok();
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// C2.
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "the members hold only a sharing that the decree dropped")]
+    async fn trips_that_an_unpledged_committee_shared_anew_in_dropped_blocks_still_count() {
+        let (network, rows, _) = decree_without_the_holders(true).await;
+        let ran = network.run(&["query", "SELECT count(*), sum(distance_m) FROM trips", "--timeout", "20s"]);
+        assert_eq!(ran.code, Some(0), "the members hold only a sharing that the decree dropped");
+        assert_eq!(ran.lines.last().unwrap()["rows"], totals(&rows));
+    }
 }
