@@ -18,7 +18,7 @@ nobody was told to, and a node beyond the decree's start could not go back.
 
 **What is left** of C2: a decree with `--unpledged` may drop a re-sharing by that committee. Its members have replaced the sharing that the new log names, so those batches show as lost,
 though every disk has a good sharing. The test below met this by chance, through a top-up, and now stages each case apart: see
-`open_bugs::trips_that_an_unpledged_committee_shared_anew_in_dropped_blocks_still_count`. The fix is yet to be tried: keep the dropped `Reshared` records of the batches that
+`open_bugs::trips_that_an_unpledged_committee_shared_anew_in_dropped_blocks_still_count`. That is the case that failed, and it fails every time. The other half keeps every assertion, and a second reader checked both. The fix is yet to be tried: keep the dropped `Reshared` records of the batches that
 the decree kept, and have their signers sign them again in the new era.
 
 There is one more gap. A committee that was both drawn and seated in dropped blocks is not asked. That takes an empty partition or a rescue, or else 2t+1 of its predecessors would have synced the draw.

@@ -132,6 +132,13 @@ async fn a_decree_keeps_the_trips_of_a_committee_that_missed_their_block() {
     assert_eq!((&answer["rows"], &answer["excluded"]), (&totals(early.iter().chain(&late)), &json!([])));
 }
 
+/// Waits until all four members hold every batch, with a re-sharing at some position or later. Returns the height.
+async fn all_hold(client: &Client, reshared: Position) -> u64 {
+    in_time("the client catches up", client.catch_up()).await;
+    let holds = |now: &Snapshot| now.state.partitions().any(|it| it.holders().count() == 4 && it.reshared >= reshared);
+    in_time("all four hold the trips", client.replica().until(|now| holds(now).then_some(now.tip.height))).await
+}
+
 /// The groups decree without the founders, who hold all the trips. Those come back and go on with their own log for a while, in
 /// which they top one of them up if it `is_emptied`. Returns once they obey the decree.
 async fn decree_without_the_holders(is_emptied: bool) -> (Cooperative, Vec<Row>, Decree) {
@@ -139,12 +146,7 @@ async fn decree_without_the_holders(is_emptied: bool) -> (Cooperative, Vec<Row>,
     let rows = network.synthesize(100, 1);
     network.load(&rows).ok();
     let client = connect(&network).await;
-    let custody = |now: &Snapshot| now.state.partitions().next().map(|it| (it.holders().count(), it.reshared));
-    let all_hold = |after| {
-        client.replica().until(move |now| custody(now).filter(|it| it.0 == 4 && it.1 >= after).map(|_| now.tip.height))
-    };
-    client.catch_up().await;
-    pass(&network, &client, &OTHERS, in_time("all four hold the trips", all_hold(Position(0))).await).await;
+    pass(&network, &client, &OTHERS, all_hold(&client, Position(0)).await).await;
     network.kill(&FOUNDERS);
     eventually("the groups are told to wait", || network.local("recover", "").stderr.contains("too few members"));
     recover(&network, "--unpledged 0");
@@ -157,8 +159,9 @@ async fn decree_without_the_holders(is_emptied: bool) -> (Cooperative, Vec<Row>,
         fs::remove_dir_all(network.data(0).join("seats")).unwrap();
     }
     start(&network, &FOUNDERS);
+    let client = connect(&network).await;
     let since = Position(if is_emptied { decreed.restart.position.0 + 1 } else { 0 });
-    let height = in_time("all four hold the trips again", all_hold(since)).await.max(decreed.from.height);
+    let height = all_hold(&client, since).await.max(decreed.from.height);
     pass(&network, &client, &FOUNDERS, height + 8).await;
     network.signal(Signal::CONT, &OTHERS);
 
@@ -226,7 +229,7 @@ async fn a_batch_that_a_decree_dropped_does_not_stand_in_for_the_next_of_its_num
     let [early, dropped, late] = [1, 2, 3].map(|seed| network.synthesize(5 + seed, seed));
     network.load(&early).ok();
     let client = connect(&network).await;
-    pass(&network, &client, &OTHERS, client.replica().current().tip.height).await;
+    pass(&network, &client, &OTHERS, all_hold(&client, Position(0)).await).await;
     let put_back = back_up_logs(&network);
     network.load(&dropped).ok();
     assert_eq!(network.totals(), totals(early.iter().chain(&dropped)));
@@ -251,6 +254,7 @@ async fn a_milestone_from_before_a_decree_does_not_count_for_another_version() {
     let (early, late) = (network.synthesize(1_000, 1), network.synthesize(700, 2));
     network.load(&early).ok();
     let stranger = connect(&network).await;
+    all_hold(&stranger, Position(0)).await;
     let follow = Follow::beyond(&stranger.replica().current(), false);
     pass(&network, &stranger, &OTHERS, follow.after).await;
     let put_back = back_up_logs(&network);
