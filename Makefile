@@ -2,7 +2,7 @@ TARGET := $(or $(CARGO_TARGET_DIR),target)
 SEED ?= 1
 PYTEST := checks/python -m pytest --quiet --binary=$(TARGET)/debug/ledgerline
 
-.PHONY: demo pages test test-web test-open-bugs lint package release check check-planted check-prying
+.PHONY: demo pages test test-web test-open-bugs lint package release check check-planted check-prying check-ordeal
 
 demo:
 	cargo build --release --locked -p ledgerline-cli
@@ -45,7 +45,7 @@ package: pages
 
 # The long form of checks/: see docs/promises.md. `make -j4 check` runs its parts side by side.
 check:
-	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web privacy prying)
+	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web privacy prying ordeal)
 
 CHECKS := answers-4 answers-13 wide soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn cities withdrawals history \
 	liars-1 liars-2 liars-3 liars-epochs liars-crashes kings full-disks cuts-4 cuts-13
@@ -95,6 +95,10 @@ check-planted:
 # The tests of privacy that take minutes each.
 check-privacy:
 	cargo test --workspace --locked --test privacy -- --ignored
+
+# Overlapping faults under the default rules, judged against docs/promise-list.md. It needs root, `ip` and `nft`.
+check-ordeal: release
+	LEDGERLINE=$(TARGET)/release/ledgerline checks/python -m ordeal --seed $(SEED)
 
 # An analyst tries to read one trip: see docs/privacy.md.
 check-prying: release
