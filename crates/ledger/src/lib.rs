@@ -50,14 +50,17 @@ pub use bulletin::{Bulletin, CertifiedBulletin, Sitting};
 pub use census::group_cap;
 pub use charter::{Charter, CharterError, CouncilSeat, Network, Parameters};
 pub use cities::Cities;
-pub use council::{Council, Councillor, Decree, Decreed, LastBlock, Motion, Readiness, Rotation, Speech, Term};
-pub use custody::Custody;
+pub use council::{
+    Council, Councillor, Decree, Decreed, Era, LastBlock, Motion, Pledge, Readiness, Restart, Rotation, Speech, Term,
+};
+pub use custody::{Custody, Resignation};
 pub use draw::{Beacon, Reveal, draw, partition_count, refill};
 pub use entry::{Entry, Item, Moment, Position, Rejection};
 pub use exclusion::{Excluded, Exclusion, Exclusions, Ground, Target, Withdrawal};
 pub use handoff::{Handover, Stride};
 pub use history::{Event, Filed, History, Proved, Record};
 pub use job::{Finished, Hold, Job, Jobs, Stage};
+pub use loss::Outage;
 pub use merkle::{Accumulator, Tree};
 pub use muster::{Alarm, Chime, Draw};
 pub use partition::{Partition, PartitionId, Seats};

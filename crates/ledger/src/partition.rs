@@ -10,7 +10,7 @@ use ledgerline_sharing::Digest;
 use crate::handoff::Succession;
 use crate::{
     Accumulator, Attested, Batch, Custody, Extent, Holding, Moment, Network, Position, Ranges, Rejection, Resharing,
-    Span, Statement,
+    Span,
 };
 
 /// Names a partition.
@@ -162,8 +162,8 @@ impl Partition {
         self.custodies_mut().find(|custody| custody.tenure == tenure).ok_or(Rejection::Outdated)
     }
 
-    pub(crate) fn save(&mut self, network: &Network, at: Position, batch: &Batch, by: Seats) -> Result<(), Rejection> {
-        let digest = batch.digest(network);
+    pub(crate) fn save(&mut self, at: Position, batch: &Batch, by: Seats) -> Result<(), Rejection> {
+        let digest = batch.head();
         if digest == self.head {
             return Err(Rejection::Repeated);
         } else if batch.number > self.extent.batches {
@@ -205,11 +205,15 @@ impl Partition {
             return Err(Rejection::Outdated);
         }
         let stocks = tenure == self.tenure && batches.meets(self.unshared());
+        let advances = self.would_advance(tenure, &batches);
         let custody = self.custody_mut(tenure)?;
         let signers = attested.verify(network, &custody.committee, custody.committee.quorum())?;
         custody.reshare(at, &attested.statement, signers)?;
         if stocks {
             self.succession.stocked_ms = now.time_ms;
+        }
+        if advances {
+            self.succession.advanced_ms = now.time_ms;
         }
         Ok(signers)
     }

@@ -9,9 +9,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{
-    Enrolment, Entry, Exclusion, History, Partition, PartitionId, Position, Rejection, Signed, Snapshot, Withdrawal,
+    Enrolment, Entry, Era, Exclusion, History, Partition, PartitionId, Position, Rejection, Signed, Snapshot,
+    Withdrawal,
 };
-use ledgerline_query::{Trip, TripError};
+use ledgerline_query::{Origin, Trip, TripError};
 use ledgerline_sharing::Seed;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
@@ -19,10 +20,12 @@ use tokio::time::{sleep, timeout};
 
 use super::delivery::{Delivery, Depot};
 use super::draft::Draft;
-use super::driver::Tag;
 use super::links::Links;
 use super::receipts::Receipts;
+use super::securing::Securing;
+use super::tag::{Standing, Tag};
 use super::{Driver, Filing, MAX_ROWS, Recall, Refusal};
+use crate::wire::Secured;
 use crate::{Client, lock, now_ms};
 
 /// The trips that may be on their way to one committee: enough to fill its next batch while it works on the last.
@@ -65,6 +68,7 @@ pub struct Courier {
     client: Client,
     depot: Arc<Depot>,
     windows: Mutex<HashMap<PartitionId, Arc<Semaphore>>>,
+    securing: Securing,
     _watching: JoinSet<()>,
 }
 
@@ -74,17 +78,82 @@ impl Courier {
         let (receipts, mut watching) = (Arc::new(Receipts::new(client.clone())), JoinSet::new());
         watching.spawn(receipts.clone().watch(client.replica().subscribe()));
         let depot = Arc::new(Depot::new(Links::new(client.clone(), enrolment), receipts));
-        Self { client, depot, windows: Mutex::default(), _watching: watching }
+        Self { client, depot, windows: Mutex::default(), securing: Securing::default(), _watching: watching }
     }
 
     /// Saves, all together or not at all, those of `trips` that the driver has not sent before. It waits for as long as the
     /// committee or the log is out of reach. It may be dropped, and tried again from any device, at any moment.
     pub async fn contribute(&self, driver: &mut Driver, trips: Vec<Trip>) -> Result<Receipt, ContributeError> {
+        Ok(self.contribute_from(driver, trips, &Origin::Columns).await?.0)
+    }
+
+    /// The same for any kind of file. It also gives the indices of the trips that it has left out because the driver has
+    /// sent that work before in another form. The driver must be told of those.
+    pub async fn contribute_from(
+        &self,
+        driver: &mut Driver,
+        trips: Vec<Trip>,
+        origin: &Origin,
+    ) -> Result<(Receipt, Vec<usize>), ContributeError> {
+        loop {
+            let era = self.enter(driver);
+            let attempt = async {
+                let (receipt, left_out) = self.have_saved(driver, &trips, origin).await?;
+                self.secure(driver, Secured { era, position: receipt.position }).await;
+                Ok((receipt, left_out))
+            };
+            if let Some(outcome) = self.within(era, attempt).await {
+                return outcome;
+            }
+        }
+    }
+
+    /// Withdraws all that the driver has saved, and says whether there was anything. It may then send those trips again.
+    pub async fn withdraw(&self, driver: &mut Driver) -> Result<bool, Rejection> {
+        loop {
+            let era = self.enter(driver);
+            let attempt = async {
+                let had_any = self.have_withdrawn(driver).await?;
+                self.secure(driver, Secured { era, position: self.client.replica().current().state.position() }).await;
+                Ok(had_any)
+            };
+            if let Some(outcome) = self.within(era, attempt).await {
+                return outcome;
+            }
+        }
+    }
+
+    fn enter(&self, driver: &mut Driver) -> Era {
+        let era = self.client.replica().current().state.era();
+        driver.enter(era);
+        era
+    }
+
+    /// Gives work up if a decree ends its era, and so may have dropped what it has done.
+    async fn within<T>(&self, era: Era, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            () = self.client.replica().until(|now| (now.state.era() != era).then_some(())) => None,
+            done = work => Some(done),
+        }
+    }
+
+    async fn secure(&self, driver: &Driver, wanted: Secured) {
+        self.securing.wait(self.client.replica(), &self.depot.links, &driver.pseudonym(), wanted).await;
+    }
+
+    async fn have_saved(
+        &self,
+        driver: &mut Driver,
+        trips: &[Trip],
+        origin: &Origin,
+    ) -> Result<(Receipt, Vec<usize>), ContributeError> {
         let format = self.client.replica().format(None);
         trips.iter().try_for_each(|trip| format.schema().check(trip)).map_err(ContributeError::Trip)?;
         let mut seen = HashSet::new();
-        let trips = trips.into_iter().map(|trip| (driver.tag(&trip), trip));
-        let trips: Vec<_> = trips.filter(|(tag, _)| seen.insert(*tag)).collect();
+        let tagged = |(index, trip)| (index, (driver.tag(format.schema(), &trip, origin, index), trip));
+        let trips = trips.iter().cloned().enumerate().map(tagged);
+        let (indices, trips): (Vec<_>, Vec<_>) = trips.filter(|(_, (tag, _))| seen.insert(*tag)).unzip();
         let (pseudonym, replica) = (driver.pseudonym(), self.client.replica());
         loop {
             let seated = |current: &Arc<Snapshot>| {
@@ -102,14 +171,16 @@ impl Courier {
             let _window = self.window(partition, trips.len()).await;
             tokio::select! {
                 biased;
-                outcome = self.save(partition, &committee, driver, &trips) => return outcome,
+                outcome = self.save(partition, &committee, driver, &trips) => {
+                    let rivals = indices.iter().zip(driver.sift(&trips)).filter(|it| matches!(it.1, Standing::Rival(_)));
+                    return Ok((outcome?, rivals.map(|it| *it.0).collect()));
+                }
                 () = replica.until(reseated) => {}
             }
         }
     }
 
-    /// Withdraws all that the driver has saved, and says whether there was anything. It may then send those trips again.
-    pub async fn withdraw(&self, driver: &mut Driver) -> Result<bool, Rejection> {
+    async fn have_withdrawn(&self, driver: &mut Driver) -> Result<bool, Rejection> {
         let (pseudonym, replica, mut had_any) = (driver.pseudonym(), self.client.replica(), false);
         let outcome = loop {
             let partition = replica.until(|current| current.state.partition_of(&pseudonym).ok().cloned()).await;
@@ -191,9 +262,10 @@ impl Courier {
                 return Err(ContributeError::Refused(Refusal::Revoked));
             }
             driver.forget(current.state.exclusions());
-            let new: Vec<_> = trips.iter().filter(|(tag, _)| driver.saved_at(tag).is_none()).collect();
+            let standings = driver.sift(trips);
+            let new: Vec<_> = trips.iter().zip(&standings).filter(|it| *it.1 == Standing::New).map(|it| it.0).collect();
             if new.is_empty() {
-                let position = trips.iter().filter_map(|(tag, _)| driver.saved_at(tag)).max();
+                let position = standings.into_iter().filter_map(Standing::place).max();
                 return Ok(Receipt { position: position.ok_or(ContributeError::Empty)?, new_trips });
             }
             // Always the latest list of cities, whichever these trips need, since the manifest says how long it is.

@@ -1,6 +1,6 @@
 //! A driver's secrets, and how it knows the trips that it has sent before.
 //!
-//! Each upload carries a keyed hash of each of its trips, its *tag*. Any device with the driver's key can fetch the tags of
+//! Each upload carries a [tag](super::tag) for each of its trips. Any device with the driver's key can fetch the tags of
 //! the earlier uploads, and leave those trips out. The tags are padded like the rows and then encrypted, so that a member
 //! learns nothing from them, even from two tries at one upload.
 
@@ -8,13 +8,12 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use ledgerline_committee::{PublicKey, SigningKey};
-use ledgerline_ledger::{Enrolment, Exclusions, Position};
-use ledgerline_query::Trip;
+use ledgerline_ledger::{Enrolment, Era, Exclusions, Position};
+use ledgerline_query::{Origin, Schema, Trip};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
+use super::tag::{Standing, Tag, sift, tag};
 use super::{Filing, TAG_BYTES};
-
-pub(super) type Tag = [u8; TAG_BYTES];
 
 const PADDING: Tag = [0; TAG_BYTES];
 
@@ -23,6 +22,8 @@ pub struct Driver {
     pub(super) key: SigningKey,
     pub(super) enrolment: Enrolment,
     tagging: Seed,
+    /// The era in which it has learnt what follows.
+    era: Era,
     /// How many of its uploads it has learnt of.
     uploads: u64,
     /// The link of the last. The chain begins with its pseudonym.
@@ -42,6 +43,7 @@ impl Driver {
             enrolment: enrol(key.public()),
             key,
             tagging,
+            era: Era::default(),
             uploads: 0,
             previous,
             saved: HashMap::new(),
@@ -54,16 +56,25 @@ impl Driver {
         self.key.public()
     }
 
+    /// Forgets what it has learnt in another era, since a decree may have dropped that.
+    pub(super) fn enter(&mut self, era: Era) {
+        if std::mem::replace(&mut self.era, era) != era {
+            (self.uploads, self.previous) = (0, Digest(self.pseudonym().0));
+            (self.saved, self.batches) = Default::default();
+        }
+    }
+
     pub(super) fn next_sequence(&self) -> u64 {
         self.uploads
     }
 
-    pub(super) fn tag(&self, trip: &Trip) -> Tag {
-        *Digest::of("trip's tag", &(&self.tagging, trip)).0.first_chunk().expect("a digest is longer than a tag")
+    pub(super) fn tag(&self, schema: &Schema, trip: &Trip, origin: &Origin, index: usize) -> Tag {
+        tag(&self.tagging, schema, trip, origin, index)
     }
 
-    pub(super) fn saved_at(&self, tag: &Tag) -> Option<Position> {
-        self.saved.get(tag).copied()
+    /// Which of a file's trips are new.
+    pub(super) fn sift(&self, trips: &[(Tag, Trip)]) -> Vec<Standing<Position>> {
+        sift(&self.saved, &Vec::from_iter(trips.iter().map(|(tag, _)| *tag)))
     }
 
     /// The tags of an upload of `rows` rows, as its papers have them.

@@ -8,6 +8,8 @@ mod driver;
 mod links;
 mod papers;
 mod receipts;
+mod securing;
+mod tag;
 #[cfg(test)]
 mod vectors;
 
