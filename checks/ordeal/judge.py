@@ -280,6 +280,8 @@ class Judge:
             when = max(it["seen"] for job in own for it in job["lines"] or [{"seen": self.start}])
             if len(own) > 1 and any(it["question"]["class"] not in STANDARD for it in own):
                 self.broke("P37", when, f"an approved job shares the edition since {since}")
+            if self.listed and since not in {0, *(it["version"] for it in self.listed.values())} or any(it["version"] <= since for it in own):
+                self.broke("P35", when, f"new drivers are counted since {since}, which is no earlier job's version")
             if earlier and any(position > since for _, _, position in self.live(earlier, self.lists[earlier])):
                 self.broke("P40", when, f"the edition since {since} takes trips for new that version {earlier} had")
             earlier = max(it["version"] for it in own)
@@ -299,9 +301,10 @@ class Judge:
         for out in self.of["verify"]:
             self.counts["exhibits"] += out["flip"] is None
             answer = self.job[out["job"]]["answer"] or {}
+            shown = {"since": answer.get("since")} | (out["lines"] or [{}])[0]
             if out["code"] and out["flip"] is None:
                 self.broke("P42", out["at"], f"the exhibit of job {out['job'][:8]} is refused: {out['errors']}")
-            elif not out["code"] and any(out["lines"][0].get(key) != value for key, value in answer.items() if key not in ("event", "seen", "since")):
+            elif not out["code"] and any(shown.get(key) != value for key, value in answer.items() if key not in ("event", "seen")):
                 self.broke("P42", out["at"], f"the exhibit of job {out['job'][:8]}, with bit {out['flip']} changed, shows another answer")
 
     def network(self):
