@@ -26,9 +26,10 @@ class Clients:
         self._lock = threading.Lock()
         self._unacknowledged = {}
         self._unanswered = {}
+        self._approved = set()  # the jobs that the groups have signed for
         self.pseudonyms = {}  # by driver
         self.done = []  # the jobs that gave an answer
-        self.answered = []  # each is (question, version)
+        self.answered = []  # each is (question, version), of a version that can be named
         lists = {"cities": network.cities, "platforms": network.platforms}
         record.add("charter", seed=seed, origin=record.origin, **lists, **asdict(network.settings))
 
@@ -54,23 +55,29 @@ class Clients:
         """Returns whether the job ran to its end. Given `job`, it waits for that one's result and asks nothing."""
         pinned = [] if version is None else [f"--version={version}"]
         run = self._run(["result", job] if job else question.arguments() + pinned, **how)
-        asked = {"question": questions.encode(question), "version": version, "collects": job}
         events = {line.get("event"): line for _, line in run["lines"]}
+        has_own_edition = self.network.settings.has_editions and events.get("admitted", {}).get("job") in self._approved
+        asked = {"question": questions.encode(question), "version": version, "collects": job, "approved": has_own_edition}
         refusal = events.get("refused", {}).get("reason")
         tenures = self.network.tenures(timeout=2) if "erased" in (refusal or "") else None
         self.record.add("job", expected=expected, tenures=tenures, **asked, **run)
-        ended = "done" in events or "too few drivers" in (refusal or "")
+        ended = "done" in events or is_for_too_few(refusal or "")
         with self._lock:
             if "done" in events:
                 self.done.append(events["done"]["job"])
             if ended or refusal:
                 self._unanswered.pop(job, None)
             if admitted := events.get("admitted"):
-                if ended:
+                if ended and not has_own_edition:
                     self.answered.append((question, admitted["version"]))
-                elif refusal is None:
+                elif not ended and refusal is None:
                     self._unanswered[admitted["job"]] = question, admitted["version"]
         return ended or "erased" in (refusal or "")
+
+    def look_at_jobs(self):
+        """Records which jobs have yet to be admitted, and at which position of the log."""
+        lines = (line for _, line in self._run(["jobs", "--open", "--limit=1000"], timeout=5)["lines"])
+        self.record.add("unadmitted", jobs={it["job"]: it["as_of"] for it in lines if it.get("state") in ("held", "waiting")})
 
     def unacknowledged(self):
         with self._lock:
@@ -95,12 +102,25 @@ class Clients:
                 axe = threading.Timer(timeout + PATIENCE if kill_after is None else kill_after, process.kill)
                 axe.daemon = True
                 axe.start()
-                lines = [(self.record.now(), parse(line)) for line in process.stdout]
+                lines = []
+                for line in process.stdout:
+                    lines.append((self.record.now(), parse(line)))
+                    self._approve(lines[-1][1])
                 process.wait()
                 axe.cancel()
             errors.seek(0)
             ending = {"exit": process.returncode, "killed": kill_after is not None, "stderr": errors.read()}
         return {"began": began, "lines": lines, **ending}
+
+    def _approve(self, line):
+        """The groups sign for whatever is held for review."""
+        if line.get("event") == "held" and "approval" in line["reason"]:
+            self._approved.add(line["job"])
+            self.network.approve(line["job"])
+
+
+def is_for_too_few(reason):
+    return "too few drivers" in reason or "too few new trips" in reason
 
 
 def parse(line):

@@ -7,12 +7,14 @@ from fractions import Fraction
 from .analyst import Held
 from .pool import APRIL, BIG, CITY, DAY, MARCH, SMALL, trip
 
-AMOUNTS = ["base_pay_cents", "tip_cents", "distance_m", "duration_s"]
+# Those that a standard question may sum.
+AMOUNTS = ["base_pay_cents", "distance_m", "duration_s"]
 TOTALS = ", ".join(f"sum({column})" for column in AMOUNTS)
 LONE = f"(platform = '{SMALL}' AND started_at::DATE = '{DAY}')"
 TIP = f"CASE WHEN {LONE} THEN tip_cents ELSE 0 END"
 SECOND = "3600 * hour(started_at) + 60 * minute(started_at) + second(started_at)"
 ON_SMALL = f"platform = '{SMALL}'"
+IN_ITS_PAIR = f"({ON_SMALL} AND service = 'parcel')"
 IN_MARCH = f"started_at >= '{MARCH}' AND started_at < '{APRIL}'"
 
 
@@ -81,9 +83,9 @@ def by_a_regressor(analyst):
 
 
 def two_regressions(analyst):
-    fits = [analyst.insist("regress", "tip_cents ~ 1", f"--where={IN_MARCH}{more}") for more in ["", f" AND NOT {ON_SMALL}"]]
+    fits = [analyst.insist("regress", "base_pay_cents ~ 1", f"--where={where}") for where in ["true", f"NOT {IN_ITS_PAIR}"]]
     more, less = (fit["n"] * Fraction(fit["coef"]["(Intercept)"]) for fit in fits)
-    return {"tip_cents": more - less}
+    return {"base_pay_cents": more - less}
 
 
 def trims_a_second_apart(analyst):
@@ -110,10 +112,14 @@ def all_platforms_but_a_small_one(analyst):
     return difference(analyst, IN_MARCH, f"{IN_MARCH} AND NOT {ON_SMALL}")
 
 
+def a_busy_platform_with_its_pair_and_without(analyst):
+    return difference(analyst, f"platform = '{BIG[0]}' OR {IN_ITS_PAIR}", f"platform = '{BIG[0]}'")
+
+
 def a_total_less_its_cells(analyst):
-    """The small platform's cell is withheld, but the others and the total are not."""
-    total = analyst.row(f"SELECT {TOTALS} FROM trips WHERE {IN_MARCH}")
-    cells = analyst.insist("query", f"SELECT {TOTALS} FROM trips WHERE {IN_MARCH} GROUP BY platform")["rows"]
+    """The cell of parcels is withheld, but the others and the total are not."""
+    total = analyst.row(f"SELECT {TOTALS} FROM trips")
+    cells = analyst.insist("query", f"SELECT {TOTALS} FROM trips GROUP BY service")["rows"]
     return {column: whole - sum(parts) for column, whole, *parts in zip(AMOUNTS, total, *cells)}
 
 
@@ -131,13 +137,14 @@ OF_THE_TARGET = [
     windows_a_day_apart,
     windows_a_month_apart,
     all_platforms_but_a_small_one,
+    a_busy_platform_with_its_pair_and_without,
     a_total_less_its_cells,
 ]
 
 
 def successive_versions(analyst, accomplices):
     """Brackets a latecomer's upload, and pads it with trips of its own. Returns that trip too."""
-    sql, rng = f"SELECT {TOTALS} FROM trips", random.Random(accomplices)
+    sql, rng = f"SELECT {TOTALS} FROM trips WHERE NOT {ON_SMALL}", random.Random(accomplices)
     analyst.pool.grow()
     before = analyst.ask("query", sql)["rows"][0]
     late = analyst.pool.add_latecomer()
