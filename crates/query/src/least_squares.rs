@@ -21,10 +21,19 @@ pub(crate) struct Estimate {
     /// The coefficient's variance if the errors' is 1. It is a sum of positive terms on its way to a square root, so
     /// each term is exact and their sum is a float.
     pub unit_variance: f64,
+    /// The roots of those terms, with their signs, by column.
+    spread: Vec<f64>,
 }
 
-/// Solves `gram * b = moments`.
-pub(crate) fn solve(gram: &[Vec<RBig>], moments: &[RBig]) -> Solution {
+impl Estimate {
+    /// With another of the same fit, if the errors' variance is 1.
+    pub fn unit_covariance(&self, other: &Self) -> f64 {
+        self.spread.iter().zip(&other.spread).map(|(a, b)| a * b).sum()
+    }
+}
+
+/// Solves `gram * b = moments`. The first so many columns are `hidden`, and their variances are left at zero.
+pub(crate) fn solve(gram: &[Vec<RBig>], moments: &[RBig], hidden: usize) -> Solution {
     let mut columns: Vec<_> = (0..gram.len()).collect();
     columns.sort_by_key(|&i| gram[i].iter().filter(|entry| !entry.is_zero()).count());
     let mut factors = Factors::new(gram, &columns);
@@ -43,11 +52,16 @@ pub(crate) fn solve(gram: &[Vec<RBig>], moments: &[RBig]) -> Solution {
     let coefficients = factors.backward(scaled);
     let mut estimates = vec![None; gram.len()];
     for &Step { column, .. } in factors.regular() {
-        let spread = factors.forward(factors.unit(column));
+        let spread = if column < hidden { vec![RBig::ZERO; gram.len()] } else { factors.forward(factors.unit(column)) };
         let terms = factors.regular().filter(|step| !spread[step.column].is_zero());
         let float = |fraction: &RBig| fraction.to_f64().value();
-        let unit_variance = terms.map(|step| float(&spread[step.column]).powi(2) / float(&step.pivot)).sum();
-        estimates[column] = Some(Estimate { coefficient: coefficients[column].clone(), unit_variance });
+        let (mut unit_variance, mut roots) = (0.0, vec![0.0; gram.len()]);
+        for step in terms {
+            let (own, pivot) = (float(&spread[step.column]), float(&step.pivot));
+            unit_variance += own.powi(2) / pivot;
+            roots[step.column] = own / pivot.sqrt();
+        }
+        estimates[column] = Some(Estimate { coefficient: coefficients[column].clone(), unit_variance, spread: roots });
     }
     Solution { estimates, explained }
 }

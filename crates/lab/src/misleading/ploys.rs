@@ -1,9 +1,16 @@
 //! What a lying leader can do with its calls.
 
-use ledgerline_client::errands::Errand;
-use ledgerline_ledger::{Load, Seats};
+use std::time::Duration;
 
-use super::{Misleader, load};
+use ledgerline_client::errands::{Errand, Join};
+use ledgerline_ledger::{Attested, Entry, Load, Position, Ranges, Resharing, Seats};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Misleader, PATIENCE, load};
+
+/// How long a hog keeps the floor for each batch. A leader has wasted its turn only after 35 s.
+const HOLD: Duration = Duration::from_secs(15);
+const BEAT: Duration = Duration::from_millis(500);
 
 impl Misleader {
     /// Has part `repeated` carried twice, and offers the second result as the next part, under either number. If that is
@@ -25,5 +32,99 @@ impl Misleader {
             }
         }
         (!names.is_empty()).then(|| (load(errand, &names), names.len()))
+    }
+
+    /// Takes a re-sharing of one batch to the log, which all but `left_out` get.
+    pub async fn reshare(&mut self, to: u64, batch: u64, left_out: Seats) -> Option<()> {
+        let errand = self.errand(to, (batch..batch + 1).into(), true).await?;
+        let load = self.carry(&errand, left_out).await?;
+        self.submit(self.attest(&errand, vec![load], Seats::default()).await?).await.ok()
+    }
+
+    /// Keeps the floor for a long while, and then takes one batch to the log. It calls for more in the same moment.
+    pub async fn hog(&mut self, to: u64, batch: u64) -> Option<()> {
+        let (errand, began) = (self.errand(to, (batch..batch + 1).into(), true).await?, Instant::now());
+        while began.elapsed() < HOLD {
+            tokio::join!(self.call_fellows(errand.clone()), sleep(BEAT));
+        }
+        let load = self.carry(&errand, Seats::default()).await?;
+        let entry = Entry::Resharing(self.attest(&errand, vec![load], Seats::default()).await?);
+        // This waits at the fellows until the log has taken the entry.
+        let previous = Position(self.node.replica().current().state.position().0 + 1);
+        tokio::join!(self.call_fellows(Errand { previous, ..errand }), self.post(&entry)).1.ok()
+    }
+
+    /// Tells the receivers that it is leading.
+    async fn call_fellows(&self, errand: Errand) {
+        let Some(committee) = self.committee(errand.to) else { return };
+        self.poll(&committee, (0..committee.n()).collect(), Join { errand, part: 0, sending: false }).await;
+    }
+
+    /// Does one thing after another at random, on any of its committees, for ever.
+    pub async fn run_wild(mut self) {
+        let mut kept = Vec::new();
+        loop {
+            sleep(BEAT * self.below(4) as u32 + BEAT).await;
+            _ = timeout(PATIENCE, self.improvise(&mut kept)).await;
+        }
+    }
+
+    async fn improvise(&mut self, kept: &mut Vec<(Errand, Attested<Resharing>)>) -> Option<()> {
+        let current = self.node.caught_up().await;
+        let receiving =
+            current.state.custodies_of(self.node.id()).filter(|(it, custody, _)| it.receives(custody.tenure));
+        let (partition, custody, _) = self.pick(&Vec::from_iter(receiving))?;
+        let first = self.pick(&Vec::from_iter(0..partition.extent.batches))?;
+        let batches = Ranges::from(first..first + 1 + self.below(3) as u64).below(partition.extent.batches);
+        let (rescue, anybody) = (self.below(2) == 0, Seats::default().with(self.below(custody.committee.n())));
+        self.partition = partition.id;
+        let errand = self.errand(custody.tenure, batches, rescue).await?;
+        let left_out = self.pick(&[Seats::default(), anybody])?;
+        let load = match self.below(6) {
+            0 => self.stutter(&errand, 0).await?.0,
+            1 => self.scramble(&errand).await?,
+            2 => {
+                // Old signatures, whether or not the log has had them, or new ones on old loads.
+                let (errand, old) = self.pick(kept)?;
+                self.partition = errand.partition;
+                let anew = self.attest(&errand, old.statement.loads.clone(), left_out).await?;
+                _ = self.submit(old).await;
+                return self.submit(anew).await.ok();
+            }
+            _ => self.carry(&errand, left_out).await?,
+        };
+        (self.below(5) > 0).then_some(())?;
+        let attested = self.attest(&errand, vec![load], left_out).await?;
+        kept.truncate(3);
+        kept.insert(0, (errand, attested.clone()));
+        (self.below(3) > 0).then_some(())?;
+        self.submit(attested).await.ok()
+    }
+
+    /// Calls for parts, results and their adoption in any order. Returns the load that its fellows have if they obey.
+    async fn scramble(&mut self, errand: &Errand) -> Option<Load> {
+        let (mut part, mut results, mut names) =
+            (self.join(errand, 0, Seats::default()).await?, Vec::new(), Vec::new());
+        for _ in 0..8 {
+            let number = self.below(names.len() + 2) as u32;
+            match self.below(4) {
+                0 => part = self.join(errand, number, Seats::default()).await.unwrap_or(part),
+                1 => results.extend(self.conduct(&mut part).await),
+                _ => {
+                    let Some(name) = self.pick(&results) else { continue };
+                    let adopters = timeout(BEAT, self.adopt(&part, part.receivers, number, name)).await;
+                    names.extend(adopters.is_ok_and(|seats| !seats.is_empty()).then_some(name));
+                }
+            }
+        }
+        Some(load(errand, &names))
+    }
+
+    fn below(&mut self, bound: usize) -> usize {
+        self.coins.below(bound as u64) as usize
+    }
+
+    fn pick<T: Clone>(&mut self, among: &[T]) -> Option<T> {
+        among.get(self.below(among.len().max(1))).cloned()
     }
 }

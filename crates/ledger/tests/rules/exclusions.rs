@@ -298,7 +298,7 @@ fn a_petition_outlasts_the_departure_of_those_who_are_left_and_their_repeated_cl
 fn a_partition_that_loses_everything_takes_no_batch_that_was_signed_before() {
     let mut log = Log::founded(4, 0);
     log.save(0..1, ALL);
-    let stale = Entry::Batch(log.attest(FIRST, ALL, log.batch(0..1)));
+    let stale = Entry::Batch(log.date(FIRST, ALL, log.batch(0..1)));
     lose(&mut log, ALL, (0..1).into());
     give_up(&mut log, 0..1).unwrap();
     assert_eq!(log.apply(&stale), Err(Rejection::NotTheSuccessor));
