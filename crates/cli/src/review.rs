@@ -5,9 +5,8 @@ use std::time::Duration;
 use clap::Args;
 use ledgerline_client::{Brief, Client};
 use ledgerline_committee::SigningKey;
-use ledgerline_ledger::{Approval, Entry, JobId, Jobs, Signed, Stage};
+use ledgerline_ledger::{Approval, Entry, JobId, Signed, Stage};
 use serde_json::json;
-use tokio::time::timeout;
 
 use crate::analysis::parse_job;
 use crate::group::post;
@@ -17,7 +16,6 @@ use crate::output::plain;
 use crate::{Failure, Options, Output};
 
 const PATIENCE: Duration = Duration::from_secs(300);
-const HEARING: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct Show {
@@ -35,10 +33,7 @@ impl Show {
         let (home, output) = (options.home()?, options.output());
         let client = home.client(&anonymous());
         let reading = async {
-            if let Some(job) = self.job {
-                hear_of(&client, job).await;
-            }
-            let current = client.ready().await;
+            let current = client.catch_up().await;
             let waiting = current.state.jobs().open().iter().filter(|job| job.stage == Stage::Held);
             let jobs = self.job.map_or_else(|| waiting.map(|job| job.id).collect(), |job| vec![job]);
             client.briefs(&jobs, self.search).await
@@ -85,13 +80,6 @@ fn show(brief: &Brief, output: Output) {
     output.say(format!("To add yours: ledgerline group --key FILE approve {job}\n"));
 }
 
-/// Whether the log has a job among its open and recent ones. It may have been asked a moment ago.
-async fn hear_of(client: &Client, job: JobId) -> bool {
-    client.ready().await;
-    let has_it = |jobs: &Jobs| jobs.get(&job).is_some() || jobs.finished(&job).is_some();
-    timeout(HEARING, client.replica().until(|current| has_it(current.state.jobs()).then_some(()))).await.is_ok()
-}
-
 fn not_held(job: JobId) -> Failure {
     Failure::BadInput(format!("{job} is not a held job; `ledgerline review` lists those"))
 }
@@ -102,7 +90,7 @@ pub(crate) async fn approve(
     job: JobId,
     output: Output,
 ) -> Result<String, Failure> {
-    if !hear_of(client, job).await {
+    if !client.hear_of(job).await {
         return Err(not_held(job));
     }
     post(client, &Entry::Approval(Signed::new(client.network(), group, Approval(job)))).await?;

@@ -32,6 +32,7 @@ export function Contribute({
   onSending,
 }: Own & { trips: Trip[]; onSending(is: boolean): void }) {
   const [[progress, setProgress], [receipt, setReceipt], work] = [useState<Progress>(), useState<Receipt>(), useWork()];
+  const [isKept, setKept] = useState(false);
   const [leftOut, setLeftOut] = useState<Trip[]>([]);
   useEffect(() => onSending(work.busy), [work.busy]);
   const send = () =>
@@ -43,11 +44,12 @@ export function Contribute({
       const isNew = (kept: Receipt[]) =>
         got.trips > 0 && !kept.some(({ position, trips }) => position === got.position && trips === got.trips);
       amend(({ receipts = [], ...kept }) => ({ ...kept, receipts: isNew(receipts) ? [got, ...receipts] : receipts }));
+      setKept(true);
     });
   if (receipt) {
     return (
       <>
-        {receipt.trips > 0 && <Saved receipt={receipt} />}
+        {receipt.trips > 0 && <Saved receipt={receipt} isKept={isKept} />}
         {leftOut.length > 0 && <Rivals trips={leftOut} />}
       </>
     );
@@ -82,7 +84,7 @@ export function Contribute({
   );
 }
 
-function Saved({ receipt }: { receipt: Receipt }) {
+function Saved({ receipt, isKept }: { receipt: Receipt; isKept: boolean }) {
   const { trips, new_trips, position } = receipt;
   return (
     <section class="card">
@@ -95,7 +97,11 @@ function Saved({ receipt }: { receipt: Receipt }) {
           new_trips < trips &&
           t("The other {0} had been sent before, and {0|counts|count} once.", trips - new_trips)}
       </p>
-      <p class="faint">{t("Your receipt is under Receipts, where you can check it at any time.")}</p>
+      {isKept ? (
+        <p class="faint">{t("Your receipt is under Receipts, where you can check it at any time.")}</p>
+      ) : (
+        <p class="notice warn">{t("This device has no room to keep the receipt, so download it.")}</p>
+      )}
       <p>
         <KeepReceipt receipt={receipt} />
       </p>
