@@ -11,6 +11,7 @@ have given them up.
 gap among the first 32 ranges. A member is topped up with what it is known to lack, and then tells the log of the next.
 
 **Tests.** `a_batch_that_a_quorum_signed_for_and_holds_is_never_taken_for_lost` and `a_holder_that_the_log_has_lost_track_of_is_not_dropped_unheard` in `rules/batches.rs`.
+No test on processes has so many gaps.
 
 **Cost.** 16 bytes of state for each seat. Scattered gaps are topped up, or given up, some dozens at a time.
 

@@ -10,7 +10,8 @@ got a receipt for trips that could never be read.
 **Fix.** Each signer dates its own signature, by the council's clock, so they need agree on no time. It counts for 30 seconds. The log takes a batch only
 if 2t+1 still count, and lists only those as holders. A member that still has the batch on disk signs again every 10 seconds. The time is not in the record.
 
-**Test.** `a_batch_is_saved_only_on_the_fresh_word_of_a_quorum` in `rules/batches.rs`.
+**Test.** `a_batch_is_saved_only_on_the_fresh_word_of_a_quorum` in `rules/batches.rs`. The first case, on processes, now ends with four holders and the right answer.
+No test in the project has members sign again.
 
 **Cost.** Eight bytes for each signature, and one more exchange after a stall.
 

@@ -11,3 +11,5 @@
 **Test.** `misleading::a_leader_holds_no_more_of_a_senders_memory_than_its_lanes_take`.
 
 **Cost.** None for an honest leader, who makes one call in a lane at a time.
+
+**Second reader.** By reading, it tried calls that are given up half way, and lanes that are swept while in use. The lock held.

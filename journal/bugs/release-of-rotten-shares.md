@@ -11,3 +11,5 @@
 **Test.** `misleading::a_member_whose_shares_have_rotted_signs_no_release`.
 
 **Cost.** One more reading of the partition at each member in each handoff, for which Release waits.
+
+**Second reader.** It checked by reading that the readings of 2t+1 members can overlap, and noted that a store which takes over four minutes to read can cost one needless draw.
