@@ -1,6 +1,7 @@
 //! Members whose disks are new, old, rotten or out of order, and who go on answering musters.
 
 use std::fs;
+use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -137,13 +138,15 @@ fn rot(path: &Path, eighths: usize) -> impl Fn() -> bool + use<> {
 fn rot_in_every_members_keys_is_mended_before_a_restart_finds_it() {
     let (network, books) = apart_from_the_council(4..8, 300);
     await_no_handoff(&network);
-    let mut mended = Vec::new();
+    let mut keys = Vec::new();
     for (index, folder) in folders(network.dir()).unwrap().into_iter().enumerate().skip(4) {
         let (epoch_keys, store_key) =
             (folder.path().join("epoch-keys"), seat_folder(&network, index).join("shares/key"));
         let last = names_in(&epoch_keys).into_iter().max_by_key(|name| name.parse::<u64>().unwrap()).unwrap();
-        mended.extend([store_key, epoch_keys.join(last), folder.identity_path()].map(|path| rot(&path, 4)));
+        keys.extend([store_key, epoch_keys.join(last), folder.identity_path()]);
     }
+    // The harness reads the nodes' identities, so it is not asked anything until they are mended.
+    let mended = Vec::from_iter(keys.iter().map(|path| rot(path, 4)));
     eventually("the keys are as they were", || mended.iter().all(|is_mended| is_mended()));
     network.kill(&[4, 5, 6, 7]);
     network.restart();
@@ -208,6 +211,14 @@ fn councillors_make_the_records_again_from_their_own_blocks_though_a_relay_offer
     eventually("the relay has a snapshot that is past the batch", || snapshot_position(&network, 4) >= position);
     network.kill(&[0, 1, 2, 3]);
     (0..4).for_each(|index| fs::remove_dir_all(network.data(index).join("log")).unwrap());
+    // Each is first offered the snapshot while it is alone, and its seat cannot start.
+    for (index, folder) in folders(network.dir()).unwrap().into_iter().enumerate().take(4) {
+        let _taken = TcpListener::bind(folder.config().unwrap().council_address().unwrap()).unwrap();
+        network.local("start", &index.to_string()).ok();
+        let has_declined = || fs::read_to_string(network.log(index)).unwrap().contains("takes no snapshot yet");
+        eventually("it has been offered one", || has_declined() || snapshot_position(&network, index).is_some());
+        network.kill(&[index]);
+    }
     network.restart();
     books.check(&network);
 }
