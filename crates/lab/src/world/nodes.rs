@@ -151,7 +151,8 @@ fn charter(scenario: &Scenario, founders: &Founders, ids: &[PublicKey], notary: 
             min_drivers: 1,
             version_gap: 0,
             edition_ms: 0,
-            reviewers: 1,
+            // Nobody here approves questions, and the filtered median is not a standard one.
+            reviewers: 0,
             founding_nodes: scenario.founding_nodes as u32,
             partition_rows: 1 << 22,
         },
