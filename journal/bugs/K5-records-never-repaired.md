@@ -16,3 +16,4 @@ a block made since its start, which shows that other councillors have applied al
 **Cost.** A councillor that restarts while the log stands still may stay behind for 30 s longer.
 
 **Second reader.** Asked whether a relay could forge the later block. It must now lie beyond the snapshot, and so is checked first.
+The second test at first passed without the fix, since its relay still had every block. It now restarts the relay, and fails without it.

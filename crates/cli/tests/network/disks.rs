@@ -1,7 +1,6 @@
 //! Members whose disks are new, old, rotten or out of order, and who go on answering musters.
 
 use std::fs;
-use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -206,18 +205,22 @@ fn councillors_make_the_records_again_from_their_own_blocks_though_a_relay_offer
     let network = Cooperative::up("--nodes 4 --committee 4 --min-drivers 1 --version-gap 0");
     let mut books = Books::default();
     books.load(&network, 30);
-    network.local("add", "2 --no-council").ok();
+    network.local("add", "1 --no-council").ok();
     let position = network.status()["position"].as_u64();
     eventually("the relay has a snapshot that is past the batch", || snapshot_position(&network, 4) >= position);
-    network.kill(&[0, 1, 2, 3]);
+    // After a restart the relay has no block from before that.
+    network.kill(&[0, 1, 2, 3, 4]);
+    network.local("start", "4").ok();
     (0..4).for_each(|index| fs::remove_dir_all(network.data(index).join("log")).unwrap());
     // Each is first offered the snapshot while it is alone, and its seat cannot start.
     for (index, folder) in folders(network.dir()).unwrap().into_iter().enumerate().take(4) {
-        let _taken = TcpListener::bind(folder.config().unwrap().council_address().unwrap()).unwrap();
+        let (founders, aside) = (folder.path().join("founders"), network.dir().join("aside"));
+        fs::rename(&founders, &aside).unwrap();
         network.local("start", &index.to_string()).ok();
         let has_declined = || fs::read_to_string(network.log(index)).unwrap().contains("takes no snapshot yet");
         eventually("it has been offered one", || has_declined() || snapshot_position(&network, index).is_some());
         network.kill(&[index]);
+        fs::rename(aside, founders).unwrap();
     }
     network.restart();
     books.check(&network);
