@@ -53,11 +53,13 @@ class Table(Result):
         self.withheld_values: list[tuple[int, int]] = [(row, column) for row, column in answer["withheld_values"]]
 
     def to_pandas(self, *, exact: bool = False) -> DataFrame:
-        """The rows, with averages as floats unless `exact`."""
+        """The rows, with averages as floats. With `exact`, every value is the Python object that `rows` has."""
         import pandas
 
-        rows = self.rows if exact else [[_rounded(value) for value in row] for row in self.rows]
-        return pandas.DataFrame(rows, columns=self.columns)
+        if exact:
+            # Left to itself, pandas makes floats of whole numbers that share a column with a NULL.
+            return pandas.DataFrame(self.rows, columns=self.columns, dtype=object)
+        return pandas.DataFrame([[_rounded(value) for value in row] for row in self.rows], columns=self.columns)
 
     def plot(self, ax: Axes | None = None) -> Axes:
         """Bars of the numeric columns, by the first column."""

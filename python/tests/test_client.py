@@ -143,3 +143,10 @@ def test_a_fit_that_rests_on_rounding_says_so(pool, trips):
     slope = numpy.polyfit(numpy.log(trips.duration_s), trips.base_pay_cents, 1)[0]
     assert type(fit.params["log(duration_s)"]) is float and fit.params["log(duration_s)"] == pytest.approx(slope, rel=1e-9)
     assert fit.rounded == ["logarithms"] and fit.bounds.keys() == fit.params.keys() and "logarithms" in fit.summary()
+
+
+def test_an_exact_frame_keeps_every_digit_beside_a_null(pool, trips):
+    table = pool.query("SELECT platform, CASE WHEN platform = 'uber' THEN count(*) + 9007199254740992 END FROM trips GROUP BY 1", **PATIENT)
+    frame = table.to_pandas(exact=True).set_index("platform").iloc[:, 0]
+    assert type(frame["uber"]) is int and frame["uber"] == int((trips.platform == "uber").sum()) + 2**53
+    assert frame["lyft"] is None
