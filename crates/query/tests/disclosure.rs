@@ -311,3 +311,25 @@ fn a_description_names_a_variable_whose_terms_were_taken_out() {
     let told = plan("base_pay_cents ~ distance_m - I(nullif(platform, 'lyft'))").description().join(" ");
     assert!(told.contains("Leaves out the trips") && told.contains("lyft"), "{told}");
 }
+
+#[test]
+fn asking_only_whether_an_aggregate_is_null_hides_nothing_from_reviewers() {
+    let odd = "sum(0) FILTER (WHERE tip_cents = 417)";
+    let told = [
+        "SELECT count(*), CASE WHEN false THEN # IS NULL ELSE true END AS harmless FROM trips",
+        "SELECT count(*) FROM trips HAVING true OR # IS NULL",
+        "SELECT city, median(hourly_pay) FROM trips GROUP BY city HAVING # IS NOT NULL",
+    ];
+    for form in told {
+        let plan = plan(&form.replace('#', odd));
+        let description = plan.description().join(" ");
+        assert_eq!(plan.class().name(), "review", "{form}");
+        assert!(description.contains("417") && description.contains("feed each aggregate"), "{description}");
+    }
+    // A description leaves ORDER BY out, and finding a quantile publishes it.
+    let untold = told.map(|form| form.replace('#', "median(tip_cents)"));
+    for sql in untold.into_iter().chain([format!("SELECT count(*) FROM trips ORDER BY {odd} IS NULL")]) {
+        let planned = Plan::new(&schema(), &Question::Sql(sql.clone()));
+        assert!(planned.is_err_and(|refusal| refusal.to_string().contains("is not selected")), "{sql}");
+    }
+}
