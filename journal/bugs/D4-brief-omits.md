@@ -18,3 +18,6 @@ The list puts questions that have run first, and among those the approved ones, 
 
 **The second reader** tried dead measures inside derived values, sorting by those, and decoys, and found that `sum(x) IS NULL` was refused as unread. What remains is in an aid, and no rule rests on it:
 the page searches only the latest thousand records, and eight answered standard questions can still push a standard twin off the list.
+
+An aggregate under `IS NULL` is let through, since the description prints it. Sixteen questions that tried to hide one there were each described or refused:
+see `asking_only_whether_an_aggregate_is_null_hides_nothing_from_reviewers`.

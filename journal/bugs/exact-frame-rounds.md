@@ -7,3 +7,4 @@
 - **Fix.** An exact frame holds Python's own objects.
 - **Test.** `test_an_exact_frame_keeps_every_digit_beside_a_null`, in `python/tests/test_client.py`.
 - **Cost.** Every column of an exact frame has the type `object`, and a NULL is `None`.
+- **Second reader.** Read the change and its test.
