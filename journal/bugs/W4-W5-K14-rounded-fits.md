@@ -16,6 +16,12 @@
   beside it with robust errors. A refusal comes after the sums are published.
 - **Second reader.** Followed the derivation, and held three fits to their bounds against true logarithms.
 
+## What is left of K14
+
+`against_duckdb REHEARSE 9102 20 effects` fails on one question: `I(base_pay_cents // 1000) ~ I((rider_fare_cents // duration_s) ** 2) + I(surge_pct / 1000) | driver_id`,
+with clustered errors. The squared quotient's error comes out as 4.24466e-7. statsmodels, and a reckoning in fractions, give 4.24605e-7. The coefficients are right.
+Which rounding does it has not been traced, and no fix has been tried. The second pass needs a bound like the one below, and a refusal beyond it.
+
 ## The bound
 
 Let each computed column be the true one plus `Δ`, from logarithms, plus `μ`, from means, of lengths at most `e` and `m`. `μ` is constant in each level, so
