@@ -1,12 +1,22 @@
 # H1. One standard question takes every node past 4 GB
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** Quartiles by city, week and platform over 100,000 trips passed 4 GB on all four nodes, a fifth of the way through, and grew again after a restart.
 
 **Cause.** A member keeps every chunk's sums of every round until the job ends (`Post::results`). `Job::checked` bounds one chunk's sums, and not their total.
-By the code, a round of over 16,384 chunks can also never be sent on.
+By the code, a round of over 16,384 chunks could also never be sent on.
 
-**Fix.** None has been tried. Refuse such a job where it is planned, or fold finished chunks into a running sum.
+**Fix.** When a job begins, the log notes the most rows and logbooks that any partition has (`Job::widest`), so all members judge by the same numbers.
+`Job::fits` counts what a member would keep: each chunk's sums, the columns that later rounds read, and pieces' subtotals, over the rounds that the largest values would take.
+Beyond 512 MB, or 15,000 chunks, the job is refused with the reason, and no member begins it. `--explain` says the same.
 
-**Test.** `engine/src/tests.rs`, in `open_bugs`. It counts what a member would keep, so a fix in the node must replace it with a measurement.
+**Test.** `network/jobs.rs`: `a_job_whose_sums_a_node_could_not_keep_is_refused_with_the_reason_and_the_next_runs`. `engine/src/tests.rs`, `sizes`, replaces the expected failure,
+and holds that the main job is admitted at 40 million trips, whatever one driver adds.
+
+**Cost.** The state's format: each open job has 32 more bytes. Wide questions on large partitions are refused, even some that a node with no other job could have held.
+At 730,000 trips a partition, a median by 32 cities and 24 hours is admitted, and one by 512 cities and 24 hours is not (1.4 GB). Nor are sums by 32 cities, 53 weeks and 6 platforms (1.6 GB),
+which must be asked a quarter at a time. Logbooks count too, so a driver with a quarter of a million of them can tip a wide question over the bound, such as the first of those.
+Folding finished chunks into a running sum would win these back. It was not tried.
+
+**Not counted.** Sums tests, results that were made again, and the extra chunks of a [second pass that is cut anew](W2b-second-pass.md). After a split, the log takes each half for half.

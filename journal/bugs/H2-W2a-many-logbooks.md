@@ -1,12 +1,18 @@
 # H2, W2a. One driver who uploads weekly makes a standard question hang
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** A median of drivers' monthly rates over 41 trips took 3 s. With one driver's 32 trips in 32 uploads it never ended, and a node had 2.8 GB.
 
-**Cause.** `ChunkLimit::runs_of_one` lets one driver have as many runs in a chunk as there are cities, whatever the budget. The messages then pass 64 MB,
-`Endpoint::send` drops them in silence, and the attempt is tried for ever.
+**Cause.** `ChunkLimit::runs_of_one` let one driver have as many slots in a chunk as there are cities, whatever the budget. The messages then passed 64 MB,
+`Endpoint::send` dropped them in silence, and the attempt was tried for ever.
 
-**Fix.** None has been tried. Close a driver in several chunks, and end a job whose message is too long.
+**Fix.** A driver with more slots than a chunk has room for is cut into pieces, and closed by several chunks, each for some of the slots. What cannot be cut is bounded
+where the job is planned, whatever anybody has uploaded: sorting one driver's sums by city, and counting distinct drivers across cities over a subquery that is by city.
+A message that is too long is logged as an error. It does not end the job.
 
-**Test.** `engine/src/tests.rs`, in `open_bugs`.
+**Test.** `lab/tests/jobs/general.rs`: `a_driver_who_uploads_weekly_makes_no_attempt_too_large` counts the products of each attempt, and `closing_a_driver_in_parts_changes_no_answer_whichever_rounds_forget`
+compares answers. They and `engine/src/tests.rs`, `sizes`, replace the expected failure, which counted runs: a piece may still have as many of those as there are cities.
+
+**Cost.** Such a driver takes more chunks. Two kinds of question that ran while all drivers had few logbooks are now refused: a subquery by city whose cells (cities included) times sums pass about two million,
+and `count(DISTINCT driver_id)` across the cities of a subquery by city, if one driver could fill four chunks.

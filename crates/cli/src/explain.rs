@@ -22,6 +22,7 @@ pub(crate) async fn explain(client: &Client, question: &Question, output: Output
     let current = client.ready().await;
     let (state, extent) = (&current.state, current.state.extent());
     let (job, estimate) = estimate(client, state, question, extent)?;
+    job.fits(state.widest().rows, state.widest().logbooks)?;
     let (lines, cost, pace) = (explanation(client.network(), job.plan()), job.cost(), pace(client, state).await);
     let (seconds, [products, masks, bytes]) = (
         estimate.seconds * pace.unwrap_or(1.0),

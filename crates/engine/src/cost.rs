@@ -20,6 +20,8 @@ const HELD_FOR_AN_OUTPUT: usize = 9;
 const KEPT_OF_AN_OUTPUT: usize = 3;
 /// A term's two sides wait for the proof in the extension field.
 const HELD_FOR_A_TERM: usize = 4;
+/// Roughly what a chunk's task and its slot take in each round, beside the sums.
+const KEPT_FOR_A_CHUNK: usize = 1 << 10;
 /// A mask is 64 squares, each made and opened.
 const MASK: Load = Load { held: 1000, products: 64, masks: 1 };
 const PRODUCT: Load = Load { held: HELD_FOR_AN_OUTPUT, products: 1, masks: 0 };
@@ -124,6 +126,12 @@ impl Tallies {
 }
 
 impl Rollup {
+    /// The most subtotals that a piece leaves.
+    fn subtotals_len(&self) -> usize {
+        let slots = if self.by_city { self.subject.format.schema().cities().len() } else { 1 };
+        slots * self.lanes.len() * self.sums.len()
+    }
+
     /// Its own loads, with those of what is done to its result.
     fn loads(&self, after: Loads) -> Loads {
         let (lanes, sums) = (self.lanes.len(), self.sums.len());
@@ -159,6 +167,25 @@ impl Pass {
             None => loads,
         }
     }
+
+    /// The products that sort one driver's sums by city, at most. No cut makes them fewer.
+    pub fn products_to_sort(&self) -> usize {
+        let of = |rollup: &Rollup| 2 * rollup.subtotals_len();
+        self.rollups().filter(|rollup| rollup.by_city).map(of).sum()
+    }
+
+    /// The elements that a member is left with until the job ends, if its partition has so many rows and runs.
+    pub fn kept(&self, prepares: bool, limit: ChunkLimit, rows: usize, runs: usize) -> usize {
+        let sums = limit.most_chunks(rows, runs) * (self.len() + KEPT_FOR_A_CHUNK);
+        let columns = self.tallies.keeps.len() + if prepares { self.preparation.lasting } else { 0 };
+        let prepared = self.preparation.rollup.as_ref().map_or(rows, |rollup| runs * rollup.lanes.len());
+        let subtotals = self.rollups().next().map_or(0, |rollup| {
+            // A piece that ends for its runs has no more slots than runs.
+            let (whole, slot) = (rollup.subtotals_len(), rollup.lanes.len() * rollup.sums.len());
+            2 * (rows / limit.rows * whole + (runs / limit.runs * whole).min(runs * slot))
+        });
+        sums + columns * prepared + subtotals
+    }
 }
 
 impl Loads {
@@ -170,6 +197,7 @@ impl Loads {
             runs: fit(self.run, RUN_BUDGET),
             drivers: by_driver.then(|| fit(self.driver, RUN_BUDGET)),
             cities,
+            closes_in_parts: false,
         }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! For most jobs a chunk is any consecutive rows. For one that sums by driver it is nearly always some whole drivers.
 //! One who alone is too much for an attempt is cut into *pieces*, each of which
-//! leaves its subtotals, still shared. A *closing* chunk, which has no rows, adds those up and does the rest.
+//! leaves its subtotals, still shared. A *closing* chunk, which has no rows, adds those up and does the rest. By city,
+//! that rest is done for each of the driver's [slots](crate::rollup), so there may be several closing chunks, each for some slots.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -23,8 +24,10 @@ pub struct ChunkLimit {
     pub runs: usize,
     /// The most drivers, if the job sums by driver. Otherwise a run may be cut anywhere.
     pub drivers: Option<usize>,
-    /// How many cities there are. One driver may have so many runs in a chunk, since pieces would not make them fewer.
+    /// How many cities there are. One driver may have so many runs in a piece, since its subtotals would be no fewer.
     pub cities: usize,
+    /// Whether drivers have slots by city that can be closed apart. No chunk then closes more slots than `runs`.
+    pub closes_in_parts: bool,
 }
 
 /// How much of its drivers a chunk has.
@@ -40,15 +43,27 @@ pub enum Portion {
         /// How many runs the driver has.
         of: usize,
     },
-    /// The end of the driver whose pieces are so many chunks just before it. It has that driver's runs without their rows,
+    /// The end of the driver whose pieces come just before. It has that driver's runs without their rows,
     /// or as many of them as show that there are more than cities.
-    Closing(usize),
+    Closing {
+        /// How many pieces there are.
+        pieces: usize,
+        /// How many of the driver's closing chunks come between those and this one.
+        part: usize,
+        /// How many slots each of them closes, at most.
+        slots: usize,
+    },
 }
 
 impl Portion {
     /// The chunks whose results it needs, if it is chunk number `at`.
     pub fn pieces(self, at: usize) -> Range<usize> {
-        if let Self::Closing(pieces) = self { at - pieces..at } else { at..at }
+        if let Self::Closing { pieces, part, .. } = self { at - part - pieces..at - part } else { at..at }
+    }
+
+    /// Which of a driver's slots it closes, of so many.
+    pub(crate) fn slots(self, all: usize) -> Range<usize> {
+        if let Self::Closing { part, slots, .. } = self { part * slots..all.min((part + 1) * slots) } else { 0..all }
     }
 }
 
@@ -85,7 +100,7 @@ impl ChunkLimit {
         for own in drivers {
             let size = [own.iter().map(|(_, rows)| rows.len()).sum(), own.len(), 1];
             assert!(size[0] as u64 <= MAX_DRIVER_ROWS, "no committee saves so many rows of one driver");
-            if size[0] > self.rows || size[1] > self.runs_of_one() {
+            if size[0] > self.rows || size[1] > self.runs_of_one() || self.closings(size[1]) > 1 {
                 long.extend(self.pieces(&own));
                 continue;
             }
@@ -105,7 +120,32 @@ impl ChunkLimit {
         self.runs.max(self.cities)
     }
 
-    /// One driver's pieces, and then the closing chunk.
+    /// How many chunks it takes to close a driver with so many runs.
+    fn closings(&self, runs: usize) -> usize {
+        if self.closes_in_parts { runs.min(self.cities).div_ceil(self.runs) } else { 1 }
+    }
+
+    /// The most chunks that so many rows in so many runs are cut into, whoever's they are.
+    pub(crate) fn most_chunks(&self, rows: usize, runs: usize) -> usize {
+        let (by_rows, by_runs) = (rows.div_ceil(self.rows), runs.div_ceil(self.runs));
+        match self.drivers {
+            None => by_rows.max(by_runs) + by_runs,
+            // A driver just beyond a limit takes three chunks, and two chunks of whole drivers are beyond one between them.
+            Some(drivers) => 3 * (by_rows + by_runs) + runs.div_ceil(drivers),
+        }
+    }
+
+    /// The tighter of each of two limits on one job.
+    pub(crate) fn min(self, other: Self) -> Self {
+        Self {
+            rows: self.rows.min(other.rows),
+            runs: self.runs.min(other.runs),
+            drivers: self.drivers.min(other.drivers),
+            ..self
+        }
+    }
+
+    /// One driver's pieces, and then the closing chunks.
     fn pieces(&self, own: &[(usize, Range<usize>)]) -> Vec<Gathered> {
         let piece = |part: Vec<(usize, _)>| {
             let first = own.partition_point(|(run, _)| *run < part[0].0);
@@ -114,7 +154,9 @@ impl ChunkLimit {
         let mut pieces =
             Vec::from_iter(fill(own.iter().cloned(), self.rows, self.runs_of_one()).into_iter().map(piece));
         let headers = own.iter().take(self.cities + 1).map(|(run, _)| (*run, 0..0));
-        pieces.push((Portion::Closing(pieces.len()), headers.collect()));
+        let (count, slots) = (pieces.len(), if self.closes_in_parts { self.runs } else { self.cities });
+        let closing = |part| (Portion::Closing { pieces: count, part, slots }, headers.clone().collect());
+        pieces.extend((0..self.closings(own.len())).map(closing));
         pieces
     }
 }

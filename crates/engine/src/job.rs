@@ -8,7 +8,7 @@ use ledgerline_committee::gadget::{Masks, Stock};
 use ledgerline_committee::{Context, Halt};
 use ledgerline_query::budget::{FOR_CIRCUITS, metered};
 use ledgerline_query::{Analysis, Class, Format, Outputs, Plan, Refusal, Scores};
-use ledgerline_sharing::{Digest, Shares};
+use ledgerline_sharing::{Digest, Fp, Shares};
 
 use crate::chunk::Left;
 use crate::circuit::{MOST_GATES, Subject};
@@ -17,7 +17,7 @@ use crate::gain::GainRound;
 use crate::pass::Pass;
 use crate::reading::Reading;
 use crate::regression::{RegressionRound, first_sums};
-use crate::table::{Query, TableRound};
+use crate::table::{Leading, Query, TableRound};
 use crate::tally::Tallies;
 use crate::{Chunk, ChunkLimit, Cost, Run, Summed};
 
@@ -29,6 +29,16 @@ const MAX_SUMS: usize = 1 << 20;
 const MAX_GATES: usize = 4096;
 /// The products for one driver, and those of the home's arithmetic on all its cells, must each fit in one attempt.
 const MAX_IN_ONE_PIECE: usize = 1 << 22;
+/// How many times its limit of runs a chunk may have, where one driver's cannot be parted.
+const MOST_OVERFILL: usize = 4;
+/// What a job may leave with a member until it ends. Five jobs run at once, and a node has 4 GB.
+const MAX_KEPT_MB: usize = 512;
+/// A transfer names each chunk, among 16,384 inputs at most. Some room is left for those that were summed again.
+const MAX_CHUNKS: usize = 15_000;
+
+fn too_large(what: &'static str, found: usize, max: usize) -> Result<(), Refusal> {
+    if found > max { Err(Refusal::TooLarge { what, found, max }) } else { Ok(()) }
+}
 
 /// What the log fixes about a job, besides its question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,19 +100,16 @@ pub struct Job {
 impl Job {
     /// The plan must have been made for the format's schema.
     pub fn new(format: Arc<Format>, plan: Plan, terms: Terms) -> Result<Self, Refusal> {
-        // Finding the limit works out every round, so none of them is left to take for ever later.
-        metered(FOR_CIRCUITS, || Self::checked(format, plan, terms, None).inspect(|job| _ = job.limit()))
+        metered(FOR_CIRCUITS, || Self::checked(format, plan, terms, None))
     }
 
     /// The sums test of a standard question about sums: whether its cells have gained the trips of so many drivers.
     pub fn sums_test(format: Arc<Format>, plan: Plan, terms: Terms, drivers: usize) -> Result<Self, Refusal> {
         matches!(plan.class(), Class::Sums(_)).then_some(()).ok_or(Refusal::ForeignOutputs)?;
-        metered(FOR_CIRCUITS, || Self::checked(format, plan, terms, Some(drivers)).inspect(|job| _ = job.limit()))
+        metered(FOR_CIRCUITS, || Self::checked(format, plan, terms, Some(drivers)))
     }
 
     fn checked(format: Arc<Format>, plan: Plan, terms: Terms, gain: Option<usize>) -> Result<Self, Refusal> {
-        let too_large =
-            |what, found, max| if found > max { Err(Refusal::TooLarge { what, found, max }) } else { Ok(()) };
         too_large("rows to read", terms.rows as usize, MAX_ROWS as usize)?;
         too_large("drivers to tell apart in a cell", terms.min_drivers.max(gain.unwrap_or(0)), MAX_SUMS.isqrt())?;
         let query =
@@ -132,7 +139,22 @@ impl Job {
             cells * at_home.map_or(0, |it| it.load().products),
             MAX_IN_ONE_PIECE,
         )?;
+        too_large("products to sort one driver's sums by city", first.pass.products_to_sort(), MAX_IN_ONE_PIECE)?;
+        // Finding the limit works out every round, so none of them is left to take for ever later.
+        let limit = job.limit();
+        if !limit.closes_in_parts && first.pass.rollups().any(|rollup| rollup.by_city) {
+            too_large("cities to count one driver across", limit.cities, MOST_OVERFILL * limit.runs)?;
+        }
         Ok(job)
+    }
+
+    /// Refuses it if a member could not keep what it makes of a partition with so many rows and logbooks.
+    pub fn fits(&self, rows: u64, logbooks: u64) -> Result<(), Refusal> {
+        let (rows, runs, limit) = (rows as usize, logbooks as usize, self.limit());
+        let kept = self.rounds(Leading::Scattered).map(|round| round.pass.kept(!round.resumes(), limit, rows, runs));
+        let megabytes = (kept.sum::<usize>() * size_of::<Fp>()) >> 20;
+        too_large("megabytes for a node to keep, with this many cells and trips", megabytes, MAX_KEPT_MB)?;
+        too_large("chunks to sum in one partition", limit.most_chunks(rows, runs), MAX_CHUNKS)
     }
 
     /// The plan, which finishes the outputs.
@@ -189,19 +211,14 @@ impl Job {
         }
     }
 
-    /// How large a chunk may be. It is the same in all rounds, so that each can use what the last kept.
+    /// How large a chunk may be. It is the same in all of a query's rounds, so that each can use what the last kept.
     pub fn limit(&self) -> ChunkLimit {
-        let limits = || {
+        *self.limit.get_or_init(|| {
             self.plausible_rounds()
-                .map(|round| round.loads().limit(self.plan.sums_by_driver(), self.format.schema().cities().len()))
-        };
-        let least = |a: ChunkLimit, b: ChunkLimit| ChunkLimit {
-            rows: a.rows.min(b.rows),
-            runs: a.runs.min(b.runs),
-            drivers: a.drivers.min(b.drivers),
-            ..a
-        };
-        *self.limit.get_or_init(|| limits().reduce(least).expect("every job has a first round"))
+                .map(|round| round.own_limit())
+                .reduce(ChunkLimit::min)
+                .expect("every job has a first round")
+        })
     }
 
     /// Counts the cost.
@@ -222,9 +239,13 @@ impl Job {
 
     /// The rounds, worked out for made-up digits and coefficients.
     pub(crate) fn plausible_rounds(&self) -> impl Iterator<Item = Round> {
-        std::iter::successors(self.round(&Progress::default()).ok(), |round| {
+        self.rounds(Leading::Low)
+    }
+
+    fn rounds(&self, leading: Leading) -> impl Iterator<Item = Round> {
+        std::iter::successors(self.round(&Progress::default()).ok(), move |round| {
             match (&round.home, self.plan.analysis()) {
-                (Home::Table(table), _) => self.round(&table.plausible_progress()).ok(),
+                (Home::Table(table), _) => self.round(&table.plausible_progress(leading)).ok(),
                 (Home::Regression(_), Analysis::Regression(regression)) if round.progress.round == 0 => {
                     Some(self.second(&regression.plausible_scores()?, Progress { round: 1, cells: Vec::new() }))
                 }
@@ -269,6 +290,17 @@ impl Round {
     /// How many sums each chunk gives.
     pub fn sums(&self) -> usize {
         self.pass.len()
+    }
+
+    /// How large its chunks may be. A regression's second pass depends on the first's sums, and may take far more than was
+    /// planned. It keeps nothing of the first, and so is cut for what it really takes.
+    pub fn limit(&self) -> ChunkLimit {
+        if self.job.query.is_some() { self.job.limit() } else { self.job.limit().min(self.own_limit()) }
+    }
+
+    fn own_limit(&self) -> ChunkLimit {
+        let limit = self.loads().limit(self.job.plan.sums_by_driver(), self.job.format.schema().cities().len());
+        ChunkLimit { closes_in_parts: self.pass.closes_in_parts(), ..limit }
     }
 
     /// Whether it goes on from what the round before left.

@@ -65,10 +65,19 @@ impl Pass {
         self.tallies.len + self.distinct.as_ref().map_or(0, |(_, tallies)| tallies.len)
     }
 
+    /// The first is of the trips, and any other of its result.
+    pub fn rollups(&self) -> impl Iterator<Item = &Rollup> {
+        self.preparation.rollup.iter().chain(self.distinct.iter().map(|(rollup, _)| rollup))
+    }
+
+    /// Whether drivers have slots by city, and nothing is summed over several of a driver's cities.
+    pub fn closes_in_parts(&self) -> bool {
+        self.rollups().next().is_some() && self.rollups().all(|rollup| rollup.by_city)
+    }
+
     pub fn circuits(&self) -> impl Iterator<Item = &Circuit> {
-        let rollups = self.preparation.rollup.iter().chain(self.distinct.iter().map(|(rollup, _)| rollup));
         let tallies = [&self.tallies].into_iter().chain(self.distinct.iter().map(|(_, tallies)| tallies));
-        rollups.map(|it| &it.circuit).chain([&self.preparation.circuit]).chain(tallies.map(|it| &it.circuit))
+        self.rollups().map(|it| &it.circuit).chain([&self.preparation.circuit]).chain(tallies.map(|it| &it.circuit))
     }
 
     /// The stored columns of trips, and of headers, that it reads. `recap` is given unless the chunk has been prepared.
@@ -102,7 +111,7 @@ impl Pass {
             (Some(_), Portion::Piece { .. }, Some(left)) => Ok(nothing(left.subtotals.clone())),
             (Some(rollup), Portion::Piece { .. }, None) => Ok(nothing(rollup.subtotals(cx, trips.into()).await?)),
             // The pieces have done all that is done to trips.
-            (None, Portion::Closing(_), _) => {
+            (None, Portion::Closing { .. }, _) => {
                 let sums = Shares::concat([Shares::zeros(self.tallies.len), self.count(cx, seed, trips.into()).await?]);
                 Ok(Summed { sums, left: Left::default() })
             }

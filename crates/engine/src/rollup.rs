@@ -69,7 +69,9 @@ impl Rollup {
     /// The result without its sums, which takes no step.
     pub fn frame(&self, chunk: &Chunk) -> Chunk {
         let (drivers, lanes) = (self.drivers(chunk), self.lanes.len());
-        let slots = || drivers.iter().flat_map(|(runs, slots)| (0..*slots).map(move |slot| (runs, *slots, slot)));
+        let slots = || {
+            drivers.iter().flat_map(|(runs, slots)| chunk.portion.slots(*slots).map(move |slot| (runs, *slots, slot)))
+        };
         let runs =
             Vec::from_iter(slots().map(|(runs, ..)| Run { rows: lanes, is_old: false, ..chunk.runs[runs.start] }));
         let city = |(&city, by_run): (&usize, &Shares)| {
@@ -92,7 +94,7 @@ impl Rollup {
 
     pub async fn run(&self, cx: &mut Context, rows: Rows<'_>) -> Result<Chunk, Halt> {
         let (chunk, drivers, sums) = (rows.chunk, self.drivers(rows.chunk), self.sums.len());
-        let is_closing = matches!(chunk.portion, Portion::Closing(_));
+        let is_closing = matches!(chunk.portion, Portion::Closing { .. });
         let mut columns = if is_closing { chunk.subtotals.clone() } else { self.by_run(cx, rows).await? }
             .pieces(self.lanes.len() * sums);
         // The pieces of a driver with more runs than cities have sorted their subtotals by city already.
@@ -101,8 +103,10 @@ impl Rollup {
         }
         let mut result = self.frame(chunk);
         for sum in 0..sums {
-            let rows =
-                (0..columns[0].len()).flat_map(|slot| columns[sum..].iter().step_by(sums).map(move |lane| lane[slot]));
+            let rows = chunk
+                .portion
+                .slots(columns[0].len())
+                .flat_map(|slot| columns[sum..].iter().step_by(sums).map(move |lane| lane[slot]));
             result.columns.insert(1 + sum, rows.collect());
         }
         Ok(result)

@@ -41,6 +41,15 @@ pub(crate) struct TableRound {
     shape: (usize, usize),
 }
 
+/// What to take for the leading digits of quantiles that are not known yet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Leading {
+    /// As they are as a rule.
+    Low,
+    /// Of every value, which takes the most rounds.
+    Scattered,
+}
+
 /// The cells in which a measure is opened, each with its value so far.
 fn published(table: &Table, cells: &Cells, measure: usize) -> impl Iterator<Item = (usize, i128)> {
     let cells = cells.iter().enumerate().filter_map(|(cell, measures)| Some((cell, measures.as_ref()?)));
@@ -190,18 +199,20 @@ impl TableRound {
         first + self.probing().masks
     }
 
-    /// Progress that this round could make: every cell published, leading digits that are low, and others of every value.
-    pub fn plausible_progress(&self) -> Progress {
+    /// Progress that this round could make: every cell published, and digits after the leading one of every value.
+    pub fn plausible_progress(&self, leading: Leading) -> Progress {
         let mut cells = self.progress.cells.clone();
         cells.resize(self.shape.0, Some(self.query.table.measures.iter().map(|it| it.is_a_test().into()).collect()));
         for search in &self.searches {
-            let is_first = self.progress.round == 0;
-            let usual = if is_first {
+            let usual = if self.progress.round == 0 && leading == Leading::Low {
                 search.floors.partition_point(|&floor| floor < 0) + search.cell % 2
             } else {
                 search.cell
             };
-            let floor = search.floors[usual % search.floors.len()];
+            // From the top, since the largest values have the most digits.
+            let from_top = self.progress.round == 0 && leading == Leading::Scattered;
+            let at = usual % search.floors.len();
+            let floor = search.floors[if from_top { search.floors.len() - 1 - at } else { at }];
             cells[search.cell].iter_mut().for_each(|measures| measures[search.measure] = floor);
         }
         Progress { round: self.progress.round + 1, cells }

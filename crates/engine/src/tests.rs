@@ -147,50 +147,89 @@ fn every_stretch_of_a_small_range_is_told_from_the_rest() {
     assert_eq!(circuit.packs.len(), 1);
 }
 
-mod open_bugs {
-    use ledgerline_query::{Plan, Question};
+mod sizes {
+    use ledgerline_query::{MAX_DRIVER_ROWS, Plan, Question, Refusal};
     use ledgerline_sharing::Digest;
 
     use super::*;
-    use crate::{Job, Run, Terms};
+    use crate::{ChunkLimit, Job, Portion, Run, Terms};
 
-    /// In a network of the usual shape. `None` if it is refused.
-    fn admit(sql: &str, rows: u64) -> Option<Job> {
+    /// The rows and the logbooks of one of 55 partitions that hold 40 million trips.
+    const FULL: (u64, u64) = (730_000, 11_400);
+    const MONTHLY: &str = "(SELECT driver_id, city, platform, service, date_trunc('month', started_at), \
+        3600 * sum(base_pay_cents + tip_cents + bonus_cents) // sum(duration_s) AS pay FROM trips \
+        WHERE started_at >= '2020-01-01' AND started_at < '2027-01-01' GROUP BY ALL)";
+
+    fn admit(sql: &str, cities: usize) -> Result<Job, Refusal> {
         let names = |count| (0..count).map(|at| format!("name-{at}")).collect();
-        let schema = Schema::new(names(32), names(6)).unwrap();
+        let schema = Schema::new(names(cities), names(6)).unwrap();
         let plan = Plan::new(&schema, &Question::Sql(sql.into())).unwrap();
-        Job::new(Format::new(&schema).into(), plan, Terms { min_drivers: 10, rows, seed: Digest::default() }).ok()
+        Job::new(
+            Format::new(&schema).into(),
+            plan,
+            Terms { min_drivers: 10, rows: 40_000_000, seed: Digest::default() },
+        )
     }
 
     fn runs(count: usize, rows: usize, driver: impl Fn(usize) -> usize) -> Vec<Run> {
         (0..count).map(|at| Run { rows, driver: Digest::of("driver", &driver(at)), is_old: false }).collect()
     }
 
-    /// H1. A member keeps the sums of every chunk in every round until the job ends.
     #[test]
-    #[should_panic(expected = "MB of sums are kept")]
-    fn what_a_job_keeps_of_a_full_partition_fits_in_a_nodes_memory() {
-        let kept_mb = |sql| {
-            let chunks = |job: &Job| job.limit().cut(&runs(11_400, 64, |at| at)).len();
-            admit(sql, 40_000_000).map(|job| (chunks(&job) * job.cost().sums * size_of::<Fp>()) >> 20)
-        };
-        assert!(kept_mb("SELECT city, median(hourly_pay) FROM trips GROUP BY city").unwrap() < 4000);
-        let quartiles = kept_mb(
-            "SELECT city, date_trunc('week', started_at), platform, quantile_disc(hourly_pay, [0.25, 0.5, 0.75]) \
-             FROM trips WHERE started_at >= '2025-01-01' AND started_at < '2026-01-01' GROUP BY ALL",
-        );
-        assert!(quartiles.is_none_or(|mb| mb < 4000), "{quartiles:?} MB of sums are kept");
+    fn the_main_job_fits_a_full_partition_whatever_one_driver_adds_to_it() {
+        for cities in [32, 512] {
+            let job = admit("SELECT city, median(hourly_pay) FROM trips GROUP BY city", cities).unwrap();
+            // The second is the most that a charter lets a partition have by default.
+            for (rows, logbooks) in [FULL, (1 << 22, 1 << 16)] {
+                assert_eq!(job.fits(rows + MAX_DRIVER_ROWS, logbooks + MAX_DRIVER_ROWS), Ok(()), "{cities} cities");
+            }
+        }
     }
 
-    /// H2.
     #[test]
-    #[should_panic(expected = "runs in a chunk that has room for")]
-    fn a_driver_who_uploads_weekly_makes_no_chunk_too_large() {
-        let sql = "SELECT city, median(pay) FROM (SELECT driver_id, city, platform, service, date_trunc('month', started_at), \
-            3600 * sum(base_pay_cents + tip_cents + bonus_cents) // sum(duration_s) AS pay FROM trips \
-            WHERE started_at >= '2020-01-01' AND started_at < '2027-01-01' GROUP BY ALL) GROUP BY city";
-        let Some(limit) = admit(sql, 1000).map(|job| job.limit()) else { return };
-        let most = limit.cut(&runs(32, 8, |_| 0)).iter().map(|chunk| chunk.1.len()).max().unwrap();
-        assert!(most <= limit.runs, "{most} runs in a chunk that has room for {}", limit.runs);
+    fn a_job_is_refused_where_a_member_could_not_keep_its_sums_and_only_there() {
+        let sql = "SELECT city, date_trunc('week', started_at), platform, quantile_disc(hourly_pay, [0.25, 0.5, 0.75]) \
+            FROM trips WHERE started_at >= '2025-01-01' AND started_at < '2026-01-01' GROUP BY ALL";
+        let job = admit(sql, 32).unwrap();
+        assert_eq!(job.fits(100, 10), Ok(()));
+        for (rows, logbooks) in [(100_000, 1500), FULL] {
+            assert!(job.fits(rows, logbooks).unwrap_err().to_string().contains("megabytes for a node to keep"));
+        }
+    }
+
+    #[test]
+    fn no_spread_of_rows_over_runs_and_drivers_makes_more_chunks_than_were_counted() {
+        let mut coins = Prg::new(&Seed([4; 32]));
+        for _ in 0..3000 {
+            let [rows, most_runs, most_drivers, cities, count, length, drivers] =
+                [30, 6, 6, 8, 40, 20, 12].map(|most| 1 + coins.below(most) as usize);
+            let all = runs(count, length, |at| at % drivers);
+            for (drivers, closes_in_parts) in [(None, false), (Some(most_drivers), false), (Some(most_drivers), true)] {
+                let limit = ChunkLimit { rows, runs: most_runs, drivers, cities, closes_in_parts };
+                assert!(
+                    limit.cut(&all).len() <= limit.most_chunks(count * length, count),
+                    "{limit:?}, {count} of {length}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_driver_who_uploads_weekly_is_closed_a_few_slots_at_a_time_or_the_question_is_refused() {
+        let limit = admit(&format!("SELECT city, median(pay) FROM {MONTHLY} GROUP BY city"), 32).unwrap().limit();
+        assert!(limit.runs < 32);
+        let closing = |(portion, runs): (Portion, Vec<_>)| {
+            (!matches!(portion, Portion::Piece { .. })).then(|| portion.slots(runs.len().min(32)))
+        };
+        let slots = Vec::from_iter(limit.cut(&runs(52, 8, |_| 0)).into_iter().filter_map(closing));
+        assert!(
+            slots.iter().all(|slots| slots.len() <= limit.runs),
+            "{slots:?} where there is room for {}",
+            limit.runs
+        );
+        assert!(slots.into_iter().flatten().eq(0..32));
+
+        let across = admit(&format!("SELECT median(pay), count(DISTINCT driver_id) FROM {MONTHLY}"), 32);
+        assert!(across.err().unwrap().to_string().contains("cities to count one driver across"));
     }
 }

@@ -24,6 +24,8 @@ pub struct Rehearsal {
     pub min_drivers: usize,
     /// Cuts chunks shorter than the engine would.
     pub chunk_rows: usize,
+    /// The same for their runs.
+    pub chunk_runs: usize,
     /// Every so many chunks lose what they kept between rounds.
     pub forgetting: usize,
     /// Counts every chunk this many times, which reaches the sums of billions of rows. A regression shares the
@@ -57,6 +59,8 @@ pub struct Outcome {
     pub home_bytes: u64,
     /// The outputs of products that needed traffic.
     pub products: usize,
+    /// The most of those in one chunk.
+    pub most_products: usize,
 }
 
 impl Rehearsal {
@@ -68,6 +72,7 @@ impl Rehearsal {
             committee: 4,
             min_drivers: 10,
             chunk_rows: usize::MAX,
+            chunk_runs: usize::MAX,
             forgetting: usize::MAX,
             copies: 1,
             format,
@@ -132,10 +137,10 @@ impl Rehearsal {
             Stage { committee: self.committee, coins: Prg::new(&Seed([1; 32])), opened: Vec::new(), products: 0 };
         let (mut history, mut partition_bytes, mut home_bytes) = (Vec::new(), 0, 0);
         let mut kept = vec![Shares::default(); self.committee];
-        let (cuts, mut summed) = (self.cut(job.limit()), Vec::new());
+        let (mut summed, mut most_products) = (Vec::new(), 0);
         loop {
             let round = job.round(history.last().unwrap_or(&Progress::default())).expect("the home made it");
-            let round = Arc::new(round);
+            let (cuts, round) = (self.cut(round.limit()), Arc::new(round));
             let before = |chunk: usize| {
                 summed.get(chunk).filter(|_| !(1 + chunk + history.len()).is_multiple_of(self.forgetting))
             };
@@ -143,7 +148,9 @@ impl Rehearsal {
             for (chunk, cut) in cuts.iter().enumerate() {
                 let first = cuts[..chunk].iter().map(|(rows, ..)| rows.len()).sum();
                 let inputs = (before(chunk), &made[cut.2.pieces(chunk)]);
+                let earlier = stage.products;
                 made.push(self.sum_chunk(&mut stage, &round, (first, cut), inputs, &mut partition_bytes));
+                most_products = most_products.max(stage.products - earlier);
             }
             summed = made;
             let add = |total, chunk: &Summed| chunk.sums.clone() * Fp::new(self.copies) + &total;
@@ -170,6 +177,7 @@ impl Rehearsal {
                             partition_bytes,
                             home_bytes,
                             products,
+                            most_products,
                         };
                     }
                     Conclusion::Next { progress, kept: own } => {
@@ -221,7 +229,9 @@ impl Rehearsal {
             let runs = own.iter().map(|(run, part)| (Run { rows: part.len(), ..runs[*run] }, self.runs[*run].1));
             (rows.collect(), runs.collect(), portion)
         };
-        ChunkLimit { rows: limit.rows.min(self.chunk_rows), ..limit }.cut(&runs).into_iter().map(chunk).collect()
+        let limit =
+            ChunkLimit { rows: limit.rows.min(self.chunk_rows), runs: limit.runs.min(self.chunk_runs), ..limit };
+        limit.cut(&runs).into_iter().map(chunk).collect()
     }
 }
 

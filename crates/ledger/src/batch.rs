@@ -72,6 +72,19 @@ pub struct Extent {
     pub rows: u64,
 }
 
+impl Extent {
+    /// Picks each count from two.
+    #[must_use]
+    pub fn each(self, other: Self, pick: fn(u64, u64) -> u64) -> Self {
+        Self {
+            batches: pick(self.batches, other.batches),
+            uploads: pick(self.uploads, other.uploads),
+            logbooks: pick(self.logbooks, other.logbooks),
+            rows: pick(self.rows, other.rows),
+        }
+    }
+}
+
 impl Add for Extent {
     type Output = Self;
 

@@ -10,7 +10,7 @@ use crate::review::Reviewers;
 use crate::sums::{SumsTests, Testing};
 use crate::version::{Issue, Queue, Versions};
 use crate::{
-    Abort, Accounts, Approval, Declaration, JobId, JobRequest, Lane, Milestone, Moment, Opening, Parameters,
+    Abort, Accounts, Approval, Declaration, Extent, JobId, JobRequest, Lane, Milestone, Moment, Opening, Parameters,
     PartitionId, Position, Rejection, Signed, Version,
 };
 
@@ -84,6 +84,8 @@ pub struct Job {
     pub deadline_ms: Option<u64>,
     /// Whether this is only the sums test of another, which is queued.
     pub is_test: bool,
+    /// Once it runs, the most that any partition can have had of its version, as the log knew then.
+    pub widest: Extent,
     /// The member groups that have signed for it.
     pub(crate) approvals: BTreeSet<PublicKey>,
     pub(crate) testing: Testing,
@@ -187,6 +189,8 @@ pub(crate) struct Present {
     /// The position at which the last exclusion took effect.
     pub excluded: Position,
     pub partitions: usize,
+    /// The most that any of them holds.
+    pub widest: Extent,
     pub parameters: Parameters,
     pub time_ms: u64,
 }
@@ -305,6 +309,7 @@ impl Jobs {
             openings: 0,
             deadline_ms: Some(present.time_ms + LONGEST_HOLD_MS),
             is_test: false,
+            widest: Extent::default(),
             approvals: BTreeSet::new(),
             testing: Testing::Needless,
             aborted: None,
@@ -395,7 +400,8 @@ impl Jobs {
         self.sums.begin(&mut self.open, present);
         while let Some((index, turn)) = self.accounts.next_turn(&self.open) {
             let (job, home) = (&mut self.open[index], PartitionId((turn % present.partitions as u64) as u32));
-            job.stage = Stage::Running { version: job.stage.version().expect("a queued job is admitted"), home };
+            let version = job.stage.version().expect("a queued job is admitted");
+            (job.stage, job.widest) = (Stage::Running { version, home }, present.widest.each(version.extent, u64::min));
             job.deadline_ms = Some(present.time_ms.saturating_add(LEAST_RUN_MS + 2 * job.charge_ms));
         }
     }

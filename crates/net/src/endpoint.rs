@@ -93,6 +93,10 @@ impl Endpoint {
     /// once. Messages of up to 64 kB keep their order; longer ones may be overtaken.
     pub fn send(&self, peer: Peer, message: Bytes) {
         let config = &self.shared.config;
+        if message.len() > config.node.frame {
+            let (length, limit) = (message.len(), config.node.frame);
+            tracing::error!(peer = ?peer.key, length, limit, "a message is too long to send");
+        }
         let queued = message.len() <= config.node.frame
             && self.with_link(peer, |link| link.outbox.offer(Outgoing::new(Kind::Message, 0, message), config.queue));
         if !queued {

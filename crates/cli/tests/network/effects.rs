@@ -27,3 +27,16 @@ fn thin_cities_are_absorbed_pooled_or_dropped_where_they_would_be_refused() {
     assert_eq!(trips("base_pay_cents ~ distance_m | city", &[]), rows.len());
     assert_eq!(trips("base_pay_cents ~ distance_m | driver_id", &["--se", "cluster"]), rows.len());
 }
+
+/// With the raw year a trip takes many more masks than were planned, so the second pass has other chunks than the first.
+#[test]
+fn a_second_pass_that_is_cut_anew_counts_every_trip_once() {
+    let (network, rows) = crate::jobs::loaded("--nodes 4", 3_000);
+    let [raw, centred] = ["year(started_at)", "I(year(started_at) - 2024)"].map(|year| {
+        let formula = format!("base_pay_cents ~ distance_m + {year} * factor(isodow(started_at)) | city");
+        network.run(&["regress", &formula, "--se", "cluster", "--timeout", "600s"]).ok().pop().unwrap()
+    });
+    assert_eq!(raw["n"], rows.len());
+    let [raw, centred] = [raw, centred].map(|fit| fit["se"]["distance_m"].as_f64().unwrap());
+    assert!((raw / centred - 1.0).abs() < 1e-4, "{raw} and {centred}");
+}

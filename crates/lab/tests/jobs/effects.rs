@@ -126,10 +126,25 @@ fn a_thin_pair_of_levels_can_be_dropped() {
     assert_eq!((thin.pooled, answer(&pool, &thin.dropped.unwrap()).unwrap().n as usize), (None, kept));
 }
 
+/// The first pass decides how many masks a trip takes in the second, and it takes many if columns are nearly collinear.
+#[test]
+fn clustered_errors_make_no_attempt_too_large_though_columns_are_nearly_collinear() {
+    let mut trips = Dice::new(23).trips(12, 4000);
+    for (at, (_, trip)) in trips.iter_mut().enumerate() {
+        trip.started_at = format!("{}-06-01T12:00:00Z", 2023 + at % 2).parse().unwrap();
+    }
+    let mut pool = pool(&oracle::schema(), &trips, 1);
+    (pool.forgetting, pool.chunk_rows) = (usize::MAX, usize::MAX);
+    let asked = question("base_pay_cents ~ year(started_at) * (platform + service) | city", StandardErrors::Cluster);
+    let outcome = pool.run(&pool.job(&asked).unwrap());
+    assert!(outcome.most_products < crate::TOO_MANY_PRODUCTS, "{} products in one attempt", outcome.most_products);
+    assert_eq!(outcome.answer.map(drop), Ok(()));
+}
+
 mod open_bugs {
     use super::*;
 
-    /// W2b. Chunks are sized by the planned cost, so a second pass that costs more takes as much more memory.
+    /// W2b. A job is weighed and charged by its planned cost.
     #[test]
     #[should_panic(expected = "times the products that were planned")]
     fn clustered_errors_cost_what_was_planned_though_columns_are_nearly_collinear() {

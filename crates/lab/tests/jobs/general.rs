@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chrono::Datelike;
 use ledgerline_engine::MAX_ROWS;
-use ledgerline_query::{MAX_DRIVER_ROWS, Question, Refusal, StandardErrors, Trip};
+use ledgerline_query::{Answer, MAX_DRIVER_ROWS, Question, Refusal, StandardErrors, Trip};
 use serde_json::json;
 
 use crate::oracle::{self, Dice, Trips, paying};
@@ -121,6 +121,50 @@ fn cutting_drivers_into_pieces_changes_no_answer_whichever_rounds_forget() {
         let [whole, cut] = [&whole, &cut].map(|pool| pool.run(&pool.job(&question).unwrap()).answer.unwrap());
         assert_eq!(cut, whole, "{question:?}");
     }
+}
+
+/// Drivers have fewer logbooks than there are cities, as many, and more.
+#[test]
+fn closing_a_driver_in_parts_changes_no_answer_whichever_rounds_forget() {
+    let cities = oracle::schema().cities().to_vec();
+    let mut pool = pool(&oracle::schema(), &Trips::new(), 1);
+    for (driver, logbooks) in [1, 2, cities.len(), cities.len(), cities.len() + 3].into_iter().enumerate() {
+        for at in 0..logbooks {
+            let trip = paying((100 * driver + 7 * at + 1) as u32, &cities[(at * (driver + 1) / 2) % cities.len()]);
+            pool.contribute(&driver.to_string(), &[trip]).unwrap();
+        }
+    }
+    let inner = "(SELECT driver_id, city, platform, sum(base_pay_cents) AS pay FROM trips GROUP BY ALL)";
+    pool.min_drivers = 2;
+    for sql in [
+        format!("SELECT city, median(pay), sum(pay), count(*), count(DISTINCT driver_id) FROM {inner} GROUP BY city"),
+        format!("SELECT platform, median(pay), sum(pay), count(*) FROM {inner} GROUP BY platform"),
+        format!("SELECT sum(pay), count(DISTINCT driver_id) FROM {inner}"),
+        "SELECT city, count(DISTINCT driver_id), count(*) FROM trips GROUP BY city".to_owned(),
+    ] {
+        let [whole, ones, twos] = [usize::MAX, 1, 2].map(|runs| {
+            pool.chunk_runs = runs;
+            rows(&pool, &sql).rows
+        });
+        assert!(!whole.is_empty() && whole == ones && whole == twos, "{sql}: {whole:?}, {ones:?}, {twos:?}");
+    }
+}
+
+#[test]
+fn a_driver_who_uploads_weekly_makes_no_attempt_too_large() {
+    let names = |count| (0..count).map(|at| format!("name-{at}")).collect();
+    let mut pool = pool(&ledgerline_query::Schema::new(names(32), names(4)).unwrap(), &Trips::new(), 1);
+    for week in 0..32 {
+        let trip = Trip { platform: "name-1".into(), ..paying(100 + week, "name-7") };
+        pool.contribute("weekly", &[trip]).unwrap();
+    }
+    (pool.forgetting, pool.chunk_rows) = (usize::MAX, usize::MAX);
+    let sql = "SELECT city, sum(pay), count(*) FROM (SELECT driver_id, city, platform, service, month(started_at), \
+        3600 * sum(base_pay_cents) // sum(duration_s) AS pay FROM trips GROUP BY ALL) GROUP BY city";
+    let outcome = pool.run(&pool.job(&Question::Sql(sql.into())).unwrap());
+    assert!(outcome.most_products < crate::TOO_MANY_PRODUCTS, "{} products in one attempt", outcome.most_products);
+    let Ok(Answer::Rows(answer)) = outcome.answer else { panic!("it is not answered") };
+    assert_eq!(json!(answer.rows), json!([["name-7", 115, 1]]));
 }
 
 #[test]

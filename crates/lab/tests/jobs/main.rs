@@ -29,3 +29,6 @@ fn pool(schema: &Schema, trips: &oracle::Trips, min_drivers: usize) -> Rehearsal
     }
     pool
 }
+
+/// Twice as many products as fill an attempt with masks.
+const TOO_MANY_PRODUCTS: usize = 1 << 21;

@@ -309,6 +309,7 @@ impl State {
             version: Version { position: self.next(), extent: self.extent(), since: None },
             excluded: self.exclusions.changed(),
             partitions: self.partitions.len(),
+            widest: self.widest(),
             parameters: *network.parameters(),
             time_ms: now.time_ms,
         }

@@ -177,6 +177,11 @@ impl State {
         }
     }
 
+    /// The most that any one partition holds.
+    pub fn widest(&self) -> Extent {
+        self.partitions().fold(Extent::default(), |most, partition| most.each(partition.extent, u64::max))
+    }
+
     /// Checks that t+1 members of a running job's home have signed something. Returns the job's version.
     pub fn check_at_home(
         &self,

@@ -60,7 +60,7 @@ async fn each_round(post: Arc<Post>, tenure: u64, committee: Committee) {
             if tenure < post.tenure {
                 return inherit(&post, &leg, receive(&post, &leg, tenure, &other)).await;
             }
-            let _giving = give(&post, &leg, post.sums(&*post.rows().await, round), tenure, &other);
+            let _giving = give(&post, &leg, post.sums(&*post.rows(&leg).await, round), tenure, &other);
             std::future::pending().await
         });
     }

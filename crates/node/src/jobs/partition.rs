@@ -20,11 +20,13 @@ use crate::tasks::Pace;
 
 impl Post {
     pub async fn play(self: Arc<Self>, seating: Arc<Seating>, orders: mpsc::Receiver<Order>, pace: Pace) {
-        let Ok(job) = self.work.plan().await else { return };
+        if self.work.plan().await.is_err() {
+            return;
+        }
         let (post, seating, orders) = (&self, &seating, &tokio::sync::Mutex::new(orders));
         let sit = |tree: Option<Tree>| async move {
             if let Some(tree) = tree {
-                post.cut(job, seating).await;
+                post.find_rows(seating).await;
                 post.sit(tree, &mut *orders.lock().await, pace).await;
             }
         };
@@ -35,7 +37,7 @@ impl Post {
     /// Sums the log's last round, and any other that it is ordered to.
     async fn sit(self: &Arc<Self>, tree: Tree, orders: &mut mpsc::Receiver<Order>, pace: Pace) {
         let (mut rounds, mut tasks) = (BTreeMap::<u32, Arc<Notify>>::new(), JoinSet::new());
-        let (first, rows) = (self.work.last_logged(), self.rows().await);
+        let first = self.work.last_logged();
         let mut unseen = first;
         loop {
             let order = tokio::select! {
@@ -56,7 +58,8 @@ impl Post {
                     Ordering::Equal => pace,
                     Ordering::Greater => Pace::InTurn,
                 };
-                let summing = Summing::new(self.clone(), &rows, self.work.leg(order.round, progress).await, pace);
+                let leg = self.work.leg(order.round, progress).await;
+                let summing = Summing::new(self.clone(), &*self.rows(&leg).await, leg, pace);
                 let again = rounds.entry(order.round).or_default().clone();
                 tasks.spawn(summing.run(tree.clone(), Order { again: false, ..order }, again));
             }

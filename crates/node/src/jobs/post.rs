@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ledgerline_committee::{Committee, Place, PublicKey};
-use ledgerline_engine::{Job, Summed};
+use ledgerline_engine::{ChunkLimit, Summed};
 use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, Version};
 use ledgerline_sharing::Digest;
 use tokio::sync::watch;
@@ -15,7 +15,7 @@ use super::chunks::{self, Cut};
 use super::cover::{Baton, Sums};
 use super::excuses::Excuses;
 use super::slot::Slot;
-use super::work::Work;
+use super::work::{Leg, Work};
 use crate::seat::{Seat, Seating};
 use crate::{blocking, lock};
 
@@ -32,16 +32,21 @@ pub(super) struct Post {
     pub excuses: Arc<Excuses>,
     /// Whether the job was running before the committee sat, so that another may have summed some of it.
     pub is_heir: bool,
-    rows: watch::Sender<Option<Arc<Rows>>>,
+    uncut: watch::Sender<Option<Arc<Uncut>>>,
+    /// Each cut that a round has needed.
+    rows: tokio::sync::Mutex<Vec<(ChunkLimit, Arc<Rows>)>>,
     /// By round.
     batons: Mutex<BTreeMap<u32, Arc<Slot<Baton>>>>,
-    /// By the round that follows, which takes what they kept.
-    results: Mutex<BTreeMap<u32, Results>>,
+    /// By the round that follows, which takes what they kept, and by cut.
+    results: Mutex<BTreeMap<(u32, Digest), Results>>,
 }
 
 type Results = Arc<[Arc<Slot<Summed>>]>;
 
 /// The partition's rows in the job's version, once the committee sits.
+type Uncut = dyn Fn(ChunkLimit) -> Rows + Send + Sync;
+
+/// Those rows, cut into chunks.
 pub(super) struct Rows {
     pub seat: Arc<Seat>,
     pub cuts: Vec<Arc<Cut>>,
@@ -52,7 +57,7 @@ impl Post {
     pub fn new(work: Arc<Work>, partition: &Partition, custody: &Custody) -> Arc<Self> {
         let (committee, tenure) = (custody.committee.clone(), custody.tenure);
         let place = committee.seat_of(&work.node.id()).expect("the log gave the node this seat");
-        let ((rows, batons, results), is_heir) = (Default::default(), tenure != partition.tenure);
+        let ((uncut, rows, batons, results), is_heir) = (Default::default(), tenure != partition.tenure);
         Arc::new(Self {
             work,
             partition: partition.id,
@@ -61,6 +66,7 @@ impl Post {
             committee,
             place,
             is_heir,
+            uncut,
             rows,
             batons,
             results,
@@ -82,41 +88,51 @@ impl Post {
         Work::committee(&current, self.work.tree(&current).parent(self.partition)).seat_of(node).is_some()
     }
 
-    /// Waits until the committee has sat, and has cut its rows.
-    pub async fn rows(&self) -> Arc<Rows> {
-        let rows = self.rows.subscribe().wait_for(Option::is_some).await.ok().and_then(|rows| rows.clone());
-        rows.expect("the post holds the sender")
+    /// Waits until the committee has sat, and cuts its rows for a round.
+    pub async fn rows(&self, leg: &Leg) -> Arc<Rows> {
+        let uncut = self.uncut.subscribe().wait_for(Option::is_some).await.ok().and_then(|uncut| uncut.clone());
+        let (uncut, round) = (uncut.expect("the post holds the sender"), leg.round.clone());
+        let limit = blocking(move || round.limit()).await;
+        let mut known = self.rows.lock().await;
+        if let Some((_, rows)) = known.iter().find(|known| known.0 == limit) {
+            return rows.clone();
+        }
+        let rows = Arc::new(blocking(move || uncut(limit)).await);
+        known.push((limit, rows.clone()));
+        rows
     }
 
     pub fn batons(&self, round: u32) -> Arc<Slot<Baton>> {
         lock(&self.batons).entry(round).or_insert_with(Slot::new).clone()
     }
 
-    /// What the round before this one has made of each chunk.
+    /// What the round before this one has made of each chunk. That is nothing, if it was cut otherwise.
     pub fn results_before(&self, rows: &Rows, round: u32) -> Results {
-        lock(&self.results).entry(round).or_insert_with(|| rows.cuts.iter().map(|_| Slot::new()).collect()).clone()
+        lock(&self.results)
+            .entry((round, rows.name))
+            .or_insert_with(|| rows.cuts.iter().map(|_| Slot::new()).collect())
+            .clone()
     }
 
     pub fn sums(&self, rows: &Rows, round: u32) -> Sums {
         Sums { cut: rows.name, chunks: self.results_before(rows, round + 1), batons: self.batons(round) }
     }
 
-    pub async fn cut(&self, job: &Job, seating: &Seating) {
-        while self.rows.borrow().is_none() {
+    pub async fn find_rows(&self, seating: &Seating) {
+        while self.uncut.borrow().is_none() {
             let Some(seat) = seating.get(self.partition).await.filter(|seat| seat.tenure.number == self.tenure) else {
                 tokio::time::sleep(REPEAT).await;
                 continue;
             };
-            let (version, job) = (seat.version(self.work.version.position).await, job.clone());
+            let version = seat.version(self.work.version.position).await;
             let (Version { position, since, .. }, current) = (self.work.version, self.work.node.replica().current());
             let is_old = move |saved, driver: &PublicKey| {
                 since.is_some_and(|since| saved <= since || current.state.exclusions().has_withdrawn(position, driver))
             };
-            let rows = blocking(move || {
-                let cuts = chunks::cut(&version, is_old, job.limit());
-                Rows { seat, name: chunks::name(&cuts), cuts: cuts.into_iter().map(Arc::new).collect() }
-            });
-            self.rows.send_replace(Some(rows.await.into()));
+            self.uncut.send_replace(Some(Arc::new(move |limit| {
+                let cuts = chunks::cut(&version, &is_old, limit);
+                Rows { seat: seat.clone(), name: chunks::name(&cuts), cuts: cuts.into_iter().map(Arc::new).collect() }
+            })));
         }
     }
 }

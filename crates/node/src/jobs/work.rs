@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use ledgerline_committee::{Committee, Task};
 use ledgerline_engine::{Job, Progress, Round, Terms};
-use ledgerline_ledger::{self as ledger, JobId, JobRequest, PartitionId, Snapshot, Version};
+use ledgerline_ledger::{self as ledger, Extent, JobId, JobRequest, PartitionId, Snapshot, Version};
 use ledgerline_query::{Format, Plan, Refusal};
 use ledgerline_sharing::Digest;
 use tokio::sync::OnceCell;
@@ -28,6 +28,7 @@ pub(super) struct Work {
     pub home: PartitionId,
     /// Whether this is only a job's sums test.
     pub is_test: bool,
+    widest: Extent,
     /// When this node saw it begin.
     pub began: Instant,
     pub gauge: Gauge,
@@ -67,6 +68,7 @@ impl Work {
             version,
             home,
             is_test: job.is_test,
+            widest: job.widest,
             began: Instant::now(),
             gauge,
             plan,
@@ -85,7 +87,8 @@ impl Work {
             };
             let (format, plan) = (work.format.clone(), Plan::new(work.format.schema(), &work.request.question)?);
             if !work.is_test {
-                return Job::new(format, plan, terms);
+                let job = Job::new(format, plan, terms)?;
+                return job.fits(work.widest.rows, work.widest.logbooks).map(|()| job);
             }
             // Drivers fall into the same buckets throughout an edition, so that asking again tells nothing.
             let terms = Terms { seed: Digest::of("sums test", &work.version.since), ..terms };
