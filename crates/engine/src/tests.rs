@@ -187,6 +187,19 @@ mod sizes {
     }
 
     #[test]
+    fn the_usual_questions_fit_at_forty_million_trips() {
+        for sql in [
+            "SELECT city, hour(started_at), median(hourly_pay) FROM trips GROUP BY ALL",
+            "SELECT city, median(1000 * base_pay_cents // (distance_m + 1)) FROM trips GROUP BY city",
+            "SELECT city, count(DISTINCT driver_id) FROM trips GROUP BY city",
+            "SELECT city, median(net) FROM (SELECT driver_id, city, 18 * sum(1000 * (base_pay_cents + tip_cents + bonus_cents) \
+             - 42 * distance_m) // (5 * sum(duration_s + wait_s)) AS net FROM trips GROUP BY ALL) GROUP BY city",
+        ] {
+            assert_eq!(admit(sql, 32).unwrap().fits(FULL.0, FULL.1), Ok(()), "{sql}");
+        }
+    }
+
+    #[test]
     fn a_job_is_refused_where_a_member_could_not_keep_its_sums_and_only_there() {
         let sql = "SELECT city, date_trunc('week', started_at), platform, quantile_disc(hourly_pay, [0.25, 0.5, 0.75]) \
             FROM trips WHERE started_at >= '2025-01-01' AND started_at < '2026-01-01' GROUP BY ALL";
