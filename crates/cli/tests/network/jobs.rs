@@ -226,6 +226,21 @@ fn a_job_waits_out_a_short_outage_is_refused_in_a_long_one_and_runs_again_when_a
     books.check(&network);
 }
 
+/// The question has so many cells for each slot that a chunk has room for only a few.
+#[test]
+fn a_driver_with_many_logbooks_is_closed_in_parts_and_counted_once() {
+    let network = Cooperative::up(&format!("{UNGUARDED} --committee 4 --nodes 4"));
+    let rows = Vec::from_iter(network.synthesize(6, 1).into_iter().map(|(_, trip)| ("weekly".to_owned(), trip)));
+    rows.chunks(1).for_each(|upload| _ = network.load(upload).ok());
+    let sql = "SELECT sum(n), sum(cents) FROM (SELECT driver_id, city, platform, service, month(started_at), \
+        count(*) AS n, sum(base_pay_cents) AS cents, sum(tip_cents) // sum(duration_s) AS rate FROM trips GROUP BY ALL) \
+        WHERE rate < 1000";
+    let cents: u32 = rows.iter().map(|(_, trip)| trip.base_pay_cents).sum();
+    assert_eq!(network.run(&["query", sql, "--timeout", "600s"]).ok().pop().unwrap()["rows"], json!([[6, cents]]));
+    let cut = logged(&network, 0..4, "summing a round");
+    assert!(cut.iter().any(|it| it["chunks"].as_u64() > Some(2)), "the driver was closed at once: {cut:?}");
+}
+
 #[test]
 fn a_job_whose_sums_a_node_could_not_keep_is_refused_with_the_reason_and_the_next_runs() {
     let (network, rows) = loaded("--nodes 4", 15_000);
