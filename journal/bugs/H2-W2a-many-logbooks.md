@@ -12,7 +12,9 @@ where the job is planned, whatever anybody has uploaded: sorting one driver's su
 A message that is too long is logged as an error. It does not end the job.
 
 **Test.** `lab/tests/jobs/general.rs`: `a_driver_who_uploads_weekly_makes_no_attempt_too_large` counts the products of each attempt, and `closing_a_driver_in_parts_changes_no_answer_whichever_rounds_forget`
-compares answers. They and `engine/src/tests.rs`, `sizes`, replace the expected failure, which counted runs: a piece may still have as many of those as there are cities.
+compares answers. `network/jobs.rs` closes a driver in parts on real nodes, and `net/tests/too_long.rs` reads the log. They and `engine/src/tests.rs`, `sizes`, replace the expected failure, which counted runs: a piece may still have as many of those as there are cities.
 
 **Cost.** Such a driver takes more chunks. Two kinds of question that ran while all drivers had few logbooks are now refused: a subquery by city whose cells (cities included) times sums pass about two million,
 and `count(DISTINCT driver_id)` across the cities of a subquery by city, if one driver could fill four chunks.
+
+**Second reader.** Read the parts, the cuts and the bound, and asked for a test of several closing chunks on real nodes, which was added.
