@@ -43,6 +43,7 @@ def options(arguments=None):
     parser.add_argument("--drivers", type=int, default=150, help="how many contribute before the first fault")
     parser.add_argument("--pace", type=float, default=1, help="multiplies the drivers' traffic")
     parser.add_argument("--asking", type=float, default=1, help="multiplies the analysts'")
+    parser.add_argument("--analysts", type=int, default=5, help="how many questions are waited for at once (default 5)")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if all is well")
     parser.add_argument("--keep-nodes", action="store_true", help="keep the nodes' folders too")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge the record that a run left")

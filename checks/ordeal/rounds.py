@@ -123,7 +123,7 @@ class Ordeal(Faults):
         for number in range(6):
             self.keep(f"driver {number}", 1.5 / self.o.pace, self.contribute)
         self.keep("withdrawals", 3 / self.o.pace, self.exclude)
-        for number in range(10):
+        for number in range(self.o.analysts):
             self.keep(f"analyst {number}", 2 / self.o.asking, self.analyse, self.analysts[number % 3])
         try:
             while time.time() < self.began + 60 * self.o.minutes:
