@@ -39,7 +39,15 @@ impl Census {
 
     /// Those who could be seated on so many committees, or be the reserve of one in ten for those seats.
     pub fn seatable(&self, committees: usize, cap: usize) -> usize {
-        self.up_to((committees * cap * 10).div_ceil(9))
+        self.up_to(room(committees, cap))
+    }
+
+    /// The [seatable](Self::seatable), with no group counted for more than its cap's part of what the others bring. Partitions
+    /// never merge, so in a network that has shrunk one group's seats could outnumber all the other nodes.
+    pub fn dependable(&self, committees: usize, seats: usize, cap: usize) -> usize {
+        let all = self.seatable(committees, cap);
+        let part = |own: usize| if cap < seats { own.min(((all - own) * cap).div_ceil(seats - cap)) } else { own };
+        self.0.values().map(|&count| part(count.min(room(committees, cap)))).sum()
     }
 
     /// The most partitions that they carry, with at least `reserve` nodes to spare. It is never less than one.
@@ -54,4 +62,9 @@ impl Census {
     fn up_to(&self, each: usize) -> usize {
         self.0.values().map(|&count| count.min(each)).sum()
     }
+}
+
+/// How many of one group's nodes are seatable.
+fn room(committees: usize, cap: usize) -> usize {
+    (committees * cap * 10).div_ceil(9)
 }

@@ -15,7 +15,7 @@ use ledgerline_sharing::Digest;
 use crate::clock::{Clock, Timer};
 use crate::redraw::Plan;
 use crate::turnout::Quorum;
-use crate::{Moment, Network, Parameters, Statement, Turnout};
+use crate::{Moment, Network, Parameters, Statement};
 
 /// If no honest leader has a [`crate::Reveal`] for so long after the round, the value is lost, as when the whole council has
 /// restarted. Nothing less may end the wait, or whoever disliked the draw could have another.
@@ -130,8 +130,8 @@ impl Musters {
     }
 
     /// Closes a muster that has had its turnout.
-    pub fn close(&mut self, network: &Network, plan: Plan, turnout: Turnout, now: Moment) {
-        self.quorum = Quorum::met(turnout, self.number, plan.renews);
+    pub fn close(&mut self, network: &Network, plan: Plan, quorum: Quorum, now: Moment) {
+        self.quorum = quorum;
         self.plan = Arc::new(plan);
         self.name_round(network, now);
     }

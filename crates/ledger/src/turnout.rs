@@ -46,10 +46,11 @@ impl Quorum {
         Turnout { present: present as u32, needed: self.nodes.min(majority(staying as u32)), after: self.after }
     }
 
-    /// The quorum after a `muster` that has had its turnout.
-    pub fn met(Turnout { present, needed, .. }: Turnout, muster: u64, renews: bool) -> Self {
+    /// The quorum after a `muster` that has had its turnout. Only the `dependable` raise it, so that no one group can
+    /// put it beyond the others' reach.
+    pub fn met(Turnout { needed, .. }: Turnout, dependable: usize, muster: u64, renews: bool) -> Self {
         let decay = if renews { needed.div_ceil(DECAY) } else { 0 };
-        Self { nodes: majority(present).max(needed - decay), after: muster }
+        Self { nodes: majority(dependable as u32).max(needed - decay), after: muster }
     }
 
     /// The member groups accept a smaller turnout.

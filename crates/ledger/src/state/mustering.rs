@@ -7,6 +7,7 @@ use ledgerline_committee::PublicKey;
 use super::State;
 use crate::census::Census;
 use crate::redraw::{Plan, depleted};
+use crate::turnout::Quorum;
 use crate::{Chime, Draw, Moment, Network, Node, Partition, Rotation, Turnout, group_cap};
 
 impl State {
@@ -44,11 +45,21 @@ impl State {
 
     fn seatable<'a>(&self, network: &Network, nodes: impl Iterator<Item = &'a Node>) -> usize {
         let (census, cap) = (Census::of(nodes), self.committee_cap(network));
-        let partitions = match self.partitions.len() {
-            0 => census.partitions(network.parameters().committee_size as usize, cap, 0),
+        census.seatable(self.committees(network, &census), cap)
+    }
+
+    /// How many of those who are present later draws may count on.
+    fn dependable(&self, network: &Network) -> usize {
+        let (census, seats) = (Census::of(self.roster.willing()), network.parameters().committee_size as usize);
+        census.dependable(self.committees(network, &census), seats, self.committee_cap(network))
+    }
+
+    /// How many there are, or would be after a first draw.
+    fn committees(&self, network: &Network, census: &Census) -> usize {
+        match self.partitions.len() {
+            0 => census.partitions(network.parameters().committee_size as usize, self.committee_cap(network), 0),
             count => count,
-        };
-        census.seatable(partitions, cap)
+        }
     }
 
     /// Whether all whom the muster waits for have answered.
@@ -69,7 +80,8 @@ impl State {
         if turnout.is_met() {
             let renews = self.musters.is_epoch_over(network.parameters(), now);
             let plan = Plan::new(network, &self.roster, &self.partitions, &mut self.growth, renews, now);
-            self.musters.close(network, plan, turnout, now);
+            let quorum = Quorum::met(turnout, self.dependable(network), self.musters.number, plan.renews);
+            self.musters.close(network, plan, quorum, now);
         } else {
             self.musters.draw = Draw::Inquorate { time_ms: now.time_ms };
         }
