@@ -12,6 +12,7 @@ use ledgerline_query::{Answer, Plan, Question};
 
 use super::backwards::Backwards;
 use super::{excluded, finish};
+use crate::follower::Turns;
 use crate::wire::{self, Follow, Update};
 use crate::{BadUpdate, Client, Refused, Replica};
 
@@ -141,8 +142,10 @@ impl Client {
     /// The council's word for a state that has some record of the public history, and that state.
     async fn certified_beyond(&self, record: u64) -> (Update, Arc<Snapshot>) {
         let (endpoint, afresh) = (self.follower().endpoint(), Follow::AFRESH);
+        let mut turns = Turns::default();
         loop {
-            for peer in self.follower().everybody() {
+            let round = turns.round(self.replica().current().state.roster(), self.follower().everybody());
+            for peer in round {
                 if let Ok(log) = wire::call(endpoint, peer, afresh, PATIENCE).await
                     && let Ok(certified) = certified(self.network(), log.clone())
                     && certified.state.era() == self.replica().current().state.era()

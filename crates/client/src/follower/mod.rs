@@ -7,6 +7,7 @@
 mod marking;
 mod posting;
 mod records;
+mod turns;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 pub use self::marking::Gatherer;
+pub(crate) use self::turns::Turns;
 use crate::wire::{self, Follow, NoReply, Update};
 use crate::{BadUpdate, Replica, Step, is_fresh};
 
@@ -111,11 +113,16 @@ impl Follower {
         mut starting: bool,
     ) {
         let (mut patience, mut pause) = (PATIENCE, PAUSE);
+        let mut turns = Turns::default();
         loop {
             let tenure = Duration::from_millis(TENURE_MS + Prg::new(&Seed::fresh()).below(TENURE_MS));
             let began = Instant::now();
             let in_tenure = || began.elapsed() < tenure;
-            for peer in shuffled(candidates(&self.replica.current())).into_iter().take_while(|_| in_tenure()) {
+            let round = {
+                let current = self.replica.current();
+                turns.round(current.state.roster(), candidates(&current))
+            };
+            for peer in round.into_iter().take_while(|_| in_tenure()) {
                 while in_tenure() && self.upstreams.borrow()[1 - slot] != Some(peer) {
                     let follow = Follow::beyond(&self.replica.current(), starting);
                     let reply = wire::call(&self.endpoint, peer, follow, Follow::WAIT + patience).await;
