@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use clap::Parser;
 use ledgerline_forecast::{Colluders, Forecast, Scenario};
+use ledgerline_ledger::Parameters;
 
 use crate::{Failure, Output, parse_duration};
 
@@ -15,7 +16,7 @@ const SAFE: f64 = 1e-3;
 pub(crate) fn safe_committee(nodes: u32) -> Option<u32> {
     let usual = Command::parse_from(["plan"]);
     let (nodes, trips_each) = (nodes.max(usual.nodes), usual.trips / u64::from(usual.nodes));
-    (4..=64)
+    (4..=Parameters::LARGEST_COMMITTEE)
         .step_by(3)
         .find(|&committee| Command { nodes, committee, trips: trips_each * u64::from(nodes), ..usual }.is_safe())
 }

@@ -5,6 +5,8 @@ use std::time::Duration;
 pub(crate) const HOURS_A_YEAR: f64 = 365.0 * 24.0;
 
 const MOST_NODES: u32 = 100_000;
+/// A charter allows no more.
+const LARGEST_COMMITTEE: u32 = 31;
 const LARGEST_COUNCIL: u32 = 256;
 
 /// Who works together against the cooperative. They never leave.
@@ -59,7 +61,7 @@ pub struct Scenario {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum ScenarioError {
-    #[error("a committee has 3t+1 seats, from 4 to 64, such as 4, 7, 13 or 31; {0} is not one of those")]
+    #[error("a committee has 3t+1 seats, from 4 to 31, such as 4, 7, 13 or 31; {0} is not one of those")]
     CommitteeSize(u32),
     #[error("{what} must be from {least} to {most}")]
     OutOfRange { what: &'static str, least: String, most: String },
@@ -67,7 +69,7 @@ pub enum ScenarioError {
 
 impl Scenario {
     pub(crate) fn check(&self) -> Result<(), ScenarioError> {
-        if self.committee % 3 != 1 || !(4..=64).contains(&self.committee) {
+        if self.committee % 3 != 1 || !(4..=LARGEST_COMMITTEE).contains(&self.committee) {
             return Err(ScenarioError::CommitteeSize(self.committee));
         }
         within("the number of nodes", self.nodes, self.committee, MOST_NODES)?;

@@ -67,7 +67,7 @@ pub struct Charter {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum CharterError {
-    #[error("a committee has 3t+1 seats, from 4 to 64, such as 4, 7, 13 or 31; {0} is not one of those")]
+    #[error("a committee has 3t+1 seats, from 4 to 31, such as 4, 7, 13 or 31; {0} is not one of those")]
     CommitteeSize(u32),
     #[error("{nodes} nodes are too few to fill a committee of {committee}")]
     TooFewNodes { nodes: u32, committee: u32 },
@@ -85,7 +85,13 @@ pub enum CharterError {
     NoMinimum,
 }
 
+const _: () = assert!(Parameters::LARGEST_COMMITTEE as usize <= Seats::MAX);
+
 impl Parameters {
+    /// A false dealer, and liars in a rescue, get a chance for each subset of the seats. At this size that comes to 2^-96 for each
+    /// set of hashes tried, and 2^-37 a rescue. At 64 seats it would be 2^-63 and over 2^-6.
+    pub const LARGEST_COMMITTEE: u32 = 31;
+
     /// Whether jobs run on editions, in which only new drivers count. Without review, one question could read any trip anyway.
     pub fn has_editions(&self) -> bool {
         self.reviewers > 0 && self.version_gap > 0
@@ -94,7 +100,7 @@ impl Parameters {
     /// Checks that a network can run on these numbers.
     pub fn check(&self) -> Result<(), CharterError> {
         let committee = self.committee_size;
-        if committee % 3 != 1 || !(4..=Seats::MAX as u32).contains(&committee) {
+        if committee % 3 != 1 || !(4..=Self::LARGEST_COMMITTEE).contains(&committee) {
             Err(CharterError::CommitteeSize(committee))
         } else if self.founding_nodes < committee {
             Err(CharterError::TooFewNodes { nodes: self.founding_nodes, committee })

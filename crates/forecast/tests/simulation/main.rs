@@ -69,7 +69,7 @@ fn the_disk_is_a_little_over_that_of_a_store_that_was_loaded_in_bulk() {
 #[test]
 fn extreme_scenarios_give_chances_or_are_refused() {
     let busy = Scenario { churn: 1.0, storms_a_year: 12.0, epoch: HOUR, trips: u64::MAX, ..CALM };
-    for (nodes, groups, committee) in [(4, 1, 4), (4, 3, 4), (13, 13, 13), (65, 7, 64), (800, 799, 31)] {
+    for (nodes, groups, committee) in [(4, 1, 4), (4, 3, 4), (13, 13, 13), (32, 7, 31), (800, 799, 31)] {
         for colluders in [Colluders::Nodes(0), Colluders::Nodes(3), Colluders::Groups(groups)] {
             let storm = if colluders == Colluders::Nodes(0) { nodes } else { 0 };
             let scenario = Scenario { nodes, groups, committee, council: committee, colluders, storm, ..busy };
@@ -78,9 +78,12 @@ fn extreme_scenarios_give_chances_or_are_refused() {
             assert!(chances.iter().all(|chance| (0.0..=1.0).contains(chance)), "{scenario:?} gave {it:?}");
         }
     }
-    for wrong in
-        [Scenario { committee: 12, ..CALM }, Scenario { groups: 0, ..CALM }, Scenario { churn: f64::NAN, ..CALM }]
-    {
+    for wrong in [
+        Scenario { committee: 12, ..CALM },
+        Scenario { committee: 34, council: 34, ..CALM },
+        Scenario { groups: 0, ..CALM },
+        Scenario { churn: f64::NAN, ..CALM },
+    ] {
         assert!(wrong.forecast().is_err());
     }
 }
