@@ -5,10 +5,10 @@ use std::fmt;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_committee::{Committee, Offence, PublicKey, Signature, Verdict};
+use ledgerline_committee::{Committee, Evidence, Offence, PublicKey, Signature, Verdict};
 use ledgerline_sharing::Digest;
 
-use crate::{Network, Position, Rejection, State, Statement};
+use crate::{Moment, Network, Position, Rejection, State, Statement};
 
 /// Why the log should name a node.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -86,9 +86,13 @@ impl Accusation {
             Self::Sworn { finding, .. } => Some(finding.culprit),
         };
         let accused = accused.filter(|id| state.roster().node(id).is_some()).ok_or(Rejection::NotProved)?;
-        if let Self::Sworn { jurors, .. } = self {
-            let jury = state.jury(&accused)?;
-            jurors.keys().try_for_each(|juror| jury.seat_of(juror).map(drop).ok_or(Rejection::NotAMember))?;
+        match self {
+            Self::Proved(verdict) if !state.hears(verdict) => return Err(Rejection::Outdated),
+            Self::Proved(_) => {}
+            Self::Sworn { jurors, .. } => {
+                let jury = state.jury(&accused)?;
+                jurors.keys().try_for_each(|juror| jury.seat_of(juror).map(drop).ok_or(Rejection::NotAMember))?;
+            }
         }
         self.check(network).map(|finding| (finding.culprit, finding.offence))
     }
@@ -98,11 +102,46 @@ impl Accusation {
     }
 }
 
+/// The committees whose notes count against a node, each with the time of the first draw that found it released.
+///
+/// Signing keys outlive every tenure, so liars who never have more than t seats at once can in the end have the keys of 2t+1
+/// members of an old committee.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Witnesses(BTreeMap<Digest, Option<u64>>);
+
+impl Witnesses {
+    /// However short the epochs are, a finder has this long, in which to restart if it must.
+    const LEAST_MS: u64 = 600_000;
+
+    /// Takes note of the `unreleased` committees after a draw, and forgets those that have been gone for an epoch.
+    pub fn note<'a>(&mut self, network: &Network, unreleased: impl Iterator<Item = &'a Committee>, now: Moment) {
+        let life_ms = network.parameters().epoch_ms.max(Self::LEAST_MS);
+        self.0.retain(|_, gone_ms| now.time_ms < gone_ms.get_or_insert(now.time_ms).saturating_add(life_ms));
+        self.0.extend(unreleased.map(|committee| (Self::name(committee), None)));
+    }
+
+    /// The epoch keys tell one tenure from another of the same nodes. The culprit's own signature vouches for the seating.
+    fn name(committee: &Committee) -> Digest {
+        let members = BTreeMap::from_iter(committee.members.iter().map(|member| (member.id, member.epoch_key)));
+        Digest::of("witnesses", &members)
+    }
+}
+
 impl State {
+    /// Whether evidence is still in time. What the culprit's own signatures prove always is.
+    pub fn hears(&self, verdict: &Verdict) -> bool {
+        match verdict.evidence {
+            Evidence::TwoVersions(_) | Evidence::BadParcel { .. } | Evidence::FalseComplaint { .. } => true,
+            Evidence::WrongOpening { .. } | Evidence::FailedCheck { .. } => {
+                self.witnesses.0.contains_key(&Witnesses::name(&verdict.task.committee))
+            }
+        }
+    }
+
     /// Those whose word the log takes against a node: the committee that it sits on now, or else one that its name picks.
     ///
-    /// Evidence can be checked by anybody at any time, so a jury need not have seen the lie, and no past committee has to
-    /// be remembered. A committee with too many liars can slander no member of another.
+    /// Evidence can be checked by anybody, so a jury need not have seen the lie. A committee with too many liars can slander
+    /// no member of another.
     pub fn jury(&self, node: &PublicKey) -> Result<&Committee, Rejection> {
         let own = self.partitions().find(|partition| partition.committee.seat_of(node).is_some());
         Ok(&own.map_or_else(|| self.partition_of(node), Ok)?.committee)

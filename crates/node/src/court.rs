@@ -59,7 +59,7 @@ impl Court {
     /// Sees to it that the log names a verdict's culprit, if the evidence holds.
     pub fn accuse(self: &Arc<Self>, verdict: Arc<Verdict>) {
         let Some(culprit) = verdict.task.member(verdict.culprit).map(|member| member.id) else { return };
-        if is_named(&self.node.replica().current(), &culprit) || !lock(&self.accused).insert(culprit) {
+        if is_closed(&self.node.replica().current(), &verdict) || !lock(&self.accused).insert(culprit) {
             return;
         }
         let court = self.clone();
@@ -67,8 +67,8 @@ impl Court {
             let (filer, evidence) = (court.clone(), verdict.clone());
             if let Some(finding) = blocking(move || filer.file(&evidence)).await {
                 tokio::select! {
-                    () = court.node.replica().until(|current| is_named(current, &culprit).then_some(())) => {}
-                    () = court.prosecute(verdict, finding) => {}
+                    () = court.node.replica().until(|current| is_closed(current, &verdict).then_some(())) => {}
+                    () = court.prosecute(verdict.clone(), finding) => {}
                 }
             }
             lock(&court.accused).remove(&culprit);
@@ -81,7 +81,7 @@ impl Court {
         let current = self.node.replica().current();
         let culprit = verdict.task.member(verdict.culprit)?.id;
         current.state.roster().node(&from).and(current.state.roster().node(&culprit))?;
-        current.state.jury(&culprit).ok()?.seat_of(&self.node.id()).filter(|_| !is_named(&current, &culprit))?;
+        current.state.jury(&culprit).ok()?.seat_of(&self.node.id()).filter(|_| !is_closed(&current, &verdict))?;
         let (court, turn) = (self.clone(), self.hearing.clone().acquire_owned().await);
         // All of this happens even if the caller hangs up.
         blocking(move || {
@@ -153,6 +153,8 @@ impl Court {
     }
 }
 
-fn is_named(current: &Snapshot, node: &PublicKey) -> bool {
-    current.state.verdicts().iter().any(|named| named.node == *node)
+/// Whether the culprit has been named, or the evidence is too old for that.
+fn is_closed(current: &Snapshot, verdict: &Verdict) -> bool {
+    let culprit = verdict.task.member(verdict.culprit).map(|member| member.id);
+    current.state.verdicts().iter().any(|named| Some(named.node) == culprit) || !current.state.hears(verdict)
 }

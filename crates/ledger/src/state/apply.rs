@@ -187,8 +187,9 @@ impl State {
         let seed = beacon.value(reveal.round, &reveal.proof).ok_or(Rejection::BadBeacon)?;
         let (size, plan) = (network.parameters().committee_size as usize, self.musters.reveal(seed, now));
         plan.carry_out(size, &mut self.partitions, Arc::make_mut(&mut self.musters.vacated), seed, now);
+        let custodies = || self.partitions.iter().flat_map(|partition| partition.custodies());
+        Arc::make_mut(&mut self.witnesses).note(network, custodies().map(|it| &it.committee), now);
         if !self.turnout(network).misses_some() {
-            let custodies = || self.partitions.iter().flat_map(|partition| partition.custodies());
             Arc::make_mut(&mut self.roster).prune(|id| custodies().any(|it| it.committee.seat_of(&id).is_some()));
         }
         Ok(None)

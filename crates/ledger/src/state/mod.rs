@@ -15,6 +15,7 @@ pub use self::apply::Accepted;
 use crate::clock::Clock;
 use crate::muster::Musters;
 use crate::split::Growth;
+use crate::verdict::Witnesses;
 use crate::{
     Accumulator, Attested, Cities, Council, Custody, Draw, Era, Exclusions, Extent, History, JobId, Jobs, Moment,
     Named, Network, Partition, PartitionId, Position, Rejection, Roster, Span, Statement, Volumes,
@@ -36,6 +37,7 @@ pub struct State {
     jobs: Arc<Jobs>,
     exclusions: Arc<Exclusions>,
     verdicts: Arc<Vec<Named>>,
+    pub(crate) witnesses: Arc<Witnesses>,
     public: Arc<Volumes>,
 }
 
