@@ -1,11 +1,17 @@
 # M12. The keys of a committee that was released long ago can get an honest node named
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** Four handoffs later, 2t+1 old signing keys made up another opening. An honest member's true share was off it, and the log named that member.
 
 **Cause.** Signing keys outlive every tenure, and the log takes evidence of any age.
 
-**Fix.** None has been tried. Take evidence that rests on others' notes only until an epoch after its committee's release.
+**Fix.** The state keeps a hash of each committee until a draw finds that it has been released for an epoch, and for at least ten minutes (`Witnesses`). The log
+and jurors take a wrong opening or a failed check only from those. A finder drops evidence that has lapsed, so that it can bring newer. What the culprit's
+own signatures prove never lapses.
 
-**Test.** `ledger/tests/rules/verdicts.rs`, in `open_bugs`.
+**Test.** `verdicts::the_keys_of_a_committee_that_was_released_long_ago_name_nobody`, which also shows that evidence counts for an epoch after the release.
+The jurors' refusal uses the same rule, and has no test of its own.
+
+**Cost.** The state has a new field, of about 40 bytes for each recent committee. Such a lie goes unnamed if all its finders are away until it lapses. Liars who
+come by 2t+1 keys of one committee before then, which is up to three epochs after its release, can still frame a member.

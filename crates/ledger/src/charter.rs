@@ -89,7 +89,7 @@ const _: () = assert!(Parameters::LARGEST_COMMITTEE as usize <= Seats::MAX);
 
 impl Parameters {
     /// A false dealer, and liars in a rescue, get a chance for each subset of the seats. At this size that comes to 2^-96 for each
-    /// set of hashes tried, and 2^-37 a rescue. At 64 seats it would be 2^-63 and over 2^-6.
+    /// set of hashes tried, and 2^-37 a rescue. At 64 seats it would be 2^-63 and 2^-7.
     pub const LARGEST_COMMITTEE: u32 = 31;
 
     /// Whether jobs run on editions, in which only new drivers count. Without review, one question could read any trip anyway.
