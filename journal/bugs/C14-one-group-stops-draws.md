@@ -13,3 +13,5 @@ seatable node counts as before: with the limit on both, a group's leaving would 
 
 **Cost.** Where one group is far larger than the others in a network that has shrunk, the quorum is lower than it was. It is never lower than if that group
 had stayed away. Several groups together can still raise it (K36).
+
+**Second reader.** Checked, by reading, that the quorum can never be above the old one, and the case of a single group.

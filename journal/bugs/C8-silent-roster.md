@@ -13,3 +13,5 @@ those that are present. Clients, nodes and the export of an answer all search so
 
 **Cost.** Followers spread evenly over the groups, not the nodes, so the nodes of a small group serve more. A silent node that is called still costs three seconds
 or more. If only one node of a large group is up, and none of the others', it takes longer to find.
+
+**Second reader.** Looked, by reading, for a node that is never called, and for memory without bound. Found neither.

@@ -13,3 +13,5 @@ What is left is the rescue's 2^-37 at 31 seats, which cannot be raised by trying
 **Test.** `membership::no_charter_has_committees_so_large_that_a_dealing_can_be_forged`.
 
 **Cost.** No network can have committees of 34 to 64. The forecast's test of extremes now has 31 as its largest, and checks that 34 is refused.
+
+**Second reader.** Checked that the forecast's changed test is as strict.

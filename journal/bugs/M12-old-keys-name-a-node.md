@@ -15,3 +15,5 @@ The jurors' refusal uses the same rule, and has no test of its own.
 
 **Cost.** The state has a new field, of about 40 bytes for each recent committee. Such a lie goes unnamed if all its finders are away until it lapses. Liars who
 come by 2t+1 keys of one committee before then, which is up to three epochs after its release, can still frame a member.
+
+**Second reader.** Looked, by reading, for committees that are made outside a draw, and at transfers, of which only the receivers are checked. Found no gap.
