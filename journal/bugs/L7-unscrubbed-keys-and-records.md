@@ -18,4 +18,6 @@ give them up. A restart still cuts a book off at damage that no scrub has seen, 
 **Cost.** Those reads: about half a megabyte for each large book, every ten seconds.
 
 **Second reader.** Read it against erasure, false records and holes in copies. Found that a deleted folder would get its keys back, which is
-mended, and that a record which nobody has keeps later holes in its book from being filled, which stays.
+mended, and that a record which nobody has keeps later holes in its book from being filled. That is mended too: the holes take turns, and up to 16 of a book are
+looked for at once. See `disks::a_record_that_has_rotted_everywhere_keeps_no_later_one_from_being_mended`, which fails without it, and `every_record_that_a_book_lacks_has_its_turn`.
+Beyond 16 that nobody has, a hole waits until a search is given up, which takes ten minutes.

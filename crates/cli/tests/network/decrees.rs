@@ -7,13 +7,15 @@ use std::time::Duration;
 use ledgerline_cli::local::{folders, spawn};
 use ledgerline_client::wire::{self, Call, Follow, Probe, Secured, Summon};
 use ledgerline_client::{Client, now_ms};
+use ledgerline_lab::misleading::Delayer;
 use ledgerline_ledger::{Decree, Entry, Era, Item, Position, Restart, Snapshot, Statement};
 use ledgerline_net::Peer;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
-use crate::handoffs::await_no_handoff;
+use crate::handoffs::{await_no_handoff, names_in};
 use crate::harness::{Cooperative, eventually, in_time};
 use crate::log::connect;
 use crate::trips::{Row, UNGUARDED, totals};
@@ -361,6 +363,48 @@ mod open_bugs {
         let (network, rows, _) = decree_without_the_holders(true).await;
         let ran = network.run(&["query", "SELECT count(*), sum(distance_m) FROM trips", "--timeout", "20s"]);
         assert_eq!(ran.code, Some(0), "the members hold only a sharing that the decree dropped");
+        assert_eq!(ran.lines.last().unwrap()["rows"], totals(&rows));
+    }
+
+    /// C18. Two honest members hold a trip and keep their disks. Both sign for the top-up of a third, and one alone hears that the
+    /// log has taken it. The third comes back with an old disk, and so pledges to a decree without that block.
+    #[test]
+    #[should_panic(expected = "the two holders are left with different sharings")]
+    fn a_top_up_that_a_fully_pledged_decree_drops_costs_no_holder() {
+        let ([ahead, behind, away, emptied], network, runtime) = (OTHERS, apart(), Runtime::new().unwrap());
+        // Nodes are started in this one, which outlasts the other and the node in it.
+        let lasting = Runtime::new().unwrap();
+        let _context = lasting.enter();
+        let (client, rows) = (runtime.block_on(connect(&network)), network.synthesize(1, 1));
+        network.kill(&[away]);
+        network.load(&rows).ok();
+        network.kill(&[emptied]);
+        fs::remove_dir_all(network.data(emptied).join("seats")).unwrap();
+        let put_back = network.back_up(emptied);
+
+        let mut held_back = Delayer::start(folders(network.dir()).unwrap().remove(emptied), &runtime);
+        loop {
+            let top_up = runtime.block_on(in_time("a top-up is signed", held_back.recv())).unwrap();
+            network.kill(&[behind]);
+            if runtime.block_on(in_time("the log answers", client.submit(&top_up))).is_ok() {
+                break;
+            }
+            start(&network, &[behind]);
+            while held_back.try_recv().is_ok() {}
+        }
+        let seats = network.data(ahead).join("seats");
+        let files = || names_in(&seats).into_iter().flat_map(|seat| names_in(&seats.join(seat).join("shares")));
+        eventually("one has committed it", || !files().any(|name| name.ends_with(".staged")));
+        drop((client, runtime));
+        eventually("the third has stopped", || !network.running().contains(&emptied));
+
+        lose_council(&network);
+        put_back();
+        start(&network, &[&FOUNDERS[..], &[behind, away, emptied]].concat());
+        recover(&network, "");
+        start(&network, &[ahead]);
+        let ran = network.run(&["query", "SELECT count(*), sum(distance_m) FROM trips", "--timeout", "20s"]);
+        assert_eq!(ran.code, Some(0), "the two holders are left with different sharings");
         assert_eq!(ran.lines.last().unwrap()["rows"], totals(&rows));
     }
 }

@@ -173,6 +173,18 @@ fn rot_in_another_record_at_each_member_is_mended_from_the_good_copies() {
     books.check(&network);
 }
 
+#[test]
+fn a_record_that_has_rotted_everywhere_keeps_no_later_one_from_being_mended() {
+    let (network, _) = with_archived_records(4);
+    let members = network.members(0);
+    let books_of = Vec::from_iter(members.iter().map(|&index| network.data(index).join("log/history-partition-0")));
+    let whole = fs::read(&books_of[0]).unwrap();
+    books_of.iter().for_each(|path| drop(rot(path, 1)));
+    drop(rot(&books_of[0], 7));
+    let half = whole.len() / 2;
+    eventually("the later record is as it was", || fs::read(&books_of[0]).unwrap()[half..] == whole[half..]);
+}
+
 /// The position of the snapshot on a node's disk.
 fn snapshot_position(network: &Cooperative, index: usize) -> Option<u64> {
     let certified: CertifiedSnapshot = files::read(&network.data(index).join("log/snapshot")).ok()?;

@@ -3,6 +3,7 @@
 //! It only makes calls that any member may make. It deals nothing itself: its fellows make honest attempts among themselves,
 //! and it reads the name of each result off their last step.
 
+mod delayer;
 mod impostor;
 mod ploys;
 mod slighter;
@@ -25,6 +26,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
+pub use self::delayer::Delayer;
 pub use self::impostor::{Asked, Impostor};
 pub use self::slighter::Slighter;
 
@@ -231,7 +233,7 @@ fn load(errand: &Errand, names: &[Digest]) -> Load {
 }
 
 /// Runs a node in this process, and waits until its tap has been `started`. Drop the runtime before the network.
-fn run_here(folder: Folder, tap: Arc<dyn Tap>, started: &OnceLock<Arc<Node>>, runtime: &Runtime) {
+fn run_here<T>(folder: Folder, tap: Arc<dyn Tap>, started: &OnceLock<T>, runtime: &Runtime) {
     let lock = folder.path().join("lock");
     let running = runtime.spawn(ledgerline_node::run_tapped(folder, tap));
     while started.get().is_none() {

@@ -29,6 +29,8 @@ pub struct Book {
     rotten: BTreeSet<u64>,
     /// The next record to be scrubbed.
     scrubbed: u64,
+    /// Where the next look for a missing record begins.
+    sought: u64,
     pub unsynced: bool,
 }
 
@@ -39,7 +41,7 @@ impl Book {
             Page::Base(base) => tree = Tree::after(&base),
             Page::Record(record) => tree.push(record.leaf()),
         })?;
-        Ok(Self { path: path.into(), pages, tree, rotten: BTreeSet::new(), scrubbed: 0, unsynced: true })
+        Ok(Self { path: path.into(), pages, tree, rotten: BTreeSet::new(), scrubbed: 0, sought: 0, unsynced: true })
     }
 
     /// Drops the records after a position from a book that is not open.
@@ -110,13 +112,19 @@ impl Book {
         Ok(self.scrubbed == end)
     }
 
-    /// A record that `wanted` has and this book lacks: the next, or else the first that has rotted. If the book contradicts
-    /// `wanted` it is thrown away.
-    pub fn first_missing(&mut self, wanted: &Accumulator) -> io::Result<Option<u64>> {
+    /// A record that `wanted` has and this book lacks. The next and those that have rotted take turns, since some may be lost
+    /// everywhere. If the book contradicts `wanted` it is thrown away.
+    pub fn next_missing(&mut self, wanted: &Accumulator) -> io::Result<Option<u64>> {
         if self.tree.accumulator(wanted.count()).is_some_and(|held| held != *wanted) {
             self.clear()?;
         }
-        Ok([self.end()].into_iter().chain(self.rotten.first().copied()).find(|&index| index < wanted.count()))
+        let first_from = |from: u64| {
+            let missing = self.rotten.range(from..).copied().chain([self.end()]);
+            missing.take(1).find(|index| (from..wanted.count()).contains(index))
+        };
+        let next = first_from(self.sought).or_else(|| first_from(0));
+        self.sought = next.map_or(0, |index| index + 1);
+        Ok(next)
     }
 
     /// As many of the records asked for as it can prove, and as fit a reply.

@@ -148,10 +148,10 @@ impl Histories {
         }
     }
 
-    /// The first record that the state has and a book lacks.
-    pub fn first_missing(&self, title: Title, state: &State) -> Option<u64> {
+    /// A record that the state has and a book lacks, each in its turn.
+    pub fn next_missing(&self, title: Title, state: &State) -> Option<u64> {
         let wanted = state.history(title.history()).ok()?;
-        self.with_book(title, |book| book.first_missing(wanted))?
+        self.with_book(title, |book| book.next_missing(wanted))?
     }
 
     /// As many of some consecutive records as this node has.
@@ -324,7 +324,7 @@ mod tests {
         for (at, byte) in whole.iter().enumerate() {
             File::options().write(true).open(&path).unwrap().write_all_at(&[!byte], at as u64).unwrap();
             histories.scrub_some(title);
-            if let Some(index) = histories.with_book(title, |book| book.first_missing(&wanted)).unwrap() {
+            if let Some(index) = histories.with_book(title, |book| book.next_missing(&wanted)).unwrap() {
                 let prove = |from| histories.prove(title, Records { history: title.history(), from, limit: 1, of: 5 });
                 assert!((2..5).all(|other| prove(other).is_empty() == (other == index)));
                 assert!(!histories.secure(title.history()));
@@ -333,6 +333,23 @@ mod tests {
             }
             assert!(fs::read(&path).unwrap() == whole, "byte {at}");
         }
+    }
+
+    #[test]
+    fn every_record_that_a_book_lacks_has_its_turn() {
+        let (folder, mut tree) = (tempfile::tempdir().unwrap(), ledgerline_ledger::Tree::default());
+        let event = Event::Cancelled { job: JobId(Digest::default()), version: None, opened: Vec::new() };
+        let records = [0, 1, 2, 3].map(|index| Record { position: Position(index), time_ms: 0, event: event.clone() });
+        records.iter().for_each(|record| tree.push(record.leaf()));
+        let path = folder.path().join("book");
+        let mut book = Book::open(&path).unwrap();
+        (0..3).for_each(|index| assert!(book.put(index, &records[index as usize]).unwrap()));
+        let mut bytes = fs::read(&path).unwrap();
+        [0, bytes.len() - 1].into_iter().for_each(|at| bytes[at] ^= 1);
+        fs::write(&path, bytes).unwrap();
+        book.scrub(3).unwrap();
+        let turns = [(); 6].map(|()| book.next_missing(&tree.accumulator(4).unwrap()).unwrap());
+        assert_eq!(turns, [0, 2, 3, 0, 2, 3].map(Some));
     }
 
     #[test]

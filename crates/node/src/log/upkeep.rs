@@ -19,6 +19,8 @@ use crate::{Node, blocking};
 const PAGE: u32 = 1024;
 /// How long a page is looked for, before the node looks again at what it lacks.
 const SEARCH: Duration = Duration::from_secs(600);
+/// How many records of one book are looked for at once.
+const SEARCHES: usize = 16;
 const SCRUB_PAUSE: Duration = Duration::from_secs(10);
 
 pub async fn save_snapshots(node: &Arc<Node>) -> Infallible {
@@ -31,22 +33,23 @@ pub async fn save_snapshots(node: &Arc<Node>) -> Infallible {
     }
 }
 
-/// Fetches the records that this node has missed, by jumping to a snapshot or through its disk. Each book has a search of
-/// its own, so that one which nobody has holds up no other.
+/// Fetches the records that this node has missed, by jumping to a snapshot or through its disk. Each hole has a search of
+/// its own, so that a record which nobody has holds up no other.
 pub async fn repair_histories(node: &Arc<Node>) -> Infallible {
     let (mut states, mut searches, mut sought) = (node.replica().watch(), FuturesUnordered::new(), BTreeSet::new());
     loop {
         let inspector = node.clone();
         for (title, from) in blocking(move || gaps(&inspector)).await {
-            if sought.insert(title) {
-                searches.push(timeout(SEARCH, fetch(node.clone(), title, from)).map(move |it| (title, it == Ok(true))));
+            if sought.range((title, 0)..=(title, u64::MAX)).count() < SEARCHES && sought.insert((title, from)) {
+                let search = timeout(SEARCH, fetch(node.clone(), title, from));
+                searches.push(search.map(move |it| ((title, from), it == Ok(true))));
             }
         }
         // After a failure, the next try waits for the next block.
         loop {
             tokio::select! {
                 _ = states.changed() => break,
-                Some((title, helped)) = searches.next() => if sought.remove(&title) && helped {
+                Some((hole, helped)) = searches.next() => if sought.remove(&hole) && helped {
                     break;
                 },
             }
@@ -72,7 +75,7 @@ fn gaps(node: &Node) -> Vec<(Title, u64)> {
     if is_fresh(current.tip) {
         histories.keep_only(&kept, &current.state);
     }
-    kept.into_iter().filter_map(|title| Some((title, histories.first_missing(title, &current.state)?))).collect()
+    kept.into_iter().filter_map(|title| Some((title, histories.next_missing(title, &current.state)?))).collect()
 }
 
 /// Fetches one page, and says whether the disk took it. Nobody has the records of a committee that has been released, nor

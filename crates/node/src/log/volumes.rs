@@ -73,21 +73,21 @@ fn is_keeper(node: &Node, state: &State, volume: u64) -> bool {
     state.keepers_of(volume).flat_map(Partition::custodies).any(|it| it.committee.seat_of(&node.id()).is_some())
 }
 
-/// The first record of a volume that the disk lacks. This opens it, and from then on it is served.
-async fn first_missing(node: &Arc<Node>, current: &Arc<Snapshot>, volume: u64) -> Option<u64> {
+/// A record of a volume that the disk lacks. This opens it, and from then on it is served.
+async fn next_missing(node: &Arc<Node>, current: &Arc<Snapshot>, volume: u64) -> Option<u64> {
     let (node, current) = (node.clone(), current.clone());
-    blocking(move || node.log.histories.first_missing(Title::volume(volume), &current.state)).await
+    blocking(move || node.log.histories.next_missing(Title::volume(volume), &current.state)).await
 }
 
 async fn complete(node: &Arc<Node>, current: &Arc<Snapshot>, volume: u64) {
-    while let Some(from) = first_missing(node, current, volume).await
+    while let Some(from) = next_missing(node, current, volume).await
         && timeout(SEARCH, fetch(node.clone(), Title::volume(volume), from)).await == Ok(true)
     {}
 }
 
 /// Deletes a volume that has fallen to others, unless they may yet need this copy.
 async fn let_go(node: &Arc<Node>, current: &Arc<Snapshot>, volume: u64) {
-    let is_spare = first_missing(node, current, volume).await.is_some() || is_kept(node, &current.state, volume).await;
+    let is_spare = next_missing(node, current, volume).await.is_some() || is_kept(node, &current.state, volume).await;
     // A draw may have given it back meanwhile, and others may have let go on this node's word.
     if is_spare && !is_keeper(node, &node.replica().current().state, volume) {
         let node = node.clone();
