@@ -1,0 +1,132 @@
+# Bugs
+
+Each file says how a bug showed, its cause, its fix, the test that shows it, and what the fix cost. The [README](../../README.md#known-issues) sums up
+those that are open, and [docs/performance.md](../../docs/performance.md#what-the-fixes-cost) times the fixes together.
+
+## Open
+
+- [C6, H5. One group can make the state too large to fetch, and then cannot be expelled](C6-H5-state-without-bound.md)
+- [C9. A council member that is caught signing twice is never named](C9-equivocator-unnamed.md)
+- [C18. A decree with all its pledges can drop a top-up that a holder has acted on](C18-decree-drops-a-top-up.md)
+- [D11, D12. A large upload's average pay, and the city of a city's tenth driver](D11-D12-what-editions-leave.md)
+- [H3. On home links a job makes no progress](H3-narrow-job.md)
+- [H4. On slow links a rescue stops](H4-narrow-rescue.md)
+- [H6. An upload over a slow line is never saved](H6-narrow-upload.md)
+- [H8. One committee without its quorum stops every job until its partition has moved](H8-jobs-wait-for-a-rescue.md)
+- [H9. One driver can keep all long uploads waiting](H9-room-for-long-uploads.md)
+- [K2. The log dies with f+1 council disks](K2-council-disks.md)
+- [K4. A re-sharing can leave only t+1 honest copies](K4-passed-over-holder.md)
+- [K17. A driver can invent trips](K17-invented-trips.md)
+- [K18. After a split, `status` gives each half an even share of the earlier rows](K18-even-shares-after-a-split.md)
+- [K20, K24, K25. Some jobs cannot outlast their handoffs](K20-K24-K25-jobs-and-handoffs.md)
+- [K21, K62. A backlog of jobs starves the log](K21-K62-backlog.md)
+- [K22, K23, K34. A node's memory and threads have no bound](K22-K23-K34-memory-and-threads.md)
+- [K26, K35, K37. Three ways in which a council does not mend itself](K26-K35-K37-councils-way-back.md)
+- [K28, K29. A lying conductor can waste work without end](K28-K29-endless-attempts.md)
+- [K30. Hostile drivers can stop others from saving](K30-hostile-drivers.md)
+- [K31, K32, K33, K40. Bulk loads and storms do not always settle](K31-K32-K33-K40-storms.md)
+- [K46. A quorum of any past council can forge the log for ever](K46-old-councils-forge.md)
+- [K49, K52. Old shares outlast their tenure](K49-K52-old-shares.md)
+- [K54. Strangers at many addresses can shut clients out](K54-strangers-crowd-out.md)
+- [K55, K57. More lies that go unnamed](K55-K57-lies-that-cost-nothing.md)
+- [K56, K59. Exclusions narrow the first two promises](K56-K59-exclusions.md)
+- [K58. Committees are not always handed over each epoch](K58-handoffs-put-off.md)
+- [K61. Smaller broken promises](K61-smaller-promises.md)
+- [K65 to K69, K71 to K76, K78. Tests that prove less than they seem to](K65-K78-gaps-in-the-tests.md)
+- [M10. Six lies that honest members detect name nobody](M10-unnamed-lies.md)
+- [Q1. With every node up, a job can wait in a queue for longer than P17 allows](Q1-queues-outlast-the-bound.md)
+- [R2. Stuffed blocks can leave starved nodes behind without bound](R2-stuffed-blocks.md)
+- [R3. The lab's two-faced liar is sometimes named for a wrong transfer](R3-two-faced-liar.md)
+
+## Partly fixed
+
+- [C1, C2, C3, K1. A decree dropped acknowledged trips, stranded a committee, and left two logs](C1-C2-C3-K1-decree-drops-trips.md)
+- [C5, K47. Council members with old disks voted at once, and the log forked](C5-K47-old-council-disks.md)
+- [C12. A quorum's clocks that were ahead for ten seconds stopped the log until that time came](C12-clocks-ahead.md)
+- [E2, W1. One job in the log stopped every node at every start](E2-W1-poison-job.md)
+- [K3, K51. The defaults lost data, or gave it away, at the size that we are built for](K3-K51-unsafe-defaults.md)
+- [K13, K70. The random comparisons missed whole classes, and accepted any number of refusals](K13-K70-random-comparisons.md)
+- [K36. Draws and handoffs can be stopped within the rules](K36-obstruction.md)
+- [K53. Soundness falls with the committee's size](K53-large-committees.md)
+- [K60. One vacancy waits for the next epoch](K60-single-vacancy.md)
+- [K64. The test of floods failed once](K64-flood-test.md)
+- [L4, K36. A stuck handoff was never drawn again](L4-K36-stuck-handoff.md)
+- [M6. t liars steer the choice of inputs into a dead end](M6-dead-end-of-inputs.md)
+- [W2b. Clustered errors take gigabytes when columns are nearly collinear](W2b-second-pass.md)
+- [W4, W5, K14. Rounded fits passed for exact ones](W4-W5-K14-rounded-fits.md)
+
+## Fixed
+
+- [C4. One relay, with no key, could fork a node or a client for good](C4-relay-forks-a-follower.md)
+- [C7, K48. A relay could fill a node's memory and disk with false certificates](C7-K48-false-certificates.md)
+- [C8. Nodes that never answer hide the ones that do](C8-silent-roster.md)
+- [C10. A member that left as it was told to kept its share of the council's key](C10-leaver-keeps-its-share.md)
+- [C11. One clock that was six seconds slow, with f members down, stopped epochs and rotation](C11-slow-clock.md)
+- [C13. A decree could not be drafted a second time with another member](C13-second-draft.md)
+- [C14. One group of five can stop all draws in a network that has shrunk](C14-one-group-stops-draws.md)
+- [C15. A liar could bury a snapshot's endorsement](C15-buried-endorsement.md)
+- [C16. A stranger could make a node absent with its old contacts](C16-old-contacts.md)
+- [C17, K16. `verify` believed expelled groups, and councils that had been replaced](C17-K16-verify-believes-decrees.md)
+- [D1. Answers could be subtracted down to one trip (with D2, D3, D5, D6, D7, D9, D10 and K41 to K45)](D1-editions.md)
+- [D4. The reviewers' brief said that a question published a count, and it published a trip](D4-brief-omits.md)
+- [D8, PB3. A question about sums was admitted on a version that lacked acknowledged trips](D8-PB3-admitted-late.md)
+- [E1. One request with a deeply nested question stopped every node that it named](E1-deep-question.md)
+- [E3, E7. A stranger at a gateway uses its node's room, and keeps everybody's testimony waiting](E3-E7-strangers-at-gateways.md)
+- [E4, K10, K11. An honest driver's overlapping files count trips twice](E4-K10-K11-trips-count-twice.md)
+- [E5, L13. After a withdrawal and a loss, the page saved every trip several times](E5-L13-resent-trips-count-again.md)
+- [E6. A page gave a receipt for trips that were withdrawn while it sent the rest](E6-receipt-for-withdrawn-trips.md)
+- [E8, K12. Files are misread, and saved with exit 0](E8-K12-files-misread.md)
+- [E9. One analyst froze every driver's page](E9-question-freezes-pages.md)
+- [E10. The page and the command read one file differently](E10-page-and-command-differ.md)
+- [E11. The desk's folder says which invitation went to which pseudonym](E11-desk-links-invitations.md)
+- [E13. The device's store of receipts filled up](E13-receipts-fill-the-device.md)
+- [E16. One liar could make a long-standing driver's `contribute` time out](E16-dripping-recall.md)
+- [H1. One standard question takes every node past 4 GB](H1-kept-sums.md)
+- [H2, W2a. One driver who uploads weekly makes a standard question hang](H2-W2a-many-logbooks.md)
+- [H7, K19. A city that was added later was refused as a slip](H7-K19-later-city.md)
+- [J1. After a decree, a stranger could replay a job's old milestones or outcome](J1-replay-after-a-decree.md)
+- [K5. Records could be lost, or never repaired](K5-records-never-repaired.md)
+- [K6. A committee that vanished whole raised no alarm](K6-vanished-committee.md)
+- [K9. A merge on a nearly full disk could fail a batch](K9-merge-takes-a-batchs-room.md)
+- [K15, K50. A page believed any one committee, even one that had been released](K15-K50-page-believes-one-committee.md)
+- [K27. A damaged Parquet file prints a panic](K27-parquet-panic.md)
+- [K63. The test of sixteen uploads failed now and then](K63-offers-before-the-desk.md)
+- [K77. The equivocator's test waited on chance](K77-equivocator-shut-out.md)
+- [L1. One lying member rewrote saved trips (also M1)](L1-M1-repeated-part.md)
+- [L2. A liar kept a signed re-sharing back, and one lost disk then lost the batch (also M2)](L2-M2-resharing-kept-back.md)
+- [L3, PB5, K8. The log counted holders who held nothing](L3-PB5-K8-holders-who-hold-nothing.md)
+- [L5. After a decree, jobs counted a dropped batch in place of an acknowledged one](L5-dropped-batch-counts.md)
+- [L6. A receipt was given for a batch that one member held](L6-late-batch.md)
+- [L7. Rot in key files and records added up unseen](L7-unscrubbed-keys-and-records.md)
+- [L8. One liar stopped every top-up and handoff with small re-sharings (also M4)](L8-M4-overtaken-convoys.md)
+- [L9. One liar filled its fellows' disks with staged loads (also M9)](L9-M9-hoarded-loads.md)
+- [L10, PB2, E15. `withdraw` said that there were no trips, and the trips stayed](L10-PB2-E15-nothing-to-withdraw.md)
+- [L11, PB1, E14. A receipt was given for trips that were withdrawn, or lost](L11-PB1-E14-stale-receipts.md)
+- [L12. The log took batches that three of four held for lost](L12-scattered-gaps.md)
+- [L14. Any command may abort as it exits](L14-abort-at-exit.md)
+- [L15, K7. Old questions were lost with one committee, and `jobs` then listed nothing](L15-K7-lost-volumes.md)
+- [L16, K38. A node could not be restored from `identity.key`](L16-K38-restore-from-identity.md)
+- [L17. A petition to give up lost batches could be kept, and used in a later outage](L17-kept-back-petition.md)
+- [M3. Late parcels kept honest members without shares](M3-late-parcels.md)
+- [M5. One liar outside the crew stops every job, by convicting itself again and again](M5-follower-convicts-itself.md)
+- [M7. One liar stops a job with forged headers](M7-forged-headers.md)
+- [M8. A few requests from one member took gigabytes of a fellow's memory](M8-many-joins.md)
+- [M11. Every member of a job's home learnt which absorbed levels were thin](M11-thin-levels.md)
+- [M12. The keys of a committee that was released long ago can get an honest node named](M12-old-keys-name-a-node.md)
+- [PB4. A job gave its analyst an answer, and the log had it as cancelled](PB4-answered-and-cancelled.md)
+- [PB6, PB7. `result` said that an answered job did not exist](PB6-PB7-no-such-job.md)
+- [R1. A driver's count of cities could not be compared](R1-distinct-cities.md)
+- [R4. A late call can cost a member its place in an attempt](R4-overtaken-call.md)
+- [S1. A power cut just after a split lost both halves](S1-power-cut-after-split.md)
+- [W3. An aggregate over no rows was taken to be not NULL](W3-aggregate-of-no-rows.md)
+- [W6. Dividing by a NULL gave a number](W6-null-divisor.md)
+- [W7, W8, W9, E12. Each reader guessed what a value was](W7-W8-W9-E12-types.md)
+- [W10. A key beyond 64 bits made the command panic](W10-wide-key.md)
+- [W11. A key of over 2,048 dates became the number 0](W11-many-dates.md)
+- [W12. Four spellings were read otherwise than DuckDB reads them](W12-other-readings.md)
+- [W13. Two terms with one name lost a coefficient](W13-one-name.md)
+- [W14. A root was not the nearest float](W14-nearest-root.md)
+- [W15. `--timeout` was not kept while a regression was solved](W15-timeout-while-solving.md)
+- [Exact frames. `to_pandas(exact=True)` rounded large whole numbers](exact-frame-rounds.md)
+- [Release. Members signed for shares that they had only listed](release-of-rotten-shares.md)
+- [A withdrawal that was kept back took trips that were saved later](withdrawal-kept-back.md)
