@@ -26,3 +26,6 @@ With the split at 2^40, one of 177 random fits was off by 1.05 × 10^-5, since a
 Rounding a column is harmless only if the others do not nearly explain it. A random fit with a column of 10^10 less the wait was far off,
 and `year + I(year^2)` on a large pool would have been. So a rounded column whose variance is inflated more than 4,096 times is first
 replaced by its own residual on the others, for a mask a trip. The weights are exact, and the last step undoes them.
+
+**Since then** a bound on the rounding has shown that 30 bits are too few. Residuals and columns now have two words each, which also made the last two mends needless
+in that form: [K14](bugs/W4-W5-K14-rounded-fits.md#standard-errors-k14).

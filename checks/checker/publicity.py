@@ -7,7 +7,7 @@ from . import questions
 from .inspection import fields
 
 ANSWER = ["job", "version", "excluded", "columns", "rows", "withheld", "withheld_values", "n", "r2", "coef", "se", "aliased"]
-ANSWER += ["types", "units", "key_types", "rounded", "coef_bound"]
+ANSWER += ["types", "units", "key_types", "rounded", "coef_bound", "se_bound"]
 FORGERIES = 32
 
 

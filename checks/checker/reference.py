@@ -209,7 +209,9 @@ class Reference:
         close("r2", outcome["r2"], fit.r2)
         for term in reported:
             error = None if fit.variances[term] is None else math.sqrt(fit.variances[term])
-            close(f"se of {term}", outcome["se"].get(term), error, within=1e-5 if clusters else 1e-12)
+            # Rounding cannot tell a robust error of zero from a tiny one, so the answer may give only a bound.
+            if not (clusters and error == 0 and outcome["se"][term] is None and term in outcome["se_bound"]):
+                close(f"se of {term}", outcome["se"].get(term), error, within=1e-5 if clusters else 1e-12)
         cases = {"fits": True, "fits with aliased terms": fit.aliased, "sums past 2^64": fit.greatest_sum >= 2**64}
         return cases | {"fits with robust errors": clusters}
 
@@ -225,7 +227,7 @@ class Reference:
             if not isinstance(outcome["coef"][term], float) or abs(Fraction(outcome["coef"][term]) - exact) > bound:
                 same(term, outcome["coef"][term], ratio(exact))
             if fit.variances[term] != 0:
-                close(f"se of {term}", outcome["se"][term], fit.variances[term] and error, within=1e-3)
+                close(f"se of {term}", outcome["se"][term], fit.variances[term] and error, within=1e-5)
         return {"fits with secret fixed effects": True}
 
     def _thin(self, factors, values):

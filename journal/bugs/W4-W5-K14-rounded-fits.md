@@ -1,6 +1,6 @@
 # W4, W5, K14. Rounded fits passed for exact ones
 
-**Status:** partly fixed: the coefficients are, but no bound is carried for robust standard errors
+**Status:** fixed
 
 - **How it showed.** With `| city` or `| driver_id`, a squared quotient was off by up to 14%, and a real term was dropped as aliased. `log(x) +
   log(x^2)` got coefficients of a million. All were written as exact fractions.
@@ -16,11 +16,17 @@
   beside it with robust errors. A refusal comes after the sums are published.
 - **Second reader.** Followed the derivation, and held three fits to their bounds against true logarithms.
 
-## What is left of K14
+## Standard errors (K14)
 
-`against_duckdb REHEARSE 9102 20 effects` fails on one question: `I(base_pay_cents // 1000) ~ I((rider_fare_cents // duration_s) ** 2) + I(surge_pct / 1000) | driver_id`,
-with clustered errors. The squared quotient's error comes out as 4.24466e-7. statsmodels, and a reckoning in fractions, give 4.24605e-7. The coefficients are right.
-Which rounding does it has not been traced, and no fix has been tried. The second pass needs a bound like the one below, and a refusal beyond it.
+- **How it showed.** `against_duckdb REHEARSE 9102 20 effects` gave a clustered error of 4.24466e-7 for a true 4.24605e-7. Errors that are truly zero came out as 5.7e-13.
+- **Cause.** Residuals and columns were each cut to 29 bits of their length. Where one trip has nearly all of a column's length, its residual is next to nothing, and so
+  mostly rounding, and yet it weighs most in that column's error. Nothing bounded that.
+- **Fix.** Both are now in two words (`regression/words.rs`), 49 to 58 bits in all, and so are the scores. With that, nearly collinear columns need no replacing, and that
+  mechanism is gone. Every standard error that rests on rounding, classical ones too, has a bound in `se_bound`. One that it leaves under five digits is NULL.
+- **Test.** In `rounding.rs`: `a_robust_error_has_five_digits_though_one_trip_outweighs_the_rest`, `an_error_that_is_truly_zero_does_not_come_out_tiny`, and
+  `usual_robust_errors_are_still_certain_at_millions_of_trips`. `against_duckdb` holds each error to its bound, and no longer allows a millionth of the classical one.
+- **Cost.** The second pass takes two masks a trip for one, HC1 two for each column, and it publishes four times the sums. Answers have a new field. The bound is for
+  the worst case, so it leaves out some errors that would have been right: a clustered log-log fit with an R² of 0.92 has them at 10 million trips, and only their upper bounds at 40.
 
 ## The bound
 
@@ -36,3 +42,14 @@ If `ρ < 1`, no column can be a combination of others, so the slow search for al
 
 A coefficient that is truly zero has no six digits, so it is measured by its standard error. That shrinks with the trips, and a bound for the worst case does not.
 So it is taken at no more than 1,000 trips; at 40 million the bound may be 2 × 10^-4 of the real error.
+
+## The bound on a standard error
+
+Let `a = X V_j` be the weights that coefficient j gives the trips, of length `d_j`. Before its correction, a robust error is the length, over clusters, of `<r, a>` within each. By Cauchy and Schwarz
+a change `δ` of either vector moves that by at most the other's length times the greatest length of `δ` in one cluster. A classical error is `‖r‖ d_j`, and moves likewise.
+
+*The first pass.* The true residuals differ from `r` by a part that the true columns do not explain, at most `W_e`, and one that they do, at most `(ρ_e ‖r‖ + ρ_m W_m) / (1 − ρ)`. The two are orthogonal.
+In the same way the true weights differ from `a` by `d_j ρ_e` and `d_j (ρ_e + ρ_m²) / (1 − ρ)`. The rounded means also lengthen `r` by at most `W_m² / ‖r‖`, and `d_j` by `ρ_m²` of itself. That is `Rounding::drift`.
+
+*The second.* Each of the words' errors is known from the weights: so much on each trip, and so long over all. A cluster has one trip, or at most 262,144. The residuals' error counts `d_j` times.
+Each column's counts `|V_jk| ‖r‖` times. So, with `|V_jk|`, do the product of the two low words, which is left out, and the last place of a driver's mean residual. All else is exact.

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from decimal import Decimal
 from fractions import Fraction
-from math import erfc, nan, sqrt
+from math import erfc, isnan, nan, sqrt
 from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -91,6 +91,8 @@ class Fit(Result):
         self.rounded: list[str] = answer["rounded"]
         #: The furthest that each coefficient which is a float can be from the true one.
         self.bounds: dict[str, float] = answer["coef_bound"]
+        #: The same for standard errors. One that rounding leaves fewer than five digits is NaN, and this is the most that it can be.
+        self.bse_bounds: dict[str, float] = answer["se_bound"]
         self.bse: dict[str, float] = {term: nan if error is None else error for term, error in answer["se"].items()}
         #: Terms that were dropped, as combinations of earlier ones.
         self.aliased: list[str] = answer["aliased"]
@@ -113,8 +115,10 @@ class Fit(Result):
             "Covariance Type": asked["errors"],
             "Aliased": ", ".join(self.aliased) or None,
             "Rests on rounded": ", ".join(self.rounded) or None,
+            "Uncertain errors": ", ".join(term for term in self.bse_bounds if isnan(self.bse[term])) or None,
         }
-        rows = [[term, *(f"{number:.6g}" for number in line.values())] for term, line in lines.items()]
+        digits = {term: 5 if self.bse_bounds.get(term, 0) > 1e-6 * self.bse[term] else 6 for term in lines}
+        rows = [[term, *(f"{number:.{digits[term]}g}" for number in line.values())] for term, line in lines.items()]
         table = _aligned([["", *next(iter(lines.values()), {})], *rows])
         rule = "=" * len(table.partition("\n")[0])
         head = [f"{name + ':':18}{fact}" for name, fact in facts.items() if fact is not None]

@@ -8,7 +8,7 @@ use clap::{Args, ValueEnum};
 use ledgerline_client::{Client, Holdup, Refused, Scope, excluded};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{JobId, Position, Rejection, Stage};
-use ledgerline_query::{Answer, Class, Fit, Float, Plan, Question, Refusal, Rounded, Rows, StandardErrors, Value};
+use ledgerline_query::{Answer, Class, Fit, Plan, Question, Refusal, Rounded, Rows, StandardErrors, Value};
 use ledgerline_sharing::Digest;
 use serde_json::json;
 
@@ -351,11 +351,10 @@ fn show_rows(Rows { columns, rows, withheld, withheld_values, .. }: &Rows, drive
 }
 
 fn show_fit(fit: &Fit, output: Output) {
-    let row = |((term, coefficient), (_, error)): (&(String, Value), &(String, Option<f64>))| {
-        vec![term.clone(), coefficient.printed(), error.map(Float::printed).unwrap_or_default()]
-    };
+    let rows =
+        fit.coef.iter().zip(fit.printed_errors()).map(|((term, it), error)| vec![term.clone(), it.printed(), error]);
     output.say("");
-    output.table(&["term", "coefficient", "standard error"], &Vec::from_iter(fit.coef.iter().zip(&fit.se).map(row)));
+    output.table(&["term", "coefficient", "standard error"], &Vec::from_iter(rows));
     output.say(format!("\n{} trips{}.", fit.n, fit.r2.map(|r2| format!(", R² {r2:.4}")).unwrap_or_default()));
     if !fit.aliased.is_empty() {
         output.say(format!("Dropped, as combinations of earlier terms: {}.", plain(&fit.aliased.join(", "))));
@@ -366,7 +365,7 @@ fn show_fit(fit: &Fit, output: Output) {
             Rounded::Means => {
                 "The fit rests on the rounded means of secret levels. --json bounds each coefficient's error."
             }
-            Rounded::Residuals => "The standard errors rest on rounded residuals.",
+            Rounded::Residuals => "The standard errors rest on rounded residuals. --json bounds the error of each.",
         });
     }
 }

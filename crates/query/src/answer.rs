@@ -65,7 +65,7 @@ pub struct Fit {
     /// The coefficient of each term that is not aliased: a fraction if it is exact, and otherwise a float.
     #[serde(serialize_with = "as_map")]
     pub coef: Vec<(String, Value)>,
-    /// Their standard errors. `None` if no degree of freedom is left.
+    /// Their standard errors. `None` if no degree of freedom is left, or if rounding leaves one fewer than five digits.
     #[serde(serialize_with = "as_map")]
     pub se: Vec<(String, Option<f64>)>,
     /// The terms that are combinations of earlier ones.
@@ -75,6 +75,23 @@ pub struct Fit {
     /// For each coefficient that is not exact, the furthest that it can be from the true one.
     #[serde(serialize_with = "as_map")]
     pub coef_bound: Vec<(String, f64)>,
+    /// The same for each standard error, if anything was rounded. For one that is left out, it is the most that it can be.
+    #[serde(serialize_with = "as_map")]
+    pub se_bound: Vec<(String, f64)>,
+}
+
+impl Fit {
+    /// Each standard error as it is printed for people, with no digit that rounding leaves uncertain.
+    pub fn printed_errors(&self) -> impl Iterator<Item = String> {
+        self.se.iter().map(|(term, error)| {
+            match (*error, self.se_bound.iter().find(|(own, _)| own == term).map(|it| it.1)) {
+                (Some(error), Some(bound)) if bound > 1e-6 * error => format!("{error:.4e}"),
+                (Some(error), _) => Float::printed(error),
+                (None, Some(most)) => format!("uncertain, below {:.3e}", 1.001 * most),
+                (None, None) => String::new(),
+            }
+        })
+    }
 }
 
 /// Something in a fit that is not exact.

@@ -7,6 +7,7 @@ mod robust;
 mod rounding;
 mod thin;
 mod within;
+mod words;
 
 use dashu_ratio::RBig;
 
@@ -17,7 +18,7 @@ pub(crate) use self::moments::Shifted;
 use self::moments::{Moments, Variable};
 pub(crate) use self::robust::MAX_SCORES;
 pub use self::robust::Scores;
-use self::rounding::{Rounding, float};
+use self::rounding::{Approximate, Rounding, float};
 pub use self::thin::Thin;
 pub(crate) use self::thin::Wording;
 pub use self::within::Between;
@@ -71,6 +72,8 @@ struct Solved {
     total: RBig,
     /// If any column is rounded, [how far](Rounding::bounds) each reported coefficient can be from the true one.
     bounds: Option<Vec<f64>>,
+    /// [What](Rounding::drift) that can have done to the standard errors.
+    drift: f64,
 }
 
 const RESPONSE: Variable = Variable::Number(0);
@@ -127,12 +130,13 @@ impl Regression {
         let total = moments.get(RESPONSE, RESPONSE) - mean.sqr() / moments.trips();
 
         let rounding = Rounding::new(self, &moments, within.as_ref());
-        let mut solved = Solved { moments, within, columns, residual: RBig::ZERO, total, bounds: None };
+        let mut solved = Solved { moments, within, columns, residual: RBig::ZERO, total, bounds: None, drift: 0.0 };
         solved.fit(&vec![false; solved.columns.len()]);
         if rounding.may_hide_an_alias(&solved) {
             solved.fit(&rounding.aliased(&solved)?);
         }
         solved.bounds = (!rounding.is_none()).then(|| rounding.bounds(&solved)).transpose()?;
+        solved.drift = rounding.drift(&solved);
         Ok(solved)
     }
 
@@ -145,12 +149,13 @@ impl Regression {
         let Solved { moments, columns, residual, total, bounds, .. } = &solved;
 
         let reported = || solved.estimated().filter(|(column, _)| column.name.is_some());
-        let sandwich = (solved.freedom() > RBig::ZERO).then(|| self.sandwich(&solved)).flatten();
-        let variances: Vec<_> = if let Some(sandwich) = &sandwich {
-            sandwich.variances(&solved, &Vec::from_iter(sums.by_ref())).ok_or(Refusal::ForeignOutputs)?
+        let sandwich = self.sandwich(&solved);
+        let errors: Vec<_> = if let Some(sandwich) = &sandwich {
+            sandwich.errors(&solved, &Vec::from_iter(sums.by_ref())).ok_or(Refusal::ForeignOutputs)?
         } else {
-            let variance = (solved.freedom() > RBig::ZERO).then(|| float(&(residual / solved.freedom())));
-            reported().map(|(_, estimate)| Some(variance? * estimate.unit_variance)).collect()
+            let length = Approximate { value: float(residual).sqrt(), bound: solved.drift };
+            let freedom = Some(float(&solved.freedom())).filter(|&it| it > 0.0);
+            reported().map(|(_, estimate)| Some(length.times((estimate.unit_variance / freedom?).sqrt()))).collect()
         };
         let n = u64::try_from(moments.trips().trunc()).ok().filter(|_| sums.next().is_none());
         let rounded = [
@@ -166,10 +171,11 @@ impl Regression {
             aliased: columns.iter().filter(|it| it.1.is_none()).flat_map(|it| it.0.name.clone()).collect(),
             rounded: rounded.into_iter().flatten().collect(),
             coef_bound: Vec::new(),
+            se_bound: Vec::new(),
         };
         let scale =
             |of, scale: i128| RBig::from(scale) * RBig::from(self.rest_of(of).map_or(1, |_| 1 << LOG_REST_BITS));
-        for ((column, estimate), variance) in reported().zip(variances) {
+        for ((column, estimate), error) in reported().zip(errors) {
             let (name, bound) =
                 (column.name.clone().unwrap_or_default(), bounds.as_ref().map(|all| all[fit.coef.len()]));
             let unit = scale(column.variable, column.scale) / scale(RESPONSE, self.scale);
@@ -179,7 +185,9 @@ impl Regression {
                 if bound.is_some() { Value::Float(Float(value)) } else { Value::Fraction(value) },
             ));
             fit.coef_bound.extend(bound.map(|it| (name.clone(), it * float(&unit))));
-            fit.se.push((name, variance.map(|variance| variance.sqrt() * float(&unit))));
+            let (error, bound) = error.map(|it| it.times(float(&unit)).shown()).unzip();
+            fit.se_bound.extend(bound.filter(|_| !fit.rounded.is_empty()).map(|it| (name.clone(), it)));
+            fit.se.push((name, error.flatten()));
         }
         Ok(fit)
     }

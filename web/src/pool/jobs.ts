@@ -37,6 +37,8 @@ export interface Fit {
   rounded: ("logarithms" | "means" | "residuals")[];
   /** How far each float can be from the true coefficient. */
   coef_bound: Record<string, number>;
+  /** The same for standard errors. Of one that is null, it is the most that it can be. */
+  se_bound: Record<string, number>;
 }
 
 /** Uploads that a version leaves out: crates/client/src/analyst/excluded.rs. */

@@ -154,9 +154,10 @@ function Withheld({ cells }: { cells: Value[][] }) {
   );
 }
 
-function Terms({ n, r2, coef, se, aliased, rounded, coef_bound }: Fit) {
+function Terms({ n, r2, coef, se, aliased, rounded, coef_bound, se_bound }: Fit) {
   const terms = Object.entries(coef);
-  const rows = terms.map(([term, value]) => [term, digits(value), se[term]?.toPrecision(3) ?? t("none")]);
+  const missing = (term: string) => (term in se_bound ? `< ${(1.01 * se_bound[term]).toPrecision(3)}` : t("none"));
+  const rows = terms.map(([term, value]) => [term, digits(value), se[term]?.toPrecision(3) ?? missing(term)]);
   const isExact = Object.keys(coef_bound).length === 0;
   const file = () =>
     csv(

@@ -72,14 +72,22 @@ def variances(errors, estimates, columns, y, drivers, residual):
     for name, (_, inverse) in estimates.items():
         sums = dict.fromkeys(clusters, 0)
         for cluster, error, row in zip(clusters, e, rows):
-            sums[cluster] += float(error * dot(row, inverse.values()))
-        found[name] = correction * dot(sums.values(), sums.values()) if correction else None
+            sums[cluster] += error * dot(row, inverse.values())
+        found[name] = correction * sum(float(score) ** 2 for score in sums.values()) if correction else None
     return found
 
 
 def is_within_bound(fit, name, exact):
     """A rounded coefficient is a float, and no further from the truth than its answer says."""
     return isinstance(fit["coef"][name], float) and abs(Fraction(fit["coef"][name]) - exact) <= fit["coef_bound"][name] + abs(exact) / 10**15
+
+
+def is_certain(fit, name, exact, classical):
+    """A standard error has five digits and is within its bound. Only one that is next to nothing may be left out."""
+    found, bound = fit["se"][name], fit["se_bound"].get(name, exact / 10**12)
+    if found is None:
+        return exact <= bound <= classical / 1000
+    return abs(found - exact) <= min(bound, exact / 10**5)
 
 
 def check(db):
@@ -126,6 +134,6 @@ def check(db):
     if len(y) > len(estimates):
         expected, classical = (variances(kind, estimates, columns, y, [row[0] for row in rows], residual) for kind in [errors, "classical"])
         for name in reported if residual else []:
-            se, slack = fit["se"][name], 1e-6 * math.sqrt(classical[name])
-            assert se is None if expected[name] is None else math.isclose(se, math.sqrt(expected[name]), rel_tol=1e-5, abs_tol=slack), (name, fit, expected)
+            usual = math.sqrt(classical[name])
+            assert fit["se"][name] is None if expected[name] is None else is_certain(fit, name, math.sqrt(expected[name]), usual), (name, fit, expected)
     yield f"fits with {errors} errors"

@@ -126,7 +126,6 @@ fn a_thin_pair_of_levels_can_be_dropped() {
     assert_eq!((thin.pooled, answer(&pool, &thin.dropped.unwrap()).unwrap().n as usize), (None, kept));
 }
 
-/// The first pass decides how many masks a trip takes in the second, and it takes many if columns are nearly collinear.
 #[test]
 fn clustered_errors_make_no_attempt_too_large_though_columns_are_nearly_collinear() {
     let mut trips = Dice::new(23).trips(12, 4000);
@@ -141,30 +140,25 @@ fn clustered_errors_make_no_attempt_too_large_though_columns_are_nearly_collinea
     assert_eq!(outcome.answer.map(drop), Ok(()));
 }
 
-mod open_bugs {
-    use super::*;
-
-    /// W2b. A job is weighed and charged by its planned cost.
-    #[test]
-    #[should_panic(expected = "times the products that were planned")]
-    fn clustered_errors_cost_what_was_planned_though_columns_are_nearly_collinear() {
-        let mut trips = Dice::new(23).trips(12, 1000);
-        for (at, (_, trip)) in trips.iter_mut().enumerate() {
-            trip.started_at = format!("{}-06-01T12:00:00Z", 2023 + at % 2).parse().unwrap();
-        }
-        let mut pool = pool(&oracle::schema(), &trips, 1);
-        pool.forgetting = usize::MAX;
-        let excess = |year| {
-            let formula = format!("base_pay_cents ~ {year} * (platform + service) | city");
-            let job = pool.job(&question(&formula, StandardErrors::Cluster)).unwrap();
-            let (outcome, cost) = (pool.run(&job), job.cost());
-            outcome.answer.unwrap();
-            outcome.products as f64 / (cost.products_per_row * pool.rows() + cost.products_per_run * 12) as f64
-        };
-        let (centred, raw) = (excess("I(year(started_at) - 2024)"), excess("year(started_at)"));
-        assert!(
-            raw < 2.0 * centred,
-            "{raw:.1} times the products that were planned, and {centred:.1} with the same slopes"
-        );
+/// A job is weighed and charged by its planned cost.
+#[test]
+fn clustered_errors_cost_what_was_planned_though_columns_are_nearly_collinear() {
+    let mut trips = Dice::new(23).trips(12, 1000);
+    for (at, (_, trip)) in trips.iter_mut().enumerate() {
+        trip.started_at = format!("{}-06-01T12:00:00Z", 2023 + at % 2).parse().unwrap();
     }
+    let mut pool = pool(&oracle::schema(), &trips, 1);
+    pool.forgetting = usize::MAX;
+    let excess = |year| {
+        let formula = format!("base_pay_cents ~ {year} * (platform + service) | city");
+        let job = pool.job(&question(&formula, StandardErrors::Cluster)).unwrap();
+        let (outcome, cost) = (pool.run(&job), job.cost());
+        outcome.answer.unwrap();
+        outcome.products as f64 / (cost.products_per_row * pool.rows() + cost.products_per_run * 12) as f64
+    };
+    let (centred, raw) = (excess("I(year(started_at) - 2024)"), excess("year(started_at)"));
+    assert!(
+        raw < 2.0 * centred,
+        "{raw:.1} times the products that were planned, and {centred:.1} with the same slopes"
+    );
 }

@@ -1,6 +1,6 @@
 //! A fit that rests on rounding is right to six digits and says so, or is refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use dashu_ratio::RBig;
 use ledgerline_lab::rehearsal::Rehearsal;
@@ -39,20 +39,43 @@ fn fit(pool: &Rehearsal, formula: &str, errors: StandardErrors) -> Result<Fit, R
     Ok(fit)
 }
 
-/// The slopes of the last column on the others, with an intercept for each level. Only the floats that go in are rounded.
-fn slopes(trips: &Trips, columns: &[Column], level: Level) -> Vec<f64> {
-    let mut levels = BTreeMap::<_, Vec<_>>::new();
-    trips.iter().for_each(|row| levels.entry(level(row)).or_default().push(&row.1));
+/// Each column less its means in the levels. Only the floats that go in are rounded.
+fn centred(trips: &Trips, columns: &[Column], level: Level) -> Vec<Vec<RBig>> {
     let centred = |of: &Column| {
-        let own = |trips: &Vec<&Trip>| {
-            let values = Vec::from_iter(trips.iter().map(|trip| RBig::try_from(of(trip)).unwrap()));
-            let mean = values.iter().fold(RBig::ZERO, |sum, it| sum + it) / RBig::from(values.len());
-            values.into_iter().map(move |value| value - &mean)
-        };
-        Vec::from_iter(levels.values().flat_map(own))
+        let (value, mut sums) = (|row: &(_, Trip)| RBig::try_from(of(&row.1)).unwrap(), BTreeMap::new());
+        for row in trips {
+            let (sum, count) = sums.entry(level(row)).or_insert((RBig::ZERO, RBig::ZERO));
+            (*sum, *count) = (&*sum + value(row), &*count + RBig::ONE);
+        }
+        Vec::from_iter(trips.iter().map(|row| value(row) - &sums[&level(row)].0 / &sums[&level(row)].1))
     };
-    let all = Vec::from_iter(columns.iter().map(centred));
-    let dot = |a: &[RBig], b: &[RBig]| a.iter().zip(b).fold(RBig::ZERO, |sum, (a, b)| sum + a * b);
+    columns.iter().map(centred).collect()
+}
+
+fn dot(a: &[RBig], b: &[RBig]) -> RBig {
+    a.iter().zip(b).fold(RBig::ZERO, |sum, (a, b)| sum + a * b)
+}
+
+/// What least squares on some columns leaves of another.
+fn unexplained(of: &[RBig], by: &[Vec<RBig>]) -> Vec<RBig> {
+    let Some((last, earlier)) = by.split_last() else { return of.to_vec() };
+    let [of, last] = [of, last].map(|it| unexplained(it, earlier));
+    let slope = dot(&of, &last) / dot(&last, &last);
+    of.iter().zip(&last).map(|(of, last)| of - &slope * last).collect()
+}
+
+/// The weights that each slope gives the trips.
+fn weights(terms: &[Vec<RBig>]) -> impl Iterator<Item = Vec<RBig>> {
+    (0..terms.len()).map(|at| {
+        let own = unexplained(&terms[at], &[&terms[..at], &terms[at + 1..]].concat());
+        let squares = dot(&own, &own);
+        own.iter().map(|it| it / &squares).collect()
+    })
+}
+
+/// The slopes of the last column on the others, with an intercept for each level.
+fn slopes(trips: &Trips, columns: &[Column], level: Level) -> Vec<f64> {
+    let all = centred(trips, columns, level);
     let mut rows = Vec::from_iter(all[..all.len() - 1].iter().map(|a| Vec::from_iter(all.iter().map(|b| dot(a, b)))));
     for at in 0..rows.len() {
         let pivot = Vec::from_iter(rows[at].iter().map(|entry| entry / &rows[at][at]));
@@ -62,6 +85,37 @@ fn slopes(trips: &Trips, columns: &[Column], level: Level) -> Vec<f64> {
         rows[at] = pivot;
     }
     rows.iter().map(|row| row[row.len() - 1].to_f64().value()).collect()
+}
+
+/// Their robust errors, if there are so many copies of each driver.
+fn robust(trips: &Trips, columns: &[Column], (level, errors): (Level, StandardErrors), copies: f64) -> Vec<f64> {
+    let mut terms = centred(trips, columns, level);
+    let residuals = unexplained(&terms.pop().unwrap(), &terms);
+    let (all, levels) = (copies * trips.len() as f64, BTreeSet::from_iter(trips.iter().map(level)));
+    let levels = levels.len() as f64 * if levels.contains("0") { copies } else { 1.0 };
+    let error = |weights: Vec<RBig>| {
+        let mut scores = BTreeMap::<_, RBig>::new();
+        for (at, (driver, _)) in trips.iter().enumerate() {
+            let cluster = if errors == StandardErrors::Cluster { *driver } else { at as u64 };
+            *scores.entry(cluster).or_default() += &weights[at] * &residuals[at];
+        }
+        let (clusters, freedom) = (copies * scores.len() as f64, all - levels - terms.len() as f64);
+        let squares: f64 = scores.values().map(|score| score.to_f64().value().powi(2)).sum();
+        (squares / copies * clusters / (clusters - 1.0) * (all - 1.0) / freedom).sqrt()
+    };
+    weights(&terms).map(error).collect()
+}
+
+/// Each slope's error is given, and within its stated bound of the truth, and that leaves it five digits.
+fn check_errors(fit: &Fit, truth: &[f64]) {
+    let (found, json) = (fit.se.iter().filter(|it| it.0 != "(Intercept)"), json!(fit));
+    assert_eq!(found.clone().count(), truth.len(), "{fit:?}");
+    for ((term, error), truth) in found.zip(truth) {
+        let off = (error.unwrap_or_else(|| panic!("{term} has no error: {fit:?}")) - truth).abs();
+        assert!(off <= 1e-5 * truth, "the error of {term} is {truth}: {fit:?}");
+        let bound = json["se_bound"][term].as_f64().unwrap();
+        assert!(off <= bound && bound <= 1e-5 * truth, "the error of {term} is {truth}: {fit:?}");
+    }
 }
 
 /// Each slope is a float, within its stated bound of the truth, and that leaves it six digits.
@@ -167,17 +221,62 @@ fn robust_errors_say_that_they_are_rounded_and_leave_the_coefficients_exact() {
     assert!(robust["coef"]["wait_s"].is_string() && robust["coef"] == classical["coef"]);
 }
 
-mod open_bugs {
-    use super::*;
+/// One trip has nearly all of a column's length. Its residual is then next to nothing, and weighs more than all the others.
+#[test]
+fn a_robust_error_has_five_digits_though_one_trip_outweighs_the_rest() {
+    let mut trips = usual_trips();
+    (trips[0].1.duration_s, trips[0].1.base_pay_cents) = (1, 10_000);
+    let pool = pool(&oracle::schema(), &trips, 1);
+    let columns: [Column; 3] =
+        [|trip| f64::from(trip.base_pay_cents / trip.duration_s).powi(2), |trip| trip.wait_s.into(), TIP];
+    for (absorbed, level, errors) in KINDS {
+        let formula = format!("tip_cents ~ I((base_pay_cents // duration_s)^2) + wait_s {absorbed}");
+        check_errors(&fit(&pool, &formula, errors).unwrap(), &robust(&trips, &columns, (level, errors), 1.0));
+    }
+}
 
-    /// K14. Each driver has a level of their own, so every driver's scores add up to zero.
-    #[test]
-    #[should_panic(expected = "a robust error is only rounding")]
-    fn a_robust_error_is_certain_or_refused() {
-        let mut trips = usual_trips();
-        trips.retain(|(driver, _)| *driver < 3);
-        let found = fit(&pool(&oracle::schema(), &trips, 1), "tip_cents ~ city", StandardErrors::Cluster);
-        let is_right = |fit: &Fit| fit.se.iter().all(|(_, error)| error.is_none_or(|it| it == 0.0));
-        assert!(found.as_ref().map_or(true, is_right), "a robust error is only rounding: {found:?}");
+const KINDS: [(&str, Level, StandardErrors); 5] = [
+    ("", POOLED, StandardErrors::Hc1),
+    ("", POOLED, StandardErrors::Cluster),
+    ("| city", ABSORBED[0].1, StandardErrors::Hc1),
+    ("| city", ABSORBED[0].1, StandardErrors::Cluster),
+    ("| driver_id", ABSORBED[1].1, StandardErrors::Cluster),
+];
+
+/// The bound is for the worst case, and so grows with the trips.
+#[test]
+fn usual_robust_errors_are_still_certain_at_millions_of_trips() {
+    let trips = usual_trips();
+    let mut pool = pool(&oracle::schema(), &trips, 1);
+    pool.pad("0", 512 - pool.rows());
+    let plain: [Column; 3] = [|trip| trip.distance_m.into(), |trip| f64::from(trip.distance_m / 16).powi(2), PAY];
+    let logarithms: [Column; 3] = [LOG_METRES, LOG_SECONDS, |trip| PAY(trip).ln()];
+    for (all, formula, columns) in [
+        (40_000_000, "base_pay_cents ~ distance_m + I((distance_m // 16)^2)", plain),
+        (10_000_000, "log(base_pay_cents) ~ log(distance_m) + log(duration_s)", logarithms),
+    ] {
+        pool.copies = all / trips.len() as u64;
+        for (absorbed, level, errors) in KINDS {
+            let fit = fit(&pool, &format!("{formula} {absorbed}"), errors).unwrap();
+            check_errors(&fit, &robust(&trips, &columns, (level, errors), pool.copies as f64));
+        }
+    }
+}
+
+#[test]
+fn an_error_that_is_truly_zero_does_not_come_out_tiny() {
+    let mut trips = usual_trips();
+    trips.retain(|(driver, _)| *driver < 3);
+    let pool = pool(&oracle::schema(), &trips, 1);
+    for (formula, errors) in [
+        // Each driver has a city of their own, so every driver's scores add up to zero.
+        ("tip_cents ~ city", StandardErrors::Cluster),
+        ("log(distance_m^3) ~ log(distance_m)", StandardErrors::Classical),
+        ("log(distance_m^3) ~ log(distance_m)", StandardErrors::Hc1),
+        ("I(3 * distance_m) ~ distance_m | driver_id", StandardErrors::Cluster),
+    ] {
+        let fit = fit(&pool, formula, errors).unwrap();
+        assert!(fit.se.iter().all(|(_, error)| error.is_none_or(|it| it == 0.0)), "an error is only rounding: {fit:?}");
+        assert!(fit.se.iter().all(|(term, _)| json!(fit)["se_bound"][term].as_f64().unwrap() < 1e-7), "{fit:?}");
     }
 }

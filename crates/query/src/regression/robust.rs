@@ -1,33 +1,24 @@
 //! Standard errors that are robust to unequal variances, or clustered by driver. `journal/robust-errors.md` says why they
-//! take a second pass in fixed point.
+//! take a second pass in fixed point, and `journal/bugs/W4-W5-K14-rounded-fits.md` derives the bound on its rounding.
 //!
-//! The first pass has opened the length of the residuals and of each column. By Cauchy and Schwarz no trip's *score*, its
-//! residual times a column, and no driver's sum of them, is larger than the product of those lengths. So the residuals
-//! are scaled to use all the room that this leaves in the field.
+//! A *score* is a residual times a column, summed over a *cluster*: one trip, or one driver. Both factors are in two
+//! [words](Words), and so is the score, which lacks only the product of the two low ones.
 
 use dashu_ratio::RBig;
-use ledgerline_sharing::Fp;
 
 use super::moments::{Moments, Variable};
+use super::rounding::{Approximate, float};
+use super::words::{HIGH, Speller, Words, lifted, two_to};
 use super::{RESPONSE, Solved};
-use crate::expr::LOG_REST_BITS;
 use crate::least_squares::times;
-use crate::{Expr, Filter, Grouping, Op, Regression, StandardErrors, Subquery, least_squares};
+use crate::{Expr, Filter, Grouping, MAX_DRIVER_ROWS, Op, Regression, StandardErrors, Subquery, least_squares};
 
-/// Each costs a mask a trip, or a driver.
+/// Each costs two masks a trip, or a driver.
 pub(crate) const MAX_SCORES: usize = 40;
-/// Residuals and scores are within 2^this of zero.
-const ROOM: u32 = 60;
+/// A score's words are within 2^this of zero.
+const ROOM: i32 = 60;
 /// A variable must be within 2^this of zero, so that it still has room once a mean is taken from it.
-const WIDEST: u32 = ROOM - 1;
-/// Rounding a coefficient moves the residuals by half its column's length. So a column longer than 2^this is taken in two parts.
-const LONGEST: i32 = 32;
-/// Nothing is scaled up by more than 2^this.
-const FINEST: i32 = 40;
-/// A column that has to be rounded is scaled to a length of about 2^this, which shares the room evenly.
-const COLUMN: i32 = 29;
-/// A column's rounding is magnified by the root of its variance inflation. Beyond this much of that, it is *entangled*.
-const MOST_INFLATION: f64 = 4096.0;
+const WIDEST: i32 = ROOM - 1;
 
 /// A second pass. It opens the sum of `numbers[i] * numbers[j]`, modulo 2^128, for each `i` and each `j` from `i` on.
 pub struct Scores {
@@ -35,129 +26,98 @@ pub struct Scores {
     pub subquery: Option<Subquery>,
     /// Which rows count.
     pub filter: Filter,
-    /// One, and then each score plus 2^60.
+    /// One, and then each score's high word and its low one, plus 2^60.
     pub numbers: Vec<Expr>,
 }
 
-/// The second pass, and what its results have been multiplied by.
+/// The second pass, and how to read its results.
 pub(super) struct Sandwich {
     scores: Scores,
     /// The cross-products of the reported columns, less what the absorbed factor explains.
     gram: Vec<Vec<RBig>>,
-    /// For each score, the power of two.
+    /// For each score, the power of two that it has been multiplied by.
     scales: Vec<i32>,
-    /// For each entangled column in turn, the multiples of the others that were taken from it.
-    taken: Vec<(usize, Vec<(usize, RBig)>)>,
+    /// The binary places of the low words.
+    places: i32,
+    /// The most that the errors of one cluster's residuals can be, as a length.
+    residuals_error: f64,
+    /// For each column, the length over all clusters of what else its scores can be off by.
+    scores_errors: Vec<f64>,
 }
 
-fn two_to(exponent: i32) -> RBig {
-    RBig::from(2).pow(exponent as isize)
-}
-
-/// The least power of two that is above the root of a sum of squares, or 2^-40.
-fn length(squares: &RBig) -> i32 {
-    (-FINEST..).find(|&bits| *squares < two_to(2 * bits)).expect("every number is below some power")
-}
-
-/// A weight, rounded. Only sums of weighted terms are known to be small, so it may as well wrap as they do.
-fn rounded(number: &RBig, bits: i32) -> Expr {
-    Expr::integer((number * two_to(bits)).round() % i128::from(Fp::MODULUS))
-}
-
-/// A number within 2^ROOM of zero, made positive.
-fn lifted(of: Expr) -> Expr {
-    Expr::Bounded(of.with(Op::Add, Expr::integer(1 << ROOM)).into(), [0, (2 << ROOM) - 1])
+/// Each column's score on a trip, as its two words.
+fn products([high, low]: [&Expr; 2], columns: &[[Option<Expr>; 2]]) -> Vec<Expr> {
+    let by = |word: &Expr, other: &Option<Expr>| {
+        other.clone().map_or(Expr::integer(0), |other| word.clone().with(Op::Multiply, other))
+    };
+    let score = |[upper, lower]: &[_; 2]| [by(high, upper), by(low, upper).with(Op::Add, by(high, lower))];
+    columns.iter().flat_map(score).collect()
 }
 
 impl Regression {
     /// The second pass that follows some sums of the first, if one does.
     pub fn scores(&self, sums: &[u128]) -> Option<Scores> {
         (self.errors != StandardErrors::Classical).then_some(())?;
-        let solved = self
-            .solve(&mut sums.iter().copied(), self.absorbs_drivers)
-            .ok()
-            .filter(|solved| solved.freedom() > RBig::ZERO)?;
-        Some(self.sandwich(&solved)?.scores)
+        Some(self.sandwich(&self.solve(&mut sums.iter().copied(), self.absorbs_drivers).ok()?)?.scores)
     }
 
     pub(crate) fn has_room_for_scores(&self) -> bool {
         (0..self.numbers.len()).all(|at| self.value(Variable::Number(at)).bounds(1).magnitude() >> WIDEST == 0)
     }
 
-    /// A second pass as costly as most that could follow. Each very long column adds a mask or two, and one with a
-    /// logarithm always is.
+    /// A second pass as costly as most that could follow: each column is as long as one trip can make it.
     pub fn plausible_scores(&self) -> Option<Scores> {
         let design = (self.errors != StandardErrors::Classical).then(|| self.design(|_, _| true))?;
-        let residual =
-            self.combination(design.iter().zip(2..).map(|(column, at)| (column.variable, Expr::integer(at))));
-        let high =
-            |&[number, _]: &[usize; 2]| self.value(Variable::Number(number)).with(Op::Divide, Expr::integer(1 << 20));
-        let residual = self.rests.iter().map(high).fold(residual, |sum, term| sum.with(Op::Add, term));
-        let column = |of| self.rest_of(of).map_or_else(|| self.value(of), |_| self.coarse(self.value(of), 20));
-        let reported = design.iter().filter(|it| it.name.is_some()).map(|it| column(it.variable));
-        Some(self.pass(self.coarse(residual.with(Op::Add, self.value(RESPONSE)), COLUMN as u32), reported.collect()))
-    }
-
-    pub(super) fn value(&self, variable: Variable) -> Expr {
-        match variable {
-            Variable::One => Expr::ONE,
-            Variable::Number(number) => match self.rest_of(variable) {
-                None => self.shifts[number].of.clone(),
-                Some(rest) => {
-                    let [coarse, rest] = [number, rest].map(|at| self.shifts[at].of.clone());
-                    coarse.with(Op::Multiply, Expr::integer(1 << LOG_REST_BITS)).with(Op::Add, rest)
-                }
-            },
-            Variable::Level(factor, level) => Expr::indicator(self.factor(factor).levels[level].rows.clone()),
+        let (mut moments, variables) = (Moments::default(), || design.iter().map(|it| it.variable).chain([RESPONSE]));
+        for of in variables().chain([Variable::One]) {
+            let most = if let Variable::Number(_) = of { self.value(of).bounds(1).magnitude() } else { 1 };
+            moments.set(of, of, RBig::from(most).sqr());
         }
+        let speller = Speller { regression: self, moments: &moments, places: self.places(MAX_DRIVER_ROWS) };
+        let weights = (1..).map(|at| RBig::from(3 * at + 1) / RBig::from(3));
+        let residual = speller.sum(variables().zip(weights).collect(), &two_to(2 * HIGH));
+        let reported = design.iter().filter(|it| it.name.is_some()).map(|it| it.variable);
+        let columns = Vec::from_iter(reported.map(|of| speller.column(of, &[], &moments.get(of, of))));
+        Some(self.pass(&residual, &columns, speller.places))
     }
 
-    /// A weighted sum. The levels of a factor are one choice, which for the city is one product a trip.
-    fn combination(&self, terms: impl Iterator<Item = (Variable, Expr)>) -> Expr {
-        let (mut sum, mut by_factor) = (Expr::integer(0), std::collections::BTreeMap::new());
-        for (variable, weight) in terms {
-            let Variable::Level(factor, level) = variable else {
-                sum = sum.with(Op::Add, self.value(variable).with(Op::Multiply, weight));
-                continue;
-            };
-            by_factor.entry(factor).or_insert_with(|| vec![Expr::integer(0); self.factor(factor).levels.len()])
-                [level] = weight;
-        }
-        by_factor.into_iter().fold(sum, |sum, (factor, weights)| {
-            sum.with(
-                Op::Add,
-                Expr::case(self.factor(factor).levels.iter().map(|level| level.rows.clone()).zip(weights)),
-            )
-        })
+    /// The most trips that one cluster can have, of so many.
+    fn widest_cluster(&self, trips: u64) -> u64 {
+        if self.errors == StandardErrors::Cluster { trips.min(MAX_DRIVER_ROWS) } else { 1 }
     }
 
-    /// A number on the chosen trips, with its low `dropped` bits set to the middle of their range, and then halved
-    /// `dropped - 1` times.
-    fn coarse(&self, of: Expr, dropped: u32) -> Expr {
-        let chosen = |of: Expr| of.when(self.filter.clone(), Expr::integer(0));
-        let floor = lifted(chosen(of)).with(Op::Divide, Expr::integer(1 << dropped));
-        chosen(floor.with(Op::Multiply, Expr::integer(2)).with(Op::Add, Expr::integer(1 - (2 << (ROOM - dropped)))))
+    /// As many places as leave a low word no longer than a high one, over any cluster.
+    fn places(&self, trips: u64) -> i32 {
+        HIGH - self.widest_cluster(trips).next_power_of_two().ilog2().div_ceil(2) as i32
     }
 
-    fn pass(&self, residual: Expr, columns: Vec<Expr>) -> Scores {
-        let scores = columns.iter().map(|column| residual.clone().with(Op::Multiply, column.clone()));
-        let with_one = |rest: Vec<Expr>| [Expr::ONE].into_iter().chain(rest.into_iter().map(lifted)).collect();
+    fn pass(&self, residual: &Words, columns: &[Words], places: i32) -> Scores {
+        let words = [residual.high.clone(), residual.low.clone().unwrap_or(Expr::integer(0))];
+        let columns = Vec::from_iter(columns.iter().map(|it| [Some(it.high.clone()), it.low.clone()]));
+        let scores = products(words.each_ref(), &columns);
+        let with_one =
+            |all: Vec<Expr>| [Expr::ONE].into_iter().chain(all.into_iter().map(|it| lifted(it, ROOM))).collect();
         if self.errors != StandardErrors::Cluster {
-            return Scores { subquery: None, filter: self.filter.clone(), numbers: with_one(scores.collect()) };
+            return Scores { subquery: None, filter: self.filter.clone(), numbers: with_one(scores) };
         }
-        let (count, mut sums) = (columns.len(), Vec::from_iter([Expr::ONE].into_iter().chain(scores)));
-        let mut scores = Vec::from_iter((1..=count).map(|sum| Expr::Total(sum, [0, 0])));
+        let (trips, mut sums) = (Expr::Total(0, [1, 1]), vec![Expr::ONE]);
+        let mut total = |of: Expr, most: i128| {
+            sums.push(of);
+            Expr::Total(sums.len() - 1, [-most, most])
+        };
+        let mut scores = Vec::from_iter(scores.into_iter().map(|score| total(score, 0)));
         if self.absorbs_drivers {
-            // The driver's own intercept is the mean of their residuals. It has digits enough to be rounded to a whole number.
-            let most = residual.bounds(1).magnitude();
-            let mean = Expr::Total(1 + 2 * count, [-most, most]).with(Op::Divide, Expr::Total(0, [1, 1]));
-            let taken = (1..=count).map(|sum| mean.clone().with(Op::Multiply, Expr::Total(count + sum, [0, 0])));
+            // The driver's own intercept is the mean of their residuals, which is found a word at a time.
+            let [high, low] = words.map(|word| total(word, 2 << HIGH));
+            let left = high.clone().with(Op::Remainder, trips.clone()).with(Op::Multiply, Expr::integer(1 << places));
+            let mean = [high, left.with(Op::Add, low)].map(|sum| sum.with(Op::Divide, trips.clone()));
+            let columns = Vec::from_iter(columns.into_iter().map(|it| it.map(|word| Some(total(word?, 0)))));
+            let taken = products(mean.each_ref(), &columns);
             scores = scores.into_iter().zip(taken).map(|(score, taken)| score.with(Op::Subtract, taken)).collect();
-            sums.extend(columns.into_iter().chain([residual]));
         }
         Scores {
             numbers: with_one(scores),
-            filter: Expr::Total(0, [1, 1]).positive(),
+            filter: trips.positive(),
             subquery: Some(Subquery {
                 filter: self.filter.clone(),
                 by_city: false,
@@ -167,9 +127,10 @@ impl Regression {
         }
     }
 
-    /// `None` if classical errors were asked for, or are the same since they are all zero.
+    /// `None` if classical errors were asked for, or are the same since there are none or they are all exactly zero.
     pub(super) fn sandwich(&self, solved: &Solved) -> Option<Sandwich> {
-        if self.errors == StandardErrors::Classical || solved.residual.is_zero() {
+        let is_perfect = solved.residual.is_zero() && solved.bounds.is_none();
+        if self.errors == StandardErrors::Classical || is_perfect || solved.freedom() <= RBig::ZERO {
             return None;
         }
         let (reported, absorbed): (Vec<_>, Vec<_>) =
@@ -177,90 +138,40 @@ impl Regression {
         let [reported, mut absorbed] = [reported, absorbed].map(|all| Vec::from_iter(all.iter().map(|it| it.variable)));
         // A driver's means are not known on each trip. There, only the means of all trips are taken out.
         absorbed.extend(solved.within.as_ref().map(|_| Variable::One));
+        let moments = &solved.moments;
         let centred = |a, b| {
-            let moments = &solved.moments;
             absorbed
                 .iter()
                 .fold(moments.get(a, b), |rest, &level| rest - moments.mean(a, level) * moments.get(b, level))
         };
         let product = |a, b| solved.within.as_ref().map_or_else(|| centred(a, b), |within| within.products.get(a, b));
         let gram = Vec::from_iter(reported.iter().map(|&a| Vec::from_iter(reported.iter().map(|&b| product(a, b)))));
-        let column = |&of| self.column(&solved.moments, of, &absorbed, &centred(of, of));
-        let (mut columns, mut taken) = (Vec::from_iter(reported.iter().map(column)), Vec::new());
 
-        // An entangled column gives way to what the others do not explain of it, which can be rounded safely.
-        let estimates = Vec::from_iter(solved.estimated().filter(|it| it.0.name.is_some()).map(|it| it.1));
-        let inflation = |at: usize| centred(reported[at], reported[at]).to_f64().value() * estimates[at].unit_variance;
-        let (entangled, mut others): (Vec<_>, Vec<_>) =
-            (0..columns.len()).partition(|&at| columns[at].is_rounded && inflation(at) > MOST_INFLATION);
-        for at in entangled {
-            let (weights, squares) = explain(&gram, at, &others);
-            let terms = weights.iter().map(|(other, weight)| (reported[*other], -weight));
-            let terms = Vec::from_iter(terms.chain([(reported[at], RBig::ONE)]));
-            let squares = solved.pooled(terms.clone()).map_or(squares, |(_, squares)| squares);
-            columns[at] = self.remainder(&solved.moments, terms, &absorbed, &squares);
-            taken.push((at, weights));
-            others.push(at);
-        }
-
+        let trips = u64::try_from(moments.trips().trunc()).ok()?;
+        let speller = Speller { regression: self, moments, places: self.places(trips) };
+        let columns = Vec::from_iter(reported.iter().map(|&of| speller.column(of, &absorbed, &centred(of, of))));
         let terms = solved.estimated().map(|(column, it)| (column.variable, -&it.coefficient));
         let terms = Vec::from_iter(terms.chain([(RESPONSE, RBig::ONE)]));
         let (terms, squares) = solved.pooled(terms.clone()).unwrap_or((terms, solved.residual.clone()));
-        let (residual, bits) = self.finely(&solved.moments, terms, &squares);
-        let dropped = columns.iter().map(|column| column.length).fold(1, i32::max) + 1;
-        let (columns, scales) =
-            columns.into_iter().map(|column| (column.of, column.scale + bits + 1 - dropped)).unzip();
-        Some(Sandwich { scores: self.pass(self.coarse(residual, dropped as u32), columns), gram, scales, taken })
-    }
+        let (residual, places) = (speller.sum(terms, &squares), speller.places);
 
-    /// A weighted sum whose sum of squares is known, times as large a power of two as it has room for; and that exponent.
-    fn finely(&self, moments: &Moments, mut terms: Vec<(Variable, RBig)>, squares: &RBig) -> (Expr, i32) {
-        // Half of the room is left for rounding, which adds less than 2^53 here and 2^16 once bits are dropped.
-        let bits = ROOM as i32 - 1 - length(squares);
-        terms.iter_mut().for_each(|(_, weight)| *weight *= two_to(bits));
-        let whole = self.combination(terms.iter().map(|(of, weight)| (*of, rounded(weight, 0))));
-        let rest = terms.iter().filter_map(|(of, weight)| self.rounded_off(moments, *of, weight));
-        (rest.fold(whole, |sum, term| sum.with(Op::Add, term)), bits)
-    }
-
-    /// As a [column](Self::column), but of a weighted sum.
-    fn remainder(
-        &self,
-        moments: &Moments,
-        terms: Vec<(Variable, RBig)>,
-        absorbed: &[Variable],
-        squares: &RBig,
-    ) -> Scaled {
-        let mean = |level| terms.iter().fold(RBig::ZERO, |sum, (of, weight)| sum + weight * moments.mean(*of, level));
-        let means = Vec::from_iter(absorbed.iter().map(|&level| (level, -mean(level))));
-        let ((of, bits), dropped) = (self.finely(moments, [terms, means].concat(), squares), ROOM as i32 - COLUMN);
-        // What the weights' rounding adds is under 2^-6 of the room.
-        Scaled { of: self.coarse(of, dropped as u32), scale: bits + 1 - dropped, length: COLUMN + 1, is_rounded: true }
-    }
-
-    /// If a column is too long, what rounding its weight has lost: its high digits, times more of the weight's.
-    fn rounded_off(&self, moments: &Moments, of: Variable, weight: &RBig) -> Option<Expr> {
-        let whole = Some(length(&moments.get(of, of))).filter(|&bits| bits > LONGEST)?;
-        // Half of a usual value's digits, so that as little is lost by those as by the weight's.
-        let low = (whole - length(&moments.trips())) / 2;
-        let high = self.value(of).with(Op::Divide, Expr::integer(1 << low));
-        Some(high.with(Op::Multiply, rounded(&(weight - RBig::from(weight.round())), low)))
-    }
-
-    /// A column less its mean in each absorbed level, which leaves it this sum of squares.
-    fn column(&self, moments: &Moments, of: Variable, absorbed: &[Variable], squares: &RBig) -> Scaled {
-        let wanted = COLUMN - length(squares);
-        let bits = if absorbed.is_empty() { 0 } else { wanted.clamp(0, FINEST) };
-        let means = absorbed.iter().map(|&level| (level, rounded(&-moments.mean(of, level), bits)));
-        let means = self.combination(means);
-        let (mut of, mut scale) =
-            (self.value(of).with(Op::Multiply, Expr::integer(1 << bits)).with(Op::Add, means), bits);
-        if wanted < -2 {
-            (of, scale) = (self.coarse(of, 1 + wanted.unsigned_abs()), wanted);
-        }
-        // Rounding moves no trip's value by more than 2, and (a + b)² is at most 5/4 a² + 5 b².
-        let most = squares * two_to(2 * scale) * RBig::from(5) / RBig::from(4) + moments.trips() * RBig::from(20);
-        Scaled { of, scale, length: length(&most), is_rounded: !absorbed.is_empty() || wanted < -2 }
+        let (trips, widest) = (trips as f64, self.widest_cluster(trips) as f64);
+        let length = float(&solved.residual).sqrt() + residual.error.over(trips);
+        // A driver's mean adds at most one and a half to a residual's low word, and is off by a last place.
+        let (low, mean) = if self.absorbs_drivers { (2.0, 1.01 * float(&two_to(HIGH - places))) } else { (0.5, 0.0) };
+        let error = |column: &Words| {
+            let lows = if column.low.is_some() { low * 0.5 * trips.sqrt() } else { 0.0 };
+            let unit = float(&two_to(-residual.scale - column.scale));
+            length * column.error.over(widest) + (lows + mean) * widest.sqrt() * unit
+        };
+        Some(Sandwich {
+            scores: self.pass(&residual, &columns, places),
+            gram,
+            scales: columns.iter().map(|column| residual.scale + column.scale).collect(),
+            places,
+            residuals_error: residual.error.over(widest),
+            scores_errors: columns.iter().map(error).collect(),
+        })
     }
 }
 
@@ -273,48 +184,36 @@ impl Solved {
     }
 }
 
-/// A column times 2^scale, rounded. It is shorter than 2^length.
-struct Scaled {
-    of: Expr,
-    scale: i32,
-    length: i32,
-    is_rounded: bool,
-}
-
-/// The least squares of one column on some others: their weights, and the sum of the squares that is left.
-fn explain(gram: &[Vec<RBig>], column: usize, others: &[usize]) -> (Vec<(usize, RBig)>, RBig) {
-    let with = |at: usize| Vec::from_iter(others.iter().map(|&other| gram[at][other].clone()));
-    let fit = least_squares::solve(&Vec::from_iter(others.iter().copied().map(with)), &with(column), 0);
-    let weights = others.iter().zip(fit.estimates).filter_map(|(&other, it)| Some((other, it?.coefficient)));
-    (weights.collect(), &gram[column][column] - fit.explained)
-}
-
 impl Sandwich {
-    /// The variance of each reported coefficient, with the usual corrections for a small sample. `None` if the sums are
-    /// not those of this pass.
-    pub fn variances(&self, solved: &Solved, sums: &[u128]) -> Option<Vec<Option<f64>>> {
+    /// The standard error of each reported coefficient, with the usual corrections for a small sample. `None` if the sums
+    /// are not those of this pass.
+    pub fn errors(&self, solved: &Solved, sums: &[u128]) -> Option<Vec<Option<Approximate>>> {
         let size = self.scores.numbers.len();
         (sums.len() == size * (size + 1) / 2).then_some(())?;
         let sum = |a: usize, b: usize| sums[a.min(b) * (2 * size - a.min(b) - 1) / 2 + a.max(b)];
+        let words = |a: usize, b: usize| {
+            let lifts = (sum(0, a).wrapping_add(sum(0, b)) << ROOM).wrapping_sub(sum(0, 0) << (2 * ROOM));
+            RBig::from(sum(a, b).wrapping_sub(lifts) as i128)
+        };
+        let (low, count) = (two_to(-self.places), self.scales.len());
         let meat = |a: usize, b: usize| {
-            let lifts = (sum(0, 1 + a).wrapping_add(sum(0, 1 + b)) << ROOM).wrapping_sub(sum(0, 0) << (2 * ROOM));
-            RBig::from(sum(1 + a, 1 + b).wrapping_sub(lifts) as i128) * two_to(-self.scales[a] - self.scales[b])
+            let with = |word| words(word, 1 + 2 * b) + words(word, 2 + 2 * b) * &low;
+            (with(1 + 2 * a) + with(2 + 2 * a) * &low) * two_to(-self.scales[a] - self.scales[b])
         };
         let (trips, drivers) = (solved.moments.trips(), RBig::from(sum(0, 0)));
         let correction = match self.scores.subquery {
             None => Some(trips),
             Some(_) => (drivers > RBig::ONE).then(|| (trips - RBig::ONE) * &drivers / (&drivers - RBig::ONE)),
         };
-        let meat = Vec::from_iter((0..size - 1).map(|a| Vec::from_iter((0..size - 1).map(|b| meat(a, b)))));
+        let meat = Vec::from_iter((0..count).map(|a| Vec::from_iter((0..count).map(|b| meat(a, b)))));
         let dot = |a: &[RBig], b: &[RBig]| a.iter().zip(b).fold(RBig::ZERO, |sum, (a, b)| sum + times(a, b));
-        let variance = |mut bread: Vec<RBig>| {
-            for (column, weights) in self.taken.iter().rev() {
-                let own = bread[*column].clone();
-                weights.iter().for_each(|(other, weight)| bread[*other] += &own * weight);
-            }
+        let error = |(own, bread): (usize, Vec<RBig>)| {
             let spread = dot(&bread, &Vec::from_iter(meat.iter().map(|row| dot(row, &bread))));
-            Some((spread * correction.as_ref()? / solved.freedom()).to_f64().value())
+            let by_scores: f64 = bread.iter().zip(&self.scores_errors).map(|(a, b)| float(a).abs() * b).sum();
+            let bound = by_scores + float(&bread[own]).sqrt() * (self.residuals_error + solved.drift);
+            let factor = float(&(correction.as_ref()? / solved.freedom())).sqrt();
+            Some(Approximate { value: float(&spread).sqrt(), bound }.times(factor))
         };
-        Some(least_squares::inverse(&self.gram).into_iter().map(variance).collect())
+        Some(least_squares::inverse(&self.gram).into_iter().enumerate().map(error).collect())
     }
 }

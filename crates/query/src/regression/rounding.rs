@@ -27,6 +27,26 @@ pub(super) fn float(exact: &RBig) -> f64 {
     exact.to_f64().value()
 }
 
+/// A standard error, and the furthest that it can be from the true one.
+#[derive(Clone, Copy)]
+pub(super) struct Approximate {
+    pub value: f64,
+    pub bound: f64,
+}
+
+impl Approximate {
+    pub fn times(self, factor: f64) -> Self {
+        Self { value: self.value * factor, bound: self.bound * factor }
+    }
+
+    /// Itself and its bound, if that leaves it five digits. Otherwise only the most that it can be.
+    pub fn shown(self) -> (Option<f64>, f64) {
+        // The floats round too.
+        let bound = 1.001 * self.bound + 1e-13 * self.value;
+        if bound <= 10.0 * CERTAIN * self.value { (Some(self.value), bound) } else { (None, self.value + bound) }
+    }
+}
+
 /// Bounds on the lengths of a column's errors.
 #[derive(Clone, Copy, Default)]
 struct Lengths {
@@ -63,6 +83,23 @@ impl Rounding {
             logarithms: sum.logarithms + weight * own.logarithms,
             means: sum.means + weight * own.means,
         })
+    }
+
+    fn of_residuals(&self, solved: &Solved) -> Lengths {
+        let weights = solved.estimated().map(|(column, estimate)| (column.variable, float(&estimate.coefficient)));
+        self.of(weights.chain([(RESPONSE, 1.0)]))
+    }
+
+    /// A standard error of any kind grows with the residuals, and with the weights that its coefficient gives the trips. This
+    /// is the most that the errors of both can change it by, before its correction and over the root of its unit variance.
+    pub fn drift(&self, solved: &Solved) -> f64 {
+        let (error, strain) = (self.of_residuals(solved), self.strain(solved));
+        let (residual, room) = (float(&solved.residual).sqrt(), (1.0 - strain.logarithms - strain.means).max(0.0));
+        let fitted = (strain.logarithms * residual + strain.means * error.means) / room;
+        let of_residuals = error.logarithms.hypot(fitted) + error.means.min(error.means * error.means / residual);
+        let second_order = strain.means * strain.means;
+        let of_weights = strain.logarithms.hypot((strain.logarithms + second_order) / room) + second_order;
+        of_residuals + (residual + of_residuals) * of_weights
     }
 
     /// The most that the errors of any weighted sum of a fit's columns can be, as a part of its length.
@@ -110,10 +147,9 @@ impl Rounding {
     }
 
     /// How far each reported coefficient can be from the true one. It is refused unless that leaves each six digits, and the
-    /// length of the residuals, and so the errors and R², five.
+    /// length of the residuals, and so R², five.
     pub fn bounds(&self, solved: &Solved) -> Result<Vec<f64>, Refusal> {
-        let weights = solved.estimated().map(|(column, estimate)| (column.variable, float(&estimate.coefficient)));
-        let (error, strain) = (self.of(weights.chain([(RESPONSE, 1.0)])), self.strain(solved));
+        let (error, strain) = (self.of_residuals(solved), self.strain(solved));
         let (residual, room) = (float(&solved.residual).sqrt(), (1.0 - strain.logarithms - strain.means).max(0.0));
         let growth = (1.0 + 1e-12) / (room * room);
         let shared =
