@@ -34,6 +34,16 @@ def close(what, found, expected, within=1e-12):
         same(what, found, expected)
 
 
+def is_bounded(outcome, term, error, fit):
+    """Holds a rounded standard error to its bound. True if only that is given, as it may be where the error is next to nothing."""
+    if error is None or term not in outcome["se_bound"]:
+        return False
+    found, bound = outcome["se"][term], outcome["se_bound"][term]
+    if abs((found or 0) - error) > bound + error / 10**12:
+        raise Wrong(f"the se of {term} is {error}, and was given as {found} within {bound}")
+    return found is None and bound <= 1e-6 * max(abs(it) for it in [1, *fit.coefficients.values()])
+
+
 def ratio(fraction):
     return f"{fraction.numerator}/{fraction.denominator}"
 
@@ -209,8 +219,7 @@ class Reference:
         close("r2", outcome["r2"], fit.r2)
         for term in reported:
             error = None if fit.variances[term] is None else math.sqrt(fit.variances[term])
-            # Rounding cannot tell a robust error of zero from a tiny one, so the answer may give only a bound.
-            if not (clusters and error == 0 and outcome["se"][term] is None and term in outcome["se_bound"]):
+            if not (clusters and is_bounded(outcome, term, error, fit)):
                 close(f"se of {term}", outcome["se"].get(term), error, within=1e-5 if clusters else 1e-12)
         cases = {"fits": True, "fits with aliased terms": fit.aliased, "sums past 2^64": fit.greatest_sum >= 2**64}
         return cases | {"fits with robust errors": clusters}
@@ -226,7 +235,7 @@ class Reference:
             bound = min(max(error / 1000, abs(exact) / 10**6), outcome["coef_bound"][term] + abs(exact) / 10**15)
             if not isinstance(outcome["coef"][term], float) or abs(Fraction(outcome["coef"][term]) - exact) > bound:
                 same(term, outcome["coef"][term], ratio(exact))
-            if fit.variances[term] != 0:
+            if fit.variances[term] != 0 and not is_bounded(outcome, term, fit.variances[term] and error, fit):
                 close(f"se of {term}", outcome["se"][term], fit.variances[term] and error, within=1e-5)
         return {"fits with secret fixed effects": True}
 

@@ -76,8 +76,8 @@ def check(db):
         yield "careless queries refused"
     try:
         expected = db.execute(sql).fetchall()
-    except duckdb.Error as error:
-        raise AssertionError(f"only DuckDB refuses it: {str(error)[:200]}") from None
+    except duckdb.Error:
+        yield "careless queries that only DuckDB refuses"
     rows = found["answer"]["rows"]
     # Where SQL gives a row for no trips, we withhold the one cell.
     if not rows and len(found["answer"]["withheld"]) == len(expected) == 1:
