@@ -25,6 +25,7 @@ def parse():
     local.add_argument("--council", type=int, help="default: as large as a committee")
     local.add_argument("--keep", action="store_true", help="keep the record and the nodes' folders even if all is well")
     local.add_argument("--spare-cities", type=int, default=0, help="each strike of add-city takes one")
+    local.add_argument("--mbit", type=int, help="cap what every node sends, in Mbit/s, as a volunteer may")
     busy = argparse.ArgumentParser(add_help=False)
     busy.add_argument("--minutes", type=float, default=0, help="go on for at least this long, even after a violation")
     pace = "the most seconds between a driver's commands, and an analyst's; and the most jobs left waiting"
@@ -69,7 +70,8 @@ def judge(entries):
 def locally(options, run):
     folder = Path(tempfile.mkdtemp(prefix=f"ledgerline-{options.run.__name__}-"))
     print(f"Recording in {folder}, which is kept if a promise is broken.", flush=True)
-    run(folder, Settings(options.committee, options.nodes, options.council, options.epoch, spare_cities=options.spare_cities))
+    sizes = options.committee, options.nodes, options.council, options.epoch
+    run(folder, Settings(*sizes, spare_cities=options.spare_cities, mbit=options.mbit))
     held = judge(record.read(folder / runs.RECORD))
     if held and not options.keep:
         shutil.rmtree(folder)
@@ -90,10 +92,10 @@ def soak(options):
 
     def run(folder, settings):
         menu = faults.expand((options.faults or faults.menu(settings)) + ["liars"] * options.liars)
-        if "grow" in menu and not settings.epoch:
-            sys.exit("partitions split only when epochs turn: give --epoch")
-        if "strand" in menu and settings.epoch:
-            sys.exit("a handoff may save a committee that was to be stranded: leave out --epoch")
+        if (needy := {"grow", "queue"} & set(menu)) and not settings.epoch:
+            sys.exit(f"{needy.pop()} needs epochs that turn: give --epoch")
+        if (aimed := {"strand", "exodus", *faults.COUNCILS} & set(menu)) and settings.epoch:
+            sys.exit(f"a handoff may change the committees at which {aimed.pop()} is aimed: leave out --epoch")
         if faults.CUTS.keys() & menu:
             faults.cuts.isolate()
         if options.editions:

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from . import diagnosis, editions, justice, publicity, questions
+from . import diagnosis, editions, justice, memory, publicity, questions
 from .clients import EXPLAIN, FINISH, REFUSE, WAIT, first_rows, is_for_too_few
 from .exclusions import Exclusions, job_ids
 from .reference import Reference, Wrong
@@ -213,6 +213,12 @@ class Audit:
             self.violate(*violation)
         if loads := [round(fault["load"]) for fault in self.entries["fault"] if "load" in fault]:
             self.report.counts.update({"machine's load, least": min(loads), "machine's load, most": max(loads)})
+        for entry in self.entries["memory"]:
+            self.report.counts["most memory of a node, MB"] = max(entry["megabytes"].values(), default=0)
+            if over := {node: held for node, held in entry["megabytes"].items() if held > memory.LIMIT_MB}:
+                self.violate("memory", entry["at"], f"these nodes held so many MB: {over}")
+            if not entry["megabytes"]:
+                self.violate("coverage", entry["at"], "no node's memory could be read")
         for heal in self.entries["strike"]:
             if "dropped" in heal:
                 self.report.counts["packets dropped"] += heal["dropped"]
@@ -220,6 +226,7 @@ class Audit:
                     self.violate("coverage", heal["at"], "a cut dropped no packet")
         promises = {"holders": "holders", "handoffs": "handoffs", "stall": "progress", "impunity": "naming"}
         promises |= {"loss": "durability", "unheld": "quorum", "coverage": "coverage", "crash": "commands", "leak": "secrecy"}
+        promises |= {"fork": "one-log"}
         for kind, promise in promises.items():
             for entry in self.entries[kind]:
                 if kind in ("loss", "unheld") and entry["at"] < self.all_there:

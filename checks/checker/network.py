@@ -32,6 +32,7 @@ class Settings:
     version_gap: int = 0
     reviewers: int = 0
     spare_cities: int = 0
+    mbit: int | None = None  # every node's `upload_mbit_s`
 
     @property
     def has_editions(self):
@@ -135,6 +136,15 @@ class Network(Remote):
         }
         options |= self.write_lists(self.folder)
         self.local("up", *(f"--{name}={value}" for name, value in options.items()))
+        self._cap(set(self.nodes()))
+
+    def _cap(self, indexes):
+        if self.settings.mbit:
+            self.kill(indexes)
+            for index in indexes:
+                with open(self.data(index).with_name("config.toml"), "a") as config:
+                    print(f"upload_mbit_s = {self.settings.mbit}", file=config)
+            self.start(indexes)
 
     def local(self, verb, *arguments, **how):
         return self.lines("local", verb, self.home, *arguments, **how)
@@ -177,11 +187,22 @@ class Network(Remote):
     def start_all(self):
         self.start({index for index, node in self.nodes().items() if not node["running"]} - self.gone)
 
-    def add(self, count):
-        self.local("add", count)
+    def start_with_clock(self, index, offset):
+        data = self.data(index)
+        with open(data / "node.log", "a") as log:
+            streams = {"stdin": subprocess.DEVNULL, "stdout": subprocess.DEVNULL, "stderr": log}
+            subprocess.Popen([self.binary, "node", "run", data.parent], env=clock_ahead(offset), **streams)
+        if not eventually(lambda: self.pids({index})):
+            raise RuntimeError(f"node {index} does not start with its clock {offset} s ahead")
+        self.down.discard(index)
 
-    def corrupt(self, indexes, kind, *options):
-        fellows = "--with=" + ",".join(map(str, indexes))
+    def add(self, count):
+        before = set(self.nodes())
+        self.local("add", count)
+        self._cap(set(self.nodes()) - before)
+
+    def corrupt(self, indexes, liars, kind, *options):
+        fellows = "--with=" + ",".join(map(str, liars))
         for index in indexes:
             command = [self.lab, "corrupt", self.home, str(index), kind, fellows, *options]
             done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
@@ -195,6 +216,14 @@ class Network(Remote):
     def resume(self, indexes):
         send(self.pids(indexes), signal.SIGCONT)
         self.down -= indexes
+
+
+def clock_ahead(offset):
+    """The environment for a process whose clock is so many seconds ahead."""
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+    if not library:
+        raise RuntimeError("wrong clocks need Debian's libfaketime")
+    return os.environ | {"LD_PRELOAD": str(library), "FAKETIME": f"{offset:+}", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
 
 
 def send(pids, number):

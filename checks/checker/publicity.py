@@ -11,9 +11,9 @@ ANSWER += ["types", "units", "key_types", "rounded", "coef_bound"]
 FORGERIES = 32
 
 
-def stranger(network):
+def stranger(network, name="stranger"):
     """A client's folder with no key and no checkpoint. It has the hints, since the founders may be gone."""
-    home = network.folder / "stranger"
+    home = network.folder / name
     home.mkdir(exist_ok=True)
     for path in [network.home / "charter", *network.home.glob("hints")]:
         shutil.copy(path, home)

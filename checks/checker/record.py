@@ -15,6 +15,7 @@
 | watch | until when each node was seen unnamed |
 | verdicts, recheck, impunity, crash, leak | what was found |
 | listing, exhibit | the jobs that a stranger is shown, and what an exported answer proves |
+| memory | the most that each node held |
 | status | the network's state at the end |
 """
 

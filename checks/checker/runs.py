@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
-from . import faults, leaks, publicity, questions, trips
+from . import faults, leaks, memory, publicity, questions, trips
 from .clients import EITHER, Clients, into_files
 from .inspection import hear_verdicts, inspect
 from .network import Network
@@ -33,7 +33,7 @@ class Pace(NamedTuple):
 def staged(binary, folder, settings, seed):
     """A network with the markers planted in it, which is searched and asked for its verdicts at the end."""
     record, exhibits = Record(folder / RECORD), []
-    with Network.up(binary, folder, settings) as network:
+    with Network.up(binary, folder, settings) as network, memory.watching(network.home / "nodes") as peaks:
         stage = Stage(network, Clients(network, record, seed), random.Random(seed))
         try:
             with suppress(Stuck):
@@ -47,6 +47,7 @@ def staged(binary, folder, settings, seed):
             record.add("status", **network.status())
         except (RuntimeError, subprocess.TimeoutExpired) as error:
             record.add("crash", found=[str(error)])
+    record.add("memory", megabytes=peaks)
     for exhibit in exhibits:
         publicity.verify(record, network, *exhibit)
     inspect(record, network.home / "nodes")

@@ -1,10 +1,10 @@
 """Puts a real network through overlapping faults under its default rules, and judges the clients' record against docs/promise-list.md.
 
-    checks/python -m ordeal --seed 1 --minutes 5                     committees of 4, every fault but the decree
+    checks/python -m ordeal --seed 1 --minutes 5                     committees of 4, the usual faults
     checks/python -m ordeal --committee 13 --faults kill,cut,wipe    --help lists the faults
     checks/python -m ordeal --judge FOLDER [--plant lost-trip]       judges a record again; with a planted error it must fail
 
-Every node is a process of its own. With `cut` the run has a network namespace to itself, and needs root, `ip` and `nft`. The program is
+Every node is a process of its own. With `cut` or --mbit the run has a network namespace to itself, and needs root, iproute2 and `nft`. The program is
 $LEDGERLINE, and liars need `ledgerline-lab` beside it.
 
 Time goes in rounds. In a *storm* several faults overlap, any number of nodes may be down, and only safety is demanded. In a *bearable*
@@ -23,7 +23,9 @@ import sys
 import tempfile
 from pathlib import Path
 
-from .faults import FAULTS, isolate
+from checker import memory
+
+from .faults import DEFAULT, FAULTS, isolate, narrow, narrowed_bytes
 from .judge import report
 from .plants import PLANTS
 from .rounds import Ordeal
@@ -34,7 +36,7 @@ def options(arguments=None):
     parser = argparse.ArgumentParser(description=__doc__, epilog=f"faults:\n{faults}", formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--minutes", type=float, default=5, help="how long faults strike (default 5); the last checks take one or two more")
-    parser.add_argument("--faults", default="default", help="names with commas, `none`, `all`, or `default`: all but the decree")
+    parser.add_argument("--faults", default="default", help="names with commas, `none`, `all`, or `default`: all but clock, lies, decree and ruin")
     parser.add_argument("--committee", type=int, default=4)
     parser.add_argument("--nodes", type=int, help="default: 12 for committees of 4, 17 for 7, and else four more than a committee")
     parser.add_argument("--council", type=int, help="default: 7, or a committee if that is more")
@@ -44,12 +46,13 @@ def options(arguments=None):
     parser.add_argument("--pace", type=float, default=1, help="multiplies the drivers' traffic")
     parser.add_argument("--asking", type=float, default=1, help="multiplies the analysts'")
     parser.add_argument("--analysts", type=int, default=5, help="how many questions are waited for at once (default 5)")
+    parser.add_argument("--mbit", type=int, help="every node's uplink, in Mbit/s")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if all is well")
     parser.add_argument("--keep-nodes", action="store_true", help="keep the nodes' folders too")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge the record that a run left")
     parser.add_argument("--plant", choices=PLANTS, help="with --judge: first doctor the record, in memory")
     o = parser.parse_args(arguments)
-    o.faults = {"none": [], "all": FAULTS, "default": FAULTS[:-1]}.get(o.faults, o.faults.split(","))
+    o.faults = {"none": [], "all": FAULTS, "default": DEFAULT}.get(o.faults, o.faults.split(","))
     if unknown := set(o.faults) - set(FAULTS):
         parser.error(f"unknown faults: {unknown}")
     o.size = o.nodes = o.nodes or {4: 12, 7: 17}.get(o.committee, o.committee + 4)
@@ -67,15 +70,21 @@ def main(o):
     run.note("run", **{key: value for key, value in vars(o).items() if key != "judge"})
     try:
         try:
-            if "cut" in o.faults:
+            if "cut" in o.faults or o.mbit:
                 isolate()
+            if o.mbit:
+                narrow(o.mbit)
             run.set_up()
             if not run.census(whole=True):
                 raise RuntimeError("the first census was not answered")
         except (RuntimeError, OSError, subprocess.SubprocessError) as error:
             print(f"the set-up failed: {error}")
             return 2
-        run.play()
+        with memory.watching(run.net / "nodes") as peaks:
+            run.play()
+        run.note("memory", megabytes=max(peaks.values()))
+        if o.mbit:
+            print(f"{narrowed_bytes() >> 20} MB went through the nodes' lines")
         run.stop()
         run.helpers.shutdown(cancel_futures=True)
         [it.join(90) for it in run.threads]

@@ -4,7 +4,6 @@ import ctypes
 import itertools
 import os
 import re
-import shutil
 import signal
 import subprocess
 import time
@@ -21,6 +20,12 @@ OVERLAPPING = ["kill", "crashloop", "pause", "cut"]
 SPOILING = ["wipe", "rollback", "rot", "plug", "lie", "vanish"]
 ALONE = ["short", "plug", "leave", "grow", "decree"]
 BEARABLE = ["kill", "pause", "cut", "wipe", "rollback", "rot", "lie", "vanish"]
+DEFAULT = [it for it in dict.fromkeys(OVERLAPPING + SPOILING + ALONE) if it != "decree"]
+# Later kinds strike only if they are named, so that a seed keeps its faults.
+OVERLAPPING += ["clock"]
+SPOILING += ["lies", "ruin"]
+ALONE += ["ruin"]
+BEARABLE += ["clock", "lies"]
 FAULTS = list(dict.fromkeys(OVERLAPPING + SPOILING + ALONE))
 
 
@@ -35,6 +40,23 @@ def isolate():
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     marks = ", ".join(f"{it} : {it}" for it in range(CLIENTS, NODES + 300))
     nft(f"table inet ordeal {{\n chain marks {{\n type filter hook output priority 0;\n ct state new ct mark set meta skgid map {{ {marks} }}\n}}\n}}")
+
+
+def narrow(mbit):
+    """Gives each node a line of its own, of which it is not told. What it sends waits in the kernel, as behind a home router."""
+    lines = range(NODES, NODES + 300)
+    script = ["qdisc add dev lo root handle 1: htb"]
+    for it in lines:
+        script += [f"class add dev lo parent 1: classid 1:{it:x} htb rate {mbit}mbit burst 80k quantum 65536"]
+        script += [f"qdisc add dev lo parent 1:{it:x} bfifo limit 1m"]
+    subprocess.run(["tc", "-batch", "-"], input="\n".join(script) + "\n", text=True, check=True)
+    classes = ", ".join(f"{it} : 1:{it:x}" for it in lines)
+    nft(f"add rule inet ordeal marks meta priority set meta skgid map {{ {classes} }}")
+
+
+def narrowed_bytes():
+    listed = subprocess.run(["tc", "-s", "class", "show", "dev", "lo"], text=True, check=True, stdout=subprocess.PIPE).stdout
+    return sum(map(int, re.findall(r"Sent (\d+) bytes", listed)))
 
 
 class Faults(Run):
@@ -117,6 +139,21 @@ class Faults(Run):
             finally:
                 [it.signal(signal.SIGCONT) for it in victims]
 
+    def clock(self, rng, meanwhile, is_bearable):
+        """Nodes restart with clocks that are seconds, a minute, an hour or a day out. This needs libfaketime."""
+        with self.claim(rng, self.how_many(rng, is_bearable), do="clock") as (victims, fields):
+            fields["offset"] = rng.choice([-1, 1]) * rng.choice([6, 50, 3600, 86400])
+            try:
+                for offset in (fields["offset"], 0):
+                    with self.down(victims):
+                        for node in victims:
+                            node.offset = offset
+                    if offset:
+                        meanwhile()
+            finally:
+                for node in victims:
+                    node.offset = 0
+
     def cut(self, rng, meanwhile, is_bearable):
         """Packets are dropped around an island of running nodes: all of them, one way, some, or all but the clients'."""
         living = [it for it in self.nodes if not it.is_gone]
@@ -172,11 +209,7 @@ class Faults(Run):
             with self.down(victims):
                 fields["parts"] = rng.choice([["data"], ["data", "epoch-keys"], ["data", "epoch-keys"]])
                 for node in victims:
-                    made, place = node.copies.pop()
-                    fields["age"] = round(time.time() - made)
-                    node.erase(*fields["parts"])
-                    [(place / it).rename(node.folder / it) for it in fields["parts"] if (place / it).exists()]
-                    shutil.rmtree(place)
+                    fields["age"] = node.restore(*fields["parts"])
         meanwhile()
 
     def rot(self, rng, meanwhile, is_bearable):
@@ -224,19 +257,24 @@ class Faults(Run):
             finally:
                 [it.signal(signal.SIGCONT) for it in victims]
 
-    def lie(self, rng, meanwhile, is_bearable):
+    def lie(self, rng, meanwhile, is_bearable, is_mixed=False):
         """Nodes run as one of the liars of `ledgerline-lab`, and then come back honest."""
         with self.spoil(rng, "lie") as (victims, fields), self.down(victims):
             fields["kind"], self.has_lied = rng.choice(rng.choice([LIES, LIES[:6]])), True
             for node in victims:
-                self.note("liar", id=node.id, kind=fields["kind"])
-                if not command("corrupt", self.net, node.index, fields["kind"], program=LAB, group=NODES + node.index)["code"]:
+                kind = rng.choice(LIES) if is_mixed and node is not victims[0] else fields["kind"]
+                self.note("liar", id=node.id, kind=kind)
+                if not command("corrupt", self.net, node.index, kind, program=LAB, group=NODES + node.index)["code"]:
                     node.adopt(is_stray=False)
             try:
                 meanwhile(), time.sleep(5)
             finally:
                 for node in victims:
                     node.adopt(), node.stop()
+
+    def lies(self, rng, meanwhile, is_bearable):
+        """As `lie`, but each in its own way. It takes committees of 7 to have two at once."""
+        self.lie(rng, meanwhile, is_bearable, is_mixed=True)
 
     def vanish(self, rng, meanwhile, is_bearable):
         """Nodes go for good with their disks, without notice. Others join afterwards."""
@@ -268,17 +306,35 @@ class Faults(Run):
         with self.claim(rng, self.f + 1, council, do="decree") as (victims, _):
             with self.down(victims):
                 [it.erase("data/council") for it in victims]
-            time.sleep(12)
-            running = {it: it.pid for it in self.nodes if it.pid}
-            for node in running:
-                node.pid = None
-            self.note("recover", **command("local", "recover", self.net, timeout=PATIENCE))
-            for node, pid in running.items():
-                node.pid = pid
-                if not node.is_alive():
-                    node.adopt()
-                if not node.is_alive():
-                    node.start()
+            self.recover()
+
+    def ruin(self, rng, meanwhile, is_bearable):
+        """As `decree`, but some nodes are first put back to old disks, and others stay silent until the decree is made."""
+        with self.spoil(rng, "rollback") as (old, _):
+            [it.copy_disk() for it in old]
+            time.sleep(rng.uniform(1, 6))
+            status = self.look() or self.status
+            council = [it for it in self.nodes if it.id in status["council"]]
+            spare = min(self.t - sum(it.is_gone for it in self.ailing), sum(bool(it.pid) for it in self.nodes) - len(council))
+            with self.claim(rng, self.f + 1, council, do="decree") as (victims, _), self.claim(rng, spare, do="kill") as (silent, _):
+                with self.down(silent):
+                    with self.down(old + victims):
+                        [it.erase("data/council") for it in victims]
+                        [it.restore("data", "epoch-keys") for it in old]
+                    self.recover()
+
+    def recover(self):
+        time.sleep(12)
+        running = {it: it.pid for it in self.nodes if it.pid}
+        for node in running:
+            node.pid = None
+        self.note("recover", **command("local", "recover", self.net, timeout=PATIENCE))
+        for node, pid in running.items():
+            node.pid = pid
+            if not node.is_alive():
+                node.adopt()
+            if not node.is_alive():
+                node.start()
 
     def add(self, count):
         self.note("add", **command("local", "add", self.net, count, timeout=PATIENCE))

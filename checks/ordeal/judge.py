@@ -6,6 +6,8 @@ import math
 import re
 from collections import Counter, defaultdict
 
+from checker.memory import LIMIT_MB
+
 from .oracle import ENOUGH, PATIENCE, differences, fit, gains, trip
 from .plants import PLANTS
 from .questions import STANDARD
@@ -337,8 +339,10 @@ class Judge:
             self.broke("P50", it["at"], f"node {it['node']} stopped by itself, with {it['code']}: {it['last'].strip().splitlines()[-1:]}")
         for it in {re.sub(r"\d+", "", it["text"])[:200]: it for it in self.of["panic"]}.values():
             self.broke("P50", it["at"], f"node {it['node']} panicked: {it['text'].strip()}")
-        for it in (it for it in self.of["memory"] if it["megabytes"] > 4096):
-            self.broke("P53", it["at"], f"a node had {it['megabytes']} MB")
+        for it in self.of["memory"]:
+            self.counts["most memory of a node, in MB"] = it["megabytes"]
+            if it["megabytes"] > LIMIT_MB:
+                self.broke("P53", it["at"], f"a node had {it['megabytes']} MB")
 
     def commands(self):
         for what, out in ((what, it) for what, events in self.of.items() for it in events if "noise" in it):

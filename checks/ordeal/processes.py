@@ -12,6 +12,8 @@ import tomllib
 from contextlib import suppress
 from pathlib import Path
 
+from checker.network import clock_ahead
+
 BIN = Path(os.environ.get("LEDGERLINE", "target/release/ledgerline")).resolve()
 LAB = BIN.with_name("ledgerline-lab")
 OPERATOR, CLIENTS, NODES = 60998, 60999, 61000  # Unix groups, by which the firewall knows who opened a connection
@@ -54,12 +56,13 @@ class Node:
         self.log, self.id = run.root / "logs" / f"{index}.log", None
         self.pid = self.child = None
         self.is_gone = self.is_claimed = self.is_stray = False
-        self.copies = []
+        self.copies, self.offset = [], 0
 
     def start(self):
         with open(self.log, "a") as log:
             quiet = {"stdin": subprocess.DEVNULL, "stdout": subprocess.DEVNULL, "stderr": log}
-            self.child = subprocess.Popen([BIN, "node", "run", self.folder], group=as_group(NODES + self.index), process_group=0, **quiet)
+            own = {"group": as_group(NODES + self.index), "process_group": 0, "env": clock_ahead(self.offset) if self.offset else None}
+            self.child = subprocess.Popen([BIN, "node", "run", self.folder], **own, **quiet)
         self.pid, self.is_stray = self.child.pid, False
 
     def adopt(self, is_stray=True):
@@ -102,6 +105,14 @@ class Node:
                 shutil.copytree(self.folder / part, place / part)
         self.signal(signal.SIGCONT)
         self.copies.append((time.time(), place))
+
+    def restore(self, *parts):
+        """Puts its last copy back, and returns that copy's age."""
+        made, place = self.copies.pop()
+        self.erase(*parts)
+        [(place / it).rename(self.folder / it) for it in parts if (place / it).exists()]
+        shutil.rmtree(place)
+        return round(time.time() - made)
 
     def erase(self, *parts):
         for part in parts:

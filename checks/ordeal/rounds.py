@@ -3,13 +3,11 @@
 import json
 import os
 import random
-import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import datetime
-from pathlib import Path
 
 from .clients import Stuck
 from .faults import ALONE, BEARABLE, OVERLAPPING, SPOILING, Faults
@@ -191,8 +189,6 @@ class Ordeal(Faults):
         if self.over.is_set():
             return
         self.quiet.set(), self.over.set()
-        peaks = [re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{it.pid}/status").read_text()) for it in self.nodes if it.pid and it.is_alive()]
-        self.note("memory", megabytes=max((int(it[1]) // 1024 for it in peaks if it), default=0))
         for node in self.nodes:
             node.stop()
         command("local", "down", self.net)

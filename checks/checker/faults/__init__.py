@@ -5,7 +5,7 @@ To add one, write a function of a `Stage` and list it here. Stay within what doc
 
 from functools import partial
 
-from . import cities, crashes, cuts, liars, losses, membership, withdrawals
+from . import burdens, cities, clocks, councils, crashes, cuts, liars, losses, membership, withdrawals
 
 
 def named(*strikes):
@@ -21,15 +21,19 @@ LOSSES = named(losses.wipe, losses.roll_back, losses.rot, losses.rot_council)
 FULL_DISKS = named(losses.fill_t_disks, losses.fill_too_many_disks)
 CUTS = named(cuts.cut_t, cuts.cut_t_outward, cuts.cut_t_inward, cuts.mute_t, cuts.cut_too_many, cuts.split_in_two)
 CHURN = named(membership.replace, membership.leave, membership.grow, crashes.storm)
+COUNCILS = named(councils.decree, councils.decree_unseen, councils.old_council)
+# These need libfaketime.
+CLOCKS = named(clocks.slow_clock, clocks.wild_clocks, clocks.clocks_jump)
 LIARS = {f"corrupt-{kind}": partial(liars.corrupt, kind) for kind in liars.OFFENCES}
 CRASHES_AMID_LIARS = {f"crash-amid-{kind}": partial(liars.crash_amid, kind) for kind in liars.OFFENCES}
 BULK = {f"bulk-amid-{kind}": partial(liars.bulk_amid, kind) for kind in ["wrong-product", "wrong-transfer", "needle"]}
 
 GROUPS = {"crashes": CRASHES, "losses": LOSSES, "full-disks": FULL_DISKS, "cuts": CUTS, "churn": CHURN}
-GROUPS |= {"liars": LIARS, "crashes-amid-liars": CRASHES_AMID_LIARS, "bulk-amid-liars": BULK}
+GROUPS |= {"liars": LIARS, "crashes-amid-liars": CRASHES_AMID_LIARS, "bulk-amid-liars": BULK, "councils": COUNCILS, "clocks": CLOCKS}
 MENU = {name: strike for group in GROUPS.values() for name, strike in group.items()}
 MENU |= named(losses.pull_the_plug, losses.new_disk, losses.old_disk)
 MENU |= named(crashes.strand, liars.flood, cities.add_city, withdrawals.withdraw, withdrawals.withdraw_and_resend)
+MENU |= named(liars.two_lies, membership.exodus, burdens.bulk, burdens.wide_question, burdens.queue)
 
 
 def menu(settings):

@@ -35,8 +35,8 @@ MEDIANS = Query([["median", "hourly_pay"]], [["hour", "hour(started_at)"]], grou
 
 
 @contextmanager
-def lying(stage, kind):
-    """t of each committee lie, and then come back honest. Those named before are seldom given work."""
+def lying(stage, *kinds):
+    """t of each committee lie, in these kinds by turns, and then come back honest. Those named before are seldom given work."""
     network = stage.network
     named = stage.named()
     if not network.settings.epoch:
@@ -47,17 +47,19 @@ def lying(stage, kind):
     # While epochs turn only t may lie in all, and they do most harm together.
     among = max(unnamed, key=len) if network.settings.epoch else set.union(*unnamed)
     # Any number of a new committee may crash, but no more than t may lie.
-    liars = stage.tolerable(among=council if kind in COUNCILLORS else among, drawn=network.drawn())
-    ids = [nodes[liar]["id"] for liar in liars]
-    guilt = {"offences": OFFENCES[kind], "besides": BESIDES.get(kind, [])}
-    stage.record.add("liars", lie=kind, nodes=ids, **guilt, position=network.status()["position"])
+    liars = stage.tolerable(among=council if set(kinds) & set(COUNCILLORS) else among, drawn=network.drawn())
+    parts = {kind: set(sorted(liars)[turn :: len(kinds)]) for turn, kind in enumerate(kinds)}
+    for kind, some in parts.items():
+        guilt = {"offences": OFFENCES[kind], "besides": BESIDES.get(kind, [])}
+        stage.record.add("liars", lie=kind, nodes=[nodes[liar]["id"] for liar in some], **guilt, position=network.status()["position"])
     try:
-        network.corrupt(liars, kind, *OPTIONS.get(kind, []))
-        yield liars
+        for kind, some in parts.items():
+            network.corrupt(some, liars, kind, *OPTIONS.get(kind, []))
+        yield parts
         stage.look_for_crashes()
     finally:
         with killed(stage, liars):
-            stage.record.add("repented", nodes=ids)
+            stage.record.add("repented", nodes=[nodes[liar]["id"] for liar in liars])
 
 
 @contextmanager
@@ -82,11 +84,11 @@ def watching_verdicts(stage):
             stage.record.add("watch", began=began, unnamed=unnamed)
 
 
-def demand_justice(stage, kind, liars):
+def demand_justice(stage, liars):
     for _ in range(3):
         stage.demand_progress()
-    if OFFENCES[kind]:
-        stage.demand_named(liars)
+    for kind in filter(OFFENCES.get, liars):
+        stage.demand_named(liars[kind])
     if stage.network.settings.epoch:
         stage.demand_handoffs()
     stage.demand_progress()
@@ -94,16 +96,24 @@ def demand_justice(stage, kind, liars):
 
 def corrupt(kind, stage):
     with watching_verdicts(stage), lying(stage, kind) as liars:
-        demand_justice(stage, kind, liars)
+        demand_justice(stage, liars)
+
+
+def two_lies(stage):
+    """One kind of liar that leaves evidence, and any other, at once. This needs committees of 7 or more."""
+    kinds = [kind for kind in OFFENCES if kind not in COUNCILLORS]
+    first = stage.rng.choice([kind for kind in kinds if OFFENCES[kind]])
+    with watching_verdicts(stage), lying(stage, first, stage.rng.choice([kind for kind in kinds if kind != first])) as liars:
+        demand_justice(stage, liars)
 
 
 def crash_amid(kind, stage):
     """Any number of honest nodes crash, again and again, while the liars stay up and may outnumber those left."""
     with lying(stage, kind) as liars:
-        kill_while_recovering(stage, spared=liars)
-        with killed(stage, stage.tolerable(among=stage.alive() - liars)):
+        kill_while_recovering(stage, spared=liars[kind])
+        with killed(stage, stage.tolerable(among=stage.alive() - liars[kind])):
             stage.try_progress()
-        demand_justice(stage, kind, liars)
+        demand_justice(stage, liars)
 
 
 def bulk_amid(kind, stage):
@@ -113,7 +123,7 @@ def bulk_amid(kind, stage):
     with watching_verdicts(stage), lying(stage, kind) as liars, ThreadPoolExecutor(2) as pool:
         for running in [pool.submit(stage.clients.ask, MEDIANS), pool.submit(stage.clients.load, uploads[1])]:
             running.result()
-        demand_justice(stage, kind, liars)
+        demand_justice(stage, liars)
 
 
 def flood(stage):

@@ -19,6 +19,28 @@ def replace(stage):
     stage.demand_holders()
 
 
+def exodus(stage):
+    """An eighth of the nodes vanish at once, among them t+1 of one committee. Every job must end, and every partition be whole."""
+    network = stage.network
+    stage.demand_holders()
+    committees, council = network.seats()
+    stricken = min(committees, key=lambda members: len(members & council))
+    victims = set(sorted(stricken, key=lambda node: (node in council, stage.rng.random()))[: network.t + 1])
+    limits = [(committee, network.t) for committee in committees] + [(council, (len(council) - 1) // 3)]
+    alive = sorted(stage.alive())
+    for node in stage.rng.sample(alive, len(alive)):
+        if 8 * len(victims) < len(alive) and all(len(body & victims) < most for body, most in limits if node in body):
+            victims.add(node)
+    stage.record.add("strike", how="remove", nodes=sorted(victims))
+    # They are gone only once the rest has done without them, so that after a failure a census can tell a stall from a loss.
+    network.kill(victims)
+    stage.demand_progress()
+    stage.demand_unseated(victims)
+    stage.demand_holders()
+    network.remove(victims)
+    network.add(len(victims))
+
+
 def leave(stage):
     """A whole committee gives notice. As soon as `leave` returns, their disks are destroyed."""
     leavers = stage.rng.choice(stage.network.seats()[0])
