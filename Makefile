@@ -2,7 +2,7 @@ TARGET := $(or $(CARGO_TARGET_DIR),target)
 SEED ?= 1
 PYTEST := checks/python -m pytest --quiet --binary=$(TARGET)/debug/ledgerline
 
-.PHONY: demo pages test test-web test-open-bugs lint package release check check-planted check-prying check-ordeal
+.PHONY: demo pages test test-web test-open-bugs lint package release check check-planted check-privacy check-slow check-prying check-ordeal check-web
 
 demo:
 	cargo build --release --locked -p ledgerline-cli
@@ -45,10 +45,11 @@ package: pages
 
 # The long form of checks/: see docs/promises.md. `make -j4 check` runs its parts side by side.
 check:
-	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web privacy prying ordeal)
+	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web privacy slow prying $(ORDEALS))
 
 CHECKS := answers-4 answers-13 wide soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn cities withdrawals editions history \
-	new-disks old-disks liars-1 liars-2 liars-3 liars-epochs liars-crashes kings full-disks cuts-4 cuts-13
+	new-disks old-disks liars-1 liars-2 liars-3 liars-epochs liars-crashes kings full-disks cuts-4 cuts-13 \
+	soak-22 two-lies councils clocks queue narrow memory storm
 answers-4 := answers --questions 600
 answers-13 := answers --questions 150 --committee 13
 wide := answers --questions 120 --wide 1
@@ -80,12 +81,22 @@ withdrawals := soak --rounds 3 --epoch 20s --faults withdraw grow wipe
 editions := soak --editions --rounds 2 --epoch 20s --faults withdraw-and-resend kill-t kill-all grow wipe corrupt-wrong-product
 # Long enough that old questions are put away in volumes, which then have to outlive their keepers.
 history := soak --minutes 10 --rounds 1 --epoch 20s --pace 2 0.05 inf --faults replace leave wipe rot kill-all corrupt-wrong-product
+soak-22 := soak --rounds 1 --committee 22 --nodes 26 --pace 2 2 4
+two-lies := soak --rounds 6 --committee 7 --nodes 24 --faults two-lies
+councils := soak --rounds 2 --faults councils
+queue := soak --rounds 1 --epoch 20s --faults queue
+narrow := soak --rounds 1 --committee 7 --nodes 9 --mbit 20 --pace 10 10 4 --faults bulk kill-t wipe
+memory := soak --rounds 1 --nodes 4 --pace 10 10 4 --faults wide-question
+storm := soak --rounds 1 --committee 7 --nodes 100 --council 13 --pace 3 10 4 --faults exodus
+# This needs Debian's libfaketime.
+clocks := soak --rounds 1 --epoch 20s --faults clocks
 # These need root: to mount small disks, and to cut links with `nft` (from the package nftables).
 cuts-4 := soak --rounds 2 --faults cuts
 cuts-13 := soak --rounds 1 --epoch 60s --committee 13 --faults cuts
 full-disks := soak --rounds 2 --faults fill-t-disks fill-too-many-disks
 
-# Not a part of `make check`: it takes over an hour.
+# Not parts of `make check`: the first takes many cores, and the second over an hour.
+narrow-storm := $(storm) --mbit 20
 hour := soak --minutes 60 --rounds 0 --nodes 200 --committee 13 --council 31 --epoch 2m --pace 3 30 4 --faults crashes losses cuts churn \
 	pull-the-plug $(addprefix corrupt-,wrong-product bad-parcel staller) $(addprefix crash-amid-,wrong-transfer two-faced)
 
@@ -99,9 +110,17 @@ check-planted:
 check-privacy:
 	cargo test --workspace --locked --test privacy -- --ignored
 
-# Overlapping faults under the default rules, judged against docs/promise-list.md. It needs root, `ip` and `nft`.
-check-ordeal: release
-	LEDGERLINE=$(TARGET)/release/ledgerline checks/python -m ordeal --seed $(SEED)
+# The other tests that are too slow for `make test`.
+check-slow:
+	cargo test --workspace --locked --no-fail-fast --test trials --test hostile --test network -- --ignored
+
+# Overlapping faults under the default rules, judged against docs/promise-list.md. They need root, iproute2, `nft` and libfaketime.
+ORDEALS := ordeal ordeal-decrees ordeal-mixed ordeal-narrow
+ordeal-decrees := --pace 0.6 --faults decree,ruin,kill,pause,cut
+ordeal-mixed := --committee 7 --pace 0.4 --drivers 80 --faults lies,clock,kill,cut,rollback
+ordeal-narrow := --mbit 20 --epoch 120 --pace 0.4 --drivers 80
+$(addprefix check-,$(ORDEALS)): check-%: release
+	LEDGERLINE=$(TARGET)/release/ledgerline checks/python -m ordeal $($*) --seed $(SEED)
 
 # An analyst tries to read one trip: see docs/privacy.md.
 check-prying: release

@@ -259,3 +259,12 @@ def test_a_receipt_given_in_a_standstill_that_was_noted_elsewhere(story):
     began, ended = origin + story.before["at"] - afar.SKEW, origin + story.after["began"] + afar.SKEW
     story.entries = afar.with_faults(story.entries, [{"name": "cut", "began": began, "ended": ended, "standstill": True}])
     assert story.broken() == {"quorum"}
+
+
+def test_a_node_that_held_more_memory_than_the_guide_gives_it(story):
+    [peaks] = (entry["megabytes"] for entry in story.entries if entry["kind"] == "memory")
+    assert len(peaks) == 4 and min(peaks.values()) > 0
+    peaks["0"] = 4097
+    assert story.broken() == {"memory"}
+    peaks.clear()
+    assert story.broken() == {"coverage"}
