@@ -49,7 +49,7 @@ check:
 
 CHECKS := answers-4 answers-13 wide soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn cities withdrawals editions history \
 	new-disks old-disks liars-1 liars-2 liars-3 liars-epochs liars-crashes kings full-disks cuts-4 cuts-13 \
-	soak-22 two-lies councils clocks queue narrow memory storm
+	soak-22 two-lies councils aimed-decrees clocks queue narrow memory storm
 answers-4 := answers --questions 600
 answers-13 := answers --questions 150 --committee 13
 wide := answers --questions 120 --wide 1
@@ -84,6 +84,8 @@ history := soak --minutes 10 --rounds 1 --epoch 20s --pace 2 0.05 inf --faults r
 soak-22 := soak --rounds 1 --committee 22 --nodes 26 --pace 2 2 4
 two-lies := soak --rounds 6 --committee 7 --nodes 24 --faults two-lies
 councils := soak --rounds 2 --faults councils
+# With a slow crowd, so that the uploads that are aimed at do not wait behind others.
+aimed-decrees := soak --rounds 2 --pace 10 10 4 --faults decree-unseen old-council
 queue := soak --rounds 1 --epoch 20s --faults queue
 narrow := soak --rounds 1 --committee 7 --nodes 9 --mbit 20 --pace 10 10 4 --faults bulk kill-t wipe
 memory := soak --rounds 1 --nodes 4 --pace 10 10 4 --faults wide-question

@@ -9,6 +9,7 @@ from .. import publicity
 from ..clients import EITHER
 from ..inspection import fields
 from ..network import eventually, send
+from ..questions import CENSUS
 from ..stage import Stuck
 from .crashes import killed
 
@@ -46,7 +47,7 @@ def old_council(stage):
     """After a general outage a quorum of the council starts first: all on old disks, but one that was off since those were made."""
     network, council = stage.network, set_council_apart(stage)
     early, *restored = stage.rng.sample(sorted(council), len(council) - (len(council) - 1) // 3)
-    network.kill({early})
+    network.kill({early, *restored})
     backups = back_up(stage, set(restored))
     stage.demand_progress()
     with killed(stage, set(network.nodes()) - network.gone - {early, *restored}):
@@ -104,21 +105,21 @@ def replace_council(stage, backups, committees, council):
 
 
 def demand_one_log(stage):
-    """A newcomer must find the log that has every receipt's trips, whichever node it asks first."""
+    """A newcomer must find the last census, whichever node it asks first."""
     network = stage.network
     stage.demand_progress()
     stage.demand_holders()
     nodes = [node for index, node in network.nodes().items() if index not in network.gone]
-    known = network.status()
+    answer = network.lines(*CENSUS.arguments())[-1]
 
     def is_astray(node):
         home = publicity.stranger(network, f"newcomer-{stage.record.now()}")
         (home / "hints").write_text(f"{node['id']}@{node['address']}\n")
-        status = fields(network.run("status", home=home, timeout=10).stdout)
+        lines = network.run("result", answer["job"], home=home, timeout=10).stdout.splitlines()
         shutil.rmtree(home)
-        return status.get("position", -1) < known["position"]
+        return answer not in map(fields, lines)
 
     if not eventually(lambda: not any(map(is_astray, nodes))):
         astray = [node["index"] for node in nodes if is_astray(node)]
-        stage.record.add("fork", found=[f"newcomers who ask the nodes {astray} do not find the log"])
+        stage.record.add("fork", found=[f"newcomers who ask the nodes {astray} do not get the last census"])
         raise Stuck
