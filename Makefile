@@ -2,7 +2,7 @@ TARGET := $(or $(CARGO_TARGET_DIR),target)
 SEED ?= 1
 PYTEST := checks/python -m pytest --quiet --binary=$(TARGET)/debug/ledgerline
 
-.PHONY: demo pages test test-web test-open-bugs lint package release check check-planted check-privacy check-slow check-prying check-ordeal check-web
+.PHONY: demo pages test test-web test-open-bugs lint package release check check-planted check-privacy check-slow check-prying check-cases check-ordeal check-web
 
 demo:
 	cargo build --release --locked -p ledgerline-cli
@@ -45,7 +45,7 @@ package: pages
 
 # The long form of checks/: see docs/promises.md. `make -j4 check` runs its parts side by side.
 check:
-	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web privacy slow prying $(ORDEALS))
+	@$(MAKE) --keep-going --output-sync --no-print-directory $(addprefix check-,$(CHECKS) web privacy slow prying cases $(ORDEALS))
 
 CHECKS := answers-4 answers-13 wide soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn cities withdrawals editions history \
 	new-disks old-disks liars-1 liars-2 liars-3 liars-epochs liars-crashes kings full-disks cuts-4 cuts-13 \
@@ -123,6 +123,10 @@ ordeal-mixed := --committee 7 --pace 0.4 --drivers 80 --faults lies,clock,kill,c
 ordeal-narrow := --mbit 20 --epoch 120 --pace 0.4 --drivers 80
 $(addprefix check-,$(ORDEALS)): check-%: release
 	LEDGERLINE=$(TARGET)/release/ledgerline checks/python -m ordeal $($*) --seed $(SEED)
+
+# The narrow orders of events that once broke a promise. They need the same.
+check-cases: release
+	LEDGERLINE=$(TARGET)/release/ledgerline checks/python -m ordeal.cases
 
 # An analyst tries to read one trip: see docs/privacy.md.
 check-prying: release

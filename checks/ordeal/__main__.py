@@ -41,7 +41,7 @@ def options(arguments=None):
     parser.add_argument("--nodes", type=int, help="default: 12 for committees of 4, 17 for 7, and else four more than a committee")
     parser.add_argument("--council", type=int, help="default: 7, or a committee if that is more")
     parser.add_argument("--epoch", type=int, default=24, help="in seconds (default 24)")
-    parser.add_argument("--edition", type=int, default=6, help="in seconds (default 6)")
+    parser.add_argument("--edition", type=int, default=6, help="in seconds (default 6); 0 leaves it to `local up`")
     parser.add_argument("--drivers", type=int, default=150, help="how many contribute before the first fault")
     parser.add_argument("--pace", type=float, default=1, help="multiplies the drivers' traffic")
     parser.add_argument("--asking", type=float, default=1, help="multiplies the analysts'")

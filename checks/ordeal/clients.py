@@ -85,7 +85,7 @@ class Run:
         o = self.o
         (self.root / "logs").mkdir()
         sizes = ["--nodes", o.nodes, "--committee", o.committee, "--council", o.council, "--epoch", f"{o.epoch}s"]
-        sizes += ["--edition", f"{o.edition}s"]
+        sizes += ["--edition", f"{o.edition}s"] * bool(o.edition)
         if (up := command("local", "up", self.net, *sizes, timeout=180))["code"]:
             raise RuntimeError(up["errors"])
         self.enlist()

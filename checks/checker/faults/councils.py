@@ -107,6 +107,11 @@ def replace_council(stage, backups, committees, council):
 def demand_one_log(stage):
     """A newcomer must find the last census, whichever node it asks first."""
     network = stage.network
+    # A client that has seen a dropped block may believe nobody, so the first census is asked by one that has seen none.
+    analyst = publicity.stranger(network, f"analyst-{stage.record.now()}")
+    shutil.copytree(network.home / "keys", analyst / "keys")
+    if not stage.clients.ask(CENSUS, home=analyst):
+        raise Stuck
     stage.demand_progress()
     stage.demand_holders()
     nodes = [node for index, node in network.nodes().items() if index not in network.gone]

@@ -1,0 +1,243 @@
+"""Narrow orders of events that random faults seldom meet, each on a calm network under the default rules.
+
+    checks/python -m ordeal.cases [NAME...]
+
+Each case returns whether its promise held, and what it saw. They need root, `ip`, `nft` and libfaketime.
+"""
+
+import json
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from checker.network import clock_ahead
+
+from .__main__ import options
+from .faults import isolate
+from .oracle import PATIENCE
+from .processes import BIN
+from .questions import CENSUS, MEDIANS, query
+from .rounds import Ordeal
+
+CASES = {}
+
+
+def case(nodes, council=4):
+    def register(script):
+        CASES[script.__name__] = script, f"--nodes {nodes} --council {council} --epoch 14400 --edition 0"
+
+    return register
+
+
+def need(holds, what):
+    if not holds:
+        raise RuntimeError(f"the case could not be set up: {what}")
+    return holds
+
+
+def event(out, name):
+    return next((line for line in out["lines"] if line.get("event") == name), None)
+
+
+def contribute(run, rng, drivers, trips):
+    sent = [run.fresh(rng, run.enrol(rng), count=trips) for _ in range(drivers)]
+    need(run.settle(sent, rng, time.time() + PATIENCE), "some trips were not saved")
+    return sent
+
+
+def approved(run, *flags, timeout=PATIENCE):
+    sign = lambda job: [run.approve(job, key) for key in run.groups[:2]]  # noqa: E731
+    return run.ask(CENSUS, run.analysts[0], *flags, on_held=lambda job: run.helpers.submit(sign, job), timeout=timeout)
+
+
+def missing(run, rng, *flags):
+    """How many of all the trips that were ever sent a census lacks, and what it excludes."""
+    contribute(run, rng, 12, 1)  # for its edition
+    out = approved(run, *flags)
+    done = need(event(out, "done"), out["errors"])
+    return len(run.trips) - done["rows"][0][0], done["excluded"]
+
+
+def members(run):
+    """Of the committee that has fewest on the council, those off it first."""
+    status = need(run.look(), "no status")
+    ids = min((it["members"] for it in status["partitions"]), key=lambda ids: len(set(ids) & set(status["council"])))
+    return sorted((it for it in run.nodes if it.id in ids), key=lambda it: it.id in status["council"])
+
+
+def leave_alone(run, laggard, meanwhile, then):
+    """One node misses what happens meanwhile, and is then the only one up."""
+    time.sleep(2)
+    with run.down([laggard]):
+        missed = meanwhile()
+        (outage := run.down([it for it in run.nodes if it is not laggard])).__enter__()
+    time.sleep(2)
+    try:
+        return then(missed)
+    finally:
+        outage.__exit__(None, None, None)
+
+
+@case(nodes=5)
+def stale_receipt(run, rng):
+    """P1, P27: a driver withdraws, and sends the file again to a node that has missed that. A receipt must mean that it is kept."""
+    others, [(name, _, numbers)] = contribute(run, rng, 9, 10), contribute(run, rng, 1, 50)
+    device = run.folder("second-device", "drivers.key", "enrolment.key")
+
+    def withdraw():
+        for driver in [name, *(it[0] for it in others)]:
+            need(run.client("exclude", run.devices[0], "withdraw", "--driver-id", driver)["code"] == 0, "a withdrawal failed")
+
+    unsaved = leave_alone(run, members(run)[0], withdraw, lambda _: run.send([(name, 1, numbers)], device, timeout=15))
+    need(run.settle(unsaved, rng, time.time() + PATIENCE), "the file was never saved")
+    lost = missing(run, rng)[0] - 90
+    return lost == 0, f"{50 - lost} of the 50 trips that were sent again are counted"
+
+
+@case(nodes=6)
+def withdrawal_missed(run, rng):
+    """P26: one member was down when trips were saved, one has an old disk, and both are cut off. No driver may hear that it has none."""
+    absentee, restored = members(run)[:2]
+    restored.copy_disk()
+    with run.down([absentee]):
+        names = [it[0] for it in contribute(run, rng, 20, 10)]
+        time.sleep(1)
+        with run.down([restored]):
+            restored.restore("data")
+            (cut := run.severed([absentee, restored], "clients-cross")).__enter__()
+    time.sleep(1)
+    asking = [run.helpers.submit(run.client, "exclude", run.devices[0], "withdraw", "--driver-id", it, timeout=60) for it in names]
+    time.sleep(12)
+    cut.__exit__(None, None, None)
+    done = sum(bool(event(it.result(), "withdrawn")) for it in asking)
+    return done == 20, f"{done} of 20 withdrawals were made"
+
+
+@case(nodes=12)
+def stale_sums_version(run, rng):
+    """P3, P4: trips are saved while a sums test is held up. They count if, and only if, the job had yet to be admitted."""
+    rides = lambda sent: sum(run.trips[it][2:4] == ["uber", "ride"] for *_, numbers in sent for it in numbers)  # noqa: E731
+    contribute(run, rng, 60, 60)
+    early, paused = rides([(name, it["trips"]) for name, it in run.drivers.items()]), members(run)[:2]
+    late = [run.fresh(rng, run.enrol(rng), count=10) for _ in range(30)]
+    [it.signal(signal.SIGSTOP) for it in paused]
+    count = query("sums", [["count"]], where=[["platform", "in", ["uber"]], ["service", "in", ["ride"]]])
+    asking = run.helpers.submit(run.ask, count, run.analysts[1], timeout=120)
+    time.sleep(2)
+    need(run.listing("--open")["lines"], "the job is not in the log")
+    unsaved = run.send(late, run.devices[0], timeout=4)
+    still_waits = run.listing("--open")["lines"][0]["state"] in ("held", "waiting")
+    [it.signal(signal.SIGCONT) for it in paused]
+    saved = need(rides(late) - rides(unsaved), "the other partition saved nothing")
+    counted = need(event(asking.result(), "done"), "no answer")["rows"][0][0] - early
+    return counted >= saved if still_waits else counted == 0, f"of {saved} trips {'before' if still_waits else 'after'} its admission, it counts {counted}"
+
+
+@case(nodes=8, council=7)
+def answered_then_cancelled(run, rng):
+    """P16: an analyst cancels each job at about the moment when it ends. One that gave an answer must stay answered."""
+    answered, delay = [], 0.2
+    for _ in range(60):
+        cancels = []
+        cancel = lambda job: cancels.append(run.helpers.submit(lambda: time.sleep(delay) or run.cancel(job)))  # noqa: E731
+        done = event(run.ask(MEDIANS, run.analysts[0], on_job=cancel), "done")
+        answered += [done["job"]] if done else []
+        was_late = any([it.result()["code"] for it in cancels])
+        delay *= 1.3 if not done else 0.8 if was_late else 1
+    time.sleep(2)
+    states = {line["job"]: line["state"] for line in run.listing()["lines"]}
+    lost = sum(states[job] != "done" for job in need(answered, "no job was answered"))
+    return lost == 0, f"{lost} of {len(answered)} answered jobs are in the log as cancelled"
+
+
+@case(nodes=12)
+def empty_disk(run, rng):
+    """P11, P19: a member comes back with only its identity and settings. It must hold again, and stand in for another."""
+    victim, other = members(run)[:2]
+    with run.down([victim]):
+        victim.erase("data", "epoch-keys")
+    contribute(run, rng, 20, 10)
+    time.sleep(10)
+    is_whole = bool(run.demand("P19", "every partition has n holders", run.is_whole))
+    with run.down([other]):
+        code = run.ask(MEDIANS, run.analysts[0], timeout=PATIENCE)["code"]
+    return is_whole and code == 0, f"its partition is {'whole' if is_whole else 'short'}, and with another member down a median exits with {code}"
+
+
+@case(nodes=5)
+def old_result(run, rng):
+    """P34: an hour and 256 jobs later, `result` still gives an answer. To save the hour, the job is asked with a slow clock."""
+    command = [BIN, "--json", "--timeout", "30s", "--network", run.analysts[0], *MEDIANS["args"]]
+    job = json.loads(subprocess.check_output(command, env=clock_ahead(-3585)).splitlines()[-1])["job"]
+    need(event(run.collect(job), "done"), "no answer at first")
+    time.sleep(16)
+    with ThreadPoolExecutor(6) as pool:
+        need(not any(pool.map(lambda _: run.ask(MEDIANS, run.analysts[1])["code"], range(260))), "a later job failed")
+    time.sleep(1)
+    out = run.collect(job)
+    return bool(event(out, "done")), f"`result` exits with {out['code']}"
+
+
+@case(nodes=5)
+def stale_result(run, rng):
+    """P34, P51: `result` can reach only a node that has missed the job. It may give up, but not say that there is none."""
+    ask = lambda: need(event(run.ask(MEDIANS, run.analysts[0]), "done"), "no answer")["job"]  # noqa: E731
+    code = leave_alone(run, run.nodes[-1], ask, lambda job: run.collect(job, timeout=15))["code"]
+    return code in (0, 4), f"`result` exits with {code}"
+
+
+@case(nodes=12)
+def lost_batches(run, rng):
+    """P29: three of four members lose their shares, the groups give the batches up, and all drivers send again, amid kills."""
+    files = [(name, 0, it["trips"]) for name, it in run.drivers.items()]
+    part = need(run.demand("P19", "every partition has n holders", run.is_whole), "a partition is short")["partitions"][0]
+    with run.down(victims := [it for it in run.nodes if it.id in part["members"]][:3]):
+        [it.erase("data/seats") for it in victims]
+    if approved(run, timeout=40)["code"] == 0:
+        return False, "a census was answered with one holder left"
+    for key in run.groups[: len(run.groups) // 2 + 1]:
+        if (out := run.client("exclude", run.office, "group", "--key", key, "exclude", "--lost", part["id"], run.root / "petition"))["code"]:
+            return False, f"the groups could not give the batches up: {out['errors']}"
+    with run.down(rng.sample(run.nodes, 6)):
+        pass
+    if approved(run)["code"] != 3:
+        return False, "a job without --without-lost was not refused"
+    lacks = []
+    for _ in range(3):
+        count, excluded = missing(run, rng, "--without-lost")
+        if not any(it["reason"] == "lost" for it in excluded):
+            return False, "an answer does not list the loss"
+        lacks.append(count)
+        if not run.settle(files, rng, time.time() + PATIENCE):
+            return False, "the files could not be sent again"
+        with run.down(rng.sample(run.nodes, 6)):
+            time.sleep(2)
+    return lacks[0] > 0 and lacks[1:] == [0, 0], f"a census lacks {lacks[0]} trips after the loss, and {lacks[1:]} after each sending"
+
+
+def holds(name):
+    script, arguments = CASES[name]
+    run = Ordeal(options(arguments.split()), Path(tempfile.mkdtemp(prefix=f"{name}-")))
+    try:
+        run.set_up()
+        has_held, seen = script(run, random.Random(1))
+        print(f"{name} {'passes' if has_held else 'FAILS'}: {seen}", flush=True)
+        return has_held
+    except RuntimeError as error:
+        print(f"{name} has NO VERDICT: {error}", flush=True)
+    finally:
+        run.stop()
+        run.helpers.shutdown(cancel_futures=True)
+        shutil.rmtree(run.root, ignore_errors=True)
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    isolate()
+    sys.exit(0 if all([holds(name) for name in sys.argv[1:] or CASES]) else 1)
