@@ -31,7 +31,7 @@ def bulk(stage):
 def wide_question(stage):
     """Thousands of cells. It may be slow or refused, and is judged by the nodes' memory and by the work that follows it."""
     load(stage, 100_000)
-    done = stage.network.run("query", QUARTILES)
+    done = stage.network.run("query", QUARTILES, timeout=600)
     stage.record.add("strike", how="ask", exit=done.returncode, stderr=done.stderr)
     stage.look_for_crashes()
     if done.returncode == 4:
