@@ -1,13 +1,16 @@
 //! One program's end of all its links.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_committee::{PublicKey, SigningKey};
 use tokio::net::TcpListener;
+use tokio::time::{Instant, timeout_at};
 
 use crate::frame::Kind;
 use crate::host::Nobody;
@@ -15,7 +18,9 @@ use crate::outbound::{Link, Links};
 use crate::outbox::Outgoing;
 use crate::shared::Shared;
 use crate::simulator::{self, Arrivals};
-use crate::{CallError, Config, Host, Peer, inbound, lock};
+use crate::{CallError, Config, Host, Peer, Topic, inbound, lock};
+
+const GLANCE: Duration = Duration::from_secs(1);
 
 /// Totals since the endpoint started. Bytes include frame headers, and not those of TLS and TCP.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -92,15 +97,55 @@ impl Endpoint {
     /// Sends a message, without waiting. It is lost if the peer is unreachable or too far behind, and otherwise arrives
     /// once. Messages of up to 64 kB keep their order; longer ones may be overtaken.
     pub fn send(&self, peer: Peer, message: Bytes) {
+        self.send_about(peer, message, None);
+    }
+
+    /// The same, for a message that may be [retracted](Self::retract).
+    pub fn send_about(&self, peer: Peer, message: Bytes, topic: Option<Topic>) {
+        let stamp = self.shared.began.elapsed().as_millis() as u64;
         let config = &self.shared.config;
         if message.len() > config.node.frame {
             let (length, limit) = (message.len(), config.node.frame);
             tracing::error!(peer = ?peer.key, length, limit, "a message is too long to send");
         }
         let queued = message.len() <= config.node.frame
-            && self.with_link(peer, |link| link.outbox.offer(Outgoing::new(Kind::Message, 0, message), config.queue));
+            && self.with_link(peer, |link| {
+                link.outbox.offer(Outgoing::new(Kind::Message, stamp, message).about(topic), config.queue)
+            });
         if !queued {
             self.shared.dropped.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Drops the messages about a topic that have not begun to leave.
+    pub fn retract(&self, topic: &Topic) {
+        let dropped = lock(&self.links).values().map(|link| link.outbox.retract(topic)).sum();
+        self.shared.dropped.fetch_add(dropped, Relaxed);
+    }
+
+    /// The peers whose links have lately been backed up, and how long frames then took. Each is that peer's word.
+    pub fn lags(&self) -> BTreeMap<PublicKey, Duration> {
+        self.shared.lags.all()
+    }
+
+    /// Gives `work` up once `patience` has passed in which no late bytes have crossed a link to `peer`. The peer can put
+    /// that off for ever.
+    pub async fn while_moving<T>(
+        &self,
+        peer: &PublicKey,
+        patience: Duration,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
+        let (mut work, mut since) = (std::pin::pin!(work), Instant::now());
+        loop {
+            // Short lags are soon forgotten.
+            if let Ok(done) = timeout_at((since + patience).min(Instant::now() + GLANCE), &mut work).await {
+                return Some(done);
+            }
+            since = since.max(self.shared.lags.noted(peer).unwrap_or(since));
+            if since.elapsed() >= patience {
+                return None;
+            }
         }
     }
 

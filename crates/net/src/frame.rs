@@ -22,12 +22,14 @@ pub(crate) enum Kind {
     Busy = 4,
     /// The request was too long. The body is the limit, as a little-endian `u64`.
     TooLarge = 5,
+    /// From the end that accepted a link: frames are arriving, and [late](crate::lag).
+    Lag = 6,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Header {
     pub kind: Kind,
-    /// The call that the frame belongs to; zero in a message.
+    /// The call that the frame belongs to. A message has here when it was queued, and a lag its length, in milliseconds.
     pub call: u64,
     /// The length of the whole frame, as claimed by its sender.
     pub length: u32,
@@ -47,7 +49,8 @@ impl Header {
     }
 
     pub fn decode(bytes: &[u8; Self::SIZE]) -> Option<Self> {
-        const KINDS: [Kind; 6] = [Kind::Message, Kind::Request, Kind::Cancel, Kind::Reply, Kind::Busy, Kind::TooLarge];
+        const KINDS: [Kind; 7] =
+            [Kind::Message, Kind::Request, Kind::Cancel, Kind::Reply, Kind::Busy, Kind::TooLarge, Kind::Lag];
         let mut bytes = bytes.as_slice();
         let kind = *KINDS.get(usize::from(bytes.get_u8()))?;
         Some(Self { kind, call: bytes.get_u64_le(), length: bytes.get_u32_le() })

@@ -75,7 +75,7 @@ async fn serve(shared: Arc<Shared>, peer: Party, stream: impl AsyncRead + AsyncW
         Server { shared: shared.clone(), peer, outbox: outbox.clone(), tasks: JoinSet::new(), calls: HashMap::new() };
     tokio::select! {
         ended = outbox.drain(&mut write, &shared, || false) => ended,
-        ended = server.run(Reader::new(read, peer, &shared)) => ended,
+        ended = server.run(Reader::new(read, peer, &shared).telling(&outbox)) => ended,
     }
 }
 
@@ -110,8 +110,9 @@ impl Server {
                 Kind::Cancel => {
                     reader.cancel(frame.header.call);
                     self.calls.remove(&frame.header.call).inspect(AbortHandle::abort);
+                    self.outbox.withdraw(frame.header.call);
                 }
-                Kind::Reply | Kind::Busy | Kind::TooLarge => return Err(io::ErrorKind::InvalidData.into()),
+                Kind::Reply | Kind::Busy | Kind::TooLarge | Kind::Lag => return Err(io::ErrorKind::InvalidData.into()),
             }
         }
     }

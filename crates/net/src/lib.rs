@@ -13,6 +13,7 @@ mod error;
 mod frame;
 mod host;
 mod inbound;
+mod lag;
 mod outbound;
 mod outbox;
 mod pace;
@@ -30,6 +31,8 @@ pub use config::{Cap, Config, Limits, Standing};
 pub use endpoint::{Endpoint, Listener, Traffic};
 pub use error::CallError;
 pub use host::{BoxFuture, Host};
+pub use lag::LONGEST_LAG;
+pub use outbox::Topic;
 pub use peer::Peer;
 
 /// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.

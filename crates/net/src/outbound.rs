@@ -126,6 +126,10 @@ impl Link {
         loop {
             let Some(frame) = reader.chunk(|| Standing::Node).await? else { continue };
             let outcome = match (frame.header.kind, frame.body) {
+                (Kind::Lag, _) => {
+                    reader.note_lag(Duration::from_millis(frame.header.call));
+                    continue;
+                }
                 (Kind::Reply, Ok(body)) => Ok(body.released()),
                 (Kind::Reply, Err(Shed::TooLarge { limit })) => Err(CallError::TooLarge { limit }),
                 (Kind::TooLarge, Ok(body)) => {

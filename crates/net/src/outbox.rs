@@ -15,23 +15,31 @@ use crate::lock;
 use crate::quota::Claim;
 use crate::shared::Shared;
 
+/// What some messages are about, by which they can be [taken back](crate::Endpoint::retract).
+pub type Topic = [u8; 32];
+
 /// A frame, or what is left of it to send.
 pub(crate) struct Outgoing {
     header: Header,
     rest: Bytes,
     memory: Option<Claim>,
+    topic: Option<Topic>,
 }
 
 impl Outgoing {
     /// The caller has checked the length of `body` against a frame limit.
     pub fn new(kind: Kind, call: u64, body: Bytes) -> Self {
         let length = u32::try_from(body.len()).expect("frame limits are under 4 GB");
-        Self { header: Header { kind, call, length }, rest: body, memory: None }
+        Self { header: Header { kind, call, length }, rest: body, memory: None, topic: None }
     }
 
     /// Keeps `memory` claimed until the frame has left.
     pub fn holding(self, memory: Claim) -> Self {
         Self { memory: Some(memory), ..self }
+    }
+
+    pub fn about(self, topic: Option<Topic>) -> Self {
+        Self { topic, ..self }
     }
 
     /// The memory that no claim accounts for. It includes the queue's own, or empty frames would be free.
@@ -91,13 +99,30 @@ impl Outbox {
         self.offer(frame, usize::MAX);
     }
 
-    /// Takes back the request of `call`, if none of it has left.
+    /// Takes back the request or the reply of `call`, if none of it has left.
     pub fn withdraw(&self, call: u64) -> bool {
-        let unsent = |frame: &Outgoing| frame.header.call == call && frame.rest.len() == frame.header.length as usize;
-        lock(&self.lanes).iter_mut().any(|lane| {
-            let frame = lane.frames.iter().position(unsent).and_then(|index| lane.frames.remove(index));
-            frame.map(|frame| lane.weight -= frame.weight()).is_some()
-        })
+        self.take_back(|frame| frame.header.call == call && matches!(frame.header.kind, Kind::Request | Kind::Reply))
+            > 0
+    }
+
+    /// Takes back the messages about a topic of which nothing has left, and says how many.
+    pub fn retract(&self, topic: &Topic) -> u64 {
+        self.take_back(|frame| frame.topic.as_ref() == Some(topic))
+    }
+
+    fn take_back(&self, is_unwanted: impl Fn(&Outgoing) -> bool) -> u64 {
+        let mut taken = 0;
+        for Lane { frames, weight } in lock(&self.lanes).iter_mut() {
+            frames.retain(|frame| {
+                let goes = is_unwanted(frame) && frame.rest.len() == frame.header.length as usize;
+                if goes {
+                    *weight -= frame.weight();
+                    taken += 1;
+                }
+                !goes
+            });
+        }
+        taken
     }
 
     /// Drops every frame, and says how many were messages.

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -9,6 +10,8 @@ use tokio::time::{Instant, timeout};
 
 use crate::Standing;
 use crate::frame::{CHUNK, Header, Kind, LANES};
+use crate::lag::Gauge;
+use crate::outbox::{Outbox, Outgoing};
 use crate::party::Party;
 use crate::quota::Claim;
 use crate::shared::Shared;
@@ -17,8 +20,10 @@ use crate::shared::Shared;
 const FIRST_ROOM: usize = 4 << 10;
 /// A node's frame of up to this length gets all its room at once. Most of a job's are such, and growing them copied each twice.
 const ROOM_OF_A_NODE: usize = 512 << 10;
-/// A whole frame may take this many times as long as one chunk, so that a trickle cannot hold memory for ever.
+/// A frame may take as long as each of its chunks may, or as this many. Other lanes must not have it hold memory for ever.
 const STALLS_PER_FRAME: u32 = 20;
+/// The bytes that may wait for a peer, beyond which it is not told of its lag.
+const NOTICES: usize = 1 << 10;
 
 /// A frame's bytes, which keep their memory claimed.
 pub(crate) struct Body {
@@ -59,6 +64,8 @@ pub(crate) struct Incoming {
     pub standing: Standing,
     missing: usize,
     began: Instant,
+    /// How long it had been on its way by then.
+    waited: Duration,
 }
 
 pub(crate) struct Reader<'a, R> {
@@ -66,11 +73,23 @@ pub(crate) struct Reader<'a, R> {
     peer: Party,
     shared: &'a Shared,
     unfinished: [Option<Incoming>; LANES],
+    gauge: Gauge,
+    /// The way back, on a link that this end accepted.
+    back: Option<&'a Outbox>,
 }
 
 impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
     pub fn new(stream: R, peer: Party, shared: &'a Shared) -> Self {
-        Self { stream, peer, shared, unfinished: Default::default() }
+        Self { stream, peer, shared, unfinished: Default::default(), gauge: Gauge::new(Instant::now()), back: None }
+    }
+
+    /// Tells the peer when its frames lag.
+    pub fn telling(self, back: &'a Outbox) -> Self {
+        Self { back: Some(back), ..self }
+    }
+
+    pub fn note_lag(&self, lag: Duration) {
+        self.shared.lags.note(self.peer.key, lag);
     }
 
     /// Reads one chunk, and returns its frame if that is now whole. The link is unusable if this is dropped half way.
@@ -79,7 +98,8 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
         let mut header = [0; Header::SIZE];
         self.stream.read_exact(&mut header).await?;
         let header = Header::decode(&header).ok_or(io::ErrorKind::InvalidData)?;
-        if self.unfinished.iter().flatten().any(|frame| frame.began.elapsed() > config.stall * STALLS_PER_FRAME) {
+        let allowed = |frame: &Incoming| config.stall * STALLS_PER_FRAME.max(frame.header.length / CHUNK as u32);
+        if self.unfinished.iter().flatten().any(|frame| frame.began.elapsed() > allowed(frame)) {
             return Err(io::ErrorKind::TimedOut.into());
         }
         let mut frame = match self.unfinished[header.lane()].take() {
@@ -107,7 +127,7 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
         }
     }
 
-    fn begin(&self, header: Header, standing: Standing) -> Incoming {
+    fn begin(&mut self, header: Header, standing: Standing) -> Incoming {
         let limits = self.shared.config.limits(standing);
         let missing = header.length as usize;
         let body = if missing > limits.frame {
@@ -115,13 +135,16 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
         } else {
             Ok(Body { bytes: Vec::new(), memory: self.shared.incoming.claim(self.peer, standing, limits.memory) })
         };
-        Incoming { header, body, standing, missing, began: Instant::now() }
+        let began = Instant::now();
+        let waited = if header.kind == Kind::Message { self.gauge.waited(header.call, began) } else { Duration::ZERO };
+        Incoming { header, body, standing, missing, began, waited }
     }
 
     /// Reads `length` bytes into the frame, or past it if it is shed.
     async fn fill(&mut self, frame: &mut Incoming, length: usize) -> io::Result<()> {
-        let mut chunk = (&mut self.stream).take(length as u64);
-        while chunk.limit() > 0 {
+        let mut left = length as u64;
+        while left > 0 {
+            let mut chunk = (&mut self.stream).take(left);
             let read = match &mut frame.body {
                 Ok(Body { bytes, memory }) if bytes.len() == bytes.capacity() => {
                     let whole = frame.header.length as usize;
@@ -140,8 +163,22 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
             if read == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
+            left -= read;
+            self.measure(frame);
         }
         Ok(())
+    }
+
+    fn measure(&mut self, frame: &Incoming) {
+        let now = Instant::now();
+        let Some(lag) = self.gauge.note(frame.waited + (now - frame.began), now) else { return };
+        // Anybody can make keys, and only a node's lag is of use.
+        if frame.standing == Standing::Node {
+            self.note_lag(lag);
+        }
+        if let Some(back) = self.back {
+            back.offer(Outgoing::new(Kind::Lag, lag.as_millis() as u64, Bytes::new()), NOTICES);
+        }
     }
 }
 

@@ -6,7 +6,9 @@ use std::sync::atomic::AtomicU64;
 use ledgerline_committee::{PublicKey, SigningKey};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tokio::time::Instant;
 
+use crate::lag::Lags;
 use crate::pace::Pace;
 use crate::quota::Quota;
 use crate::tls::{Tls, VERSION};
@@ -18,6 +20,9 @@ pub(crate) struct Shared {
     pub host: Arc<dyn Host>,
     pub tls: Tls,
     pub pace: Option<Pace>,
+    pub lags: Lags,
+    /// Messages are stamped with the time since.
+    pub began: Instant,
     /// Memory of frames received.
     pub incoming: Arc<Quota>,
     /// Memory of replies not yet sent.
@@ -37,6 +42,8 @@ impl Shared {
     pub fn new(key: &SigningKey, config: Config, host: Arc<dyn Host>) -> Self {
         Self {
             pace: config.upload.map(Pace::new),
+            lags: Lags::default(),
+            began: Instant::now(),
             turnstiles: [config.node, config.client, config.stranger].map(|limits| Turnstile::new(limits.rate)),
             config,
             host,

@@ -10,6 +10,7 @@ use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{
     Accepted, CertifiedSnapshot, Entry, History, Item, Network, Record, Rejection, Snapshot, State,
 };
+use ledgerline_net::Topic;
 use tokio::sync::watch;
 
 use crate::council::{self, Chamber};
@@ -100,8 +101,13 @@ impl Node {
 
     /// Sends a message to a node on the roster, without waiting. It may be lost.
     pub fn send(&self, to: &PublicKey, message: &Message) {
+        self.send_about(to, message, None);
+    }
+
+    /// The same, for one that may be retracted.
+    pub(crate) fn send_about(&self, to: &PublicKey, message: &Message, topic: Option<Topic>) {
         if let Some(peer) = self.follower.peer(to).filter(|_| self.tap.lets_out(to, message)) {
-            self.follower.endpoint().send(peer, wire::encode(message));
+            self.follower.endpoint().send_about(peer, wire::encode(message), topic);
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_client::age;
 use ledgerline_client::wire::Message;
-use ledgerline_committee::message::{Envelope, Pouch};
+use ledgerline_committee::message::{self, Envelope, Pouch};
 use ledgerline_committee::{
     Bench, Committee, Conduct, EpochSecret, Event, Floor, Host, Keys, Place, Program, PublicKey, Task, WaitingRoom,
     Worker,
@@ -15,14 +15,15 @@ use ledgerline_committee::{
 use ledgerline_ledger::Snapshot;
 use ledgerline_sharing::{Digest, Seed};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::clock::{Clock, Scope};
 use crate::court::Court;
 use crate::strain::Strain;
 use crate::turns::Turns;
 use crate::{Node, NodeError, blocking, lock, memory};
 
-/// A few slow round trips. It decides only how soon a silent member is worked around.
+/// A few slow round trips, by a worker's [`Clock`]. It decides only how soon a silent member is worked around.
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a worker that is no longer wanted goes on serving the attempts that it is in.
 const LINGER: Duration = Duration::from_secs(4);
@@ -165,6 +166,11 @@ impl Tasks {
         &self.bench
     }
 
+    /// A clock for waits that are made of this timeout.
+    pub fn clock(&self, scope: Scope, timeout: Duration) -> Clock {
+        Clock::new(self.node.clone(), self.bench.clone(), scope, timeout)
+    }
+
     /// Notes that a node has sent something.
     pub fn hear(&self, node: &PublicKey) {
         lock(&self.quiet).remove(node);
@@ -217,6 +223,7 @@ impl Tasks {
             tasks.node.tap.joined(&task, place, &host.keys);
             let mut worker = blocking(move || Worker::new(task, place, program, host, &Seed::fresh())).await;
             worker.stand_by();
+            let clock = tasks.clock(Scope::Task(route.task.clone()), timeout);
             let driver = Driver {
                 tasks: tasks.clone(),
                 task: route.task.clone(),
@@ -225,7 +232,8 @@ impl Tasks {
                 reporter,
                 chronicle,
                 timeout,
-                origin: Instant::now(),
+                origin: clock.now(),
+                clock,
             };
             driver.run(deliveries, orders, &news).await;
             let mut routes = lock(&tasks.routes);
@@ -268,13 +276,15 @@ impl Tasks {
 
     /// Sends a worker's message to another node. The tap sees it as it is, and then in its pouch if it needs one.
     fn send(&self, task: &Task, to: &PublicKey, envelope: Envelope) {
-        let message = Message::Task(envelope);
+        let attempt =
+            if let message::Message::Step { attempt, .. } = &envelope.message { Some(attempt.0) } else { None };
+        let (message, send) = (Message::Task(envelope), |message: &Message| self.node.send_about(to, message, attempt));
         match &message {
             Message::Task(envelope) if Pouch::is_needed(task, envelope) => {
                 let pouch = self.node.tap.lets_out(to, &message).then(|| Pouch::new(task, envelope, &Seed::fresh()));
-                pouch.flatten().into_iter().for_each(|pouch| self.node.send(to, &Message::Pouch(pouch)));
+                pouch.flatten().into_iter().for_each(|pouch| send(&Message::Pouch(pouch)));
             }
-            _ => self.node.send(to, &message),
+            _ => send(&message),
         }
     }
 
@@ -331,6 +341,7 @@ struct Driver<P: Program> {
     chronicle: watch::Sender<Aftermath>,
     /// On a machine that is not busy.
     timeout: Duration,
+    clock: Clock,
     origin: Instant,
 }
 
@@ -342,7 +353,7 @@ impl<P: Program> Driver<P> {
         news: &Notify,
     ) {
         let (mut due, mut end) = (self.origin, None);
-        while end.is_none_or(|end| Instant::now() < end) {
+        while end.is_none_or(|end| self.clock.now() < end) {
             let first = tokio::select! {
                 biased;
                 order = orders.changed(), if end.is_none() => {
@@ -352,7 +363,7 @@ impl<P: Program> Driver<P> {
                         Ok(()) => self.worker.again(),
                         Err(_unwanted) => {
                             self.worker.rest();
-                            end = Some(Instant::now() + LINGER);
+                            end = Some(self.clock.now() + LINGER);
                         }
                     }
                     None
@@ -362,7 +373,7 @@ impl<P: Program> Driver<P> {
                     None
                 }
                 delivery = deliveries.recv() => delivery,
-                () = sleep_until(end.map_or(due, |end| due.min(end))) => None,
+                () = self.clock.sleep_until(end.map_or(due, |end| due.min(end))) => None,
             };
             (self, deliveries, due) = blocking(move || {
                 let tasks = self.tasks.clone();
@@ -384,16 +395,14 @@ impl<P: Program> Driver<P> {
             }
             if let Some(delivery) = self.waiting.pop() {
                 match delivery {
-                    Delivery::Message { from, envelope, _held } => {
-                        self.worker.receive(self.origin.elapsed(), &from, envelope)
-                    }
+                    Delivery::Message { from, envelope, _held } => self.worker.receive(self.elapsed(), &from, envelope),
                     Delivery::Loss(node, _room) => self.worker.lose(&node),
                 }
                 self.pass_on_events();
                 self.tasks.worked.notify_one();
                 continue;
             }
-            let now = self.origin.elapsed();
+            let now = self.elapsed();
             let due = self.worker.tick(now);
             self.pass_on_events();
             if due > now {
@@ -401,9 +410,13 @@ impl<P: Program> Driver<P> {
             }
         }
         // A flood must not keep the clocks from being read.
-        let due = self.worker.tick(self.origin.elapsed());
+        let due = self.worker.tick(self.elapsed());
         self.pass_on_events();
         if self.waiting.is_empty() { self.origin + due } else { self.origin }
+    }
+
+    fn elapsed(&self) -> Duration {
+        self.clock.now() - self.origin
     }
 
     fn pass_on_events(&mut self) {
@@ -412,6 +425,7 @@ impl<P: Program> Driver<P> {
             match event {
                 Event::Send(to, envelope) if to == tasks.node.id() => tasks.deliver(to, envelope, Bytes::new()),
                 Event::Send(to, envelope) => tasks.send(&self.task, &to, envelope),
+                Event::Replaced(attempt) => tasks.node.follower().endpoint().retract(&attempt.0),
                 Event::Verdict(verdict) => tasks.court.accuse(verdict.into()),
                 Event::Done { name, conductor, output } => {
                     _ = self.reporter.try_send(Report::Done { name, conductor, output })

@@ -19,10 +19,11 @@ use crate::blocking;
 /// The pause before members are asked about an upload that the log does not show. It doubles each time.
 const PAUSE: Duration = Duration::from_millis(500);
 const MAX_PAUSE: Duration = Duration::from_secs(4);
-/// How long a member may take over one call, which may wait for room in its pool.
+/// How long a member may take over one call once it has all of it. It may wait for room in its pool.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How long the other members are waited for once 2t+1 have answered, besides as long again as those took.
 const GRACE: Duration = Duration::from_secs(3);
+const FOR_EVER: Duration = Duration::from_hours(24);
 /// The bytes of parcels that are dealt and not yet delivered. The largest committee's largest piece must fit.
 const PARCEL_BYTES: usize = 64 * PIECE * size_of::<Fp>();
 
@@ -84,7 +85,7 @@ impl Delivery<'_> {
             for (seat, (offer, room)) in self.deal(piece, elements).await.into_iter().enumerate() {
                 if seats.contains(&seat) {
                     let (depot, member) = (self.depot.clone(), self.draft.committee.members[seat].id);
-                    calls.spawn(async move { (seat, (depot.links.call(member, offer, PATIENCE).await, room).0) });
+                    calls.spawn(async move { (seat, (depot.links.carry(member, offer, PATIENCE).await, room).0) });
                     fates[seat] = None;
                 }
             }
@@ -112,12 +113,15 @@ impl Delivery<'_> {
         fates
     }
 
-    /// Takes the answers of all but the members that are much slower than a quorum.
+    /// Takes the answers of all but the members that are much slower than a quorum. Nor are the last t waited for long if
+    /// the others have failed, since they may be liars.
     async fn gather(&self, mut calls: JoinSet<(usize, Option<Fate>)>, fates: &mut Fates) {
-        let (start, mut end) = (Instant::now(), Instant::now() + PATIENCE);
+        let (start, mut end, committee) = (Instant::now(), Instant::now() + FOR_EVER, &self.draft.committee);
         loop {
-            if fates.iter().flatten().count() >= self.draft.committee.quorum() {
+            if fates.iter().flatten().count() >= committee.quorum() {
                 end = end.min(Instant::now() + start.elapsed() + GRACE);
+            } else if calls.len() <= committee.t() {
+                end = end.min(Instant::now() + start.elapsed() + PATIENCE);
             }
             let Ok(Some(Ok((seat, fate)))) = timeout_at(end, calls.join_next()).await else { return };
             fates[seat] = fate;

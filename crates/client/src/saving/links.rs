@@ -35,20 +35,29 @@ impl Links {
 
     /// A member's answer, if it gives one in time.
     pub async fn call<C: Call>(&self, member: PublicKey, call: C, patience: Duration) -> Option<C::Reply> {
+        let reply = timeout(patience, self.exchange(member, call)).await.ok().flatten();
+        self.link(member).failed.fetch_or(reply.is_none(), Relaxed);
+        reply
+    }
+
+    /// The same for a long call, whose time does not run while the member says that bytes are arriving. A liar can say so for ever.
+    pub async fn carry<C: Call>(&self, member: PublicKey, call: C, patience: Duration) -> Option<C::Reply> {
+        let endpoint = self.client.follower().endpoint();
+        let reply = endpoint.while_moving(&member, patience, self.exchange(member, call)).await.flatten();
+        self.link(member).failed.fetch_or(reply.is_none(), Relaxed);
+        reply
+    }
+
+    async fn exchange<C: Call>(&self, member: PublicKey, call: C) -> Option<C::Reply> {
         let (link, follower) = (self.link(member), self.client.follower());
         let (peer, endpoint) = (follower.peer(&member)?, follower.endpoint());
-        let exchange = async {
-            let mut introduced = link.introduced.lock().await;
-            if !*introduced || link.failed.load(Relaxed) {
-                *introduced = wire::call(endpoint, peer, Introduce(self.enrolment), patience).await.ok()?;
-                link.failed.store(false, Relaxed);
-            }
-            drop(introduced);
-            wire::call(endpoint, peer, call, patience).await.ok()
-        };
-        let reply = timeout(patience, exchange).await.ok().flatten();
-        link.failed.fetch_or(reply.is_none(), Relaxed);
-        reply
+        let mut introduced = link.introduced.lock().await;
+        if !*introduced || link.failed.load(Relaxed) {
+            *introduced = wire::call(endpoint, peer, Introduce(self.enrolment), Duration::MAX).await.ok()?;
+            link.failed.store(false, Relaxed);
+        }
+        drop(introduced);
+        wire::call(endpoint, peer, call, Duration::MAX).await.ok()
     }
 
     /// A committee's members in a random order, those that answered their last call first.

@@ -74,6 +74,8 @@ pub enum Event<O> {
     Inconclusive,
     /// An honest member has a result and [excuses](Program::excuses) this one, which has stopped conducting.
     Excused,
+    /// This attempt's conductor has begun another. What is still waiting to be sent in it would only hold that up.
+    Replaced(Digest),
 }
 
 /// An attempt with no progress for this many timeouts has stalled: one to complain, two for the witness, one to spare.
@@ -338,6 +340,7 @@ impl<P: Program> Worker<P> {
         }
         if let Some(old) = following.run.take() {
             self.backlog.forget(&old.attempt.setting.id);
+            self.events.push_back(Event::Replaced(old.attempt.setting.id));
         }
         let footing = self.program.is_bulky().then(|| self.host.floor.enter(self.task.committee.members[conductor].id));
         if let Some(None) = footing {

@@ -277,7 +277,7 @@ impl<P: Program> Sim<P> {
                 (Event::Verdict(verdict), _) => self.record.verdicts.push((place, *verdict)),
                 (Event::Lacking, _) => self.record.lacking.push(place),
                 (Event::Inconclusive, _) => self.record.inconclusive.push(place),
-                (Event::Excused, _) => {}
+                (Event::Excused | Event::Replaced(_), _) => {}
             }
         }
         if node.next_tick.is_none_or(|scheduled| next_tick < scheduled) {

@@ -34,8 +34,8 @@ const EXPIRY: Duration = Duration::from_secs(64);
 pub(super) async fn keep(node: Arc<Node>, tasks: Arc<Tasks>) {
     let has_part =
         |current: &Snapshot| current.state.jobs().under_way().count() * current.state.seats_of(node.id()).count() > 0;
-    let (waiting, probes, usual, slow) = Default::default();
-    let mut pulse = Pulse { node: node.clone(), tasks, waiting, probes, usual, slow };
+    let (waiting, probes, usual, slow, lags) = Default::default();
+    let mut pulse = Pulse { node: node.clone(), tasks, waiting, probes, usual, slow, lags };
     loop {
         node.replica().until(|current| has_part(current).then_some(())).await;
         for tick in (0..).take_while(|_| has_part(&node.replica().current())) {
@@ -55,10 +55,13 @@ struct Pulse {
     usual: Duration,
     /// The same for each node that is slow by itself, so that it is not given up on again and again.
     slow: BTreeMap<PublicKey, Duration>,
+    /// A node whose long messages are arriving is not silent, though none of them is whole.
+    lags: BTreeMap<PublicKey, Duration>,
 }
 
 impl Pulse {
     fn beat(&mut self, tick: u32) {
+        self.lags = self.node.follower().endpoint().lags();
         self.take_answers();
         self.waiting.iter_mut().for_each(|(&id, ticks)| *ticks = if self.tasks.listen(id) { *ticks + 1 } else { 0 });
         for (&id, &ticks) in self.waiting.iter().filter(|&(id, &ticks)| self.is_overdue(id, ticks)) {
@@ -71,7 +74,8 @@ impl Pulse {
     }
 
     fn is_overdue(&self, id: &PublicKey, ticks: u32) -> bool {
-        TICK * ticks >= LEAST_PATIENCE.max(3 * self.usual.max(self.slow.get(id).copied().unwrap_or_default()))
+        let own = self.slow.get(id).max(self.lags.get(id)).copied().unwrap_or_default();
+        TICK * ticks >= LEAST_PATIENCE.max(3 * self.usual.max(own))
     }
 
     fn take_answers(&mut self) {

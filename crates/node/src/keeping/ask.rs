@@ -9,7 +9,6 @@ use futures::stream::FuturesUnordered;
 use ledgerline_client::wire::Call;
 use ledgerline_committee::{Committee, Signature};
 use ledgerline_ledger::{Attested, Seats, Statement};
-use tokio::time::{Instant, timeout_at};
 
 use super::{Keeper, READYING};
 use crate::lock;
@@ -79,9 +78,10 @@ impl Keeper {
     ) -> Vec<(usize, T)> {
         let mut calls = FuturesUnordered::new();
         for (seat, call) in seats.iter().zip(std::iter::repeat(call)) {
-            calls.push(async move { (seat, self.presence.ask(&committee.members[seat].id, call, patience).await) });
+            calls
+                .push(async move { (seat, self.presence.ask(&committee.members[seat].id, call, Duration::MAX).await) });
         }
-        let (began, mut heard, mut good) = (Instant::now(), spare, Vec::new());
+        let (began, mut heard, mut good) = (self.clock.now(), spare, Vec::new());
         let (mut overdue, mut is_overdue) = (pin!(overdue), false);
         let mut quorate_after = None;
         let mut deadline = began + patience;
@@ -89,18 +89,19 @@ impl Keeper {
             tokio::select! {
                 biased;
                 () = &mut overdue, if !is_overdue => is_overdue = true,
-                answer = timeout_at(deadline, calls.next()) => {
-                    let Ok(Some((seat, reply))) = answer else { break };
+                answer = self.clock.timeout_at(deadline, calls.next()) => {
+                    let Some(Some((seat, reply))) = answer else { break };
                     heard = heard.with(seat);
                     good.extend(reply.and_then(|reply| Some((seat, accept(seat, reply)?))));
                 }
             }
             if good.len() >= committee.quorum() {
-                let took = *quorate_after.get_or_insert(began.elapsed());
+                let now = self.clock.now();
+                let took = *quorate_after.get_or_insert(now - began);
                 if seats.without(heard).is_empty() {
-                    deadline = deadline.min(Instant::now() + took + GLANCE);
+                    deadline = deadline.min(now + took + GLANCE);
                 } else if is_overdue {
-                    deadline = deadline.min(Instant::now() + took + STRAGGLING);
+                    deadline = deadline.min(now + took + STRAGGLING);
                 }
             }
         }

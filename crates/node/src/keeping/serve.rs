@@ -138,7 +138,7 @@ impl Keeper {
         let ((batches, cargo), part) = (self.cargo(&errand)?, part as usize);
         let seat = receivers.seat_of(&leader).filter(|_| part < cargo.parts())?;
         if !sending && seat != self.seat.place {
-            lock(&self.rivals).hear(leader, errand.previous, Instant::now());
+            lock(&self.rivals).hear(leader, errand.previous, self.clock.now());
         }
         let carry = Carry { method: cargo.method(part), leader: seat, is_hopeful: errand.is_hopeful, held: None };
         let task = Arc::new(Task {
@@ -192,7 +192,7 @@ impl Keeper {
         let (place, holds): (Place, _) = (task.committee.n() + self.seat.place, held.is_some());
         let running = self.tasks.stand_by(task, place, Carry { held: piece, ..carry });
         let held = held.filter(|_| !is_last);
-        *lane = Some(Sending { errand, held, running, joined: Instant::now() });
+        *lane = Some(Sending { errand, held, running, joined: self.clock.now() });
         holds.then_some(())
     }
 
@@ -219,7 +219,7 @@ impl Keeper {
             }
             None => return None,
         };
-        let (running, joined) = (self.tasks.stand_by(task, self.seat.place, carry), Instant::now());
+        let (running, joined) = (self.tasks.stand_by(task, self.seat.place, carry), self.clock.now());
         *berth = Some(Receiving { errand, arrival, part, running, result: None, joined });
         Some(())
     }
@@ -238,7 +238,7 @@ impl Keeper {
                 open.result = Some((name, output));
             }
         };
-        lock(&self.rivals).credit(&caller, Instant::now());
+        lock(&self.rivals).credit(&caller, self.clock.now());
         let Arrival { batches, cargo, papers, elements, names } = &mut open.arrival;
         if names.is_empty() {
             lock(&self.serving.desks[leader].allowance).charge(&errand.batches, Instant::now());
@@ -335,10 +335,9 @@ impl Keeper {
     pub(super) async fn sweep(&self) {
         let mut states = self.seat.node.replica().watch();
         while states.changed().await.is_ok() {
-            let current = self.seat.node.replica().current();
-            let is_live = |errand: &Errand, joined: Instant| {
-                joined.elapsed() < ABANDONED && committees(errand, &current).is_some()
-            };
+            let (current, now) = (self.seat.node.replica().current(), self.clock.now());
+            let is_live =
+                |errand: &Errand, joined: Instant| now < joined + ABANDONED && committees(errand, &current).is_some();
             let is_taken =
                 |lane: &Lane| lane.try_lock().is_ok_and(|it| it.iter().any(|it| is_live(&it.errand, it.joined)));
             lock(&self.serving.sending).retain(|_, lane| Arc::strong_count(lane) > 1 || is_taken(lane));
