@@ -23,7 +23,7 @@ use crate::export::Mapping;
 use crate::home::{self, key_path};
 use crate::{Failure, Home, LoadError, Loaded, Loader, Options, Output, Progress};
 
-/// Without `--timeout`, the command gives up when nothing has been acknowledged for this long.
+/// Without `--timeout`, the command gives up when nothing has been acknowledged for this long, the time of sending aside.
 const STALL: Duration = Duration::from_secs(300);
 const ADVICE: &str = "It is safe to send the file again: no trip counts twice";
 const RIVAL: &str = "you have sent a trip at that time before, and it differs. To correct it, withdraw and send again";
@@ -127,7 +127,7 @@ async fn deliver(
     let watchdog = async {
         match options.timeout {
             Some(limit) => tokio::time::sleep(limit).await,
-            None => while timeout(STALL, heard.notified()).await.is_ok() {},
+            None => stall(STALL, &heard, || loader.is_sending()).await,
         }
     };
     let finished = tokio::select! {
@@ -136,6 +136,16 @@ async fn deliver(
     };
     home.remember(loader.client());
     (tally, if finished { None } else { Some(loader.client().holdup(None).await) })
+}
+
+/// Waits until nothing has been heard for some time. Only the time in which nothing is being sent counts.
+async fn stall(patience: Duration, heard: &Notify, is_sending: impl Fn() -> bool) {
+    const LOOKS: u32 = 100;
+    let mut quiet = 0;
+    while quiet < LOOKS {
+        let has_heard = timeout(patience / LOOKS, heard.notified()).await.is_ok();
+        quiet = if has_heard { 0 } else { quiet + u32::from(!is_sending()) };
+    }
 }
 
 /// Counts a file's rows, unless it is malformed.
@@ -252,5 +262,19 @@ impl Tally {
         let Some((refused, reason)) = failure else { return Ok(()) };
         let text = format!("{failed} of {} contributions not saved: {reason}", failed + saved);
         Err(if refused { Failure::Refused(text) } else { Failure::BadInput(text) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_command_gives_up_only_once_it_has_stopped_sending() {
+        let looks = Cell::new(0);
+        stall(Duration::from_millis(100), &Notify::new(), || looks.replace(looks.get() + 1) < 300).await;
+        assert!(looks.get() > 300);
     }
 }

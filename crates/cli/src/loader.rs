@@ -98,6 +98,11 @@ impl Loader {
         &self.client
     }
 
+    /// See [`Courier::is_sending`].
+    pub fn is_sending(&self) -> bool {
+        self.shared.courier.is_sending()
+    }
+
     /// Gives the pseudonym under which a `driver_id` would contribute.
     pub fn pseudonyms(&self) -> impl Fn(&str) -> PublicKey + Send + use<> {
         let shared = self.shared.clone();

@@ -45,6 +45,8 @@ pub enum Message {
     Decreed(CertifiedSnapshot),
     /// The sender's convoy for this partition and tenure has come to nothing, so nobody need wait for it.
     GaveUp(PartitionId, u64),
+    /// The sender's links to more than t of a committee lag by so many milliseconds, so it may be late.
+    Lagging(u32),
 }
 
 /// A member's signature on a batch, for whichever member puts that in the log.
@@ -221,6 +223,10 @@ pub struct Health {
     pub sent: u64,
     /// Bytes that it has received, likewise.
     pub received: u64,
+    /// By how many milliseconds its links lag to more than t of some committee that it works with.
+    pub lag_ms: u32,
+    /// How many parts of errands have reached its present seats.
+    pub parts: u64,
 }
 
 /// Asks a member what it has in stock for a partition.

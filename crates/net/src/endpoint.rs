@@ -128,6 +128,11 @@ impl Endpoint {
         self.shared.lags.all()
     }
 
+    /// Waits until there are any.
+    pub async fn lagging(&self) {
+        self.shared.lags.any().await;
+    }
+
     /// Gives `work` up once `patience` has passed in which no late bytes have crossed a link to `peer`. The peer can put
     /// that off for ever.
     pub async fn while_moving<T>(

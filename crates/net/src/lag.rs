@@ -9,6 +9,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use ledgerline_committee::PublicKey;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::lock;
@@ -21,6 +22,8 @@ pub const LONGEST_LAG: Duration = Duration::from_secs(300);
 const SILENCE: Duration = Duration::from_millis(400);
 /// A lag is half forgotten after this long, and twice its own length. It must last from one bulky step to the next.
 const HALF_LIFE: Duration = Duration::from_secs(5);
+/// What is yet to come of a frame counts for at most this many times the lag that has been seen.
+const FORESIGHT: u32 = 8;
 /// Two clocks part by less than one in so many.
 const DRIFT: u32 = 2000;
 
@@ -36,7 +39,7 @@ impl Peak {
 
 /// The lags of an endpoint's links, in either direction, each with when its bytes were last known to move.
 #[derive(Default)]
-pub(crate) struct Lags(Mutex<BTreeMap<PublicKey, Peak>>);
+pub(crate) struct Lags(Mutex<BTreeMap<PublicKey, Peak>>, Notify);
 
 impl Lags {
     pub fn note(&self, peer: PublicKey, lag: Duration) {
@@ -46,6 +49,14 @@ impl Lags {
             peaks.retain(|_, peak| peak.at(now) >= LEAST);
         }
         peaks.insert(peer, Peak(lag.min(LONGEST_LAG).max(known.unwrap_or_default()), now));
+        self.1.notify_waiters();
+    }
+
+    pub async fn any(&self) {
+        let noted = self.1.notified();
+        if self.all().is_empty() {
+            noted.await;
+        }
     }
 
     pub fn all(&self) -> BTreeMap<PublicKey, Duration> {
@@ -86,8 +97,9 @@ impl Gauge {
         waited
     }
 
-    /// Notes that bytes have come which were so long on their way. Now and then it returns the lag, if there is one.
-    pub fn note(&mut self, took: Duration, now: Instant) -> Option<Duration> {
+    /// Notes that bytes have come which were so long on their way, and that the rest of their frame will take about so long.
+    /// Now and then it returns the lag, if there is one.
+    pub fn note(&mut self, took: Duration, rest: Duration, now: Instant) -> Option<Duration> {
         let silence = now - std::mem::replace(&mut self.heard, now);
         if took < LEAST {
             return None;
@@ -97,7 +109,7 @@ impl Gauge {
         self.peak = Peak(lag.max(known), now);
         (lag >= LEAST && now - self.told >= LEAST).then(|| {
             self.told = now;
-            lag
+            lag + rest.min(FORESIGHT * known)
         })
     }
 }
@@ -115,7 +127,7 @@ mod tests {
         let told = messages.into_iter().filter_map(|(queued, came)| {
             let now = start + SECOND * came;
             let waited = gauge.waited(7_000_000 + 1000 * u64::from(queued), now);
-            gauge.note(waited, now)
+            gauge.note(waited, Duration::ZERO, now)
         });
         told.max().unwrap_or_default().as_secs_f64().round() as u64
     }

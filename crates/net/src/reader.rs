@@ -164,14 +164,15 @@ impl<'a, R: AsyncRead + Unpin> Reader<'a, R> {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             left -= read;
-            self.measure(frame);
+            self.measure(frame, frame.missing - length + left as usize);
         }
         Ok(())
     }
 
-    fn measure(&mut self, frame: &Incoming) {
-        let now = Instant::now();
-        let Some(lag) = self.gauge.note(frame.waited + (now - frame.began), now) else { return };
+    fn measure(&mut self, frame: &Incoming, missing: usize) {
+        let (now, come) = (Instant::now(), frame.header.length as usize - missing);
+        let rest = (now - frame.began).mul_f64(missing as f64 / come as f64);
+        let Some(lag) = self.gauge.note(frame.waited + (now - frame.began), rest, now) else { return };
         // Anybody can make keys, and only a node's lag is of use.
         if frame.standing == Standing::Node {
             self.note_lag(lag);

@@ -255,3 +255,22 @@ async fn too_many_strangers_close_the_oldest_strangers_link_and_no_nodes() {
     assert_eq!(calls.remove(1).await.unwrap(), Err(CallError::Closed));
     assert!(calls.iter().all(|call| !call.is_finished()));
 }
+
+#[tokio::test]
+async fn messages_that_are_retracted_before_they_leave_hold_up_no_other() {
+    let (mut server, node) = (Server::start(Config::default()), Endpoint::client(&key(NODE)));
+    for (length, topic) in [(2 * MB, Some([1; 32])), (3 * MB, Some([2; 32])), (4 * MB, Some([1; 32])), (5 * MB, None)] {
+        node.send_about(server.peer, pattern(length), topic);
+    }
+    node.retract(&[1; 32]);
+    assert_eq!([server.next().await.1.len(), server.next().await.1.len()], [3 * MB, 5 * MB]);
+}
+
+#[tokio::test]
+async fn both_ends_of_a_narrow_link_learn_that_it_lags() {
+    let (server, narrow) = (Server::start(Config::default()), Config { upload: 500_000.try_into().ok(), ..Config::default() });
+    let node = Endpoint::new(&key(NODE), narrow, echo().0);
+    node.send(server.peer, pattern(32 * MB));
+    let lags = |at: &Endpoint, peer: &Endpoint| at.lags().get(&peer.key()).is_some_and(|lag| lag.as_secs() >= 1);
+    until(|| lags(&node, &server.endpoint) && lags(&server.endpoint, &node)).await;
+}

@@ -9,25 +9,85 @@ use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use ledgerline_client::wire::Message;
 use ledgerline_committee::{Bench, Committee, PublicKey, Task};
-use ledgerline_ledger::{PartitionId, Seats, Snapshot};
+use ledgerline_ledger::{PartitionId, Seats};
+use ledgerline_net::LONGEST_LAG;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Node, lock};
 
-/// A timeout lasts for so many lags: the speaker may have waited for one before it spoke.
-const LAGS: u32 = 2;
+/// A timeout lasts for so many lags. The speaker may have waited for one before it spoke, and a lag is known only as it grows.
+const LAGS: u32 = 4;
 /// While members are away, fewer than t can be set aside, and a liar may have the say. Its word counts for no more than this.
 const UNVOUCHED: Duration = Duration::from_secs(10);
 /// A wait takes the lag anew at least this often, and no more often than the other.
 const LONGEST_NAP: Duration = Duration::from_secs(1);
 const SHORTEST_NAP: Duration = Duration::from_millis(20);
 
-pub(crate) struct Clock {
+/// How often a node whose links lag says so, and for how long that holds.
+pub(crate) const TELLING: Duration = Duration::from_secs(1);
+const TOLD: Duration = Duration::from_secs(10);
+
+type ByNode = BTreeMap<PublicKey, Duration>;
+
+/// How late each node may be. A member whose own links are idle must still wait for those whose links to each other are not.
+pub(crate) struct Lags {
     node: Arc<Node>,
     bench: Bench,
+    /// What each has said of itself, and when.
+    told: Mutex<BTreeMap<PublicKey, (Duration, Instant)>>,
+}
+
+impl Lags {
+    pub fn new(node: Arc<Node>, bench: Bench) -> Arc<Self> {
+        Arc::new(Self { node, bench, told: Mutex::default() })
+    }
+
+    pub fn hear(&self, node: PublicKey, ms: u32) {
+        lock(&self.told).insert(node, (Duration::from_millis(ms.into()).min(LONGEST_LAG), Instant::now()));
+    }
+
+    /// Tells the members of some tasks what this node has measured. What it was told is left out, or it would echo for ever.
+    pub fn tell(&self, tasks: Vec<Arc<Task>>) {
+        let (measured, mut worst) = (self.node.follower().endpoint().lags(), ByNode::new());
+        for task in tasks {
+            let lag = vouched_lag(&task.committee, &measured).max(vouched_lag(task.source(), &measured));
+            for member in (0..task.places()).filter_map(|place| task.member(place)).filter(|_| !lag.is_zero()) {
+                worst.entry(member.id).and_modify(|known| *known = lag.max(*known)).or_insert(lag);
+            }
+        }
+        for (member, lag) in worst {
+            match member == self.node.id() {
+                true => self.hear(member, lag.as_millis() as u32),
+                false => self.node.send(&member, &Message::Lagging(lag.as_millis() as u32)),
+            }
+        }
+    }
+
+    /// What this node tells others.
+    pub fn own(&self) -> Duration {
+        self.all().remove(&self.node.id()).unwrap_or_default()
+    }
+
+    pub fn all(&self) -> ByNode {
+        let (mut lags, mut told) = (self.node.follower().endpoint().lags(), lock(&self.told));
+        told.retain(|_, (_, at)| at.elapsed() < TOLD);
+        for (&node, &(lag, _)) in told.iter() {
+            lags.entry(node).and_modify(|measured| *measured = lag.max(*measured)).or_insert(lag);
+        }
+        lags
+    }
+
+    /// A clock that keeps true time for as long as `timeout` is long enough.
+    pub fn clock(self: &Arc<Self>, scope: Scope, timeout: Duration) -> Clock {
+        Clock { lags: self.clone(), scope, timeout, last: Mutex::new((Instant::now(), Instant::now())) }
+    }
+}
+
+pub(crate) struct Clock {
+    lags: Arc<Lags>,
     scope: Scope,
-    /// The timeout for which it is made. It keeps true time while that is long enough.
     timeout: Duration,
     /// The true time when it was last read, and what it showed.
     last: Mutex<(Instant, Instant)>,
@@ -35,16 +95,12 @@ pub(crate) struct Clock {
 
 /// Whose links count.
 pub(crate) enum Scope {
-    Task(Arc<Task>),
+    Committees(Vec<Committee>),
     /// All of its committees.
     Partition(PartitionId),
 }
 
 impl Clock {
-    pub fn new(node: Arc<Node>, bench: Bench, scope: Scope, timeout: Duration) -> Self {
-        Self { node, bench, scope, timeout, last: Mutex::new((Instant::now(), Instant::now())) }
-    }
-
     /// It cannot be compared with any other clock's.
     pub fn now(&self) -> Instant {
         self.read().0
@@ -91,36 +147,41 @@ impl Clock {
     }
 
     fn lag(&self) -> Duration {
-        let lags = self.node.follower().endpoint().lags();
+        let lags = self.lags.all();
         if lags.is_empty() {
             return Duration::ZERO;
         }
-        let current = self.node.replica().current();
-        let of = |committee: &Committee| common_lag(committee, self.present(committee, &current), &lags);
-        match &self.scope {
-            Scope::Task(task) => of(&task.committee).max(of(task.source())),
+        let current = self.lags.node.replica().current();
+        let of = |committee: &Committee| {
+            let serving = current.state.roster().serving(committee);
+            let present = serving.iter().filter(|&seat| self.lags.bench.is_expected(&committee.members[seat].id));
+            common_lag(committee, present.collect(), &lags)
+        };
+        let worst = match &self.scope {
+            Scope::Committees(committees) => committees.iter().map(of).max(),
             Scope::Partition(id) => {
-                let custodies = current.state.partition(*id).into_iter().flat_map(|it| it.custodies());
-                custodies.map(|custody| of(&custody.committee)).max().unwrap_or_default()
+                current.state.partition(*id).ok().and_then(|it| it.custodies().map(|it| of(&it.committee)).max())
             }
-        }
-    }
-
-    fn present(&self, committee: &Committee, current: &Snapshot) -> Seats {
-        let serving = current.state.roster().serving(committee);
-        serving.iter().filter(|&seat| self.bench.is_expected(&committee.members[seat].id)).collect()
+        };
+        worst.unwrap_or_default()
     }
 }
 
 /// The worst lag that a committee cannot work around.
-pub(crate) fn common_lag(committee: &Committee, present: Seats, lags: &BTreeMap<PublicKey, Duration>) -> Duration {
-    let worst_but = |seats: Seats, spare: usize| {
-        let mut lags = Vec::from_iter(seats.iter().filter_map(|seat| lags.get(&committee.members[seat].id)));
-        lags.sort();
-        lags.into_iter().nth_back(spare).copied().unwrap_or_default()
-    };
-    let vouched = worst_but((0..committee.n()).collect(), committee.t());
-    vouched.max(worst_but(present, present.count().saturating_sub(committee.quorum())).min(UNVOUCHED))
+fn common_lag(committee: &Committee, present: Seats, lags: &ByNode) -> Duration {
+    let spare = present.count().saturating_sub(committee.quorum());
+    vouched_lag(committee, lags).max(worst_but(spare, committee, present, lags).min(UNVOUCHED))
+}
+
+/// A lag that some honest member has.
+fn vouched_lag(committee: &Committee, lags: &ByNode) -> Duration {
+    worst_but(committee.t(), committee, (0..committee.n()).collect(), lags)
+}
+
+fn worst_but(spare: usize, committee: &Committee, seats: Seats, lags: &ByNode) -> Duration {
+    let mut lags = Vec::from_iter(seats.iter().filter_map(|seat| lags.get(&committee.members[seat].id)));
+    lags.sort();
+    lags.into_iter().nth_back(spare).copied().unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use ledgerline_client::wire::{self, Call, Message, Probe, Request};
+use ledgerline_client::wire::{self, Call, Health, Message, Probe, Request};
 use ledgerline_committee::PublicKey;
 use ledgerline_net::{BoxFuture, Host, Standing};
 
@@ -38,6 +38,10 @@ impl Parts {
         }
     }
 
+    fn health(&self) -> Health {
+        Health { lag_ms: self.tasks.lags.own().as_millis() as u32, parts: self.keeping.parts(), ..self.node.health() }
+    }
+
     /// Decodes a message, and takes it out of its pouch if it has one.
     fn read(&self, from: &PublicKey, frame: &[u8]) -> Option<Message> {
         match borsh::from_slice(frame).ok()? {
@@ -55,7 +59,8 @@ impl Parts {
             Message::Decreed(snapshot) if self.standing(&from) == Standing::Node => {
                 log::hear_decree(self.node.clone(), snapshot).await;
             }
-            Message::Hello | Message::Pouch(_) | Message::Decreed(_) => {}
+            Message::Lagging(ms) if self.standing(&from) == Standing::Node => self.tasks.lags.hear(from, ms),
+            Message::Hello | Message::Pouch(_) | Message::Decreed(_) | Message::Lagging(_) => {}
             Message::Task(envelope) => self.tasks.deliver(from, envelope, frame),
             Message::Vote(vote) => self.jobs.take_vote(&from, &vote),
             Message::Order(order) => self.jobs.take_order(&from, &order),
@@ -72,7 +77,7 @@ impl Parts {
             Request::Records(call) => answer(call, |call| log::serve_records(self.node.clone(), call)).await,
             Request::Secured(call) => answer(call, |call| log::serve_secured(&self.node, call)).await,
             Request::Summon(call) => answer(call, |call| log::pledge(self.node.clone(), call)).await,
-            Request::Probe(call) => answer(call, |Probe| async { self.node.health() }).await,
+            Request::Probe(call) => answer(call, |Probe| async { self.health() }).await,
             Request::Mark(call) => answer(call, |call| self.node.log.marks.take(&self.node, call)).await,
             Request::DialBack(call) => answer(call, |call| reach::dial_back(&self.node, from, call)).await,
             Request::Inventory(call) => answer(call, |call| self.jobs.inventory(call)).await,

@@ -174,6 +174,8 @@ impl Node {
             keeps_council_key: council::is_on_disk(&self.folder),
             sent: traffic.sent,
             received: traffic.received,
+            lag_ms: 0,
+            parts: 0,
         }
     }
 }

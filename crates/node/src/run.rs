@@ -113,13 +113,14 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     tasks.spawn(council::run(node.clone()));
     tasks.spawn(seating.clone().run());
     tasks.spawn(parts.tasks.clone().attend());
+    tasks.spawn(parts.tasks.clone().warn());
     tasks.spawn(parts.tasks.clone().tidy());
     tasks.spawn(parts.tasks.court.clone().reopen());
     tasks.spawn(parts.jobs.clone().run());
     tasks.spawn(parts.jobs.clone().stock());
     tasks.spawn(parts.intake.clone().run(parts.tasks.clone()));
     tasks.spawn(parts.keeping.clone().run(seating.clone()));
-    tasks.spawn(lookout::run(node.clone()));
+    tasks.spawn(lookout::run(node.clone(), parts.tasks.lags.clone()));
     tasks.spawn(serve_browsers(node.clone()));
     tasks.spawn(status::serve(node.clone(), parts.jobs.clone()));
     tasks.spawn(limits::meter(node.clone()));

@@ -17,7 +17,7 @@ use ledgerline_sharing::{Digest, Seed};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::clock::{Clock, Scope};
+use crate::clock::{Clock, Lags, Scope, TELLING};
 use crate::court::Court;
 use crate::strain::Strain;
 use crate::turns::Turns;
@@ -41,6 +41,7 @@ const REPORTS: usize = 16;
 pub(crate) struct Tasks {
     /// Where their verdicts go.
     pub court: Arc<Court>,
+    pub lags: Arc<Lags>,
     node: Arc<Node>,
     bench: Bench,
     room: WaitingRoom,
@@ -149,6 +150,7 @@ impl Tasks {
         let (court, bench) = (Court::new(node.clone()), Bench::default());
         Arc::new(Self {
             court,
+            lags: Lags::new(node.clone(), bench.clone()),
             node,
             bench,
             room: WaitingRoom::default(),
@@ -164,11 +166,6 @@ impl Tasks {
     /// The node's opinion of the others.
     pub fn bench(&self) -> &Bench {
         &self.bench
-    }
-
-    /// A clock for waits that are made of this timeout.
-    pub fn clock(&self, scope: Scope, timeout: Duration) -> Clock {
-        Clock::new(self.node.clone(), self.bench.clone(), scope, timeout)
     }
 
     /// Notes that a node has sent something.
@@ -223,7 +220,8 @@ impl Tasks {
             tasks.node.tap.joined(&task, place, &host.keys);
             let mut worker = blocking(move || Worker::new(task, place, program, host, &Seed::fresh())).await;
             worker.stand_by();
-            let clock = tasks.clock(Scope::Task(route.task.clone()), timeout);
+            let committees = [&route.task.committee].into_iter().chain(&route.task.senders).cloned().collect();
+            let clock = tasks.lags.clock(Scope::Committees(committees), timeout);
             let driver = Driver {
                 tasks: tasks.clone(),
                 task: route.task.clone(),
@@ -312,6 +310,16 @@ impl Tasks {
             let current = self.node.replica().until(more).await;
             current.state.verdicts()[known..].iter().for_each(|named| _ = self.bench().name(named.node));
             known = current.state.verdicts().len();
+        }
+    }
+
+    /// Lets those who work with this node know while its links lag.
+    pub async fn warn(self: Arc<Self>) -> Result<(), NodeError> {
+        loop {
+            self.node.follower().endpoint().lagging().await;
+            let tasks = lock(&self.routes).values().map(|route| route.task.clone()).collect();
+            self.lags.tell(tasks);
+            sleep(TELLING).await;
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_client::Client;
-use ledgerline_client::saving::{Fate, Inquire, Introduce, Offer, Refusal};
+use ledgerline_client::saving::{Fate, Inquire, Introduce, MAX_ROWS, Offer, Refusal};
 use ledgerline_client::wire::{self, Call};
 use ledgerline_committee::{Committee, SigningKey};
 use ledgerline_lab::hostile::{Cheat, Hostile};
@@ -272,20 +272,12 @@ async fn a_liar_and_a_stream_of_uploads_that_cannot_be_saved_keep_nobody_from_sa
     }
 }
 
-mod open_bugs {
-    use ledgerline_client::saving::MAX_ROWS;
-
-    use super::*;
-
-    /// H9. The first piece takes the room of the whole upload.
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "a long upload finds no room")]
-    async fn one_piece_of_a_huge_upload_keeps_no_long_one_waiting() {
-        let network = Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}"));
-        let (gateway, trips) = (Gateway::new(&network).await, trips(&network, 1));
-        let [huge, long] = [MAX_ROWS, 1 << 15].map(|rows| gateway.upload(&trips, Cheat::Unfinished(rows)).remove(0));
-        assert_eq!(gateway.call(1, long[1].clone()).await, Fate::Held, "a member that is left alone takes it");
-        assert_eq!(gateway.call(0, huge[0].clone()).await, Fate::Held);
-        assert_eq!(gateway.call(0, long[0].clone()).await, Fate::Held, "a long upload finds no room");
-    }
+#[tokio::test(flavor = "multi_thread")]
+async fn one_piece_of_a_huge_upload_keeps_no_long_one_waiting() {
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}"));
+    let (gateway, trips) = (Gateway::new(&network).await, trips(&network, 1));
+    let [huge, long] = [MAX_ROWS, 1 << 15].map(|rows| gateway.upload(&trips, Cheat::Unfinished(rows)).remove(0));
+    assert_eq!(gateway.call(1, long[1].clone()).await, Fate::Held, "a member that is left alone takes it");
+    assert_eq!(gateway.call(0, huge[0].clone()).await, Fate::Held);
+    assert_eq!(gateway.call(0, long[0].clone()).await, Fate::Held, "a long upload finds no room");
 }

@@ -1,6 +1,6 @@
 //! Why a job is late, and when to stop waiting for it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_ledger::{JobId, Partition, PartitionId, Ranges, Seats, Snapshot, Stage};
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use super::Backlog;
 use crate::wire::{self, Health, Probe};
@@ -19,6 +19,10 @@ use crate::{Client, held_because, is_fresh};
 const OUTAGE: Duration = Duration::from_secs(10);
 /// How long a rescue may bring nothing. Then too few of the survivors are honest, though nobody can tell which.
 const FRUITLESS: Duration = Duration::from_secs(120);
+/// How often a committee is asked meanwhile whether parts arrive.
+const LOOK: Duration = Duration::from_secs(10);
+/// That time is enough while its links lag by no more than this, and grows with their lag.
+const USUAL_LAG: Duration = Duration::from_secs(3);
 /// How long a holder may take to answer before it is counted as gone. A job is refused on that, so a busy one gets time.
 const SILENCE: Duration = Duration::from_secs(5);
 /// How many partitions are probed together. A client that dials a whole network at once is too slow to hear its answers.
@@ -99,14 +103,46 @@ impl Client {
     /// Waits until some trips have been out of reach for so long that a job should be refused. A shorter outage only delays it.
     pub async fn outage(&self) -> Holdup {
         tokio::select! {
-            stranded = self.lasting(OUTAGE, |it| it.t() + 1) => stranded,
-            stranded = self.lasting(FRUITLESS, Committee::quorum) => stranded,
+            stranded = self.lasting(|_| sleep(OUTAGE), |it| it.t() + 1) => stranded,
+            stranded = self.lasting(|id| self.fruitless(id), Committee::quorum) => stranded,
         }
     }
 
-    /// Waits until the log has shown for `patience` that the very same batches have fewer holders than `needed`, and probes
+    /// Waits until a partition's rescue has brought nothing for long, by the word of all but t of each of its committees.
+    /// The log shows only whole batches, which can take an hour on narrow links.
+    async fn fruitless(&self, id: PartitionId) {
+        let (mut parts, mut waited) = (BTreeMap::new(), Duration::ZERO);
+        while waited < FRUITLESS {
+            let current = self.replica().current();
+            let committees =
+                current.state.partition(id).into_iter().flat_map(|it| it.custodies()).map(|it| &it.committee);
+            let ask = async |it: &Committee| join_all(it.members.iter().map(|it| self.probe(it.id, SILENCE))).await;
+            let committees = Vec::from_iter(committees);
+            let (healths, ()) = tokio::join!(join_all(committees.iter().map(|it| ask(it))), sleep(LOOK));
+            let (before, mut lag, mut is_fruitful) = (std::mem::take(&mut parts), USUAL_LAG, false);
+            for (committee, healths) in committees.into_iter().zip(healths) {
+                let (mut lags, mut gainers) = (Vec::new(), 0);
+                for (member, health) in
+                    committee.members.iter().zip(healths).filter_map(|(it, health)| Some((it, health?)))
+                {
+                    lags.push(Duration::from_millis(health.lag_ms.into()));
+                    gainers += usize::from(before.get(&member.id).is_some_and(|&known| health.parts > known));
+                    parts.insert(member.id, health.parts);
+                }
+                lags.sort();
+                lag = lag.max(lags.into_iter().nth_back(committee.t()).unwrap_or_default());
+                is_fruitful |= gainers > committee.t();
+            }
+            waited = if is_fruitful { Duration::ZERO } else { waited + LOOK.mul_f64(USUAL_LAG.div_duration_f64(lag)) };
+        }
+    }
+
+    /// Waits until the log has shown, until `patience` ends, that the very same batches have fewer holders than `needed`, and probes
     /// bear it out. The log also takes for absent those who were too busy to answer a muster.
-    async fn lasting(&self, patience: Duration, needed: fn(&Committee) -> usize) -> Holdup {
+    async fn lasting<F>(&self, patience: impl Fn(PartitionId) -> F, needed: fn(&Committee) -> usize) -> Holdup
+    where
+        F: Future<Output = ()>,
+    {
         let find = |current: &Arc<Snapshot>| {
             let serving = |committee: &Committee| current.state.roster().serving(committee);
             let short = |it: &Partition| Some((it.id, shortage(it, needed(&it.committee), serving)?.1));
@@ -115,7 +151,12 @@ impl Client {
         loop {
             let short = self.replica().until(find).await;
             let eased = self.replica().until(|current| (find(current).as_ref() != Some(&short)).then_some(()));
-            let (has_lasted, current) = (timeout(patience, eased).await.is_err(), self.replica().current());
+            let has_lasted = tokio::select! {
+                biased;
+                () = eased => false,
+                () = patience(short.0) => true,
+            };
+            let current = self.replica().current();
             if has_lasted
                 && let Ok(partition) = current.state.partition(short.0)
                 && let Some((stranded, true)) = self.count_holders(partition, needed(&partition.committee)).await

@@ -251,6 +251,11 @@ impl Courier {
         counts[committee.t()]
     }
 
+    /// Whether an upload is on its way for the first time. On a slow line that can take hours, and nothing is wrong.
+    pub fn is_sending(&self) -> bool {
+        Arc::strong_count(&self.depot.sending) > 1
+    }
+
     /// How many of the log's records it has had to fetch, each for a round trip.
     pub fn records_fetched(&self) -> usize {
         self.depot.receipts.fetches.load(Relaxed)

@@ -23,6 +23,8 @@ const MAX_PAUSE: Duration = Duration::from_secs(4);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How long the other members are waited for once 2t+1 have answered, besides as long again as those took.
 const GRACE: Duration = Duration::from_secs(3);
+/// That doubles whenever an offer is cut short, up to this: the member may be needed, and the line slow.
+const LONGEST_GRACE: Duration = Duration::from_secs(1000);
 const FOR_EVER: Duration = Duration::from_hours(24);
 /// The bytes of parcels that are dealt and not yet delivered. The largest committee's largest piece must fit.
 const PARCEL_BYTES: usize = 64 * PIECE * size_of::<Fp>();
@@ -34,6 +36,8 @@ type Fates = Vec<Option<Fate>>;
 pub(super) struct Depot {
     pub links: Links,
     pub receipts: Arc<Receipts>,
+    /// Each delivery holds a clone while it sends its upload for the first time.
+    pub sending: Arc<()>,
     cores: Semaphore,
     parcel_bytes: Arc<Semaphore>,
 }
@@ -41,7 +45,7 @@ pub(super) struct Depot {
 impl Depot {
     pub fn new(links: Links, receipts: Arc<Receipts>) -> Self {
         let cores = Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from));
-        Self { links, receipts, cores, parcel_bytes: Arc::new(Semaphore::new(PARCEL_BYTES)) }
+        Self { links, receipts, sending: Arc::default(), cores, parcel_bytes: Arc::new(Semaphore::new(PARCEL_BYTES)) }
     }
 }
 
@@ -63,8 +67,12 @@ impl Delivery<'_> {
 
     async fn press(&self) -> Result<Taken, Refusal> {
         let (mut fates, mut pause) = (vec![Some(Fate::Unknown); self.draft.committee.n()], PAUSE);
+        let (mut grace, mut sending) = (GRACE, Some(self.depot.sending.clone()));
         loop {
-            self.offer(&mut fates).await;
+            if !self.offer(&mut fates, grace).await {
+                grace = LONGEST_GRACE.min(grace * 2);
+            }
+            drop(sending.take());
             if let Some(outcome) = self.judge(&fates).await {
                 return outcome;
             }
@@ -75,11 +83,13 @@ impl Delivery<'_> {
     }
 
     /// Offers the upload to the members that do not know it. Each gets the next piece only if it took the last.
-    async fn offer(&self, fates: &mut Fates) {
+    /// Says whether all of them were waited for.
+    async fn offer(&self, fates: &mut Fates, grace: Duration) -> bool {
+        let mut heard_all = true;
         let mut seats: Vec<_> = (0..fates.len()).filter(|&seat| fates[seat] == Some(Fate::Unknown)).collect();
         for (piece, elements) in self.draft.pieces().enumerate() {
             if seats.is_empty() {
-                return;
+                break;
             }
             let mut calls = JoinSet::new();
             for (seat, (offer, room)) in self.deal(piece, elements).await.into_iter().enumerate() {
@@ -89,9 +99,10 @@ impl Delivery<'_> {
                     fates[seat] = None;
                 }
             }
-            self.gather(calls, fates).await;
+            heard_all &= self.gather(calls, fates, grace).await;
             seats.retain(|&seat| fates[seat] == Some(Fate::Held));
         }
+        heard_all
     }
 
     async fn deal(&self, piece: usize, elements: Range<usize>) -> Vec<(Offer, Option<OwnedSemaphorePermit>)> {
@@ -109,21 +120,21 @@ impl Delivery<'_> {
             let (depot, member, inquiry) = (self.depot.clone(), member.id, Inquire(self.draft.manifest.clone()));
             calls.spawn(async move { (seat, depot.links.call(member, inquiry, PATIENCE).await) });
         }
-        self.gather(calls, &mut fates).await;
+        self.gather(calls, &mut fates, GRACE).await;
         fates
     }
 
     /// Takes the answers of all but the members that are much slower than a quorum. Nor are the last t waited for long if
     /// the others have failed, since they may be liars.
-    async fn gather(&self, mut calls: JoinSet<(usize, Option<Fate>)>, fates: &mut Fates) {
+    async fn gather(&self, mut calls: JoinSet<(usize, Option<Fate>)>, fates: &mut Fates, grace: Duration) -> bool {
         let (start, mut end, committee) = (Instant::now(), Instant::now() + FOR_EVER, &self.draft.committee);
         loop {
             if fates.iter().flatten().count() >= committee.quorum() {
-                end = end.min(Instant::now() + start.elapsed() + GRACE);
+                end = end.min(Instant::now() + start.elapsed() + grace);
             } else if calls.len() <= committee.t() {
-                end = end.min(Instant::now() + start.elapsed() + PATIENCE);
+                end = end.min(Instant::now() + start.elapsed() + grace + PATIENCE);
             }
-            let Ok(Some(Ok((seat, fate)))) = timeout_at(end, calls.join_next()).await else { return };
+            let Ok(Some(Ok((seat, fate)))) = timeout_at(end, calls.join_next()).await else { return calls.is_empty() };
             fates[seat] = fate;
         }
     }

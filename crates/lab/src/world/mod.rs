@@ -19,5 +19,5 @@ pub mod system;
 mod tap;
 
 pub use self::command::Options;
-pub use self::report::Report;
+pub use self::report::{Phase, Report};
 pub use self::scenario::Scenario;

@@ -6,24 +6,20 @@ use std::time::Duration;
 
 use futures::future::poll_immediate;
 use ledgerline_client::saving::{
-    DRIVERS_ROWS, DRIVERS_UPLOADS, Fate, Filing, MAX_ROWS, Manifest, Offer, PIECE, Papers, Recall, Recalled, Refusal,
+    DRIVERS_ROWS, DRIVERS_UPLOADS, Fate, Filing, MAX_ROWS, Manifest, Offer, Papers, Recall, Recalled, Refusal,
     TAG_BYTES,
 };
 use ledgerline_committee::{PublicKey, UploadError};
 use ledgerline_ledger::{Position, State};
 use ledgerline_sharing::Fp;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
 use super::ballot::Signatures;
-use super::pool::{Piece, Pool};
+use super::pool::{Admission, LARGE_ROOM, Piece, Pool};
 use crate::blocking;
 use crate::seat::{Index, Seat};
 
-/// The pool's room, in elements, for uploads of one piece: eight batches.
-const SMALL_ROOM: usize = 1 << 24;
-/// Its room for longer ones, which is apart so that they never keep short ones waiting.
-const LARGE_ROOM: usize = 1 << 26;
 /// How long an offer waits for room, or for this member to see in the log what the driver has seen there.
 pub const WAIT: Duration = Duration::from_secs(10);
 /// How many parcels are opened at once.
@@ -42,8 +38,6 @@ pub(super) struct Desk {
     pub pool: watch::Sender<Pool>,
     pub signatures: watch::Sender<Signatures>,
     index: watch::Receiver<Index>,
-    small_room: Arc<Semaphore>,
-    large_room: Arc<Semaphore>,
     openers: Arc<Semaphore>,
     readers: Semaphore,
 }
@@ -54,8 +48,6 @@ impl Desk {
             pool: watch::Sender::default(),
             signatures: watch::Sender::default(),
             index: seat.index(),
-            small_room: Arc::new(Semaphore::new(SMALL_ROOM)),
-            large_room: Arc::new(Semaphore::new(LARGE_ROOM)),
             openers: Arc::new(Semaphore::new(OPENERS)),
             readers: Semaphore::new(READERS),
             seat,
@@ -67,6 +59,7 @@ impl Desk {
     }
 
     pub fn inquire(&self, manifest: &Manifest) -> Fate {
+        self.pool.send_if_modified(|pool| pool.revive(manifest, Instant::now()));
         // The pool first: an upload leaves it only after the index shows its batch.
         let fate = self.pool.borrow().fate(manifest, Instant::now());
         self.spent(manifest).unwrap_or(fate)
@@ -104,25 +97,24 @@ impl Desk {
 
     /// Drops from the pool what no batch will take.
     pub fn prune(&self) {
-        self.pool.send_if_modified(|pool| {
-            pool.prune(Instant::now(), |manifest| self.spent(manifest).is_some());
-            false
-        });
+        let is_spent = |driver: &PublicKey, sequence| self.index.borrow().uploads_of(driver).len() as u64 > sequence;
+        self.pool.send_if_modified(|pool| pool.prune(Instant::now(), is_spent));
     }
 
     async fn admit(self: &Arc<Self>, offer: Offer) -> Result<(), Fate> {
         let piece = self.open_in_turn(offer.clone()).await?;
         let mut ready = pin!(self.get_ready_for(&offer));
-        let (room, piece) = match poll_immediate(&mut ready).await {
-            Some(room) => (room?, piece),
+        let piece = match poll_immediate(&mut ready).await {
+            Some(ready) => ready.map(|()| piece)?,
             None => {
                 // A parcel may be a seed that stands for megabytes, so it waits unopened.
                 drop(piece);
-                (ready.await?, self.open_in_turn(offer.clone()).await?)
+                ready.await?;
+                self.open_in_turn(offer.clone()).await?
             }
         };
         let mut held = false;
-        self.pool.send_modify(|pool| held = pool.add(piece, room, Instant::now()));
+        self.pool.send_modify(|pool| held = pool.add(piece, Instant::now()));
         held.then_some(()).ok_or(Fate::Unknown)
     }
 
@@ -131,8 +123,8 @@ impl Desk {
         blocking(move || (desk.open(offer), opener).0).await.map_err(Fate::Refused)
     }
 
-    /// Waits until a piece can be taken. Returns the room for its upload, if it is the first.
-    async fn get_ready_for(&self, Offer { manifest, piece, .. }: &Offer) -> Result<Option<OwnedSemaphorePermit>, Fate> {
+    /// Waits until a piece can be taken.
+    async fn get_ready_for(&self, Offer { manifest, piece, .. }: &Offer) -> Result<(), Fate> {
         timeout(WAIT, self.catch_up_with(manifest)).await.map_err(|_| Fate::Unknown)?;
         if let fate @ (Fate::Spent { .. } | Fate::Refused(_)) = self.inquire(manifest) {
             return Err(fate);
@@ -143,7 +135,7 @@ impl Desk {
         } else if is_new && self.is_full(manifest) {
             return Err(Fate::Refused(Refusal::PartitionFull));
         }
-        Ok(if is_new { Some(self.find_room(manifest).await?) } else { None })
+        self.find_room(manifest, *piece as usize).await
     }
 
     /// Waits until the log has all that an upload takes it to have: the driver's earlier uploads, and so many cities.
@@ -201,22 +193,12 @@ impl Desk {
     }
 
     /// Waits in line, which slows a bulk load to the committee's pace.
-    async fn find_room(&self, manifest: &Manifest) -> Result<OwnedSemaphorePermit, Fate> {
-        let elements = manifest.elements(&self.seat.format);
-        let mut is_welcome = false;
-        self.pool.send_if_modified(|pool| {
-            is_welcome = pool.make_way(manifest, Instant::now());
-            if is_welcome && elements > PIECE.max(self.large_room.available_permits()) {
-                pool.note_crowding(Instant::now());
-            }
-            false
-        });
-        if !is_welcome {
-            return Err(Fate::Unknown);
-        }
-        let room = if elements <= PIECE { &self.small_room } else { &self.large_room };
-        let found = timeout(WAIT, room.clone().acquire_many_owned(elements as u32)).await;
-        found.ok().and_then(Result::ok).ok_or(Fate::Unknown)
+    async fn find_room(&self, manifest: &Manifest, piece: usize) -> Result<(), Fate> {
+        let (elements, mut pool) = (manifest.elements(&self.seat.format), self.pool.subscribe());
+        self.pool.send_modify(|pool| _ = pool.claim(manifest, piece, elements, Instant::now()));
+        let turn = timeout(WAIT, pool.wait_for(|pool| pool.admission(manifest, piece) != Admission::Wait)).await;
+        let has_room = matches!(turn, Ok(Ok(pool)) if pool.admission(manifest, piece) == Admission::Come);
+        has_room.then_some(()).ok_or_else(|| self.spent(manifest).unwrap_or(Fate::Unknown))
     }
 
     fn spent(&self, manifest: &Manifest) -> Option<Fate> {

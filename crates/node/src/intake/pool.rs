@@ -3,24 +3,36 @@
 //! An upload leaves when its sequence number is spent, when it is refused, or long after it was last offered to a
 //! conductor. Nothing that a driver sends can take a whole one out sooner, or a driver could spoil an attempt by withdrawing.
 //!
+//! Room is taken a piece at a time, so nobody holds more than it has sent. When it runs short, the upload that came first
+//! is served first, if need be with the room of later ones that are still arriving. Those keep their places in line, so every
+//! upload is in the end the first. One that has been *idle* for a minute stays only until its room is wanted.
+//!
 //! A driver's devices may race, and reach each member in another order. So that a quorum still holds the same upload, all
 //! members make way for the one whose manifest has the least digest.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::saving::{Fate, Manifest, Papers, Refusal};
+use ledgerline_client::saving::{Fate, Manifest, PIECE, Papers, Refusal};
 use ledgerline_committee::{PublicKey, Upload};
 use ledgerline_sharing::{Digest, Shares};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use super::quota::Quota;
 
-/// How long an upload is offered to conductors, or waits for its next piece.
-const LIFE: Duration = Duration::from_secs(60);
-/// How much longer it is kept, for the plans that are on their way.
+/// The room, in elements, for uploads of one piece: eight batches.
+const SMALL_ROOM: usize = 1 << 24;
+/// The room for longer ones, which is apart so that they never keep short ones waiting.
+pub const LARGE_ROOM: usize = 1 << 26;
+/// How long an upload is offered to conductors, or waits for its next piece, before it is idle.
+pub const LIFE: Duration = Duration::from_secs(60);
+/// How long after its last piece an idle one is kept. On a slow line, members get the same piece minutes apart.
+const KEPT: Duration = Duration::from_hours(1);
+/// How long a request for room holds: for the offer's wait, and until its driver has offered it again.
+const CLAIM: Duration = Duration::from_secs(20);
+/// How much longer a whole one is kept in any case, for the plans that are on their way.
 const AFTERLIFE: Duration = Duration::from_secs(10);
 /// A driver may add an upload while it has fewer than this many, for the sake of devices that race or retry.
 const DRIVERS_UPLOADS: usize = 4;
@@ -49,54 +61,98 @@ pub(super) struct Piece {
     pub shares: Shares,
 }
 
+/// What an offer is to do next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Admission {
+    /// Its piece has room, or is here already.
+    Come,
+    Wait,
+    /// It is not its upload's next, or its driver has had its share.
+    Leave,
+}
+
 enum Stage {
-    Arriving { papers: Box<Papers>, pieces: Vec<Shares> },
+    /// It has a place in line, and no piece.
+    Waiting,
+    Arriving {
+        papers: Box<Papers>,
+        pieces: Vec<Shares>,
+    },
     Whole(Arc<Pooled>),
 }
 
 struct Entry {
     /// The digest of its manifest.
     manifest: Digest,
+    sequence: u64,
+    /// Its place in line.
+    number: u64,
+    /// How many it has when it is whole, and how many are here.
+    elements: usize,
+    held: usize,
     stage: Stage,
-    /// A permit for each of its elements.
-    room: OwnedSemaphorePermit,
+    claim: Option<Claim>,
     /// When it stops being offered, or waiting for its next piece.
+    until: Instant,
+    /// When it goes, though nobody wants its room.
+    kept: Instant,
+}
+
+/// A request for the room of an upload's next piece.
+#[derive(Clone, Copy)]
+struct Claim {
+    elements: usize,
+    is_granted: bool,
     until: Instant,
 }
 
 pub(super) struct Pool {
     drivers: HashMap<PublicKey, Vec<Entry>>,
+    arrivals: u64,
     refused: VecDeque<(Digest, Refusal)>,
     pooled: Quota,
     invalid: Quota,
-    /// When a long upload last had to wait for room.
-    crowded: Option<Instant>,
 }
 
 impl Default for Pool {
     fn default() -> Self {
         let (pooled, invalid) = (Quota::pooled(), Quota::invalid());
-        Self { drivers: HashMap::new(), refused: VecDeque::new(), pooled, invalid, crowded: None }
+        Self { drivers: HashMap::new(), arrivals: 0, refused: VecDeque::new(), pooled, invalid }
     }
 }
 
 impl Entry {
-    fn papers(&self) -> &Papers {
+    fn pieces(&self) -> usize {
         match &self.stage {
-            Stage::Arriving { papers, .. } => papers,
-            Stage::Whole(pooled) => &pooled.papers,
+            Stage::Waiting => 0,
+            Stage::Arriving { pieces, .. } => pieces.len(),
+            Stage::Whole(pooled) => pooled.papers.dealings.len(),
         }
     }
 
     fn whole(&self) -> Option<&Arc<Pooled>> {
-        match &self.stage {
-            Stage::Arriving { .. } => None,
-            Stage::Whole(pooled) => Some(pooled),
-        }
+        if let Stage::Whole(pooled) = &self.stage { Some(pooled) } else { None }
     }
 
-    fn is_expired(&self, now: Instant) -> bool {
-        now >= self.until + self.whole().map_or(Duration::ZERO, |_| AFTERLIFE)
+    fn is_long(&self) -> bool {
+        self.elements > PIECE
+    }
+
+    fn room(&self) -> usize {
+        self.held + self.claim.filter(|claim| claim.is_granted).map_or(0, |claim| claim.elements)
+    }
+
+    fn waits(&self) -> bool {
+        self.claim.is_some_and(|claim| !claim.is_granted)
+    }
+
+    fn idle_from(&self) -> Instant {
+        self.until + self.whole().map_or(Duration::ZERO, |_| AFTERLIFE)
+    }
+
+    /// Has it go as soon as it is idle.
+    fn give_notice(&mut self) {
+        self.kept = self.kept.min(self.idle_from());
     }
 }
 
@@ -105,9 +161,14 @@ impl Pool {
         self.drivers.is_empty()
     }
 
+    /// Whether it has any upload that is not idle.
+    pub fn is_busy(&self, now: Instant) -> bool {
+        self.drivers.values().flatten().any(|entry| now < entry.idle_from())
+    }
+
     /// How many of an upload's pieces are here.
     pub fn pieces(&self, manifest: &Manifest) -> usize {
-        self.entry(manifest).map_or(0, |entry| entry.papers().dealings.len())
+        self.entry(manifest).map_or(0, Entry::pieces)
     }
 
     fn refusal(&self, manifest: &Manifest, now: Instant) -> Option<Refusal> {
@@ -117,23 +178,79 @@ impl Pool {
     }
 
     pub fn fate(&self, manifest: &Manifest, now: Instant) -> Fate {
-        match self.entry(manifest).and_then(Entry::whole) {
+        match self.entry(manifest).filter(|entry| now < entry.idle_from()).and_then(Entry::whole) {
             Some(_) => Fate::Held,
             None => self.refusal(manifest, now).map_or(Fate::Unknown, Fate::Refused),
         }
     }
 
+    /// Offers a whole upload to conductors again, because it is still asked after, unless others wait. Says whether it does.
+    pub fn revive(&mut self, manifest: &Manifest, now: Instant) -> bool {
+        let is_due = |it: &&Entry| it.whole().is_some() && it.until <= now && now + LIFE + AFTERLIFE <= it.kept;
+        let Some(is_long) = self.entry(manifest).filter(is_due).map(Entry::is_long) else { return false };
+        let is_crowded = self.drivers.values().flatten().any(|entry| entry.is_long() == is_long && entry.waits());
+        self.entry_mut(manifest).filter(|_| !is_crowded).map(|entry| entry.until = now + LIFE).is_some()
+    }
+
+    /// Asks for the room of a piece that has passed its checks, in an upload of so many `elements`.
+    pub fn claim(&mut self, manifest: &Manifest, index: usize, elements: usize, now: Instant) -> Admission {
+        if index == 0 && self.pieces(manifest) == 0 && !self.line_up(manifest, elements, now) {
+            return Admission::Leave;
+        }
+        if let Some(entry) = self.entry_mut(manifest).filter(|entry| entry.pieces() == index) {
+            let is_granted = entry.claim.is_some_and(|claim| claim.is_granted);
+            entry.claim = Some(Claim { elements: PIECE.min(elements - entry.held), is_granted, until: now + CLAIM });
+            entry.until = now + LIFE;
+            entry.kept = entry.kept.max(entry.until);
+            self.share_out(now);
+        }
+        self.admission(manifest, index)
+    }
+
+    pub fn admission(&self, manifest: &Manifest, index: usize) -> Admission {
+        match self.entry(manifest) {
+            Some(entry) if index < entry.pieces() => Admission::Come,
+            Some(entry @ Entry { claim: Some(claim), .. }) if index == entry.pieces() => match claim.is_granted {
+                true => Admission::Come,
+                false => Admission::Wait,
+            },
+            _ => Admission::Leave,
+        }
+    }
+
+    /// Gives an upload its place in line, if it has none and is within its driver's share.
+    fn line_up(&mut self, manifest: &Manifest, elements: usize, now: Instant) -> bool {
+        let (driver, digest) = (manifest.driver, manifest.digest());
+        if self.pooled.is_exhausted(&driver, now) || self.invalid.is_exhausted(&driver, now) {
+            return false;
+        } else if self.entry(manifest).is_none() && self.make_way(&driver, digest, now) {
+            self.arrivals += 1;
+            self.drivers.entry(driver).or_default().push(Entry {
+                manifest: digest,
+                sequence: manifest.sequence,
+                number: self.arrivals,
+                elements,
+                held: 0,
+                stage: Stage::Waiting,
+                claim: None,
+                until: now + LIFE,
+                kept: now + LIFE,
+            });
+        }
+        self.entry(manifest).is_some()
+    }
+
     /// Whether a new upload is within its driver's share of the pool. If it comes before all of its rivals and is not,
     /// they are retired, so that it soon will be.
-    pub fn make_way(&mut self, manifest: &Manifest, now: Instant) -> bool {
-        let (driver, digest) = (&manifest.driver, manifest.digest());
-        if self.pooled.is_exhausted(driver, now) || self.invalid.is_exhausted(driver, now) {
-            return false;
+    fn make_way(&mut self, driver: &PublicKey, digest: Digest, now: Instant) -> bool {
+        if let Some(entries) = self.drivers.get_mut(driver) {
+            entries.iter_mut().for_each(Entry::give_notice);
+            entries.retain(|entry| now < entry.kept);
         }
         let is_first = self.entries(driver).all(|entry| digest < entry.manifest);
         let most = if is_first { DRIVERS_UPLOADS_AT_MOST } else { DRIVERS_UPLOADS };
         let fits = |pool: &Self| {
-            let elements: usize = pool.entries(driver).map(|entry| entry.room.num_permits()).sum();
+            let elements: usize = pool.entries(driver).map(|entry| entry.elements).sum();
             pool.entries(driver).count() < most && elements < DRIVERS_ELEMENTS
         };
         if is_first && !fits(self) {
@@ -142,53 +259,64 @@ impl Pool {
         fits(self)
     }
 
-    /// Notes that a long upload has to wait for room.
-    pub fn note_crowding(&mut self, now: Instant) {
-        self.crowded = Some(now);
-    }
-
     /// Offers none of a driver's uploads any longer, and drops those that are still arriving.
     fn retire(&mut self, driver: &PublicKey, now: Instant) {
-        let entries = self.drivers.get_mut(driver).into_iter().flatten();
-        entries.for_each(|entry| entry.until = entry.until.min(now));
-        self.retain(|entry| !entry.is_expired(now));
+        for entry in self.drivers.get_mut(driver).into_iter().flatten() {
+            entry.until = entry.until.min(now);
+            entry.give_notice();
+        }
+        self.retain(|entry| now < entry.kept);
     }
 
-    /// Takes a piece if it is its upload's next. The first comes with the room for all. Returns whether it is now here.
-    pub fn add(&mut self, piece: Piece, room: Option<OwnedSemaphorePermit>, now: Instant) -> bool {
-        let Piece { index, papers, dealing, shares } = piece;
-        let (driver, manifest) = (papers.manifest.driver, papers.manifest.digest());
-        if let Some(room) =
-            room.filter(|_| self.entry(&papers.manifest).is_none() && self.make_way(&papers.manifest, now))
-        {
-            self.pooled.charge(driver, room.num_permits(), now);
-            let stage = Stage::Arriving { papers: papers.into(), pieces: Vec::new() };
-            self.drivers.entry(driver).or_default().push(Entry { manifest, stage, room, until: now + LIFE });
-        }
-        let is_in_the_way = index > 0 && self.crowded.is_some_and(|crowded| now < crowded + LIFE);
-        let mut entries = self.drivers.get_mut(&driver).into_iter().flatten();
-        let Some(entry) = entries.find(|entry| entry.manifest == manifest) else { return false };
-        if let Stage::Arriving { papers, pieces } = &mut entry.stage
-            && papers.dealings.len() == index
-            && !(is_in_the_way && self.pooled.is_exhausted(&driver, now))
-        {
-            // A piece prolongs the hold on all the room, so one a minute would keep every other long upload out. But an
-            // honest driver's link may be as slow, so that is charged only while somebody waits.
-            if is_in_the_way {
-                let prolonged = (now + LIFE).saturating_duration_since(entry.until).div_duration_f64(LIFE);
-                self.pooled.charge(driver, (entry.room.num_permits() as f64 * prolonged) as usize, now);
-            }
-            papers.dealings.push(dealing);
-            pieces.push(shares);
-            entry.until = now + LIFE;
-            if pieces.iter().map(|piece| piece.len()).sum::<usize>() == entry.room.num_permits() {
-                let shares = if index == 0 { pieces.remove(0) } else { Shares::concat(pieces.drain(..)) };
-                let name = papers.digest();
-                entry.stage =
-                    Stage::Whole(Arc::new(Pooled { name, papers: Papers::clone(papers), shares, since: now }));
+    /// Grants claims in the order of the line. Says whether any offer has news.
+    fn share_out(&mut self, now: Instant) -> bool {
+        let mut is_news = false;
+        for (is_long, room) in [(false, SMALL_ROOM), (true, LARGE_ROOM)] {
+            let mut line = Vec::from_iter(self.drivers.values_mut().flatten().filter(|it| it.is_long() == is_long));
+            line.sort_by_key(|entry| entry.number);
+            line.iter_mut().for_each(|entry| _ = entry.claim.take_if(|claim| claim.until <= now));
+            let mut free = room - line.iter().map(|entry| entry.room()).sum::<usize>();
+            for at in 0..line.len() {
+                let Some(claim) = line[at].claim.filter(|claim| !claim.is_granted) else { continue };
+                while free < claim.elements
+                    && let Some(loser) = loser(&line, at, now)
+                {
+                    let loser = &mut *line[loser];
+                    free += loser.room();
+                    loser.give_notice();
+                    (loser.stage, loser.held, loser.claim, is_news) = (Stage::Waiting, 0, None, true);
+                }
+                let Some(left) = free.checked_sub(claim.elements) else { break };
+                (free, line[at].claim, is_news) = (left, Some(Claim { is_granted: true, ..claim }), true);
             }
         }
-        index < entry.papers().dealings.len()
+        self.retain(|entry| now < entry.kept);
+        is_news
+    }
+
+    /// Takes a piece whose claim has been granted. Returns whether it is now here.
+    pub fn add(&mut self, Piece { index, papers, dealing, shares }: Piece, now: Instant) -> bool {
+        let driver = papers.manifest.driver;
+        let Some(entry) = self.entry_mut(&papers.manifest) else { return false };
+        let is_next = entry.pieces() == index;
+        let Some(claim) = entry.claim.take_if(|claim| is_next && claim.is_granted) else {
+            return index < entry.pieces();
+        };
+        let (mut papers, mut pieces) = match std::mem::replace(&mut entry.stage, Stage::Waiting) {
+            Stage::Arriving { papers, pieces } => (papers, pieces),
+            _ => (papers.into(), Vec::new()),
+        };
+        papers.dealings.push(dealing);
+        pieces.push(shares);
+        (entry.held, entry.until, entry.kept) = (entry.held + claim.elements, now + LIFE, now + KEPT);
+        entry.stage = if entry.held < entry.elements {
+            Stage::Arriving { papers, pieces }
+        } else {
+            let shares = if index == 0 { pieces.remove(0) } else { Shares::concat(pieces) };
+            Stage::Whole(Arc::new(Pooled { name: papers.digest(), papers: *papers, shares, since: now }))
+        };
+        self.pooled.charge(driver, claim.elements, now);
+        true
     }
 
     /// Every whole upload.
@@ -216,11 +344,16 @@ impl Pool {
         self.retain(|entry| entry.whole().is_none_or(|whole| whole.name != pooled.name));
     }
 
-    /// Drops the uploads that have expired, or whose sequence numbers are spent.
-    pub fn prune(&mut self, now: Instant, is_spent: impl Fn(&Manifest) -> bool) {
-        self.retain(|entry| !entry.is_expired(now) && !is_spent(&entry.papers().manifest));
+    /// Drops the uploads that have expired, or whose sequence numbers are spent. Says whether any offer has news.
+    pub fn prune(&mut self, now: Instant, is_spent: impl Fn(&PublicKey, u64) -> bool) -> bool {
+        let mut is_news = false;
+        for (driver, entries) in &mut self.drivers {
+            let gone = entries.extract_if(.., |entry| entry.kept <= now || is_spent(driver, entry.sequence));
+            gone.for_each(|entry| is_news |= entry.waits());
+        }
         self.pooled.prune(now);
         self.invalid.prune(now);
+        self.share_out(now) || is_news
     }
 
     fn retain(&mut self, keep: impl Fn(&Entry) -> bool) {
@@ -235,9 +368,24 @@ impl Pool {
         self.entries(&manifest.driver).find(|entry| entry.manifest == digest)
     }
 
+    fn entry_mut(&mut self, manifest: &Manifest) -> Option<&mut Entry> {
+        let digest = manifest.digest();
+        self.drivers.get_mut(&manifest.driver)?.iter_mut().find(|entry| entry.manifest == digest)
+    }
+
     fn entries(&self, driver: &PublicKey) -> impl Iterator<Item = &Entry> {
         self.drivers.get(driver).into_iter().flatten()
     }
+}
+
+/// Whose room goes to the upload `at` some place in line: that which has been idle longest, or else the last behind it that
+/// is still arriving.
+fn loser(line: &[&mut Entry], at: usize, now: Instant) -> Option<usize> {
+    let may_lose = |&(place, entry): &(usize, &&mut Entry)| {
+        entry.room() > 0 && (entry.idle_from() <= now || (place > at && entry.whole().is_none()))
+    };
+    let rank = |&(place, entry): &(usize, &&mut Entry)| (entry.idle_from().min(now), Reverse(place));
+    line.iter().enumerate().filter(may_lose).min_by_key(rank).map(|(place, _)| place)
 }
 
 #[cfg(test)]
@@ -245,7 +393,6 @@ mod tests {
     use ledgerline_committee::Signature;
     use ledgerline_sharing::dealing::Commitment;
     use ledgerline_sharing::{Field, Fp};
-    use tokio::sync::Semaphore;
 
     use super::*;
 
@@ -268,7 +415,7 @@ mod tests {
         manifests
     }
 
-    /// Offers the first element of an upload of so many.
+    /// Offers the first piece of an upload of so many.
     fn offer(pool: &mut Pool, manifest: &Manifest, elements: usize, now: Instant) -> bool {
         offer_piece(pool, manifest, 0, elements, now)
     }
@@ -277,8 +424,31 @@ mod tests {
         let commitment = Commitment { len: 1, hashes: Vec::new(), check: Vec::new() };
         let dealing = Upload { driver: DRIVER, manifest: Digest::default(), commitment, signature: Signature([0; 64]) };
         let papers = Papers { manifest: manifest.clone(), tags: Default::default(), dealings: Vec::new() };
-        let room = Arc::new(Semaphore::new(elements)).try_acquire_many_owned(elements as u32).ok();
-        pool.add(Piece { index, papers, dealing, shares: vec![Fp::ZERO].into() }, room, now)
+        pool.claim(manifest, index, elements, now) == Admission::Come
+            && pool.add(Piece { index, papers, dealing, shares: vec![Fp::ZERO].into() }, now)
+    }
+
+    fn upload_of(driver: u8, nonce: usize) -> Manifest {
+        Manifest { driver: PublicKey([driver; 32]), nonce: (nonce as u128).to_le_bytes(), ..rivals(1).remove(0) }
+    }
+
+    /// Offers an upload's next pieces, so many at most. Says whether it is then whole.
+    fn send(pool: &mut Pool, manifest: &Manifest, elements: usize, most: usize, now: Instant) -> bool {
+        let mut pieces = (pool.pieces(manifest)..elements.div_ceil(PIECE)).take(most);
+        pieces.all(|piece| offer_piece(pool, manifest, piece, elements, now));
+        pool.fate(manifest, now) == Fate::Held
+    }
+
+    /// For how many seconds an honest upload waits. Its driver tries every tenth, and the others act in each, before it.
+    fn wait(elements: usize, mut others: impl FnMut(&mut Pool, usize, Instant)) -> usize {
+        let (mut pool, start) = (Pool::default(), Instant::now());
+        let is_held = |&second: &usize| {
+            let now = start + Duration::from_secs(second as u64);
+            pool.prune(now, |_, _| false);
+            others(&mut pool, second, now);
+            second % 10 == 5 && send(&mut pool, &upload_of(200, 0), elements, usize::MAX, now)
+        };
+        (0..36_000).find(is_held).expect("the upload waits for ever") - 5
     }
 
     #[test]
@@ -300,34 +470,62 @@ mod tests {
 
     #[test]
     fn a_driver_cannot_keep_reserving_room_for_uploads_that_it_never_ends() {
-        let (mut pool, mut now, mut minutes_held) = (Pool::default(), Instant::now(), 0);
-        for _ in 0..600 {
-            minutes_held += usize::from(offer(&mut pool, &rivals(1)[0], 1 << 26, now));
-            now += LIFE;
-            pool.prune(now, |_| false);
-        }
-        assert!((60..=70).contains(&minutes_held), "{minutes_held}");
+        let begin = |pool: &mut Pool, _, now| {
+            (0..20).for_each(|driver| _ = offer(pool, &upload_of(driver, 0), LARGE_ROOM, now));
+        };
+        assert_eq!(wait(LARGE_ROOM / 2, begin), 0);
     }
 
     #[test]
     fn nor_can_it_keep_the_room_by_sending_a_piece_a_minute() {
-        let (mut pool, mut now, mut minutes_held) = (Pool::default(), Instant::now(), 0);
-        let manifest = &rivals(1)[0];
-        for _ in 0..600 {
-            let next = pool.pieces(manifest);
-            pool.note_crowding(now);
-            offer_piece(&mut pool, manifest, next, 1 << 26, now);
-            now += LIFE - Duration::from_secs(1);
-            pool.prune(now, |_| false);
-            minutes_held += usize::from(!pool.is_empty());
-        }
-        assert!(minutes_held <= 70, "{minutes_held}");
+        let drip = |pool: &mut Pool, second: usize, now| {
+            _ = send(pool, &upload_of(0, 0), LARGE_ROOM, second.is_multiple_of(59).into(), now);
+        };
+        assert_eq!(wait(LARGE_ROOM / 2, drip), 0);
+        // The longest needs all the room, and so waits until the other has ended.
+        assert!(wait(LARGE_ROOM, drip) <= 130 * 60);
+    }
+
+    #[test]
+    fn drivers_who_fill_the_long_room_by_turns_keep_an_upload_waiting_for_one_turn() {
+        let fill = |pool: &mut Pool, second: usize, now| {
+            let turn = second / 50;
+            _ = send(pool, &upload_of(turn as u8 % 20, turn), LARGE_ROOM, usize::MAX, now);
+        };
+        assert!(wait(LARGE_ROOM / 2, fill) <= 80);
+    }
+
+    #[test]
+    fn drivers_who_keep_the_short_room_full_keep_an_upload_waiting_only_while_they_are_ahead_of_it() {
+        let squat = |pool: &mut Pool, _, now| {
+            for upload in (0..64).map(|at| upload_of(at as u8 % 16, at)) {
+                pool.revive(&upload, now);
+                offer(pool, &upload, PIECE, now);
+            }
+        };
+        assert!(wait(1000, squat) <= 150);
+    }
+
+    #[test]
+    fn of_two_uploads_that_each_need_all_the_room_the_first_ends() {
+        let (mut pool, now, uploads) = (Pool::default(), Instant::now(), [0, 1].map(|driver| upload_of(driver, 0)));
+        (0..128).for_each(|_| uploads.iter().for_each(|upload| _ = send(&mut pool, upload, LARGE_ROOM, 1, now)));
+        assert_eq!(uploads.map(|upload| pool.pieces(&upload)), [128, 0]);
     }
 
     #[test]
     fn a_slow_upload_that_keeps_nobody_waiting_may_take_hours() {
-        let (mut pool, start, manifest) = (Pool::default(), Instant::now(), &rivals(1)[0]);
-        assert!((0..128).all(|piece| offer_piece(&mut pool, manifest, piece, 1 << 26, start + LIFE * piece as u32)));
+        let (mut pool, mut now, manifest) = (Pool::default(), Instant::now(), &rivals(1)[0]);
+        for piece in 0..128 {
+            assert!(offer_piece(&mut pool, manifest, piece, 1 << 26, now));
+            now += 10 * LIFE;
+            pool.prune(now, |_, _| false);
+        }
+        // The other members have only now got their last pieces.
+        assert_eq!((pool.is_busy(now), pool.revive(manifest, now)), (false, true));
+        assert_eq!((pool.fate(manifest, now), pool.on_offer(now).count()), (Fate::Held, 1));
+        pool.prune(now + KEPT, |_, _| false);
+        assert!(pool.is_empty());
     }
 
     #[test]

@@ -29,6 +29,8 @@ pub(super) struct Saving {
     pub number: u64,
     /// How often this member has chosen uploads for it.
     pub tries: AtomicU32,
+    /// Each attempt holds a clone while it runs.
+    pub attempts: Arc<()>,
 }
 
 /// What an attempt leaves a member with.
@@ -62,11 +64,12 @@ impl Program for Saving {
     }
 
     fn wants_everybody(&self) -> bool {
-        self.desk.pool.borrow().whole().map(|pooled| pooled.shares.len()).sum::<usize>() > BULK
+        self.desk.pool.borrow().on_offer(Instant::now()).map(|pooled| pooled.shares.len()).sum::<usize>() > BULK
     }
 
     /// Sealing comes before the test, though it is wasted on invalid uploads, so that one proof covers both.
     async fn run(&self, cx: &mut Context) -> Result<Tested, Halt> {
+        let _running = self.attempts.clone();
         let (uploads, format) = (self.chosen(cx.inputs()).ok_or(Halt::Abstained)?, &*self.desk.seat.format);
         let unsealed: Vec<_> = uploads.iter().map(|pooled| Unsealed::new(format, tables(format, pooled))).collect();
         let key = SealKey::generate(cx, format.trips().stored_width()).await?;

@@ -21,7 +21,7 @@ pub(super) struct Quota {
 }
 
 impl Quota {
-    /// For all that enters the pool, and again for each minute that its arrival keeps others waiting.
+    /// For all that enters the pool.
     /// Five times what a driver may ever save can come at once, for races and retries.
     pub fn pooled() -> Self {
         Self::new(Duration::from_mins(10), Duration::ZERO, Duration::from_mins(80))

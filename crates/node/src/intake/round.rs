@@ -10,10 +10,11 @@ use ledgerline_ledger::{Batch, Rejection, Upload};
 use ledgerline_sharing::Digest;
 use ledgerline_store::Error;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::ballot::{Ballot, RIVALS};
 use super::desk::Desk;
+use super::pool::LIFE;
 use super::program::{Saving, Tested};
 use crate::blocking;
 use crate::seat::{Bid, Seat};
@@ -50,6 +51,7 @@ struct Round {
     number: u64,
     previous: Digest,
     running: Running<Tested>,
+    attempts: Arc<()>,
     /// Whether the worker has been told to conduct, and has had no result since.
     conducting: bool,
     /// When the first result came or, once there is one, the first batch was signed.
@@ -69,10 +71,22 @@ impl Round {
         };
         let work = Digest::of("saving a batch", &(seat.tenure.partition, number, previous));
         let task = Task { network: seat.node.network().id(), work, committee: seat.committee.clone(), senders: None };
-        let running =
-            tasks.stand_by(Arc::new(task), seat.place, Saving { desk: desk.clone(), number, tries: 0.into() });
+        let attempts = Arc::<()>::default();
+        let saving = Saving { desk: desk.clone(), number, tries: 0.into(), attempts: attempts.clone() };
+        let running = tasks.stand_by(Arc::new(task), seat.place, saving);
         let (ballots, submitting, turn) = (VecDeque::new(), JoinSet::new(), tasks.turn(&seat.committee, &work));
-        Self { desk, number, previous, running, conducting: false, first_result: None, turn, ballots, submitting }
+        Self {
+            desk,
+            number,
+            previous,
+            running,
+            attempts,
+            conducting: false,
+            first_result: None,
+            turn,
+            ballots,
+            submitting,
+        }
     }
 
     /// Returns the sharing that the log takes for this number. If all that this member meant to save is gone before that, it
@@ -83,7 +97,8 @@ impl Round {
         let (mut news, mut beat) = (None, None);
         self.offer();
         loop {
-            beat = beat.or_else(|| (!pool.borrow().is_empty()).then(|| Instant::now() + BEAT));
+            beat = beat.or_else(|| pool.borrow().is_busy(Instant::now()).then(|| Instant::now() + BEAT));
+            let is_dozing = beat.is_none() && !pool.borrow().is_empty();
             let due = self.ballots.iter().filter_map(|ballot| ballot.due(&self.desk.seat)).min();
             let taken =
                 async { index.wait_for(|it| it.batches.len() > number).await.map(|it| it.batches[number].sharing) };
@@ -100,17 +115,25 @@ impl Round {
                     beat = Some(Instant::now() + BEAT);
                     self.desk.prune();
                     while self.submitting.try_join_next().is_some() {}
-                    if pool.borrow().is_empty() && self.submitting.is_empty() {
+                    if !pool.borrow().is_busy(Instant::now()) && !self.is_under_way() {
                         return None;
                     }
                     self.renew().await;
                     self.ballots.iter().for_each(|ballot| ballot.announce(&self.desk.seat));
                     self.offer();
                 }
+                () = sleep(LIFE), if is_dozing => self.desk.prune(),
                 _ = pool.changed(), if news.is_none() => news = Some(Instant::now() + GATHER),
                 _ = signatures.changed() => self.count(),
             }
         }
+    }
+
+    /// On narrow links, an attempt and its signatures can outlast their uploads' time in the pool.
+    fn is_under_way(&self) -> bool {
+        let awaits_signatures = !self.ballots.is_empty() && self.first_result.is_some_and(|at| at.elapsed() < LIFE);
+        // The round has one, and its program another.
+        Arc::strong_count(&self.attempts) > 2 || awaits_signatures || !self.submitting.is_empty()
     }
 
     /// Tells conductors what this member now holds, and conducts in its turn if there is anything to save.

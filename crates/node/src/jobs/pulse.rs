@@ -61,7 +61,7 @@ struct Pulse {
 
 impl Pulse {
     fn beat(&mut self, tick: u32) {
-        self.lags = self.node.follower().endpoint().lags();
+        self.lags = self.tasks.lags.all();
         self.take_answers();
         self.waiting.iter_mut().for_each(|(&id, ticks)| *ticks = if self.tasks.listen(id) { *ticks + 1 } else { 0 });
         for (&id, &ticks) in self.waiting.iter().filter(|&(id, &ticks)| self.is_overdue(id, ticks)) {

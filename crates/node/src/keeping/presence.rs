@@ -10,6 +10,7 @@ use ledgerline_committee::{Bench, Committee, PublicKey};
 use ledgerline_ledger::Seats;
 use tokio::time::Instant;
 
+use crate::clock::{Lags, Scope};
 use crate::{Node, lock};
 
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -18,18 +19,19 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub struct Presence {
     node: Arc<Node>,
     bench: Bench,
+    lags: Arc<Lags>,
     /// Since when each node has failed every probe.
     silent: Mutex<HashMap<PublicKey, Instant>>,
 }
 
 impl Presence {
-    pub fn new(node: Arc<Node>, bench: Bench) -> Self {
-        Self { node, bench, silent: Mutex::default() }
+    pub fn new(node: Arc<Node>, bench: Bench, lags: Arc<Lags>) -> Self {
+        Self { node, bench, lags, silent: Mutex::default() }
     }
 
     /// The seats whose members answer. One that was named may have been mended, and needed.
     pub async fn of(self: &Arc<Self>, committee: &Committee) -> Seats {
-        let answers = join_all(committee.members.iter().map(|member| self.answers(member.id))).await;
+        let answers = join_all(committee.members.iter().map(|member| self.answers(member.id, committee))).await;
         (0..committee.n()).filter(|&seat| answers[seat]).collect()
     }
 
@@ -38,18 +40,18 @@ impl Presence {
         lock(&self.silent).get(id).filter(|_| !self.bench.is_expected(id)).map_or(Duration::ZERO, Instant::elapsed)
     }
 
-    /// Makes a call to a node on the roster.
-    pub async fn ask<C: Call>(&self, id: &PublicKey, call: C, patience: Duration) -> Option<C::Reply> {
+    /// Makes a call to a node on the roster, and waits for as long as the link lives.
+    pub async fn ask<C: Call>(&self, id: &PublicKey, call: C) -> Option<C::Reply> {
         let follower = self.node.follower();
-        wire::call(follower.endpoint(), follower.peer(id)?, call, patience).await.ok()
+        wire::call(follower.endpoint(), follower.peer(id)?, call, Duration::MAX).await.ok()
     }
 
     /// Probes a node. One that was silent before is not waited for, but its answer counts for next time.
-    async fn answers(self: &Arc<Self>, id: PublicKey) -> bool {
+    async fn answers(self: &Arc<Self>, id: PublicKey, committee: &Committee) -> bool {
         let was_silent = lock(&self.silent).contains_key(&id) && !self.bench.is_expected(&id);
-        let presence = self.clone();
+        let (presence, clock) = (self.clone(), self.lags.clock(Scope::Committees(vec![committee.clone()]), PATIENCE));
         let probe = tokio::spawn(async move {
-            let answered = presence.ask(&id, Probe, PATIENCE).await.is_some();
+            let answered = clock.timeout(PATIENCE, presence.ask(&id, Probe)).await.flatten().is_some();
             if answered {
                 lock(&presence.silent).remove(&id);
                 presence.bench.hear(&id);

@@ -26,6 +26,8 @@ pub struct Rivals {
     leaders: BTreeMap<PublicKey, Rival>,
     /// When a part of any of their errands last arrived.
     arrival: Option<Instant>,
+    /// How many have arrived, its own included.
+    pub parts: u64,
     /// What each owes for waits since this member last lacked nothing.
     debts: BTreeMap<PublicKey, Duration>,
     /// Those who owe too much to be waited for.
@@ -52,6 +54,7 @@ impl Rivals {
             bench,
             leaders: BTreeMap::new(),
             arrival: None,
+            parts: 0,
             debts: BTreeMap::new(),
             defaulters: Vec::new(),
         }
@@ -73,6 +76,7 @@ impl Rivals {
 
     /// Notes that the part has arrived.
     pub fn credit(&mut self, leader: &PublicKey, now: Instant) {
+        self.parts += 1;
         if let Some(rival) = self.leaders.get_mut(leader) {
             (rival.heard, rival.idled, self.arrival) = (now, Duration::ZERO, Some(now));
         }
