@@ -2,7 +2,7 @@ TARGET := $(or $(CARGO_TARGET_DIR),target)
 SEED ?= 1
 PYTEST := checks/python -m pytest --quiet --binary=$(TARGET)/debug/ledgerline
 
-.PHONY: demo pages test test-web test-open-bugs lint package release check check-planted check-prying check-ordeal
+.PHONY: demo pages test test-programs test-checks test-web test-open-bugs lint package release check check-planted check-prying check-ordeal
 
 demo:
 	cargo build --release --locked -p ledgerline-cli
@@ -15,10 +15,16 @@ pages:
 
 test:
 	cargo test --workspace --locked -- --skip open_bugs::
-	$(PYTEST) checks --ignore=checks/tests/open_bugs
 	python/test
-	@$(MAKE) --no-print-directory test-web
+	@$(MAKE) --jobs=2 --output-sync --no-print-directory test-checks test-web
 	@$(MAKE) --no-print-directory test-open-bugs
+
+# The next two run one network at a time each, so they go side by side, once nothing will replace the programs under them.
+test-programs:
+	cargo build --workspace --locked --bins --example import_exports
+
+test-checks: test-programs
+	$(PYTEST) checks --ignore=checks/tests/open_bugs
 
 # The README's known issues. Each test shows its bug by failing in just one way, and counts as failed if it does not.
 test-open-bugs:
@@ -26,9 +32,8 @@ test-open-bugs:
 	$(if $(wildcard checks/tests/open_bugs/test_*.py),$(PYTEST) checks/tests/open_bugs)
 	$(if $(wildcard web/test/open-bugs.test.ts),web/setup && cd web && LEDGERLINE=$(abspath $(TARGET))/debug/ledgerline npm run --silent test-open-bugs)
 
-test-web: pages
+test-web: pages test-programs
 	web/setup --browser
-	cargo build --workspace --locked --bins --example import_exports
 	cd web && LEDGERLINE=$(abspath $(TARGET))/debug/ledgerline npm test --silent
 
 lint:

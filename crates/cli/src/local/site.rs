@@ -5,6 +5,7 @@
 //! ports below the ephemeral range. Where only 127.0.0.1 is routed, the block alone has to do.
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::ops::Range;
 
 use anyhow::Context;
 use ledgerline_node::Config;
@@ -15,8 +16,9 @@ use crate::Failure;
 const MAX_NODES: usize = 5000;
 /// Each node has one for nodes and clients, two for the council, and one for browsers.
 const PORTS: usize = 4;
-const LOWEST_PORT: u16 = 10_000;
 const EPHEMERAL_PORTS: u16 = 32_768;
+/// Where a block may begin: above 10080, the last of the ports that browsers refuse to call.
+const FIRST_PORTS: Range<u16> = 10_081..EPHEMERAL_PORTS - (PORTS * MAX_NODES) as u16;
 
 /// The address of node 0, from which all others follow.
 #[derive(Clone, Copy)]
@@ -42,8 +44,7 @@ impl Site {
         let mut draw = || {
             let [a, b, c] = coins.bytes().map(|byte| byte.clamp(1, 254));
             let host = Some(Ipv4Addr::new(127, a, b, c)).filter(|&host| TcpListener::bind((host, 0)).is_ok());
-            let choices = EPHEMERAL_PORTS - LOWEST_PORT - (PORTS * MAX_NODES) as u16;
-            let port = LOWEST_PORT + coins.below(choices.into()) as u16;
+            let port = FIRST_PORTS.start + coins.below(FIRST_PORTS.len() as u64) as u16;
             Self { first: (host.unwrap_or(Ipv4Addr::LOCALHOST), port).into(), public: false }
         };
         let free = |site: &Self| (0..PORTS * nodes).all(|offset| TcpListener::bind(site.port(offset)).is_ok());
@@ -72,5 +73,26 @@ impl Site {
 
     fn port(self, offset: usize) -> SocketAddr {
         SocketAddr::new(self.first.ip(), self.first.port() + offset as u16)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_gateway_gets_a_port_that_browsers_refuse_or_that_a_connection_may_take() {
+        // The unprivileged "bad ports" of the Fetch standard.
+        let refused = [
+            1719, 1720, 1723, 2049, 3659, 4045, 4190, 5060, 5061, 6000, 6566, 6665, 6666, 6667, 6668, 6669, 6679, 6697,
+            10080,
+        ];
+        for first in FIRST_PORTS {
+            let site = Site { first: (Ipv4Addr::LOCALHOST, first).into(), public: false };
+            let port = |index| site.gateway(index).gateway.unwrap().port();
+            let ports = port(0)..=port(MAX_NODES - 1);
+            assert!(!refused.iter().any(|port| ports.contains(port)), "browsers refuse one of {ports:?}");
+            assert!(*ports.end() < EPHEMERAL_PORTS);
+        }
     }
 }

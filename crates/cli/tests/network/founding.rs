@@ -10,10 +10,11 @@ use serde_json::Value;
 use crate::harness::{Cooperative, eventually};
 
 /// The first of `count` free ports. These nodes listen on every interface, so they keep below other local networks' ports.
-fn free_ports(count: u16) -> u16 {
+/// Nothing holds the ports until the nodes start, so each test looks in its own thousand, from `lowest`.
+fn free_ports(lowest: u16, count: u16) -> u16 {
     let mut coins = Prg::new(&Seed::fresh());
     let is_free = |first: &u16| (*first..first + count).all(|port| TcpListener::bind(("0.0.0.0", port)).is_ok());
-    std::iter::repeat_with(|| 2000 + coins.below(7900) as u16).find(is_free).unwrap()
+    std::iter::repeat_with(|| lowest + coins.below((1000 - count).into()) as u16).find(is_free).unwrap()
 }
 
 #[track_caller]
@@ -33,7 +34,7 @@ fn at(party: &Cooperative, name: &str) -> String {
 fn strangers_found_a_network_without_showing_each_other_a_secret() {
     let parties = || [(); 4].map(|()| Cooperative::empty());
     let (volunteers, groups, drafter, analyst) = (parties(), parties(), Cooperative::empty(), Cooperative::empty());
-    let (port, draft) = (free_ports(12), at(&drafter, "draft"));
+    let (port, draft) = (free_ports(8000, 12), at(&drafter, "draft"));
     let init = |(index, it): (u16, _)| {
         run(it, &format!("node init {} --address 127.0.0.1:{}", at(it, "nodes/0"), port + 3 * index))
     };
@@ -80,7 +81,7 @@ fn strangers_found_a_network_without_showing_each_other_a_secret() {
 
 #[test]
 fn the_folders_of_a_trial_make_one_network_wherever_they_are_copied() {
-    let (desk, machines, port) = (Cooperative::empty(), [(); 2].map(|()| Cooperative::empty()), free_ports(24));
+    let (desk, machines, port) = (Cooperative::empty(), [(); 2].map(|()| Cooperative::empty()), free_ports(9000, 24));
     let hosts = format!("127.0.0.1:{port},127.0.0.1:{}", port + 12);
     run(&desk, &format!("trial write {} --nodes 4 --committee 4 --hosts {hosts}", desk.dir().display()));
     std::thread::scope(|scope| {
