@@ -268,7 +268,8 @@ async fn messages_that_are_retracted_before_they_leave_hold_up_no_other() {
 
 #[tokio::test]
 async fn both_ends_of_a_narrow_link_learn_that_it_lags() {
-    let (server, narrow) = (Server::start(Config::default()), Config { upload: 500_000.try_into().ok(), ..Config::default() });
+    let (server, narrow) =
+        (Server::start(Config::default()), Config { upload: 500_000.try_into().ok(), ..Config::default() });
     let node = Endpoint::new(&key(NODE), narrow, echo().0);
     node.send(server.peer, pattern(32 * MB));
     let lags = |at: &Endpoint, peer: &Endpoint| at.lags().get(&peer.key()).is_some_and(|lag| lag.as_secs() >= 1);

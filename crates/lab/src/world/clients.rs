@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use ledgerline_client::saving::{Courier, Driver};
-use ledgerline_client::{Client, Scope, lock};
+use ledgerline_client::{Client, Holdup, Scope, lock};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Enrolment, Entry, Position, Role, Signed, Vouch};
 use ledgerline_net::Peer;
@@ -127,6 +127,11 @@ impl Clients {
             let outcome = courier.contribute(&mut driver, trips).await.map(|receipt| receipt.position);
             lock(&record).contributions[index].outcome = Some((now(), outcome.map_err(|error| error.to_string())));
         });
+    }
+
+    pub fn on_outage(&self, act: impl FnOnce(Holdup) + Send + 'static) {
+        let client = self.analyst.parts().0.clone();
+        kernel::spawn(self.analyst.machine, async move { act(client.outage().await) });
     }
 
     pub fn ask(&self, query: Query, named: Option<Position>) {
