@@ -1,11 +1,15 @@
 # H4. On slow links a rescue stops
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** Three of a committee of seven died, and the others had 5 Mbit/s. Five batches never came, and a waiting job was cancelled with a false reason.
 
-**Cause.** That of H3. Parts are 2 MB on any link, and one late part throws away a whole load.
+**Cause.** That of H3, in every wait of a convoy: for a part, for members to join and adopt it, for a rival leader, and for probes. So other leaders began on the same
+links, and busy members were taken for silent. The analyst's client saw only the log, which shows nothing until a whole batch has come.
 
-**Fix.** A timeout of 60 s made the case pass, and is no fix. Run a part's patience from its last progress, and keep the parts that have arrived.
+**Fix.** All those waits go by [H3's clock](H3-narrow-job.md). The client asks the members, and waits while more than t say that parts arrive; its two minutes grow with their lag.
+One late part still costs its load.
 
-**Test.** `lab/tests/world.rs`, in `open_bugs`.
+**Test.** `lab/tests/world.rs`: `a_rescue_ends_on_narrow_lines`, which was an expected failure, and `an_analyst_waits_for_a_slow_rescue_and_blames_no_liars`.
+
+**Cost.** H3's. The answer to a probe has two more fields.

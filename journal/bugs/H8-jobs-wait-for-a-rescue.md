@@ -1,11 +1,15 @@
 # H8. One committee without its quorum stops every job until its partition has moved
 
-**Status:** open
+**Status:** no fix is possible for the wait; that it might never end is fixed
 
 **How it showed.** With committees of 13 at 20 Mbit/s a job waited over a minute. When 100 nodes of 800 vanish, some committee loses its quorum in 58% of cases.
 
 **Cause.** Every job needs every partition, and 2t holders can be rescued but cannot compute.
 
-**Fix.** None is known for the job itself, since an exact answer needs those trips. Committees of 22 make it six times rarer. H3 and H4 turn the wait into a stop.
+**Why no fix is possible.** An answer must count every acknowledged trip, so it depends on that partition's shares. Every job multiplies them, if only to count a cell's drivers,
+and 2t parties of whom t may collude cannot multiply in secret without further assumptions (Ben-Or, Goldwasser and Wigderson, 1988). So the shares must first reach more members,
+which is the rescue. The promises allow the delay. Committees of 22 make it six times rarer.
 
-**Test.** `lab/tests/world.rs`, in `open_bugs`.
+**Fix.** The wait now ends on narrow links too ([H4](H4-narrow-rescue.md)), with an answer, or with a refusal if no part arrives.
+
+**Test.** `lab/tests/world.rs`: `a_rescue_ends_on_narrow_lines` for the end, and one in `open_bugs` for the wait.

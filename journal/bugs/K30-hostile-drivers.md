@@ -1,6 +1,14 @@
 # K30. Hostile drivers can stop others from saving
 
-**Status:** open
+**Status:** fixed
 
-Eight can fill the pool for short uploads. With t liars, an upload that only t+1 honest members hold stalls each batch.
-No fix has been tried. Only the case of long uploads has a test (H9).
+**How it showed.** Eight drivers could fill the pool for short uploads, and two that for long ones. One could keep long uploads waiting by sending slowly, or run their drivers' quotas out.
+
+**Cause.** An offer that found no room in 10 s lost its place, so whoever asked most often got the room. And those of [H9](H9-room-for-long-uploads.md).
+
+**Fix.** H9's line: an upload waits only for those that came before it, and each of those goes 70 s after it is whole.
+
+**Test.** `intake/pool.rs`: `drivers_who_keep_the_short_room_full_keep_an_upload_waiting_only_while_they_are_ahead_of_it` and `drivers_who_fill_the_long_room_by_turns_keep_an_upload_waiting_for_one_turn`.
+Uploads that only t+1 honest members hold already had theirs, in `network/hostile.rs`.
+
+**Cost.** Each eight such drivers still add 70 s to the wait.

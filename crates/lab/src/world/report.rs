@@ -27,7 +27,9 @@ pub struct Report {
 /// A part of a run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Phase {
+    /// What the scenario calls it.
     pub name: String,
+    /// What it took.
     pub counts: Counts,
     /// How long each contribution that began in it took, quickest first.
     pub receipts: Vec<Duration>,
