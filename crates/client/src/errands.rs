@@ -17,6 +17,8 @@ pub struct Errand {
     pub previous: Position,
     /// Which batches.
     pub batches: Ranges,
+    /// The name of the sharing that the senders are to send of each. If there are none, it is the current one.
+    pub sharings: Vec<Digest>,
     /// Whether it is a rescue, and not a transfer.
     pub rescue: bool,
     /// Whether the leader has had no cause to doubt anybody. Then a rescue calls on t+1 senders, and goes through kings.
@@ -30,6 +32,17 @@ pub struct Errand {
 impl Errand {
     /// The most that one leader has under way. That bounds its fellows' memory, and is enough to busy all the senders.
     pub const LANES: usize = 4;
+}
+
+/// Asks a member for all the sharings that it has of some batches, each with its batch's number.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Rummage {
+    /// Whose batches.
+    pub partition: PartitionId,
+    /// The tenure of the member's committee.
+    pub tenure: u64,
+    /// No more than one errand may carry.
+    pub batches: Ranges,
 }
 
 /// Asks a member to take its place in one part of the caller's errand. It answers whether it is able to.

@@ -17,7 +17,7 @@ use ledgerline_ledger::{
 use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
-use crate::errands::{Adopt, Approve, Countersign, Join};
+use crate::errands::{Adopt, Approve, Countersign, Join, Rummage};
 use crate::reach::DialBack;
 use crate::rounds::{News, Order, Vote, Watch};
 use crate::saving::{Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
@@ -102,6 +102,7 @@ calls! {
     Adopt => bool,
     Countersign => Option<Signature>,
     Approve => Option<Signature>,
+    Rummage => Vec<(u64, Digest)>,
     Testify => Option<Testimony>,
     Inventory => Stocked,
     DialBack => Option<Signature>,

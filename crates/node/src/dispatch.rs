@@ -89,6 +89,7 @@ impl Parts {
             }
             Request::FetchPapers(call) => answer(call, |call| self.seating.serve_papers(from, call)).await,
             Request::Join(call) => answer(call, |call| self.keeping.join(from, call)).await,
+            Request::Rummage(call) => answer(call, |call| self.keeping.rummage(from, call)).await,
             Request::Adopt(call) => answer(call, |call| self.keeping.adopt(from, call)).await,
             Request::Approve(call) => answer(call, |call| self.keeping.approve(from, call)).await,
             Request::Countersign(call) => answer(call, |call| self.keeping.countersign(from, call)).await,

@@ -1,20 +1,23 @@
 //! Which segment holds which batch. Memory has an entry for each file; what a file holds is read when asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use crate::Error;
+use ledgerline_sharing::Digest;
+
 use crate::error::Fault;
 use crate::file_name::SegmentName;
 use crate::segment::{Segment, Stored};
+use crate::{BatchId, Error};
 
 #[derive(Default)]
 pub(crate) struct Catalogue {
     /// By generation.
     segments: BTreeMap<u64, Arc<Segment>>,
     last_generation: u64,
+    forgotten: BTreeSet<BatchId>,
 }
 
 impl Catalogue {
@@ -31,8 +34,26 @@ impl Catalogue {
             older.overlapped.store(true, SeqCst);
             other.stuck.store(false, SeqCst);
         }
+        if self.forgotten.range(ids_among(&sequences)).next().is_some() {
+            segment.overlapped.store(true, SeqCst);
+        }
         self.last_generation = self.last_generation.max(segment.name.generation);
         self.segments.insert(segment.name.generation, Arc::new(segment));
+    }
+
+    /// Marks for review the segments that may hold a sharing which counts no more.
+    pub fn forget(&mut self, id: BatchId) {
+        self.forgotten.insert(id);
+        for segment in self.segments.values().filter(|segment| segment.name.sequences().contains(&id.sequence)) {
+            segment.overlapped.store(true, SeqCst);
+            segment.stuck.store(false, SeqCst);
+        }
+    }
+
+    /// Takes what is forgotten out of a survey.
+    pub fn sift(&self, mut survey: Survey) -> Survey {
+        survey.batches.retain(|id, _| !self.forgotten.contains(id));
+        survey
     }
 
     pub fn retire(&mut self, segment: &Segment) {
@@ -48,8 +69,8 @@ impl Catalogue {
 
 /// What some segments hold of a range of sequence numbers.
 pub(crate) struct Survey {
-    /// For each sequence number, the batch in the newest readable segment.
-    pub batches: BTreeMap<u64, Stored>,
+    /// Each sharing, in the newest readable segment that has it.
+    pub batches: BTreeMap<BatchId, Stored>,
     /// Segments whose directories have rotted.
     pub unreadable: Vec<SegmentName>,
 }
@@ -62,7 +83,7 @@ impl Survey {
             match segment.batches() {
                 Ok(batches) => {
                     let wanted = batches.into_iter().filter(|batch| sequences.contains(&batch.id.sequence));
-                    survey.batches.extend(wanted.map(|batch| (batch.id.sequence, batch)));
+                    survey.batches.extend(wanted.map(|batch| (batch.id, batch)));
                 }
                 Err(Fault::Rot) => survey.unreadable.push(segment.name),
                 Err(Fault::Other(error)) => return Err(error),
@@ -71,9 +92,18 @@ impl Survey {
         Ok(survey)
     }
 
-    /// Whether the batch that counts at `sequence` may be in an unreadable segment.
-    pub fn in_doubt(&self, sequence: u64) -> bool {
-        let found = self.batches.get(&sequence).map(|batch| batch.segment.name.generation);
-        self.unreadable.iter().any(|name| name.sequences().contains(&sequence) && Some(name.generation) > found)
+    /// Whether an unreadable segment that is newer than some generation may hold a sharing of a batch.
+    pub fn in_doubt(&self, sequence: u64, generation: u64) -> bool {
+        self.unreadable.iter().any(|name| name.sequences().contains(&sequence) && name.generation > generation)
     }
+
+    /// The sharings of one batch.
+    pub fn at(&self, sequence: u64) -> impl Iterator<Item = &Stored> {
+        self.batches.range(ids_among(&(sequence..=sequence))).map(|(_, batch)| batch)
+    }
+}
+
+fn ids_among(sequences: &RangeInclusive<u64>) -> RangeInclusive<BatchId> {
+    let id = |sequence: &u64, byte| BatchId { sequence: *sequence, name: Digest([byte; 32]) };
+    id(sequences.start(), u8::MIN)..=id(sequences.end(), u8::MAX)
 }

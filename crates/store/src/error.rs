@@ -12,7 +12,7 @@ pub enum Error {
     /// There is no room. Nothing was lost, and the call can be made again.
     #[error("the disk is full")]
     Full,
-    /// The batch is a hole, or is held in another sharing.
+    /// The sharing was never committed, or is forgotten.
     #[error("{0} is not held here")]
     Missing(BatchId),
     /// The batch has rotted. Staging and committing it again repairs it.

@@ -2,11 +2,12 @@
 //!
 //! The unit of writing is the *batch*: some tables of columns, and a blob of public metadata. It is first *staged*
 //! under the name of its sharing, which makes it durable, so that the member can sign for it. When the log takes it, it
-//! is *committed* at its sequence number, in place of any sharing that was there. A member may lack some batches.
+//! is *committed* at its sequence number, beside any other sharing of it, and stays until it is *forgotten*. A member may
+//! lack some batches.
 //!
 //! Batches live in *segments*: immutable files, encrypted and authenticated block by block, under a key that
 //! [`Store::erase`] destroys. There is no index beside them that could disagree with them. Each says what it holds, and
-//! of two that hold one sequence number the newer counts, so every change is a single rename.
+//! of two that hold one sharing the newer counts, so every change is a single rename.
 //!
 //! Every call blocks. Any number of threads may read and write at once.
 

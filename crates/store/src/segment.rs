@@ -16,7 +16,7 @@ use crate::{BatchId, Held};
 pub(crate) struct Segment {
     pub name: SegmentName,
     pub length: u64,
-    /// A newer segment may have taken over some of its batches since it was last looked at.
+    /// Some of its batches may have been forgotten, or taken over by a newer segment, since it was last looked at.
     pub overlapped: AtomicBool,
     /// Rot stopped a merge of it, and nothing in its range has been repaired since.
     pub stuck: AtomicBool,

@@ -127,7 +127,7 @@ impl Store {
         Ok(())
     }
 
-    /// Makes a staged batch the one at its sequence number, in place of any that was there. Doing so again is harmless.
+    /// Puts a staged batch at its sequence number, beside any sharing that is there. Doing so again is harmless.
     /// `position` is the log position that saved its rows. Batches that were staged behind it go in too.
     pub fn commit(&self, batch: BatchId, position: u64) -> Result<(), Error> {
         let (_naming, disk, staged) = (self.naming()?, &self.vault.disk, FileName::Staged(batch.name).to_string());
@@ -147,7 +147,14 @@ impl Store {
         Ok(disk.sync()?)
     }
 
-    /// The committed batches among `sequences`, in order. One whose segment cannot be read at all is left out, like a hole.
+    /// Hides some sharings, now and if they are committed later, and lets [`Store::tidy`] win back their space. Those that it
+    /// has not are there again when the store is next opened. This does not block.
+    pub fn forget(&self, sharings: impl IntoIterator<Item = BatchId>) {
+        let mut catalogue = lock(&self.catalogue);
+        sharings.into_iter().for_each(|id| catalogue.forget(id));
+    }
+
+    /// The committed sharings among `sequences`, in order. One whose segment cannot be read at all is left out, like a hole.
     pub fn batches(&self, sequences: impl RangeBounds<u64>) -> Result<Vec<Held>, Error> {
         Ok(self.current(sequences)?.iter().map(Stored::held).collect())
     }
@@ -157,10 +164,8 @@ impl Store {
         let sequences = batches.iter().map(|batch| batch.sequence);
         let mut survey = self.survey(&(sequences.clone().min().unwrap_or(0)..=sequences.max().unwrap_or(0)))?;
         let find = |&id: &BatchId| {
-            if survey.in_doubt(id.sequence) {
-                return Err(Error::Damaged(id));
-            }
-            survey.batches.remove(&id.sequence).filter(|found| found.id == id).ok_or(Error::Missing(id))
+            let absence = if survey.in_doubt(id.sequence, 0) { Error::Damaged(id) } else { Error::Missing(id) };
+            survey.batches.remove(&id).ok_or(absence)
         };
         Ok(Snapshot { batches: batches.iter().map(find).collect::<Result<_, _>>()? })
     }
@@ -198,7 +203,7 @@ impl Store {
     pub(crate) fn survey(&self, sequences: &RangeInclusive<u64>) -> Result<Survey, Error> {
         let segments = lock(&self.catalogue).overlapping(sequences);
         let survey = Survey::of(&segments, sequences)?;
-        self.vault.check_alive().map(|()| survey)
+        self.vault.check_alive().map(|()| lock(&self.catalogue).sift(survey))
     }
 
     fn current(&self, sequences: impl RangeBounds<u64>) -> Result<Vec<Stored>, Error> {
@@ -206,11 +211,8 @@ impl Store {
             Bound::Included(&sequence) | Bound::Excluded(&sequence) => sequence,
             Bound::Unbounded => open,
         };
-        let mut survey = self.survey(&(bound(sequences.start_bound(), 0)..=bound(sequences.end_bound(), u64::MAX)))?;
-        let keys = survey.batches.keys().copied();
-        let sure: Vec<_> =
-            keys.filter(|&sequence| sequences.contains(&sequence) && !survey.in_doubt(sequence)).collect();
-        Ok(sure.iter().filter_map(|sequence| survey.batches.remove(sequence)).collect())
+        let survey = self.survey(&(bound(sequences.start_bound(), 0)..=bound(sequences.end_bound(), u64::MAX)))?;
+        Ok(survey.batches.into_values().filter(|batch| sequences.contains(&batch.id.sequence)).collect())
     }
 }
 

@@ -1,7 +1,7 @@
-//! Merging small segments, and winning back the space of replaced batches.
+//! Merging small segments, and winning back the space of forgotten sharings.
 //!
 //! Segments of like size are merged eight or more at a time, so a row is rewritten only a few times, and at most 21
-//! segments are short of full. The result takes its generation before its inputs are read: a batch that is replaced
+//! segments are short of full. The result takes its generation before its inputs are read: a batch that is repaired
 //! during the merge has a higher one, and still counts.
 
 use std::sync::atomic::Ordering::SeqCst;
@@ -72,7 +72,7 @@ impl Store {
             }
             Err(Fault::Rot) => {
                 let newer = |batch: &Stored| batch.segment.name.generation > segment.name.generation;
-                if sequences.all(|sequence| survey.batches.get(&sequence).is_some_and(newer)) {
+                if sequences.all(|sequence| survey.at(sequence).any(newer)) {
                     self.retire(std::slice::from_ref(segment))?;
                 }
             }
@@ -91,9 +91,11 @@ impl Store {
             (catalogue.next_generation(), catalogue.overlapping(&sequences))
         };
         let survey = Survey::of(&segments, &sequences)?;
+        let survey = lock(&self.catalogue).sift(survey);
         let is_input = |segment: &Arc<Segment>| inputs.iter().any(|input| Arc::ptr_eq(input, segment));
-        // Moving a doubtful batch would lift it above a newer sharing that may yet become readable again.
-        let doubtful = survey.batches.values().filter(|batch| survey.in_doubt(batch.id.sequence));
+        // Moved above a segment that may yet become readable again, a batch would be taken for its repair.
+        let is_doubtful = |batch: &&Stored| survey.in_doubt(batch.id.sequence, batch.segment.name.generation);
+        let doubtful = survey.batches.values().filter(is_doubtful);
         let unreadable = inputs.iter().filter(|input| survey.unreadable.contains(&input.name));
         if let Some(input) = unreadable.chain(doubtful.map(|batch| &batch.segment)).find(|segment| is_input(segment)) {
             input.stuck.store(true, SeqCst);

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use ledgerline_client::errands::{Approve, Errand, Join};
 use ledgerline_client::wire;
 use ledgerline_lab::misleading::{Asked, Impostor, Misleader, Slighter};
-use ledgerline_ledger::{Attested, Handover, PartitionId, Ranges, Resharing, Seats, Snapshot, Stride};
+use ledgerline_ledger::{Attested, Handover, Load, PartitionId, Ranges, Resharing, Seats, Snapshot, Stride};
 use ledgerline_net::{Endpoint, Peer};
 use serde_json::Value;
 use tokio::runtime::Runtime;
@@ -133,6 +133,7 @@ fn a_leader_holds_no_more_of_a_senders_memory_than_its_lanes_take() {
                 to: 0,
                 previous: Default::default(),
                 batches: Ranges::from(0..1),
+                sharings: Vec::new(),
                 rescue: false,
                 is_hopeful: true,
                 lane: 0,
@@ -157,8 +158,8 @@ fn seats_of(network: &Cooperative, indices: &[usize]) -> Seats {
     network.members(0).iter().enumerate().filter(|(_, index)| indices.contains(index)).map(|(seat, _)| seat).collect()
 }
 
-/// The last t nodes lie, and have a re-sharing of the one batch signed while nodes 1 to t are down.
-fn sign_during_a_restart(network: &Cooperative, t: usize, runtime: &Runtime) -> (Misleader, Attested<Resharing>) {
+/// The last t nodes lie, and have a re-sharing of the one batch signed while nodes 1 to t are down. The first liar has led it.
+fn sign_during_a_restart(network: &Cooperative, t: usize, runtime: &Runtime) -> (Vec<Misleader>, Attested<Resharing>) {
     await_full_strength(network);
     let (restarted, accomplices) = (Vec::from_iter(1..=t), Vec::from_iter(2 * t + 1..3 * t));
     let (passed_over, folders) =
@@ -174,26 +175,29 @@ fn sign_during_a_restart(network: &Cooperative, t: usize, runtime: &Runtime) -> 
         }
     };
     let (errand, load) = runtime.block_on(in_time("the errand is over", staged));
-    let accomplices = Vec::from_iter(accomplices.iter().map(|&it| Impostor::start(folders[it].clone(), runtime).0));
+    let accomplices = accomplices.iter().map(|&it| Impostor::start(folders[it].clone(), runtime).0);
+    let liars = Vec::from_iter([liar].into_iter().chain(accomplices));
     network.kill(&restarted);
-    let signed = async {
-        loop {
-            let own = liar.attest(&errand, vec![load.clone()], passed_over).await;
-            let attested = accomplices.iter().fold(own, |attested, it| it.cosign(attested?)).unwrap();
-            if attested.signatures.len() > 2 * t {
-                return attested;
-            }
+    let attested = runtime.block_on(in_time("a quorum has signed", sign(&liars, &errand, vec![load], passed_over)));
+    (liars, attested)
+}
+
+async fn sign(liars: &[Misleader], errand: &Errand, loads: Vec<Load>, passed_over: Seats) -> Attested<Resharing> {
+    loop {
+        let own = liars[0].attest(errand, loads.clone(), passed_over).await;
+        let attested = liars[1..].iter().fold(own, |attested, it| it.cosign(attested?)).unwrap();
+        if attested.signatures.len() > 2 * liars.len() {
+            return attested;
         }
-    };
-    let attested = runtime.block_on(in_time("a quorum has signed", signed));
-    (liar, attested)
+    }
 }
 
 /// When the honest have long been back, node 0 loses its disk, and the liars post the re-sharing. All others keep theirs.
 fn hold_back(t: usize) {
     let (network, runtime, mut books) = (committee_of(3 * t + 1, "1h"), Runtime::new().unwrap(), Books::default());
     books.load(&network, 50);
-    let (liar, attested) = sign_during_a_restart(&network, t, &runtime);
+    let (liars, attested) = sign_during_a_restart(&network, t, &runtime);
+    let liar = &liars[0];
     network.restart();
     books.check(&network);
     let long_after = attested.statement.made_ms + Resharing::LIFE_MS;
@@ -422,27 +426,33 @@ fn a_handoff_reaches_every_member_though_parcels_are_withheld() {
     await_seven_holders(&network, 1);
 }
 
-mod open_bugs {
-    use super::*;
+/// Nodes 1 to t are passed over while they restart, and node 0 then loses its disk. The other honest members
+/// have kept theirs throughout.
+fn pass_over_and_lose(t: usize) {
+    let (network, runtime, mut books) = (committee_of(3 * t + 1, "1h"), Runtime::new().unwrap(), Books::default());
+    books.load(&network, 50);
+    let (mut liars, mut attested) = sign_during_a_restart(&network, t, &runtime);
+    let post = async {
+        while liars[0].submit(attested.clone()).await.is_err() {
+            let (errand, old) = (liars[0].errand(0, (0..1).into(), true).await.unwrap(), attested.statement);
+            attested = sign(&liars, &errand, old.loads, old.passed_over).await;
+        }
+    };
+    runtime.block_on(in_time("the log has taken it", post));
+    network.kill(&[0]);
+    network.wipe(0);
+    network.restart();
+    let asked = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "180s"]);
+    assert!(asked.code == Some(0), "the honest disks were not enough: {}", asked.stderr);
+    books.check(&network);
+}
 
-    /// K4. Node 1 is passed over while it restarts, and node 0 then loses its disk. Nodes 1 and 2 have kept theirs throughout.
-    #[test]
-    #[should_panic(expected = "two honest disks were not enough")]
-    fn a_holder_that_was_passed_over_still_counts_towards_a_rescue() {
-        let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
-        Books::default().load(&network, 50);
-        let (mut liar, mut attested) = sign_during_a_restart(&network, 1, &runtime);
-        let post = async {
-            while liar.submit(attested.clone()).await.is_err() {
-                let (errand, old) = (liar.errand(0, (0..1).into(), true).await.unwrap(), attested.statement);
-                attested = liar.attest(&errand, old.loads, old.passed_over).await.unwrap();
-            }
-        };
-        runtime.block_on(in_time("the log has taken it", post));
-        network.kill(&[0]);
-        network.wipe(0);
-        network.restart();
-        let asked = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "45s"]);
-        assert!(asked.code == Some(0), "two honest disks were not enough: {}", asked.stderr);
-    }
+#[test]
+fn a_holder_that_was_passed_over_still_counts_towards_a_rescue() {
+    pass_over_and_lose(1);
+}
+
+#[test]
+fn two_holders_that_were_passed_over_still_count_towards_a_rescue() {
+    pass_over_and_lose(2);
 }

@@ -71,6 +71,7 @@ impl Misleader {
             to,
             previous: partition.custody(to)?.reshared,
             batches,
+            sharings: Vec::new(),
             rescue,
             is_hopeful: false,
             lane: Errand::LANES as u8 - 1,

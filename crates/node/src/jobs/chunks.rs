@@ -182,6 +182,7 @@ mod tests {
             number: number as u64,
             position: Position(0),
             sharing: Digest::default(),
+            signers: Default::default(),
             runs: runs.iter().map(|&rows| (PublicKey([0; 32]), rows)).collect(),
         };
         let version = Selection { batches: lengths.iter().enumerate().map(batch).collect(), excluded: [].into() };

@@ -1,6 +1,7 @@
 //! Leading errands: for the batches that this member lacks, and now and then for its fellows'.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -84,7 +85,7 @@ impl Keeper {
     /// Leads errands whenever the log says that this member lacks batches.
     pub(super) async fn catch_up(&self) {
         let (mut failures, mut failed, mut settled) = (0, Ranges::default(), 0);
-        let (mut failed_transfers, mut rescues_until) = (0, Instant::now());
+        let (mut failed_transfers, mut rescues_until, mut has_failed_rescue) = (0, Instant::now(), false);
         loop {
             if self.wants(&self.seat.node.replica().current(), u64::MAX).is_none() {
                 lock(&self.rivals).forgive();
@@ -101,7 +102,11 @@ impl Keeper {
             self.unless(|it| self.wants(it, settled).is_none(), sleep(turn)).await;
             let current = self.seat.node.caught_up().await;
             let Some(wanted) = self.wants(&current, settled) else { continue };
-            let route = self.route(&current, &wanted, &failed, Instant::now() < rescues_until).await;
+            let mut route = self.route(&current, &wanted, &failed, Instant::now() < rescues_until).await;
+            // Every other try after a rescue has failed, since its senders may only have been slow.
+            if route.is_none() || take(&mut has_failed_rescue) {
+                route = self.salvage(&current, &wanted).await.or(route);
+            }
             if route.is_some() && self.await_rivals(turn).await {
                 continue;
             }
@@ -120,7 +125,10 @@ impl Keeper {
                         rescues_until = Instant::now() + MISTRUST * (1 << failed_transfers.min(4));
                         failed_transfers += 1;
                     }
-                    Err(_) => {
+                    Err(why) => {
+                        has_failed_rescue = first.rescue
+                            && first.sharings.is_empty()
+                            && matches!(why, Setback::Senders | Setback::Slow);
                         failures += 1;
                         failed.add(&first.batches);
                     }

@@ -47,7 +47,6 @@ impl Keeper {
         let (source, senders) = best_source(&sources, first)?;
         let is_short = |batch| holders((source, senders), batch) < source.committee.quorum();
         let rescue = rescue || is_short(first);
-        let is_hopeful = !crate::lock(&self.leading).doubts_senders;
         // A rescue takes the others along, or a liar could make one batch after another short, and a convoy of each.
         let is_alike = |batch: u64| {
             failed.contains(batch) == failed.contains(first)
@@ -56,23 +55,25 @@ impl Keeper {
         };
         stretches.retain(|stretch| is_alike(stretch.start));
 
-        let (from, to, mut coins) = (source.tenure, own.tenure, Prg::new(&Seed::fresh()));
-        let errand = |batches| {
-            let nonce = u64::from_le_bytes(coins.bytes());
-            Errand {
-                partition: partition.id,
-                from,
-                to,
-                previous: own.reshared,
-                batches,
-                rescue,
-                is_hopeful,
-                lane: 0,
-                nonce,
-            }
-        };
+        let errand = |batches| self.errand(source, own, batches, rescue);
         let errands = self.pack(stretches, (source, senders), rescue).into_iter().map(errand).collect();
         Some(Route { errands, senders, receivers })
+    }
+
+    /// A new errand from one committee to this member's.
+    pub(super) fn errand(&self, source: &Custody, own: &Custody, batches: Ranges, rescue: bool) -> Errand {
+        Errand {
+            partition: self.seat.tenure.partition,
+            from: source.tenure,
+            to: own.tenure,
+            previous: own.reshared,
+            batches,
+            sharings: Vec::new(),
+            rescue,
+            is_hopeful: !crate::lock(&self.leading).doubts_senders,
+            lane: 0,
+            nonce: u64::from_le_bytes(Prg::new(&Seed::fresh()).bytes()),
+        }
     }
 
     /// Fills load after load, each with batches that enough senders have in common.

@@ -157,14 +157,15 @@ impl Keeper {
     pub(super) fn cargo(&self, errand: &Errand) -> Option<(Vec<Saved>, Cargo)> {
         let batches = self.seat.index().borrow().load(&errand.batches)?;
         let cargo = Cargo::new(batches.iter().map(|saved| self.seat.shape(saved)).collect(), errand.rescue)?;
-        (usize::from(errand.lane) < Errand::LANES).then_some((batches, cargo))
+        let is_sound = errand.sharings.is_empty() || errand.rescue && errand.sharings.len() == batches.len();
+        (is_sound && usize::from(errand.lane) < Errand::LANES).then_some((batches, cargo))
     }
 
     /// A member that lacks the batches takes its place too, so that the roll call need not wait for it.
     async fn send(
         &self,
         errand: Errand,
-        (batches, cargo): (Vec<Saved>, Cargo),
+        (mut batches, cargo): (Vec<Saved>, Cargo),
         part: usize,
         task: Arc<Task>,
         carry: Carry,
@@ -178,15 +179,22 @@ impl Keeper {
             earlier.running.end();
             earlier.held.filter(|_| earlier.errand == errand)
         });
+        batches.iter_mut().zip(&errand.sharings).for_each(|(saved, name)| saved.sharing = *name);
+        let (numbers, is_salvage) = (errand.batches.clone(), !errand.sharings.is_empty());
         // The read goes on if the request is given up, and so must the lock.
         let (mut lane, (held, piece)) = blocking(move || {
             let names = Digest::of("sharings", &Vec::from_iter(batches.iter().map(|saved| saved.sharing)));
-            let read = || Some(Arc::new((names, seat.elements_for(key.0, &batches).ok()?)));
+            let are_offered = |all: Vec<_>| batches.iter().all(|saved| all.contains(&saved.id()));
+            let read = || {
+                (!is_salvage || seat.all_sharings(&numbers).is_ok_and(are_offered)).then_some(())?;
+                Some(Arc::new((names, seat.elements_for(key.0, &batches).ok()?)))
+            };
             (lane, earlier.or_else(read).map(|held| (held.clone(), (held.0, cargo.cut(part, &held.1)))).unzip())
         })
         .await;
         let current = self.seat.node.replica().current();
-        if held.is_none() && !errand.batches.meets(custody_of(&self.seat, &current)?.1.missing(self.seat.place)?) {
+        let missing = custody_of(&self.seat, &current)?.1.missing(self.seat.place)?;
+        if held.is_none() && !is_salvage && !errand.batches.meets(missing) {
             self.seat.doubt();
         }
         let (place, holds): (Place, _) = (task.committee.n() + self.seat.place, held.is_some());

@@ -1,37 +1,26 @@
-//! Which staged sharings go into the store.
+//! Which sharings go into the store, and which leave it.
 //!
-//! The batches of a load are one file, under the name of the first, and a later re-sharing may take over any of them. A
-//! member may be the last of t+1 honest holders of the rest, or of the later one, so neither may cost it the other.
+//! A member may be the last of t+1 honest holders of any sharing that the log has taken, current or not. So each goes in,
+//! in whatever order they come, and none leaves until it is [spent](super::formers).
 
-use ledgerline_ledger::Ranges;
 use ledgerline_sharing::Digest;
 use ledgerline_store::{Error, Store};
 use tokio::sync::watch;
 
 use super::Index;
 
-/// Commits those of the `staged` files that the log has taken, unless one would cover a later sharing. Such a file was
-/// staged after the log took it, so its member has not signed for it. This blocks.
+/// Commits those of the `staged` files that the log has taken. This blocks.
 pub(super) fn commit_taken(index: &watch::Sender<Index>, store: &Store, staged: &[Digest]) -> Result<(), Error> {
     let taken = index.borrow().taken(staged);
-    for file in taken {
-        if !holds_later(index, store, &file.batches)? {
-            store.commit(file.first, file.saved_at.0)?;
-        }
-    }
-    Ok(())
+    taken.into_iter().try_for_each(|file| store.commit(file.first, file.saved_at.0))
 }
 
-/// After a restart the index may be behind the store, so a sharing that it has never heard of is a later one too. Once the index
-/// is complete, such a sharing is from blocks that a decree dropped.
-fn holds_later(index: &watch::Sender<Index>, store: &Store, batches: &Ranges) -> Result<bool, Error> {
-    let is_later = |index: &Index, id: &_| if index.is_complete { index.has(id) } else { !index.has_replaced(id) };
-    for range in batches.as_slice() {
-        if store.batches(range.clone())?.iter().any(|held| is_later(&index.borrow(), &held.id)) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+/// Has the store forget the sharings that are spent.
+pub(super) fn forget_spent(index: &watch::Sender<Index>, store: &Store) {
+    index.send_if_modified(|index| {
+        store.forget(index.spent.drain(..).map(|(_, id)| id));
+        false
+    });
 }
 
 #[cfg(test)]
@@ -43,7 +32,6 @@ mod tests {
     use ledgerline_store::{BatchId, Held, Shape};
 
     use super::*;
-    use crate::seat::Saved;
 
     struct Member {
         index: watch::Sender<Index>,
@@ -60,9 +48,7 @@ mod tests {
     impl Member {
         /// It knows of three batches, and holds none.
         fn new() -> Self {
-            let (folder, mut index) = (tempfile::tempdir().unwrap(), Index::default());
-            let saved = |number| Saved { number, position: Position(0), sharing: Digest::default(), runs: [].into() };
-            index.batches.extend((0..3).map(saved));
+            let (folder, index) = (tempfile::tempdir().unwrap(), Index::after(3));
             Self { index: watch::Sender::new(index), store: Store::open(folder.path()).unwrap(), _folder: folder }
         }
 
@@ -77,9 +63,11 @@ mod tests {
         /// Reads some records in one go, and returns the batches whose current sharings it then holds.
         fn read(&self, resharings: &[&Resharing]) -> Vec<u64> {
             for resharing in resharings {
-                self.index.send_modify(|index| index.reshare(Position(resharing.made_ms + 1), resharing));
+                let (at, signers) = (Position(resharing.made_ms + 1), Seats::from_iter(0..4));
+                self.index.send_modify(|index| index.reshare(at, resharing, signers));
             }
             commit_taken(&self.index, &self.store, &self.store.staged().unwrap()).unwrap();
+            forget_spent(&self.index, &self.store);
             let held = self.store.batches(..).unwrap().into_iter().filter(|held| self.index.borrow().has(&held.id));
             held.map(|held| held.id.sequence).collect()
         }
@@ -120,6 +108,7 @@ mod tests {
         for resharing in [earlier, later] {
             member.stage(&resharing);
             assert_eq!(member.read(&[&resharing]), [0, 1, 2]);
+            assert_eq!(member.store.batches(..).unwrap().len(), 3);
         }
     }
 

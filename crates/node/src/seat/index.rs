@@ -1,12 +1,17 @@
 //! What a partition's history adds up to. All of it is public, and none of it is kept on disk.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Event, Load, Position, Ranges, Record, Resharing, Span};
+use ledgerline_ledger::{Event, Load, Position, Ranges, Record, Resharing, Seats, Span};
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
+
+use super::formers::{Former, Formers};
+
+/// The room that a batch takes besides its rows, in rows.
+const OVERHEAD: u64 = 4;
 
 /// A batch that the log has, whether or not this member holds it.
 #[derive(Clone, Debug)]
@@ -17,6 +22,8 @@ pub struct Saved {
     pub position: Position,
     /// The name of this committee's current sharing of it, or zeros if it has none yet.
     pub sharing: Digest,
+    /// Who signed for that.
+    pub signers: Seats,
     /// Each run's driver and padded length, in the order of the rows.
     pub runs: Arc<[(PublicKey, usize)]>,
 }
@@ -30,12 +37,11 @@ pub struct Selection {
 }
 
 /// Sharings that the log has taken, and that are staged as one file.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Taken {
     pub first: BatchId,
     /// The position that saved the first.
     pub saved_at: Position,
-    pub batches: Ranges,
 }
 
 impl Saved {
@@ -44,8 +50,8 @@ impl Saved {
         BatchId { sequence: self.number, name: self.sharing }
     }
 
-    fn leading(&self, batches: Ranges) -> Taken {
-        Taken { first: self.id(), saved_at: self.position, batches }
+    fn leading(&self) -> Taken {
+        Taken { first: self.id(), saved_at: self.position }
     }
 }
 
@@ -60,19 +66,21 @@ pub struct Index {
     pub head: Digest,
     /// It has every record from before this time.
     pub(super) complete_ms: u64,
-    /// Whether it has ever had all the records of the node's state. No sharing in the store is then too new for it.
-    pub(super) is_complete: bool,
     drivers: HashMap<PublicKey, Vec<u64>>,
-    /// Each load, with the position of the re-sharing that took it, by the name of its first batch's sharing.
-    loads: HashMap<Digest, (Position, Taken)>,
+    /// Each of this committee's batches and loads, by the name that it is staged under.
+    files: HashMap<Digest, Taken>,
     /// The names of this committee's former sharings.
     replaced: HashSet<Digest>,
+    formers: Formers,
+    /// The sharings that the store has yet to be told to forget, each with the position of the record that spent it.
+    pub(super) spent: VecDeque<(Position, BatchId)>,
 }
 
 impl Index {
     /// One that begins after so many batches whose records are forgotten.
     pub(super) fn after(forgotten: u64) -> Self {
-        let blank = |number| Saved { number, position: Position(0), sharing: Digest::default(), runs: [].into() };
+        let (sharing, signers) = Default::default();
+        let blank = |number| Saved { number, position: Position(0), sharing, signers, runs: [].into() };
         Self { batches: (0..forgotten).map(blank).collect(), ..Self::default() }
     }
 
@@ -94,18 +102,13 @@ impl Index {
 
     /// Whether the log has ever taken the load that is staged under this name.
     pub fn has_load(&self, name: &Digest) -> bool {
-        self.loads.contains_key(name)
+        self.files.contains_key(name)
     }
 
     /// Whether the log has ever named a sharing. A decree may have dropped one that is still in the store, and given its
     /// number to other trips.
     pub fn knows(&self, id: &BatchId) -> bool {
-        self.has(id) || self.has_replaced(id)
-    }
-
-    /// Whether a sharing is known to have made way for another.
-    pub(super) fn has_replaced(&self, id: &BatchId) -> bool {
-        self.replaced.contains(&id.name)
+        self.has(id) || self.replaced.contains(&id.name)
     }
 
     /// Some batches that a peer has named, if they are known and one errand may carry that many.
@@ -114,22 +117,16 @@ impl Index {
         Load::may_cover(batches).then(|| batches.iter().map(saved).collect())?
     }
 
-    /// The files among `staged` that the log has taken, in its order: its loads, and the current sharings of batches.
+    /// The files among `staged` that the log has taken: its loads, and the first sharings of batches.
     pub(super) fn taken(&self, staged: &[Digest]) -> Vec<Taken> {
-        let (loads, others): (Vec<_>, Vec<_>) = staged.iter().partition(|name| self.loads.contains_key(name));
-        let mut loads = Vec::from_iter(loads.into_iter().map(|name| &self.loads[name]));
-        loads.sort_by_key(|load| load.0);
-        let names = HashSet::<_>::from_iter(others);
-        let current = self.batches.iter().rev().filter(|saved| names.contains(&saved.sharing)).take(names.len());
-        let alone = current.map(|saved| saved.leading((saved.number..saved.number + 1).into()));
-        alone.chain(loads.into_iter().map(|load| load.1.clone())).collect()
+        staged.iter().filter_map(|name| self.files.get(name).copied()).collect()
     }
 
     /// Records from before a split list the other half's drivers too, who are outside `range`. `is_own` knows the tenures
     /// under which this committee has held the batches.
     pub(super) fn apply(&mut self, range: Span, is_own: impl Fn(u64) -> bool, record: &Record) {
         match &record.event {
-            Event::Saved { batch, .. } => {
+            Event::Saved { batch, signers } => {
                 let mut runs = Vec::new();
                 for upload in batch.uploads.iter().filter(|upload| range.covers(&upload.driver)) {
                     self.drivers.entry(upload.driver).or_default().push(batch.number);
@@ -138,21 +135,31 @@ impl Index {
                 self.rows += runs.iter().map(|run| run.1 as u64).sum::<u64>();
                 let sharing = if is_own(batch.tenure) { batch.sharing } else { Digest::default() };
                 let (number, position) = (batch.number, record.position);
-                self.batches.push(Saved { number, position, sharing, runs: runs.into() });
+                let saved = Saved { number, position, sharing, signers: *signers, runs: runs.into() };
+                self.files.extend(is_own(batch.tenure).then(|| (sharing, saved.leading())));
+                self.batches.push(saved);
                 self.head = batch.head();
             }
-            Event::Reshared { resharing, .. } => self.reshare(record.position, resharing),
+            Event::Reshared { resharing, signers } => self.reshare(record.position, resharing, *signers),
             _ => {}
         }
     }
 
-    pub(super) fn reshare(&mut self, at: Position, resharing: &Resharing) {
+    pub(super) fn reshare(&mut self, at: Position, resharing: &Resharing, signers: Seats) {
+        let room = self.rows + OVERHEAD * self.batches.len() as u64;
         for load in &resharing.loads {
             for (batch, name) in resharing.sharings(load) {
-                self.replaced.insert(std::mem::replace(&mut self.batches[batch as usize].sharing, name));
+                let saved = &mut self.batches[batch as usize];
+                // A member may hold what it was too late to sign for. If so it signs now, or is passed over.
+                let holders = saved.signers.iter().chain(resharing.passed_over.iter()).chain(signers.iter()).collect();
+                let rows = OVERHEAD + saved.runs.iter().map(|run| run.1 as u64).sum::<u64>();
+                let former = Former { id: saved.id(), holders, rows };
+                self.spent.extend(self.formers.replace(former, signers, room).into_iter().map(|id| (at, id)));
+                self.replaced.insert(former.id.name);
+                (saved.sharing, saved.signers) = (name, signers);
             }
             let first = load.batches.iter().next().map(|number| &self.batches[number as usize]);
-            self.loads.extend(first.map(|first| (first.sharing, (at, first.leading(load.batches.clone())))));
+            self.files.extend(first.map(|first| (first.sharing, first.leading())));
         }
     }
 }

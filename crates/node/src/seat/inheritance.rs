@@ -14,7 +14,7 @@ use ledgerline_sharing::Shares;
 use ledgerline_store::{BatchId, Error, Store};
 use tokio::time::{Instant, sleep};
 
-use super::{Duty, Read, Seat, Seating, Shape, Tenure, commit_taken, papers};
+use super::{Duty, Read, Saved, Seat, Seating, Shape, Tenure, commit_taken, papers};
 use crate::{blocking, lock};
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -101,11 +101,13 @@ impl Seat {
             elements += whole.shapes.iter().map(|table| table.rows * table.columns).sum::<usize>();
             before < ELEMENTS
         });
-        let next = wholes.split_off(fitting.count()).first().map_or(numbers.end, |held| held.id.sequence);
+        // A batch's sharings go together.
+        let next = fitting.last().map_or(numbers.end, |last| last.id.sequence + 1);
+        wholes.retain(|whole| whole.id.sequence < next);
         let copied = self.store.batches(numbers)?;
         let mut ids = Vec::from_iter(wholes.iter().map(|it| it.id).filter(|id| copied.iter().all(|it| it.id != *id)));
+        ids.retain(|id| self.index.borrow().knows(id));
         loop {
-            ids.retain(|id| self.index.borrow().has(id));
             if ids.is_empty() {
                 return Ok(next);
             }
@@ -129,13 +131,11 @@ impl Seat {
         let elements: Shares = kept.collect();
         papers.iter_mut().for_each(|batch| batch.retain(is_ours));
 
-        // A batch may have been shared anew meanwhile, and the old sharing must not be committed over that.
+        // Until it is committed, the file could be taken for a load of the same name.
         let _settling = lock(&self.settling);
-        let current = |id: &BatchId| {
-            let saved = self.index.borrow().batches[id.sequence as usize].clone();
-            (saved.id() == *id).then_some(saved).ok_or(Error::Missing(*id))
-        };
-        let batches = ids.iter().map(current).collect::<Result<Vec<_>, _>>()?;
+        let saved =
+            |id: &BatchId| Saved { sharing: id.name, ..self.index.borrow().batches[id.sequence as usize].clone() };
+        let batches = Vec::from_iter(ids.iter().map(saved));
         self.store.stage_together(&self.listing(&batches, &papers), &elements)?;
         self.store.commit(ids[0], batches[0].position.0)
     }

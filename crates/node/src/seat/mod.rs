@@ -9,6 +9,7 @@ mod commit;
 mod contents;
 mod erasure;
 mod fitness;
+mod formers;
 mod index;
 mod inheritance;
 mod papers;
@@ -34,7 +35,7 @@ use tokio::time::timeout;
 
 pub use self::bids::Bid;
 use self::bids::Bids;
-use self::commit::commit_taken;
+use self::commit::{commit_taken, forget_spent};
 pub use self::contents::{Contents, LOGBOOKS, Shape, TRIPS, Unsealed};
 pub(crate) use self::erasure::is_on_disk;
 pub(crate) use self::fitness::{Ailments, Duty};
@@ -113,7 +114,7 @@ pub struct Seat {
     index: watch::Sender<Index>,
     /// How many of the index's records the store has been brought up to date with.
     settled: watch::Sender<Read>,
-    /// Held while committing and discarding, so that an old sharing is never committed over a newer one.
+    /// Held while committing and discarding, so that nothing that the log has taken is discarded.
     settling: Mutex<()>,
     /// The batches below this number need no more copying from the forebear's store.
     inherited: watch::Sender<u64>,
@@ -196,8 +197,15 @@ impl Seat {
         current.state.partition(self.tenure.partition).map(|partition| partition.lost.clone()).unwrap_or_default()
     }
 
-    /// The sharings that the store has of some batches, current or not, but for those that the log has never named. This blocks.
+    /// One sharing of each of some batches that the store has any of: the current one, if it can. This blocks.
     pub fn sharings(&self, batches: &Ranges) -> Result<Vec<BatchId>, Error> {
+        let (all, index) = (self.all_sharings(batches)?, self.index.borrow());
+        let of_each = all.chunk_by(|a, b| a.sequence == b.sequence);
+        Ok(of_each.map(|ids| *ids.iter().find(|id| index.has(id)).unwrap_or(&ids[0])).collect())
+    }
+
+    /// The sharings that the store has of some batches, current or not, but for those that the log has never named. This blocks.
+    pub fn all_sharings(&self, batches: &Ranges) -> Result<Vec<BatchId>, Error> {
         let mut ids = Vec::new();
         for range in batches.as_slice() {
             ids.extend(self.store.batches(range.clone())?.into_iter().map(|held| held.id));
@@ -342,11 +350,7 @@ impl Seat {
         let is_own = |tenure| tenure == self.tenure.number || self.forebear.is_some_and(|it| it.tenure == tenure);
         let before = *self.settled.borrow();
         let read = Read { batches: before.batches + batches, resharings: before.resharings + more };
-        let is_complete = read.covers(self.records_in(&self.node.replica().current()));
-        self.index.send_modify(|index| {
-            records.iter().for_each(|record| index.apply(self.range, is_own, record));
-            index.is_complete |= is_complete;
-        });
+        self.index.send_modify(|index| records.iter().for_each(|record| index.apply(self.range, is_own, record)));
         let settled = self.settle(lock(&self.settling));
         self.note(Duty::Commit, !matches!(settled, Err(Error::Full | Error::Io(_))));
         match settled {
@@ -381,9 +385,9 @@ impl Seat {
     fn settle(&self, _settling: MutexGuard<'_, ()>) -> Result<(), Error> {
         let (staged, mut closed) = (self.store.staged()?, self.bids.list()?);
         // The index only grows, so whatever won a bid that is closed now is taken below.
-        // Before it is complete, a winner may be held back by a sharing that turns out to be void.
-        closed.retain(|(bid, name)| self.index.borrow().is_complete && bid.is_closed(name, &self.index.borrow()));
+        closed.retain(|(bid, name)| bid.is_closed(name, &self.index.borrow()));
         commit_taken(&self.index, &self.store, &staged)?;
+        forget_spent(&self.index, &self.store);
         for (bid, name) in closed {
             // One that was staged since the listing may be the winner, and whoever staged it settles again.
             if staged.contains(&name) {

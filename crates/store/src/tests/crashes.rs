@@ -32,6 +32,7 @@ fn life() -> Vec<Step> {
 struct Promises {
     staged: Vec<Sample>,
     committed: BTreeMap<u64, Sample>,
+    replaced: Vec<BatchId>,
 }
 
 impl Promises {
@@ -40,7 +41,8 @@ impl Promises {
             Step::Stage(sample) => sample.stage(store).map(|()| self.staged.push(sample)),
             Step::Commit(sample) => store.commit(sample.id, sample.position()).map(|()| {
                 self.staged.retain(|other| *other != sample);
-                self.committed.insert(sample.id.sequence, sample);
+                self.replaced.extend(self.committed.insert(sample.id.sequence, sample).map(|old| old.id));
+                store.forget(self.replaced.clone());
             }),
             Step::Discard(sample) => {
                 self.staged.retain(|other| *other != sample);
@@ -75,7 +77,8 @@ fn at_every_point(fault: Fault, mut recover: impl FnMut(&FaultyDisk, Error) -> F
         let Err(error) = lived else { return assert!(point > 150) };
         let disk = recover(&disk, error);
         let store = disk.store().unwrap();
-        // An interrupted commit may have happened or not; the member's log makes it commit again.
+        // An interrupted commit may have happened or not; the member's log makes it commit, and forget, again.
+        store.forget(promises.replaced.clone());
         if let Some(commit) = steps.next_if(|step| matches!(step, Step::Commit(_))) {
             promises.take(commit, &store).unwrap();
         }

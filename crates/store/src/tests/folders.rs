@@ -58,11 +58,31 @@ fn a_snapshot_outlives_merges_and_replacements_and_then_frees_its_files() {
     let samples = fill(&store, [5; 10]);
     let snapshot = store.snapshot(&ids(&samples)).unwrap();
     Sample::new(3, 1, 5).save(&store).unwrap();
+    store.forget([samples[3].id]);
     store.tidy().unwrap();
     assert_eq!(snapshot.select(TRIPS, 0..50).unwrap().column(0).unwrap(), column_of(&samples, TRIPS, 0));
     assert!(matches!(read_back(&store, &samples), Err(Error::Missing(id)) if id == samples[3].id));
     drop(snapshot);
     assert_eq!(files(&folder), 2);
+}
+
+#[test]
+fn every_sharing_of_a_batch_stays_through_merges_until_it_is_forgotten() {
+    let (folder, store) = fresh();
+    let sharings = [0, 1, 2].map(|sharing| Vec::from_iter((0..4).map(|sequence| Sample::new(sequence, sharing, 5))));
+    sharings.iter().flatten().for_each(|sample| sample.save(&store).unwrap());
+    store.tidy().unwrap();
+    drop(store);
+    let store = Store::open(&folder).unwrap();
+    sharings.iter().for_each(|samples| read_back(&store, samples).unwrap());
+
+    let late = Sample::new(1, 3, 5);
+    store.forget(ids(&[&sharings[0][..], &sharings[2], &[late]].concat()));
+    store.tidy().unwrap();
+    late.save(&store).unwrap();
+    store.tidy().unwrap();
+    drop(store);
+    assert_eq!((held(&Store::open(&folder).unwrap()), files(&folder)), (ids(&sharings[1]), 2));
 }
 
 #[test]
@@ -139,6 +159,7 @@ fn batches_that_are_staged_together_take_one_file_and_are_committed_together() {
 
     let new = Vec::from_iter(batches.iter().map(|(held, _)| held.id));
     store.commit(new[0], moved[0].position()).unwrap();
+    store.forget([0, 1, 2, 4].map(|sequence| old[sequence].id));
     assert_eq!(held(&store), [new[0], new[1], new[2], old[3].id, new[3]]);
     let again = store.snapshot(&new).unwrap();
     let trips = again.select(TRIPS, 0..again.rows(TRIPS)).unwrap();

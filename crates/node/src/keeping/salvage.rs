@@ -1,0 +1,92 @@
+//! Rescuing batches from sharings that the log no longer counts, when its holders of the current ones are too few or lie.
+//!
+//! Only the members know what they have, so the leader asks them. A liar can swell the holders of a sharing that too few
+//! honest members have, and then that rescue fails. So the leader picks at random, among all that t+1 say they have.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use ledgerline_client::errands::{Errand, Rummage};
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::{Custody, Load, Ranges, Resharing, Seats, Snapshot};
+use ledgerline_sharing::{Digest, Prg, Seed};
+
+use super::cargo::{LOAD, fewest_senders};
+use super::route::Route;
+use super::{Keeper, READYING, custody_of};
+use crate::blocking;
+
+/// A sharing, with its batch's number.
+type Sharing = (u64, Digest);
+
+impl Keeper {
+    /// Tells a member of one of the partition's committees what this one has.
+    pub(super) async fn rummage(&self, caller: PublicKey, batches: Ranges) -> Option<Vec<Sharing>> {
+        let (seat, current) = (self.seat.clone(), self.seat.node.replica().current());
+        custody_of(&seat, &current)?.0.custodies().find_map(|custody| custody.committee.seat_of(&caller))?;
+        seat.reach(&current).await;
+        let last = seat.index().borrow().load(&batches)?.last()?.number;
+        seat.inherited(last + 1).await;
+        let ids = blocking(move || seat.all_sharings(&batches)).await.ok()?;
+        Some(ids.into_iter().map(|id| (id.sequence, id.name)).collect())
+    }
+
+    /// Rescues of some of `wanted`, from any sharings that the same t+1 or more members say they have.
+    pub(super) async fn salvage(&self, current: &Snapshot, wanted: &Ranges) -> Option<Route> {
+        let ((partition, own), mut coins) = (custody_of(&self.seat, current)?, Prg::new(&Seed::fresh()));
+        let receivers = self.presence.of(&own.committee).await;
+        (receivers.count() >= own.committee.quorum()).then_some(())?;
+        let batches = window(wanted, coins.below(wanted.count().max(1)));
+        let found = join_all(partition.custodies().map(async |it| (it, self.holders(it, &batches).await))).await;
+        let choices =
+            Vec::from_iter(found.iter().flat_map(|(source, all)| all.values().map(move |it| (source, all, it))));
+        let &(source, all, &senders) = choices.get(coins.below(choices.len().max(1) as u64) as usize)?;
+
+        // The honest among these senders are the same for each, so the rescues all succeed if one does.
+        let theirs = BTreeMap::from_iter(all.iter().filter(|it| *it.1 == senders).map(|it| *it.0));
+        let (index, mut errands, mut elements) = (self.seat.index(), Vec::<Errand>::new(), 0);
+        for (batch, name) in theirs {
+            let size = self.seat.shape(index.borrow().batches.get(batch as usize)?).stored_len();
+            if errands.last().is_none_or(|it| elements + size > LOAD || it.batches.as_slice().len() == Load::MAX_RANGES)
+            {
+                errands.push(self.errand(source, own, Ranges::default(), true));
+                elements = 0;
+            }
+            let errand = errands.last_mut().expect("there is one by now");
+            errand.batches.insert(batch..batch + 1);
+            errand.sharings.push(name);
+            elements += size;
+        }
+        errands.truncate(Resharing::MAX_LOADS);
+        Some(Route { errands, senders, receivers })
+    }
+
+    /// The sharings of some batches that enough of a committee's members say they have, and those members.
+    async fn holders(&self, source: &Custody, batches: &Ranges) -> BTreeMap<Sharing, Seats> {
+        let call = Rummage { partition: self.seat.tenure.partition, tenure: source.tenure, batches: batches.clone() };
+        let ask = async |seat: usize| {
+            (seat, self.presence.ask(&source.committee.members[seat].id, call.clone(), READYING).await)
+        };
+        let mut holders = BTreeMap::<Sharing, Seats>::new();
+        for (seat, reply) in join_all(self.presence.of(&source.committee).await.iter().map(ask)).await {
+            for sharing in reply.into_iter().flatten().filter(|sharing| batches.contains(sharing.0)) {
+                let seats = holders.entry(sharing).or_default();
+                *seats = seats.with(seat);
+            }
+        }
+        holders.retain(|_, seats| seats.count() >= fewest_senders(&source.committee, true));
+        holders
+    }
+}
+
+/// As many of some batches as a load may cover, from the one at some index on, and then from the first.
+fn window(wanted: &Ranges, first: u64) -> Ranges {
+    let mut window = Ranges::default();
+    for batch in wanted.iter().skip(first as usize).chain(wanted.iter().take(first as usize)) {
+        if window.count() == Load::MAX_BATCHES || window.as_slice().len() == Load::MAX_RANGES {
+            break;
+        }
+        window.insert(batch..batch + 1);
+    }
+    window
+}
