@@ -1,7 +1,6 @@
 //! Leading errands: for the batches that this member lacks, and now and then for its fellows'.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +36,8 @@ pub struct Leading {
     idlers: Option<(Seats, Instant)>,
     /// Whether the senders of any have disagreed.
     pub doubts_senders: bool,
+    /// Whether its next errands are to be a [salvage](super::salvage).
+    pub salvages: bool,
     /// The dealers that have kept a parcel from a receiver, each as the senders' tenure and its place.
     withholders: BTreeSet<(u64, Place)>,
     /// The last that each leader has made.
@@ -85,7 +86,7 @@ impl Keeper {
     /// Leads errands whenever the log says that this member lacks batches.
     pub(super) async fn catch_up(&self) {
         let (mut failures, mut failed, mut settled) = (0, Ranges::default(), 0);
-        let (mut failed_transfers, mut rescues_until, mut has_failed_rescue) = (0, Instant::now(), false);
+        let (mut failed_transfers, mut rescues_until) = (0, Instant::now());
         loop {
             if self.wants(&self.seat.node.replica().current(), u64::MAX).is_none() {
                 lock(&self.rivals).forgive();
@@ -102,11 +103,7 @@ impl Keeper {
             self.unless(|it| self.wants(it, settled).is_none(), sleep(turn)).await;
             let current = self.seat.node.caught_up().await;
             let Some(wanted) = self.wants(&current, settled) else { continue };
-            let mut route = self.route(&current, &wanted, &failed, Instant::now() < rescues_until).await;
-            // Every other try after a rescue has failed, since its senders may only have been slow.
-            if route.is_none() || take(&mut has_failed_rescue) {
-                route = self.salvage(&current, &wanted).await.or(route);
-            }
+            let route = self.route(&current, &wanted, &failed, Instant::now() < rescues_until).await;
             if route.is_some() && self.await_rivals(turn).await {
                 continue;
             }
@@ -125,10 +122,7 @@ impl Keeper {
                         rescues_until = Instant::now() + MISTRUST * (1 << failed_transfers.min(4));
                         failed_transfers += 1;
                     }
-                    Err(why) => {
-                        has_failed_rescue = first.rescue
-                            && first.sharings.is_empty()
-                            && matches!(why, Setback::Senders | Setback::Slow);
+                    Err(_) => {
                         failures += 1;
                         failed.add(&first.batches);
                     }
@@ -169,11 +163,16 @@ impl Keeper {
             let current = self.seat.node.caught_up().await;
             self.seat.reach(&current).await;
             let unmet = plea.unmet(&index.borrow());
-            if !unmet.is_empty()
-                && !plea.passed_over.without(lock(&self.leading).idlers()).is_empty()
-                && let Some(route) = self.route(&current, &unmet, &Ranges::default(), true).await
-            {
-                _ = self.lead(&route, route.receivers.without(plea.passed_over), 0).await;
+            // The plea may have come of a salvage, and then it takes one to answer it.
+            for _ in 0..2 {
+                if !unmet.is_empty()
+                    && !plea.passed_over.without(lock(&self.leading).idlers()).is_empty()
+                    && let Some(route) = self.route(&current, &unmet, &Ranges::default(), true).await
+                    && let Err(Setback::Senders) = self.lead(&route, route.receivers.without(plea.passed_over), 0).await
+                {
+                    continue;
+                }
+                break;
             }
         }
     }
@@ -284,6 +283,14 @@ impl Keeper {
                 self.seat.node.tell_fellows(&self.seat.committee, &Message::GaveUp(partition, to));
             })
         };
-        self.unless(is_needless, run).await.unwrap_or(Err(Setback::Overtaken))
+        let outcome = self.unless(is_needless, run).await.unwrap_or(Err(Setback::Overtaken));
+        // Senders may only have been slow, so a rescue and a salvage take turns while they fail for want of them.
+        let is_salvage = !route.errands[0].sharings.is_empty();
+        lock(&self.leading).salvages = match outcome {
+            Err(Setback::Senders | Setback::Slow) => rescue && !is_salvage,
+            Err(Setback::Receivers) => is_salvage,
+            _ => false,
+        };
+        outcome
     }
 }

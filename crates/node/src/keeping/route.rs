@@ -10,6 +10,7 @@ use ledgerline_sharing::{Prg, Seed};
 
 use super::cargo::{LOAD, fewest_senders};
 use super::{Keeper, custody_of};
+use crate::lock;
 
 /// The errands of one convoy, and who seems able to take part.
 pub struct Route {
@@ -20,8 +21,8 @@ pub struct Route {
 }
 
 impl Keeper {
-    /// The next errands for some of `wanted` that enough members are there to send. They are rescues if they must be.
-    /// Batches closest to loss go first, except that those which have `failed` must not keep the member from others.
+    /// The next errands for some of `wanted` that enough members are there to send. They are rescues if they must be, and a
+    /// salvage if the log knows of too few holders, or those have just failed.
     pub(super) async fn route(
         &self,
         current: &Snapshot,
@@ -30,6 +31,20 @@ impl Keeper {
         rescue: bool,
     ) -> Option<Route> {
         self.seat.reach(current).await;
+        match self.route_by_the_log(current, wanted, failed, rescue).await {
+            Some(route) if !lock(&self.leading).salvages => Some(route),
+            route => self.salvage(current, wanted).await.or(route),
+        }
+    }
+
+    /// Batches closest to loss go first, except that those which have `failed` must not keep the member from others.
+    async fn route_by_the_log(
+        &self,
+        current: &Snapshot,
+        wanted: &Ranges,
+        failed: &Ranges,
+        rescue: bool,
+    ) -> Option<Route> {
         let (partition, own) = custody_of(&self.seat, current)?;
         let probed = partition.custodies().map(async |custody| (custody, self.presence.of(&custody.committee).await));
         let sources = join_all(probed).await;
@@ -70,7 +85,7 @@ impl Keeper {
             batches,
             sharings: Vec::new(),
             rescue,
-            is_hopeful: !crate::lock(&self.leading).doubts_senders,
+            is_hopeful: !lock(&self.leading).doubts_senders,
             lane: 0,
             nonce: u64::from_le_bytes(Prg::new(&Seed::fresh()).bytes()),
         }
