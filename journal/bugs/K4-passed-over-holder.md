@@ -1,14 +1,24 @@
-# K4. A re-sharing can leave only t+1 honest copies
+# K4. A re-sharing could leave only t+1 honest copies
 
-**Status:** open. No fix has been tried yet.
+**Status:** fixed
 
-**How it shows.** An honest holder is passed over while it restarts, on behalf of a liar who says that it lacks the batch. If another honest member loses its disk before
-the first is topped up, the two who have kept their disks hold sharings that do not fit.
+**How it showed.** An honest holder was passed over while it restarted, on behalf of a liar who said that it lacked the batch. Another honest member lost its disk before
+the first was topped up. The two who had kept their disks held sharings that did not fit, and the batch was lost.
 
-**Cause.** Members replace the old sharing as soon as the log takes the new. They cannot tell a slow member from one that is gone.
+**Cause.** Members replaced the old sharing as soon as the log took the new. They cannot tell a slow member from one that is gone.
 
-**The fix that is planned.** A signer keeps the replaced sharing until each of its holders has a later one or has lost its seat, and offers both in a rescue. The store must
-then hold two sharings of a batch, and erase both. The log must remember who holds the older, so that leaders try such a rescue and the groups do not give the batch up.
-Since L2 the liar has 15 seconds to post the re-sharing, and can no longer wait for the lost disk.
+**Fix.** The store is now a set of sharings. A commit covers nothing, so the rule against committing over a later sharing has gone, and space is won back only after `forget`.
+A seat works out from the records which replaced sharings are spent: those whose possible holders have all signed for the same later one. It is not enough that each has some
+later one, since two who were passed over in turn would have none in common. A split copies the others too. The log's state is as it was. A leader whose rescue
+fails, or who finds too few holders, asks the members what they have, and rescues from any sharing that t+1 name. So does a member that stands in for it: without that the
+first try staged the batch again and again, and the one holder never learnt that the liar took no part.
 
-**Test.** `misleading::open_bugs::a_holder_that_was_passed_over_still_counts_towards_a_rescue`, which is expected to fail.
+Keeping every sharing that is not spent would let liars fill the disk (L9), and refusing to sign would let them stop top-ups. So the oldest of a batch stays in any case, and later
+ones last until a partition's worth has been replaced after them. To get round that within one tenure, the oldest must first have lost honest holders, and an honest member must then
+stay silent, yet keep its seat, while the liars have the whole partition shared anew. A further disk must be lost before it is topped up.
+
+**Tests.** `misleading::a_holder_that_was_passed_over_still_counts_towards_a_rescue`, which was an expected failure, and the same with t liars in a larger committee. Units in
+`seat/formers.rs` and the store's `every_sharing_of_a_batch_stays_through_merges_until_it_is_forgotten`. Three of the store's tests now forget what they replace.
+
+**Cost.** While a member is silent, batches that are topped up take twice their room until the next handoff, and liars can make that three times. `Errand` has a new field, and
+`Rummage` is a new call. A member that lacks a lost batch asks its fellows about it every eight seconds.
