@@ -119,6 +119,7 @@ impl Named {
         let none = || Failure::Refused("no job has made a version that can be named; leave --version out".into());
         let last = current.state.jobs().last_version().ok_or_else(none)?.position;
         if let Some(made_ms) = current.state.jobs().last_edition_ms() {
+            let made_ms = made_ms.saturating_sub(current.tip.moment.ahead_ms);
             let made = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(made_ms));
             output.say(format!("The last common edition is version {last}, with the trips saved by {made}."));
         }

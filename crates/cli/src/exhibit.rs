@@ -35,8 +35,8 @@ pub struct Verify {
     /// The network's charter, from a source that you trust [default: that of --network]
     #[arg(long, value_name = "FILE")]
     charter: Option<PathBuf>,
-    /// The council's key, from a source that you trust, if the member groups have replaced the first [default: the last
-    /// that was seen in --network, or else the charter's]
+    /// The council's key, from a source that you trust. No earlier key counts, and a later one only if the committees have
+    /// pledged themselves to it [default: the last that was seen in --network, or else the charter's]
     #[arg(long, value_name = "KEY")]
     council_key: Option<GroupKey>,
 }
@@ -69,12 +69,11 @@ impl Verify {
         let trusted = self.council_key.unwrap_or_else(known);
         let (output, name) = (options.output(), self.file.display());
         let bytes = std::fs::read(&self.file).map_err(|error| Failure::BadInput(format!("{name}: {error}")))?;
-        let Shown { job, analyst, question, answered_ms, version, excluded, answer } =
+        let Shown { key, job, analyst, question, answered_ms, version, excluded, answer } =
             Exhibit::verify(&network, trusted, &bytes)
                 .map_err(|why| Failure::Refused(format!("{name} shows no answer: {}", plain(&why.to_string()))))?;
         let answered = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(answered_ms));
-        output
-            .say(format!("The council of network {} certifies this answer, under the key {trusted}.\n", network.id()));
+        output.say(format!("The council of network {} certifies this answer, under the key {key}.\n", network.id()));
         output.say(format!("Job {job}, asked by {analyst:?}, was answered at {answered} on version {version}:"));
         output.say(format!("  {}", words(&question)));
         let record = json!({

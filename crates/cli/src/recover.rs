@@ -9,10 +9,11 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use clap::Subcommand;
 use ledgerline_client::{Survey, age, files, gather_pledges, now_ms, survey, wire};
-use ledgerline_committee::SigningKey;
+use ledgerline_committee::{Committee, SigningKey};
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::{
-    CertifiedSnapshot, Councillor, Decree, Decreed, Era, Groups, PartitionId, Restart, Snapshot, Statement,
+    CertifiedBulletin, CertifiedSnapshot, Councillor, Decree, Decreed, Era, Groups, PartitionId, Pedigree, Restart,
+    Snapshot, Statement,
 };
 use ledgerline_net::Endpoint;
 use serde_json::json;
@@ -72,12 +73,8 @@ impl Command {
             Self::Sign { draft, decree, council_key, key } => {
                 let (draft, key) = (Draft::read(&draft)?, files::read_key(&key).map_err(Failure::bad_input)?);
                 let from = last_state(&home, &draft.unpledged, output).await?;
-                if draft
-                    != (Draft {
-                        era: draft.era,
-                        ..Draft::new(&home, from, draft.members.clone(), draft.unpledged.clone())?
-                    })
-                {
+                let own = Draft::new(&home, from, draft.members.clone(), draft.unpledged.clone())?;
+                if draft != (Draft { era: draft.era, pedigree: draft.pedigree.clone(), ..own }) {
                     return Err(Failure::Refused("the draft does not start from the log's last block".into()).into());
                 } else if draft.era <= draft.from.state.era() || draft.era.0 > now_ms() + SKEW_MS {
                     return Err(Failure::Refused("the draft was made by a clock that is wrong".into()).into());
@@ -102,14 +99,18 @@ impl Command {
 }
 
 /// The highest state that any node can prove, if the log has stopped there, and all committees but the `unpledged` answer.
-pub async fn last_state(home: &Home, unpledged: &BTreeSet<PartitionId>, output: Output) -> Result<Snapshot, Failure> {
+pub async fn last_state(home: &Home, unpledged: &BTreeSet<PartitionId>, output: Output) -> Result<Survey, Failure> {
     let hints = [home.client(&anonymous()).follower().everybody(), files::read_hints(&home.hints())].concat();
-    let Survey { highest, answered } = survey(home.network().clone(), Endpoint::client(&anonymous()), hints).await;
+    let found = survey(home.network().clone(), Endpoint::client(&anonymous()), hints).await;
+    let Survey { highest, answered, .. } = &found;
     let (nodes, seconds) = (highest.state.roster().nodes().len(), age(highest.tip).as_secs());
     if highest.tip.height == 0 {
         return Err(Failure::Refused("no node showed any of the log".into()));
     } else if age(highest.tip) < STANDSTILL {
         return Err(Failure::Refused(format!("the council made a block {seconds} s ago, so it is not lost")));
+    } else if highest.state.partitions().len() == 0 {
+        let advice = "Start more nodes. If it never had any, found the network anew";
+        return Err(Failure::Refused(format!("the log that the nodes showed has no committees yet. {advice}")));
     }
     let silent = &highest.state.short_of_quorum(|id| answered.iter().any(|peer| peer.key == *id)) - unpledged;
     let (height, answered) = (highest.tip.height, answered.len());
@@ -124,7 +125,7 @@ pub async fn last_state(home: &Home, unpledged: &BTreeSet<PartitionId>, output: 
              gone for good, draft with --unpledged {partition}"
         )));
     }
-    Ok(Snapshot::clone(&highest))
+    Ok(found)
 }
 
 /// A decree that lacks its key, with the state that it starts from.
@@ -135,15 +136,17 @@ pub struct Draft {
     members: Vec<Councillor>,
     unpledged: BTreeSet<PartitionId>,
     from: Snapshot,
+    pedigree: Pedigree,
 }
 
 impl Draft {
     pub fn new(
         home: &Home,
-        from: Snapshot,
+        Survey { highest, keepers, certified, .. }: Survey,
         members: Vec<Councillor>,
         unpledged: BTreeSet<PartitionId>,
     ) -> Result<Self, Failure> {
+        let from = Snapshot::clone(&highest);
         let known: BTreeSet<_> = members.iter().filter_map(|it| Some(from.state.roster().node(&it.id)?.id)).collect();
         let size = home.network().council_size();
         if [members.len(), known.len()] != [size; 2] {
@@ -154,7 +157,14 @@ impl Draft {
             .try_for_each(|&partition| from.state.partition(partition).map(drop))
             .map_err(Failure::bad_input)?;
         let era = Era(now_ms().max(from.state.era().0 + 1));
-        Ok(Self { era, term: from.state.council().issued() + 1, members, unpledged, from })
+        let (last, endorsed) = certified.map_or((None, None), |it| (it.decreed.clone(), CertifiedBulletin::of(&it)));
+        // One that has just made way is not needed, and may have t liars. So all its members must be there.
+        let will_pledge = |committee: &Committee| {
+            let is_needed = from.state.partitions().any(|it| it.committee == *committee && !unpledged.contains(&it.id));
+            is_needed || (unpledged.is_empty() && committee.members.iter().all(|member| keepers.contains(&member.id)))
+        };
+        let pedigree = Pedigree::new(last.as_ref(), endorsed, will_pledge);
+        Ok(Self { era, term: from.state.council().issued() + 1, members, unpledged, from, pedigree })
     }
 
     /// Those who may sign it.
@@ -166,7 +176,9 @@ impl Draft {
     pub fn decree(&self, key: [u8; 96]) -> Decree {
         let (state, unpledged) = (&self.from.state, self.unpledged.clone());
         let restart = Restart { era: self.era, ended: state.era(), position: state.position(), unpledged };
-        Decree { from: self.from.encode().checkpoint(), restart, term: self.term, members: self.members.clone(), key }
+        let (from, acceptors) = (self.from.encode().checkpoint(), state.acceptors(&self.unpledged));
+        let (term, members, pedigree) = (self.term, self.members.clone(), self.pedigree.digest());
+        Decree { from, restart, term, members, key, acceptors, pedigree }
     }
 
     pub fn read(path: &Path) -> Result<Self, Failure> {
@@ -188,8 +200,8 @@ impl Draft {
             Some(earlier) if earlier.decree == decree => earlier,
             Some(_) => return Err(Failure::BadInput(format!("{} holds another decree", path.display())).into()),
             None => {
-                let lineage = self.groups().lineage().to_vec();
-                Decreed { decree, signatures: BTreeMap::new(), lineage, pledges: BTreeMap::new() }
+                let (lineage, pedigree) = (self.groups().lineage().to_vec(), self.pedigree.clone());
+                Decreed { decree, signatures: BTreeMap::new(), lineage, pledges: BTreeMap::new(), pedigree }
             }
         };
         decreed.signatures.insert(group.public(), group.sign(&decreed.decree.digest(home.network())));
@@ -206,15 +218,16 @@ impl Draft {
         let (network, state, mut lacking) = (home.network(), &self.from.state, None);
         for _ in 0..SUMMONSES {
             gather_pledges(network, Endpoint::client(&anonymous()), state, decreed).await;
-            lacking = decreed.lacks(network, state).pop_first();
+            let short = decreed.lacks(network, state).pop_first().map(|it| format!("partition {it}"));
+            lacking = short.or_else(|| (!decreed.bears_out_pedigree(network)).then(|| "an earlier committee".into()));
             if lacking.is_none() {
                 break;
             }
             tokio::time::sleep(PAUSE).await;
         }
         files::replace(path, &wire::encode(&file))?;
-        let Some(partition) = lacking else { return Ok(()) };
+        let Some(committee) = lacking else { return Ok(()) };
         let advice = "Start them and sign again, or draft again if they hold later blocks";
-        Err(Failure::Refused(format!("too few members of partition {partition} have pledged. {advice}")).into())
+        Err(Failure::Refused(format!("too few members of {committee} have pledged. {advice}")).into())
     }
 }

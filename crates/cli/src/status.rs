@@ -92,7 +92,7 @@ pub async fn look(options: &Options, home: &Home, client: &Client) -> anyhow::Re
     if !is_fresh(current.tip) {
         let seconds = age(current.tip).as_secs();
         eprintln!("warning: the last block is {seconds} s old: the council has no quorum, or this clock is wrong");
-    } else if let seconds @ 30.. = current.tip.moment.time_ms.saturating_sub(ledgerline_client::now_ms()) / 1000 {
+    } else if let seconds @ 30.. = current.tip.moment.unix_ms().saturating_sub(ledgerline_client::now_ms()) / 1000 {
         eprintln!("warning: the last block is dated {seconds} s ahead: this clock is slow, or the council's were fast");
     }
     Ok(current)

@@ -31,7 +31,7 @@ pub fn now_ms() -> u64 {
 
 /// How old a block is, by this machine's clock less its known error.
 pub fn age(tip: Tip) -> Duration {
-    Duration::from_millis(now_ms().saturating_sub(tip.moment.time_ms).saturating_sub(lock(&LEAD).ms))
+    Duration::from_millis(now_ms().saturating_sub(tip.moment.unix_ms()).saturating_sub(lock(&LEAD).ms))
 }
 
 /// Whether a block was made within the last few heartbeats.
@@ -43,7 +43,7 @@ pub fn is_fresh(tip: Tip) -> bool {
 pub(crate) fn note(tip: Tip) {
     let mut lead = lock(&LEAD);
     let before = lead.ms;
-    lead.note(now_ms(), tip.moment.time_ms);
+    lead.note(now_ms(), tip.moment.unix_ms());
     if before == 0 && lead.ms > 0 {
         tracing::warn!(
             ms = lead.ms,

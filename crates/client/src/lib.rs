@@ -13,6 +13,7 @@ pub mod reach;
 mod replica;
 pub mod rounds;
 pub mod saving;
+pub mod securing;
 mod survey;
 pub mod testimony;
 pub mod wire;

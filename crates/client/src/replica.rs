@@ -4,8 +4,8 @@ use std::sync::{Arc, Mutex};
 
 use ledgerline_council::{Block, CertifiedBlock, Forged, GroupKey, Header, Opening, Stage, leader};
 use ledgerline_ledger::{
-    Accepted, Beacon, CertifiedSnapshot, Endorsed, Entry, Item, LastBlock, Moment, Network, Position, Rejection,
-    Snapshot, SnapshotError, Tip,
+    Accepted, Beacon, CertifiedSnapshot, Endorsed, Entry, Item, LastBlock, Network, Position, Rejection, Snapshot,
+    SnapshotError, Tip,
 };
 use ledgerline_query::Format;
 use ledgerline_sharing::Digest;
@@ -32,6 +32,9 @@ pub enum BadUpdate {
     /// The council signed a block that does not descend from those that are held here.
     #[error("the log has forked: the council signed a block {0} that is not on the branch held here")]
     Fork(u64),
+    /// A block comes with more proof than is kept of any.
+    #[error("a block's certificate is too long")]
+    Padded,
 }
 
 /// The part of an [`Update`] that was new, once it has been checked.
@@ -165,6 +168,12 @@ impl Replica {
 
     /// Checks what is new in `update`, with every certificate, so that the blocks may be kept and passed on.
     pub fn verify(&self, update: Update) -> Result<Verified, BadUpdate> {
+        let is_short = update.blocks.iter().all(|certified| certified.certificate.is_short());
+        if is_short { self.verify_own(update) } else { Err(BadUpdate::Padded) }
+    }
+
+    /// The same for what a node has kept, whose own seat on the council may have had no short certificate.
+    pub fn verify_own(&self, update: Update) -> Result<Verified, BadUpdate> {
         self.check(update, usize::MAX)
     }
 
@@ -192,6 +201,9 @@ impl Replica {
             Some(certified) => Some(certified.verify(&self.network, &known, endorsed).map(|it| (certified, it))?),
             None => None,
         };
+        if let Some(height) = snapshot.as_ref().and_then(|(_, snapshot)| snapshot.parts_from(&known)) {
+            return Err(BadUpdate::Fork(height));
+        }
         let start = snapshot.as_ref().map_or(&*known, |(_, snapshot)| snapshot);
         let (height, key) = (start.tip.height, GroupKey(start.state.council().key(&self.network)));
         blocks.retain(|certified| certified.block.header.height > height);
@@ -214,7 +226,7 @@ impl Replica {
     /// Every entry is judged, however many have failed: the council drops what a block holds, so one that was passed over
     /// would be censored. What that can cost is bounded by the entries' [weights](Item::weight).
     pub fn step(&self, block: &Block) -> Step {
-        let moment = Moment { round: block.header.round, time_ms: block.header.time_ms };
+        let moment = self.current().tip.moment.next(block.header.round, block.header.time_ms);
         let (mut state, beacon) = (self.current().state.clone(), CouncilBeacon(self.council_key()));
         let (mut applied, mut endorsements, mut marks) = (Vec::new(), Vec::new(), Vec::new());
         for item in block.entries.iter().filter_map(|bytes| borsh::from_slice(bytes).ok()) {
@@ -230,6 +242,7 @@ impl Replica {
         state.mark(moment, &mut marks);
         let Header { height, time_ms, stage, .. } = block.header;
         let digest = block.header.digest();
+        state.pass(height, digest);
         let last = (stage == Stage::Last).then_some(LastBlock { height, time_ms, digest });
         state.led_by(&self.network, leader(moment.round, state.council().members(&self.network)), moment);
         state.end_block(&self.network, moment, last);

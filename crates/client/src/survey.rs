@@ -4,11 +4,12 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_ledger::{Decreed, Network, Pledge, Snapshot, State, Statement};
+use ledgerline_committee::PublicKey;
+use ledgerline_ledger::{CertifiedSnapshot, Decreed, Network, Pledge, Snapshot, State, Statement};
 use ledgerline_net::{Endpoint, Peer};
 use tokio::task::JoinSet;
 
-use crate::wire::{self, Follow, Summon};
+use crate::wire::{self, Follow, Summon, Update};
 use crate::{Follower, Replica};
 
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -19,26 +20,41 @@ pub struct Survey {
     pub highest: Arc<Snapshot>,
     /// The nodes that answered. Any of the others may hold a later block.
     pub answered: HashSet<Peer>,
+    /// Those of them that have any of the log, without which they give no pledge.
+    pub keepers: HashSet<PublicKey>,
+    /// The last snapshot that any showed.
+    pub certified: Option<CertifiedSnapshot>,
 }
 
 /// Asks the `hints`, and all the nodes that their answers name, again and again until none has anything new.
 pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>) -> Survey {
-    let follower = Follower::new(Replica::new(network), endpoint, hints);
+    let follower = Follower::new(Replica::new(network.clone()), endpoint, hints);
+    let mut certified = None::<CertifiedSnapshot>;
+    // The follower does not check a snapshot that it has no need of.
+    let is_genuine = |snapshot: &CertifiedSnapshot| {
+        Replica::new(network.clone()).take(Update { snapshot: Some(snapshot.clone()), ..Update::default() }).is_ok()
+    };
     loop {
         let follow = Follow::beyond(&follower.replica().current(), true);
-        let (mut calls, mut answered) = (JoinSet::new(), HashSet::new());
+        let (mut calls, mut answered, mut keepers) = (JoinSet::new(), HashSet::new(), HashSet::new());
         for peer in follower.everybody() {
             let endpoint = follower.endpoint().clone();
             calls.spawn(async move { (peer, wire::call(&endpoint, peer, follow, PATIENCE).await) });
         }
         while let Some(Ok((peer, reply))) = calls.join_next().await {
-            if reply.is_ok_and(|update| follower.replica().take(update).is_ok()) {
+            let Ok(update) = reply else { continue };
+            keepers.extend((update.height > 0).then_some(peer.key));
+            let rank = |snapshot: Option<&CertifiedSnapshot>| snapshot.map(|it| (it.era(), it.height));
+            let later = update.snapshot.as_ref().filter(|&it| rank(Some(it)) > rank(certified.as_ref())).cloned();
+            if follower.replica().take(update).is_ok() {
                 answered.insert(peer);
+                let is_of_the_log = |it: &CertifiedSnapshot| it.era() == follower.replica().current().state.era();
+                certified = later.filter(|it| it.height > 0 && is_of_the_log(it) && is_genuine(it)).or(certified);
             }
         }
         let highest = follower.replica().current();
         if (highest.state.era(), highest.tip.height) == (follow.era, follow.after) || crate::is_fresh(highest.tip) {
-            return Survey { highest, answered };
+            return Survey { highest, answered, keepers, certified };
         }
     }
 }

@@ -208,6 +208,8 @@ pub struct Probe;
 pub struct Health {
     /// Its last block.
     pub tip: Tip,
+    /// Its state's era.
+    pub era: Era,
     /// Its state's position.
     pub position: Position,
     /// Whether it has a seat on the council and does not vote yet.

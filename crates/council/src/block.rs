@@ -36,8 +36,9 @@ pub struct Header {
     pub round: u64,
     /// See [`Header::follows`].
     pub parent: Digest,
-    /// The proposer's clock, in milliseconds of Unix time. It is later than the parent's, and honest voters found it
-    /// at most ten seconds behind their clocks, and at most one ahead unless it is the parent's next millisecond.
+    /// The proposer's clock, in milliseconds of Unix time. Honest voters found it at most ten seconds behind their clocks,
+    /// and at most one ahead unless it is the parent's next millisecond. It is later than the parent's, unless that was over half a
+    /// minute ahead of them.
     pub time_ms: u64,
     /// Whether it ends its term.
     pub stage: Stage,

@@ -86,6 +86,11 @@ impl Certificate {
         }
     }
 
+    /// Whether a node keeps it for others. Any later finalization makes a genuine one, so a relay could make each as long as the term.
+    pub fn is_short(&self) -> bool {
+        self.descendants.len() <= 64
+    }
+
     /// What it was made from, unchecked.
     pub(crate) fn finalization(&self, header: &Header) -> Result<Finalization, Forged> {
         let signed = self.descendants.iter().try_fold(header.digest(), |parent, child| {

@@ -28,6 +28,8 @@ use crate::{Block, Conduct, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTR
 /// How far ahead of a voter's clock a block's time may be when it votes, and how far behind.
 const MAX_EARLY_MS: u64 = 1_000;
 const MAX_LATE_MS: u64 = 10_000;
+/// A block that is further ahead than this was made by clocks that have been put back since, and the next goes back with them.
+const PUT_BACK_MS: u64 = 30_000;
 /// How many blocks that are not final yet a proposer searches, so as not to repeat their entries.
 const MAX_UNSETTLED: u64 = 8;
 
@@ -198,7 +200,8 @@ impl Application<Context> for Rules {
                 (Stage::Void, Vec::new())
             }
         };
-        let (round, time_ms) = (term::number_of(turn.round), own_ms().max(parent.time_ms + 1));
+        let earliest = if is_put_back(parent.time_ms, self.clocks.now_ms()) { 0 } else { parent.time_ms + 1 };
+        let (round, time_ms) = (term::number_of(turn.round), own_ms().max(earliest));
         let header = Header { height: parent.height + 1, round, parent: parent.digest(), time_ms, stage, ..parent };
         let mut block = Block { header, entries };
         if !self.conduct.proposing(&mut block) {
@@ -252,10 +255,14 @@ fn may_follow(parent: Stage, stage: Stage, entries: usize) -> bool {
     }
 }
 
+fn is_put_back(parent_time: u64, now: u64) -> bool {
+    parent_time > now.saturating_add(PUT_BACK_MS)
+}
+
 /// How long a voter whose clock says `now` must wait to vote for a block's `time`, if it ever may.
 fn timely(time: u64, parent_time: u64, now: u64) -> Option<Duration> {
-    let fresh = time > parent_time && now.saturating_sub(time) <= MAX_LATE_MS;
-    // After clocks that were ahead, the log goes on by a millisecond a block until the time has come.
+    let fresh = (time > parent_time || is_put_back(parent_time, now)) && now.saturating_sub(time) <= MAX_LATE_MS;
+    // After clocks that were a little ahead, the log goes on by a millisecond a block until the time has come.
     let early = if time.saturating_sub(parent_time) == 1 { 0 } else { time.saturating_sub(now + MAX_EARLY_MS) };
     fresh.then(|| Duration::from_millis(early))
 }
@@ -281,6 +288,15 @@ mod tests {
         let (now, tomorrow) = (1_000_000, 87_400_000);
         assert_eq!(timely(tomorrow + 1, tomorrow, now), Some(Duration::ZERO));
         assert!(timely(tomorrow + 2, tomorrow, now).unwrap() > Duration::from_secs(86_000));
+    }
+
+    #[test]
+    fn the_date_goes_back_only_from_far_ahead_and_only_to_the_voters_own() {
+        let (now, tomorrow) = (1_000_000, 87_400_000);
+        assert_eq!(timely(now, tomorrow, now), Some(Duration::ZERO));
+        assert_eq!(timely(now, now + PUT_BACK_MS, now), None);
+        assert_eq!(timely(now - MAX_LATE_MS - 1, tomorrow, now), None);
+        assert!(timely(tomorrow - 1, tomorrow, now).unwrap() > Duration::from_secs(86_000));
     }
 
     #[test]

@@ -11,7 +11,7 @@ use ledgerline_sharing::Digest;
 
 use crate::chain::Finalization;
 use crate::keys::{self, Keys, Scheme};
-use crate::{Block, Certificate, CertifiedBlock, Endorsement, GroupKey, endorse, term};
+use crate::{Block, Certificate, CertifiedBlock, Endorsement, GroupKey, Header, endorse, term};
 
 /// Holds the whole secret of a group key. With one member, that member's part of a signature is the signature.
 pub struct Notary {
@@ -33,8 +33,14 @@ impl Notary {
 
     /// Makes a block final.
     pub fn certify(&self, block: Block) -> CertifiedBlock {
-        let finalization = self.finalize(block.header.round, block.header.digest());
-        CertifiedBlock { block, certificate: Certificate::new(&finalization, Vec::new()) }
+        self.certify_by(block, Vec::new())
+    }
+
+    /// Makes a block final by the last of its descendants.
+    pub fn certify_by(&self, block: Block, descendants: Vec<Header>) -> CertifiedBlock {
+        let last = descendants.last().unwrap_or(&block.header);
+        let finalization = self.finalize(last.round, last.digest());
+        CertifiedBlock { block, certificate: Certificate::new(&finalization, descendants) }
     }
 
     /// As [`Council::beacon`](crate::Council::beacon).

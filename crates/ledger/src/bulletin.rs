@@ -3,14 +3,14 @@
 //! `web/src/pool/bulletin.ts` decodes it, and `web/vectors.json` holds the two together. So it is made of plain numbers
 //! and keys, and the rest of the state may change its form freely.
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_sharing::Digest;
 
-use crate::{CertifiedSnapshot, Partition, Roster, Snapshot, Span};
+use crate::{CertifiedSnapshot, Checkpoint, Partition, Roster, Snapshot, Span};
 
 /// A summary of one [`Snapshot`].
-#[derive(Clone, Debug, BorshSerialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub struct Bulletin {
     pub time_ms: u64,
@@ -29,7 +29,7 @@ pub struct Bulletin {
 }
 
 /// A partition, and the committee that saves its uploads.
-#[derive(Clone, Debug, BorshSerialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub struct Sitting {
     pub id: u32,
@@ -48,7 +48,7 @@ impl Bulletin {
     pub fn of(Snapshot { tip, state }: &Snapshot) -> Self {
         let roster = state.roster();
         Self {
-            time_ms: tip.moment.time_ms,
+            time_ms: tip.moment.unix_ms(),
             position: state.position().0,
             epoch: state.epoch(),
             nodes: roster.nodes().len() as u32,
@@ -84,7 +84,7 @@ impl Sitting {
 }
 
 /// A bulletin, with all that it takes to check the council's endorsement of its [`crate::Checkpoint`].
-#[derive(Clone, Debug, BorshSerialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub struct CertifiedBulletin {
     pub height: u64,
@@ -99,5 +99,10 @@ impl CertifiedBulletin {
         let (endorsement, bulletin) =
             (certified.endorsement?, Bulletin::of(&borsh::from_slice(&certified.bytes).ok()?));
         Some(Self { height: certified.height, state: certified.state(), endorsement, bulletin })
+    }
+
+    /// What the council has signed.
+    pub fn checkpoint(&self) -> Checkpoint {
+        Checkpoint::new(self.height, self.bulletin.digest(), self.state)
     }
 }

@@ -66,6 +66,9 @@ pub struct Custody {
     pub(crate) drawn_after: Accumulator,
     /// Where its first sharings are from, if it has this partition by a split.
     pub forebear: Option<Forebear>,
+    /// How many batches the last decree kept, if it was drawn before that. It may have shared those anew in the blocks that were dropped,
+    /// and then have only sharings that the log has never named.
+    pub decreed_after: u64,
     /// The batches that it has never had a sharing of. This is exact, for it says what is lost by erasing the others.
     unshared: Ranges,
     shelves: Vec<Shelf>,
@@ -91,6 +94,7 @@ impl Custody {
             recent: Vec::new(),
             drawn_after,
             forebear: None,
+            decreed_after: 0,
             unshared,
             shelves,
         }

@@ -26,8 +26,29 @@ impl fmt::Display for Position {
 pub struct Moment {
     /// The round of consensus that proposed the block.
     pub round: u64,
-    /// The council's clock, in Unix time.
+    /// The log's clock, by which every wait is measured. It never runs backwards, and is Unix time until the council's have.
     pub time_ms: u64,
+    /// How far that is ahead of the block's own date, because the council's clocks have been put back.
+    pub ahead_ms: u64,
+}
+
+impl Moment {
+    /// A longer step between two dates may be clocks that are put right again, and so first uses up what the log is ahead by. It is
+    /// longer than any signature of a committee's counts.
+    const LEAP_MS: u64 = 60_000;
+
+    /// The block's date, in Unix time. Whatever is compared with another machine's clock, or shown to people, goes by this.
+    pub fn unix_ms(self) -> u64 {
+        self.time_ms.saturating_sub(self.ahead_ms)
+    }
+
+    /// The moment of the next block.
+    #[must_use]
+    pub fn next(self, round: u64, unix_ms: u64) -> Self {
+        let leap_ms = unix_ms.saturating_sub(self.unix_ms()).saturating_sub(Self::LEAP_MS);
+        let time_ms = unix_ms.saturating_add(self.ahead_ms.saturating_sub(leap_ms)).max(self.time_ms);
+        Self { round, time_ms, ahead_ms: time_ms - unix_ms }
+    }
 }
 
 /// What the bytes in a block decode to.

@@ -65,7 +65,7 @@ impl Signed<Withdrawal> {
         let is_its = |it: &Batch| it.uploads.iter().any(|upload| upload.driver == driver);
         if enrolment.driver != driver {
             return Err(Rejection::NotEnrolled);
-        } else if made_ms.abs_diff(now.time_ms) > WITHDRAWAL_LIFE_MS {
+        } else if made_ms.abs_diff(now.unix_ms()) > WITHDRAWAL_LIFE_MS {
             return Err(Rejection::Expired);
         } else if state.exclusions().withdrawals(&driver).any(|it| receipt.record.position <= *it.saved.end()) {
             return Err(Rejection::Repeated);

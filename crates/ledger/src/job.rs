@@ -176,6 +176,8 @@ pub struct Wait {
 pub struct Jobs {
     open: Vec<Job>,
     finished: VecDeque<Finished>,
+    /// The latest date of a request that is no longer among those. It must not count again when the council's clocks are put back.
+    forgotten_ms: u64,
     versions: Versions,
     sums: SumsTests,
     accounts: Accounts,
@@ -193,6 +195,7 @@ pub(crate) struct Present {
     pub widest: Extent,
     pub parameters: Parameters,
     pub time_ms: u64,
+    pub unix_ms: u64,
 }
 
 impl Jobs {
@@ -279,7 +282,7 @@ impl Jobs {
         let (analyst, request) = (request.signer, &request.statement);
         if self.get(&id).is_some() || self.finished(&id).is_some() {
             return Err(Rejection::Repeated);
-        } else if request.made_ms.abs_diff(present.time_ms) > REQUEST_LIFE_MS {
+        } else if request.made_ms.abs_diff(present.unix_ms) > REQUEST_LIFE_MS || request.made_ms <= self.forgotten_ms {
             return Err(Rejection::Expired);
         } else if !borsh::object_length(&request.question).is_ok_and(|length| length <= MAX_QUESTION_BYTES) {
             return Err(Rejection::TooLarge);
@@ -493,7 +496,8 @@ impl Jobs {
             let (version, since) = (version.map(|it| it.position), version.and_then(|it| it.since));
             self.finished.push_back(Finished { id, version, since, record, made_ms: job.request.made_ms });
         }
-        while self.finished.len() > RECENT_JOBS && self.finished[0].made_ms + REQUEST_LIFE_MS < now.time_ms {
+        while self.finished.len() > RECENT_JOBS && self.finished[0].made_ms + REQUEST_LIFE_MS < now.unix_ms() {
+            self.forgotten_ms = self.forgotten_ms.max(self.finished[0].made_ms);
             self.finished.pop_front();
         }
         self.fill_places(present);

@@ -22,6 +22,7 @@ mod exclusion;
 mod handoff;
 mod history;
 mod job;
+mod landmarks;
 mod loss;
 mod mark;
 mod merkle;
@@ -52,7 +53,8 @@ pub use census::group_cap;
 pub use charter::{Charter, CharterError, CouncilSeat, Network, Parameters};
 pub use cities::Cities;
 pub use council::{
-    Council, Councillor, Decree, Decreed, Era, LastBlock, Motion, Pledge, Readiness, Restart, Rotation, Speech, Term,
+    Acceptors, Council, Councillor, Decree, Decreed, Era, LastBlock, Motion, Pedigree, Pledge, Readiness, Restart,
+    Rotation, Speech, Term,
 };
 pub use custody::{Custody, Resignation};
 pub use draw::{Beacon, Reveal, draw, partition_count, refill};

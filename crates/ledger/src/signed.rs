@@ -11,7 +11,7 @@ pub trait Statement: BorshSerialize {
     /// Keeps a signature on one kind of statement from passing for another.
     const DOMAIN: &'static str;
 
-    /// Whether it speaks of numbers or positions that the log gave out. A decree may give those out again, so a signature on
+    /// Whether it speaks of numbers or positions that the log gave out. A decree may drop those, and give numbers out again, so a signature on
     /// such a statement counts only in its own [era](Network::in_era).
     const IS_OF_AN_ERA: bool = false;
 

@@ -41,6 +41,11 @@ impl Snapshot {
         begins(IDLE_PERIOD_MS) || (begins(BUSY_PERIOD_MS) && changed)
     }
 
+    /// A height at which this and an earlier state are seen to have had different blocks. A decree may drop any.
+    pub fn parts_from(&self, earlier: &Self) -> Option<u64> {
+        self.state.landmarks.differ(&earlier.state.landmarks).filter(|_| self.state.era() == earlier.state.era())
+    }
+
     /// The snapshot as it travels, still without anybody's word for it.
     pub fn encode(&self) -> CertifiedSnapshot {
         let bytes = borsh::to_vec(self).expect("a vector accepts every write");
@@ -56,6 +61,12 @@ pub struct Checkpoint {
     pub height: u64,
     /// The hash of its [`Bulletin`]'s hash and of its bytes' hash, so that either can be checked without the other.
     pub snapshot: Digest,
+}
+
+impl Checkpoint {
+    pub(crate) fn new(height: u64, bulletin: Digest, state: Digest) -> Self {
+        Self { height, snapshot: Digest::of("snapshot", &(bulletin, state)) }
+    }
 }
 
 impl Statement for Checkpoint {
@@ -114,7 +125,7 @@ impl CertifiedSnapshot {
 
     /// What the council signs.
     pub fn checkpoint(&self) -> Checkpoint {
-        Checkpoint { height: self.height, snapshot: Digest::of("snapshot", &(self.bulletin, self.state())) }
+        Checkpoint::new(self.height, self.bulletin, self.state())
     }
 
     /// The era that it claims to be of.

@@ -161,6 +161,7 @@ impl Node {
             && !self.chamber.seat().is_some_and(|seat| seat.is_voting());
         Health {
             tip: current.tip,
+            era: current.state.era(),
             position: current.state.position(),
             rejoining,
             keeps_volumes: self.keeps_volumes(&current.state),

@@ -43,7 +43,7 @@ pub(crate) async fn dial_back(
 ) -> Option<Signature> {
     let (network, current) = (node.network(), node.replica().current());
     let groups = current.state.roster().groups();
-    let is_timely = dialled.made_ms <= now_ms().saturating_add(Reached::LIFE_MS);
+    let is_timely = dialled.made_ms <= (now_ms() + current.tip.moment.ahead_ms).saturating_add(Reached::LIFE_MS);
     (dialled.node == from && is_timely && groups.knows(network, &vouch.signer)).then_some(())?;
     vouch.is_for(network, from, Role::Node).ok()?;
     let peer = Peer { key: from, address: dialled.address };

@@ -150,7 +150,9 @@ async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
             Stage::Queued(_) => json!({"stage": "queued"}),
             Stage::Waiting => {
                 let wait = jobs.wait(open, node.network().parameters(), current.tip.moment.time_ms);
-                let (lacking, due_ms) = wait.map(|wait| (wait.lacking, wait.due_ms)).unwrap_or_default();
+                let (lacking, due_ms) = wait
+                    .map(|wait| (wait.lacking, wait.due_ms.saturating_sub(current.tip.moment.ahead_ms)))
+                    .unwrap_or_default();
                 let last = offered_version(node.network(), &current.state, open).map(|last| last.0);
                 json!({"stage": "waiting", "lacking": lacking, "due_ms": due_ms, "last_version": last})
             }

@@ -68,7 +68,7 @@ export class Pool {
   private take(certified: Bytes): Bulletin {
     if (this.known && equalBytes(certified, this.known.certified)) return this.known.bulletin;
     const bulletin = verify(this.charter, certified);
-    if (!this.known || bulletin.timeMs > this.known.bulletin.timeMs) this.known = { certified, bulletin };
+    if (!this.known || isLater(bulletin, this.known.bulletin)) this.known = { certified, bulletin };
     return bulletin;
   }
 
@@ -117,3 +117,6 @@ export class Pool {
     }
   }
 }
+
+/** Dates go back when the council's clocks do, and positions never. */
+const isLater = (one: Bulletin, other: Bulletin) => (one.position - other.position || one.timeMs - other.timeMs) > 0;

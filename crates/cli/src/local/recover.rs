@@ -12,7 +12,7 @@ use crate::{Failure, Home, Output};
 pub async fn recover(program: &Path, home: &Home, unpledged: Vec<u32>, output: Output) -> anyhow::Result<()> {
     let unpledged = unpledged.into_iter().map(PartitionId).collect();
     let from = last_state(home, &unpledged, output).await?;
-    let (members, seats): (Vec<_>, Vec<_>) = choose(home, &from)?.into_iter().unzip();
+    let (members, seats): (Vec<_>, Vec<_>) = choose(home, &from.highest)?.into_iter().unzip();
     let (draft, desk) = (Draft::new(home, from, seats, unpledged)?, tempfile::tempdir_in(home.path())?);
     let (draft_path, decree_path) = (desk.path().join("draft"), desk.path().join("decree"));
     draft.write(&draft_path)?;

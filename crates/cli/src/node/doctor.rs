@@ -140,7 +140,7 @@ async fn reach(client: &Client, patience: Duration) -> anyhow::Result<(Arc<Snaps
 }
 
 fn clock(current: &Snapshot) -> anyhow::Result<String> {
-    let apart = now_ms().abs_diff(current.tip.moment.time_ms);
+    let apart = now_ms().abs_diff(current.tip.moment.unix_ms());
     ensure!(
         apart <= CLOCK_SLACK_MS,
         "{} s from the last block's: set it by NTP, unless the log has stopped",

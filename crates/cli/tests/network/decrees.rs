@@ -1,14 +1,19 @@
 //! A lost council, or one that comes back with old disks, costs nothing that was acknowledged, and leaves one log.
 
 use std::fs;
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use ledgerline_cli::local::{folders, spawn};
-use ledgerline_client::wire::{self, Call, Follow, Probe, Secured, Summon};
-use ledgerline_client::{Client, now_ms};
-use ledgerline_lab::misleading::Delayer;
-use ledgerline_ledger::{Decree, Entry, Era, Item, Position, Restart, Snapshot, Statement};
+use ledgerline_client::wire::{self, Call, Follow, Probe, Request, Secured, Summon};
+use ledgerline_client::{Client, files, now_ms};
+use ledgerline_lab::misleading::{Delayer, Laggard};
+use ledgerline_ledger::{
+    CertifiedSnapshot, Decree, Draw, Entry, Era, Item, Pedigree, Position, Restart, Snapshot, State, Statement,
+};
 use ledgerline_net::Peer;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -87,6 +92,37 @@ async fn pass(network: &Cooperative, client: &Client, indices: &[usize], height:
     }
 }
 
+async fn await_secured(network: &Cooperative, client: &Client, index: usize, secured: Secured) {
+    in_time("it has the log on disk", async {
+        while call(network, client, index, secured).await != Some(true) {
+            sleep(Duration::from_millis(100)).await;
+        }
+    })
+    .await;
+}
+
+/// A decree that keeps the log up to a position, with the signatures of so many groups.
+fn summon(network: &Cooperative, client: &Client, era: u64, position: u64, signers: usize) -> Summon {
+    let (current, home) = (client.replica().current(), network.home());
+    let restart =
+        Restart { era: Era(era), ended: current.state.era(), position: Position(position), unpledged: [].into() };
+    let (from, acceptors) = (current.encode().checkpoint(), current.state.acceptors(&restart.unpledged));
+    let pedigree = Pedigree::default().digest();
+    let decree = Decree { from, restart, term: 9, members: Vec::new(), key: [0; 96], acceptors, pedigree };
+    let digest = decree.digest(client.network());
+    let groups = (0..signers).map(|group| home.key(&format!("group-{group}")).unwrap());
+    Summon { signatures: groups.map(|group| (group.public(), group.sign(&digest))).collect(), decree }
+}
+
+async fn await_pledge(network: &Cooperative, client: &Client, index: usize, summon: &Summon) {
+    in_time("it pledges once the log stands still", async {
+        while call(network, client, index, summon.clone()).await.flatten().is_none() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    })
+    .await;
+}
+
 fn answer(network: &Cooperative) -> Value {
     network.run(&["query", "SELECT count(*), sum(distance_m) FROM trips", "--timeout", "180s"]).ok().pop().unwrap()
 }
@@ -109,7 +145,7 @@ async fn a_decree_keeps_the_trips_of_a_committee_that_missed_their_block() {
     };
     eventually("nothing is staged", || !OTHERS.into_iter().any(is_staged));
     let mut loading = network.command();
-    loading.arg("load").arg(network.file(&late)).args(["--timeout", "600s"]).stdout(std::process::Stdio::null());
+    loading.arg("load").arg(network.file(&late)).args(["--timeout", "600s"]).stdout(Stdio::null());
     network.signal(Signal::STOP, &FOUNDERS);
     let mut loading = loading.spawn().unwrap();
     // If a busy machine misses any of these moments the case is an easier one, and must pass all the same.
@@ -141,9 +177,17 @@ async fn all_hold(client: &Client, reshared: Position) -> u64 {
     in_time("all four hold the trips", client.replica().until(|now| holds(now).then_some(now.tip.height))).await
 }
 
-/// The groups decree without the founders, who hold all the trips. Those come back and go on with their own log for a while, in
-/// which they top one of them up if it `is_emptied`. Returns once they obey the decree.
-async fn decree_without_the_holders(is_emptied: bool) -> (Cooperative, Vec<Row>, Decree) {
+/// What becomes of the trips in a log that a decree has left behind.
+#[derive(Clone, Copy, PartialEq)]
+enum Meanwhile {
+    Nothing,
+    TopUp,
+    Handoff,
+}
+
+/// The groups decree without the founders, who hold all the trips. Those come back and go on with their own log for a while.
+/// Returns once they obey the decree.
+async fn decree_without_the_holders(meanwhile: Meanwhile) -> (Cooperative, Vec<Row>, Decree) {
     let network = together();
     let rows = network.synthesize(100, 1);
     network.load(&rows).ok();
@@ -157,24 +201,25 @@ async fn decree_without_the_holders(is_emptied: bool) -> (Cooperative, Vec<Row>,
     let newcomer = connect(&network).await;
     let decreed = in_time("it is decreed", newcomer.replica().until(|now| now.state.council().decree().cloned())).await;
     network.signal(Signal::STOP, &OTHERS);
-    if is_emptied {
-        fs::remove_dir_all(network.data(0).join("seats")).unwrap();
+    match meanwhile {
+        Meanwhile::Nothing => {}
+        Meanwhile::TopUp => fs::remove_dir_all(network.data(0).join("seats")).unwrap(),
+        Meanwhile::Handoff => fs::remove_dir_all(folders(network.dir()).unwrap()[0].path().join("epoch-keys")).unwrap(),
     }
     start(&network, &FOUNDERS);
     let client = connect(&network).await;
-    let since = Position(if is_emptied { decreed.restart.position.0 + 1 } else { 0 });
+    let since = Position(if meanwhile == Meanwhile::Nothing { 0 } else { decreed.restart.position.0 + 1 });
+    if meanwhile == Meanwhile::Handoff {
+        let has_erased = |index| !network.data(index).join("seats/partition-0-tenure-0").exists();
+        eventually("their first committee has erased its shares", || FOUNDERS.into_iter().all(has_erased));
+    }
     let height = all_hold(&client, since).await.max(decreed.from.height);
     pass(&network, &client, &FOUNDERS, height + 8).await;
     network.signal(Signal::CONT, &OTHERS);
 
     let obeys = Secured { era: decreed.restart.era, position: Position(0) };
     for index in FOUNDERS {
-        in_time("the old members obey", async {
-            while call(&network, &client, index, obeys).await != Some(true) {
-                sleep(Duration::from_millis(100)).await;
-            }
-        })
-        .await;
+        await_secured(&network, &client, index, obeys).await;
     }
     in_time("their client does", client.replica().until(|now| (now.state.era() == obeys.era).then_some(()))).await;
     (network, rows, decreed)
@@ -182,7 +227,7 @@ async fn decree_without_the_holders(is_emptied: bool) -> (Cooperative, Vec<Row>,
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_it() {
-    let (network, rows, decreed) = decree_without_the_holders(false).await;
+    let (network, rows, decreed) = decree_without_the_holders(Meanwhile::Nothing).await;
     let answer = answer(&network);
     let excluded = json!([{"reason": "decree", "partition": 0, "after": decreed.restart.position.0}]);
     assert_eq!((&answer["rows"], &answer["excluded"]), (&totals(&rows), &excluded));
@@ -192,26 +237,13 @@ async fn a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_i
 async fn a_node_pledges_only_to_a_signed_decree_that_keeps_all_it_has_and_then_takes_no_more() {
     let network = together();
     let client = connect(&network).await;
-    let summon = |era, position, signers: usize| {
-        let (current, home) = (client.replica().current(), network.home());
-        let restart =
-            Restart { era: Era(era), ended: current.state.era(), position: Position(position), unpledged: [].into() };
-        let from = current.encode().checkpoint();
-        let decree = Decree { from, restart, term: 9, members: Vec::new(), key: [0; 96] };
-        let digest = decree.digest(client.network());
-        let groups = (0..signers).map(|group| home.key(&format!("group-{group}")).unwrap());
-        Summon { signatures: groups.map(|group| (group.public(), group.sign(&digest))).collect(), decree }
-    };
+    let drafted = now_ms();
+    let summon = |era, position, signers| summon(&network, &client, drafted + era, position, signers);
     let (victim, all) = (OTHERS[0], client.network().charter().groups.len());
     pass(&network, &client, &[victim], client.replica().current().tip.height).await;
     network.signal(Signal::STOP, &FOUNDERS);
     let binding = summon(1, u64::MAX, all);
-    in_time("it pledges once the log stands still", async {
-        while call(&network, &client, victim, binding.clone()).await.flatten().is_none() {
-            sleep(Duration::from_millis(100)).await;
-        }
-    })
-    .await;
+    await_pledge(&network, &client, victim, &binding).await;
     for refused in [summon(2, 1, all), summon(2, u64::MAX, all / 2), summon(0, u64::MAX, all)] {
         assert_eq!(call(&network, &client, victim, refused).await, Some(None));
     }
@@ -353,58 +385,239 @@ async fn an_exhibit_counts_only_under_the_key_that_its_reader_trusts() {
     network.run(&["verify", &after, "--charter", &charter, "--council-key", &key]).ok();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn trips_that_an_unpledged_committee_shared_anew_in_dropped_blocks_still_count() {
+    let (network, rows, _) = decree_without_the_holders(Meanwhile::TopUp).await;
+    assert_eq!(network.totals(), totals(&rows));
+}
+
+/// Two honest members hold a trip and keep their disks. Both sign for the top-up of a third, and one alone hears that the
+/// log has taken it. The third comes back with an old disk, and so pledges to a decree without that block.
+#[test]
+fn a_top_up_that_a_fully_pledged_decree_drops_costs_no_holder() {
+    let ([ahead, behind, away, emptied], network, runtime) = (OTHERS, apart(), Runtime::new().unwrap());
+    // Nodes are started in this one, which outlasts the other and the node in it.
+    let lasting = Runtime::new().unwrap();
+    let _context = lasting.enter();
+    let (client, rows) = (runtime.block_on(connect(&network)), network.synthesize(1, 1));
+    network.kill(&[away]);
+    network.load(&rows).ok();
+    network.kill(&[emptied]);
+    fs::remove_dir_all(network.data(emptied).join("seats")).unwrap();
+    let put_back = network.back_up(emptied);
+
+    let mut held_back = Delayer::start(folders(network.dir()).unwrap().remove(emptied), &runtime);
+    loop {
+        let top_up = runtime.block_on(in_time("a top-up is signed", held_back.recv())).unwrap();
+        network.kill(&[behind]);
+        if runtime.block_on(in_time("the log answers", client.submit(&top_up))).is_ok() {
+            break;
+        }
+        start(&network, &[behind]);
+        while held_back.try_recv().is_ok() {}
+    }
+    let seats = network.data(ahead).join("seats");
+    let files = || names_in(&seats).into_iter().flat_map(|seat| names_in(&seats.join(seat).join("shares")));
+    eventually("one has committed it", || !files().any(|name| name.ends_with(".staged")));
+    drop((client, runtime));
+    eventually("the third has stopped", || !network.running().contains(&emptied));
+
+    lose_council(&network);
+    put_back();
+    start(&network, &[&FOUNDERS[..], &[behind, away, emptied]].concat());
+    recover(&network, "");
+    start(&network, &[ahead]);
+    assert_eq!(network.totals(), totals(&rows));
+}
+
+/// Runs some nodes here instead, and has them refuse some requests for as long as the flag that is returned is set.
+fn lag(
+    network: &Cooperative,
+    runtime: &Runtime,
+    indices: &[usize],
+    refuses: fn(&State, &Request) -> bool,
+) -> Arc<AtomicBool> {
+    let (folders, is_lagging) = (folders(network.dir()).unwrap(), Arc::new(AtomicBool::new(true)));
+    network.kill(indices);
+    for &index in indices {
+        let is_lagging = is_lagging.clone();
+        let refuses = move |state: &State, request: &Request| is_lagging.load(SeqCst) && refuses(state, request);
+        Laggard::start(folders[index].clone(), runtime, refuses);
+    }
+    is_lagging
+}
+
+#[test]
+fn the_store_of_a_partition_that_splits_stays_until_a_quorum_has_the_split_on_disk() {
+    let network = Cooperative::up(&format!("{UNGUARDED} --committee 4 --nodes 4 --grace 4s --epoch 8s"));
+    let (runtime, rows) = (Runtime::new().unwrap(), network.synthesize(100, 1));
+    network.load(&rows).ok();
+    network.local("add", "7 --no-council").ok();
+    // The halves are not handed over either, which would end their committee's need of the store.
+    let is_lagging = lag(&network, &runtime, &Vec::from_iter(0..11), |state, request| {
+        state.partitions().len() > 1 && matches!(request, Request::Secured(_) | Request::Approve(_))
+    });
+    let client = runtime.block_on(connect(&network));
+    let has_split =
+        |now: &Arc<Snapshot>| now.state.partitions().find_map(|it| Some((it.forebear?, it.committee.clone())));
+    let (whole, committee) = runtime.block_on(in_time("it has split", client.replica().until(has_split)));
+    assert_eq!(network.totals(), totals(&rows));
+
+    let mut members = folders(network.dir()).unwrap();
+    members.retain(|folder| committee.seat_of(&folder.id().unwrap()).is_some());
+    let estate = format!("seats/partition-0-tenure-{}", whole.tenure);
+    let keepers = || members.iter().filter(|member| member.data().join(&estate).exists()).count();
+    assert_eq!(keepers(), 4, "a decree could undo the split, and the store of the whole is gone");
+    is_lagging.store(false, SeqCst);
+    eventually("the store of the whole is erased", || keepers() == 0);
+}
+
+/// A decree asks only the committees that it knows of.
+#[test]
+fn a_committee_takes_its_seat_only_once_a_quorum_of_the_last_has_its_draw_on_disk() {
+    let (network, runtime) = (together(), Runtime::new().unwrap());
+    let client = runtime.block_on(connect(&network));
+    let is_lagging = lag(&network, &runtime, &[0, 1], |_, request| matches!(request, Request::Secured(_)));
+    let mut leaving = network.command();
+    leaving.args(["local", "leave"]).arg(network.dir()).args(["3", "--shares-only", "--timeout", "180s"]);
+    let mut leaving = leaving.stdout(Stdio::null()).spawn().unwrap();
+    let is_drawn = |now: &Arc<Snapshot>| match now.state.draw() {
+        Draw::Made { time_ms, .. } if now.state.partitions().any(|it| it.custody(1).is_some()) => Some(time_ms),
+        _ => None,
+    };
+    let drawn_ms = runtime.block_on(in_time("a committee is drawn", client.replica().until(is_drawn)));
+    let later = client.replica().until(|now| (now.tip.moment.time_ms > drawn_ms + 8_000).then(|| now.clone()));
+    let later = runtime.block_on(in_time("the log grows", later));
+    let is_overdue = later.tip.moment.time_ms + 1_000 >= drawn_ms + client.network().parameters().grace_ms;
+    assert!(
+        is_overdue || later.state.partitions().all(|it| it.tenure == 0),
+        "it sits, though a decree could drop its draw"
+    );
+    is_lagging.store(false, SeqCst);
+    assert!(leaving.wait().unwrap().success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_shown_a_decree_which_was_given_up_follows_the_log_again() {
+    let network = together();
+    let (client, victim) = (connect(&network).await, OTHERS[0]);
+    pass(&network, &client, &[victim], client.replica().current().tip.height).await;
+    network.kill(&[victim]);
+    in_time("the client catches up", client.catch_up()).await;
+    let position = client.replica().current().state.position();
+    let given_up = summon(&network, &client, now_ms(), position.0, client.network().charter().groups.len());
+    network.load(&network.synthesize(5, 1)).ok();
+
+    // It hears nobody else as it comes back.
+    let others = network.running();
+    network.signal(Signal::STOP, &others);
+    start(&network, &[victim]);
+    await_pledge(&network, &client, victim, &given_up).await;
+    network.signal(Signal::CONT, &others);
+    pass(&network, &client, &[victim], client.replica().current().tip.height + 3).await;
+    assert!(!folders(network.dir()).unwrap()[victim].path().join("pledge").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_is_wiped_with_the_council_gets_the_log_from_its_fellows_and_pledges() {
+    let network = apart();
+    let rows = network.synthesize(20, 1);
+    network.load(&rows).ok();
+    let client = connect(&network).await;
+    pass(&network, &client, &OTHERS, all_hold(&client, Position(0)).await).await;
+    lose_council(&network);
+    network.wipe(OTHERS[0]);
+    start(&network, &[&FOUNDERS, &OTHERS[..3]].concat());
+    recover(&network, "");
+    start(&network, &OTHERS[3..]);
+    let answer = answer(&network);
+    assert_eq!((&answer["rows"], &answer["excluded"]), (&totals(&rows), &json!([])));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_cannot_save_a_snapshot_starts_after_a_decree_and_saves_one_when_it_can() {
+    let network = apart();
+    let (client, victim) = (connect(&network).await, OTHERS[0]);
+    pass(&network, &client, &OTHERS, client.replica().current().tip.height).await;
+    lose_council(&network);
+    let obstacle = network.data(victim).join("log/snapshot.draft");
+    _ = fs::remove_file(&obstacle);
+    fs::create_dir(&obstacle).unwrap();
+    start(&network, &[FOUNDERS, OTHERS].concat());
+    recover(&network, "");
+    let is_decreed = |now: &Arc<Snapshot>| now.state.council().decree().cloned();
+    let decree = in_time("it is decreed", client.replica().until(is_decreed)).await;
+    pass(&network, &client, &[victim], decree.from.height + 2).await;
+
+    let obeys = Secured { era: decree.restart.era, position: Position(0) };
+    assert_eq!(call(&network, &client, victim, obeys).await, Some(false));
+    fs::remove_dir(obstacle).unwrap();
+    network.load(&network.synthesize(5, 1)).ok();
+    await_secured(&network, &client, victim, obeys).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exhibit_verifies_with_the_charter_alone_after_a_decree_that_every_committee_pledged_itself_to() {
+    let network = apart();
+    network.load(&network.synthesize(20, 1)).ok();
+    let job = answer(&network)["job"].as_str().unwrap().to_owned();
+    let [before, after, charter] =
+        ["before", "after", "charter"].map(|it| network.dir().join(it).display().to_string());
+    network.run(&["export", &job, "--out", &before, "--timeout", "180s"]).ok();
+    let client = connect(&network).await;
+    for index in OTHERS {
+        let saved = || files::read::<CertifiedSnapshot>(&network.data(index).join("log/snapshot")).ok();
+        let state = || Some(borsh::from_slice::<Snapshot>(&saved()?.bytes).ok()?.state);
+        eventually("it has a snapshot since it sits", || state().is_some_and(|it| it.extent().batches > 0));
+    }
+    pass(&network, &client, &OTHERS, client.replica().current().tip.height).await;
+    lose_council(&network);
+    start(&network, &[FOUNDERS, OTHERS].concat());
+    recover(&network, "");
+    network.run(&["export", &job, "--out", &after, "--timeout", "180s"]).ok();
+
+    network.run(&["verify", &before]).fails(3, "not the one that is trusted");
+    fs::remove_file(network.dir().join("checkpoint")).unwrap();
+    network.kill(&network.running());
+    network.run(&["verify", &after, "--charter", &charter]).ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_is_not_said_to_be_admitted_while_a_decree_can_drop_it() {
+    let network = apart();
+    let client = connect(&network).await;
+    pass(&network, &client, &OTHERS, client.replica().current().tip.height).await;
+    network.kill(&OTHERS);
+    let mut asking = network.command();
+    asking.args(["query", "SELECT count(*) FROM trips", "--detach", "--timeout", "600s"]);
+    let asking = asking.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let has_it = |now: &Arc<Snapshot>| now.state.jobs().open().first().map(|_| now.tip.height);
+    let height = in_time("the council has it", client.replica().until(has_it)).await;
+    pass(&network, &client, &FOUNDERS, height + 2).await;
+
+    lose_council(&network);
+    start(&network, &[FOUNDERS, OTHERS].concat());
+    recover(&network, "");
+    let output = asking.wait_with_output().unwrap();
+    let said = String::from_utf8(output.stdout).unwrap();
+    let lines = Vec::from_iter(said.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
+    // On a slow machine it may not have seen the job in the old log, and then has put it in the new one.
+    match lines.iter().find(|line| line["event"] == "admitted") {
+        Some(admitted) => _ = network.run(&["result", admitted["job"].as_str().unwrap(), "--timeout", "180s"]).ok(),
+        None => assert!(output.status.code() == Some(3) && said.contains("ask again"), "{said}"),
+    }
+}
+
 mod open_bugs {
     use super::*;
 
     /// C2.
     #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "the members hold only a sharing that the decree dropped")]
-    async fn trips_that_an_unpledged_committee_shared_anew_in_dropped_blocks_still_count() {
-        let (network, rows, _) = decree_without_the_holders(true).await;
-        let ran = network.run(&["query", "SELECT count(*), sum(distance_m) FROM trips", "--timeout", "20s"]);
-        assert_eq!(ran.code, Some(0), "the members hold only a sharing that the decree dropped");
-        assert_eq!(ran.lines.last().unwrap()["rows"], totals(&rows));
-    }
-
-    /// C18. Two honest members hold a trip and keep their disks. Both sign for the top-up of a third, and one alone hears that the
-    /// log has taken it. The third comes back with an old disk, and so pledges to a decree without that block.
-    #[test]
-    #[should_panic(expected = "the two holders are left with different sharings")]
-    fn a_top_up_that_a_fully_pledged_decree_drops_costs_no_holder() {
-        let ([ahead, behind, away, emptied], network, runtime) = (OTHERS, apart(), Runtime::new().unwrap());
-        // Nodes are started in this one, which outlasts the other and the node in it.
-        let lasting = Runtime::new().unwrap();
-        let _context = lasting.enter();
-        let (client, rows) = (runtime.block_on(connect(&network)), network.synthesize(1, 1));
-        network.kill(&[away]);
-        network.load(&rows).ok();
-        network.kill(&[emptied]);
-        fs::remove_dir_all(network.data(emptied).join("seats")).unwrap();
-        let put_back = network.back_up(emptied);
-
-        let mut held_back = Delayer::start(folders(network.dir()).unwrap().remove(emptied), &runtime);
-        loop {
-            let top_up = runtime.block_on(in_time("a top-up is signed", held_back.recv())).unwrap();
-            network.kill(&[behind]);
-            if runtime.block_on(in_time("the log answers", client.submit(&top_up))).is_ok() {
-                break;
-            }
-            start(&network, &[behind]);
-            while held_back.try_recv().is_ok() {}
-        }
-        let seats = network.data(ahead).join("seats");
-        let files = || names_in(&seats).into_iter().flat_map(|seat| names_in(&seats.join(seat).join("shares")));
-        eventually("one has committed it", || !files().any(|name| name.ends_with(".staged")));
-        drop((client, runtime));
-        eventually("the third has stopped", || !network.running().contains(&emptied));
-
-        lose_council(&network);
-        put_back();
-        start(&network, &[&FOUNDERS[..], &[behind, away, emptied]].concat());
-        recover(&network, "");
-        start(&network, &[ahead]);
-        let ran = network.run(&["query", "SELECT count(*), sum(distance_m) FROM trips", "--timeout", "20s"]);
-        assert_eq!(ran.code, Some(0), "the two holders are left with different sharings");
+    #[should_panic(expected = "only a committee that the decree dropped holds the trips")]
+    async fn trips_that_an_unpledged_committee_handed_over_in_dropped_blocks_still_count() {
+        let (network, rows, _) = decree_without_the_holders(Meanwhile::Handoff).await;
+        let ran = network.run(&["query", "SELECT count(*), sum(distance_m) FROM trips", "--timeout", "15s"]);
+        assert_eq!(ran.code, Some(0), "only a committee that the decree dropped holds the trips");
         assert_eq!(ran.lines.last().unwrap()["rows"], totals(&rows));
     }
 }

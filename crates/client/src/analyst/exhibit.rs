@@ -31,6 +31,8 @@ pub struct Exhibit {
 
 /// What an exhibit proves.
 pub struct Shown {
+    /// The key under which it is certified.
+    pub key: GroupKey,
     /// The job.
     pub job: JobId,
     /// Who asked.
@@ -56,7 +58,7 @@ pub enum BadExhibit {
     /// It is forged, or another network's.
     #[error("this network's council did not certify it: {0}")]
     Log(#[from] BadUpdate),
-    /// It rests on a decree that its reader does not know of, or on a council that has been replaced.
+    /// It rests on a decree that its reader does not know of and that some committee did not pledge itself to, or on a council that has been replaced.
     #[error("it is certified under the council's key {0}, which is not the one that is trusted here")]
     OtherKey(Box<GroupKey>),
     /// Its records are not the log's.
@@ -68,16 +70,18 @@ pub enum BadExhibit {
 }
 
 impl Exhibit {
-    /// Checks a file, trusting nothing but the charter and one council's key. A decree is not enough, for groups that
-    /// have since been expelled could have signed it.
+    /// Checks a file, trusting nothing but the charter and one council's key. A later key counts by its decree's
+    /// [pedigree](ledgerline_ledger::Pedigree).
     pub fn verify(network: &Arc<Network>, trusted: GroupKey, bytes: &[u8]) -> Result<Shown, BadExhibit> {
         let exhibit = borsh::from_slice(bytes).ok().filter(|exhibit: &Self| exhibit.format == FORMAT);
         let Self { log, records, .. } = exhibit.ok_or(BadExhibit::Format)?;
         let decreed = log.snapshot.as_ref().and_then(|snapshot| snapshot.decreed.as_ref());
         let key = GroupKey(decreed.map_or(network.charter().council_key, |decreed| decreed.decree.key));
+        let endorsed = |key, digest: &_, endorsement: &_| GroupKey(key).endorsed(digest, endorsement);
+        let is_trusted = key == trusted || decreed.is_some_and(|it| it.descends_from(network, trusted.0, endorsed));
         let unendorsed = log.snapshot.as_ref().filter(|it| it.endorsement.is_none()).map(|it| it.height);
         let certified = certified(network, log)?;
-        if key != trusted {
+        if !is_trusted {
             return Err(BadExhibit::OtherKey(key.into()));
         } else if unendorsed == Some(certified.tip.height) {
             return Err(BadUpdate::from(SnapshotError::NotEndorsed).into());
@@ -100,7 +104,7 @@ impl Exhibit {
         let schema = certified.state.cities().schema(network, outcome.version);
         let answer = finish(&Plan::new(&schema, &question).map_err(Refused::from)?, outcome.answer)?;
         let (version, excluded) = (outcome.version, excluded(&certified.state, outcome.version));
-        Ok(Shown { job: outcome.job, analyst, question, answered_ms: time_ms, version, excluded, answer })
+        Ok(Shown { key, job: outcome.job, analyst, question, answered_ms: time_ms, version, excluded, answer })
     }
 }
 

@@ -96,7 +96,11 @@ impl Client {
                 Some((current.clone(), open.clone(), hold))
             };
             let (current, open, hold) = self.replica().until(changed).await;
-            held_because(self.replica(), &current, &open).await.into_iter().for_each(&mut report);
+            let reason = held_because(self.replica(), &current, &open).await;
+            if told.is_none() {
+                self.await_lasting(job).await;
+            }
+            reason.into_iter().for_each(&mut report);
             told = Some(hold);
         }
     }

@@ -122,7 +122,7 @@ impl Client {
     }
 }
 
-fn knows(current: &Snapshot, job: JobId) -> bool {
+pub(super) fn knows(current: &Snapshot, job: JobId) -> bool {
     current.state.jobs().get(&job).is_some() || current.state.jobs().finished(&job).is_some()
 }
 

@@ -126,9 +126,38 @@ impl Client {
         }
     }
 
-    /// Waits for a job's admission, and returns its version.
+    /// Waits for a job's admission, and returns its version. No decree can take that back.
     pub async fn admission(&self, job: JobId) -> Result<Position, Refused> {
         self.hear_of(job).await;
+        loop {
+            let known = self.replica().current();
+            let is_decreed = |now: &Arc<Snapshot>| (now.state.era() != known.state.era()).then(|| now.clone());
+            let admitted = async {
+                let version = self.admission_so_far(job).await?;
+                self.await_lasting(job).await;
+                Ok(version)
+            };
+            let now = tokio::select! {
+                biased;
+                now = self.replica().until(is_decreed) => now,
+                admitted = admitted => return admitted,
+            };
+            if listing::knows(&known, job) && !listing::knows(&now, job) {
+                return Err(Refused::Dropped);
+            }
+        }
+    }
+
+    /// Waits until what is known of an open job is safe from decrees, or it has ended. Nothing is answered before it is safe.
+    async fn await_lasting(&self, job: JobId) {
+        tokio::select! {
+            biased;
+            () = self.replica().until(|now| now.state.jobs().get(&job).is_none().then_some(())) => {}
+            () = self.secure(self.replica().current().state.position()) => {}
+        }
+    }
+
+    async fn admission_so_far(&self, job: JobId) -> Result<Position, Refused> {
         let version = |current: &Arc<Snapshot>| match current.state.jobs().get(&job) {
             Some(open) => open.stage.version().map(|version| Some(version.position)),
             None => Some(current.state.jobs().finished(&job).and_then(|finished| finished.version)),

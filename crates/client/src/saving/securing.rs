@@ -1,21 +1,15 @@
-//! Waiting until no decree can drop a block: 2t+1 members of a committee have it on disk, and a decree needs 2t+1 of their pledges.
+//! A receipt waits until its block is [safe from decrees](crate::securing).
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use ledgerline_committee::{Committee, PublicKey};
+use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Era, PartitionId, Position, Snapshot};
-use tokio::time::sleep;
 
 use super::links::Links;
+use crate::securing::{PATIENCE, await_quorum};
 use crate::wire::Secured;
 use crate::{Replica, lock};
-
-const PATIENCE: Duration = Duration::from_secs(10);
-const PAUSE: Duration = Duration::from_millis(200);
 
 type Reached = Arc<tokio::sync::Mutex<Position>>;
 
@@ -33,7 +27,8 @@ impl Securing {
             let confirm = async {
                 let mut reached = reached.lock().await;
                 if *reached < wanted.position {
-                    hear_quorum(links, &sitting.1, wanted).await;
+                    let ask = async |member| links.call(member, wanted, PATIENCE).await == Some(true);
+                    await_quorum(&sitting.1, ask).await;
                     *reached = wanted.position;
                 }
             };
@@ -43,14 +38,4 @@ impl Securing {
             }
         }
     }
-}
-
-async fn hear_quorum(links: &Links, committee: &Committee, wanted: Secured) {
-    let ask = async |member| {
-        while links.call(member, wanted, PATIENCE).await != Some(true) {
-            sleep(PAUSE).await;
-        }
-    };
-    let answers = FuturesUnordered::from_iter(committee.members.iter().map(|member| ask(member.id)));
-    answers.take(committee.quorum()).count().await;
 }

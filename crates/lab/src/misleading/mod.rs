@@ -5,6 +5,7 @@
 
 mod delayer;
 mod impostor;
+mod laggard;
 mod ploys;
 mod slighter;
 
@@ -28,6 +29,7 @@ use tokio::time::timeout;
 
 pub use self::delayer::Delayer;
 pub use self::impostor::{Asked, Impostor};
+pub use self::laggard::Laggard;
 pub use self::slighter::Slighter;
 
 /// How long a fellow has to answer, or to take an attempt a step further.

@@ -5,12 +5,13 @@
 //! the [`Pledge`] of 2t+1 that they have nothing beyond its start, and will take nothing. One honest member is among both.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_committee::{Committee, PublicKey, Signature};
+use ledgerline_committee::{Committee, Member, PublicKey, Signature};
 use ledgerline_sharing::Digest;
 
-use super::{Council, Councillor, LastBlock, Term};
+use super::{Council, Councillor, LastBlock, Pedigree, Term};
 use crate::clock::Timer;
 use crate::{Checkpoint, Groups, Network, PartitionId, Position, Resolved, Snapshot, SnapshotError, State, Statement};
 
@@ -26,11 +27,30 @@ pub struct Restart {
     pub era: Era,
     /// The era that it ended.
     pub ended: Era,
-    /// The last position that it kept. Later ones were given out again.
+    /// The last position that it kept.
     pub position: Position,
     /// The partitions whose committees did not pledge. What those had acknowledged beyond that position is lost.
     pub unpledged: BTreeSet<PartitionId>,
 }
+
+impl Restart {
+    /// More positions than dropped blocks can have given out.
+    const GAP: u64 = 1_000_000_000;
+
+    /// The position from which the log goes on. Those that it dropped are not given out again, since people have them on receipts, and
+    /// name versions by them.
+    pub fn resumed(&self) -> Position {
+        Position(self.position.0.saturating_add(Self::GAP + Self::GAP / 2) / Self::GAP * Self::GAP)
+    }
+
+    /// Whether only dropped blocks can have given out a position.
+    pub fn skips(&self, position: Position) -> bool {
+        self.position < position && position <= self.resumed()
+    }
+}
+
+/// The members of a committee whose pledges a decree needs, and where they were.
+pub type Acceptors = Vec<(PublicKey, SocketAddr)>;
 
 /// A new council with a new key, and the state from which it goes on.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,9 +65,19 @@ pub struct Decree {
     pub members: Vec<Councillor>,
     /// The key that they made together.
     pub key: [u8; 96],
+    /// Some of the committees without which it cannot come into force: [`State::acceptors`]. A node that pledges may be behind, and
+    /// not know them.
+    pub acceptors: Vec<Acceptors>,
+    /// The hash of its [`Pedigree`].
+    pub pedigree: Digest,
 }
 
 impl Decree {
+    /// For how long after its drafting nodes pledge themselves to it. Later its acceptors might be gone, who alone can show that it failed.
+    pub const LIFE_MS: u64 = 7 * 86_400_000;
+    /// The most committees that it names. That keeps it small enough for a stranger's call.
+    pub(super) const COMMITTEES: usize = 16;
+
     /// Names the draft that it was made from, which lacks only the key.
     pub fn draft(&self) -> Digest {
         Digest::of("draft decree", &(self.from, &self.restart, self.term, &self.members))
@@ -62,7 +92,12 @@ impl Decree {
 
     /// Whether it keeps all that a node in some state can have vouched for. Earlier eras were covered by earlier pledges.
     pub fn keeps(&self, state: &State) -> bool {
-        (state.era(), state.position()) <= (self.restart.ended, self.restart.position)
+        self.reaches(state.era(), state.position())
+    }
+
+    /// The same for a node that has come so far.
+    pub fn reaches(&self, era: Era, position: Position) -> bool {
+        (era, position) <= (self.restart.ended, self.restart.position)
     }
 }
 
@@ -88,6 +123,13 @@ impl State {
             .filter(|it| is_short(&it.committee) || it.incoming().is_some_and(|it| is_short(&it.committee)));
         short.map(|partition| partition.id).collect()
     }
+
+    /// The first sitting committees that must pledge themselves to a decree from here.
+    pub fn acceptors(&self, unpledged: &BTreeSet<PartitionId>) -> Vec<Acceptors> {
+        let locate = |member: &Member| Some((member.id, self.roster().node(&member.id)?.contact.address));
+        let pledged = self.partitions().filter(|partition| !unpledged.contains(&partition.id));
+        pledged.take(Decree::COMMITTEES).map(|it| it.committee.members.iter().filter_map(locate).collect()).collect()
+    }
 }
 
 /// A decree with member groups' signatures.
@@ -101,13 +143,16 @@ pub struct Decreed {
     pub lineage: Vec<Resolved>,
     /// By node, each on its [`Pledge`].
     pub pledges: BTreeMap<PublicKey, Signature>,
+    /// What ties its key to the charter's.
+    pub pedigree: Pedigree,
 }
 
 impl Decreed {
-    /// Checks that a majority of the member groups signed, as its own lineage has them.
+    /// Checks that a majority of the member groups signed, as its own lineage has them, and that no relay has spoilt its pedigree.
     pub(crate) fn verify(&self, network: &Network) -> Result<(), SnapshotError> {
         let groups = Groups::after(network, &self.lineage).ok_or(SnapshotError::NotDecreed)?;
-        self.decree.is_signed(network, &groups, &self.signatures).then_some(()).ok_or(SnapshotError::NotDecreed)
+        let is_signed = self.decree.is_signed(network, &groups, &self.signatures);
+        (is_signed && self.bears_out_pedigree(network)).then_some(()).ok_or(SnapshotError::NotDecreed)
     }
 
     /// The partitions of the state that it starts from whose pledges it needs, and lacks.
@@ -123,8 +168,12 @@ impl Decreed {
         let distinct: BTreeSet<_> = members.iter().map(|member| member.id).collect();
         let is_council = [members.len(), distinct.len()] == [network.council_size(); 2];
         let is_later = number > snapshot.state.council().issued && restart.era > restart.ended;
+        // Before the first draw there is nobody to ask, and the committees of dropped blocks may have given receipts.
+        let has_acceptors = snapshot.state.partitions().len() > 0
+            && self.decree.acceptors == snapshot.state.acceptors(&restart.unpledged);
         if !is_council
             || !is_later
+            || !has_acceptors
             || (restart.ended, restart.position) != (snapshot.state.era(), snapshot.state.position())
         {
             return Err(SnapshotError::NotDecreed);
@@ -132,18 +181,19 @@ impl Decreed {
             return Err(SnapshotError::NotPledged(partition));
         }
         snapshot.tip.height += 1;
-        let (digest, time_ms) = (self.decree.digest(network), snapshot.tip.moment.time_ms);
+        let (digest, now) = (self.decree.digest(network), snapshot.tip.moment);
         snapshot.tip.digest = digest;
-        let after = LastBlock { height: snapshot.tip.height, time_ms, digest };
+        let after = LastBlock { height: snapshot.tip.height, time_ms: now.unix_ms(), digest };
+        snapshot.state.resume(restart.resumed());
         let term = Term { number, members: members.clone(), after, position: snapshot.state.position(), unfit: 0 };
         // The signatures stay out of the state, since two majorities for one decree must give the same.
         let mut council = Council {
             step: Timer::default(),
             decree: Some(self.decree.clone()),
-            ..snapshot.state.council().seating(term)
+            ..snapshot.state.council().seating(term, now.time_ms)
         };
         council.restarts.push(restart.clone());
-        snapshot.state.install(council, time_ms);
+        snapshot.state.install(council, now.time_ms);
         Ok(snapshot)
     }
 }

@@ -7,6 +7,7 @@
 
 mod decree;
 mod nominate;
+mod pedigree;
 mod rotation;
 
 use std::collections::BTreeMap;
@@ -16,8 +17,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
-pub use self::decree::{Decree, Decreed, Era, Pledge, Restart};
+pub use self::decree::{Acceptors, Decree, Decreed, Era, Pledge, Restart};
 use self::nominate::Lot;
+pub use self::pedigree::Pedigree;
 pub use self::rotation::{Motion, Readiness, Rotation, Speech};
 use crate::clock::Timer;
 use crate::{Network, Position};
@@ -36,7 +38,7 @@ pub struct Councillor {
 pub struct LastBlock {
     /// Its height.
     pub height: u64,
-    /// Its time.
+    /// Its date, in Unix time.
     pub time_ms: u64,
     /// Its header's digest.
     pub digest: Digest,

@@ -221,19 +221,19 @@ impl Council {
     }
 
     /// The council that sits after the `last` block. No quorum makes one before the rotation is closing.
-    pub(crate) fn succeeded(&self, network: &Network, state: &State, last: LastBlock) -> Option<Self> {
+    pub(crate) fn succeeded(&self, network: &Network, state: &State, last: LastBlock, now: u64) -> Option<Self> {
         let Rotation::Closing { nominees, retiring } = &self.rotation else { return None };
         let ids = || nominees.iter().map(|member| member.id);
         let changed = ids().filter(|id| !self.has(network, id)).count();
         let unfit = if changed < network.council_faults() { unfit(state, ids()) } else { 0 };
         let term =
             Term { number: self.issued, members: nominees.clone(), after: last, position: state.position(), unfit };
-        Some(Self { retired_ms: if *retiring { last.time_ms } else { self.retired_ms }, ..self.seating(term) })
+        Some(Self { retired_ms: if *retiring { now } else { self.retired_ms }, ..self.seating(term, now) })
     }
 
-    pub(super) fn seating(&self, term: Term) -> Self {
+    pub(super) fn seating(&self, term: Term, now: u64) -> Self {
         let Self { decree, restarts, lot, retired_ms, .. } = self.clone();
-        let (issued, step) = (term.number, Timer::new(term.after.time_ms));
+        let (issued, step) = (term.number, Timer::new(now));
         Self { sitting: Some(term), decree, restarts, lot, retired_ms, issued, step, ..Self::default() }
     }
 }

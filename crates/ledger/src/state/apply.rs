@@ -66,7 +66,8 @@ impl State {
         }?;
         let position = self.next();
         (self.position, self.changed_ms) = (position, now.time_ms);
-        let filed = filing.map(|(history, event)| self.file(history, Record { position, time_ms: now.time_ms, event }));
+        let filed =
+            filing.map(|(history, event)| self.file(history, Record { position, time_ms: now.unix_ms(), event }));
         Ok(Accepted { position, filed })
     }
 
@@ -91,10 +92,24 @@ impl State {
         }
         self.make_edition(network, now);
         let council = match last {
-            Some(last) => self.council.succeeded(network, self, last),
+            Some(last) => self.council.succeeded(network, self, last, now.time_ms),
             None => self.council.advanced(network, self, now.time_ms),
         };
         council.into_iter().for_each(|council| self.install(council, now.time_ms));
+    }
+
+    /// Goes on after a decree.
+    pub(crate) fn resume(&mut self, position: Position) {
+        self.position = position;
+        for partition in self.partitions.iter_mut().map(Arc::make_mut) {
+            let batches = partition.extent.batches;
+            partition.custodies_mut().for_each(|custody| custody.decreed_after = batches);
+        }
+    }
+
+    /// Takes note of a block's digest, for those who will jump over it.
+    pub fn pass(&mut self, height: u64, digest: Digest) {
+        Arc::make_mut(&mut self.landmarks).pass(height, digest);
     }
 
     pub(crate) fn install(&mut self, council: Council, now_ms: u64) {
@@ -236,7 +251,9 @@ impl State {
         }
         request.verify(network)?;
         let JobRequest { version, without_lost, .. } = request.statement;
-        if let Some(why) = self.exclusions.bars(version.unwrap_or(self.next()), without_lost) {
+        if let Some(dropped) = version.filter(|&named| self.council.restarts().iter().any(|it| it.skips(named))) {
+            return Err(Rejection::UnknownVersion(dropped));
+        } else if let Some(why) = self.exclusions.bars(version.unwrap_or(self.next()), without_lost) {
             return Err(Rejection::Barred(why));
         }
         let (reviewers, present) = (self.reviewers(network), self.present(network, now));
@@ -313,6 +330,7 @@ impl State {
             widest: self.widest(),
             parameters: *network.parameters(),
             time_ms: now.time_ms,
+            unix_ms: now.unix_ms(),
         }
     }
 

@@ -13,6 +13,7 @@ use ledgerline_sharing::Digest;
 
 pub use self::apply::Accepted;
 use crate::clock::Clock;
+use crate::landmarks::Landmarks;
 use crate::muster::Musters;
 use crate::split::Growth;
 use crate::verdict::Witnesses;
@@ -28,6 +29,7 @@ pub struct State {
     changed_ms: u64,
     marked: Digest,
     clock: Clock,
+    pub(crate) landmarks: Arc<Landmarks>,
     musters: Musters,
     roster: Arc<Roster>,
     cities: Arc<Cities>,
@@ -47,7 +49,7 @@ impl State {
         self.position
     }
 
-    /// The era of the last decree. A position means something only within its era and those that kept it.
+    /// The era of the last decree.
     pub fn era(&self) -> Era {
         self.council.restarts().last().map_or(Era::default(), |restart| restart.era)
     }

@@ -64,7 +64,7 @@ pub struct Log {
 impl Log {
     pub fn empty(nodes: u32, version_gap: u32) -> Self {
         let network = Network::new(charter(nodes, version_gap)).unwrap();
-        let now = Moment { round: 1, time_ms: 10_000_000 };
+        let now = Moment::default().next(1, 10_000_000);
         Self { network, state: State::default(), now, filed: Vec::new(), grouping: |index| index % 4 }
     }
 

@@ -170,7 +170,7 @@ fn a_storm_that_takes_an_eighth_of_the_nodes_and_f_of_the_leaders_is_repaired_by
     let living = || (4..800).filter(|node| *node < 13 || node % 8 != 0);
     let wait = |log: &mut Log, ms: u64| {
         for step in [0, ms] {
-            log.now = Moment { round: log.now.round + step / 1000, time_ms: log.now.time_ms + step };
+            log.now = Moment { round: log.now.round + step / 1000, time_ms: log.now.time_ms + step, ..log.now };
             (4..13).for_each(|seat| log.end_block_of(seat));
         }
     };

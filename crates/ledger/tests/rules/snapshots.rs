@@ -9,7 +9,7 @@ const QUORUM: &[u8] = &[0, 1, 2];
 const ALL: &[u8] = &[0, 1, 2, 3];
 
 fn tip(time_ms: u64) -> Tip {
-    Tip { height: 9, moment: Moment { round: 9, time_ms }, ..Tip::default() }
+    Tip { height: 9, moment: Moment::default().next(9, time_ms), ..Tip::default() }
 }
 
 /// Stands in for a threshold signature.
@@ -32,7 +32,9 @@ fn draft(from: &Snapshot) -> Decree {
     let seat = |index| Councillor { id: key("node", index).public(), address: ([127, 0, 0, 1], 9).into() };
     let (ended, position) = (from.state.era(), from.state.position());
     let restart = Restart { era: Era(ended.0 + 10), ended, position, unpledged: [].into() };
-    Decree { from: from.encode().checkpoint(), restart, term: 1, members: (2..6).map(seat).collect(), key: [1; 96] }
+    let (acceptors, pedigree) = (from.state.acceptors(&restart.unpledged), Pedigree::default().digest());
+    let (from, members) = (from.encode().checkpoint(), (2..6).map(seat).collect());
+    Decree { from, restart, term: ended.0 as u32 + 1, members, key: [1; 96], acceptors, pedigree }
 }
 
 /// With the pledges of the first partition's members in some seats.
@@ -41,7 +43,7 @@ fn signed(log: &Log, decree: Decree, signers: &[(&str, u32)], seats: &[u8]) -> D
     let members = seats.iter().map(|&seat| log.member(FIRST, seat));
     let pledges = members.map(|member| (member.public(), member.sign(&Pledge(&decree).digest(&log.network)))).collect();
     let lineage = log.state.roster().groups().lineage().to_vec();
-    Decreed { signatures: signers.iter().map(sign).collect(), decree, lineage, pledges }
+    Decreed { signatures: signers.iter().map(sign).collect(), decree, lineage, pledges, pedigree: Pedigree::default() }
 }
 
 fn decree(log: &Log, from: &Snapshot, signers: &[(&str, u32)]) -> Decreed {
@@ -78,7 +80,7 @@ fn a_decree_needs_a_majority_of_the_groups_and_the_very_state_that_they_signed()
     let obey = |bytes, decreed| verify(&log, &CertifiedSnapshot::decreed(bytes, decreed), &last);
     let next = obey(last.encode(), decree(&log, &last, &MAJORITY)).unwrap();
     assert_eq!((next.tip.height, next.state.council().key(&log.network)), (10, [1; 96]));
-    assert_eq!(next.state.position(), last.state.position());
+    assert_eq!(next.state.position(), draft(&last).restart.resumed());
     let others = [("group", 1), ("group", 2), ("group", 3)];
     assert_eq!(obey(last.encode(), decree(&log, &last, &others)), Ok(next));
 
@@ -144,6 +146,8 @@ fn a_decree_needs_a_quorums_pledges_unless_it_says_that_it_has_none() {
 
     let mut frank = draft(&last);
     frank.restart.unpledged.insert(FIRST);
+    assert_eq!(obey(signed(&log, frank.clone(), &MAJORITY, &[])), Err(SnapshotError::NotDecreed));
+    frank.acceptors.clear();
     let next = obey(signed(&log, frank.clone(), &MAJORITY, &[])).unwrap();
     assert_eq!(next.state.council().restarts(), [frank.restart]);
 }
@@ -192,12 +196,88 @@ fn an_outcome_from_before_a_decree_does_not_count_for_other_trips_at_the_same_po
     log.save(0..1, QUORUM);
     let admitted = log.apply(&request).unwrap();
     let old = Entry::Outcome(log.attest(FIRST, QUORUM, outcome(&log, job)));
+    let earlier = Log::founded(6, 0);
 
     restart_from(&mut log, before);
     log.save(1..3, QUORUM);
-    assert_eq!(log.apply(&request), Ok(admitted));
-    assert_eq!(log.apply(&old), Err(Rejection::BadSignature));
+    assert_ne!(log.apply(&request).unwrap(), admitted);
+    let aligned = Entry::Outcome(earlier.attest(FIRST, QUORUM, outcome(&log, job)));
+    assert_eq!([log.apply(&old), log.apply(&aligned)], [Err(Rejection::BadSignature); 2]);
     log.apply(&Entry::Outcome(log.attest(FIRST, QUORUM, outcome(&log, job)))).unwrap();
+}
+
+#[test]
+fn a_version_that_a_decree_dropped_is_not_taken_for_another() {
+    let mut log = Log::founded(6, 0);
+    let make_version = |log: &mut Log, drivers| {
+        log.save(drivers, QUORUM);
+        log.apply(&Entry::Job(weighing(log, 0, None, 0))).unwrap()
+    };
+    let kept = make_version(&mut log, 0..1);
+    let before = log.state.clone();
+    let dropped = make_version(&mut log, 1..2);
+    let pinned = Entry::Job(weighing(&log, 0, Some(dropped), 0));
+
+    restart_from(&mut log, before.clone());
+    let later = make_version(&mut log, 2..9);
+    assert_eq!(log.apply(&pinned), Err(Rejection::UnknownVersion(dropped)));
+    for version in [kept, later] {
+        log.apply(&Entry::Job(weighing(&log, 0, Some(version), 0))).unwrap();
+    }
+    // With no batch between two versions, any other position between them would be one too.
+    log.network = log.network.in_era(before.era());
+    restart_from(&mut log, before);
+    log.apply(&Entry::Job(weighing(&log, 0, None, 0))).unwrap();
+    assert_eq!(log.apply(&pinned), Err(Rejection::UnknownVersion(dropped)));
+}
+
+#[test]
+fn a_decree_cannot_start_from_before_the_first_draw() {
+    let mut log = Log::empty(6, 0);
+    (0..6).for_each(|index| _ = log.apply(&log.join(index, 0)).unwrap());
+    let last = Snapshot { tip: tip(1), state: log.state.clone() };
+    let decreed = CertifiedSnapshot::decreed(last.encode(), signed(&log, draft(&last), &MAJORITY, &[]));
+    assert_eq!(verify(&log, &decreed, &last), Err(SnapshotError::NotDecreed));
+}
+
+/// A decree of a new key, on a bulletin that some key has endorsed, with the pledges of some seats.
+fn pedigreed(log: &Log, last: Option<&Decreed>, [old, new]: [u8; 2], seats: &[u8]) -> Decreed {
+    let from = Snapshot { tip: tip(1), state: log.state.clone() };
+    let pedigree = Pedigree::new(last, CertifiedBulletin::of(&endorsed(log, &from, [old; 96], None)), |_| true);
+    let decree = Decree { key: [new; 96], pedigree: pedigree.digest(), ..draft(&from) };
+    Decreed { pedigree, ..signed(log, decree, &MAJORITY, seats) }
+}
+
+#[test]
+fn a_key_descends_from_a_trusted_one_only_by_the_pledges_of_committees_that_a_trusted_council_named() {
+    let log = Log::founded(6, 0);
+    let descends = |decreed: &Decreed, trusted| {
+        decreed.descends_from(&log.network, [trusted; 96], |key, digest, it| sign(key, digest) == *it)
+    };
+    let first = pedigreed(&log, None, [0, 1], QUORUM);
+    let second = pedigreed(&log, Some(&first), [1, 2], QUORUM);
+    assert_eq!([0, 1, 2, 3].map(|trusted| descends(&second, trusted)), [true, true, true, false]);
+    assert!(descends(&first, 0) && !descends(&first, 2), "a key that was replaced counts");
+    assert!(!descends(&pedigreed(&log, Some(&first), [0, 7], QUORUM), 1), "a key that was replaced names committees");
+
+    // Groups that once were a majority can sign anything, name committees of their own, and have t members of the true ones.
+    let (short, own) = (pedigreed(&log, None, [0, 7], &[0, 1]), pedigreed(&log, None, [7, 7], ALL));
+    let laundered = pedigreed(&log, Some(&short), [7, 8], ALL);
+    let borrowed = Decreed { pledges: first.pledges.clone(), ..short.clone() };
+    let bare = decree(&log, &Snapshot { tip: tip(1), state: log.state.clone() }, &MAJORITY);
+    assert!([short, own, laundered, borrowed, bare].iter().all(|forged| !descends(forged, 0)));
+}
+
+#[test]
+fn a_relay_cannot_strip_a_decree_of_its_pedigree() {
+    let log = Log::founded(6, 0);
+    let last = Snapshot { tip: tip(1), state: log.state.clone() };
+    let decreed = pedigreed(&log, None, [0, 1], QUORUM);
+    let next = verify(&log, &CertifiedSnapshot::decreed(last.encode(), decreed.clone()), &last).unwrap();
+    let obey = |decreed| verify(&log, &endorsed(&log, &next, [1; 96], Some(&decreed)), &last).map(drop);
+    assert_eq!(obey(decreed.clone()), Ok(()));
+    assert_eq!(obey(Decreed { pledges: [].into(), ..decreed.clone() }), Err(SnapshotError::NotDecreed));
+    assert_eq!(obey(Decreed { pedigree: Pedigree::default(), ..decreed }), Err(SnapshotError::NotDecreed));
 }
 
 #[test]

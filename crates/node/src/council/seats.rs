@@ -1,5 +1,6 @@
 //! Taking a seat, leaving it, and erasing what is left of it.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::mem::{Discriminant, discriminant};
@@ -11,6 +12,7 @@ use ledgerline_client::{files, is_fresh};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::{Blocks, Config, Convened, Council, Error, GroupKey, Opening, Outside};
 use ledgerline_ledger::{LastBlock, Rotation, Snapshot};
+use ledgerline_net::Peer;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -71,8 +73,8 @@ struct Setback {
 struct Usher {
     term: Option<u32>,
     members: Vec<PublicKey>,
-    /// Whether the hints on disk name those members.
-    hinted: bool,
+    /// The nodes that the hints on disk name.
+    hinted: HashSet<Peer>,
     feed: JoinSet<()>,
     bearings: JoinSet<()>,
     failures: u32,
@@ -105,7 +107,7 @@ impl Usher {
         let mut members = council.members(node.network());
         members.sort();
         if members != self.members {
-            (self.members, self.hinted) = (members, false);
+            self.members = members;
             node.chamber.pulse.send_replace(());
         }
     }
@@ -226,13 +228,21 @@ impl Usher {
             let is_over = move |term| term < sweep.1 || current.state.council().has_given_up(term);
             self.swept = blocking(move || erase(&node, is_over)).await.then_some(sweep);
         }
-        if !self.hinted && is_fresh(current.tip) {
-            self.hinted = true;
-            let node = node.clone();
-            if let Err(error) =
-                blocking(move || files::write_hints(&node.folder.hints(), &node.follower.council())).await
-            {
-                tracing::warn!(%error, "cannot note where the council is");
+        if is_fresh(current.tip) {
+            self.leave_hints(node, current).await;
+        }
+    }
+
+    /// Notes whom to ask if `data` is lost. The council's may be lost with it, and then this node's fellows have the log.
+    async fn leave_hints(&mut self, node: &Arc<Node>, current: &Snapshot) {
+        let fellows = current.state.custodies_of(node.id()).flat_map(|(_, custody, _)| &custody.committee.members);
+        let fellows = Vec::from_iter(fellows.filter_map(|member| node.follower.peer(&member.id)));
+        let peers = HashSet::from_iter([node.follower.council(), fellows].concat());
+        if peers != self.hinted {
+            let (path, listed) = (node.folder.hints(), Vec::from_iter(peers.iter().copied()));
+            self.hinted = peers;
+            if let Err(error) = blocking(move || files::write_hints(&path, &listed)).await {
+                tracing::warn!(%error, "cannot note where other nodes are");
             }
         }
     }

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::errands::Approve;
+use ledgerline_client::securing::await_any_quorum;
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_ledger::{
-    Alarm, Entry, Handover, History, Ranges, Seats, Signed, Snapshot, Statement, Stride, vacancies_to_repair,
+    Alarm, Entry, Handover, History, Partition, Ranges, Seats, Signed, Snapshot, Statement, Stride, vacancies_to_repair,
 };
 use ledgerline_sharing::Digest;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::audit::{Depth, lacking};
 use super::pace::is_routine;
@@ -22,6 +23,9 @@ const TAIL: usize = 4;
 /// A job goes on under a new committee, but without its rows in play. So a routine Seat waits for the jobs that are running,
 /// for an eighth of an epoch and at most this long.
 const FOR_JOBS: Duration = Duration::from_secs(60);
+
+/// Seat waits for the draw to be safe from decrees for a grace period, and at least this long.
+const LEAST_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What has read back is taken to be sound for as long as a signature counts, and for this many times as long as that took.
 const READ_BACK_REST: u32 = 4;
@@ -70,6 +74,7 @@ impl Keeper {
             let take = async {
                 if stride == Stride::Seat {
                     self.await_lull().await;
+                    self.await_lasting_draw().await;
                 }
                 sleep(TURN * self.turn_among(ready, &Digest::of("turn to hand over", &(stride, committee)))).await;
                 while !self.try_stride(stride).await {
@@ -118,6 +123,24 @@ impl Keeper {
         _ = timeout(Duration::from_millis(node.network().parameters().grace_ms), node.replica().until(is_short)).await;
     }
 
+    /// Waits until no decree can drop this committee's draw. One that did would not ask for its pledges, and so could drop its
+    /// receipts and its shares. If no committee in the network has a quorum to see to that, they must be replaced all the same.
+    async fn await_lasting_draw(&self) {
+        let (seat, node, current) = (&self.seat, &self.seat.node, self.seat.node.replica().current());
+        let are_gone = |now: &Arc<Snapshot>| {
+            let is_gone = |it: &Partition| now.state.roster().serving(&it.committee).count() < it.committee.quorum();
+            now.state.partitions().all(is_gone).then_some(())
+        };
+        let ask = |member| node.has_secured(member, seat.opened_at);
+        let patience = LEAST_PATIENCE.max(Duration::from_millis(node.network().parameters().grace_ms));
+        tokio::select! {
+            biased;
+            () = node.replica().until(are_gone) => {}
+            () = sleep_until(self.since + patience) => {}
+            () = await_any_quorum(&current.state, seat.tenure.partition.0 as usize, ask) => {}
+        }
+    }
+
     async fn try_stride(&self, stride: Stride) -> bool {
         let (node, tenure, present) = (&self.seat.node, self.seat.tenure, self.presence.of(&self.seat.committee).await);
         let made_ms = node.caught_up().await.tip.moment.time_ms;
@@ -138,14 +161,17 @@ impl Keeper {
         let (signers, batches) = partition.demands(handover.stride, current.state.roster())?;
         let holds =
             signers.tenure == handover.tenure && lacking(&self.seat, batches.clone(), Depth::Listing).await?.is_empty();
-        if holds && handover.stride != Stride::Seat {
-            self.await_read_back(&batches).await?;
+        match handover.stride {
+            Stride::Seat if holds => self.await_lasting_draw().await,
+            Stride::Release(_) if holds => self.await_read_back(&batches).await?,
+            _ => {}
         }
         // The old committee and the council let go of the records on this word, and shares are of no use without them.
         let (own, histories) =
             (node.clone(), [History::Partition(partition.id), History::Custody(partition.id, signers.tenure)]);
         let holds = holds && blocking(move || histories.into_iter().all(|it| own.log.histories.secure(it))).await;
-        holds.then(|| node.keys().signing.sign(&handover.digest(node.network())))
+        // A decree may drop the step itself, but not the blocks that its signers have on disk.
+        (holds && node.log.is_on_disk()).then(|| node.keys().signing.sign(&handover.digest(node.network())))
     }
 
     /// `None` unless some batches have lately read back whole. A file that is listed may have rotted since the last scrub.

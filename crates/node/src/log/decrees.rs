@@ -9,10 +9,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::wire::{self, Message, Secured, Summon, Update};
-use ledgerline_client::{Replica, files, is_fresh};
+use futures::future::join_all;
+use ledgerline_client::wire::{self, Message, Probe, Secured, Summon, Update};
+use ledgerline_client::{Replica, files, is_fresh, now_ms};
 use ledgerline_committee::Signature;
 use ledgerline_ledger::{CertifiedSnapshot, Decree, Era, Pledge, Position, Restart, Statement};
+use ledgerline_net::Peer;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -27,6 +29,7 @@ pub async fn pledge(node: Arc<Node>, Summon { decree, signatures }: Summon) -> O
     let current = node.replica().current();
     // A decree that was given up must not stop nodes that are new, or see the log grow.
     (current.state.position() > Position(0) && !is_fresh(current.tip)).then_some(())?;
+    (now_ms() <= decree.restart.era.0.saturating_add(Decree::LIFE_MS)).then_some(())?;
     decree.is_signed(node.network(), current.state.roster().groups(), &signatures).then_some(())?;
     blocking(move || {
         let (_writer, log) = (lock(&node.log.writer), &node.log);
@@ -40,6 +43,45 @@ pub async fn pledge(node: Arc<Node>, Summon { decree, signatures }: Summon) -> O
         Some(node.keys().signing.sign(&Pledge(&decree).digest(node.network())))
     })
     .await
+}
+
+/// Returns when a decree that this node has pledged itself to can never come into force, and the pledge is gone from its folder.
+///
+/// Whoever has a copy of a decree that was given up can show it to a node that is behind, which cannot tell.
+pub async fn await_failure(node: &Arc<Node>) {
+    let mut pledged = node.log.pledged.subscribe();
+    loop {
+        let decree = pledged.wait_for(Option::is_some).await.ok().and_then(|decree| decree.clone());
+        if let Some(decree) = decree
+            && has_failed(node, &decree).await
+        {
+            let node = node.clone();
+            let retract = move || {
+                let (_writer, log) = (lock(&node.log.writer), &node.log);
+                log.pledged.borrow().as_ref() == Some(&decree) && std::fs::remove_file(log.folder.pledge()).is_ok()
+            };
+            if blocking(retract).await {
+                return tracing::warn!("the log has gone on without the decree; this node follows it again");
+            }
+        }
+        sleep(PROCLAIMING).await;
+    }
+}
+
+/// Whether 2t+1 members of a committee whose pledges it needs are beyond its reach. Then t+1 honest ones never give theirs.
+async fn has_failed(node: &Node, decree: &Decree) -> bool {
+    let is_beyond = async |(key, address)| {
+        let health = wire::call(node.follower.endpoint(), Peer { key, address }, Probe, PROCLAIMING).await;
+        health.is_ok_and(|health| !decree.reaches(health.era, health.position))
+    };
+    let quorum = 2 * (node.network().parameters().committee_size as usize / 3) + 1;
+    for members in &decree.acceptors {
+        let others = Vec::from_iter(members.iter().copied().filter(|member| member.0 != node.id()));
+        if join_all(others.into_iter().map(is_beyond)).await.into_iter().filter(|&it| it).count() >= quorum {
+            return true;
+        }
+    }
+    false
 }
 
 impl Log {
@@ -83,9 +125,8 @@ pub(super) fn obey(log: &Log, replica: &Replica) -> io::Result<()> {
         return Ok(());
     };
     tracing::warn!(position = %kept, had = %before.state.position(), "the member groups have restarted the log");
-    // The books may be ahead of the blocks. They are cut before the snapshot says that they have been.
-    log.histories.cut(kept)?;
-    log.write_snapshot()
+    // The books may be ahead of the blocks. Until the disk takes the new snapshot, they are cut again at each start.
+    log.histories.cut(kept)
 }
 
 /// The last position that two logs are sure to share, unless they have had the same decrees.

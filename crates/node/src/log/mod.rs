@@ -107,7 +107,7 @@ impl Log {
         };
         let snapshot = files::read(&path(node, "snapshot")).ok();
         for update in [Update { snapshot, ..Update::default() }, Update { blocks, ..Update::default() }] {
-            match replica.verify(update) {
+            match replica.verify_own(update) {
                 Ok(verified) => log.advance(&mut lock(&log.writer), replica, verified),
                 Err(error) => tracing::warn!(%error, "part of the log on disk is unusable, and will be fetched again"),
             }
@@ -259,11 +259,12 @@ impl Log {
     }
 }
 
-/// Follows the log, and keeps the disk in step with it, until a decree supersedes it.
+/// Follows the log, and keeps the disk in step with it, until a decree supersedes it, or fails to.
 pub(crate) async fn run(node: Arc<Node>) -> Result<(), NodeError> {
     tokio::select! {
         () = node.log.superseded.notified() => Err(NodeError::Decreed),
         never = decrees::proclaim(&node) => match never {},
+        () = decrees::await_failure(&node) => Err(NodeError::Decreed),
         never = follow::follow(&node) => match never {},
         never = follow::endorse_snapshots(&node) => match never {},
         never = follow::prompt_draws(&node) => match never {},

@@ -78,7 +78,9 @@ impl Tail {
         }
         // Heights of an earlier era mean nothing in this one.
         let (after, starting) = if era < self.era() { (0, true) } else { (after, starting) };
-        let can_replay = self.blocks.front().is_some_and(|first| height(first) - 1 <= after);
+        // No node takes a long certificate, so it has to jump over that block.
+        let can_replay = self.blocks.front().is_some_and(|first| height(first) - 1 <= after)
+            && self.after(after).all(|certified| certified.certificate.is_short());
         let snapshot = self.snapshot.as_deref().filter(|snapshot| snapshot.height > after && (starting || !can_replay));
         let after = snapshot.map_or(after, |snapshot| snapshot.height);
         Update {

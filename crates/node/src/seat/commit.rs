@@ -1,8 +1,9 @@
 //! Which sharings go into the store, and which leave it.
 //!
 //! A member may be the last of t+1 honest holders of any sharing that the log has taken, current or not. So each goes in,
-//! in whatever order they come, and none leaves until it is [spent](super::formers).
+//! in whatever order they come, and none leaves until it is [spent](super::formers), in a block that no decree can drop.
 
+use ledgerline_ledger::Position;
 use ledgerline_sharing::Digest;
 use ledgerline_store::{Error, Store};
 use tokio::sync::watch;
@@ -15,10 +16,11 @@ pub(super) fn commit_taken(index: &watch::Sender<Index>, store: &Store, staged: 
     taken.into_iter().try_for_each(|file| store.commit(file.first, file.saved_at.0))
 }
 
-/// Has the store forget the sharings that are spent.
-pub(super) fn forget_spent(index: &watch::Sender<Index>, store: &Store) {
+/// Has the store forget the sharings that were spent up to a position.
+pub(super) fn forget_spent(index: &watch::Sender<Index>, store: &Store, through: Position) {
     index.send_if_modified(|index| {
-        store.forget(index.spent.drain(..).map(|(_, id)| id));
+        let count = index.spent.partition_point(|&(at, _)| at <= through);
+        store.forget(index.spent.drain(..count).map(|(_, id)| id));
         false
     });
 }
@@ -27,7 +29,7 @@ pub(super) fn forget_spent(index: &watch::Sender<Index>, store: &Store) {
 mod tests {
     use std::ops::Range;
 
-    use ledgerline_ledger::{Load, PartitionId, Position, Resharing, Seats};
+    use ledgerline_ledger::{Load, PartitionId, Resharing, Seats};
     use ledgerline_sharing::Fp;
     use ledgerline_store::{BatchId, Held, Shape};
 
@@ -67,7 +69,7 @@ mod tests {
                 self.index.send_modify(|index| index.reshare(at, resharing, signers));
             }
             commit_taken(&self.index, &self.store, &self.store.staged().unwrap()).unwrap();
-            forget_spent(&self.index, &self.store);
+            forget_spent(&self.index, &self.store, Position(u64::MAX));
             let held = self.store.batches(..).unwrap().into_iter().filter(|held| self.index.borrow().has(&held.id));
             held.map(|held| held.id.sequence).collect()
         }

@@ -105,8 +105,8 @@ impl Index {
         self.files.contains_key(name)
     }
 
-    /// Whether the log has ever named a sharing. A decree may have dropped one that is still in the store, and given its
-    /// number to other trips.
+    /// Whether the log has ever named a sharing. A decree may have dropped one that is still in the store, and perhaps
+    /// given its number to other trips.
     pub fn knows(&self, id: &BatchId) -> bool {
         self.has(id) || self.replaced.contains(&id.name)
     }

@@ -2,7 +2,8 @@
 //!
 //! The member then has two seats, one for each half. Each copies its own drivers' rows out of the *estate*, which is the
 //! store of the whole. The same rows of the same sharing are a sharing too, and every row has its own seal, so this needs
-//! no other member. The estate is erased when both have finished. After a restart they go on with what they lack.
+//! no other member. After a restart they go on with what they lack. The estate is erased when both have finished, and no decree can
+//! undo the split.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -42,13 +43,17 @@ impl Seating {
             tracing::info!(tenure = ?heir.tenure, took = ?began.elapsed(), "took this half's rows from the whole");
         }
         heir.inherited.send_replace(u64::MAX);
+        if heir.forebear.is_some() {
+            heir.secure(heir.opened_at).await;
+        }
         self.bequeathed.notify_one();
     }
 
-    /// The tenures that ended in a split, and whose stores some seat has yet to copy from.
+    /// The tenures that ended in a split, and whose stores some seat has yet to copy from, or may have to go back to.
     pub(super) fn estates(&self, state: &State) -> Vec<Tenure> {
         let seats = self.seats.borrow();
-        let has_all = |heir| matches!(seats.get(&heir), Some(Some(seat)) if *seat.inherited.borrow() == u64::MAX);
+        let is_done = |seat: &Seat| *seat.inherited.borrow() == u64::MAX && *seat.secured.borrow() >= seat.opened_at;
+        let has_all = |heir| matches!(seats.get(&heir), Some(Some(seat)) if is_done(seat));
         let heirs = state.custodies_of(self.node.id()).filter(|(partition, it, _)| !has_all(Tenure::of(partition, it)));
         heirs.filter_map(|(_, custody, _)| custody.forebear.map(Tenure::from)).collect()
     }

@@ -14,6 +14,7 @@ mod index;
 mod inheritance;
 mod papers;
 mod seating;
+mod securing;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -35,7 +36,7 @@ use tokio::time::timeout;
 
 pub use self::bids::Bid;
 use self::bids::Bids;
-use self::commit::{commit_taken, forget_spent};
+use self::commit::commit_taken;
 pub use self::contents::{Contents, LOGBOOKS, Shape, TRIPS, Unsealed};
 pub(crate) use self::erasure::is_on_disk;
 pub(crate) use self::fitness::{Ailments, Duty};
@@ -118,6 +119,10 @@ pub struct Seat {
     settling: Mutex<()>,
     /// The batches below this number need no more copying from the forebear's store.
     inherited: watch::Sender<u64>,
+    /// The log's position when the seat was opened, which is at or after its draw, or its split.
+    pub(crate) opened_at: Position,
+    /// The last position that it has [secured](Self::secure) since.
+    secured: watch::Sender<Position>,
     recent: papers::Recent,
     doubts: Notify,
 }
@@ -142,7 +147,8 @@ impl Seat {
         let forgotten = node.replica().current().state.partition(tenure.partition).map_or(0, |it| it.forgotten.count());
         let index = watch::Sender::new(Index::after(forgotten));
         let settled = watch::Sender::new(Read { batches: forgotten, resharings: 0 });
-        let (settling, inherited, recent, doubts) = Default::default();
+        let (settling, inherited, secured, recent, doubts) = Default::default();
+        let opened_at = node.replica().current().state.position();
         Ok(Self {
             node,
             tenure,
@@ -158,6 +164,8 @@ impl Seat {
             settled,
             settling,
             inherited,
+            opened_at,
+            secured,
             recent,
             doubts,
         })
@@ -204,13 +212,17 @@ impl Seat {
         Ok(of_each.map(|ids| *ids.iter().find(|id| index.has(id)).unwrap_or(&ids[0])).collect())
     }
 
-    /// The sharings that the store has of some batches, current or not, but for those that the log has never named. This blocks.
+    /// The sharings that the store has of some batches, current or not, but for those that may be of other trips. This blocks.
     pub fn all_sharings(&self, batches: &Ranges) -> Result<Vec<BatchId>, Error> {
         let mut ids = Vec::new();
         for range in batches.as_slice() {
             ids.extend(self.store.batches(range.clone())?.into_iter().map(|held| held.id));
         }
-        ids.retain(|id| self.index.borrow().knows(id));
+        let current = self.node.replica().current();
+        let custody = current.state.partition(self.tenure.partition).ok().and_then(|it| it.custody(self.tenure.number));
+        let decreed = custody.map_or(0, |custody| custody.decreed_after);
+        let is_named = |id| self.index.borrow().knows(&id);
+        ids.retain(|&id| is_named(id) || (id.sequence < decreed && self.has_the_logs_papers(id)));
         Ok(ids)
     }
 
@@ -324,11 +336,15 @@ impl Seat {
             };
             let seat = self.clone();
             blocking(move || seat.take(records, resharings)).await;
-            let store = self.store.clone();
-            ledgerline_client::spawn_blocking(move || {
-                store.tidy().inspect_err(|error| tracing::warn!(%error, "cannot merge"))
-            });
+            self.tidy();
         }
+    }
+
+    fn tidy(&self) {
+        let store = self.store.clone();
+        ledgerline_client::spawn_blocking(move || {
+            store.tidy().inspect_err(|error| tracing::warn!(%error, "cannot merge"))
+        });
     }
 
     async fn read(&self, history: History, Range { start, end }: Range<u64>) -> Vec<Record> {
@@ -387,7 +403,6 @@ impl Seat {
         // The index only grows, so whatever won a bid that is closed now is taken below.
         closed.retain(|(bid, name)| bid.is_closed(name, &self.index.borrow()));
         commit_taken(&self.index, &self.store, &staged)?;
-        forget_spent(&self.index, &self.store);
         for (bid, name) in closed {
             // One that was staged since the listing may be the winner, and whoever staged it settles again.
             if staged.contains(&name) {

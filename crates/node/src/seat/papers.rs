@@ -61,27 +61,32 @@ impl Seat {
         }
     }
 
-    /// The hashes that the log has of each batch's uploads.
-    async fn listed(self: &Arc<Self>, batches: Ranges) -> Vec<Vec<Digest>> {
-        let (seat, history) = (self.clone(), History::Partition(self.tenure.partition));
-        blocking(move || {
-            let records =
-                batches.as_slice().iter().flat_map(|range| seat.node.log.histories.read(history, range.clone()));
-            let digests = |record: Record| match record.event {
-                Event::Saved { batch, .. } => {
-                    batch.uploads.iter().filter(|it| seat.range.covers(&it.driver)).map(|it| it.digest).collect()
-                }
-                _ => Vec::new(),
-            };
-            records.map(digests).collect()
-        })
-        .await
+    /// The hashes that the log has of each batch's uploads. This blocks.
+    fn listed(&self, batches: &Ranges) -> Vec<Vec<Digest>> {
+        let history = History::Partition(self.tenure.partition);
+        let records = batches.as_slice().iter().flat_map(|range| self.node.log.histories.read(history, range.clone()));
+        let digests = |record: Record| match record.event {
+            Event::Saved { batch, .. } => {
+                batch.uploads.iter().filter(|it| self.range.covers(&it.driver)).map(|it| it.digest).collect()
+            }
+            _ => Vec::new(),
+        };
+        records.map(digests).collect()
+    }
+
+    /// Whether a sharing in the store is of the uploads that the log has under its number. This blocks.
+    pub(super) fn has_the_logs_papers(&self, id: BatchId) -> bool {
+        let papers = self.store.snapshot(&[id]).and_then(|snapshot| read(&snapshot, 0, id));
+        let listed = self.listed(&(id.sequence..id.sequence + 1).into());
+        papers.is_ok_and(|papers| listed == [Vec::from_iter(papers.iter().map(Papers::digest))])
     }
 
     /// Asks the members of all the partition's committees, likely holders first.
     async fn ask_fellows(self: &Arc<Self>, batches: &[Saved]) -> Option<Vec<Vec<Papers>>> {
         let (partition, node) = (self.tenure.partition, &self.node);
-        let listed = Some(self.listed(numbers(batches)).await).filter(|listed| listed.len() == batches.len())?;
+        let (seat, wanted) = (self.clone(), numbers(batches));
+        let listed =
+            Some(blocking(move || seat.listed(&wanted)).await).filter(|listed| listed.len() == batches.len())?;
         let batches = numbers(batches);
         let state = &node.replica().current().state;
         let mut fellows = Vec::new();

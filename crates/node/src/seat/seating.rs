@@ -98,6 +98,7 @@ impl Seating {
         tokio::select! {
             ended = self.each_held(Seat::follow) => ended,
             ended = self.each_held(|seat| self.clone().bequeath(seat)) => ended,
+            ended = self.each_held(Seat::forget) => ended,
             ended = self.each_held(Seat::resign) => ended,
             never = fitness::disclaim(&self.node) => match never {},
             never = self.mend_keys(&identity) => match never {},

@@ -1,0 +1,67 @@
+//! Waiting until no decree can drop a block: 2t+1 members of a committee have it on disk, and a decree needs 2t+1 of their pledges.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledgerline_committee::{Committee, PublicKey};
+use ledgerline_ledger::{Position, State};
+use tokio::time::sleep;
+
+use crate::wire::{self, Secured};
+use crate::{Client, Follower};
+
+pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
+/// The pause before a member is asked again. It doubles.
+const PAUSE: Duration = Duration::from_millis(200);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// How long one committee has before the next is asked too.
+const STAGGER: Duration = Duration::from_secs(1);
+
+/// Asks each member until 2t+1 have said yes, which may be for ever.
+pub async fn await_quorum<F: Future<Output = bool>>(committee: &Committee, ask: impl Fn(PublicKey) -> F) {
+    let await_one = async |member| {
+        let mut pause = PAUSE;
+        while !ask(member).await {
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(pause * 2);
+        }
+    };
+    let answers = FuturesUnordered::from_iter(committee.members.iter().map(|member| await_one(member.id)));
+    answers.take(committee.quorum()).count().await;
+}
+
+/// The same for any one of the sitting committees, since a decree asks them all. They are tried in turn, from some index on.
+pub async fn await_any_quorum<F: Future<Output = bool>>(state: &State, first: usize, ask: impl Fn(PublicKey) -> F) {
+    let committees = Vec::from_iter(state.partitions().map(|partition| &partition.committee));
+    let in_turn = async |turn: usize| {
+        sleep(STAGGER * turn as u32).await;
+        await_quorum(committees[(first + turn) % committees.len()], &ask).await;
+    };
+    FuturesUnordered::from_iter((0..committees.len()).map(in_turn)).next().await;
+}
+
+impl Follower {
+    /// Whether a node says that it has the log on disk so far.
+    pub async fn has_secured(&self, node: PublicKey, wanted: Secured) -> bool {
+        let Some(peer) = self.peer(&node) else { return false };
+        wire::call(self.endpoint(), peer, wanted, PATIENCE).await.unwrap_or(false)
+    }
+}
+
+impl Client {
+    /// Waits until a position that this client has reached is safe from decrees, unless one has dropped it.
+    pub(crate) async fn secure(&self, position: Position) {
+        let seated = |state: &State| (state.era(), Vec::from_iter(state.partitions().map(|it| it.tenure)));
+        loop {
+            let current = self.replica().current();
+            let (wanted, before) = (Secured { era: current.state.era(), position }, seated(&current.state));
+            let ask = |member| self.follower().has_secured(member, wanted);
+            tokio::select! {
+                biased;
+                () = await_any_quorum(&current.state, position.0 as usize, ask) => return,
+                () = self.replica().until(|now| (seated(&now.state) != before).then_some(())) => {}
+            }
+        }
+    }
+}
