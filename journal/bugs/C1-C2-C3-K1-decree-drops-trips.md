@@ -15,25 +15,34 @@ nobody was told to, and a node beyond the decree's start could not go back.
 - `--unpledged` goes on without a committee. The state keeps that, and every later answer lists it.
 - Every node and client obeys a decree whatever its height. A node does so by starting again, with its books cut where the logs part. Its seats stay.
 - A caller of an earlier era is always sent the decree, and the new council pushes it to the whole roster.
+- A committee that a decree went on without may have shared batches anew in the dropped blocks, and forgotten the sharings that the new log names. The state marks each committee that
+  is older than a decree. Its members offer any sharing of a kept batch that has the log's papers, and it is [salvaged](K4-passed-over-holder.md).
+- A decree asks only the committees that it knows of. So a committee takes its seat only once 2t+1 of some sitting one have its draw on disk, and no decree starts from before the first draw.
+- A decree that was signed and given up could be shown to a node that was behind, which then took no more blocks. A decree now names the committees that it needs. A node that hears from
+  2t+1 of one that they are beyond it takes its pledge back, since t+1 honest members will never give theirs. Nobody pledges to a decree that is over a week old.
+- Positions go on from the next billion, so a version that was dropped is refused, and never taken for another.
+- A node that cannot write its snapshot starts after a decree all the same, and vouches for nothing until it can.
 
-**What is left** of C2: a decree with `--unpledged` may drop a re-sharing by that committee. Its members have replaced the sharing that the new log names, so those batches show as lost,
-though every disk has a good sharing. The test below met this by chance, through a top-up, and now stages each case apart: see
-`open_bugs::trips_that_an_unpledged_committee_shared_anew_in_dropped_blocks_still_count`. That is the case that failed, and it fails every time. The other half keeps every assertion, and a second reader checked both. The fix is yet to be tried: keep the dropped `Reshared` records of the batches that
-the decree kept, and have their signers sign them again in the new era.
+**What cannot be prevented** of C1. If no committee in the whole network has a quorum, a new one sits without that word, or nothing could be rescued. Let t+1 honest members of the only
+committee be cut off, and the rest of the network draw another, which gives a receipt. Then let all who saw that draw fall silent, and the first come back. The groups see exactly what they would
+if those had been lost before the draw, in which case they must be able to decree with the old committee's pledges (P49). So they do, and the receipt is lost. It takes more than t faults in each of two committees.
 
-There is one more gap. A committee that was both drawn and seated in dropped blocks is not asked. That takes an empty partition or a rescue, or else 2t+1 of its predecessors would have synced the draw.
+**What is left** of C2. If the groups go on without a committee that is alive, under a council that is alive too, it may hand its partition over in the dropped blocks and erase its shares.
+The new log does not know the committee that has them, so the batches show as lost. See `open_bugs::trips_that_an_unpledged_committee_handed_over_in_dropped_blocks_still_count`.
 
 **Tests.** In `decrees.rs`: `a_decree_keeps_the_trips_of_a_committee_that_missed_their_block`, `a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_it` and
 `a_node_pledges_only_to_a_signed_decree_that_keeps_all_it_has_and_then_takes_no_more`. The ledger's `snapshots.rs` has the rules for pledges. One of its tests
-held that a reader beyond a decree refuses it, which was C2, and now holds that it obeys.
+held that a reader beyond a decree refuses it, which was C2, and now holds that it obeys. For the last five points: `trips_that_an_unpledged_committee_shared_anew_in_dropped_blocks_still_count`,
+which was an expected failure, `a_committee_takes_its_seat_only_once_a_quorum_of_the_last_has_its_draw_on_disk`, `a_node_that_is_shown_a_decree_which_was_given_up_follows_the_log_again`,
+`a_node_that_cannot_save_a_snapshot_starts_after_a_decree_and_saves_one_when_it_can`, and the ledger's `a_version_that_a_decree_dropped_is_not_taken_for_another` and
+`a_decree_cannot_start_from_before_the_first_draw`.
 
 The first case of C1 can no longer be staged: its driver gets no receipt until the trips are safe. By hand, ten nodes with epochs of 12 s lost their council three times under a steady load.
 All 5,560 acknowledged trips were counted, and clients that started from each of the ten followed one log.
 
 **Cost.** Loading five trips on a local committee of four took a median of 105 ms, against 101 ms before (25 runs each, by turns, on a busy machine). Real links add a round trip.
 Every node syncs each block that has entries, and each snapshot. A receipt takes a round trip more, and needs 2t+1 members even for trips that were saved before.
-A signed decree can be called off only by hand. Decrees, the state, `Follow` and a batch's link have new formats.
+A decree to which more than t of every committee have pledged can be called off only by hand. Seat takes a round of calls more, and waits for up to a
+grace period if no committee answers. Decrees, the state, `Follow` and a batch's link have new formats.
 
-**Second reading.** It tried liars and laggards among the pledgers, crashes between the writes, and rival decrees. A decree that was signed and given up could have stopped any node that was
-behind. A node now pledges only if it has some of the log and that stands still, which leaves a node that has just come back from an outage open to it.
-A full disk keeps a node from starting just after a decree. A job that is dropped before its admission is waited for until the command's timeout.
+**Second reading.** It tried liars and laggards among the pledgers, crashes between the writes, and rival decrees.

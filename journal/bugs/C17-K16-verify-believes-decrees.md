@@ -9,8 +9,16 @@
 **Fix.** It trusts one key, and prints it: `--council-key`, or the last seen in `--network`, or the charter's. A decree alone certifies nothing. A reader who has only the charter,
 and has not heard of a decree, cannot know that its key was replaced.
 
-**Test.** `decrees::an_exhibit_counts_only_under_the_key_that_its_reader_trusts`.
+That broke P42: after any decree the charter alone verified nothing. So a decree now has a *pedigree*: the last bulletin that the old council endorsed, and the pledges of 2t+1 of each of its committees, with the
+same for earlier decrees. An honest node pledges only to a decree of the groups that it knows to be members, so those who have been expelled cannot make one. `verify` goes forward from the key that it trusts
+by such steps, and never back. The groups sign the pedigree's hash and every follower checks it, so no relay can strip it.
 
-**Cost.** After a decree, answers must be exported again, and readers need the new key.
+**What cannot be fixed.** A decree with `--unpledged` may have no such pledges, and nor may one that comes within seconds of a Seat, if the old committee is not all there. All that then ties the new key to the charter is the
+groups' signatures. Take a network whose founders truly decreed so, and one that has expelled them, where they make the same bytes offline around an answer of their own. A reader with only the charter is shown the
+same file in both, and P42 has him believe it in one and refuse it in the other. He is asked for the key.
 
-**Second reading.** It found nothing to mend.
+**Tests.** `decrees::an_exhibit_counts_only_under_the_key_that_its_reader_trusts` and `an_exhibit_verifies_with_the_charter_alone_after_a_decree_that_every_committee_pledged_itself_to`. The ledger's `snapshots.rs` has
+forged, borrowed and stripped pedigrees.
+
+**Cost.** After a decree, a reader who knows of it refuses earlier exhibits, which must be exported again. Every snapshot carries each decree's bulletin and pledges, about 200 bytes a node, and a follower that
+starts checks the last one's pledges.

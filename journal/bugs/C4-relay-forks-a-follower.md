@@ -1,6 +1,6 @@
 # C4. One relay, with no key, could fork a node or a client for good
 
-**Status:** fixed
+**Status:** partly fixed
 
 **How it showed.** A relay sent the empty stand-in in place of a term's last block. The node took it, dropped that block's entries and never saw the term end.
 Followers also went on with the blocks of another branch, at the right height.
@@ -9,11 +9,16 @@ Followers also went on with the blocks of another branch, at the right height.
 
 **Fix.** `Tip` has the last header's digest. Every block must name it, or the stand-in after it if it ended a term, whether it comes from a relay or from the
 node's own seat. A genuine block that does not is refused, and logged as an error: "there are two logs". No certificate is good for, or leads through, a stand-in.
-A snapshot names no ancestors, so a follower that jumps to one cannot tell its branch.
+The state keeps *landmarks*: the digests of four blocks for each power of two in their age. A follower refuses a snapshot that has another block at any of its own.
 
-**Tests.** `a_relay_cannot_pass_the_stand_in_off_as_a_terms_last_block` and `a_replica_does_not_go_on_with_the_blocks_of_another_branch` in `client/tests/blocks.rs`;
+**What is left.** It sees its branch only if that is at least a third as long as the jump. A shorter one it leaves for the snapshot's without a word. To see every one, somebody must keep a digest
+of every block for ever, about 1 GB a year, and a follower could jump only with that node's help: a state of bounded size cannot tell all its ancestors from other blocks. It takes a
+council with more than f faults to make two branches at all. See `open_bugs::a_replica_does_not_jump_from_a_short_branch_to_a_far_snapshot_of_another`.
+
+**Tests.** `a_relay_cannot_pass_the_stand_in_off_as_a_terms_last_block`, `a_replica_does_not_go_on_with_the_blocks_of_another_branch` and
+`a_replica_does_not_jump_to_a_snapshot_of_another_branch` in `client/tests/blocks.rs`;
 `lying_relay::a_relay_cannot_put_an_empty_block_in_the_place_of_a_terms_last`.
 
-**Cost.** A snapshot has 32 bytes more, in a new format.
+**Cost.** A snapshot has about 4 KB more, in a new format.
 
 **Second reading.** It found nothing to mend.
