@@ -46,3 +46,6 @@ A decree to which more than t of every committee have pledged can be called off 
 grace period if no committee answers. Decrees, the state, `Follow` and a batch's link have new formats.
 
 **Second reading.** It tried liars and laggards among the pledgers, crashes between the writes, and rival decrees.
+
+A later reading found that members who had obeyed a decree counted as beyond it, so that a slower node took its pledge back (`a_node_that_cannot_keep_a_decree_keeps_its_pledge_when_the_others_obey`). It also found that a split
+dropped the sharings that the log had never named, and that jobs could read them. All three are mended.

@@ -24,3 +24,5 @@ on disk (`seat/securing.rs`). After a decree the log's sharing is simply still t
 `the_store_of_a_partition_that_splits_stays_until_a_quorum_has_the_split_on_disk`.
 
 **Cost.** A round of calls within the committee after each top-up and split. Replaced sharings, and the store of the whole, keep their room until 2t+1 answer or the committee is released.
+
+**Second reading.** It tried t lying answers, outgoing committees, and dropped Seats and Releases, and found nothing.

@@ -15,3 +15,5 @@ outside the council must say that it is lost, and that is a decree. It loses not
 **Test.** `decrees::a_member_that_is_wiped_with_the_council_gets_the_log_from_its_fellows_and_pledges`.
 
 **Cost.** The hints are written again at each handoff.
+
+**Seen on the way.** Recent questions and answers were asked only of the council and of two upstreams. After a decree of wiped members, `export` waited two minutes for other upstreams. Every node is now asked in the end.

@@ -608,6 +608,24 @@ async fn a_job_is_not_said_to_be_admitted_while_a_decree_can_drop_it() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_cannot_keep_a_decree_keeps_its_pledge_when_the_others_obey() {
+    let network = together();
+    let (client, victim) = (connect(&network).await, folders(network.dir()).unwrap().remove(OTHERS[3]));
+    pass(&network, &client, &OTHERS, client.replica().current().tip.height).await;
+    fs::create_dir_all(victim.decree().join("obstacle")).unwrap();
+    network.kill(&FOUNDERS);
+    // The committee is the council, and must pledge, so it comes back with no council's files.
+    FOUNDERS.into_iter().for_each(|index| fs::remove_dir_all(network.data(index).join("council")).unwrap());
+    start(&network, &FOUNDERS);
+    recover(&network, "");
+    let is_decreed = |now: &Arc<Snapshot>| now.state.council().decree().map(|it| it.from.height);
+    let height = in_time("it is decreed", client.replica().until(is_decreed)).await;
+    pass(&network, &client, &FOUNDERS, height + 8).await;
+    let log = fs::read_to_string(network.log(OTHERS[3])).unwrap();
+    assert!(!log.contains("gone on without the decree"), "it has taken back its pledge to a decree that is in force");
+}
+
 mod open_bugs {
     use super::*;
 

@@ -64,7 +64,8 @@ impl Follower {
             History::Public(volume) if volume < state.public().recent().start => {
                 vec![state.keepers_of(volume).map(Some).flat_map(members).collect(), self.everybody()]
             }
-            History::Public(_) => vec![self.council()],
+            // A council that was decreed may have begun with nothing but the state.
+            History::Public(_) => vec![self.council(), self.everybody()],
             History::Partition(id) if is_archived(id) => vec![members(state.partition(id).ok())],
             History::Partition(id) | History::Custody(id, _) => {
                 vec![[self.council(), members(state.partition(id).ok())].concat()]

@@ -105,7 +105,9 @@ impl SumChunk {
 
     /// The sharings that the store has of the chunk's batches, if it has one of each.
     fn held(&self) -> Option<(Input, Vec<BatchId>)> {
-        let ids = self.seat.sharings(&self.cut.batches).ok()?;
+        // A job checks no seals, so it takes no sharing that the log has not named.
+        let (mut ids, index) = (self.seat.sharings(&self.cut.batches).ok()?, self.seat.index());
+        ids.retain(|id| index.borrow().knows(id));
         let name = Digest::of("sharings of a chunk", &Vec::from_iter(ids.iter().map(|id| id.name)));
         ids.iter().map(|id| id.sequence).eq(self.cut.batches.iter()).then_some((Input { slot: 0, name }, ids))
     }

@@ -68,11 +68,11 @@ pub async fn await_failure(node: &Arc<Node>) {
     }
 }
 
-/// Whether 2t+1 members of a committee whose pledges it needs are beyond its reach. Then t+1 honest ones never give theirs.
+/// Whether 2t+1 members of a committee whose pledges it needs have gone beyond it without it. Then t+1 honest ones never give theirs.
 async fn has_failed(node: &Node, decree: &Decree) -> bool {
     let is_beyond = async |(key, address)| {
         let health = wire::call(node.follower.endpoint(), Peer { key, address }, Probe, PROCLAIMING).await;
-        health.is_ok_and(|health| !decree.reaches(health.era, health.position))
+        health.is_ok_and(|health| health.era < decree.restart.era && !decree.reaches(health.era, health.position))
     };
     let quorum = 2 * (node.network().parameters().committee_size as usize / 3) + 1;
     for members in &decree.acceptors {

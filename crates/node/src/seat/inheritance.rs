@@ -111,7 +111,7 @@ impl Seat {
         wholes.retain(|whole| whole.id.sequence < next);
         let copied = self.store.batches(numbers)?;
         let mut ids = Vec::from_iter(wholes.iter().map(|it| it.id).filter(|id| copied.iter().all(|it| it.id != *id)));
-        ids.retain(|id| self.index.borrow().knows(id));
+        ids.retain(|&id| self.is_true_sharing(estate, id, |papers| self.range.covers(&papers.manifest.driver)));
         loop {
             if ids.is_empty() {
                 return Ok(next);

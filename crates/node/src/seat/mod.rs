@@ -218,11 +218,7 @@ impl Seat {
         for range in batches.as_slice() {
             ids.extend(self.store.batches(range.clone())?.into_iter().map(|held| held.id));
         }
-        let current = self.node.replica().current();
-        let custody = current.state.partition(self.tenure.partition).ok().and_then(|it| it.custody(self.tenure.number));
-        let decreed = custody.map_or(0, |custody| custody.decreed_after);
-        let is_named = |id| self.index.borrow().knows(&id);
-        ids.retain(|&id| is_named(id) || (id.sequence < decreed && self.has_the_logs_papers(id)));
+        ids.retain(|&id| self.is_true_sharing(&self.store, id, |_| true));
         Ok(ids)
     }
 

@@ -9,7 +9,7 @@ use ledgerline_client::wire;
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Event, History, Ranges, Record};
 use ledgerline_sharing::Digest;
-use ledgerline_store::{BatchId, Error, Snapshot};
+use ledgerline_store::{BatchId, Error, Snapshot, Store};
 
 use super::{Saved, Seat, Seating};
 use crate::{blocking, lock};
@@ -74,11 +74,20 @@ impl Seat {
         records.map(digests).collect()
     }
 
-    /// Whether a sharing in the store is of the uploads that the log has under its number. This blocks.
-    pub(super) fn has_the_logs_papers(&self, id: BatchId) -> bool {
-        let papers = self.store.snapshot(&[id]).and_then(|snapshot| read(&snapshot, 0, id));
-        let listed = self.listed(&(id.sequence..id.sequence + 1).into());
-        papers.is_ok_and(|papers| listed == [Vec::from_iter(papers.iter().map(Papers::digest))])
+    /// Whether a sharing in some store is of the batch that the log has under its number, as far as the uploads that `count` go.
+    /// The log has named it, or else it is from blocks that a decree dropped and has that batch's papers. This blocks.
+    pub(super) fn is_true_sharing(&self, store: &Store, id: BatchId, counts: impl Fn(&Papers) -> bool) -> bool {
+        if self.index.borrow().knows(&id) {
+            return true;
+        }
+        let current = self.node.replica().current();
+        let custody = current.state.partition(self.tenure.partition).ok().and_then(|it| it.custody(self.tenure.number));
+        let has_its_papers = |papers: Vec<Papers>| {
+            let digests = Vec::from_iter(papers.iter().filter(|it| counts(it)).map(Papers::digest));
+            self.listed(&(id.sequence..id.sequence + 1).into()) == [digests]
+        };
+        custody.is_some_and(|custody| id.sequence < custody.decreed_after)
+            && store.snapshot(&[id]).and_then(|snapshot| read(&snapshot, 0, id)).is_ok_and(has_its_papers)
     }
 
     /// Asks the members of all the partition's committees, likely holders first.
