@@ -2,9 +2,11 @@
 
 use std::fs;
 
+use ledgerline_client::Scope;
 use ledgerline_ledger::JobId;
 use ledgerline_query::{Answer, Question, StandardErrors, budget};
 use ledgerline_sharing::Digest;
+use tokio::runtime::Runtime;
 
 use crate::handoffs::apart_from_the_council;
 use crate::harness::{eventually, in_time};
@@ -31,7 +33,12 @@ fn a_node_that_keeps_dying_in_one_job_stays_out_of_it_for_a_while() {
     let (network, books) = apart_from_the_council(4..8, 300);
     // With two members the job can neither end nor be given up.
     network.kill(&[4, 5]);
-    let job = network.run(&["query", COUNT, "--detach"]).ok()[0]["job"].as_str().unwrap().to_owned();
+    // Nor is the command told of its admission, which a decree could still drop.
+    let job = Runtime::new().unwrap().block_on(async {
+        let (client, analyst) = (connect(&network).await, network.home().key("analyst").unwrap());
+        let asking = client.ask(&analyst, Question::Sql(COUNT.into()), Scope::default());
+        in_time("the log has the job", asking).await.unwrap().to_string()
+    });
     let has_noted = || fs::read(network.data(6).join("jobs")).ok().filter(|noted| noted.len() > 4);
     let mut noted = None;
     for _ in 0..2 {
