@@ -17,7 +17,7 @@ use ledgerline_ledger::{
 use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
-use crate::errands::{Adopt, Approve, Countersign, Join};
+use crate::errands::{Adopt, Approve, Countersign, Join, Rummage};
 use crate::reach::DialBack;
 use crate::rounds::{News, Order, Vote, Watch};
 use crate::saving::{Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
@@ -104,6 +104,7 @@ calls! {
     Adopt => bool,
     Countersign => Option<Signature>,
     Approve => Option<Signature>,
+    Rummage => Vec<(u64, Digest)>,
     Testify => Option<Testimony>,
     Inventory => Stocked,
     DialBack => Option<Signature>,
@@ -209,6 +210,8 @@ pub struct Probe;
 pub struct Health {
     /// Its last block.
     pub tip: Tip,
+    /// Its state's era.
+    pub era: Era,
     /// Its state's position.
     pub position: Position,
     /// Whether it has a seat on the council and does not vote yet.

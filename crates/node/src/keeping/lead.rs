@@ -36,6 +36,8 @@ pub struct Leading {
     idlers: Option<(Seats, Instant)>,
     /// Whether the senders of any have disagreed.
     pub doubts_senders: bool,
+    /// Whether its next errands are to be a [salvage](super::salvage).
+    pub salvages: bool,
     /// The dealers that have kept a parcel from a receiver, each as the senders' tenure and its place.
     withholders: BTreeSet<(u64, Place)>,
     /// The last that each leader has made.
@@ -161,11 +163,16 @@ impl Keeper {
             let current = self.seat.node.caught_up().await;
             self.seat.reach(&current).await;
             let unmet = plea.unmet(&index.borrow());
-            if !unmet.is_empty()
-                && !plea.passed_over.without(lock(&self.leading).idlers()).is_empty()
-                && let Some(route) = self.route(&current, &unmet, &Ranges::default(), true).await
-            {
-                _ = self.lead(&route, route.receivers.without(plea.passed_over), 0).await;
+            // The plea may have come of a salvage, and then it takes one to answer it.
+            for _ in 0..2 {
+                if !unmet.is_empty()
+                    && !plea.passed_over.without(lock(&self.leading).idlers()).is_empty()
+                    && let Some(route) = self.route(&current, &unmet, &Ranges::default(), true).await
+                    && let Err(Setback::Senders) = self.lead(&route, route.receivers.without(plea.passed_over), 0).await
+                {
+                    continue;
+                }
+                break;
             }
         }
     }
@@ -276,6 +283,14 @@ impl Keeper {
                 self.seat.node.tell_fellows(&self.seat.committee, &Message::GaveUp(partition, to));
             })
         };
-        self.unless(is_needless, run).await.unwrap_or(Err(Setback::Overtaken))
+        let outcome = self.unless(is_needless, run).await.unwrap_or(Err(Setback::Overtaken));
+        // Senders may only have been slow, so a rescue and a salvage take turns while they fail for want of them.
+        let is_salvage = !route.errands[0].sharings.is_empty();
+        lock(&self.leading).salvages = match outcome {
+            Err(Setback::Senders | Setback::Slow) => rescue && !is_salvage,
+            Err(Setback::Receivers) => is_salvage,
+            _ => false,
+        };
+        outcome
     }
 }
