@@ -65,7 +65,8 @@ impl Keeper {
     async fn holders(&self, source: &Custody, batches: &Ranges) -> BTreeMap<Sharing, Seats> {
         let call = Rummage { partition: self.seat.tenure.partition, tenure: source.tenure, batches: batches.clone() };
         let ask = async |seat: usize| {
-            (seat, self.presence.ask(&source.committee.members[seat].id, call.clone(), READYING).await)
+            let answer = self.presence.ask(&source.committee.members[seat].id, call.clone());
+            (seat, self.clock.timeout(READYING, answer).await.flatten())
         };
         let mut holders = BTreeMap::<Sharing, Seats>::new();
         for (seat, reply) in join_all(self.presence.of(&source.committee).await.iter().map(ask)).await {
