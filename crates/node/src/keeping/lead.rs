@@ -36,6 +36,8 @@ pub struct Leading {
     idlers: Option<(Seats, Instant)>,
     /// Whether the senders of any have disagreed.
     pub doubts_senders: bool,
+    /// Whether its next errands are to be a [salvage](super::salvage).
+    pub salvages: bool,
     /// The dealers that have kept a parcel from a receiver, each as the senders' tenure and its place.
     withholders: BTreeSet<(u64, Place)>,
     /// The last that each leader has made.
@@ -161,11 +163,16 @@ impl Keeper {
             let current = self.seat.node.caught_up().await;
             self.seat.reach(&current).await;
             let unmet = plea.unmet(&index.borrow());
-            if !unmet.is_empty()
-                && !plea.passed_over.without(lock(&self.leading).idlers()).is_empty()
-                && let Some(route) = self.route(&current, &unmet, &Ranges::default(), true).await
-            {
-                _ = self.lead(&route, route.receivers.without(plea.passed_over), 0).await;
+            // The plea may have come of a salvage, and then it takes one to answer it.
+            for _ in 0..2 {
+                if !unmet.is_empty()
+                    && !plea.passed_over.without(lock(&self.leading).idlers()).is_empty()
+                    && let Some(route) = self.route(&current, &unmet, &Ranges::default(), true).await
+                    && let Err(Setback::Senders) = self.lead(&route, route.receivers.without(plea.passed_over), 0).await
+                {
+                    continue;
+                }
+                break;
             }
         }
     }
@@ -176,8 +183,8 @@ impl Keeper {
         let node = &self.seat.node;
         loop {
             let (previous, holders, lacked) = node.replica().until(|current| self.scarcity(current)).await;
-            let (since, turn) = (Instant::now(), self.turn_among(holders, &Digest::of("turn to relieve", &previous)));
-            if self.unless(|it| self.is_past(it, previous), sleep(COURTESY * (1 + turn))).await.is_none() {
+            let (since, turn) = (self.clock.now(), self.turn_among(holders, &Digest::of("turn to relieve", &previous)));
+            if self.unless(|it| self.is_past(it, previous), self.clock.sleep(COURTESY * (1 + turn))).await.is_none() {
                 continue;
             }
             let current = node.caught_up().await;
@@ -224,15 +231,15 @@ impl Keeper {
 
     /// Leaves the floor to fellows who have it. Says whether this member has waited, and seen a re-sharing come of that.
     async fn await_rivals(&self, turn: Duration) -> bool {
-        let (replica, began, pause) = (self.seat.node.replica(), Instant::now(), TURN + turn);
+        let (replica, began, pause) = (self.seat.node.replica(), self.clock.now(), TURN + turn);
         let before = replica.current();
         let Some((_, own)) = custody_of(&self.seat, &before) else { return true };
         let mut is_overtaken = false;
         while !is_overtaken
-            && began.elapsed() < ABANDONED
-            && lock(&self.rivals).defer(own.reshared, pause, Instant::now())
+            && self.clock.now() < began + ABANDONED
+            && lock(&self.rivals).defer(own.reshared, pause, self.clock.now())
         {
-            is_overtaken = self.unless(|it| self.is_past(it, own.reshared), sleep(pause)).await.is_none();
+            is_overtaken = self.unless(|it| self.is_past(it, own.reshared), self.clock.sleep(pause)).await.is_none();
         }
         let lacked = |state: &Snapshot| self.wants(state, u64::MAX).unwrap_or_default();
         let (gained, index) = (lacked(&before).without(&lacked(&replica.current())), self.seat.index());
@@ -276,6 +283,14 @@ impl Keeper {
                 self.seat.node.tell_fellows(&self.seat.committee, &Message::GaveUp(partition, to));
             })
         };
-        self.unless(is_needless, run).await.unwrap_or(Err(Setback::Overtaken))
+        let outcome = self.unless(is_needless, run).await.unwrap_or(Err(Setback::Overtaken));
+        // Senders may only have been slow, so a rescue and a salvage take turns while they fail for want of them.
+        let is_salvage = !route.errands[0].sharings.is_empty();
+        lock(&self.leading).salvages = match outcome {
+            Err(Setback::Senders | Setback::Slow) => rescue && !is_salvage,
+            Err(Setback::Receivers) => is_salvage,
+            _ => false,
+        };
+        outcome
     }
 }

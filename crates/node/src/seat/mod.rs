@@ -9,10 +9,12 @@ mod commit;
 mod contents;
 mod erasure;
 mod fitness;
+mod formers;
 mod index;
 mod inheritance;
 mod papers;
 mod seating;
+mod securing;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -113,10 +115,14 @@ pub struct Seat {
     index: watch::Sender<Index>,
     /// How many of the index's records the store has been brought up to date with.
     settled: watch::Sender<Read>,
-    /// Held while committing and discarding, so that an old sharing is never committed over a newer one.
+    /// Held while committing and discarding, so that nothing that the log has taken is discarded.
     settling: Mutex<()>,
     /// The batches below this number need no more copying from the forebear's store.
     inherited: watch::Sender<u64>,
+    /// The log's position when the seat was opened, which is at or after its draw, or its split.
+    pub(crate) opened_at: Position,
+    /// The last position that it has [secured](Self::secure) since.
+    secured: watch::Sender<Position>,
     recent: papers::Recent,
     doubts: Notify,
 }
@@ -141,7 +147,8 @@ impl Seat {
         let forgotten = node.replica().current().state.partition(tenure.partition).map_or(0, |it| it.forgotten.count());
         let index = watch::Sender::new(Index::after(forgotten));
         let settled = watch::Sender::new(Read { batches: forgotten, resharings: 0 });
-        let (settling, inherited, recent, doubts) = Default::default();
+        let (settling, inherited, secured, recent, doubts) = Default::default();
+        let opened_at = node.replica().current().state.position();
         Ok(Self {
             node,
             tenure,
@@ -157,6 +164,8 @@ impl Seat {
             settled,
             settling,
             inherited,
+            opened_at,
+            secured,
             recent,
             doubts,
         })
@@ -196,13 +205,20 @@ impl Seat {
         current.state.partition(self.tenure.partition).map(|partition| partition.lost.clone()).unwrap_or_default()
     }
 
-    /// The sharings that the store has of some batches, current or not, but for those that the log has never named. This blocks.
+    /// One sharing of each of some batches that the store has any of: the current one, if it can. This blocks.
     pub fn sharings(&self, batches: &Ranges) -> Result<Vec<BatchId>, Error> {
+        let (all, index) = (self.all_sharings(batches)?, self.index.borrow());
+        let of_each = all.chunk_by(|a, b| a.sequence == b.sequence);
+        Ok(of_each.map(|ids| *ids.iter().find(|id| index.has(id)).unwrap_or(&ids[0])).collect())
+    }
+
+    /// The sharings that the store has of some batches, current or not, but for those that may be of other trips. This blocks.
+    pub fn all_sharings(&self, batches: &Ranges) -> Result<Vec<BatchId>, Error> {
         let mut ids = Vec::new();
         for range in batches.as_slice() {
             ids.extend(self.store.batches(range.clone())?.into_iter().map(|held| held.id));
         }
-        ids.retain(|id| self.index.borrow().knows(id));
+        ids.retain(|&id| self.is_true_sharing(&self.store, id, |_| true));
         Ok(ids)
     }
 
@@ -316,11 +332,15 @@ impl Seat {
             };
             let seat = self.clone();
             blocking(move || seat.take(records, resharings)).await;
-            let store = self.store.clone();
-            ledgerline_client::spawn_blocking(move || {
-                store.tidy().inspect_err(|error| tracing::warn!(%error, "cannot merge"))
-            });
+            self.tidy();
         }
+    }
+
+    fn tidy(&self) {
+        let store = self.store.clone();
+        ledgerline_client::spawn_blocking(move || {
+            store.tidy().inspect_err(|error| tracing::warn!(%error, "cannot merge"))
+        });
     }
 
     async fn read(&self, history: History, Range { start, end }: Range<u64>) -> Vec<Record> {
@@ -342,11 +362,7 @@ impl Seat {
         let is_own = |tenure| tenure == self.tenure.number || self.forebear.is_some_and(|it| it.tenure == tenure);
         let before = *self.settled.borrow();
         let read = Read { batches: before.batches + batches, resharings: before.resharings + more };
-        let is_complete = read.covers(self.records_in(&self.node.replica().current()));
-        self.index.send_modify(|index| {
-            records.iter().for_each(|record| index.apply(self.range, is_own, record));
-            index.is_complete |= is_complete;
-        });
+        self.index.send_modify(|index| records.iter().for_each(|record| index.apply(self.range, is_own, record)));
         let settled = self.settle(lock(&self.settling));
         self.note(Duty::Commit, !matches!(settled, Err(Error::Full | Error::Io(_))));
         match settled {
@@ -381,8 +397,7 @@ impl Seat {
     fn settle(&self, _settling: MutexGuard<'_, ()>) -> Result<(), Error> {
         let (staged, mut closed) = (self.store.staged()?, self.bids.list()?);
         // The index only grows, so whatever won a bid that is closed now is taken below.
-        // Before it is complete, a winner may be held back by a sharing that turns out to be void.
-        closed.retain(|(bid, name)| self.index.borrow().is_complete && bid.is_closed(name, &self.index.borrow()));
+        closed.retain(|(bid, name)| bid.is_closed(name, &self.index.borrow()));
         commit_taken(&self.index, &self.store, &staged)?;
         for (bid, name) in closed {
             // One that was staged since the listing may be the winner, and whoever staged it settles again.

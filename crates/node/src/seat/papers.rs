@@ -9,7 +9,7 @@ use ledgerline_client::wire;
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{Event, History, Ranges, Record};
 use ledgerline_sharing::Digest;
-use ledgerline_store::{BatchId, Error, Snapshot};
+use ledgerline_store::{BatchId, Error, Snapshot, Store};
 
 use super::{Saved, Seat, Seating};
 use crate::{blocking, lock};
@@ -61,27 +61,41 @@ impl Seat {
         }
     }
 
-    /// The hashes that the log has of each batch's uploads.
-    async fn listed(self: &Arc<Self>, batches: Ranges) -> Vec<Vec<Digest>> {
-        let (seat, history) = (self.clone(), History::Partition(self.tenure.partition));
-        blocking(move || {
-            let records =
-                batches.as_slice().iter().flat_map(|range| seat.node.log.histories.read(history, range.clone()));
-            let digests = |record: Record| match record.event {
-                Event::Saved { batch, .. } => {
-                    batch.uploads.iter().filter(|it| seat.range.covers(&it.driver)).map(|it| it.digest).collect()
-                }
-                _ => Vec::new(),
-            };
-            records.map(digests).collect()
-        })
-        .await
+    /// The hashes that the log has of each batch's uploads. This blocks.
+    fn listed(&self, batches: &Ranges) -> Vec<Vec<Digest>> {
+        let history = History::Partition(self.tenure.partition);
+        let records = batches.as_slice().iter().flat_map(|range| self.node.log.histories.read(history, range.clone()));
+        let digests = |record: Record| match record.event {
+            Event::Saved { batch, .. } => {
+                batch.uploads.iter().filter(|it| self.range.covers(&it.driver)).map(|it| it.digest).collect()
+            }
+            _ => Vec::new(),
+        };
+        records.map(digests).collect()
+    }
+
+    /// Whether a sharing in some store is of the batch that the log has under its number, as far as the uploads that `count` go.
+    /// The log has named it, or else it is from blocks that a decree dropped and has that batch's papers. This blocks.
+    pub(super) fn is_true_sharing(&self, store: &Store, id: BatchId, counts: impl Fn(&Papers) -> bool) -> bool {
+        if self.index.borrow().knows(&id) {
+            return true;
+        }
+        let current = self.node.replica().current();
+        let custody = current.state.partition(self.tenure.partition).ok().and_then(|it| it.custody(self.tenure.number));
+        let has_its_papers = |papers: Vec<Papers>| {
+            let digests = Vec::from_iter(papers.iter().filter(|it| counts(it)).map(Papers::digest));
+            self.listed(&(id.sequence..id.sequence + 1).into()) == [digests]
+        };
+        custody.is_some_and(|custody| id.sequence < custody.decreed_after)
+            && store.snapshot(&[id]).and_then(|snapshot| read(&snapshot, 0, id)).is_ok_and(has_its_papers)
     }
 
     /// Asks the members of all the partition's committees, likely holders first.
     async fn ask_fellows(self: &Arc<Self>, batches: &[Saved]) -> Option<Vec<Vec<Papers>>> {
         let (partition, node) = (self.tenure.partition, &self.node);
-        let listed = Some(self.listed(numbers(batches)).await).filter(|listed| listed.len() == batches.len())?;
+        let (seat, wanted) = (self.clone(), numbers(batches));
+        let listed =
+            Some(blocking(move || seat.listed(&wanted)).await).filter(|listed| listed.len() == batches.len())?;
         let batches = numbers(batches);
         let state = &node.replica().current().state;
         let mut fellows = Vec::new();
