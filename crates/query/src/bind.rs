@@ -13,6 +13,7 @@ use self::clauses::{Clauses, MAX_COLUMNS};
 pub(crate) use self::constant::parse_moment;
 pub(crate) use self::scalar::Scope;
 use crate::budget::spend;
+use crate::sql::check_name;
 use crate::tree::{Aggregate, Named, Operator, Order, Scalar, Tree, trip_columns};
 use crate::{Refusal, Schema};
 
@@ -41,12 +42,21 @@ fn select(schema: &Schema, query: &Query) -> Result<(Tree, Vec<String>), Refusal
     let cells = Scope { aliases: &clauses.items, ..rows };
     let mut tree = filtered(input, rows, clauses.selection)?;
 
-    let items = clauses.items.iter().map(|it| Ok(Named { name: it.name.clone(), scalar: cells.scalar(it.expr)? }));
+    // A column may use the names of those before it.
+    let item = |(at, it): (usize, &clauses::Item)| {
+        Ok(Named { name: it.name.clone(), scalar: Scope { aliases: &clauses.items[..at], ..rows }.scalar(it.expr)? })
+    };
+    let items = clauses.items.iter().enumerate().map(item);
     let items = items.collect::<Result<Vec<_>, Refusal>>()?;
     let mut group = Group { keys: keys(rows, clauses.group_by, &items)?, aggregates: Vec::new(), columns: &columns };
     let selected = items.iter().map(|item| group.lift_named(item.clone())).collect::<Result<Vec<_>, _>>()?;
     let having = clauses.having.map(|it| group.lift(Scope { is_having: true, ..cells }.scalar(it)?)).transpose()?;
-    let order = order(cells, query, &items)?.into_iter().map(|it| Ok(Order { by: group.lift_named(it.by)?, ..it }));
+    let order = order(cells, query, &items)?;
+    let is_new = |by: &Named| by.scalar.reads_a_column() && items.iter().all(|item| item.scalar != by.scalar);
+    if let (GroupByExpr::All(_), Some(new)) = (clauses.group_by, order.iter().find(|it| is_new(&it.by))) {
+        return Err(Refusal::Clause(format!("GROUP BY ALL with ORDER BY {}, which is not selected,", new.by.name)));
+    }
+    let order = order.into_iter().map(|it| Ok(Order { by: group.lift_named(it.by)?, ..it }));
     let order = order.collect::<Result<Vec<_>, Refusal>>()?;
 
     let operators = [
@@ -67,7 +77,13 @@ fn keys(rows: Scope, group_by: &GroupByExpr, items: &[Named]) -> Result<Vec<Name
     let listed = match group_by {
         GroupByExpr::All(_) => {
             let has_aggregate = |item: &Named| item.scalar.has(&|part| matches!(part, Scalar::Aggregate(_)));
-            items.iter().filter(|item| item.scalar.reads_a_column() && !has_aggregate(item)).cloned().collect()
+            if let Some(mixed) = items.iter().find(|item| item.scalar.reads_a_column() && has_aggregate(item)) {
+                return Err(Refusal::Clause(format!(
+                    "GROUP BY ALL with {}, which has both a key and an aggregate,",
+                    mixed.name
+                )));
+            }
+            items.iter().filter(|item| item.scalar.reads_a_column()).cloned().collect()
         }
         // Here a column hides an alias of its name. In ORDER BY it is the other way round.
         GroupByExpr::Expressions(exprs, _) => {
@@ -109,6 +125,7 @@ fn order(cells: Scope, query: &Query, items: &[Named]) -> Result<Vec<Order>, Ref
 fn resolve(scope: Scope, expr: &ast::Expr, items: &[Named]) -> Result<Named, Refusal> {
     match bare(expr) {
         ast::Expr::Identifier(name) => {
+            check_name(name)?;
             let mut called = items.iter().filter(|item| item.name.eq_ignore_ascii_case(&name.value));
             match called.next() {
                 None => named(scope, expr),
@@ -179,6 +196,15 @@ fn bare(mut expr: &ast::Expr) -> &ast::Expr {
         expr = inner;
     }
     expr
+}
+
+/// After a dot any word is a name.
+fn check_first_name(expr: &ast::Expr) -> Result<(), Refusal> {
+    match bare(expr) {
+        ast::Expr::Identifier(name) => check_name(name),
+        ast::Expr::CompoundIdentifier(names) => check_name(&names[0]),
+        _ => Ok(()),
+    }
 }
 
 /// The table and the column that an expression names, in lower case.

@@ -2,12 +2,14 @@
 
 mod depth;
 mod dialect;
+mod keywords;
 
 use sqlparser::ast::{Expr, Query};
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Token, Tokenizer, Whitespace};
+use sqlparser::tokenizer::{Span, Token, Tokenizer, Whitespace, Word};
 
 use self::dialect::Ours;
+pub(crate) use self::keywords::check_name;
 use crate::Refusal;
 use crate::budget::spend;
 
@@ -17,7 +19,11 @@ const MAX_TOKEN_BYTES: usize = 256;
 pub(crate) fn query(text: &str) -> Result<Box<Query>, Refusal> {
     let mut parser = Parser::new(&Ours).with_tokens(tokens(text)?);
     let query = parser.parse_query().map_err(syntax)?;
-    if !parser.consume_token(&Token::SemiColon) {
+    if let Token::Word(word) = parser.peek_token().token
+        && keywords::needs_as(&word.to_ident(Span::empty()))
+    {
+        return Err(Refusal::Syntax(format!("{word} is out of place; to name a column so, write AS {word}")));
+    } else if !parser.consume_token(&Token::SemiColon) {
         parser.expect_token(&Token::EOF).map_err(syntax)?;
     } else if parser.peek_token_ref().token != Token::EOF {
         return Err(Refusal::Clause("anything but one SELECT".to_owned()));
@@ -35,8 +41,26 @@ fn tokens(text: &str) -> Result<Vec<Token>, Refusal> {
         return Err(Refusal::Syntax("a comment ends with a carriage return alone; end it with a new line".to_owned()));
     }
     tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
+    if let Some(slip) = (0..tokens.len()).find_map(|at| slip(&tokens[at..])) {
+        return Err(Refusal::Syntax(slip));
+    }
     let longest = tokens.iter().map(|token| token.to_string().len()).max().unwrap_or(0);
     Refusal::at_most(MAX_TOKEN_BYTES, longest, "bytes in one name or constant").map(|()| tokens)
+}
+
+/// What the parser would pass over at the start of some tokens, and DuckDB would not.
+fn slip(tokens: &[Token]) -> Option<String> {
+    let is = |word: &Word, name| word.quote_style.is_none() && word.value.eq_ignore_ascii_case(name);
+    match tokens {
+        [Token::Comma, Token::RParen, ..] => Some("a comma stands before a closing bracket".to_owned()),
+        [number @ Token::Number(_, true), ..] => Some(format!("{number} is no number")),
+        [Token::Word(word), ..] if word.value.is_empty() => Some("a name is empty".to_owned()),
+        [Token::RParen, Token::Word(word), Token::LParen, ..] if is(word, "filter") => None,
+        [Token::RParen, Token::Word(word), ..] if is(word, "filter") || is(word, "export_state") => {
+            Some(format!("{word} is out of place"))
+        }
+        _ => None,
+    }
 }
 
 pub(crate) fn expression(text: &str) -> Result<Expr, Refusal> {

@@ -226,15 +226,40 @@ fn a_city_that_was_added_later_is_no_slip_in_a_question_about_an_earlier_version
     }
 }
 
-mod open_bugs {
-    use super::*;
-
-    /// K13.
-    #[test]
-    #[should_panic(expected = "DuckDB refuses these")]
-    fn what_duckdb_refuses_is_not_answered() {
-        let careless =
-            ["SELECT count(*) hour FROM trips", "SELECT count(*) FROM trips WHERE wait_s <> tip_cents = true"];
-        assert!(careless.iter().all(|query| sql(query).is_err()), "DuckDB refuses these");
+/// Each is followed by the nearest that DuckDB takes.
+#[test]
+fn what_duckdb_refuses_is_not_answered() {
+    for (careless, mended) in [
+        ("count(*) hour FROM trips", "count(*) AS hour FROM trips"),
+        ("count(*) NOT FROM trips", "count(*) n FROM trips"),
+        ("count(*) AS unique FROM trips ORDER BY unique", "count(*) AS unique FROM trips ORDER BY \"unique\""),
+        ("count(*) FROM trips AS only", "count(*) FROM trips AS \"only\""),
+        ("count(*) AS \"\" FROM trips", "count(*) AS \" \" FROM trips"),
+        (
+            "count(*) FROM trips WHERE wait_s <> tip_cents = true",
+            "count(*) FROM trips WHERE (wait_s <> tip_cents) = true",
+        ),
+        (
+            "count(*) FROM trips WHERE true BETWEEN wait_s = 1 AND true",
+            "count(*) FROM trips WHERE true BETWEEN (wait_s = 1) AND true",
+        ),
+        (
+            "surge_pct, surge_pct + count(*) FROM trips GROUP BY ALL",
+            "surge_pct, surge_pct + count(*) FROM trips GROUP BY 1",
+        ),
+        (
+            "surge_pct AS s, count(*) FROM trips GROUP BY ALL ORDER BY -s",
+            "surge_pct AS s, count(*) FROM trips GROUP BY ALL ORDER BY s",
+        ),
+        ("count(*) FILTER n FROM trips", "count(*) FILTER (WHERE wait_s > 0) n FROM trips"),
+        ("sum(nullif(ALL wait_s, 1)) FROM trips", "sum(nullif(wait_s, 1)) FROM trips"),
+        ("count(*) FROM trips WHERE NULL IN (wait_s, city)", "count(*) FROM trips WHERE NULL IN (wait_s, 5)"),
+        ("n + 1, count(*) AS n FROM trips", "count(*) AS n, n + 1 FROM trips"),
+        ("round(avg(wait_s), 1.) FROM trips", "round(avg(wait_s), 1) FROM trips"),
+        ("sum(nullif(wait_s, 1,)) FROM trips", "sum(nullif(wait_s, 1)) FROM trips"),
+        ("count(*) FROM trips ORDER BY 1L", "count(*) FROM trips ORDER BY 1"),
+    ] {
+        let is_answered = [careless, mended].map(|rest| sql(&format!("SELECT {rest}")).is_ok());
+        assert_eq!(is_answered, [false, true], "{careless}");
     }
 }

@@ -1,6 +1,6 @@
 """Queries as a careless hand writes them: few brackets, needless ones, and aliases that are also columns.
 
-Most are refused, by us or by DuckDB. What both accept must mean the same to both.
+Most are refused. What we answer, DuckDB must answer too, and alike.
 """
 import random
 
@@ -76,8 +76,10 @@ def check(db):
         yield "careless queries refused"
     try:
         expected = db.execute(sql).fetchall()
-    except duckdb.Error:
-        yield "careless queries that only DuckDB refuses"
+    except duckdb.OutOfRangeException:
+        yield "careless queries that overflow in DuckDB"
+    except duckdb.Error as error:
+        raise AssertionError(f"only DuckDB refuses it: {str(error)[:200]}") from None
     rows = found["answer"]["rows"]
     # Where SQL gives a row for no trips, we withhold the one cell.
     if not rows and len(found["answer"]["withheld"]) == len(expected) == 1:

@@ -34,7 +34,8 @@ impl<'a> Call<'a> {
         else {
             return None;
         };
-        (clauses.is_empty() && within_group.is_empty()).then_some(())?;
+        (clauses.is_empty() && within_group.is_empty() && *duplicate_treatment != Some(DuplicateTreatment::All))
+            .then_some(())?;
         let is_of_star = matches!(args[..], [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]);
         let arguments = args.iter().skip(is_of_star.into()).map(|argument| match argument {
             FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),

@@ -10,6 +10,7 @@ use sqlparser::ast::{
 
 use super::{Call, column_name, constant};
 use crate::Refusal;
+use crate::sql::check_name;
 
 pub(super) const MAX_COLUMNS: usize = 32;
 
@@ -122,6 +123,7 @@ fn only_named(With { with_token: _, recursive, cte_tables }: &With) -> Result<(&
 }
 
 fn name(TableAlias { explicit: _, name, columns, at }: &TableAlias) -> Result<String, Refusal> {
+    check_name(name)?;
     none_of([(!columns.is_empty() || at.is_some(), "renaming a table's columns")]).map(|()| name.value.to_lowercase())
 }
 

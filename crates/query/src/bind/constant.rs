@@ -65,7 +65,7 @@ pub(super) fn decimal(expr: &Expr) -> Result<(i128, i128), Refusal> {
 }
 
 fn whole<T: TryFrom<i128>>(expr: &Expr) -> Option<T> {
-    decimal(expr).ok().filter(|(_, denominator)| *denominator == 1)?.0.try_into().ok()
+    if let Literal::Integer(whole) = literal(expr).ok()?? { whole.try_into().ok() } else { None }
 }
 
 pub(super) fn count(expr: &Expr) -> Result<usize, Refusal> {

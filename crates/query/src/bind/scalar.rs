@@ -4,7 +4,7 @@ use sqlparser::ast::{self, BinaryOperator, CaseWhen, CastKind, DataType, InTarge
 
 use super::call::part;
 use super::clauses::Item;
-use super::{Call, bare, column_name, constant};
+use super::{Call, bare, check_first_name, column_name, constant};
 use crate::budget::spend;
 use crate::tree::{A_NODE, Function, Literal, Period, Relation, Scalar, Sign};
 use crate::{Refusal, Schema, nearest};
@@ -42,6 +42,7 @@ impl<'a> Scope<'a> {
         Refusal::at_most(MAX_DEPTH, self.depth + 1, "levels of nesting")?;
         let inner = Self { depth: self.depth + 1, ..self };
         if let Some((table, name)) = column_name(expr) {
+            check_first_name(expr)?;
             inner.name(table, &name)
         } else if let Some(literal) = constant::literal(expr)? {
             Ok(Scalar::Constant(literal))
@@ -92,6 +93,10 @@ impl<'a> Scope<'a> {
         match expr {
             ast::Expr::BinaryOp { left, op, right } => match function(op).ok_or_else(unsupported)? {
                 joint @ (Function::And | Function::Or) => self.applied(joint, chain(expr, op)),
+                Function::Compare(_) if is_condition(left) || is_condition(right) => Err(constant::expected(
+                    expr,
+                    "AND between comparisons, or brackets around a condition that is compared",
+                )),
                 function => self.applied(function, [&**left, right]),
             },
             ast::Expr::UnaryOp { op: UnaryOperator::Not, expr } => self.applied(Function::Not, [&**expr]),
@@ -105,6 +110,9 @@ impl<'a> Scope<'a> {
             // The parser reads `a = b IN (c)` from the left, and DuckDB does not.
             ast::Expr::Between { expr, .. } | ast::Expr::In { expr, .. } if is_condition(expr) => {
                 Err(constant::expected(expr, "brackets around a condition before IN or BETWEEN"))
+            }
+            ast::Expr::Between { low, high, .. } if is_condition(low) || is_condition(high) => {
+                Err(constant::expected(expr, "brackets around a condition after BETWEEN"))
             }
             ast::Expr::Between { expr, negated, low, high } => {
                 Ok(unless(*negated, self.applied(Function::Between, [&**expr, low, high])?))

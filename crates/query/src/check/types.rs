@@ -222,8 +222,12 @@ impl Input<'_> {
         others: impl Iterator<Item = &'s Scalar>,
     ) -> Result<(), Refusal> {
         let (own, mut has_text, mut has_time) = (self.of(subject)?, false, false);
+        let mut common = Type::Null;
         for other in others {
             let kind = self.of(other)?;
+            if own == Type::Null {
+                common = common.common(kind).ok_or_else(|| self.expected(other, "values of one type"))?;
+            }
             self.compare_with([own, kind], subject, relation, other)?;
             has_text |= matches!(kind, Type::Text(_));
             has_time |= matches!(kind, Type::Date | Type::Moment);

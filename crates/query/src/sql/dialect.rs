@@ -8,8 +8,9 @@ use sqlparser::ast::{BinaryOperator, DataType, Expr};
 use sqlparser::dialect::{Dialect, DuckDbDialect};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Span, Token};
 
-use super::depth;
+use super::{depth, keywords};
 use crate::budget::spend;
 
 /// What trying to parse an expression or a type takes, with the message that it makes if it fails.
@@ -52,6 +53,11 @@ impl Dialect for Ours {
     fn parse_data_type(&self, _: &mut Parser) -> Option<Result<DataType, ParserError>> {
         spend(AN_ATTEMPT);
         None
+    }
+
+    fn is_select_item_alias(&self, explicit: bool, keyword: &Keyword, parser: &mut Parser) -> bool {
+        let needs_as = matches!(&parser.get_current_token().token, Token::Word(word) if keywords::needs_as(&word.to_ident(Span::empty())));
+        explicit || (!needs_as && self.is_column_alias(keyword, parser))
     }
 
     /// This is asked once for each query or subquery that is tried.
