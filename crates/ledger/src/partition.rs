@@ -8,6 +8,7 @@ use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_sharing::Digest;
 
 use crate::handoff::Succession;
+use crate::split::Spread;
 use crate::{
     Accumulator, Attested, Batch, Custody, Extent, Holding, Moment, Network, Position, Ranges, Rejection, Resharing,
     Span,
@@ -84,8 +85,10 @@ pub struct Partition {
     pub range: Span,
     /// How many handoffs it has finished.
     pub handoffs: u64,
-    /// How much it holds. Of what was saved before a split, each half counts every batch and half of the rest.
+    /// How much it holds. Of what was saved before a split, each half counts every batch, and its own drivers' uploads.
     pub extent: Extent,
+    /// How that would fall in a split.
+    pub(crate) spread: Spread,
     /// The digest of its last batch, or zeros.
     pub head: Digest,
     /// The position of its first batch. It is empty in every version before that and, after a split, perhaps in later ones.
@@ -118,6 +121,7 @@ impl Partition {
             succession: Succession::default(),
             handoffs: 0,
             extent: Extent::default(),
+            spread: Spread::default(),
             head: Digest::default(),
             first_saved: None,
             history: Accumulator::default(),
@@ -175,6 +179,7 @@ impl Partition {
         }
         self.head = digest;
         self.extent = self.extent + batch.extent();
+        batch.uploads.iter().for_each(|upload| self.spread.note(self.range, upload));
         self.first_saved.get_or_insert(at);
         for custody in self.custodies_mut() {
             let holders = if custody.tenure == batch.tenure { by } else { Seats::default() };

@@ -5,11 +5,12 @@
 //! ordinary handoffs do the rest. The lower half keeps the partition's name.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Extent, Moment, Parameters, Partition, PartitionId, Roster};
+use crate::{Extent, Moment, Parameters, Partition, PartitionId, Roster, Span, Upload};
 
 /// Partitions never merge. So growth must have lasted this many epochs, and this many grace periods, or nodes that only
 /// came to replace others would count beside them.
@@ -62,7 +63,9 @@ pub(crate) fn ripe(partitions: &[Arc<Partition>], roster: &Roster, count: usize)
     widest.retain(|&index| {
         let partition = &partitions[index];
         let working = partition.holders().among(roster.serving(&partition.committee));
-        partition.custodies().count() == 1 && working.count() >= partition.committee.quorum()
+        partition.spread.halvings > 0
+            && partition.custodies().count() == 1
+            && working.count() >= partition.committee.quorum()
     });
     widest
 }
@@ -86,15 +89,51 @@ impl Partition {
         let (batches, resharings) = (self.extent.batches, self.resharings.count());
         self.sitting.forebear = Some(Forebear { partition: self.id, tenure: self.tenure, batches, resharings });
         self.sitting.tenure = self.succession.next_tenure();
-        let ((low, high), whole) = (self.range.halves(), self.extent);
-        // The state lists no drivers, so it cannot tell how they fall. The sum stays exact.
-        let share = |half: fn(u64) -> u64| Extent {
-            batches,
-            uploads: half(whole.uploads),
-            logbooks: half(whole.logbooks),
-            rows: half(whole.rows),
-        };
-        (self.range, self.extent) = (low, share(|count| count.div_ceil(2)));
-        Self { id, range: high, extent: share(|count| count / 2), ..self.clone() }
+        let ((low, high), spread) = (self.range.halves(), self.spread.split_off());
+        (self.range, self.extent) = (low, self.spread.extent(batches));
+        Self { id, range: high, extent: spread.extent(batches), spread, ..self.clone() }
+    }
+}
+
+/// The state lists no drivers. So it counts a partition's uploads by the least ranges that splits can ever make of it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Spread {
+    /// How many more times the partition may be halved.
+    halvings: u8,
+    /// The uploads, logbooks and rows of each such range that has any, by its number.
+    counts: BTreeMap<u8, [u32; 3]>,
+}
+
+impl Default for Spread {
+    fn default() -> Self {
+        Self { halvings: 7, counts: BTreeMap::new() }
+    }
+}
+
+impl Spread {
+    pub fn note(&mut self, mut range: Span, upload: &Upload) {
+        let mut number = 0;
+        for _ in 0..self.halvings {
+            let (low, high) = range.halves();
+            (range, number) = if low.covers(&upload.driver) { (low, 2 * number) } else { (high, 2 * number + 1) };
+        }
+        let rows = upload.runs.iter().fold(0, |sum: u32, &rows| sum.saturating_add(rows));
+        for (count, more) in self.counts.entry(number).or_default().iter_mut().zip([1, upload.runs.len() as u32, rows])
+        {
+            *count = count.saturating_add(more);
+        }
+    }
+
+    /// Keeps the lower half, and returns the upper.
+    fn split_off(&mut self) -> Self {
+        self.halvings -= 1;
+        let middle = 1 << self.halvings;
+        let counts = self.counts.split_off(&middle).into_iter().map(|(number, counts)| (number - middle, counts));
+        Self { halvings: self.halvings, counts: counts.collect() }
+    }
+
+    fn extent(&self, batches: u64) -> Extent {
+        let [uploads, logbooks, rows] = [0, 1, 2].map(|at| self.counts.values().map(|own| u64::from(own[at])).sum());
+        Extent { batches, uploads, logbooks, rows }
     }
 }

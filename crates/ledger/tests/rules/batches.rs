@@ -178,10 +178,14 @@ fn no_resharing_voids_another_and_none_is_taken_twice() {
 #[test]
 fn the_state_does_not_grow_with_drivers_or_with_a_fickle_member() {
     let mut log = Log::founded(4, 10);
-    for batch in 0..400 {
-        log.save(batch * 5..batch * 5 + 5, &[0, 1, 2, 3][..3 + batch as usize % 2]);
-    }
-    assert!(borsh::object_length(&log.state).unwrap() < 4000);
+    let sizes = [0..400, 400..800].map(|batches| {
+        for batch in batches {
+            log.save(batch * 5..batch * 5 + 5, &[0, 1, 2, 3][..3 + batch as usize % 2]);
+        }
+        borsh::object_length(&log.state).unwrap()
+    });
+    // Besides the counts of uploads in each of the 128 ranges that splits can make.
+    assert!(sizes[0] - 128 * 13 < 4000 && sizes[1] == sizes[0], "{sizes:?}");
     assert_eq!(holders(&log), [0, 1, 2]);
 }
 

@@ -144,17 +144,28 @@ fn the_widest_partitions_split_first_and_the_ranges_always_tile() {
     assert_eq!((ranges[0].first, Vec::from_iter(eighths)), (0, vec![1, 1, 2, 2, 2]));
 }
 
-mod open_bugs {
-    use super::*;
-
-    /// K18.
-    #[test]
-    #[should_panic(expected = "a half's uploads are not its own drivers'")]
-    fn each_half_counts_its_own_drivers_uploads() {
-        let mut log = Log::founded(4, 0);
-        let is_low = |driver: &u32| Span::locate(&key("driver", *driver).public()) < 1 << 63;
-        (0..).filter(is_low).take(4).for_each(|driver| _ = log.save(driver..driver + 1, ALL));
-        assert_eq!(log.epochs([0..9, 0..9, 0..9]), [1, 1, 2]);
-        assert_eq!(log.first().extent.uploads, 4, "a half's uploads are not its own drivers'");
+#[test]
+fn after_several_splits_each_part_counts_its_own_drivers_uploads() {
+    let mut log = Log::founded(4, 0);
+    log.save(0..50, ALL);
+    assert_eq!(log.epochs(vec![0..23; 5]), [1, 1, 2, 4, 5]);
+    for part in log.state.partitions() {
+        let own = (0..50).filter(|&driver| part.covers(&key("driver", driver).public()));
+        assert_eq!(part.extent.uploads, own.count() as u64);
     }
+}
+
+#[test]
+fn each_half_counts_its_own_drivers_uploads() {
+    let mut log = Log::founded(4, 0);
+    let is_low = |driver: &u32| Span::locate(&key("driver", *driver).public()) < 1 << 63;
+    (0..).filter(is_low).take(4).for_each(|driver| _ = log.save(driver..driver + 1, ALL));
+    let whole = log.first().extent;
+    assert_eq!(log.epochs([0..9, 0..9, 0..9]), [1, 1, 2]);
+    let halves = Vec::from_iter(log.state.partitions().map(|half| half.extent));
+    assert_eq!(
+        halves,
+        [whole, Extent { batches: 4, ..Extent::default() }],
+        "a half's uploads are not its own drivers'"
+    );
 }
