@@ -1,13 +1,15 @@
 # Q1. With every node up, a job can wait in a queue for longer than P17 allows
 
-**Status:** open
+**Status:** partly fixed: the editions are, and the queues are not
 
 **How it showed.** In four runs of the ordeal, no census and median came within 180 s of the last fault. No answer was wrong.
 
 **Cause.** In three, with a committee of 13 on three cores, questions came faster than they were answered, and a client that gives up after a minute and asks again goes to the back (K21).
-In one, approved jobs came faster than editions served them, and twelve waited. Two censuses were then answered and withheld whole. Probably that is because drivers who have withdrawn
-count towards making an edition, and not towards a cell's ten.
+In one, approved jobs came faster than editions served them, and twelve waited. Two censuses were then answered and withheld whole. Drivers who had withdrawn
+counted towards making an edition, and not towards a cell's ten.
 
-**Fix.** None has been tried. The runs with 13 should be repeated on more cores.
+**Fix.** A driver whose withdrawal or revocation has taken effect brings no edition nearer, even if it uploaded before that. Its upload still ends the reprints. So a cell of all trips has its ten new drivers.
+That costs one byte of the state and ten more keys, and a pool in which only such drivers upload gets no new edition. The ledger's test is `drivers_who_have_withdrawn_bring_no_edition_nearer_and_their_trips_end_the_reprints`.
+Nothing has been tried for the queues. The runs with 13 should be repeated on more cores.
 
-**Test.** None but those runs, which `docs/reliability.md` lists.
+**Test.** For the queues, none but those runs, which `docs/reliability.md` lists.

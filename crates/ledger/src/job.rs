@@ -8,7 +8,7 @@ use ledgerline_committee::PublicKey;
 
 use crate::review::Reviewers;
 use crate::sums::{SumsTests, Testing};
-use crate::version::{Issue, Queue, Versions};
+use crate::version::{Contributor, Issue, Queue, Versions};
 use crate::{
     Abort, Accounts, Approval, Declaration, Extent, JobId, JobRequest, Lane, Milestone, Moment, Opening, Parameters,
     PartitionId, Position, Rejection, Signed, Version,
@@ -350,9 +350,13 @@ impl Jobs {
         }
     }
 
-    pub(crate) fn note_contributors(&mut self, drivers: &[PublicKey], present: Present) {
+    pub(crate) fn note_contributors(&mut self, drivers: &[Contributor], present: Present) {
         self.versions.note_contributors(drivers, &present.parameters, present.time_ms);
         self.admit_waiting(present);
+    }
+
+    pub(crate) fn recount_contributors(&mut self, counts: impl Fn(&PublicKey) -> bool) {
+        self.versions.recount(counts);
     }
 
     fn queue(&self) -> Queue {

@@ -14,6 +14,9 @@ use crate::{Extent, Parameters, Position};
 /// How many approved jobs may have an edition each, in half the time between two common ones.
 const MOST_APPROVED: usize = 12;
 
+/// So many times the gap of contributors are remembered, since some may yet withdraw.
+const SPARE: usize = 2;
+
 /// A state of the data: exactly the batches whose position is at most this one, less what is [excluded](crate::Exclusions).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Version {
@@ -30,6 +33,13 @@ struct Edition {
     version: Version,
     made_ms: u64,
     is_common: bool,
+}
+
+/// The driver of an upload that the next version will hold.
+pub(crate) struct Contributor {
+    pub driver: PublicKey,
+    /// Whether it brings that version nearer.
+    pub counts: bool,
 }
 
 /// The jobs that wait for a version.
@@ -58,8 +68,10 @@ pub(crate) struct Versions {
     /// Of those that can be named, the last of each run that have the same batches, by the position of the first. So they grow
     /// with the data, and not with the jobs.
     runs: BTreeMap<Position, Version>,
-    /// Who has contributed since the last version. It stops growing at the gap.
+    /// Some of those who have contributed since the last version, and count towards the next.
     contributors: BTreeSet<PublicKey>,
+    /// Whether anybody has, though they may not count.
+    has_grown: bool,
     /// When anybody last did.
     pub contributed_ms: u64,
     last_edition: Option<Edition>,
@@ -82,25 +94,29 @@ impl Versions {
         self.runs.is_empty() && self.last_edition.is_none()
     }
 
-    pub fn note_contributors(&mut self, drivers: &[PublicKey], parameters: &Parameters, now_ms: u64) {
-        for &driver in drivers {
-            self.contributed_ms = now_ms;
-            if self.contributors.len() < parameters.version_gap as usize {
+    pub fn note_contributors(&mut self, drivers: &[Contributor], parameters: &Parameters, now_ms: u64) {
+        for &Contributor { driver, counts } in drivers {
+            (self.contributed_ms, self.has_grown) = (now_ms, true);
+            if counts && self.contributors.len() < SPARE * parameters.version_gap as usize {
                 self.contributors.insert(driver);
             }
         }
     }
 
+    /// Keeps only the contributors who still count.
+    pub fn recount(&mut self, counts: impl Fn(&PublicKey) -> bool) {
+        self.contributors.retain(counts);
+    }
+
     /// How many more drivers must contribute, lest the next version differ from the last by the work of a few.
     pub fn lacking(&self, parameters: &Parameters) -> usize {
         let is_free = self.is_empty() || (self.contributors.is_empty() && !parameters.has_editions());
-        if is_free { 0 } else { parameters.version_gap as usize - self.contributors.len() }
+        if is_free { 0 } else { (parameters.version_gap as usize).saturating_sub(self.contributors.len()) }
     }
 
     /// What may be made now. `excluded` is the position at which the last exclusion took effect.
     pub fn issue(&self, queue: Queue, excluded: Position, parameters: &Parameters, now_ms: u64) -> Option<Issue> {
-        let is_unchanged =
-            |last: Edition| last.is_common && self.contributors.is_empty() && excluded <= last.version.position;
+        let is_unchanged = |last: Edition| last.is_common && !self.has_grown && excluded <= last.version.position;
         let issue = match self.last_edition {
             _ if !queue.has_standard && queue.approved == 0 => return None,
             Some(last) if queue.has_standard && is_unchanged(last) => return Some(Issue::Reprint),
@@ -161,7 +177,7 @@ impl Versions {
                 self.runs.last_key_value().filter(|(_, last)| (last.extent, last.since) == (version.extent, since));
             self.runs.insert(alike.map_or(version.position, |(&first, _)| first), version);
         }
-        self.contributors.clear();
+        (self.contributors, self.has_grown) = Default::default();
         version
     }
 }

@@ -219,7 +219,7 @@ impl State {
         let signers = attested.verify(network, &partition.committee, now.time_ms)?;
         partition.save(at, batch, signers)?;
         let present = self.present(network, now);
-        let counted = self.note_uploads(batch);
+        let counted = self.note_uploads(network, batch);
         Arc::make_mut(&mut self.jobs).note_contributors(&counted, present);
         Ok(Some((History::Partition(batch.partition), Event::Saved { batch: batch.clone(), signers })))
     }

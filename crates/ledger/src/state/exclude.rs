@@ -5,7 +5,14 @@ use std::sync::Arc;
 use ledgerline_committee::PublicKey;
 
 use super::State;
-use crate::{Batch, Exclusion, Moment, Network, Partition, Rejection, Target};
+use crate::version::Contributor;
+use crate::{Batch, Exclusion, Exclusions, Moment, Network, Partition, Position, Rejection, Target};
+
+/// An edition waits for drivers who will be new in it. Made for any others, it would have every cell withheld.
+fn counts(network: &Network, exclusions: &Exclusions, at: Position, driver: &PublicKey) -> bool {
+    let is_revoked = || exclusions.excludes(at, driver, Position(0));
+    !network.parameters().has_editions() || !(exclusions.has_withdrawn(at, driver) || is_revoked())
+}
 
 impl State {
     pub(super) fn exclude(&mut self, network: &Network, now: Moment, exclusion: &Exclusion) -> Result<(), Rejection> {
@@ -29,19 +36,28 @@ impl State {
             }
         }
         Arc::make_mut(&mut self.exclusions).settle(at, now, network.parameters().version_gap as usize);
+        self.recount_contributors(network);
         self.stop_barred_jobs();
         Ok(())
     }
 
     /// Holds back the uploads that replace withdrawn ones. Returns the drivers of those that a new version would count.
-    pub(super) fn note_uploads(&mut self, batch: &Batch) -> Vec<PublicKey> {
+    pub(super) fn note_uploads(&mut self, network: &Network, batch: &Batch) -> Vec<Contributor> {
         let (at, drivers) = (self.next(), batch.uploads.iter().map(|upload| upload.driver));
         for driver in drivers.clone() {
             if self.exclusions.pending().contains(&driver) {
                 Arc::make_mut(&mut self.exclusions).replace(at, &driver);
             }
         }
-        drivers.filter(|driver| !self.exclusions.excludes(at, driver, at)).collect()
+        let contributor = |driver| Contributor { driver, counts: counts(network, &self.exclusions, at, &driver) };
+        drivers.filter(|driver| !self.exclusions.excludes(at, driver, at)).map(contributor).collect()
+    }
+
+    fn recount_contributors(&mut self, network: &Network) {
+        let (at, exclusions) = (self.next(), &self.exclusions);
+        if exclusions.changed() == at {
+            Arc::make_mut(&mut self.jobs).recount_contributors(|driver| counts(network, exclusions, at, driver));
+        }
     }
 
     /// Follows a draw, given the partitions as they were before it. Erasure begins only here, in the entry that makes a
@@ -56,6 +72,7 @@ impl State {
         exclusions.settle(at, now, network.parameters().version_gap as usize);
         exclusions.erase(self.jobs.open(), drawn);
         self.exclusions = exclusions.into();
+        self.recount_contributors(network);
         self.stop_barred_jobs();
     }
 

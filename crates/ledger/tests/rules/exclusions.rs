@@ -356,6 +356,24 @@ fn an_edition_is_reprinted_only_until_an_exclusion_takes_effect() {
     assert_eq!([reprint, log.state.position()].map(has_withdrawn), [false, true]);
 }
 
+/// They would not be new in it, so every cell would be withheld.
+#[test]
+fn drivers_who_have_withdrawn_bring_no_edition_nearer_and_their_trips_end_the_reprints() {
+    let mut log = Log::founded(4, 3);
+    let (saved, _) = (log.save(0..9, ALL), version(&mut log));
+    log.save(0..2, ALL);
+    (0..3).for_each(|driver| _ = withdraw(&mut log, driver, saved));
+    for newcomers in [9..12, 12..15] {
+        log.save(0..3, ALL);
+        let (job, _) = ask(&mut log, None, false).unwrap();
+        for driver in newcomers {
+            assert_eq!(log.state.jobs().get(&job).unwrap().stage, Stage::Waiting, "before driver {driver}");
+            log.save(driver..driver + 1, ALL);
+        }
+        assert!(log.state.jobs().get(&job).unwrap().stage.version().is_some());
+    }
+}
+
 #[test]
 fn an_edition_is_not_reprinted_after_a_loss() {
     let mut log = Log::founded(4, 3);
