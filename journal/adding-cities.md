@@ -29,5 +29,4 @@ their trips. What is left is timing, which [privacy.md](../docs/privacy.md) stat
 **A page takes the list from the bulletin,** under the council's signature. From `charter.json` it would need the site to be
 published again. From a gateway's word, one city's trips could be steered into another's place.
 
-**Limits.** Places cannot be added, nor cities renamed. A job is weighed when it is asked. If a city is added while it waits for
-drivers and that makes it heavier, its home refuses it, and it must be asked again.
+**Limits.** Places cannot be added, nor cities renamed. A job is weighed when it is asked.

@@ -1,6 +1,6 @@
 # H1. One standard question takes every node past 4 GB
 
-**Status:** fixed
+**Status:** partly fixed: no node dies, but one driver can tip a wide question into refusal
 
 **How it showed.** Quartiles by city, week and platform over 100,000 trips passed 4 GB on all four nodes, a fifth of the way through, and grew again after a restart.
 
@@ -19,4 +19,7 @@ At 730,000 trips a partition, a median by 32 cities and 24 hours is admitted, an
 which must be asked a quarter at a time. Logbooks count too, so a driver with a quarter of a million of them can tip a wide question over the bound, such as the first of those.
 Folding finished chunks into a running sum would win these back. It was not tried.
 
-**Not counted.** Sums tests, results that were made again, and the extra chunks of a [second pass that is cut anew](W2b-second-pass.md). After a split, the log takes each half for half.
+**Since then** sums tests are held to the bound too, and so are [rounds that are cut anew](W2b-second-pass.md). The widest sums test fits a full partition with one driver's worst uploads.
+
+**Still open.** Any bound on a figure that grows with the partition is tipped by some one upload, so no better estimate can keep the promise. What a member keeps must stop growing: it must fold
+finished chunks into a baton as it goes, and drop them. `sizes::open_bugs` in the engine shows it. Results that were made again are not counted either: a slot keeps two of each conductor's beside the first.

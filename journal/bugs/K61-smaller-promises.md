@@ -3,5 +3,8 @@
 **Status:** open
 
 A page saves a long file in uploads of 64 trips, and shows no answer whose question is 1,024 records older. Stallers slow a first job 7.9 times, where 3 is stated. `disk_gb` and `monthly_gb` are no hard caps.
-A job that waits while a city is added can be refused as too heavy. No node serves the evidence behind a jury's verdict.
+No node serves the evidence behind a jury's verdict.
 No fix has been tried, and no test shows it.
+
+**Fixed: a job that waited while a city was added could be refused as too heavy.** Its home weighed it with the version's cities, which its analyst could not know. It now also takes the weight with the cities at the request's position.
+Such a job may be somewhat heavier than it was charged for. The test is `a_job_is_not_refused_as_too_heavy_for_a_city_that_was_added_while_it_waited`, in `network/cities.rs`.

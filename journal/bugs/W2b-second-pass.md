@@ -1,6 +1,6 @@
 # W2b. Clustered errors take gigabytes when columns are nearly collinear
 
-**Status:** partly fixed
+**Status:** fixed
 
 **How it showed.** A regression on `year(started_at)` took 3.6 GB a node, and 247 MB on `I(year(started_at) - 2024)`, which has the same slopes.
 
@@ -13,5 +13,10 @@ compares all products with the plan's, stays. `network/effects.rs`: `a_second_pa
 
 **Cost.** More chunks in such a pass. A member keeps its list of the version's batches until the job ends.
 
-**Still open.** Such a job's weight and `--explain` are too low. The chunks of a quantile's later rounds are still sized for leading digits that are low: a median by 6,144 cells,
-made to lie in 32 octaves, took 2.6 GB. `lab/tests/jobs/effects.rs`, `open_bugs`, shows the first; the second has no test yet.
+**Its weight.** The masks for entangled columns are gone with the mend of [K14](W4-W5-K14-rounded-fits.md#standard-errors-k14), and a column that one trip can make long is planned as long.
+`clustered_errors_cost_what_was_planned_though_columns_are_nearly_collinear` saw 8.9 times the planned products before.
+
+**Quantiles that lie far apart.** A median by 6,144 cells, made to lie in 32 octaves, took 2.6 GB, since later rounds were cut for leading digits that are low. A round that would take over three times its room is now cut anew too,
+and so are those after it. Such a round is held to the bound of [H1](H1-kept-sums.md) again, with its real chunks, and the home refuses the job there if it does not fit. What was opened until then is in the log.
+The tests are `quantiles_that_lie_far_apart_get_smaller_chunks_or_a_refusal_and_the_main_job_neither` in the engine, and `medians_that_lie_far_apart_are_found_exactly_in_rounds_that_are_cut_anew` in `network/effects.rs`.
+A new cut repeats the earlier rounds' comparisons, and is not in the job's weight.

@@ -145,6 +145,18 @@ impl ChunkLimit {
         }
     }
 
+    /// The limit for a round that goes on from this one's. A new cut loses what was kept, so it is made only if a chunk would
+    /// otherwise take over three times its room.
+    pub(crate) fn followed_by(self, own: Self) -> Self {
+        // A run has a row at least.
+        let sizes = |limit: Self| [limit.rows, limit.runs, limit.drivers.unwrap_or(0)].map(|it| it.min(self.rows));
+        if sizes(self).into_iter().zip(sizes(own)).any(|(planned, own)| planned > 3 * own) {
+            self.min(own)
+        } else {
+            self
+        }
+    }
+
     /// One driver's pieces, and then the closing chunks.
     fn pieces(&self, own: &[(usize, Range<usize>)]) -> Vec<Gathered> {
         let piece = |part: Vec<(usize, _)>| {

@@ -40,6 +40,13 @@ fn too_large(what: &'static str, found: usize, max: usize) -> Result<(), Refusal
     if found > max { Err(Refusal::TooLarge { what, found, max }) } else { Ok(()) }
 }
 
+/// `limit` is the tightest of any round.
+fn check_kept(elements: usize, limit: ChunkLimit, [rows, runs]: [usize; 2]) -> Result<(), Refusal> {
+    let megabytes = (elements * size_of::<Fp>()) >> 20;
+    too_large("megabytes for a node to keep, with this many cells and trips", megabytes, MAX_KEPT_MB)?;
+    too_large("chunks to sum in one partition", limit.most_chunks(rows, runs), MAX_CHUNKS)
+}
+
 /// What the log fixes about a job, besides its question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Terms {
@@ -150,11 +157,10 @@ impl Job {
 
     /// Refuses it if a member could not keep what it makes of a partition with so many rows and logbooks.
     pub fn fits(&self, rows: u64, logbooks: u64) -> Result<(), Refusal> {
-        let (rows, runs, limit) = (rows as usize, logbooks as usize, self.limit());
-        let kept = self.rounds(Leading::Scattered).map(|round| round.pass.kept(!round.resumes(), limit, rows, runs));
-        let megabytes = (kept.sum::<usize>() * size_of::<Fp>()) >> 20;
-        too_large("megabytes for a node to keep, with this many cells and trips", megabytes, MAX_KEPT_MB)?;
-        too_large("chunks to sum in one partition", limit.most_chunks(rows, runs), MAX_CHUNKS)
+        let (size, limit) = ([rows as usize, logbooks as usize], self.limit());
+        let kept =
+            self.rounds(Leading::Scattered).map(|round| round.pass.kept(!round.resumes(), limit, size[0], size[1]));
+        check_kept(kept.sum(), limit, size)
     }
 
     /// The plan, which finishes the outputs.
@@ -211,7 +217,7 @@ impl Job {
         }
     }
 
-    /// How large a chunk may be. It is the same in all of a query's rounds, so that each can use what the last kept.
+    /// How large a chunk may be. As a rule it is the same in all of a query's rounds, so that each can use what the last kept.
     pub fn limit(&self) -> ChunkLimit {
         *self.limit.get_or_init(|| {
             self.plausible_rounds()
@@ -242,7 +248,7 @@ impl Job {
         self.rounds(Leading::Low)
     }
 
-    fn rounds(&self, leading: Leading) -> impl Iterator<Item = Round> {
+    pub(crate) fn rounds(&self, leading: Leading) -> impl Iterator<Item = Round> {
         std::iter::successors(self.round(&Progress::default()).ok(), move |round| {
             match (&round.home, self.plan.analysis()) {
                 (Home::Table(table), _) => self.round(&table.plausible_progress(leading)).ok(),
@@ -292,10 +298,30 @@ impl Round {
         self.pass.len()
     }
 
-    /// How large its chunks may be. A regression's second pass depends on the first's sums, and may take far more than was
-    /// planned. It keeps nothing of the first, and so is cut for what it really takes.
+    /// How large its chunks may be. A later round depends on what was opened, and may take far more than was planned, as where
+    /// quantiles lie far apart. It is then cut for what it really takes, and so are those after it, which may have to repeat it.
     pub fn limit(&self) -> ChunkLimit {
-        if self.job.query.is_some() { self.job.limit() } else { self.job.limit().min(self.own_limit()) }
+        if !self.resumes() {
+            return self.job.limit().min(self.own_limit());
+        }
+        let limits = self.earlier().map(|round| round.own_limit()).chain([self.own_limit()]);
+        limits.fold(self.job.limit(), ChunkLimit::followed_by)
+    }
+
+    /// [`Job::fits`] again, for the rounds so far as they were really cut.
+    pub fn fits(&self, rows: u64, logbooks: u64) -> Result<(), Refusal> {
+        let ([rows, runs], mut limit, last) = ([rows as usize, logbooks as usize], self.job.limit(), self.limit());
+        if last == limit {
+            return Ok(());
+        }
+        let mut kept: usize =
+            self.job.plausible_rounds().take(1).map(|first| first.pass.kept(true, limit, rows, runs)).sum();
+        for round in self.earlier() {
+            let before = limit;
+            limit = limit.followed_by(round.own_limit());
+            kept += round.pass.kept(limit != before, limit, rows, runs);
+        }
+        check_kept(self.pass.kept(last != limit, last, rows, runs) + kept, last, [rows, runs])
     }
 
     fn own_limit(&self) -> ChunkLimit {
@@ -396,16 +422,15 @@ impl Round {
         }
     }
 
-    /// An earlier round matches only the digits that were open by then, so today's progress serves to rebuild it.
+    /// The rounds between the first and this. Each matches only the digits that were open by then, so today's progress serves
+    /// to rebuild it.
+    fn earlier(&self) -> impl Iterator<Item = Round> {
+        let progress = |round| Progress { round, cells: self.progress.cells.clone() };
+        (1..self.progress.round).map(move |round| self.job.round(&progress(round)).expect("this round came after it"))
+    }
+
     fn recap(&self) -> &[Tallies] {
-        let earlier = |round| {
-            let progress = Progress { round, cells: self.progress.cells.clone() };
-            Tallies {
-                list: Vec::new(),
-                len: 0,
-                ..self.job.round(&progress).expect("this round came after it").pass.tallies
-            }
-        };
-        self.recap.get_or_init(|| (1..self.progress.round).map(earlier).collect())
+        let circuit = |round: Round| Tallies { list: Vec::new(), len: 0, ..round.pass.tallies };
+        self.recap.get_or_init(|| self.earlier().map(circuit).collect())
     }
 }

@@ -206,8 +206,11 @@ impl TableRound {
         for search in &self.searches {
             let usual = if self.progress.round == 0 && leading == Leading::Low {
                 search.floors.partition_point(|&floor| floor < 0) + search.cell % 2
-            } else {
+            } else if leading == Leading::Low {
                 search.cell
+            } else {
+                // A round's work grows with the different digits among the cells of each lane.
+                search.cell.wrapping_mul(2_654_435_761) >> 16
             };
             // From the top, since the largest values have the most digits.
             let from_top = self.progress.round == 0 && leading == Leading::Scattered;

@@ -152,7 +152,8 @@ mod sizes {
     use ledgerline_sharing::Digest;
 
     use super::*;
-    use crate::{ChunkLimit, Job, Portion, Run, Terms};
+    use crate::table::Leading;
+    use crate::{ChunkLimit, Job, Portion, Progress, Run, Terms};
 
     /// The rows and the logbooks of one of 55 partitions that hold 40 million trips.
     const FULL: (u64, u64) = (730_000, 11_400);
@@ -211,6 +212,34 @@ mod sizes {
     }
 
     #[test]
+    fn the_widest_sums_test_fits_a_full_partition_whatever_one_driver_adds_to_it() {
+        let sql = "SELECT var_pop(base_pay_cents + distance_m + duration_s + wait_s + surge_pct) FROM trips";
+        let job = admit(sql, 512).unwrap();
+        let format = job.round(&Progress::default()).unwrap().pass.tallies.circuit.subject.format;
+        let test = Job::sums_test(format, job.plan().clone(), job.terms, 10).unwrap();
+        assert_eq!(test.fits(FULL.0 + MAX_DRIVER_ROWS, FULL.1 + MAX_DRIVER_ROWS), Ok(()));
+    }
+
+    #[test]
+    fn quantiles_that_lie_far_apart_get_smaller_chunks_or_a_refusal_and_the_main_job_neither() {
+        let main = admit("SELECT city, median(hourly_pay) FROM trips GROUP BY city", 512).unwrap();
+        assert!(main.rounds(Leading::Scattered).all(|round| round.limit() == main.limit()));
+
+        // Each octave of a product has digits of its own.
+        let sql = "SELECT city, hour(started_at), median(base_pay_cents * distance_m) FROM trips GROUP BY ALL";
+        let job = admit(sql, 64).unwrap();
+        let (mut room, rounds) = (job.limit(), Vec::from_iter(job.rounds(Leading::Scattered)));
+        for round in &rounds {
+            // A chunk that has lost what was kept repeats the earlier rounds.
+            room = room.min(round.loads().limit(false, 64));
+            assert!(round.limit().rows <= 3 * room.rows, "{:?} where there is room for {room:?}", round.limit());
+        }
+        let fit = |rows| rounds[..3].iter().all(|round| round.fits(rows, 100).is_ok());
+        let most = (1..).map(|it| 10_000 * it).take_while(|&rows| job.fits(rows, 100).is_ok()).last().unwrap();
+        assert_eq!([1000, most].map(fit), [true, false], "at {most} rows");
+    }
+
+    #[test]
     fn no_spread_of_rows_over_runs_and_drivers_makes_more_chunks_than_were_counted() {
         let mut coins = Prg::new(&Seed([4; 32]));
         for _ in 0..3000 {
@@ -244,5 +273,21 @@ mod sizes {
 
         let across = admit(&format!("SELECT median(pay), count(DISTINCT driver_id) FROM {MONTHLY}"), 32);
         assert!(across.err().unwrap().to_string().contains("cities to count one driver across"));
+    }
+
+    mod open_bugs {
+        use super::*;
+
+        /// H1. What a member keeps grows with the partition, so some upload tips any bound on it.
+        #[test]
+        #[should_panic(expected = "refused for one driver's rows")]
+        fn no_job_is_refused_for_how_many_rows_one_driver_has() {
+            let job = admit("SELECT city, hour(started_at), median(hourly_pay) FROM trips GROUP BY ALL", 64).unwrap();
+            job.fits(FULL.0, FULL.1).unwrap();
+            assert!(
+                job.fits(FULL.0 + MAX_DRIVER_ROWS, FULL.1 + MAX_DRIVER_ROWS).is_ok(),
+                "refused for one driver's rows"
+            );
+        }
     }
 }

@@ -137,10 +137,14 @@ impl Rehearsal {
             Stage { committee: self.committee, coins: Prg::new(&Seed([1; 32])), opened: Vec::new(), products: 0 };
         let (mut history, mut partition_bytes, mut home_bytes) = (Vec::new(), 0, 0);
         let mut kept = vec![Shares::default(); self.committee];
-        let (mut summed, mut most_products) = (Vec::new(), 0);
+        let (mut summed, mut most_products, mut limit) = (Vec::new(), 0, None);
         loop {
             let round = job.round(history.last().unwrap_or(&Progress::default())).expect("the home made it");
-            let (cuts, round) = (self.cut(round.limit()), Arc::new(round));
+            let own = round.limit();
+            if limit.replace(own) != Some(own) {
+                summed.clear();
+            }
+            let (cuts, round) = (self.cut(own), Arc::new(round));
             let before = |chunk: usize| {
                 summed.get(chunk).filter(|_| !(1 + chunk + history.len()).is_multiple_of(self.forgetting))
             };

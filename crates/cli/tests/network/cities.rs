@@ -78,3 +78,22 @@ fn a_city_that_a_majority_adds_takes_trips_through_a_handoff_and_changes_no_earl
         assert_eq!(table(&ask(&network, &["verify", &exhibit, "--charter", &charter])), table(answer));
     }
 }
+
+/// It has a column for each city.
+#[test]
+fn a_job_is_not_refused_as_too_heavy_for_a_city_that_was_added_while_it_waited() {
+    let network =
+        Cooperative::up("--nodes 4 --committee 4 --spare-cities 1 --min-drivers 1 --version-gap 2 --reviewers 0");
+    let trips = network.synthesize(3, 1).into_iter().zip(0..);
+    let rows = Vec::from_iter(trips.map(|((_, trip), at)| (format!("driver-{at}"), trip)));
+    network.load(&rows[..1]).ok();
+    ask(&network, &["query", "SELECT count(*) FROM trips"]);
+    network.load(&rows[1..2]).ok();
+    std::thread::scope(|threads| {
+        let fit = threads.spawn(|| ask(&network, &["regress", "tip_cents ~ wait_s:factor(city)"]));
+        eventually("the log has the job", || network.run(&["jobs"]).ok().len() == 2);
+        (0..3).for_each(|group| drop(sign(&network, group, "tulsa").ok()));
+        network.load(&rows[2..]).ok();
+        assert_eq!(fit.join().unwrap()["n"], 3);
+    });
+}

@@ -40,3 +40,30 @@ fn a_second_pass_that_is_cut_anew_counts_every_trip_once() {
     let [raw, centred] = [raw, centred].map(|fit| fit["se"]["distance_m"].as_f64().unwrap());
     assert!((raw / centred - 1.0).abs() < 1e-4, "{raw} and {centred}");
 }
+
+/// Each hour's medians lie in many octaves, so the later rounds take far more for a trip than was planned.
+#[test]
+fn medians_that_lie_far_apart_are_found_exactly_in_rounds_that_are_cut_anew() {
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 {UNGUARDED}"));
+    let (usual, cities) = (network.synthesize(1, 1).remove(0).1, ledgerline_trips::cities(16));
+    let row = |at: usize| {
+        let (city, hour, own) = (at % 16, at / 16 % 24, at / (16 * 24));
+        let trip = ledgerline_query::Trip {
+            city: cities[city].clone(),
+            started_at: format!("2024-03-01T{hour:02}:{own:02}:00Z").parse().unwrap(),
+            base_pay_cents: 4096 + (hour * own) as u32,
+            distance_m: 1 << city,
+            ..usual.clone()
+        };
+        (format!("driver-{own}"), trip)
+    };
+    let rows = Vec::from_iter((0..16 * 24 * 3).map(row));
+    network.load(&rows).ok();
+    let sql =
+        "SELECT median(base_pay_cents * distance_m), city, hour(started_at) FROM trips GROUP BY ALL ORDER BY 2, 3";
+    let answer = network.run(&["query", sql, "--timeout", "180s"]).ok().pop().unwrap();
+    let mut expected =
+        Vec::from_iter((0..16 * 24).map(|at| ((4096 + at % 24) << (at / 24), &cities[at / 24], at % 24)));
+    expected.sort_by_key(|it| (it.1, it.2));
+    assert_eq!(answer["rows"], serde_json::json!(expected));
+}

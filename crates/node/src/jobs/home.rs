@@ -14,7 +14,7 @@ use ledgerline_client::{weigh, wire};
 use ledgerline_committee::{Context, Halt, Input, Program, one_of_each_and_extra};
 use ledgerline_engine::{Conclusion, Progress};
 use ledgerline_ledger::{Answer, Attested, Entry, Milestone, Opening, Outcome, Rejection};
-use ledgerline_query::{Outputs, Sums};
+use ledgerline_query::{Outputs, Refusal, Sums};
 use ledgerline_sharing::{Digest, Shares};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -47,11 +47,12 @@ pub(super) async fn play(work: Arc<Work>, ballot: Arc<Ballot>, stock: Arc<Stock>
         // The tasks of every round so far, which go on serving those who lag.
         let mut tasks = JoinSet::new();
         let (round, outputs) = home.compute(&tree, &mut tasks).await;
-        let answer = match (wire::encode(&outputs), outputs) {
-            (_, Outputs::Short(cells)) if !cells.is_empty() => {
+        let answer = match outputs.map(|outputs| (wire::encode(&outputs), outputs)) {
+            Err(refusal) => Answer::Refused(refusal.to_string()),
+            Ok((_, Outputs::Short(cells))) if !cells.is_empty() => {
                 Answer::Refused(Sums::refusal(home.work.format.schema(), &cells).to_string())
             }
-            (outputs, _) if outputs.len() <= MOST_OUTPUT_BYTES => Answer::Published(outputs.into()),
+            Ok((outputs, _)) if outputs.len() <= MOST_OUTPUT_BYTES => Answer::Published(outputs.into()),
             _ => Answer::Refused("the answer is too long for the log; ask for fewer cells".into()),
         };
         tokio::join!(home.finish(round, answer), supervise(&mut tasks));
@@ -70,7 +71,15 @@ async fn vet(work: &Arc<Work>) -> Result<(), String> {
     }
     planned.map_err(ToString::to_string)?;
     work.gauge.expect(weighed.rounds);
-    match (weighed.weight, work.request.weight) {
+    let mut weight = weighed.weight;
+    if weight > work.request.weight && work.asked < work.version.position {
+        // Its analyst could not know of the cities that were added while it waited.
+        let (own, format) = (work.clone(), work.node.replica().format(Some(work.asked)));
+        weight = blocking(move || weigh(own.node.network(), format, &own.request.question))
+            .await
+            .map_or(weight, |it| it.weight);
+    }
+    match (weight, work.request.weight) {
         (weight, declared) if weight > declared => {
             Err(format!("it has weight {weight}, and its request says {declared}"))
         }
@@ -95,18 +104,23 @@ enum Sequel {
 
 impl Home {
     /// Returns the last round's number, and its outputs.
-    async fn compute(self: &Arc<Self>, tree: &Tree, tasks: &mut JoinSet<()>) -> (u32, Outputs) {
+    async fn compute(self: &Arc<Self>, tree: &Tree, tasks: &mut JoinSet<()>) -> (u32, Result<Outputs, Refusal>) {
         let (mut round, mut previous, mut sequel) = (0, None, Sequel::Round(Progress::default(), None));
         loop {
             let (progress, after) = match sequel {
                 Sequel::Round(progress, after) => (progress, after),
-                Sequel::End(outputs) => return (round - 1, outputs),
+                Sequel::End(outputs) => return (round - 1, Ok(outputs)),
             };
             if let Some(milestone) = &after {
                 tasks.spawn(self.clone().record(milestone.clone()));
             }
             self.work.gauge.note(round, 0, 0);
             let (leg, conclusion) = (self.work.leg(round, progress).await, Slot::new());
+            if let Err(refusal) = &leg.fits {
+                // What has been opened is published all the same.
+                self.work.until_logged(round).await;
+                return (round, Err(refusal.clone()));
+            }
             let order = Order { job: self.work.id, round, after, again: false };
             tasks.spawn(self.clone().round(tree.clone(), leg, order, previous, conclusion.clone()));
             sequel = tokio::select! {

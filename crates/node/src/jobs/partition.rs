@@ -59,6 +59,9 @@ impl Post {
                     Ordering::Greater => Pace::InTurn,
                 };
                 let leg = self.work.leg(order.round, progress).await;
+                if leg.fits.is_err() {
+                    continue;
+                }
                 let summing = Summing::new(self.clone(), &*self.rows(&leg).await, leg, pace);
                 let again = rounds.entry(order.round).or_default().clone();
                 tasks.spawn(summing.run(tree.clone(), Order { again: false, ..order }, again));

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use ledgerline_committee::{Committee, Task};
 use ledgerline_engine::{Job, Progress, Round, Terms};
-use ledgerline_ledger::{self as ledger, Extent, JobId, JobRequest, PartitionId, Snapshot, Version};
+use ledgerline_ledger::{self as ledger, Extent, JobId, JobRequest, PartitionId, Position, Snapshot, Version};
 use ledgerline_query::{Format, Plan, Refusal};
 use ledgerline_sharing::Digest;
 use tokio::sync::OnceCell;
@@ -25,6 +25,8 @@ pub(super) struct Work {
     pub id: JobId,
     pub request: JobRequest,
     pub version: Version,
+    /// The position of the request.
+    pub asked: Position,
     pub home: PartitionId,
     /// Whether this is only a job's sums test.
     pub is_test: bool,
@@ -40,6 +42,8 @@ pub(super) struct Work {
 pub(super) struct Leg {
     pub number: u32,
     pub round: Arc<Round>,
+    /// Whether a member could keep what it makes, given what the earlier rounds opened.
+    pub fits: Result<(), Refusal>,
     /// Commits to the job, its version and the progress that the round follows.
     name: Digest,
 }
@@ -66,6 +70,7 @@ impl Work {
             id,
             request,
             version,
+            asked: job.asked,
             home,
             is_test: job.is_test,
             widest: job.widest,
@@ -86,13 +91,14 @@ impl Work {
                 seed: Digest::of("drivers' points", &(work.id, work.version)),
             };
             let (format, plan) = (work.format.clone(), Plan::new(work.format.schema(), &work.request.question)?);
-            if !work.is_test {
-                let job = Job::new(format, plan, terms)?;
-                return job.fits(work.widest.rows, work.widest.logbooks).map(|()| job);
-            }
-            // Drivers fall into the same buckets throughout an edition, so that asking again tells nothing.
-            let terms = Terms { seed: Digest::of("sums test", &work.version.since), ..terms };
-            Job::sums_test(format, plan, terms, work.node.network().parameters().version_gap as usize)
+            let job = if work.is_test {
+                // Drivers fall into the same buckets throughout an edition, so that asking again tells nothing.
+                let terms = Terms { seed: Digest::of("sums test", &work.version.since), ..terms };
+                Job::sums_test(format, plan, terms, work.node.network().parameters().version_gap as usize)?
+            } else {
+                Job::new(format, plan, terms)?
+            };
+            job.fits(work.widest.rows, work.widest.logbooks).map(|()| job)
         };
         self.plan.get_or_init(|| blocking(plan)).await.as_ref()
     }
@@ -101,9 +107,10 @@ impl Work {
     pub async fn leg(self: &Arc<Self>, number: u32, progress: Progress) -> Arc<Leg> {
         let job = self.plan().await.expect("a job without a plan has no rounds").clone();
         let name = Digest::of("round of a job", &(self.id, self.version, &progress));
+        let widest = self.widest;
         let leg = move || {
-            let round = job.round(&progress).expect("this job made the progress").into();
-            Arc::new(Leg { number, round, name })
+            let round = job.round(&progress).expect("this job made the progress");
+            Arc::new(Leg { number, fits: round.fits(widest.rows, widest.logbooks), round: round.into(), name })
         };
         let known = lock(&self.legs).entry(number).or_default().clone();
         known.get_or_init(|| blocking(leg)).await.clone()
