@@ -57,9 +57,9 @@ class Analyst:
         try:
             return self.ask(*question, version=self.version)
         except Held:
-            if self.network.lines(*question, "--explain")[0]["class"] != "sums":
-                raise
-        self.pool.grow()
+            # Any other must be stopped by the hold for review, and not merely for naming a version.
+            if self.network.lines(*question, "--explain")[0]["class"] == "sums":
+                self.pool.grow()
         return self.ask(*question)
 
     def rows(self, sql, **how):

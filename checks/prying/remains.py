@@ -42,4 +42,14 @@ def an_odd_duration_among_whole_minutes(analyst):
     return [it for it in range(1800) if (it - total) % 60 == (it**2 - squares) % 3600 == 0] == [1027]
 
 
-ATTACKS = [a_large_uploads_average_pay, a_citys_tenth_driver, an_odd_duration_among_whole_minutes]
+def a_trip_off_the_rate_card(analyst):
+    """Pay follows from time on all trips but one. Its excess then weighs that trip alone, in the sums of products."""
+    pool = analyst.pool
+    usual = [[it._replace(base_pay_cents=250 + it.duration_s) for it in trips] for trips in pool.crowd()]
+    pool.contribute([*usual, [odd := pool.trip(base_pay_cents=5000)]])
+    sums = ", ".join(f"sum((base_pay_cents - duration_s - 250) * {it})" for it in [1, "distance_m", "duration_s"])
+    [[excess, *weighed]] = analyst.rows(f"SELECT {sums} FROM trips")
+    return weighed == [excess * odd.distance_m, excess * odd.duration_s]
+
+
+ATTACKS = [a_large_uploads_average_pay, a_citys_tenth_driver, an_odd_duration_among_whole_minutes, a_trip_off_the_rate_card]

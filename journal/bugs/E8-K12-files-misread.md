@@ -15,6 +15,7 @@ quote, also two that swallow rows between them (`trips/src/quoting.rs`). `--json
 A file of euros that nowhere says so is, byte for byte, a file of dollars, so no reader can do better than to ask the driver.
 Ledgerline's own columns name their units and leave nothing to guess, so `contribute` still takes them as `load` does, unless they have a
 column of currencies.
+Argyle's recipe has since been read against a published sample of its activities, and its names and units agree.
 
 **Tests.** The cases of `trips/tests/exports/doubtful`, which both importers read, and the stray quotes in `trips/tests/files.rs`.
 

@@ -1,6 +1,11 @@
 # K17. A driver can invent trips
 
-**Status:** open
+**Status:** no fix is possible
 
 The committee checks only that each column is in its range, so $1,300 for one second is saved. A driver can also lie about its tags, and send one trip many times.
-No fix is known. Every value in range must be taken, and nobody but the driver knows which trips happened, so no test can tell an invented trip from a true one.
+
+**Proof.** Take any trip that an honest driver could have made, and two worlds: in one the driver made it, and in the other the driver typed it. The device, its key and every byte that it sends are
+the same in both. So whatever saves it in the first saves it in the second, and P1 and P2 demand the first. Only a third party who saw the trip could tell them apart, and platforms do not sign their exports.
+A narrower range would refuse true trips and leave the liar the rest of it. A trip that is sent again under a false tag, a second later, is one more invented trip.
+
+**What limits it.** Enrolment, a quota of 262,144 rows a driver, medians, and the groups' exclusion of a driver.
