@@ -27,7 +27,7 @@ impl GroupKey {
     /// The beacon's value in `round`, if `proof` is what [`Council::beacon`](crate::Council::beacon) gives for it.
     pub fn beacon(&self, round: u64, proof: &[u8]) -> Option<Digest> {
         let seed = Seed::new(term::round_of(round), DecodeExt::decode(Copying(proof)).ok()?);
-        seed.verify(&self.verifier()?).then(|| Digest::of("council beacon", &seed.signature.encode_fixed::<48>()))
+        seed.verify(self.verifier()?.bare()).then(|| Digest::of("council beacon", &seed.signature.encode_fixed::<48>()))
     }
 }
 

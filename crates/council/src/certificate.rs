@@ -13,6 +13,7 @@ use commonware_utils::sys_rng;
 
 use crate::chain::Finalization;
 use crate::keys::{Scheme, VOTE_NAMESPACE};
+use crate::scheme::Bare;
 use crate::{Block, Header, Stage};
 
 /// The public key of the whole council: a BLS12-381 point of G2, compressed.
@@ -21,7 +22,7 @@ pub struct GroupKey(pub [u8; 96]);
 
 impl GroupKey {
     pub(crate) fn verifier(&self) -> Option<Scheme> {
-        Some(Scheme::certificate_verifier(VOTE_NAMESPACE, DecodeExt::decode(Copying(&self.0)).ok()?))
+        Some(Scheme::new(Bare::certificate_verifier(VOTE_NAMESPACE, DecodeExt::decode(Copying(&self.0)).ok()?)))
     }
 }
 

@@ -55,7 +55,7 @@ pub struct Config {
     /// The least time that this member leaves between a block and its own proposal. A block costs every member the
     /// same signatures however little it holds, so this caps what a steady trickle of entries costs.
     pub spacing: Duration,
-    /// A starting member that sees no certificate made for this long takes the council to have stalled.
+    /// A starting member that sees no block made for this long takes the council to have stalled.
     pub patience: Duration,
     /// As how many entries one counts, which is at least one. It bounds what a block costs those who read it, so they
     /// need pass over nothing. It must be the same at every member.

@@ -13,7 +13,7 @@ use crate::endorse::Endorser;
 use crate::engine::{Engine, Summons};
 use crate::keys::{self, Keys};
 use crate::pool::Pool;
-use crate::rejoin::{Journal, Position};
+use crate::rejoin::{self, Journal, Position};
 use crate::runtime::Running;
 use crate::{CertifiedBlock, Config, Endorsement, Error, GroupKey, Inheritance, Opening, Rejected};
 
@@ -67,6 +67,11 @@ impl Convened {
             return Err(Error::OtherCouncil);
         }
         let pool = Arc::new(Pool::new(seats.all().len(), seats.mine.into()).weighing(config.weigh));
+        let token = rejoin::token();
+        if stored.as_ref().is_none_or(|(_, journal)| *journal != Journal::New) && seats.quorum() < seats.all().len() {
+            // Before any other entry, so that whoever sees one of those in a block knows that the member can vote.
+            pool.submit(&token).expect("the pool is empty");
+        }
         let endorser = Arc::new(Endorser::new(group, seats.all().len()));
         let ((living, alive), (summons, summoned)) = (watch::channel(()), oneshot::channel());
         let (beacons, position, closing) = (Beacons::default(), Position::default(), watch::Sender::new(false));
@@ -75,6 +80,7 @@ impl Convened {
             config: config.clone(),
             seats: seats.clone(),
             reached: reaching,
+            token,
             group,
             pool: pool.clone(),
             beacons: beacons.clone(),
@@ -154,7 +160,7 @@ impl Council {
 
     /// Whether this member has rejoined since it started. Until then it counts among the f that may be missing.
     pub fn is_voting(&self) -> bool {
-        self.position.report().is_some()
+        self.position.is_voting()
     }
 
     /// Stops the member, and waits until its port and its folder are free.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use commonware_consensus::Reporters;
 use commonware_consensus::marshal::standard::Inline;
 use commonware_consensus::simplex::elector::RoundRobin;
@@ -26,7 +27,7 @@ use crate::inquiry::Inquirer;
 use crate::keys::{Keys, Scheme};
 use crate::mesh::{Channel, MAILBOX, Mesh, Oracle, Receiver, Sender};
 use crate::pool::Pool;
-use crate::rejoin::{Journal, Position, Rejoin};
+use crate::rejoin::{Journal, Position, Rejoin, Stance};
 use crate::runtime::Context;
 use crate::storage::{self, BUFFER, FETCH_RETRY, FETCH_TIMEOUT, RETENTION, Storage};
 use crate::term::Endless;
@@ -48,6 +49,8 @@ pub struct Engine {
     pub beacons: Beacons,
     pub position: Position,
     pub endorser: Arc<Endorser>,
+    /// See [`crate::rejoin::token`].
+    pub token: Bytes,
     pub closing: watch::Receiver<bool>,
     /// How many members it has heard before the term opens.
     pub reached: watch::Sender<usize>,
@@ -110,7 +113,7 @@ impl Engine {
         let (me, position, epoch) = (seats.me(), self.position.clone(), self.epoch());
         let storage =
             Storage { me, epoch, opening, scheme: scheme.clone(), oracle: oracle.clone(), proposed, missing, settler };
-        let marshal = storage.start(&context, &mut tasks).await?;
+        let (marshal, past) = storage.start(&context, &mut tasks).await?;
         let informant = Informant { keys: keys.clone(), position: position.clone(), marshal: marshal.clone() };
         tasks.push(spawn(&context, "questions", informant.serve(questions.1, answers.0)));
         let feed = Feed {
@@ -122,19 +125,25 @@ impl Engine {
         };
         tasks.push(spawn(&context, "feed", feed.run(from_height, out).map(drop)));
 
-        let (patience, outside) = (config.patience, config.outside.clone());
-        let floor = Rejoin {
+        let rejoin = Rejoin {
             seats,
             scheme: &scheme,
+            folder: &config.folder,
             inquirer,
             marshal: marshal.clone(),
+            settled: settled.clone(),
+            base: opening.height,
             epoch: epoch.0,
-            journal,
-            outside,
-            patience,
-        }
-        .floor()
-        .await;
+            position: &position,
+            past: &past,
+            token: &self.token,
+            outside: config.outside.clone(),
+            patience: config.patience,
+        };
+        let (floor, bar) = rejoin.wait(journal).await?;
+        position.last.note(past.voted(), false);
+        position.take(Stance::Voting(None));
+        let scheme = scheme.behind(bar, position.last.clone());
         if journal == Journal::Lost {
             // Not before now: a share on disk says that the journal beside it was kept.
             keys.save(&config.folder)?;

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use commonware_codec::Encode;
+use commonware_consensus::marshal::Identifier;
 use commonware_consensus::types::Height;
 use commonware_p2p::{Receiver as _, Recipients, Sender as _};
+use commonware_utils::ordered::Quorum;
 use tokio::time::Instant;
 
-use crate::chain::Marshal;
+use crate::chain::{Finalization, Marshal};
 use crate::config::Peer;
 use crate::inquiry::{Question, Ticket, encode};
 use crate::keys::Keys;
@@ -43,10 +45,17 @@ impl Informant {
         let answer = match question {
             Question::Outcome => self.keys.outcome.encode(),
             Question::Piece { helpers } => repair::piece(&self.keys, asker, &helpers)?.encode(),
-            Question::Position => self.position.report().encode(),
+            Question::Position => {
+                let seat = self.keys.outcome.players().index(asker)?;
+                encode(&self.position.report(seat, self.last_finalization().await)).into()
+            }
             Question::Finalization { height } => self.marshal.get_finalization(Height::new(height)).await?.encode(),
         };
         Some(answer.into())
+    }
+
+    async fn last_finalization(&self) -> Option<Finalization> {
+        self.marshal.get_finalization(self.marshal.get_info(Identifier::Latest).await?.0).await
     }
 }
 

@@ -23,7 +23,7 @@ pub enum Question {
     Outcome,
     /// The helper's piece of the asker's lost share.
     Piece { helpers: Vec<u32> },
-    /// The latest certificates of a member that votes.
+    /// The member's [report](crate::rejoin::Report).
     Position,
     /// The finalization of the block at this height, counted from the term's opening.
     Finalization { height: u64 },

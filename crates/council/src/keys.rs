@@ -6,7 +6,6 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use commonware_codec::{Copying, Decode, Encode, EncodeFixed};
-use commonware_consensus::simplex::scheme::bls12381_threshold::vrf;
 use commonware_cryptography::bls12381::dkg::feldman_desmedt::Output;
 use commonware_cryptography::bls12381::primitives::group::Share;
 use commonware_cryptography::bls12381::primitives::sharing::ModeVersion;
@@ -15,14 +14,14 @@ use ledgerline_sharing::Digest;
 use zeroize::Zeroizing;
 
 use crate::config::{Peer, Seats};
+use crate::scheme::Bare;
+pub use crate::scheme::Scheme;
 use crate::{Error, GroupKey};
 
 /// Each network has a group key of its own, so votes need no more than this to tell networks apart.
 pub const VOTE_NAMESPACE: &[u8] = b"ledgerline council vote";
 
 const FILE: &str = "share";
-
-pub type Scheme = vrf::Scheme<Peer, MinSig>;
 
 /// The public result of founding: who holds shares, and the polynomial that checks them. A resharing starts from it.
 pub type Outcome = Output<MinSig, Peer>;
@@ -45,7 +44,7 @@ impl Keys {
     /// What signs this member's votes, unless the share is off the polynomial.
     pub fn scheme(&self) -> Option<Scheme> {
         let Self { outcome, share } = self.clone();
-        Scheme::signer(VOTE_NAMESPACE, outcome.players().clone(), outcome.public().clone(), share)
+        Bare::signer(VOTE_NAMESPACE, outcome.players().clone(), outcome.public().clone(), share).map(Scheme::new)
     }
 
     /// Reads the keys in `folder`. A damaged file counts as none, since the other members can make up for it.

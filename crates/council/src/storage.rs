@@ -25,6 +25,7 @@ use crate::config::Peer;
 use crate::feed::Settler;
 use crate::keys::Scheme;
 use crate::mesh::{MAILBOX, Oracle, Receiver, Sender};
+use crate::past::Past;
 use crate::runtime::Context;
 use crate::term::Endless;
 
@@ -55,9 +56,13 @@ pub struct Storage {
 
 impl Storage {
     /// Opens the disk, and adds the tasks that it starts to `tasks`.
-    pub async fn start(self, context: &Context, tasks: &mut Vec<Handle<()>>) -> Result<Marshal, std::io::Error> {
+    pub async fn start(
+        self,
+        context: &Context,
+        tasks: &mut Vec<Handle<()>>,
+    ) -> Result<(Marshal, Past), std::io::Error> {
         self.try_caches(context).await?;
-        try_votes(context).await.map_err(std::io::Error::other)?;
+        let past = try_votes(context).await.map_err(std::io::Error::other)?;
         let cache = page_cache();
         let finalizations = Archive::init(context.child("finalizations"), archive("finalizations", &cache, ()));
         let finalizations = read_through(finalizations.await).await.map_err(std::io::Error::other)?;
@@ -75,7 +80,7 @@ impl Storage {
         // The marshal does not report again the blocks that it reported before a restart.
         let processed = base + marshal.get_processed().await.map_or(0, |processed| processed.height().get());
         settled.send_modify(|settled| *settled = processed.max(*settled));
-        Ok(marshal)
+        Ok((marshal, past))
     }
 
     /// The marshal panics if it cannot open one of its caches. So each is opened here first, where damage is an error.
@@ -161,7 +166,7 @@ async fn read_through<A: MultiArchive>(opened: Result<A, archive::Error>) -> Res
 }
 
 /// The voter likewise panics on a journal that it cannot read to the end.
-async fn try_votes(context: &Context) -> Result<(), journal::Error> {
+async fn try_votes(context: &Context) -> Result<Past, journal::Error> {
     let config = variable::Config {
         partition: VOTES.into(),
         compression: None,
@@ -172,10 +177,12 @@ async fn try_votes(context: &Context) -> Result<(), journal::Error> {
     let journal =
         variable::Journal::<_, Artifact<Scheme, Digest>>::init(context.child("trial").child(VOTES), config).await?;
     let mut replay = journal.replay(0, 0, BUFFER, ReadOptions::DONT_CACHE).await?;
-    while let Some(artifact) = replay.next().await {
-        artifact?;
+    let mut past = Past::default();
+    while let Some(item) = replay.next().await {
+        let (.., artifact) = item?;
+        past.read(artifact);
     }
-    replay.finish().map(drop)
+    replay.finish().map(|_| past)
 }
 
 type MarshalConfig = marshal::Config<

@@ -23,8 +23,12 @@ pub fn round_of(number: u64) -> Round {
 /// Which of a term's members leads a round. They take turns in the order of their keys, and vote for no other's block.
 pub fn leader(round: u64, mut members: Vec<PublicKey>) -> PublicKey {
     members.sort();
+    members[seat_of_leader(round, members.len())]
+}
+
+pub fn seat_of_leader(round: u64, seats: usize) -> usize {
     let round = round_of(round);
-    members[((round.epoch().get() + round.view().get()) % members.len() as u64) as usize]
+    ((round.epoch().get() + round.view().get()) % seats as u64) as usize
 }
 
 /// The block that a term's first block follows.

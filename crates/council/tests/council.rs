@@ -8,11 +8,13 @@ mod threads;
 use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_council::{
-    Certificate, Convened, Error, Forged, GroupKey, Header, MAX_ENTRY_BYTES, Opening, Rejected, found, leader,
+    Block, Certificate, Conduct, Config, Convened, Error, Forged, GroupKey, Header, MAX_ENTRY_BYTES, Opening, Rejected,
+    found, leader,
 };
 use threads::{DEADLINE, Threads};
 use tokio::time::{sleep, timeout};
@@ -247,4 +249,91 @@ async fn a_member_with_an_old_disk_catches_up_and_votes() {
     council.commit(3, "caught up").await;
     council.stop(0).await;
     council.commit(3, "the quorum needs its vote").await;
+}
+
+/// A council that has stopped whole. The `old` members have since been put back to where they were a dozen blocks before.
+async fn stopped_with_old_disks(old: &[usize]) -> Threads {
+    let mut council = Threads::found(4).await;
+    for &index in old {
+        council.commit(index, format!("{index} is up")).await;
+        council.stop(index).await;
+        council.back_up(index);
+        council.start(index, 1).await;
+        council.commit(index, format!("{index} is back")).await;
+    }
+    let members = Vec::from_iter(council.config(0).members.iter().map(|member| member.key));
+    for &index in old {
+        // Whatever it has yet to deliver may be from before the copy.
+        council.commit(index, format!("after the copy of {index}")).await;
+        while leader(council.next(index).await.block.header.round, members.clone()) != members[index] {}
+    }
+    for index in 0..4 {
+        council.commit(index, format!("{index} has it all")).await;
+    }
+    for index in 0..4 {
+        council.stop(index).await;
+    }
+    old.iter().for_each(|&index| council.restore(index));
+    council
+}
+
+/// Whether a member goes without voting for twice as long as it would wait for anybody.
+async fn holds_back(council: &Threads, index: usize) -> bool {
+    let votes = async {
+        while !council.member(index).is_voting() {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(2 * council.config(index).patience, votes).await.is_err()
+}
+
+/// Had one of the two been a liar, it could have finalized a block with the absent member and the votes that are forgotten.
+#[tokio::test]
+async fn a_member_with_an_old_disk_does_not_make_up_a_quorum_while_another_is_unheard() {
+    let mut council = stopped_with_old_disks(&[3]).await;
+    for index in 1..4 {
+        council.start(index, 1).await;
+    }
+    assert!(holds_back(&council, 3).await, "it trusts a journal that is old");
+    council.start(0, 1).await;
+    council.commit(3, "all are back").await;
+    council.stop(0).await;
+    council.commit(3, "the quorum needs its vote").await;
+}
+
+#[tokio::test]
+async fn two_members_with_old_disks_vote_only_once_both_others_have_given_up_the_view() {
+    let mut council = stopped_with_old_disks(&[2, 3]).await;
+    for index in 1..4 {
+        council.start(index, 1).await;
+    }
+    assert!(holds_back(&council, 3).await && !council.member(2).is_voting(), "they trust journals that are old");
+    council.start(0, 1).await;
+    for index in 0..4 {
+        council.commit(index, format!("{index} goes on")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_disk_is_found_to_be_old_by_a_vote_that_others_saw_though_its_member_led_no_block_since() {
+    struct Shy;
+    impl Conduct for Shy {
+        fn proposing(&self, _: &mut Block) -> bool {
+            false
+        }
+    }
+    let mut council = Threads::found(4).await;
+    council.commit(3, "early").await;
+    council.stop(3).await;
+    council.back_up(3);
+    council.start_as(Config { conduct: Arc::new(Shy), ..council.config(3) }, 3, 1);
+    council.commit(3, "back").await;
+    council.stop(0).await;
+    for entry in ["the quorum needs its vote", "and again"] {
+        council.commit(3, entry).await;
+    }
+    council.stop(3).await;
+    council.restore(3);
+    council.start(3, 1).await;
+    assert!(holds_back(&council, 3).await, "it trusts a journal that is old");
 }

@@ -1,5 +1,7 @@
 //! A council whose members run in this process, on real sockets and disks.
 
+use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -46,13 +48,32 @@ impl Threads {
     }
 
     pub async fn start(&mut self, index: usize, from_height: u64) {
-        let convened = Convened::resume(self.config(index), self.group).unwrap();
+        self.start_as(self.config(index), index, from_height);
+    }
+
+    pub fn start_as(&mut self, config: Config, index: usize, from_height: u64) {
+        let convened = Convened::resume(config, self.group).unwrap();
         let (council, blocks) = convened.open(Opening::genesis(&self.group), from_height);
         self.members[index] = Some(Seat { council, blocks, next_height: from_height });
     }
 
     pub async fn stop(&mut self, index: usize) {
         self.members[index].take().unwrap().council.stop().await;
+    }
+
+    /// Copies a stopped member's folder.
+    pub fn back_up(&self, index: usize) {
+        let folder = self.config(index).folder;
+        assert!(
+            Command::new("cp").arg("-r").arg(&folder).arg(folder.with_extension("old")).status().unwrap().success()
+        );
+    }
+
+    /// Puts the copy in its place.
+    pub fn restore(&self, index: usize) {
+        let folder = self.config(index).folder;
+        fs::remove_dir_all(&folder).unwrap();
+        fs::rename(folder.with_extension("old"), folder).unwrap();
     }
 
     pub fn member(&self, index: usize) -> &Council {

@@ -1,0 +1,129 @@
+//! What a member's disk says of its earlier votes: the engine's journal, and a bar over those that the journal may lack.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::Encode;
+use commonware_consensus::Viewable;
+use commonware_consensus::simplex::types::{self, Artifact};
+use commonware_cryptography::blake3;
+use ledgerline_sharing::Digest;
+
+use crate::inquiry::encode;
+use crate::keys::Scheme;
+
+const FILE: &str = "bar";
+
+pub type Vote = types::Vote<Scheme, blake3::Digest>;
+
+/// The views in which a member may have cast votes that it has forgotten.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bar {
+    /// Up to this one it casts no vote.
+    silent: u64,
+    /// Up to this one it votes only to nullify.
+    wary: u64,
+}
+
+impl Bar {
+    /// It has forgotten votes, and cannot yet say in which views.
+    pub const ALL: Self = Self::through(u64::MAX);
+
+    pub const fn through(view: u64) -> Self {
+        Self { silent: view, wary: view }
+    }
+
+    /// For a council that has stalled in `view`. A member that alone had its certificate may have gone on to the next, but not
+    /// so far as to vote to finalize there.
+    pub fn stalled_in(view: u64) -> Self {
+        Self { silent: view.saturating_sub(1), wary: view.saturating_add(1) }
+    }
+
+    pub fn and(self, other: Self) -> Self {
+        Self { silent: self.silent.max(other.silent), wary: self.wary.max(other.wary) }
+    }
+
+    pub fn allows(self, view: u64, nullifies: bool) -> bool {
+        view > if nullifies { self.silent } else { self.wary }
+    }
+
+    /// A damaged file may have said anything.
+    pub fn load(folder: &Path) -> io::Result<Self> {
+        match fs::read(folder.join(FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            file => Ok(borsh::from_slice(&file?).ok().filter(is_whole).map_or(Self::ALL, |(bar, _)| bar)),
+        }
+    }
+
+    /// Writes it durably, whole or not at all.
+    pub fn save(self, folder: &Path) -> io::Result<()> {
+        let draft = folder.join(FILE).with_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(&encode(&(self, self.checksum())))?;
+        file.sync_all()?;
+        fs::rename(draft, folder.join(FILE))?;
+        File::open(folder)?.sync_all()
+    }
+
+    fn checksum(self) -> Digest {
+        Digest::of("council bar file", &self)
+    }
+}
+
+fn is_whole((bar, checksum): &(Bar, Digest)) -> bool {
+    bar.checksum() == *checksum
+}
+
+/// The end of the engine's journal. A vote is in the journal before it is sent.
+#[derive(Default)]
+pub struct Past {
+    /// The highest view that it speaks of.
+    pub view: u64,
+    /// This member's votes in that view.
+    votes: Vec<Vote>,
+}
+
+impl Past {
+    pub fn read(&mut self, artifact: Artifact<Scheme, blake3::Digest>) {
+        let view = artifact.view().get();
+        if view > self.view {
+            *self = Self { view, votes: Vec::new() };
+        }
+        match artifact {
+            _ if view < self.view => {}
+            Artifact::Notarize(vote) => self.votes.push(Vote::Notarize(vote)),
+            Artifact::Nullify(vote) => self.votes.push(Vote::Nullify(vote)),
+            Artifact::Finalize(vote) => self.votes.push(Vote::Finalize(vote)),
+            _ => {}
+        }
+    }
+
+    /// The view of this member's last vote, if that is the last view, or else of the one before.
+    pub fn voted(&self) -> u64 {
+        self.view.saturating_sub(self.votes.is_empty().into())
+    }
+
+    /// Whether a vote of this member's was cast after the journal ends.
+    pub fn lacks(&self, vote: &Vote) -> bool {
+        vote.view().get() >= self.view && self.votes.iter().all(|known| known.encode() != vote.encode())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bar_outlives_its_process_and_a_damaged_one_bars_everything() {
+        let folder = tempfile::tempdir().unwrap();
+        assert_eq!(Bar::load(folder.path()).unwrap(), Bar::default());
+        Bar::stalled_in(9).save(folder.path()).unwrap();
+        assert_eq!(Bar::load(folder.path()).unwrap(), Bar::stalled_in(9));
+        let mut bytes = fs::read(folder.path().join(FILE)).unwrap();
+        bytes[0] ^= 1;
+        fs::write(folder.path().join(FILE), bytes).unwrap();
+        assert_eq!(Bar::load(folder.path()).unwrap(), Bar::ALL);
+    }
+}
