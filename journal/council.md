@@ -53,6 +53,8 @@ again. Now a dealing is decoded once and an unchanged letter is resent once a se
 
 ## Restarts
 
+*Since replaced: see [C5, K47](bugs/C5-K47-old-council-disks.md).*
+
 Rule 4 of the design says that a restarted member votes only in views past those that a quorum reports. Taken
 literally it deadlocks when all restart: leaving the current view takes votes in it. What holds:
 

@@ -356,4 +356,16 @@ mod tests {
         assert_eq!(hearing(4, &[nine, nine, Voting(Some(10))]).deadlock(), None);
         assert_eq!(hearing(4, &[nine, nine, Voting(None)]).deadlock(), None);
     }
+
+    mod open_bugs {
+        use super::*;
+
+        /// K47. One of the two lies, and only it and the third have seen the vote that is forgotten. Had the third died, this
+        /// member would hear just the same, and would have to vote.
+        #[test]
+        #[should_panic(expected = "it trusts a journal that may be old")]
+        fn a_member_does_not_vote_while_the_only_honest_witness_of_its_last_vote_is_out_of_reach() {
+            assert!(!hearing(4, &[Voting(Some(9)); 2]).may_resume(true), "it trusts a journal that may be old");
+        }
+    }
 }
