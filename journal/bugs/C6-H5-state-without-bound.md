@@ -1,12 +1,22 @@
-# C6, H5. One group can make the state too large to fetch, and then cannot be expelled
+# C6, H5. One group could make the state too large to fetch, and then could not be expelled
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** Its analysts' held questions of 16 kB took the state past 64 MB. No client could then start, not even the one that expels a group.
-Withdrawn vouches, cancelled jobs and an expelled group's nodes also stay in the state for good.
+Withdrawn vouches, cancelled jobs and an expelled group's nodes also stayed in the state for good.
 
-**Cause.** The state keeps whole questions, nothing bounds what a group adds, and a snapshot travels as one frame.
+**Cause.** Nothing bounded what a group adds, and a snapshot travelled as one frame.
 
-**Fix.** None has been tried. Give each group a budget of bytes, and send snapshots in pieces.
+**Fix.** Each group has room (`ledger/src/room.rs`) for 4,096 keys, of nodes, analysts and withdrawn vouches, and for 4 MB of jobs, open or still remembered. No analyst takes more of
+that than it leaves. A listed key's vouch can always be withdrawn. A revoked node that holds nothing can answer no muster, and is forgotten like any absent one.
+Where there are no editions, versions with new batches are made at one a minute, after a first 1,440; the jobs that wait share the next.
 
-**Test.** `ledger/tests/rules/jobs.rs` and `resolutions.rs`, in `open_bugs`: one for each of the four ways.
+A snapshot of over 1 MB travels in pieces. The council's signature covers their hashes, so a follower checks it before it fetches any. The sender keeps the snapshot, and the blocks after it,
+while somebody is fetching it.
+
+**Tests.** In `rules/jobs.rs` and `rules/resolutions.rs`, the three that were expected to fail, and four on room and pace. The fourth expected failure asked that a version cost its analyst
+something, which a group's 4,096 analysts would not feel. `however_much_is_asked_versions_are_made_no_faster_than_one_a_minute_and_nobody_is_refused` replaces it.
+For the pieces: `network/log.rs`, `a_state_that_one_group_has_swollen_travels_in_pieces_and_the_group_is_expelled`, and one in `node/src/log/tail.rs`.
+
+**Cost.** The formats of the state, of an update and of an exported answer change. A group that has used 4,096 keys must be admitted anew, under another key. An analyst can have 125 questions of the
+greatest length open, or ask about 16,000 jobs in an hour. A node may keep 128 MB of snapshots and 32 MB of blocks for slow followers. A decree is still pushed to nodes in one frame, though they can also fetch it in pieces.

@@ -23,13 +23,13 @@ pub struct Survey {
 
 /// Asks the `hints`, and all the nodes that their answers name, again and again until none has anything new.
 pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>) -> Survey {
-    let follower = Follower::new(Replica::new(network), endpoint, hints);
+    let follower = Arc::new(Follower::new(Replica::new(network), endpoint, hints));
     loop {
         let follow = Follow::beyond(&follower.replica().current(), true);
         let (mut calls, mut answered) = (JoinSet::new(), HashSet::new());
         for peer in follower.everybody() {
-            let endpoint = follower.endpoint().clone();
-            calls.spawn(async move { (peer, wire::call(&endpoint, peer, follow, PATIENCE).await) });
+            let follower = follower.clone();
+            calls.spawn(async move { (peer, follower.ask(peer, follow, PATIENCE).await) });
         }
         while let Some(Ok((peer, reply))) = calls.join_next().await {
             if reply.is_ok_and(|update| follower.replica().take(update).is_ok()) {

@@ -107,6 +107,7 @@ calls! {
     DialBack => Option<Signature>,
     Secured => bool,
     Summon => Option<Signature>,
+    Piece => Option<Vec<u8>>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.
@@ -157,9 +158,15 @@ pub struct Update {
     pub height: u64,
     /// Stands in for the blocks up to its own.
     pub snapshot: Option<CertifiedSnapshot>,
+    /// If that is long, it is sent without its bytes, and these are the hashes of their [`Piece`]s.
+    pub pieces: Vec<Digest>,
     /// Consecutive blocks.
     pub blocks: Vec<CertifiedBlock>,
 }
+
+/// Asks for a piece of a snapshot that the node has lately offered, by its hash.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Piece(pub Digest);
 
 /// Asks for consecutive records of a history. The node gives as many as it likes, which may be none.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

@@ -218,6 +218,12 @@ pub enum Rejection {
     NotStandard,
     #[error("the job's home is opening a round, and the log must first have what comes of that")]
     BeingOpened,
+    #[error("the member group has as many nodes, analysts and withdrawn vouches as one may have")]
+    NoRoomForKeys,
+    #[error(
+        "the open and recent jobs of the analyst and its member group take up all their room; cancel some, or wait"
+    )]
+    NoRoomForJobs,
 }
 
 impl Rejection {

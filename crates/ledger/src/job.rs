@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 
 use crate::review::Reviewers;
+use crate::room::Tenant;
 use crate::sums::{SumsTests, Testing};
 use crate::version::{Issue, Queue, Versions};
 use crate::{
@@ -22,6 +23,9 @@ const RECENT_JOBS: usize = 256;
 
 const MAX_OPEN_JOBS_OF_AN_ANALYST: usize = 256;
 const MAX_QUESTION_BYTES: usize = 16 << 10;
+/// About what an open job takes up besides its question, and a finished one.
+const OPEN_BYTES: usize = 320;
+const FINISHED_BYTES: usize = 128;
 /// Of one job's milestones together. A job that opens more on its way repeats those rounds under a new home.
 const MAX_MILESTONE_BYTES: usize = 1 << 20;
 
@@ -92,6 +96,7 @@ pub struct Job {
     /// Why it must stop, once the log has any round that is being opened. It then only waits for [`crate::Entry::Abort`].
     pub(crate) aborted: Option<Abort>,
     pub(crate) charge_ms: u64,
+    pub(crate) tenant: Tenant,
 }
 
 impl Job {
@@ -146,6 +151,10 @@ impl Job {
     }
 }
 
+fn question_bytes(request: &JobRequest) -> usize {
+    borsh::object_length(&request.question).unwrap_or(usize::MAX)
+}
+
 /// A job that has its outcome, or was cancelled or aborted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Finished {
@@ -158,6 +167,7 @@ pub struct Finished {
     /// The index of its end in the public history.
     pub record: u64,
     made_ms: u64,
+    tenant: Tenant,
 }
 
 /// What a job that is [waiting](Stage::Waiting) waits for.
@@ -273,6 +283,7 @@ impl Jobs {
         &mut self,
         id: JobId,
         request: &Signed<JobRequest>,
+        vouchers: &BTreeSet<PublicKey>,
         reviewers: &Reviewers,
         present: Present,
     ) -> Result<(), Rejection> {
@@ -281,7 +292,7 @@ impl Jobs {
             return Err(Rejection::Repeated);
         } else if request.made_ms.abs_diff(present.time_ms) > REQUEST_LIFE_MS {
             return Err(Rejection::Expired);
-        } else if !borsh::object_length(&request.question).is_ok_and(|length| length <= MAX_QUESTION_BYTES) {
+        } else if question_bytes(request) > MAX_QUESTION_BYTES {
             return Err(Rejection::TooLarge);
         } else if present.parameters.has_editions()
             && request.version.is_some()
@@ -295,6 +306,8 @@ impl Jobs {
         if self.open.iter().filter(alike).count() >= MAX_OPEN_JOBS_OF_AN_ANALYST {
             return Err(Rejection::TooManyJobs);
         }
+        let tenant =
+            Tenant::seek(analyst, vouchers, OPEN_BYTES + question_bytes(request), self.tenants(present.time_ms))?;
         let named = request.version.map(|named| self.version(named).ok_or(Rejection::UnknownVersion(named)));
         let rows = named.transpose()?.unwrap_or(present.version).extent.rows;
         let charge_ms = Accounts::charge_ms(request.weight, rows, present.partitions);
@@ -314,10 +327,18 @@ impl Jobs {
             testing: Testing::Needless,
             aborted: None,
             charge_ms,
+            tenant,
         });
         self.release(self.open.len() - 1, reviewers);
         self.admit_waiting(present);
         Ok(())
+    }
+
+    /// The bytes that each job takes up. Those that have finished count for as long as they must be remembered.
+    fn tenants(&self, now_ms: u64) -> impl Iterator<Item = (Tenant, usize)> + Clone {
+        let remembered = self.finished.iter().filter(move |job| job.made_ms + REQUEST_LIFE_MS >= now_ms);
+        let open = self.open.iter().map(|job| (job.tenant, OPEN_BYTES + question_bytes(&job.request)));
+        open.chain(remembered.map(|job| (job.tenant, FINISHED_BYTES)))
     }
 
     /// Takes a member group's signature.
@@ -491,7 +512,14 @@ impl Jobs {
             self.sums.end(&id);
             let version = job.stage.version();
             let (version, since) = (version.map(|it| it.position), version.and_then(|it| it.since));
-            self.finished.push_back(Finished { id, version, since, record, made_ms: job.request.made_ms });
+            self.finished.push_back(Finished {
+                id,
+                version,
+                since,
+                record,
+                made_ms: job.request.made_ms,
+                tenant: job.tenant,
+            });
         }
         while self.finished.len() > RECENT_JOBS && self.finished[0].made_ms + REQUEST_LIFE_MS < now.time_ms {
             self.finished.pop_front();

@@ -33,6 +33,7 @@ mod redraw;
 mod request;
 mod resolution;
 mod review;
+mod room;
 mod roster;
 mod schedule;
 mod signed;

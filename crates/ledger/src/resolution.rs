@@ -117,6 +117,15 @@ impl Groups {
         self.expelled.contains(&group) || self.withdrawn.contains(&(group, key))
     }
 
+    /// The keys whose vouch a group has withdrawn.
+    pub(crate) fn withdrawn_by(&self, group: &PublicKey) -> impl Iterator<Item = &PublicKey> + Clone {
+        self.withdrawn.range((*group, PublicKey([0; 32]))..=(*group, PublicKey([u8::MAX; 32]))).map(|(_, key)| key)
+    }
+
+    pub(crate) fn withdraw(&mut self, group: PublicKey, key: PublicKey) {
+        self.withdrawn.insert((group, key));
+    }
+
     /// Checks that enough groups have signed a resolution.
     pub(crate) fn check(&self, network: &Network, resolved: &Resolved) -> Result<(), Rejection> {
         let (members, signers) = (self.members(network), || resolved.signatures.keys().copied());
@@ -156,7 +165,10 @@ impl Groups {
         self.lineage.extend(resolved.resolution.changes_members().then(|| resolved.clone()));
         match resolved.resolution {
             Resolution::Admit(group) => _ = self.admitted.insert(group),
-            Resolution::Expel(group) => _ = self.expelled.insert(group),
+            Resolution::Expel(group) => {
+                self.expelled.insert(group);
+                self.withdrawn.retain(|(voucher, _)| *voucher != group);
+            }
             Resolution::Withdraw(key) => self.withdrawn.extend(resolved.signatures.keys().map(|&group| (group, key))),
             Resolution::RaiseBound(rows) => self.raised = Some(rows),
             Resolution::AddCities(_) | Resolution::AcceptTurnout { .. } => {}

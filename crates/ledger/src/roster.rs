@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, EpochKey, Member, PublicKey, Signature, SigningKey};
 use ledgerline_sharing::Digest;
 
+use crate::room::MOST_KEYS_OF_A_GROUP;
 use crate::{Groups, Network, Position, Rejection, Resolved, Seats, Signed, Statement};
 
 /// A node that has missed this many musters in a row is forgotten. It may join again.
@@ -139,6 +140,20 @@ impl Roster {
         self.analysts.contains_key(key)
     }
 
+    pub(crate) fn vouchers(&self, analyst: &PublicKey) -> Option<&BTreeSet<PublicKey>> {
+        self.analysts.get(analyst)
+    }
+
+    /// Checks that a key may be listed on a group's word. One that is already always may, so no vouch is kept from being withdrawn.
+    pub(crate) fn has_room(&self, group: &PublicKey, key: &PublicKey) -> Result<(), Rejection> {
+        let nodes = self.nodes.values().filter(|node| node.group == *group).map(|node| &node.id);
+        let analysts =
+            self.analysts.iter().filter(|(_, vouchers)| vouchers.contains(group)).map(|(analyst, _)| analyst);
+        let mut listed = nodes.chain(analysts).chain(self.groups.withdrawn_by(group));
+        let has_room = listed.clone().count() < MOST_KEYS_OF_A_GROUP || listed.any(|other| other == key);
+        has_room.then_some(()).ok_or(Rejection::NoRoomForKeys)
+    }
+
     /// The member groups.
     pub fn groups(&self) -> &Groups {
         &self.groups
@@ -200,7 +215,13 @@ impl Roster {
 
     /// Forgets the nodes that have long been absent, unless they may hold shares.
     pub(crate) fn prune(&mut self, holds_shares: impl Fn(PublicKey) -> bool) {
-        self.nodes.retain(|&id, node| node.contact.muster + MUSTERS_REMEMBERED > self.counted || holds_shares(id));
+        let is_gone = |node: &Node| node.contact.muster + MUSTERS_REMEMBERED <= self.counted && !holds_shares(node.id);
+        for (id, node) in self.nodes.extract_if(.., |_, node| is_gone(node)) {
+            // Its verdict stays for good, and so it keeps its place among its group's keys.
+            if self.named.contains(&id) {
+                self.groups.withdraw(node.group, id);
+            }
+        }
     }
 
     pub(crate) fn name(&mut self, id: PublicKey) {
@@ -217,7 +238,8 @@ impl Roster {
             None if self.groups.has_revoked(node.group, node.id) => Err(Rejection::Revoked),
             // Or anybody could bring back a node that has been forgotten.
             None if node.contact.muster < self.counted => Err(Rejection::Repeated),
-            _ => Ok(()),
+            None => self.has_room(&node.group, &node.id),
+            Some(_) => Ok(()),
         }
     }
 
@@ -244,6 +266,7 @@ impl Roster {
         if self.groups.has_revoked(group, key) {
             return Err(Rejection::Revoked);
         }
+        self.has_room(&group, &key)?;
         self.analysts.entry(key).or_default().insert(group).then_some(()).ok_or(Rejection::Repeated)
     }
 

@@ -86,6 +86,14 @@ pub struct CertifiedSnapshot {
     pub decreed: Option<Decreed>,
 }
 
+/// The hash of a snapshot's bytes, from those of its pieces.
+fn gather(pieces: &[Digest]) -> Digest {
+    match pieces {
+        [only] => *only,
+        _ => Digest::of("state pieces", pieces),
+    }
+}
+
 /// Why a snapshot is not believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SnapshotError {
@@ -107,6 +115,9 @@ pub enum SnapshotError {
 }
 
 impl CertifiedSnapshot {
+    /// Its bytes are hashed, and travel, in pieces of this length.
+    pub const PIECE_BYTES: usize = 1 << 20;
+
     /// The state that a decree starts from, for the new council and all who follow it.
     pub fn decreed(from: Self, decreed: Decreed) -> Self {
         Self { height: decreed.decree.from.height.saturating_add(1), endorsement: None, decreed: Some(decreed), ..from }
@@ -114,7 +125,11 @@ impl CertifiedSnapshot {
 
     /// What the council signs.
     pub fn checkpoint(&self) -> Checkpoint {
-        Checkpoint { height: self.height, snapshot: Digest::of("snapshot", &(self.bulletin, self.state())) }
+        self.checkpoint_of(&self.pieces())
+    }
+
+    fn checkpoint_of(&self, pieces: &[Digest]) -> Checkpoint {
+        Checkpoint { height: self.height, snapshot: Digest::of("snapshot", &(self.bulletin, gather(pieces))) }
     }
 
     /// The era that it claims to be of.
@@ -124,7 +139,17 @@ impl CertifiedSnapshot {
 
     /// The hash of its bytes.
     pub fn state(&self) -> Digest {
-        Digest::of("state", &self.bytes)
+        gather(&self.pieces())
+    }
+
+    /// The hashes of its pieces.
+    pub fn pieces(&self) -> Vec<Digest> {
+        self.bytes.chunks(Self::PIECE_BYTES).map(Self::piece).collect()
+    }
+
+    /// The hash of one.
+    pub fn piece(bytes: &[u8]) -> Digest {
+        Digest::of("state", bytes)
     }
 
     /// The snapshot, if it is genuine and may take the place of `known`. `endorsed` checks a threshold signature, given
@@ -135,12 +160,27 @@ impl CertifiedSnapshot {
         known: &Snapshot,
         endorsed: impl Fn([u8; 96], &Digest, &[u8; 48]) -> bool,
     ) -> Result<Snapshot, SnapshotError> {
-        let (checkpoint, key) = (self.checkpoint(), self.key(network, known)?);
-        let decode = || borsh::from_slice(&self.bytes).map_err(|_| SnapshotError::Unreadable);
+        self.verify_pieces(network, known, &self.pieces(), endorsed)?;
+        let snapshot = borsh::from_slice(&self.bytes).map_err(|_| SnapshotError::Unreadable)?;
+        match (&self.endorsement, &self.decreed) {
+            (None, Some(decreed)) => decreed.enact(network, snapshot),
+            _ => Ok(snapshot),
+        }
+    }
+
+    /// Checks that it would be genuine if its bytes were the pieces with these hashes.
+    pub fn verify_pieces(
+        &self,
+        network: &Network,
+        known: &Snapshot,
+        pieces: &[Digest],
+        endorsed: impl Fn([u8; 96], &Digest, &[u8; 48]) -> bool,
+    ) -> Result<(), SnapshotError> {
+        let (checkpoint, key) = (self.checkpoint_of(pieces), self.key(network, known)?);
         let before = Checkpoint { height: self.height.saturating_sub(1), ..checkpoint };
         match (&self.endorsement, &self.decreed) {
-            (Some(endorsement), _) if endorsed(key, &checkpoint.digest(network), endorsement) => decode(),
-            (None, Some(decreed)) if decreed.decree.from == before => decreed.enact(network, decode()?),
+            (Some(endorsement), _) if endorsed(key, &checkpoint.digest(network), endorsement) => Ok(()),
+            (None, Some(decreed)) if decreed.decree.from == before => Ok(()),
             _ => Err(SnapshotError::NotEndorsed),
         }
     }

@@ -14,6 +14,11 @@ use crate::{Extent, Parameters, Position};
 /// How many approved jobs may have an edition each, in half the time between two common ones.
 const MOST_APPROVED: usize = 12;
 
+/// A version with new batches stays in the state for good. Where there are no editions to pace them, a day's worth may be made at
+/// once, and then one in this time. The jobs that wait for one all get the same.
+const PACE_MS: u64 = 60_000;
+const DAY_MS: u64 = 86_400_000;
+
 /// A state of the data: exactly the batches whose position is at most this one, less what is [excluded](crate::Exclusions).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Version {
@@ -65,6 +70,8 @@ pub(crate) struct Versions {
     last_edition: Option<Edition>,
     /// When the last common edition was made.
     pub common_ms: Option<u64>,
+    /// When the versions so far would all have been made, at their pace.
+    paced_ms: u64,
 }
 
 impl Versions {
@@ -104,6 +111,7 @@ impl Versions {
         let issue = match self.last_edition {
             _ if !queue.has_standard && queue.approved == 0 => return None,
             Some(last) if queue.has_standard && is_unchanged(last) => return Some(Issue::Reprint),
+            _ if !parameters.has_editions() && self.paced_ms > now_ms.saturating_add(DAY_MS) => return None,
             _ if !parameters.has_editions() => Issue::Version,
             _ => Some(self.turn(queue, parameters, now_ms)).filter(|&(_, due_ms)| due_ms <= now_ms)?.0,
         };
@@ -132,7 +140,7 @@ impl Versions {
     /// About when a waiting job's edition is due: a standard one's, or that of an approved one with so many ahead of it.
     pub fn due_ms(&self, queue: Queue, ahead: Option<usize>, parameters: &Parameters, now_ms: u64) -> u64 {
         if !parameters.has_editions() {
-            return 0;
+            return self.paced_ms.saturating_sub(DAY_MS);
         }
         let steps = |count: usize| step_ms(queue, parameters).saturating_mul(count as u64);
         match (self.turn(queue, parameters, now_ms), ahead) {
@@ -159,7 +167,9 @@ impl Versions {
         if issue != Issue::Own {
             let alike =
                 self.runs.last_key_value().filter(|(_, last)| (last.extent, last.since) == (version.extent, since));
-            self.runs.insert(alike.map_or(version.position, |(&first, _)| first), version);
+            if self.runs.insert(alike.map_or(version.position, |(&first, _)| first), version).is_none() {
+                self.paced_ms = self.paced_ms.max(now_ms).saturating_add(PACE_MS);
+            }
         }
         self.contributors.clear();
         version

@@ -69,6 +69,7 @@ impl Parts {
         self.tasks.hear(&from);
         match request {
             Request::Follow(call) => answer(call, |call| log::serve_update(&self.node, call)).await,
+            Request::Piece(call) => answer(call, |call| async move { self.node.log.piece(call) }).await,
             Request::Records(call) => answer(call, |call| log::serve_records(self.node.clone(), call)).await,
             Request::Secured(call) => answer(call, |call| log::serve_secured(&self.node, call)).await,
             Request::Summon(call) => answer(call, |call| log::pledge(self.node.clone(), call)).await,

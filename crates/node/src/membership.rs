@@ -23,6 +23,8 @@ pub(crate) async fn attend(node: Arc<Node>, vouch: Signed<Vouch>) -> Result<(), 
         let (muster, leaving) = (current.state.muster(), must_go || node.folder().is_leaving());
         match announce(&node, &current, &vouch, leaving).await {
             Ok(()) | Err(Rejection::Repeated | Rejection::Premature | Rejection::Unreached) => {}
+            // It has let go, and may still have shares to erase.
+            Err(Rejection::Revoked) if node.replica().current().state.roster().is_revoked(&node.id()) => {}
             Err(rejection) => return Err(NodeError::NotAdmitted(rejection)),
         }
         let free = leaving && (farewell || node.is_relieved(&current.state));

@@ -6,6 +6,7 @@ use ledgerline_cli::local::folders;
 use ledgerline_client::wire::{self, Call, Follow, Records, Update};
 use ledgerline_client::{BadUpdate, Client, Replica, files, now_ms};
 use ledgerline_committee::SigningKey;
+use ledgerline_council::GroupKey;
 use ledgerline_council::{Forged, Header};
 use ledgerline_ledger::*;
 use ledgerline_net::Peer;
@@ -82,6 +83,43 @@ async fn holds(network: &Cooperative, client: &Client, index: usize, filed: &[Fi
         let proved = poll((network, client), index, call, |mut proofs| proofs.pop()).await;
         assert_eq!(proved.verify(&accumulator, from), Some(record));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_state_that_one_group_has_swollen_travels_in_pieces_and_the_group_is_expelled() {
+    let network = Cooperative::up("--nodes 4 --committee 4 --reviewers 2");
+    let client = connect(&network).await;
+    let groups =
+        (0..client.network().charter().groups.len()).map(|index| network.home().key(&format!("group-{index}")));
+    let groups = Vec::from_iter(groups.map(Result::unwrap));
+    let question = Question::Sql(format!("SELECT count(*) FROM trips{}", " ".repeat(16_200)));
+    for analyst in [(); 4].map(|()| SigningKey::new(&Seed::fresh())) {
+        let vouch = Signed::new(client.network(), &groups[0], Vouch { key: analyst.public(), role: Role::Analyst });
+        in_time("the log has the vouch", client.submit(&Entry::Analyst(vouch))).await.unwrap();
+        for nonce in 0..36 {
+            let usual = request(&client, &analyst, nonce).statement;
+            let held = JobRequest { question: question.clone(), declaration: Declaration::Review, ..usual };
+            let entry = Entry::Job(Signed::new(client.network(), &analyst, held));
+            in_time("the log has the request", client.submit(&entry)).await.unwrap();
+        }
+    }
+    for index in 0..4 {
+        let update = poll((&network, &client), index, Follow::AFRESH, |it| (it.pieces.len() == 3).then_some(it)).await;
+        let (mut pieces, snapshot) = (update.pieces, update.snapshot.unwrap());
+        let verify = |pieces: &[_]| {
+            let endorsed = |key, digest: &_, endorsement: &_| GroupKey(key).endorsed(digest, endorsement);
+            snapshot.verify_pieces(client.network(), &Snapshot::default(), pieces, endorsed)
+        };
+        assert!(snapshot.bytes.is_empty() && verify(&pieces).is_ok());
+        pieces.push(pieces[0]);
+        assert!(verify(&pieces).is_err(), "a liar could send pieces without end");
+    }
+
+    let newcomer = connect(&network).await;
+    assert!(newcomer.replica().current().state.jobs().open().len() > 120);
+    let sign = |resolved: Resolved, group| resolved.signed_by(client.network(), group);
+    let expulsion = groups[1..].iter().fold(Resolved::new(Resolution::Expel(groups[0].public())), sign);
+    in_time("the group is expelled", newcomer.submit(&expulsion.into())).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -141,18 +141,17 @@ impl Client {
 
     /// The council's word for a state that has some record of the public history, and that state.
     async fn certified_beyond(&self, record: u64) -> (Update, Arc<Snapshot>) {
-        let (endpoint, afresh) = (self.follower().endpoint(), Follow::AFRESH);
         let mut turns = Turns::default();
         loop {
             let round = turns.round(self.replica().current().state.roster(), self.follower().everybody());
             for peer in round {
-                if let Ok(log) = wire::call(endpoint, peer, afresh, PATIENCE).await
+                if let Ok(log) = self.follower().ask(peer, Follow::AFRESH, PATIENCE).await
                     && let Ok(certified) = certified(self.network(), log.clone())
                     && certified.state.era() == self.replica().current().state.era()
                     && certified.tip.height > certified.state.council().decree().map_or(0, |it| it.from.height + 1)
                     && record < certified.state.public().count()
                 {
-                    return (log, certified);
+                    return (Update { pieces: Vec::new(), ..log }, certified);
                 }
             }
             tokio::time::sleep(PAUSE).await;

@@ -5,6 +5,7 @@
 //! way, since those are known to be alive.
 
 mod marking;
+mod pieces;
 mod posting;
 mod records;
 mod turns;
@@ -22,7 +23,7 @@ use tokio::time::{Instant, sleep};
 
 pub use self::marking::Gatherer;
 pub(crate) use self::turns::Turns;
-use crate::wire::{self, Follow, NoReply, Update};
+use crate::wire::{Follow, NoReply, Update};
 use crate::{BadUpdate, Replica, Step, is_fresh};
 
 /// How long an answer may take beyond [`Follow::WAIT`]. It doubles after each late one, for the sake of slow links.
@@ -36,6 +37,9 @@ const MAX_PAUSE: Duration = Duration::from_millis(500);
 /// Upstreams are picked afresh after one to two times this long. Else the first nodes would stay on the council for ever,
 /// since there were no relays yet when they picked.
 const TENURE_MS: u64 = 60_000;
+
+/// How long the sender of a long snapshot has for the blocks that were made while it travelled.
+const CATCHING_UP: Duration = Duration::from_secs(60);
 
 /// A [`Replica`], and the links that feed it.
 pub struct Follower {
@@ -123,15 +127,19 @@ impl Follower {
                 turns.round(current.state.roster(), candidates(&current))
             };
             for peer in round.into_iter().take_while(|_| in_tenure()) {
-                while in_tenure() && self.upstreams.borrow()[1 - slot] != Some(peer) {
+                let mut lent_until = Instant::now();
+                while (in_tenure() || Instant::now() < lent_until) && self.upstreams.borrow()[1 - slot] != Some(peer) {
                     let follow = Follow::beyond(&self.replica.current(), starting);
-                    let reply = wire::call(&self.endpoint, peer, follow, Follow::WAIT + patience).await;
+                    let reply = self.ask(peer, follow, Follow::WAIT + patience).await;
                     let late = matches!(reply, Err(NoReply::Late));
                     patience = if late { MAX_PATIENCE.min(patience * 2) } else { PATIENCE };
                     let is_decreed = |update: &Update| update.snapshot.as_ref().is_some_and(|it| it.era() > follow.era);
                     let Some(update) = reply.ok().filter(|it| it.height >= follow.after || is_decreed(it)) else {
                         break;
                     };
+                    if !update.pieces.is_empty() {
+                        lent_until = Instant::now() + CATCHING_UP;
+                    }
                     if let Err(error) = take(update).await {
                         match error {
                             BadUpdate::Fork(_) => tracing::error!(upstream = %peer.key, %error, "there are two logs"),
@@ -147,8 +155,10 @@ impl Follower {
                     if tip.height > follow.after {
                         pause = PAUSE;
                     }
-                    // One that drips old blocks is left as surely as one that sends none.
-                    if !is_fresh(tip) || (tip.height == follow.after && !starting) {
+                    // One that drips old blocks is left as surely as one that sends none. But a long snapshot has aged on its
+                    // way, and only its sender has kept the blocks since.
+                    let (has_moved, is_lent) = (tip.height > follow.after, Instant::now() < lent_until);
+                    if !(is_fresh(tip) || (is_lent && has_moved)) || !(has_moved || starting) {
                         break;
                     }
                     starting = false;

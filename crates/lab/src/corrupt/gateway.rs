@@ -49,7 +49,7 @@ pub fn drip(reply: Bytes) -> Bytes {
 }
 
 fn forge_update(mut update: Update, turn: u64) -> Update {
-    let Update { height, snapshot, blocks } = &mut update;
+    let Update { height, snapshot, blocks, .. } = &mut update;
     match turn % 5 {
         0 => blocks.iter_mut().for_each(|it| it.block.header.time_ms += 60_000),
         1 => blocks.iter_mut().for_each(|it| it.block.entries = vec![Bytes::from_static(b"forged")]),

@@ -109,6 +109,9 @@ impl State {
     fn resolve(&mut self, network: &Network, resolved: &Resolved) -> Result<Filing, Rejection> {
         let at = self.next();
         self.roster.groups().check(network, resolved)?;
+        if let Resolution::Withdraw(key) = &resolved.resolution {
+            resolved.signatures.keys().try_for_each(|group| self.roster.has_room(group, key))?;
+        }
         match &resolved.resolution {
             Resolution::AddCities(names) => Arc::make_mut(&mut self.cities).add(network, at, names)?,
             Resolution::AcceptTurnout { after, nodes } => self.musters.quorum.lower(*after, *nodes)?,
@@ -133,6 +136,10 @@ impl State {
         }
         let node = Node { id: contact.signer, group: vouch.signer, contact: contact.statement, joined: self.next() };
         self.roster.admits(&node)?;
+        // It is then absent, and in the end forgotten.
+        if self.roster.is_revoked(&node.id) && self.has_let_go(&node.id) && !self.council.needs(network, &node.id) {
+            return Err(Rejection::Revoked);
+        }
         let place = |node: &Node| (node.contact.address, node.contact.muster);
         if self.roster.node(&node.id).map(place) != Some(place(&node)) {
             reached.verify(network, &self.roster, &node, now)?;
@@ -229,9 +236,8 @@ impl State {
     }
 
     fn ask(&mut self, network: &Network, now: Moment, request: &Signed<JobRequest>) -> Result<Filing, Rejection> {
-        if !self.roster.is_analyst(&request.signer) {
-            return Err(Rejection::UnknownAnalyst);
-        } else if self.partitions.is_empty() {
+        let vouchers = self.roster.vouchers(&request.signer).ok_or(Rejection::UnknownAnalyst)?;
+        if self.partitions.is_empty() {
             return Err(Rejection::NoCommittees);
         }
         request.verify(network)?;
@@ -240,7 +246,7 @@ impl State {
             return Err(Rejection::Barred(why));
         }
         let (reviewers, present) = (self.reviewers(network), self.present(network, now));
-        Arc::make_mut(&mut self.jobs).ask(request.id(network), request, &reviewers, present)?;
+        Arc::make_mut(&mut self.jobs).ask(request.id(network), request, vouchers, &reviewers, present)?;
         Ok(self.publish(Event::Asked(request.clone())))
     }
 

@@ -11,6 +11,7 @@ mod decrees;
 mod follow;
 mod frames;
 mod histories;
+mod loans;
 mod marks;
 mod serve;
 mod snapshots;
@@ -28,7 +29,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use ledgerline_client::files::{self, FileError};
-use ledgerline_client::wire::{self, Update};
+use ledgerline_client::wire::{self, Piece, Update};
 use ledgerline_client::{BadUpdate, Replica, Step, Verified};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::CertifiedBlock;
@@ -120,6 +121,11 @@ impl Log {
     /// The last snapshot that is known to be certified.
     pub fn certified(&self) -> Option<Arc<CertifiedSnapshot>> {
         lock(&self.tail).snapshot()
+    }
+
+    /// A piece of a snapshot that it has offered.
+    pub fn piece(&self, Piece(digest): Piece) -> Option<Vec<u8>> {
+        lock(&self.tail).loans.piece(&digest)
     }
 
     /// The last block that it has, unless it has just jumped to a snapshot.

@@ -7,9 +7,13 @@ use ledgerline_client::wire::{Follow, Update};
 use ledgerline_council::CertifiedBlock;
 use ledgerline_ledger::{CertifiedSnapshot, Era};
 
+use super::loans::Loans;
+
 /// How much is kept from before the snapshot, so that a follower that is a little late need not jump.
 const SPARE_BYTES: usize = 1 << 20;
 const SPARE_BLOCKS: usize = 256;
+/// The same for one that is fetching an earlier snapshot.
+const LENT_BYTES: usize = 32 << 20;
 
 /// An update ends with the block that takes it past this.
 const UPDATE_BYTES: usize = 1 << 20;
@@ -20,6 +24,7 @@ pub struct Tail {
     snapshot: Option<Arc<CertifiedSnapshot>>,
     /// Consecutive.
     blocks: VecDeque<CertifiedBlock>,
+    pub loans: Loans,
 }
 
 fn height(certified: &CertifiedBlock) -> u64 {
@@ -51,7 +56,9 @@ impl Tail {
         }
         let covered = self.blocks.partition_point(|block| height(block) <= snapshot.height);
         let spare = within(SPARE_BYTES, self.blocks.range(..covered).rev()).take(SPARE_BLOCKS).count();
-        self.blocks.drain(..covered - spare);
+        let lent = self.loans.tidy().unwrap_or(u64::MAX);
+        let owed = within(LENT_BYTES, self.blocks.range(..covered).rev().take_while(|it| height(it) > lent)).count();
+        self.blocks.drain(..covered - spare.max(owed));
         self.snapshot = Some(Arc::new(snapshot));
     }
 
@@ -72,19 +79,65 @@ impl Tail {
         self.blocks.front().map(|first| height(first) - 1).or(self.snapshot.as_ref().map(|it| it.height)) <= Some(after)
     }
 
-    pub fn update(&self, Follow { after, era, starting }: Follow) -> Update {
+    pub fn update(&mut self, Follow { after, era, starting }: Follow) -> Update {
         if era > self.era() {
             return Update::default();
         }
         // Heights of an earlier era mean nothing in this one.
         let (after, starting) = if era < self.era() { (0, true) } else { (after, starting) };
         let can_replay = self.blocks.front().is_some_and(|first| height(first) - 1 <= after);
-        let snapshot = self.snapshot.as_deref().filter(|snapshot| snapshot.height > after && (starting || !can_replay));
+        let snapshot = self.snapshot.as_ref().filter(|snapshot| snapshot.height > after && (starting || !can_replay));
         let after = snapshot.map_or(after, |snapshot| snapshot.height);
+        let is_long = |it: &&Arc<CertifiedSnapshot>| it.bytes.len() > CertifiedSnapshot::PIECE_BYTES;
+        let pieces = snapshot.filter(is_long).map(|it| self.loans.lend(it)).unwrap_or_default();
+        let snapshot = snapshot.map(|it| {
+            let bytes = if pieces.is_empty() { it.bytes.clone() } else { Vec::new() };
+            CertifiedSnapshot { bytes, decreed: it.decreed.clone(), ..**it }
+        });
         Update {
             height: self.blocks.back().map(height).or(self.snapshot.as_ref().map(|it| it.height)).unwrap_or(0),
-            snapshot: snapshot.cloned(),
+            snapshot,
+            pieces,
             blocks: within(UPDATE_BYTES, self.after(after)).cloned().collect(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use ledgerline_council::{Block, Header, Notary, Opening};
+    use ledgerline_sharing::Digest;
+
+    use super::*;
+
+    fn long_snapshot(height: u64) -> CertifiedSnapshot {
+        let bytes = vec![height as u8; CertifiedSnapshot::PIECE_BYTES + 1];
+        CertifiedSnapshot { height, bytes, bulletin: Digest::default(), endorsement: None, decreed: None }
+    }
+
+    #[test]
+    fn a_snapshot_and_the_blocks_after_it_are_kept_for_as_long_as_somebody_is_fetching_it() {
+        let (mut tail, notary) = (Tail::default(), Notary::fresh());
+        let header = Opening::genesis(&notary.group_key()).stand_in();
+        let block = notary.certify(Block { header, entries: Vec::new() });
+        let grow = |tail: &mut Tail, from: u64| {
+            let at = |height| Block { header: Header { height, ..header }, entries: Vec::new() };
+            (from + 1..=from + 300).for_each(|height| tail.push(CertifiedBlock { block: at(height), ..block.clone() }));
+            tail.rest_on(long_snapshot(from + 300));
+        };
+        grow(&mut tail, 0);
+        let pieces = tail.update(Follow::AFRESH).pieces;
+        let mut bytes = Vec::new();
+        for (piece, height) in pieces.iter().zip([300, 600]) {
+            tail.loans.age(Duration::from_secs(21));
+            grow(&mut tail, height);
+            bytes.extend(tail.loans.piece(piece).unwrap());
+        }
+        assert!(bytes == long_snapshot(300).bytes && tail.reaches_back_to(300));
+        tail.loans.age(Duration::from_secs(60));
+        grow(&mut tail, 900);
+        assert!(tail.loans.piece(&pieces[0]).is_none() && !tail.reaches_back_to(300));
     }
 }
