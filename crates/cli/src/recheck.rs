@@ -36,7 +36,7 @@ impl Command {
 
         let Finding { culprit, offence, evidence } = self.check(home.network(), named, &accusation)?;
         let jurors = match &accusation {
-            Accusation::Proved(_) => Vec::new(),
+            Accusation::Proved(_) | Accusation::TwoBallots(_) => Vec::new(),
             Accusation::Sworn { jurors, .. } => jurors.keys().map(ToString::to_string).collect(),
         };
         let saw_evidence = jurors.is_empty() || self.evidence.is_some();

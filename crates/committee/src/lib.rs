@@ -15,6 +15,7 @@
 //! it messages and the time, and gets back messages to send, the result, and [`Verdict`]s on those who lied.
 
 mod attempt;
+mod ballot;
 mod choice;
 mod conduct;
 mod context;
@@ -31,6 +32,7 @@ mod verdict;
 mod worker;
 mod workings;
 
+pub use ballot::{Ballot, Choice, SignedBallot, TwoBallots};
 pub use choice::{one_of_each, one_of_each_and_extra};
 pub use conduct::{Conduct, Honest, Moment};
 pub use context::{Context, Halt};

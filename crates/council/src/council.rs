@@ -1,12 +1,15 @@
 //! The handle on a running member.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_committee::{PublicKey, TwoBallots};
 use ledgerline_sharing::Digest;
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
+use crate::ballots::Caught;
 use crate::beacon::Beacons;
 use crate::config::Seats;
 use crate::endorse::Endorser;
@@ -30,6 +33,7 @@ pub struct Council {
     position: Position,
     endorser: Arc<Endorser>,
     closing: watch::Sender<bool>,
+    caught: watch::Receiver<Caught>,
     /// Closes when the engine ends.
     alive: watch::Receiver<()>,
     running: Arc<Mutex<Option<Running<()>>>>,
@@ -75,12 +79,13 @@ impl Convened {
         let endorser = Arc::new(Endorser::new(group, seats.all().len()));
         let ((living, alive), (summons, summoned)) = (watch::channel(()), oneshot::channel());
         let (beacons, position, closing) = (Beacons::default(), Position::default(), watch::Sender::new(false));
-        let (reaching, reached) = watch::channel(0);
+        let ((reaching, reached), (catching, caught)) = (watch::channel(0), watch::channel(Caught::new()));
         let engine = Engine {
             config: config.clone(),
             seats: seats.clone(),
             reached: reaching,
             token,
+            caught: catching,
             group,
             pool: pool.clone(),
             beacons: beacons.clone(),
@@ -96,7 +101,7 @@ impl Convened {
         })?;
         let running = Arc::new(Mutex::new(Some(running)));
         Ok(Self {
-            council: Council { pool, beacons, position, endorser, closing, alive, running },
+            council: Council { pool, beacons, position, endorser, closing, caught, alive, running },
             summons,
             reached,
             seats,
@@ -156,6 +161,11 @@ impl Council {
     /// it is among the last few thousand. A member that was away, or has restarted since, may lack it.
     pub fn beacon(&self, round: u64) -> Option<Vec<u8>> {
         self.beacons.proof(round).map(Vec::from)
+    }
+
+    /// The members that this one has caught voting twice, each with the evidence. It closes when the member stops.
+    pub fn caught(&self) -> watch::Receiver<BTreeMap<PublicKey, TwoBallots>> {
+        self.caught.clone()
     }
 
     /// Whether this member has rejoined since it started. Until then it counts among the f that may be missing.

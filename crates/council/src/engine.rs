@@ -16,6 +16,7 @@ use commonware_utils::NonZeroDuration;
 use futures::FutureExt;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::ballots::{Ballots, Caught, Sealed};
 use crate::beacon::Beacons;
 use crate::chain::{Finalization, Link, Marshal, Rules};
 use crate::clocks::Clocks;
@@ -51,6 +52,7 @@ pub struct Engine {
     pub endorser: Arc<Endorser>,
     /// See [`crate::rejoin::token`].
     pub token: Bytes,
+    pub caught: watch::Sender<Caught>,
     pub closing: watch::Receiver<bool>,
     /// How many members it has heard before the term opens.
     pub reached: watch::Sender<usize>,
@@ -60,7 +62,7 @@ pub struct Engine {
 pub type Summons = (Opening, u64, mpsc::Sender<CertifiedBlock>);
 
 /// What the engine votes with.
-struct Ballot {
+struct Means {
     opening: Opening,
     scheme: Scheme,
     marshal: Marshal,
@@ -68,6 +70,7 @@ struct Ballot {
     position: Position,
     settled: watch::Receiver<u64>,
     channels: [(Sender, Receiver); 3],
+    ballots: Arc<Ballots>,
 }
 
 impl Engine {
@@ -85,12 +88,15 @@ impl Engine {
         let [proposed, missing, entries, questions, answers] =
             [Channel::Blocks, Channel::MissingBlocks, Channel::Entries, Channel::Questions, Channel::Answers]
                 .map(|id| mesh.open(id));
-        let [endorsements, greetings] = [Channel::Endorsements, Channel::Greetings].map(|id| mesh.open(id));
+        let [endorsements, greetings, shown] =
+            [Channel::Endorsements, Channel::Greetings, Channel::Ballots].map(|id| mesh.open(id));
+        let ballots = Ballots::new(config, *group, self.caught.clone(), shown.0);
         let oracle = mesh.oracle.clone();
         let inquirer = Inquirer::new(questions.0, seats);
         let mut tasks = vec![
             mesh.start(),
             spawn(&context, "answers", inquirer.clone().listen(answers.1)),
+            spawn(&context, "ballots", ballots.clone().listen(shown.1)),
             spawn(&context, "spread", spread::send(pool.clone(), entries.0, config.heartbeat)),
             spawn(&context, "gather", spread::receive(pool.clone(), entries.1, seats.clone())),
             spawn(&context, "endorsements", self.endorser.clone().listen(endorsements.1, seats.clone())),
@@ -150,7 +156,7 @@ impl Engine {
         }
         tasks.push(self.vote(
             &context,
-            Ballot { opening, scheme, marshal, oracle, position, settled, channels },
+            Means { opening, scheme, marshal, oracle, position, settled, channels, ballots },
             floor,
         ));
         let _ = Handle::select(tasks).await;
@@ -161,32 +167,32 @@ impl Engine {
         Endless(Epoch::new(self.config.term.into()))
     }
 
-    fn vote(&self, context: &Context, ballot: Ballot, floor: Option<Finalization>) -> Handle<()> {
+    fn vote(&self, context: &Context, means: Means, floor: Option<Finalization>) -> Handle<()> {
         let Config { heartbeat, spacing, .. } = self.config;
         let rules = Rules {
             pool: self.pool.clone(),
-            settled: ballot.settled,
+            settled: means.settled,
             closing: self.closing.clone(),
             conduct: self.config.conduct.clone(),
             clocks: Clocks::new(self.seats.all().len()).into(),
             heartbeat,
             spacing,
         };
-        let automaton = Inline::new(context.child("rules"), rules, ballot.marshal, self.epoch());
+        let automaton = Inline::new(context.child("rules"), rules, means.marshal, self.epoch());
         let config = simplex::Config {
-            scheme: ballot.scheme,
+            scheme: means.scheme,
             // The ledger counts leaders, so this must agree with `term::leader`.
             elector: RoundRobin::<Blake3>::default(),
-            blocker: ballot.oracle,
+            blocker: means.oracle,
             automaton: automaton.clone(),
             relay: automaton.clone(),
-            reporter: Reporters::from((Reporters::from((ballot.position, self.beacons.clone())), automaton)),
+            reporter: Reporters::from((Reporters::from((means.position, self.beacons.clone())), automaton)),
             track_historical_votes: false,
             strategy: Sequential,
             partition: storage::VOTES.into(),
             mailbox_size: MAILBOX,
             epoch: self.epoch().0,
-            floor: floor.map_or_else(|| Floor::Genesis(Link::genesis(&ballot.opening).digest()), Floor::Finalized),
+            floor: floor.map_or_else(|| Floor::Genesis(Link::genesis(&means.opening).digest()), Floor::Finalized),
             replay_buffer: BUFFER,
             write_buffer: BUFFER,
             page_cache: storage::page_cache(),
@@ -199,7 +205,8 @@ impl Engine {
             fetch_retry_delay: FETCH_RETRY,
             forward: ForwardPolicy::Disabled,
         };
-        let [votes, certificates, missing] = ballot.channels;
+        let [votes, certificates, missing] = means.channels;
+        let votes = (Sealed(votes.0, means.ballots.clone()), Sealed(votes.1, means.ballots));
         simplex::Engine::new(context.child("simplex"), config).start(votes, certificates, missing)
     }
 }

@@ -39,13 +39,14 @@ pub enum Channel {
     Answers,
     Endorsements,
     Greetings,
+    Ballots,
 }
 
 impl Channel {
     /// What one member may send another. The burst also sizes the channel's queue.
     fn quota(self) -> Quota {
         match self {
-            Self::Founding | Self::Questions | Self::Answers | Self::Endorsements | Self::Greetings => {
+            Self::Founding | Self::Questions | Self::Answers | Self::Endorsements | Self::Greetings | Self::Ballots => {
                 Quota::per_second(NZU32!(64))
             }
             Self::Blocks | Self::Entries => Quota::per_second(NZU32!(1000)).allow_burst(NZU32!(16)),

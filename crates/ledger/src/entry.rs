@@ -1,8 +1,10 @@
 //! What may be written in the log, and why it may not count.
 
 use std::fmt;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::TwoBallots;
 use ledgerline_sharing::Digest;
 
 use crate::{
@@ -65,7 +67,9 @@ impl Item {
             | Entry::Milestone(Attested { signatures, .. }) => signatures.len(),
             Entry::Resolution(resolved) => resolved.signatures.len(),
             Entry::Exclusion(Exclusion::ByGroups(resolved)) => resolved.signatures.len(),
-            Entry::Exclusion(Exclusion::ByDriver(_)) => 2,
+            Entry::Exclusion(Exclusion::ByDriver(_)) | Entry::Verdict(Accusation::TwoBallots(_)) | Entry::Unseat(_) => {
+                2
+            }
             _ => 1,
         };
         signatures.clamp(1, HEAVY)
@@ -124,6 +128,14 @@ pub enum Entry {
     Opening(Attested<Opening>),
     /// A member has lost its seat's key.
     Resignation(Signed<Resignation>),
+    /// A council member has voted twice, though perhaps for an old disk. It is not named, but makes way.
+    Unseat(Arc<TwoBallots>),
+}
+
+impl From<TwoBallots> for Entry {
+    fn from(both: TwoBallots) -> Self {
+        if both.is_wilful() { Self::Verdict(Accusation::TwoBallots(both.into())) } else { Self::Unseat(both.into()) }
+    }
 }
 
 impl From<Resolved> for Entry {

@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_committee::{Committee, Evidence, Offence, PublicKey, Signature, Verdict};
+use ledgerline_committee::{Committee, Evidence, Offence, PublicKey, Signature, TwoBallots, Verdict};
 use ledgerline_sharing::Digest;
 
 use crate::{Moment, Network, Position, Rejection, State, Statement};
@@ -22,6 +22,8 @@ pub enum Accusation {
         /// Their signatures on that.
         jurors: BTreeMap<PublicKey, Signature>,
     },
+    /// One incarnation of a council member has voted twice.
+    TwoBallots(Arc<TwoBallots>),
 }
 
 /// What some evidence shows.
@@ -67,6 +69,12 @@ impl Accusation {
         match self {
             Self::Proved(verdict) if !Self::is_short(verdict) => Err(Rejection::TooLarge),
             Self::Proved(verdict) => Finding::of(network, verdict).ok_or(Rejection::NotProved),
+            Self::TwoBallots(both) if both.is_wilful() && both.holds() => Ok(Finding {
+                culprit: both.voter(),
+                offence: Offence::TwoFaced,
+                evidence: Digest::of("evidence", both),
+            }),
+            Self::TwoBallots(_) => Err(Rejection::NotProved),
             Self::Sworn { finding, jurors } => {
                 let (given, needed) = (jurors.len(), network.parameters().committee_size as usize / 3 + 1);
                 if given < needed {
@@ -84,11 +92,13 @@ impl Accusation {
         let accused = match self {
             Self::Proved(verdict) => verdict.task.member(verdict.culprit).map(|member| member.id),
             Self::Sworn { finding, .. } => Some(finding.culprit),
+            Self::TwoBallots(both) => Some(both.voter()),
         };
         let accused = accused.filter(|id| state.roster().node(id).is_some()).ok_or(Rejection::NotProved)?;
         match self {
             Self::Proved(verdict) if !state.hears(verdict) => return Err(Rejection::Outdated),
-            Self::Proved(_) => {}
+            Self::TwoBallots(both) if !state.council().is_about(network, both) => return Err(Rejection::Outdated),
+            Self::Proved(_) | Self::TwoBallots(_) => {}
             Self::Sworn { jurors, .. } => {
                 let jury = state.jury(&accused)?;
                 jurors.keys().try_for_each(|juror| jury.seat_of(juror).map(drop).ok_or(Rejection::NotAMember))?;

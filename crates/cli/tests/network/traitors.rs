@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use serde_json::Value;
+
 use crate::books::Books;
 use crate::harness::{Cooperative, eventually};
 use crate::trips::UNGUARDED;
@@ -22,7 +24,10 @@ fn withstands(kind: &str, confessed: &str, times: usize) {
     books.load(&network, 100);
     books.check(&network);
     assert_eq!(network.running(), [0, 2, 3]);
-    assert_eq!(network.run(&["verdicts"]).ok().len(), 0, "a forgery counted");
+    let is_true = |verdict: &Value| {
+        kind == "equivocator" && verdict["node"] == network.nodes()[LIAR]["id"] && verdict["offence"] == "two-faced"
+    };
+    assert!(network.run(&["verdicts"]).ok().iter().all(is_true), "a forgery counted");
 }
 
 /// A member that has seen both faces shuts the liar out for a minute, so each try has a council of its own.
@@ -51,32 +56,23 @@ fn blocks_and_pools_full_of_forgeries_stop_nothing() {
     withstands("stuffer", "abused its turn", 3);
 }
 
-mod open_bugs {
-    use super::*;
-
-    /// C9.
-    #[test]
-    #[should_panic(expected = "the equivocator goes unnamed")]
-    fn a_member_that_is_caught_signing_twice_is_named_within_an_epoch() {
-        let (network, mut books) = (Cooperative::empty(), Books::default());
-        let mut up = network.command();
-        up.env("LEDGERLINE_LOG", "ledgerline=info,commonware_consensus=warn").args(["local", "up"]).arg(network.dir());
-        up.args(format!("--nodes 4 --committee 4 --epoch 20s --reviewers 0 {UNGUARDED}").split(' '));
-        assert!(up.output().unwrap().status.success());
-        network.corrupt(LIAR, "equivocator");
-        let liar = network.nodes()[LIAR]["id"].clone();
-        let has_caught = |index| {
-            let log = fs::read_to_string(network.log(index)).unwrap();
-            log.lines().any(|line| line.contains("blocking equivocator") && line.contains(liar.as_str().unwrap()))
-        };
-        eventually("an honest member has caught the liar", || {
-            books.load(&network, 10);
-            [0, 2, 3].into_iter().any(has_caught)
-        });
-        let epoch = || network.status()["epoch"].as_u64().unwrap();
-        let caught = epoch();
-        eventually("a whole epoch has passed", || epoch() >= caught + 2);
-        let verdicts = network.run(&["verdicts"]).ok();
-        assert!(verdicts.iter().any(|verdict| verdict["node"] == liar), "the equivocator goes unnamed");
-    }
+#[test]
+fn a_member_that_is_caught_signing_twice_is_named_within_an_epoch() {
+    let options = format!("--nodes 5 --committee 4 --epoch 60s --reviewers 0 {UNGUARDED}");
+    let (network, mut books) = (Cooperative::up(&options), Books::default());
+    network.corrupt(LIAR, "equivocator");
+    let liar = network.nodes()[LIAR]["id"].clone();
+    let has_caught = |index| fs::read_to_string(network.log(index)).unwrap().contains("has voted twice");
+    eventually("an honest member has caught the liar", || {
+        books.load(&network, 10);
+        [0, 2, 3].into_iter().any(has_caught)
+    });
+    let (epoch, verdicts) = (|| network.status()["epoch"].as_u64().unwrap(), || network.run(&["verdicts"]).ok());
+    let caught = epoch();
+    eventually("it is named, or a whole epoch has passed", || !verdicts().is_empty() || epoch() >= caught + 2);
+    let verdicts = verdicts();
+    assert!(verdicts.iter().any(|verdict| verdict["node"] == liar), "the equivocator goes unnamed");
+    assert!(verdicts.len() == 1 && verdicts[0]["epoch"].as_u64().unwrap() <= caught + 1);
+    network.run(&["recheck", &verdicts[0]["position"].to_string()]).ok();
+    eventually("it has lost its seat", || !network.status()["council"].as_array().unwrap().contains(&liar));
 }

@@ -10,7 +10,7 @@ use std::{fs, io};
 use anyhow::Context;
 use clap::ValueEnum;
 use ledgerline_client::{lock, wire};
-use ledgerline_council::{Block, Conduct, Config, Convened, Council, MAX_BLOCK_ENTRIES, Opening, Stage};
+use ledgerline_council::{Block, Conduct, Config, Convened, Council, Faithful, MAX_BLOCK_ENTRIES, Opening, Stage};
 use ledgerline_ledger::Item;
 use ledgerline_node::Node;
 use ledgerline_sharing::{Digest, Prg, Seed};
@@ -49,12 +49,13 @@ pub struct Traitor {
     /// When it made its proposal, by round.
     proposed: Mutex<HashMap<u64, u64>>,
     rival: Condvar,
+    incarnation: Digest,
 }
 
 impl Traitor {
     pub fn new(treason: Treason, node: Arc<Node>) -> Arc<Self> {
         let (doubles, double, proposed, rival) = Default::default();
-        Arc::new(Self { treason, node, doubles, double, proposed, rival })
+        Arc::new(Self { treason, node, doubles, double, proposed, rival, incarnation: Faithful.incarnation() })
     }
 
     pub fn convening(self: &Arc<Self>, config: &mut Config) {
@@ -137,6 +138,11 @@ fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
 }
 
 impl Conduct for Traitor {
+    /// An equivocator's faces are one voter.
+    fn incarnation(&self) -> Digest {
+        if self.treason == Treason::Equivocator { self.incarnation } else { Faithful.incarnation() }
+    }
+
     fn proposing(&self, Block { header, entries }: &mut Block) -> bool {
         match self.treason {
             Treason::Equivocator => {

@@ -9,18 +9,18 @@ mod decree;
 mod nominate;
 mod rotation;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_committee::PublicKey;
+use ledgerline_committee::{PublicKey, TwoBallots};
 use ledgerline_sharing::Digest;
 
 pub use self::decree::{Decree, Decreed, Era, Pledge, Restart};
 use self::nominate::Lot;
 pub use self::rotation::{Motion, Readiness, Rotation, Speech};
 use crate::clock::Timer;
-use crate::{Network, Position};
+use crate::{Network, Position, Rejection, Roster};
 
 /// A member of the council, or a nominee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,6 +76,8 @@ pub struct Council {
     overruns: u32,
     /// Nominees that have held up a resharing during this term, and how often. They are nominated again only for want of others.
     benched: BTreeMap<PublicKey, u32>,
+    /// Nodes that have voted twice, and may not have meant to. On the council they fare as if they were named.
+    suspects: BTreeSet<PublicKey>,
 }
 
 impl Council {
@@ -138,6 +140,27 @@ impl Council {
     /// Where the rotation stands.
     pub fn rotation(&self) -> &Rotation {
         &self.rotation
+    }
+
+    /// Whether some ballots were cast under today's key.
+    pub(crate) fn is_about(&self, network: &Network, both: &TwoBallots) -> bool {
+        both.0[0].ballot.council == self.key(network)
+    }
+
+    pub(crate) fn suspect(&mut self, network: &Network, roster: &Roster, both: &TwoBallots) -> Result<(), Rejection> {
+        if self.suspects.contains(&both.voter()) {
+            return Err(Rejection::Repeated);
+        } else if roster.node(&both.voter()).is_none() || !self.is_about(network, both) || !both.holds() {
+            return Err(Rejection::NotProved);
+        }
+        self.suspects.retain(|id| roster.node(id).is_some());
+        self.suspects.insert(both.voter());
+        Ok(())
+    }
+
+    /// Whether a node may sit while there are others.
+    fn is_fit(&self, roster: &Roster, id: &PublicKey) -> bool {
+        roster.is_candidate(id) && !self.suspects.contains(id)
     }
 
     /// Whether a term was planned and will never sit. Shares that were made for it must be erased.

@@ -118,7 +118,7 @@ impl Nomination<'_> {
         let (roster, benched) = (self.state.roster(), &self.council.benched);
         let of_its_group = benched.keys().filter_map(|id| roster.node(id)).filter(|other| other.group == node.group);
         let is_shunned = of_its_group.count() >= 2 && !self.council.has(self.network, &node.id);
-        (!roster.is_candidate(&node.id), benched.contains_key(&node.id) || is_shunned)
+        (!self.council.is_fit(roster, &node.id), benched.contains_key(&node.id) || is_shunned)
     }
 
     fn claim(&self, sitting: &[PublicKey], node: &Node) -> Claim {

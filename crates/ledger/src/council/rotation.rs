@@ -189,7 +189,7 @@ impl Council {
     /// Whether to end the term early: a member has become absent, been named or asked to leave, or one that already had
     /// might now be replaced by a node that has joined since.
     fn could_be_fitter(&self, network: &Network, state: &State) -> bool {
-        let now = unfit(state, self.members(network));
+        let now = self.unfit(state, self.members(network));
         let (before, since) = self.sitting.as_ref().map_or((0, state.position()), |term| (term.unfit, term.position));
         now > before || (now > 0 && state.roster().candidates().any(|node| node.joined > since))
     }
@@ -225,21 +225,21 @@ impl Council {
         let Rotation::Closing { nominees, retiring } = &self.rotation else { return None };
         let ids = || nominees.iter().map(|member| member.id);
         let changed = ids().filter(|id| !self.has(network, id)).count();
-        let unfit = if changed < network.council_faults() { unfit(state, ids()) } else { 0 };
+        let unfit = if changed < network.council_faults() { self.unfit(state, ids()) } else { 0 };
         let term =
             Term { number: self.issued, members: nominees.clone(), after: last, position: state.position(), unfit };
         Some(Self { retired_ms: if *retiring { last.time_ms } else { self.retired_ms }, ..self.seating(term) })
     }
 
     pub(super) fn seating(&self, term: Term) -> Self {
-        let Self { decree, restarts, lot, retired_ms, .. } = self.clone();
+        let Self { decree, restarts, lot, retired_ms, suspects, .. } = self.clone();
         let (issued, step) = (term.number, Timer::new(term.after.time_ms));
-        Self { sitting: Some(term), decree, restarts, lot, retired_ms, issued, step, ..Self::default() }
+        Self { sitting: Some(term), decree, restarts, lot, retired_ms, issued, step, suspects, ..Self::default() }
     }
-}
 
-fn unfit(state: &State, members: impl IntoIterator<Item = PublicKey>) -> u32 {
-    members.into_iter().filter(|id| !state.roster().is_candidate(id)).count() as u32
+    fn unfit(&self, state: &State, members: impl IntoIterator<Item = PublicKey>) -> u32 {
+        members.into_iter().filter(|id| !self.is_fit(state.roster(), id)).count() as u32
+    }
 }
 
 fn term_ms(network: &Network) -> u64 {

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use ledgerline_committee::PublicKey;
+use ledgerline_committee::{Ballot, Choice, PublicKey, TwoBallots};
 use ledgerline_ledger::*;
 use ledgerline_sharing::Digest;
 
@@ -174,4 +174,54 @@ fn members_that_never_leave_retire_in_turn_one_every_half_hour() {
     assert_eq!(councils[4], [0, 1, 2, 3]);
     councils.dedup();
     assert_eq!(councils, [&[0, 1, 2, 3][..], &[1, 2, 3], &[2, 3], &[3], &[]]);
+}
+
+fn ballot(incarnation: u8, choice: Choice) -> Ballot {
+    Ballot { council: [0; 96], round: 9, incarnation: Digest([incarnation; 32]), choice }
+}
+
+fn cast_by(voter: u32, ballots: [Ballot; 2]) -> TwoBallots {
+    TwoBallots(ballots.map(|ballot| ballot.sign(&key("node", voter))))
+}
+
+#[test]
+fn a_member_that_votes_twice_makes_way_and_is_named_unless_it_may_have_restarted_between() {
+    for (incarnation, named) in [(1, 1), (2, 0)] {
+        let mut log = Log::founded(8, 0);
+        log.tick(0);
+        let both = cast_by(1, [ballot(1, Choice::Nullify), ballot(incarnation, Choice::Finalize(Digest([1; 32])))]);
+        log.apply(&both.into()).unwrap();
+        assert_eq!((log.apply(&both.into()), log.state.verdicts().len()), (Err(Rejection::Repeated), named));
+        log.tick(1);
+        log.attend(0..8);
+        log.tick(3_000);
+        assert_eq!(log.nominees(), [0, 2, 3, 5]);
+    }
+}
+
+#[test]
+fn nothing_that_an_honest_member_signs_gets_it_named() {
+    let mut log = Log::founded(8, 0);
+    let [one, other] = [1, 2].map(|byte| Digest([byte; 32]));
+    let (first, rival) = (ballot(1, Choice::Notarize(one)), ballot(1, Choice::Notarize(other)));
+    let mut forged = cast_by(1, [first, first]);
+    forged.0[1].ballot = rival;
+    let elsewhere = |ballot| Ballot { council: [1; 96], ..ballot };
+    let innocent = [
+        cast_by(1, [first, first]),
+        cast_by(1, [first, ballot(1, Choice::Nullify)]),
+        cast_by(1, [first, ballot(1, Choice::Finalize(other))]),
+        cast_by(1, [first, Ballot { round: 10, ..rival }]),
+        cast_by(1, [first, elsewhere(rival)]),
+        cast_by(1, [first, rival].map(elsewhere)),
+        TwoBallots([first.sign(&key("node", 1)), rival.sign(&key("node", 2))]),
+        forged,
+    ];
+    let accuse = |both: TwoBallots| Entry::Verdict(Accusation::TwoBallots(both.into()));
+    for both in innocent {
+        assert!(log.apply(&accuse(both)).is_err() && log.apply(&Entry::Unseat(both.into())).is_err(), "{both:?}");
+    }
+    let restarted = cast_by(1, [first, ballot(2, rival.choice)]);
+    assert_eq!(log.apply(&accuse(restarted)), Err(Rejection::NotProved));
+    log.apply(&accuse(cast_by(1, [first, rival]))).unwrap();
 }

@@ -1,5 +1,6 @@
 //! Taking a seat, leaving it, and erasing what is left of it.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::mem::{Discriminant, discriminant};
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::{files, is_fresh};
-use ledgerline_committee::PublicKey;
+use ledgerline_committee::{PublicKey, TwoBallots};
 use ledgerline_council::{Blocks, Config, Convened, Council, Error, GroupKey, Opening, Outside};
 use ledgerline_ledger::{LastBlock, Rotation, Snapshot};
 use tokio::sync::watch;
@@ -118,6 +119,7 @@ impl Usher {
         };
         node.tap.sitting(opening(node, current));
         self.feed.spawn(feed(node.clone(), current.state.council().term(), blocks));
+        tokio::spawn(accuse(node.clone(), seat.caught()));
         *lock(&node.chamber.sitting) = Some(seat.clone());
         self.outgoing.iter().flat_map(Council::waiting).for_each(|entry| _ = seat.submit(entry));
     }
@@ -262,6 +264,16 @@ async fn feed(node: Arc<Node>, term: u32, mut blocks: Blocks) {
         let tip = node.replica().current().tip;
         if tip.height == height && is_fresh(tip) {
             node.chamber.pulse.send_replace(());
+        }
+    }
+}
+
+/// Takes each member that a seat catches voting twice to the log, even after that seat's term.
+async fn accuse(node: Arc<Node>, mut caught: watch::Receiver<BTreeMap<PublicKey, TwoBallots>>) {
+    while caught.changed().await.is_ok() {
+        let evidence = caught.borrow_and_update().clone();
+        for both in evidence.into_values() {
+            _ = node.submit(&both.into()).await;
         }
     }
 }
