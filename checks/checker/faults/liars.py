@@ -30,7 +30,8 @@ OFFENCES = {
     **dict.fromkeys(["grudging", "withholder", "garbler", "forger", "stale-gateway", "false-home", "twin"], []),
 }
 # This one spoils a dealing of made-up values. If its victim's complaint comes late, the others find those values wrong.
-BESIDES = {"bad-parcel": ["wrong-transfer", "wrong-product"]}
+# An equivocator is named only if both its faces get to propose.
+BESIDES = {"bad-parcel": ["wrong-transfer", "wrong-product"], "equivocator": ["two-faced"]}
 MEDIANS = Query([["median", "hourly_pay"]], [["hour", "hour(started_at)"]], group_by="GROUP BY 1")
 
 

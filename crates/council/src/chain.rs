@@ -162,6 +162,9 @@ pub struct Rules {
     pub pool: Arc<Pool>,
     /// The height up to which the pool has been rid of final entries.
     pub settled: watch::Receiver<u64>,
+    /// The height up to which the node has been handed the blocks, and how far beyond it entries may go.
+    pub sent: watch::Receiver<u64>,
+    pub backlog: u64,
     /// Whether the next term is ready to sit.
     pub closing: watch::Receiver<bool>,
     pub conduct: Arc<dyn Conduct>,
@@ -219,6 +222,10 @@ impl Application<Context> for Rules {
         };
         if !wait.is_zero() {
             sleep(wait).await;
+        }
+        let has_room = |sent: &u64| entries.is_empty() || header.height.saturating_sub(*sent) <= self.backlog;
+        if self.sent.wait_for(has_room).await.is_err() {
+            return false;
         }
         header.stage != Stage::Last || self.closed().await
     }

@@ -60,6 +60,9 @@ pub struct Config {
     /// As how many entries one counts, which is at least one. It bounds what a block costs those who read it, so they
     /// need pass over nothing. It must be the same at every member.
     pub weigh: fn(&[u8]) -> usize,
+    /// It votes for no block with entries that is more than this many beyond those that its node has been handed. So the log goes
+    /// no faster than a quorum's nodes can check it, whatever a leader puts in it.
+    pub backlog: u64,
     /// A member that resumes from its journal waits until this is known.
     pub outside: watch::Receiver<Outside>,
     /// How it leads.
@@ -81,6 +84,7 @@ impl Config {
             spacing,
             patience: Duration::from_secs(4),
             weigh: |_| 1,
+            backlog: u64::MAX,
             outside: watch::channel(Outside::Reaches(None)).1,
             conduct: Arc::new(Faithful),
         }

@@ -69,6 +69,7 @@ struct Means {
     oracle: Oracle,
     position: Position,
     settled: watch::Receiver<u64>,
+    sent: watch::Receiver<u64>,
     channels: [(Sender, Receiver); 3],
     ballots: Arc<Ballots>,
 }
@@ -122,7 +123,9 @@ impl Engine {
         let (marshal, past) = storage.start(&context, &mut tasks).await?;
         let informant = Informant { keys: keys.clone(), position: position.clone(), marshal: marshal.clone() };
         tasks.push(spawn(&context, "questions", informant.serve(questions.1, answers.0)));
+        let (sending, sent) = watch::channel(from_height - 1);
         let feed = Feed {
+            sent: sending,
             marshal: marshal.clone(),
             settled: settled.clone(),
             inquirer: inquirer.clone(),
@@ -156,7 +159,7 @@ impl Engine {
         }
         tasks.push(self.vote(
             &context,
-            Means { opening, scheme, marshal, oracle, position, settled, channels, ballots },
+            Means { opening, scheme, marshal, oracle, position, settled, sent, channels, ballots },
             floor,
         ));
         let _ = Handle::select(tasks).await;
@@ -172,6 +175,8 @@ impl Engine {
         let rules = Rules {
             pool: self.pool.clone(),
             settled: means.settled,
+            sent: means.sent,
+            backlog: self.config.backlog,
             closing: self.closing.clone(),
             conduct: self.config.conduct.clone(),
             clocks: Clocks::new(self.seats.all().len()).into(),

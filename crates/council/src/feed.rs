@@ -1,6 +1,6 @@
 //! Turns the blocks on this member's disk into the stream that the node reads.
 //!
-//! The stream reads the disk at the node's pace, so a slow node never holds up the member's votes, and a node that
+//! The stream reads the disk at the node's pace, so a slow node holds up the member's votes only once it has a whole [backlog](crate::Config::backlog), and a node that
 //! has lost its own state can start again from any height.
 
 use std::sync::Arc;
@@ -53,6 +53,8 @@ pub struct Feed {
     pub scheme: Scheme,
     /// The height from which the marshal counts.
     pub base: u64,
+    /// The height of the last block that it has sent.
+    pub sent: watch::Sender<u64>,
 }
 
 impl Feed {
@@ -73,6 +75,7 @@ impl Feed {
                     // A member votes whether or not anybody reads, and until the others have the last block too.
                     return std::future::pending().await;
                 }
+                self.sent.send_replace(height);
                 height += 1;
             }
         }

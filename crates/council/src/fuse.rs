@@ -1,9 +1,10 @@
-//! The runtime as the engine sees it: one in which no write fails and no port is taken.
+//! The runtime as the engine sees it: one in which no read or write fails and no port is taken.
 //!
 //! The engine panics on either. It is made to survive a crash at any moment, though. So a failed call never returns to it,
 //! but blows a fuse, and whoever holds the other end stops the engine there and then.
 
 use std::convert::Infallible;
+use std::fmt::Display;
 use std::future::pending;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
@@ -19,27 +20,32 @@ use commonware_runtime::{
 use tokio::sync::mpsc;
 
 #[derive(Clone)]
-struct Fuse(mpsc::Sender<Error>);
+pub struct Fuse(mpsc::Sender<String>);
 
 impl Fuse {
-    async fn guard<T>(&self, outcome: Result<T, Error>) -> Result<T, Error> {
+    pub async fn guard<T, E: Display>(&self, outcome: Result<T, E>) -> Result<T, E> {
         let Err(error) = outcome else { return outcome };
-        _ = self.0.try_send(error);
+        _ = self.0.try_send(error.to_string());
         pending().await
     }
 }
 
-/// A context or a file, behind the fuse.
+/// A context, a file or an archive, behind the fuse.
 pub struct Fused<T> {
-    inner: T,
-    fuse: Fuse,
+    pub inner: T,
+    pub fuse: Fuse,
 }
 
 impl Fused<Bare> {
     /// Returns the context, and where the failure that blows its fuse arrives.
-    pub fn new(inner: Bare) -> (Self, mpsc::Receiver<Error>) {
+    pub fn new(inner: Bare) -> (Self, mpsc::Receiver<String>) {
         let (fuse, blown) = mpsc::channel(1);
         (Self { inner, fuse: Fuse(fuse) }, blown)
+    }
+
+    /// Puts something else behind the same fuse.
+    pub fn fused<T>(&self, inner: T) -> Fused<T> {
+        Fused { inner, fuse: self.fuse.clone() }
     }
 
     fn map(self, change: impl FnOnce(Bare) -> Bare) -> Self {
@@ -68,7 +74,10 @@ impl Storage for Fused<Bare> {
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.inner.scan(partition).await
+        match self.inner.scan(partition).await {
+            expected @ Err(Error::PartitionMissing(_)) => expected,
+            outcome => self.fuse.guard(outcome).await,
+        }
     }
 }
 
@@ -80,11 +89,11 @@ impl<B: Blob> Blob for Fused<B> {
         bufs: impl Into<IoBufsMut> + Send,
         options: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        self.inner.read_at_buf(offset, len, bufs, options).await
+        self.fuse.guard(self.inner.read_at_buf(offset, len, bufs, options).await).await
     }
 
     async fn read_at(&self, offset: u64, len: usize, options: ReadOptions) -> Result<IoBufsMut, Error> {
-        self.inner.read_at(offset, len, options).await
+        self.fuse.guard(self.inner.read_at(offset, len, options).await).await
     }
 
     async fn write_at(&self, offset: u64, bufs: impl Into<IoBufs> + Send, options: WriteOptions) -> Result<(), Error> {

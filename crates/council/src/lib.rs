@@ -12,6 +12,7 @@
 //! Commonware's simplex, with its marshal to store and fetch blocks. No other crate names Commonware, and none of its
 //! types appears in this one's interface.
 
+mod archives;
 mod ballots;
 mod beacon;
 mod block;
@@ -46,7 +47,7 @@ mod term;
 
 pub use block::{Block, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Stage};
 pub use certificate::{Certificate, CertifiedBlock, Forged, GroupKey};
-pub use conduct::Conduct;
+pub use conduct::{Conduct, Faithful};
 pub use config::{Config, Error, Member, Outside};
 pub use council::{Blocks, Convened, Council};
 pub use endorse::Endorsement;

@@ -6,17 +6,19 @@
 //! helpers. So an asker, even with f - 1 helpers on its side, learns only the sum of the honest helpers' terms, which
 //! follows from the shares that its side is entitled to. The public polynomial checks the result.
 //!
-//! A helper that lies spoils an attempt and is not found out; the asker tries other quorums at random.
+//! Each helper also shows its masks times G. A wrong term then either does not fit the helper's own masks, or comes with a mask
+//! that differs from its partner's. So each attempt that fails rules out a liar, or a pair with a liar in it, and the asker comes
+//! to a quorum that works if there is one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use commonware_codec::{Decode, Encode};
-use commonware_cryptography::bls12381::primitives::group::{Private, Scalar, ScalarReadCfg, Share};
-use commonware_math::algebra::{Additive, Field};
+use commonware_codec::{Decode, Encode, RangeCfg};
+use commonware_cryptography::bls12381::primitives::group::{G2, Private, Scalar, ScalarReadCfg, Share};
+use commonware_math::algebra::{Additive, CryptoGroup, Field};
 use commonware_utils::Participant;
 use commonware_utils::ordered::Quorum;
-use ledgerline_sharing::{Digest, Seed};
+use ledgerline_sharing::Digest;
 
 use crate::GroupKey;
 use crate::config::{Peer, Seats};
@@ -26,16 +28,25 @@ use crate::keys::{self, Keys, Outcome};
 const ROLL_CALL: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(3);
 
+/// A helper's masked term, and each of its masks times G, in the order of the other helpers.
+pub type Piece = (Scalar, Vec<G2>);
+
+/// Pairs of seats that are not to be asked together, since one of the two has lied or was silent. They may be the same seat.
+type Disputes = BTreeSet<(u32, u32)>;
+
 /// Asks until a quorum of the other members has given this one its share.
 pub async fn recover(mut inquirer: Inquirer, seats: &Seats, group: &GroupKey) -> Keys {
+    let mut disputes = Disputes::new();
     loop {
-        if let Some((outcome, present)) = roll_call(&mut inquirer, seats, group).await
-            && let Some(share) = gather(&mut inquirer, seats, draw_quorum(present, seats)).await
-        {
-            let keys = Keys { outcome, share };
-            if keys.scheme().is_some() {
-                return keys;
-            }
+        let Some((outcome, present)) = roll_call(&mut inquirer, seats, group).await else { continue };
+        let Some(helpers) = pick(present, seats.quorum(), &disputes) else {
+            // Some of the silent may have been only slow.
+            disputes.clear();
+            continue;
+        };
+        match combine(&outcome, seats.mine, &helpers, &gather(&mut inquirer, seats, &helpers).await) {
+            Ok(share) => return Keys { outcome, share },
+            Err(found) => disputes.extend(found),
         }
     }
 }
@@ -55,47 +66,80 @@ async fn roll_call(inquirer: &mut Inquirer, seats: &Seats, group: &GroupKey) -> 
     (keys::group_key(&outcome) == *group && outcome.players() == seats.all()).then_some((outcome, present))
 }
 
-fn draw_quorum(mut present: Vec<u32>, seats: &Seats) -> Vec<u32> {
-    let coins = Seed::fresh();
-    present.sort_by_cached_key(|seat| coins.derive(seat).0);
-    present.truncate(seats.quorum());
-    present.sort_unstable();
-    present
+/// A quorum of those `present` that has no dispute within it. It tries at most 2^f ways to leave some out.
+fn pick(present: Vec<u32>, quorum: usize, disputes: &Disputes) -> Option<Vec<u32>> {
+    let first = present.get(..quorum)?;
+    let Some(&(one, other)) = disputes.iter().find(|(one, other)| first.contains(one) && first.contains(other)) else {
+        return Some(first.into());
+    };
+    let without = |seat| pick(present.iter().copied().filter(|&it| it != seat).collect(), quorum, disputes);
+    without(one).or_else(|| without(other))
 }
 
-async fn gather(inquirer: &mut Inquirer, seats: &Seats, mut helpers: Vec<u32>) -> Option<Share> {
-    let mut answers = inquirer.ask(&Question::Piece { helpers: helpers.clone() }, PATIENCE);
-    let mut sum = Scalar::zero();
-    while !helpers.is_empty() {
-        let (peer, piece) = answers.next().await?;
-        if let Ok(place) = helpers.binary_search(&seats.all().index(&peer)?.get()) {
-            helpers.remove(place);
-            sum += &Scalar::decode_cfg(piece, &ScalarReadCfg::AllowZero).ok()?;
+async fn gather(inquirer: &mut Inquirer, seats: &Seats, helpers: &[u32]) -> BTreeMap<u32, Piece> {
+    let mut answers = inquirer.ask(&Question::Piece { helpers: helpers.into() }, PATIENCE);
+    let (mut pieces, limits) = (BTreeMap::new(), (ScalarReadCfg::AllowZero, (RangeCfg::exact(helpers.len() - 1), ())));
+    while pieces.len() < helpers.len()
+        && let Some((peer, piece)) = answers.next().await
+    {
+        if let Some(seat) = seats.all().index(&peer).map(|it| it.get()).filter(|seat| helpers.contains(seat)) {
+            pieces.extend(Piece::decode_cfg(piece, &limits).ok().map(|piece| (seat, piece)));
         }
     }
-    Some(Share::new(seats.mine, Private::new(sum)))
+    pieces
+}
+
+/// The asker's share, or else at least one dispute among the helpers.
+fn combine(
+    outcome: &Outcome,
+    asker: Participant,
+    helpers: &[u32],
+    pieces: &BTreeMap<u32, Piece>,
+) -> Result<Share, Disputes> {
+    let mut masks = BTreeMap::new();
+    let mut disputes = Disputes::from_iter(helpers.iter().map(|&helper| (helper, helper)));
+    for (&helper, (term, its_masks)) in pieces {
+        let Ok(public) = outcome.public().partial_public(Participant::new(helper)) else { continue };
+        let mut expected = public * &weight(asker.get(), helper, helpers);
+        for (&other, &mask) in helpers.iter().filter(|&&other| other != helper).zip(its_masks) {
+            expected += &if helper < other { mask } else { -mask };
+            let pair = (helper.min(other), helper.max(other));
+            disputes.extend(masks.insert(pair, mask).filter(|known| *known != mask).map(|_| pair));
+        }
+        if expected == G2::generator() * term {
+            disputes.remove(&(helper, helper));
+        }
+    }
+    let sum = pieces.values().fold(Scalar::zero(), |sum, (term, _)| sum + term);
+    if disputes.is_empty() { Ok(Share::new(asker, Private::new(sum))) } else { Err(disputes) }
+}
+
+/// The Lagrange weight of one of the helpers at the asker's point.
+fn weight(asker: u32, helper: u32, helpers: &[u32]) -> Scalar {
+    let point = |seat: u32| Scalar::from_u64(u64::from(seat) + 1);
+    let factor = |&other: &u32| (point(asker) - &point(other)) * &(point(helper) - &point(other)).inv();
+    helpers.iter().filter(|&&other| other != helper).map(factor).fold(Scalar::from_u64(1), |product, it| product * &it)
 }
 
 /// This member's masked term of `asker`'s share. There is none unless `helpers` is a quorum, in order, with this
 /// member and without the asker: under any other set the terms would add up to more than the asker may know.
-pub fn piece(keys: &Keys, asker: &Peer, helpers: &[u32]) -> Option<Scalar> {
+pub fn piece(keys: &Keys, asker: &Peer, helpers: &[u32]) -> Option<Piece> {
     let polynomial = keys.outcome.public();
     let (me, asker) = (keys.share.index.get(), keys.outcome.players().index(asker)?.get());
     let is_quorum = helpers.len() == polynomial.required() as usize && helpers.is_sorted_by(|a, b| a < b);
     if !is_quorum || !helpers.contains(&me) || helpers.contains(&asker) {
         return None;
     }
-    let point = |seat: u32| Scalar::from_u64(u64::from(seat) + 1);
     keys.share.private.expose(|share| {
-        let (mut term, mut masks) = (share.clone(), Scalar::zero());
+        let (mut term, mut masks) = (weight(asker, me, helpers) * share, Vec::new());
         for &other in helpers.iter().filter(|&&other| other != me) {
-            term *= &((point(asker) - &point(other)) * &(point(me) - &point(other)).inv());
             let common = (polynomial.partial_public(Participant::new(other)).ok()? * share).encode();
             let seed = Digest::of("council repair mask", &(common, asker, helpers));
             let mask = Scalar::map(b"ledgerline council repair", &seed.0);
-            masks += &if me < other { mask } else { -mask };
+            masks.push(G2::generator() * &mask);
+            term += &if me < other { mask } else { -mask };
         }
-        Some(term + &masks)
+        Some((term, masks))
     })
 }
 
@@ -115,16 +159,40 @@ mod tests {
         let (members, keys) = council(7);
         for helpers in [[0, 1, 3, 4, 5], [1, 3, 4, 5, 6]] {
             let pieces = helpers.map(|helper| piece(&keys[helper as usize], &members[2], &helpers).unwrap());
-            let sum = pieces.iter().fold(Scalar::zero(), |sum, piece| sum + piece);
+            let sum = pieces.iter().fold(Scalar::zero(), |sum, (piece, _)| sum + piece);
             assert!(keys[2].share.private.expose(|share| *share == sum));
         }
+    }
+
+    /// Nine liars among the thirty others leave one clean quorum in fourteen million.
+    #[test]
+    fn liars_among_the_helpers_are_left_out_within_a_few_attempts() {
+        let (members, keys) = council(31);
+        let (asker, one, mut disputes) = (30, Scalar::from_u64(1), Disputes::new());
+        let answer = |helper: u32, helpers: &[u32]| {
+            let (mut term, mut masks) = piece(&keys[helper as usize], &members[asker], helpers).unwrap();
+            match helper {
+                0 | 5 | 22 => return None,
+                3 | 10 | 25 => term += &one,
+                // These blame the last of the helpers.
+                7 | 12 | 19 => (term, masks[19]) = (term + &one, masks[19] + &G2::generator()),
+                _ => {}
+            }
+            Some((helper, (term, masks)))
+        };
+        let share = (0..30).find_map(|_| {
+            let helpers = pick((0..30).collect(), 21, &disputes).unwrap();
+            let pieces = helpers.iter().filter_map(|&helper| answer(helper, &helpers)).collect();
+            combine(&keys[0].outcome, keys[asker].share.index, &helpers, &pieces).map_err(|it| disputes.extend(it)).ok()
+        });
+        assert!(share == Some(keys[asker].share.clone()));
     }
 
     #[test]
     fn a_piece_is_not_the_helpers_bare_term() {
         let (members, keys) = council(4);
         // At the point 4, the weight of the point 1 among 1, 2 and 3 is (4-2)(4-3) / (1-2)(1-3) = 1.
-        let piece = piece(&keys[0], &members[3], &[0, 1, 2]).unwrap();
+        let (piece, _) = piece(&keys[0], &members[3], &[0, 1, 2]).unwrap();
         assert!(keys[0].share.private.expose(|share| *share != piece));
     }
 

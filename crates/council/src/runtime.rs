@@ -81,7 +81,7 @@ fn run<T>(folder: &Path, work: impl AsyncFnOnce(Context) -> T) -> io::Result<T> 
 
 #[cfg(test)]
 mod tests {
-    use commonware_runtime::{Network, Storage};
+    use commonware_runtime::{Blob, Network, ReadOptions, Storage};
 
     use super::*;
 
@@ -96,5 +96,14 @@ mod tests {
         assert!(run(folder.path(), open).is_err());
         std::fs::remove_file(folder.path().join("log/votes")).unwrap();
         assert!(run(folder.path(), open).unwrap());
+    }
+
+    #[test]
+    fn a_read_that_fails_ends_the_run_and_never_reaches_the_engine() {
+        let read = async |context: Context| {
+            let (empty, _) = context.open("votes", b"0").await.unwrap();
+            empty.read_at(0, 8, ReadOptions::DONT_CACHE).await.is_ok()
+        };
+        assert!(run(tempfile::tempdir().unwrap().path(), read).is_err());
     }
 }

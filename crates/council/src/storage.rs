@@ -68,6 +68,7 @@ impl Storage {
         let finalizations = read_through(finalizations.await).await.map_err(std::io::Error::other)?;
         let blocks = Archive::init(context.child("blocks"), archive("blocks", &cache, self.opening.height));
         let blocks = read_through(blocks.await).await.map_err(std::io::Error::other)?;
+        let (finalizations, blocks) = (context.fused(finalizations), context.fused(blocks));
         let (actor, marshal, _) =
             Actor::init(context.child("marshal"), finalizations, blocks, self.marshal(cache)).await;
 

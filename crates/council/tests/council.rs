@@ -7,14 +7,16 @@ mod threads;
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_council::{
-    Block, Certificate, Conduct, Config, Convened, Error, Forged, GroupKey, Header, MAX_ENTRY_BYTES, Opening, Rejected,
-    found, leader,
+    Block, Certificate, Conduct, Config, Convened, Council, Error, Forged, GroupKey, Header, MAX_ENTRY_BYTES, Opening,
+    Rejected, found, leader,
 };
 use threads::{DEADLINE, Threads};
 use tokio::time::{sleep, timeout};
@@ -100,6 +102,59 @@ async fn a_member_with_one_rotten_block_stops_before_anybody_can_ask_for_it() {
         (Convened::resume(council.config(0), council.group).unwrap(), Opening::genesis(&council.group));
     let (_member, mut blocks) = convened.open(opening, council.log.len() as u64 + 1);
     assert!(timeout(DEADLINE, blocks.next()).await.unwrap().is_none());
+}
+
+#[tokio::test]
+async fn a_block_that_rots_under_a_running_member_stops_it_without_a_panic() {
+    static PANICKED: AtomicBool = AtomicBool::new(false);
+    let usual = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        PANICKED.fetch_or(panic.location().is_some_and(|it| it.file().contains("commonware")), Ordering::SeqCst);
+        usual(panic);
+    }));
+    let mut council = Threads::found(1).await;
+    for index in 0..12 {
+        council.commit(0, format!("entry {index}")).await;
+    }
+    council.commit(0, "to rot").await;
+    council.stop(0).await;
+    // It reads no more than eight blocks ahead of its node.
+    let (convened, opening) =
+        (Convened::resume(council.config(0), council.group).unwrap(), Opening::genesis(&council.group));
+    let (member, mut blocks) = convened.open(opening, 1);
+    while !member.is_voting() {
+        sleep(Duration::from_millis(50)).await;
+    }
+    let file = council.config(0).folder.join("log/blocks-values/0000000000000000");
+    let at = fs::read(&file).unwrap().windows(6).position(|window| window == b"to rot").unwrap();
+    fs::OpenOptions::new().write(true).open(file).unwrap().write_at(b"?", at as u64).unwrap();
+    timeout(DEADLINE, async { while blocks.next().await.is_some() {} }).await.unwrap();
+    assert!(!PANICKED.load(Ordering::SeqCst));
+}
+
+#[tokio::test]
+async fn the_log_takes_no_more_entries_while_its_members_nodes_are_far_behind() {
+    let mut council = Threads::found(4).await;
+    for index in 0..4 {
+        council.stop(index).await;
+        council.start_as(Config { backlog: 4, ..council.config(index) }, index, 1);
+    }
+    let mut entries = Vec::new();
+    let is_final = async |member: &Council| {
+        while !member.waiting().is_empty() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    // Nobody reads. Eight blocks are read ahead.
+    while entries.len() < 20 && timeout(Duration::from_secs(8), is_final(council.member(0))).await.is_ok() {
+        entries.push(Bytes::from(format!("entry {}", entries.len())));
+        council.member(0).submit(entries[entries.len() - 1].clone()).unwrap();
+    }
+    assert!(entries.len() < 20, "the log runs away from its nodes");
+    for index in 1..4 {
+        council.start_reading(index);
+    }
+    council.commit(0, "they have caught up").await;
 }
 
 #[tokio::test]

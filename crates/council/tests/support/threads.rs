@@ -61,6 +61,13 @@ impl Threads {
         self.members[index].take().unwrap().council.stop().await;
     }
 
+    /// Has a member's blocks read as they come, and thrown away.
+    pub fn start_reading(&mut self, index: usize) {
+        let seat = self.members[index].as_mut().unwrap();
+        let mut blocks = std::mem::replace(&mut seat.blocks, tokio::sync::mpsc::channel(1).1.into());
+        tokio::spawn(async move { while blocks.next().await.is_some() {} });
+    }
+
     /// Copies a stopped member's folder.
     pub fn back_up(&self, index: usize) {
         let folder = self.config(index).folder;

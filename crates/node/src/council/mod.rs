@@ -20,6 +20,9 @@ pub use self::engine::Engine;
 pub(crate) use self::seats::run;
 use crate::{Folder, NodeError, lock};
 
+/// See [`Config::backlog`]. A busy log makes so many blocks in a second or two.
+const BACKLOG: u64 = 24;
+
 /// What the rest of the node sees of its seat.
 #[derive(Default)]
 pub(crate) struct Chamber {
@@ -73,7 +76,7 @@ pub(crate) fn settings(folder: &Folder, term: u32, members: &[Councillor]) -> Re
     listen.set_ip(folder.config()?.interface(listen.ip()));
     let members = members.iter().map(|member| Member { key: member.id, address: member.address }).collect();
     let usual = Config::new(terms_path(folder).join(term.to_string()), folder.identity()?, listen, members);
-    Ok(Config { term, weigh: ledgerline_client::wire::weight, ..usual })
+    Ok(Config { term, weigh: ledgerline_client::wire::weight, backlog: BACKLOG, ..usual })
 }
 
 /// The sitting members. Where the founders listen is in their own folders alone.
