@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{Signer, ed25519};
 use commonware_p2p::Address;
 use commonware_utils::ordered::{Map, Quorum, Set};
-use commonware_utils::{N3f1, Participant};
+use commonware_utils::{N3f1, NZU64, Participant};
 use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Seed;
 use tokio::sync::watch;
@@ -63,6 +63,8 @@ pub struct Config {
     /// It votes for no block with entries that is more than this many beyond those that its node has been handed. So the log goes
     /// no faster than a quorum's nodes can check it, whatever a leader puts in it.
     pub backlog: u64,
+    /// How many blocks it keeps from before the state on its node's disk, for members that lag. It must be the same at every member.
+    pub kept: NonZeroU64,
     /// A member that resumes from its journal waits until this is known.
     pub outside: watch::Receiver<Outside>,
     /// How it leads.
@@ -84,6 +86,7 @@ impl Config {
             spacing,
             patience: Duration::from_secs(4),
             weigh: |_| 1,
+            kept: NZU64!(16_384),
             backlog: u64::MAX,
             outside: watch::channel(Outside::Reaches(None)).1,
             conduct: Arc::new(Faithful),

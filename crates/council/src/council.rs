@@ -16,6 +16,7 @@ use crate::endorse::Endorser;
 use crate::engine::{Engine, Summons};
 use crate::keys::{self, Keys};
 use crate::pool::Pool;
+use crate::pruning::Footing;
 use crate::rejoin::{self, Journal, Position};
 use crate::runtime::Running;
 use crate::{CertifiedBlock, Config, Endorsement, Error, GroupKey, Inheritance, Opening, Rejected};
@@ -34,6 +35,7 @@ pub struct Council {
     endorser: Arc<Endorser>,
     closing: watch::Sender<bool>,
     caught: watch::Receiver<Caught>,
+    footing: watch::Sender<Footing>,
     /// Closes when the engine ends.
     alive: watch::Receiver<()>,
     running: Arc<Mutex<Option<Running<()>>>>,
@@ -80,7 +82,9 @@ impl Convened {
         let ((living, alive), (summons, summoned)) = (watch::channel(()), oneshot::channel());
         let (beacons, position, closing) = (Beacons::default(), Position::default(), watch::Sender::new(false));
         let ((reaching, reached), (catching, caught)) = (watch::channel(0), watch::channel(Caught::new()));
+        let footing = watch::Sender::default();
         let engine = Engine {
+            footing: footing.subscribe(),
             config: config.clone(),
             seats: seats.clone(),
             reached: reaching,
@@ -101,7 +105,7 @@ impl Convened {
         })?;
         let running = Arc::new(Mutex::new(Some(running)));
         Ok(Self {
-            council: Council { pool, beacons, position, endorser, closing, caught, alive, running },
+            council: Council { pool, beacons, position, endorser, closing, caught, footing, alive, running },
             summons,
             reached,
             seats,
@@ -135,6 +139,12 @@ impl Council {
     /// the next term can sit: after the last block, this one orders nothing.
     pub fn close(&self) {
         self.closing.send_if_modified(|closing| !std::mem::replace(closing, true));
+    }
+
+    /// Says that the node has the state at height `secured` on its disk, and has verified and applied a block. The member then lets go of
+    /// blocks that are [long past](Config::kept). If it is far behind that block itself, it skips to there, and so do its [`Blocks`].
+    pub fn rest_on(&self, secured: u64, applied: Option<CertifiedBlock>) {
+        self.footing.send_replace(Footing { secured, applied: applied.map(Arc::new) });
     }
 
     /// The entries that were submitted here and are not final yet, which the next term may want.

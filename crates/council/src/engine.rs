@@ -13,7 +13,6 @@ use commonware_cryptography::{Blake3, Digestible};
 use commonware_parallel::Sequential;
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use commonware_utils::NonZeroDuration;
-use futures::FutureExt;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::ballots::{Ballots, Caught, Sealed};
@@ -28,6 +27,7 @@ use crate::inquiry::Inquirer;
 use crate::keys::{Keys, Scheme};
 use crate::mesh::{Channel, MAILBOX, Mesh, Oracle, Receiver, Sender};
 use crate::pool::Pool;
+use crate::pruning::{Footing, Pruner};
 use crate::rejoin::{Journal, Position, Rejoin, Stance};
 use crate::runtime::Context;
 use crate::storage::{self, BUFFER, FETCH_RETRY, FETCH_TIMEOUT, RETENTION, Storage};
@@ -53,6 +53,7 @@ pub struct Engine {
     /// See [`crate::rejoin::token`].
     pub token: Bytes,
     pub caught: watch::Sender<Caught>,
+    pub footing: watch::Receiver<Footing>,
     pub closing: watch::Receiver<bool>,
     /// How many members it has heard before the term opens.
     pub reached: watch::Sender<usize>,
@@ -118,13 +119,33 @@ impl Engine {
         let (settler, settled) = watch::channel(0);
         let settler = Settler { pool: pool.clone(), settled: settler };
         let (me, position, epoch) = (seats.me(), self.position.clone(), self.epoch());
-        let storage =
-            Storage { me, epoch, opening, scheme: scheme.clone(), oracle: oracle.clone(), proposed, missing, settler };
+        let storage = Storage {
+            me,
+            epoch,
+            opening,
+            scheme: scheme.clone(),
+            oracle: oracle.clone(),
+            proposed,
+            missing,
+            settler,
+            section: config.kept,
+        };
         let (marshal, past) = storage.start(&context, &mut tasks).await?;
         let informant = Informant { keys: keys.clone(), position: position.clone(), marshal: marshal.clone() };
         tasks.push(spawn(&context, "questions", informant.serve(questions.1, answers.0)));
         let (sending, sent) = watch::channel(from_height - 1);
+        let (skipping, skipped) = watch::channel(0);
+        let pruner = Pruner {
+            marshal: marshal.clone(),
+            settled: settled.clone(),
+            skipped: skipping,
+            base: opening.height,
+            epoch: epoch.0,
+            kept: config.kept.get(),
+        };
+        tasks.push(spawn(&context, "pruner", pruner.run(self.footing.clone())));
         let feed = Feed {
+            skipped,
             sent: sending,
             marshal: marshal.clone(),
             settled: settled.clone(),
@@ -132,7 +153,7 @@ impl Engine {
             scheme: scheme.clone(),
             base: opening.height,
         };
-        tasks.push(spawn(&context, "feed", feed.run(from_height, out).map(drop)));
+        tasks.push(spawn(&context, "feed", feed.run(from_height, out)));
 
         let rejoin = Rejoin {
             seats,

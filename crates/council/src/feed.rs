@@ -55,11 +55,26 @@ pub struct Feed {
     pub base: u64,
     /// The height of the last block that it has sent.
     pub sent: watch::Sender<u64>,
+    /// See [`crate::pruning`].
+    pub skipped: watch::Receiver<u64>,
 }
 
 impl Feed {
-    /// Sends every block from `height` to the term's last. It returns only if the disk fails it.
-    pub async fn run(mut self, mut height: u64, out: mpsc::Sender<CertifiedBlock>) -> Option<()> {
+    /// Sends every block from `height` to the term's last, but for those that the node has got past. It returns only if the disk fails it.
+    pub async fn run(mut self, mut height: u64, out: mpsc::Sender<CertifiedBlock>) {
+        loop {
+            self.send_from(height, &out).await;
+            let skipped = *self.skipped.borrow();
+            if skipped <= *self.sent.borrow() {
+                return;
+            }
+            height = skipped + 1;
+            self.sent.send_replace(skipped);
+        }
+    }
+
+    /// Returns at the first block that is not on the disk.
+    async fn send_from(&mut self, mut height: u64, out: &mpsc::Sender<CertifiedBlock>) -> Option<()> {
         loop {
             let first = self.block(height).await?;
             let (headers, finalization) = self.run_from(first.header).await?;

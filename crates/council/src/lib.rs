@@ -36,6 +36,7 @@ mod mesh;
 mod notary;
 mod past;
 mod pool;
+mod pruning;
 mod rejoin;
 mod repair;
 mod resharing;

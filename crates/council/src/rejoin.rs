@@ -237,7 +237,7 @@ impl Rejoin<'_> {
             if let Outside::Reaches(Some(last)) = &outside {
                 self.raise(&mut floor, last.certificate.finalization(&last.block.header).ok());
             }
-            self.read(&mut reading).await?;
+            self.read(&mut reading).await;
             let after = Bar::through(view_of(floor.as_ref()).max(reading.view));
             if reading.has_token {
                 tracing::info!(view = reading.view, "rejoining the council past every earlier vote");
@@ -288,11 +288,11 @@ impl Rejoin<'_> {
             }
     }
 
-    /// Reads the blocks that have come since the last time, backwards, as far as the end of the journal.
-    async fn read(&self, reading: &mut Reading) -> io::Result<()> {
+    /// Reads the blocks that have come since the last time, backwards, as far as the end of the journal or the oldest that is kept.
+    async fn read(&self, reading: &mut Reading) {
         let last = *self.settled.borrow() - self.base;
         for height in (reading.height + 1..=last).rev() {
-            let link = self.marshal.get_block(Height::new(height)).await.ok_or(io::ErrorKind::NotFound)?;
+            let Some(link) = self.marshal.get_block(Height::new(height)).await else { break };
             let block = link.inner().block();
             let view = term::round_of(block.header.round).view().get();
             reading.view = reading.view.max(view);
@@ -305,7 +305,6 @@ impl Rejoin<'_> {
             }
         }
         reading.height = last;
-        Ok(())
     }
 
     /// Takes in a finalization. Only what is news needs its signature checked, and other terms' are under the same key.

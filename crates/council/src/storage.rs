@@ -52,6 +52,8 @@ pub struct Storage {
     pub proposed: (Sender, Receiver),
     pub missing: (Sender, Receiver),
     pub settler: Settler,
+    /// Final blocks are let go of so many at a time.
+    pub section: NonZeroU64,
 }
 
 impl Storage {
@@ -64,9 +66,11 @@ impl Storage {
         self.try_caches(context).await?;
         let past = try_votes(context).await.map_err(std::io::Error::other)?;
         let cache = page_cache();
-        let finalizations = Archive::init(context.child("finalizations"), archive("finalizations", &cache, ()));
+        let finalizations =
+            Archive::init(context.child("finalizations"), archive("finalizations", &cache, self.section, ()));
         let finalizations = read_through(finalizations.await).await.map_err(std::io::Error::other)?;
-        let blocks = Archive::init(context.child("blocks"), archive("blocks", &cache, self.opening.height));
+        let blocks =
+            Archive::init(context.child("blocks"), archive("blocks", &cache, self.section, self.opening.height));
         let blocks = read_through(blocks.await).await.map_err(std::io::Error::other)?;
         let (finalizations, blocks) = (context.fused(finalizations), context.fused(blocks));
         let (actor, marshal, _) =
@@ -104,8 +108,7 @@ impl Storage {
             metadata_partition: partition("metadata"),
             key_partition: partition("key"),
             value_partition: partition("value"),
-            items_per_section: CACHE_SECTION,
-            ..archive(name, &page_cache(), codec)
+            ..archive(name, &page_cache(), CACHE_SECTION, codec)
         };
         let opened = Archive::<_, _, Digest, T>::init(context.child("trial").child(name), config).await;
         read_through(opened).await.map(drop).map_err(std::io::Error::other)
@@ -194,7 +197,12 @@ type MarshalConfig = marshal::Config<
     commonware_cryptography::Digested<Link>,
 >;
 
-fn archive<C>(name: &str, cache: &CacheRef, codec_config: C) -> prunable::Config<EightCap, C> {
+fn archive<C>(
+    name: &str,
+    cache: &CacheRef,
+    items_per_section: NonZeroU64,
+    codec_config: C,
+) -> prunable::Config<EightCap, C> {
     prunable::Config {
         translator: EightCap,
         metadata_partition: format!("{name}-metadata"),
@@ -203,7 +211,7 @@ fn archive<C>(name: &str, cache: &CacheRef, codec_config: C) -> prunable::Config
         value_partition: format!("{name}-values"),
         compression: None,
         codec_config,
-        items_per_section: NZU64!(1 << 16),
+        items_per_section,
         key_write_buffer: BUFFER,
         value_write_buffer: BUFFER,
         replay_buffer: BUFFER,

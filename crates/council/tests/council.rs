@@ -134,11 +134,7 @@ async fn a_block_that_rots_under_a_running_member_stops_it_without_a_panic() {
 
 #[tokio::test]
 async fn the_log_takes_no_more_entries_while_its_members_nodes_are_far_behind() {
-    let mut council = Threads::found(4).await;
-    for index in 0..4 {
-        council.stop(index).await;
-        council.start_as(Config { backlog: 4, ..council.config(index) }, index, 1);
-    }
+    let mut council = Threads::found_with(4, |config| Config { backlog: 4, ..config }).await;
     let mut entries = Vec::new();
     let is_final = async |member: &Council| {
         while !member.waiting().is_empty() {
@@ -391,4 +387,35 @@ async fn a_disk_is_found_to_be_old_by_a_vote_that_others_saw_though_its_member_l
     council.restore(3);
     council.start(3, 1).await;
     assert!(holds_back(&council, 3).await, "it trusts a journal that is old");
+}
+
+#[tokio::test]
+async fn a_long_term_lets_go_of_its_oldest_blocks_and_a_member_that_missed_them_still_comes_back() {
+    let mut council = Threads::found_with(4, |config| Config { kept: 8.try_into().unwrap(), ..config }).await;
+    council.commit(3, "early").await;
+    council.stop(3).await;
+    for index in 0..40 {
+        council.commit(0, format!("entry {index}")).await;
+    }
+    let last = council.log.last().unwrap().block.header.height;
+    for index in 0..3 {
+        let oldest = council.config(index).folder.join("log/blocks-values/0000000000000000");
+        council.commit(index, format!("{index} has them all")).await;
+        council.member(index).rest_on(last, None);
+        let is_gone = async {
+            while oldest.exists() {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        timeout(DEADLINE, is_gone).await.expect("the blocks pile up");
+    }
+    // It votes for no entry unless its blocks, too, have come past the gap.
+    council.start_as(Config { backlog: 8, ..council.config(3) }, 3, 1);
+    council.start_reading(3);
+    while !council.member(3).is_voting() {
+        let applied = council.next(0).await;
+        council.member(3).rest_on(0, Some(applied));
+    }
+    council.stop(0).await;
+    council.commit(1, "the quorum needs its vote").await;
 }

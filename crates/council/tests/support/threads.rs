@@ -20,6 +20,7 @@ pub struct Threads {
     pub log: Vec<CertifiedBlock>,
     members: Vec<Option<Seat>>,
     folder: TempDir,
+    adjust: fn(Config) -> Config,
 }
 
 struct Seat {
@@ -31,12 +32,18 @@ struct Seat {
 impl Threads {
     /// Founds a council, and starts all of its members.
     pub async fn found(size: usize) -> Self {
+        Self::found_with(size, |config| config).await
+    }
+
+    /// The same, with other settings.
+    pub async fn found_with(size: usize, adjust: fn(Config) -> Config) -> Self {
         let folder = TempDir::new().unwrap();
         let configs: Vec<_> = (0..size).map(|index| plan::config(folder.path(), size, index)).collect();
         let keys = timeout(DEADLINE, join_all(configs.iter().map(found))).await.expect("founding stalled");
         let keys: Vec<_> = keys.into_iter().map(Result::unwrap).collect();
         assert!(keys.iter().all(|key| *key == keys[0]));
-        let mut council = Self { group: keys[0], log: Vec::new(), members: (0..size).map(|_| None).collect(), folder };
+        let mut council =
+            Self { group: keys[0], log: Vec::new(), members: (0..size).map(|_| None).collect(), folder, adjust };
         for index in 0..size {
             council.start(index, 1).await;
         }
@@ -44,7 +51,7 @@ impl Threads {
     }
 
     pub fn config(&self, index: usize) -> Config {
-        plan::config(self.folder.path(), self.members.len(), index)
+        (self.adjust)(plan::config(self.folder.path(), self.members.len(), index))
     }
 
     pub async fn start(&mut self, index: usize, from_height: u64) {

@@ -221,6 +221,7 @@ impl Usher {
         if current.tip.height > council.opened_after() {
             self.dismiss().await;
         }
+        node.chamber.council().iter().for_each(|seat| seat.rest_on(secured_height, node.log.last_block()));
         let superseded = secured_height > council.opened_after() && self.outgoing.is_none();
         let sweep = (council.issued(), if superseded { council.term() } else { 0 });
         if self.swept != Some(sweep) {
