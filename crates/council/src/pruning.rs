@@ -39,7 +39,7 @@ impl Pruner {
             }
             if let Some(applied) = applied
                 && let header = applied.block.header
-                && header.height > settled + self.kept / 2
+                && header.height > settled.max(*self.skipped.borrow()) + self.kept / 2
                 && let Ok(finalization) = applied.certificate.finalization(&header)
                 && (finalization.epoch(), finalization.proposal.payload.0) == (self.epoch, header.digest().0)
             {

@@ -138,7 +138,8 @@ impl State {
         let node = Node { id: contact.signer, group: vouch.signer, contact: contact.statement, joined: self.next() };
         self.roster.admits(&node)?;
         // It is then absent, and in the end forgotten.
-        if self.roster.is_revoked(&node.id) && self.has_let_go(&node.id) && !self.council.needs(network, &node.id) {
+        let has_seat = || self.custodies_of(node.id).next().is_some() || self.council.needs(network, &node.id);
+        if self.roster.is_revoked(&node.id) && !has_seat() {
             return Err(Rejection::Revoked);
         }
         let place = |node: &Node| (node.contact.address, node.contact.muster);

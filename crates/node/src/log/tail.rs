@@ -120,7 +120,7 @@ mod tests {
     #[test]
     fn a_snapshot_and_the_blocks_after_it_are_kept_for_as_long_as_somebody_is_fetching_it() {
         let (mut tail, notary) = (Tail::default(), Notary::fresh());
-        let header = Opening::genesis(&notary.group_key()).stand_in();
+        let header = Header { round: 1, ..Opening::genesis(&notary.group_key()).stand_in() };
         let block = notary.certify(Block { header, entries: Vec::new() });
         let grow = |tail: &mut Tail, from: u64| {
             let at = |height| Block { header: Header { height, ..header }, entries: Vec::new() };
