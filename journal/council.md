@@ -75,6 +75,8 @@ a second signature from an old disk. One known gap: a peer asked while it replay
 
 ## A lost share
 
+*Lying helpers are now found out: see [K35](bugs/K26-K35-K37-councils-way-back.md).*
+
 Each wiped disk would cost the council a seat until its next term. Leaving each share with the others,
 encrypted to its member's identity key, is simple, but the group key never changes: those copies would outlive every
 later erasure. Instead a quorum of the others rebuilds the share, each sending its Lagrange term under pairwise masks
@@ -132,4 +134,4 @@ answers to a member that rejoins or is repaired, and two faces that choose their
 
 ## Not done
 
-Nobody is named for lying on the council, or loses a seat for it. Rotation, pruning and the slow start are in `council-rotation.md`.
+Nobody is named for lying on the council, but for [voting twice](bugs/C9-equivocator-unnamed.md). Rotation, pruning and the slow start are in `council-rotation.md`.

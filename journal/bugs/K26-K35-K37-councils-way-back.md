@@ -1,9 +1,34 @@
-# K26, K35, K37. Three ways in which a council does not mend itself
+# K26, K35, K37. Three ways in which a council did not mend itself
 
-**Status:** open
+**Status:** K35 and K37 are fixed, and K26 is partly fixed. All three were known from reading.
 
-All three are known from reading, and have no test. No fix has been tried.
+## K26. The engine panicked on a read that failed
 
-- **K26.** The engine's library panics on a read that fails while it runs. The node catches that, and takes the seat again.
-- **K35.** A member that has lost its share gets it back from a quorum of the others. One liar among them spoils the result, and is not named.
-- **K37.** A term's blocks are erased only when the next term sits. While the seats cannot be filled, they pile up.
+**Cause.** Only writes were behind the fuse, and the library panics on a block whose checksum is wrong.
+
+**Fix.** Reads are behind it too, and so are the archives of final blocks and certificates (`archives.rs`). The member stops, and its node takes the seat again.
+
+**What is left.** The library also caches the last few hundred blocks, in archives that it opens itself. If one of those rots while it runs, and a peer asks for it, it still panics.
+The node catches that. Checking the values' checksums in the fuse would tie us to the library's private format, and was not built.
+
+**Tests.** `a_read_that_fails_ends_the_run_and_never_reaches_the_engine` in `runtime.rs`, and in `council/tests/council.rs`, `a_block_that_rots_under_a_running_member_stops_it_without_a_panic` and `open_bugs`.
+
+## K35. Liars kept a wiped member from its share
+
+**Cause.** A wrong piece could not be traced, so the member drew quorums at random. With nine liars among 31, one in fourteen million is clean.
+
+**Fix.** Each helper shows its masks times G. A wrong piece then convicts its helper, or sets it against a partner, and the member picks a quorum with no such dispute in it (`repair.rs`).
+It cannot tell which of a pair lied, so nobody is named. With f liars *and* a wiped member there is no quorum of honest helpers, and it gets a share only in the next term.
+
+**Test.** `liars_among_the_helpers_are_left_out_within_a_few_attempts`. **Cost.** 96 bytes and a curve multiplication for each pair of helpers.
+
+## K37. A term that could not end piled up blocks
+
+**Cause.** A term's blocks were erased only when the next term sat.
+
+**Fix.** A member lets go of blocks that are 16,384 before the snapshot on its node's disk. One that has missed those skips to a block that its node has verified (`pruning.rs`).
+A dead member still keeps its seat while no node may take it: an empty seat would count among the f just the same, and a smaller council would raise the liars' part.
+
+**Test.** `a_long_term_lets_go_of_its_oldest_blocks_and_a_member_that_missed_them_still_comes_back`.
+
+**Cost.** The archives' sections are shorter, so a term's folder has a new format. A member that skips blocks cannot see whether it led any of them, so only its votes can show that its disk is old.

@@ -11,7 +11,7 @@
 - K73: two of the three fixes of syncing have no test that fails without them.
 - K74: the test of stallers leaves the first job out, and that of a restarted member retries until a baton is handed over.
 - K75: several fixes have no test on processes, such as a restart in the middle of a jury's case.
-- K76: the random trials miss some planted bugs. Entries, clients' calls and the council's links are not fuzzed.
+- K76: the random trials miss some planted bugs. Clients' calls are not fuzzed. Entries now are (`ledger/tests/rules/walk.rs`), and so are the council's links (`council/src/hostile.rs`).
 - K78: the wheel and the container have never been built.
 
 None of these has been mended.

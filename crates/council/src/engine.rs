@@ -84,8 +84,7 @@ impl Engine {
         summons: oneshot::Receiver<Summons>,
     ) -> Result<(), Error> {
         let Self { config, seats, group, pool, .. } = &self;
-        let namespace = [b"ledgerline council ", &group.0[..], &config.term.to_le_bytes()].concat();
-        let mut mesh = Mesh::new(&context, seats, config.listen, &namespace);
+        let mut mesh = Mesh::new(&context, seats, config.listen, &namespace(group, config.term));
         let channels = [Channel::Votes, Channel::Certificates, Channel::MissingCertificates].map(|id| mesh.open(id));
         let [proposed, missing, entries, questions, answers] =
             [Channel::Blocks, Channel::MissingBlocks, Channel::Entries, Channel::Questions, Channel::Answers]
@@ -235,6 +234,11 @@ impl Engine {
         let votes = (Sealed(votes.0, means.ballots.clone()), Sealed(votes.1, means.ballots));
         simplex::Engine::new(context.child("simplex"), config).start(votes, certificates, missing)
     }
+}
+
+/// Keeps one term's links from another's.
+pub fn namespace(group: &GroupKey, term: u32) -> Vec<u8> {
+    [b"ledgerline council ", &group.0[..], &term.to_le_bytes()].concat()
 }
 
 fn spawn(context: &Context, name: &'static str, task: impl Future<Output = ()> + Send + 'static) -> Handle<()> {

@@ -29,6 +29,8 @@ mod feed;
 mod founding;
 mod fuse;
 mod greeting;
+#[cfg(test)]
+mod hostile;
 mod informant;
 mod inquiry;
 mod keys;

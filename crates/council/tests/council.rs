@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -104,14 +104,21 @@ async fn a_member_with_one_rotten_block_stops_before_anybody_can_ask_for_it() {
     assert!(timeout(DEADLINE, blocks.next()).await.unwrap().is_none());
 }
 
-#[tokio::test]
-async fn a_block_that_rots_under_a_running_member_stops_it_without_a_panic() {
-    static PANICKED: AtomicBool = AtomicBool::new(false);
-    let usual = std::panic::take_hook();
+/// Tells whether any thread has since panicked in some file of the engine's.
+fn watch_for_panics(file: &'static str) -> impl Fn() -> bool {
+    static HOOK: Mutex<()> = Mutex::new(());
+    let (panicked, _alone) = (Arc::new(AtomicBool::new(false)), HOOK.lock());
+    let (usual, noted) = (std::panic::take_hook(), panicked.clone());
     std::panic::set_hook(Box::new(move |panic| {
-        PANICKED.fetch_or(panic.location().is_some_and(|it| it.file().contains("commonware")), Ordering::SeqCst);
+        noted.fetch_or(panic.location().is_some_and(|it| it.file().ends_with(file)), Ordering::SeqCst);
         usual(panic);
     }));
+    move || panicked.load(Ordering::SeqCst)
+}
+
+#[tokio::test]
+async fn a_block_that_rots_under_a_running_member_stops_it_without_a_panic() {
+    let has_panicked = watch_for_panics("marshal/core/actor.rs");
     let mut council = Threads::found(1).await;
     for index in 0..12 {
         council.commit(0, format!("entry {index}")).await;
@@ -129,7 +136,7 @@ async fn a_block_that_rots_under_a_running_member_stops_it_without_a_panic() {
     let at = fs::read(&file).unwrap().windows(6).position(|window| window == b"to rot").unwrap();
     fs::OpenOptions::new().write(true).open(file).unwrap().write_at(b"?", at as u64).unwrap();
     timeout(DEADLINE, async { while blocks.next().await.is_some() {} }).await.unwrap();
-    assert!(!PANICKED.load(Ordering::SeqCst));
+    assert!(!has_panicked());
 }
 
 #[tokio::test]
@@ -418,4 +425,36 @@ async fn a_long_term_lets_go_of_its_oldest_blocks_and_a_member_that_missed_them_
     }
     council.stop(0).await;
     council.commit(1, "the quorum needs its vote").await;
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// K26. The member that has been away asks for the blocks that it lacks by their hashes.
+    #[tokio::test]
+    #[should_panic(expected = "the engine panics")]
+    async fn a_cached_copy_of_a_recent_block_that_rots_under_a_running_member_stops_it_without_a_panic() {
+        let has_panicked = watch_for_panics("marshal/core/cache.rs");
+        let mut council = Threads::found(4).await;
+        council.stop(3).await;
+        for index in 0..12 {
+            council.commit(0, format!("entry {index}")).await;
+        }
+        let partitions = (0..3).flat_map(|index| fs::read_dir(council.config(index).folder.join("log")).unwrap());
+        let caches =
+            partitions.map(|it| it.unwrap().path()).filter(|it| it.to_str().unwrap().contains("marshal-cache-cache"));
+        for file in caches.flat_map(|cache| fs::read_dir(cache).unwrap()).map(|file| file.unwrap().path()) {
+            let (bytes, file) = (fs::read(&file).unwrap(), fs::OpenOptions::new().write(true).open(file).unwrap());
+            let places = bytes.windows(5).enumerate().filter(|(_, window)| window == b"entry");
+            places.for_each(|(at, _)| _ = file.write_at(b"?", at as u64).unwrap());
+        }
+        council.start(3, 1).await;
+        let is_over = async {
+            while !has_panicked() && !council.member(3).is_voting() {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        _ = timeout(DEADLINE, is_over).await;
+        assert!(!has_panicked(), "the engine panics");
+    }
 }

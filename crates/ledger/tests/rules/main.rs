@@ -15,3 +15,4 @@ mod schedule;
 mod snapshots;
 mod splits;
 mod verdicts;
+mod walk;
