@@ -437,8 +437,9 @@ mod open_bugs {
         let has_panicked = watch_for_panics("marshal/core/cache.rs");
         let mut council = Threads::found(4).await;
         council.stop(3).await;
+        // They are too long for the write buffers, from which they would else be read.
         for index in 0..12 {
-            council.commit(0, format!("entry {index}")).await;
+            council.commit(0, format!("entry {index} {}", "x".repeat(100_000))).await;
         }
         let partitions = (0..3).flat_map(|index| fs::read_dir(council.config(index).folder.join("log")).unwrap());
         let caches =
