@@ -30,3 +30,5 @@ and `a_disk_is_found_to_be_old_by_a_vote_that_others_saw_though_its_member_led_n
 or for a decree; with more than 2f old disks it needs a decree. Each start adds 33 bytes to the log. The members' answers to one that starts have a new format, and a term's folder has a file `bar`.
 
 **Second reading.** A node that first named a height of an earlier era was never asked again. Now it is.
+
+A second reader of the later fix put a member back on a copy of its live disk three times, twice with another killed too. It said that its disk was old, and every count was exact.

@@ -20,3 +20,7 @@ For the pieces: `network/log.rs`, `a_state_that_one_group_has_swollen_travels_in
 
 **Cost.** The formats of the state, of an update and of an exported answer change. A group that has used 4,096 keys must be admitted anew, under another key. An analyst can have 125 questions of the
 greatest length open, or ask about 16,000 jobs in an hour. A node may keep 128 MB of snapshots and 32 MB of blocks for slow followers. A decree is still pushed to nodes in one frame, though they can also fetch it in pieces.
+
+A node that is named, and then absent until it is forgotten, cannot join again under that key.
+
+**Second reading.** A liar could have kept a follower listening to it for ever, by claiming pieces in each answer. Pieces now need a snapshot, and earn their sender one minute, once.

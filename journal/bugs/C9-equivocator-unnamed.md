@@ -16,3 +16,5 @@ only cost it its seat. A liar can choose that case, and no more can be done abou
 `a_member_that_votes_twice_makes_way_and_is_named_unless_it_may_have_restarted_between`. The test that rival proposals fork nothing now allows that one verdict.
 
 **Cost.** 96 bytes and an Ed25519 signature for each vote. A new channel between members, a new accusation, a new entry, and a set of suspects in the state.
+
+**Second reading.** No way was found to frame a member, and none was named or unseated when put back on old disks. A liar can push its own ballot out of a member's memory with 128 others.

@@ -6,8 +6,10 @@
 
 **Cause.** The engine never waited for its node.
 
-**Fix.** A member votes for no block with entries that is more than 24 beyond those that its node has been handed. So the log goes at the pace of a quorum's nodes.
+**Fix.** A member votes for no entries while more than 24 final blocks wait for its node. So the log goes at the pace of a quorum's nodes.
 
-**Test.** `council/tests/council.rs`, `the_log_takes_no_more_entries_while_its_members_nodes_are_far_behind`.
+**Test.** `council/tests/council.rs`, `the_log_takes_no_more_entries_while_its_members_nodes_are_far_behind`. The slow `liars::through_handoffs::stuffer`, with 7 nodes and two stuffers on two cores, now passes in three minutes.
 
 **Cost.** While more than f members' nodes are that far behind, entries wait. A node without a seat that is slower than all those can still fall behind, and then jumps to a snapshot.
+
+**Second reading.** The first fix counted blocks that were not final, so 24 of those in a row would have stopped the log for good. Found by reading.

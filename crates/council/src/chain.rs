@@ -162,7 +162,7 @@ pub struct Rules {
     pub pool: Arc<Pool>,
     /// The height up to which the pool has been rid of final entries.
     pub settled: watch::Receiver<u64>,
-    /// The height up to which the node has been handed the blocks, and how far beyond it entries may go.
+    /// The height up to which the node has been handed the blocks, and how many more may wait for it.
     pub sent: watch::Receiver<u64>,
     pub backlog: u64,
     /// Whether the next term is ready to sit.
@@ -223,7 +223,9 @@ impl Application<Context> for Rules {
         if !wait.is_zero() {
             sleep(wait).await;
         }
-        let has_room = |sent: &u64| entries.is_empty() || header.height.saturating_sub(*sent) <= self.backlog;
+        // Only final blocks count, or a long run of others would keep the block that finalizes them from being made.
+        let settled = *self.settled.borrow();
+        let has_room = |sent: &u64| entries.is_empty() || settled.saturating_sub(*sent) <= self.backlog;
         if self.sent.wait_for(has_room).await.is_err() {
             return false;
         }

@@ -60,7 +60,7 @@ pub struct Config {
     /// As how many entries one counts, which is at least one. It bounds what a block costs those who read it, so they
     /// need pass over nothing. It must be the same at every member.
     pub weigh: fn(&[u8]) -> usize,
-    /// It votes for no block with entries that is more than this many beyond those that its node has been handed. So the log goes
+    /// It votes for no entries while more than this many final blocks wait for its node. So the log goes
     /// no faster than a quorum's nodes can check it, whatever a leader puts in it.
     pub backlog: u64,
     /// How many blocks it keeps from before the state on its node's disk, for members that lag. It must be the same at every member.

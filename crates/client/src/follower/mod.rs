@@ -127,8 +127,9 @@ impl Follower {
                 turns.round(current.state.roster(), candidates(&current))
             };
             for peer in round.into_iter().take_while(|_| in_tenure()) {
-                let mut lent_until = Instant::now();
-                while (in_tenure() || Instant::now() < lent_until) && self.upstreams.borrow()[1 - slot] != Some(peer) {
+                let mut lent = None;
+                let is_lent = |lent: Option<Instant>| lent.is_some_and(|since| since.elapsed() < CATCHING_UP);
+                while (in_tenure() || is_lent(lent)) && self.upstreams.borrow()[1 - slot] != Some(peer) {
                     let follow = Follow::beyond(&self.replica.current(), starting);
                     let reply = self.ask(peer, follow, Follow::WAIT + patience).await;
                     let late = matches!(reply, Err(NoReply::Late));
@@ -138,7 +139,7 @@ impl Follower {
                         break;
                     };
                     if !update.pieces.is_empty() {
-                        lent_until = Instant::now() + CATCHING_UP;
+                        lent.get_or_insert_with(Instant::now);
                     }
                     if let Err(error) = take(update).await {
                         match error {
@@ -157,8 +158,8 @@ impl Follower {
                     }
                     // One that drips old blocks is left as surely as one that sends none. But a long snapshot has aged on its
                     // way, and only its sender has kept the blocks since.
-                    let (has_moved, is_lent) = (tip.height > follow.after, Instant::now() < lent_until);
-                    if !(is_fresh(tip) || (is_lent && has_moved)) || !(has_moved || starting) {
+                    let has_moved = tip.height > follow.after;
+                    if !(is_fresh(tip) || (is_lent(lent) && has_moved)) || !(has_moved || starting) {
                         break;
                     }
                     starting = false;

@@ -17,7 +17,10 @@ impl Follower {
     /// word for them has been checked, so a liar cannot send more than the state is long.
     pub async fn ask(&self, peer: Peer, follow: Follow, patience: Duration) -> Result<Update, NoReply> {
         let mut update = wire::call(&self.endpoint, peer, follow, patience).await?;
-        let Some(snapshot) = update.snapshot.as_mut().filter(|_| !update.pieces.is_empty()) else { return Ok(update) };
+        if update.pieces.is_empty() {
+            return Ok(update);
+        }
+        let snapshot = update.snapshot.as_mut().ok_or(NoReply::Malformed)?;
         let endorsed = |key, digest: &_, endorsement: &_| GroupKey(key).endorsed(digest, endorsement);
         let checked = snapshot.verify_pieces(self.replica.network(), &self.replica.current(), &update.pieces, endorsed);
         checked.ok().filter(|()| snapshot.bytes.is_empty()).ok_or(NoReply::Malformed)?;
