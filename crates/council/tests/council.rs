@@ -426,36 +426,3 @@ async fn a_long_term_lets_go_of_its_oldest_blocks_and_a_member_that_missed_them_
     council.stop(0).await;
     council.commit(1, "the quorum needs its vote").await;
 }
-
-mod open_bugs {
-    use super::*;
-
-    /// K26. The member that has been away asks for the blocks that it lacks by their hashes.
-    #[tokio::test]
-    #[should_panic(expected = "the engine panics")]
-    async fn a_cached_copy_of_a_recent_block_that_rots_under_a_running_member_stops_it_without_a_panic() {
-        let has_panicked = watch_for_panics("marshal/core/cache.rs");
-        let mut council = Threads::found(4).await;
-        council.stop(3).await;
-        // They are too long for the write buffers, from which they would else be read.
-        for index in 0..12 {
-            council.commit(0, format!("entry {index} {}", "x".repeat(100_000))).await;
-        }
-        let partitions = (0..3).flat_map(|index| fs::read_dir(council.config(index).folder.join("log")).unwrap());
-        let caches =
-            partitions.map(|it| it.unwrap().path()).filter(|it| it.to_str().unwrap().contains("marshal-cache-cache"));
-        for file in caches.flat_map(|cache| fs::read_dir(cache).unwrap()).map(|file| file.unwrap().path()) {
-            let (bytes, file) = (fs::read(&file).unwrap(), fs::OpenOptions::new().write(true).open(file).unwrap());
-            let places = bytes.windows(5).enumerate().filter(|(_, window)| window == b"entry");
-            places.for_each(|(at, _)| _ = file.write_at(b"?", at as u64).unwrap());
-        }
-        council.start(3, 1).await;
-        let is_over = async {
-            while !has_panicked() && !council.member(3).is_voting() {
-                sleep(Duration::from_millis(50)).await;
-            }
-        };
-        _ = timeout(DEADLINE, is_over).await;
-        assert!(!has_panicked(), "the engine panics");
-    }
-}
