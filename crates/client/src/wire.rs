@@ -17,7 +17,7 @@ use ledgerline_ledger::{
 use ledgerline_net::{CallError, Endpoint, Peer};
 use ledgerline_sharing::Digest;
 
-use crate::errands::{Adopt, Approve, Countersign, Join};
+use crate::errands::{Adopt, Approve, Countersign, Join, Rummage};
 use crate::reach::DialBack;
 use crate::rounds::{News, Order, Vote, Watch};
 use crate::saving::{Fate, FetchPapers, Inquire, Introduce, Offer, Papers, Recall, Recalled};
@@ -45,6 +45,8 @@ pub enum Message {
     Decreed(CertifiedSnapshot),
     /// The sender's convoy for this partition and tenure has come to nothing, so nobody need wait for it.
     GaveUp(PartitionId, u64),
+    /// The sender's links to more than t of a committee lag by so many milliseconds, so it may be late.
+    Lagging(u32),
 }
 
 /// A member's signature on a batch, for whichever member puts that in the log.
@@ -102,6 +104,7 @@ calls! {
     Adopt => bool,
     Countersign => Option<Signature>,
     Approve => Option<Signature>,
+    Rummage => Vec<(u64, Digest)>,
     Testify => Option<Testimony>,
     Inventory => Stocked,
     DialBack => Option<Signature>,
@@ -214,6 +217,8 @@ pub struct Probe;
 pub struct Health {
     /// Its last block.
     pub tip: Tip,
+    /// Its state's era.
+    pub era: Era,
     /// Its state's position.
     pub position: Position,
     /// Whether it has a seat on the council and does not vote yet.
@@ -228,6 +233,10 @@ pub struct Health {
     pub sent: u64,
     /// Bytes that it has received, likewise.
     pub received: u64,
+    /// By how many milliseconds its links lag to more than t of some committee that it works with.
+    pub lag_ms: u32,
+    /// How many parts of errands have reached its present seats.
+    pub parts: u64,
 }
 
 /// Asks a member what it has in stock for a partition.

@@ -186,6 +186,8 @@ pub struct Wait {
 pub struct Jobs {
     open: Vec<Job>,
     finished: VecDeque<Finished>,
+    /// The latest date of a request that is no longer among those. It must not count again when the council's clocks are put back.
+    forgotten_ms: u64,
     versions: Versions,
     sums: SumsTests,
     accounts: Accounts,
@@ -203,6 +205,7 @@ pub(crate) struct Present {
     pub widest: Extent,
     pub parameters: Parameters,
     pub time_ms: u64,
+    pub unix_ms: u64,
 }
 
 impl Jobs {
@@ -290,7 +293,7 @@ impl Jobs {
         let (analyst, request) = (request.signer, &request.statement);
         if self.get(&id).is_some() || self.finished(&id).is_some() {
             return Err(Rejection::Repeated);
-        } else if request.made_ms.abs_diff(present.time_ms) > REQUEST_LIFE_MS {
+        } else if request.made_ms.abs_diff(present.unix_ms) > REQUEST_LIFE_MS || request.made_ms <= self.forgotten_ms {
             return Err(Rejection::Expired);
         } else if question_bytes(request) > MAX_QUESTION_BYTES {
             return Err(Rejection::TooLarge);
@@ -521,7 +524,8 @@ impl Jobs {
                 tenant: job.tenant,
             });
         }
-        while self.finished.len() > RECENT_JOBS && self.finished[0].made_ms + REQUEST_LIFE_MS < now.time_ms {
+        while self.finished.len() > RECENT_JOBS && self.finished[0].made_ms + REQUEST_LIFE_MS < now.unix_ms() {
+            self.forgotten_ms = self.forgotten_ms.max(self.finished[0].made_ms);
             self.finished.pop_front();
         }
         self.fill_places(present);

@@ -41,6 +41,11 @@ impl Snapshot {
         begins(IDLE_PERIOD_MS) || (begins(BUSY_PERIOD_MS) && changed)
     }
 
+    /// A height at which this and an earlier state are seen to have had different blocks. A decree may drop any.
+    pub fn parts_from(&self, earlier: &Self) -> Option<u64> {
+        self.state.landmarks.differ(&earlier.state.landmarks).filter(|_| self.state.era() == earlier.state.era())
+    }
+
     /// The snapshot as it travels, still without anybody's word for it.
     pub fn encode(&self) -> CertifiedSnapshot {
         let bytes = borsh::to_vec(self).expect("a vector accepts every write");
@@ -56,6 +61,12 @@ pub struct Checkpoint {
     pub height: u64,
     /// The hash of its [`Bulletin`]'s hash and of its bytes' hash, so that either can be checked without the other.
     pub snapshot: Digest,
+}
+
+impl Checkpoint {
+    pub(crate) fn new(height: u64, bulletin: Digest, state: Digest) -> Self {
+        Self { height, snapshot: Digest::of("snapshot", &(bulletin, state)) }
+    }
 }
 
 impl Statement for Checkpoint {
@@ -129,7 +140,7 @@ impl CertifiedSnapshot {
     }
 
     fn checkpoint_of(&self, pieces: &[Digest]) -> Checkpoint {
-        Checkpoint { height: self.height, snapshot: Digest::of("snapshot", &(self.bulletin, gather(pieces))) }
+        Checkpoint::new(self.height, self.bulletin, gather(pieces))
     }
 
     /// The era that it claims to be of.

@@ -2,7 +2,8 @@
 //!
 //! The member then has two seats, one for each half. Each copies its own drivers' rows out of the *estate*, which is the
 //! store of the whole. The same rows of the same sharing are a sharing too, and every row has its own seal, so this needs
-//! no other member. The estate is erased when both have finished. After a restart they go on with what they lack.
+//! no other member. After a restart they go on with what they lack. The estate is erased when both have finished, and no decree can
+//! undo the split.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use ledgerline_sharing::Shares;
 use ledgerline_store::{BatchId, Error, Store};
 use tokio::time::{Instant, sleep};
 
-use super::{Duty, Read, Seat, Seating, Shape, Tenure, commit_taken, papers};
+use super::{Duty, Read, Saved, Seat, Seating, Shape, Tenure, commit_taken, papers};
 use crate::{blocking, lock};
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -42,13 +43,17 @@ impl Seating {
             tracing::info!(tenure = ?heir.tenure, took = ?began.elapsed(), "took this half's rows from the whole");
         }
         heir.inherited.send_replace(u64::MAX);
+        if heir.forebear.is_some() {
+            heir.secure(heir.opened_at).await;
+        }
         self.bequeathed.notify_one();
     }
 
-    /// The tenures that ended in a split, and whose stores some seat has yet to copy from.
+    /// The tenures that ended in a split, and whose stores some seat has yet to copy from, or may have to go back to.
     pub(super) fn estates(&self, state: &State) -> Vec<Tenure> {
         let seats = self.seats.borrow();
-        let has_all = |heir| matches!(seats.get(&heir), Some(Some(seat)) if *seat.inherited.borrow() == u64::MAX);
+        let is_done = |seat: &Seat| *seat.inherited.borrow() == u64::MAX && *seat.secured.borrow() >= seat.opened_at;
+        let has_all = |heir| matches!(seats.get(&heir), Some(Some(seat)) if is_done(seat));
         let heirs = state.custodies_of(self.node.id()).filter(|(partition, it, _)| !has_all(Tenure::of(partition, it)));
         heirs.filter_map(|(_, custody, _)| custody.forebear.map(Tenure::from)).collect()
     }
@@ -101,11 +106,13 @@ impl Seat {
             elements += whole.shapes.iter().map(|table| table.rows * table.columns).sum::<usize>();
             before < ELEMENTS
         });
-        let next = wholes.split_off(fitting.count()).first().map_or(numbers.end, |held| held.id.sequence);
+        // A batch's sharings go together.
+        let next = fitting.last().map_or(numbers.end, |last| last.id.sequence + 1);
+        wholes.retain(|whole| whole.id.sequence < next);
         let copied = self.store.batches(numbers)?;
         let mut ids = Vec::from_iter(wholes.iter().map(|it| it.id).filter(|id| copied.iter().all(|it| it.id != *id)));
+        ids.retain(|&id| self.is_true_sharing(estate, id, |papers| self.range.covers(&papers.manifest.driver)));
         loop {
-            ids.retain(|id| self.index.borrow().has(id));
             if ids.is_empty() {
                 return Ok(next);
             }
@@ -129,13 +136,11 @@ impl Seat {
         let elements: Shares = kept.collect();
         papers.iter_mut().for_each(|batch| batch.retain(is_ours));
 
-        // A batch may have been shared anew meanwhile, and the old sharing must not be committed over that.
+        // Until it is committed, the file could be taken for a load of the same name.
         let _settling = lock(&self.settling);
-        let current = |id: &BatchId| {
-            let saved = self.index.borrow().batches[id.sequence as usize].clone();
-            (saved.id() == *id).then_some(saved).ok_or(Error::Missing(*id))
-        };
-        let batches = ids.iter().map(current).collect::<Result<Vec<_>, _>>()?;
+        let saved =
+            |id: &BatchId| Saved { sharing: id.name, ..self.index.borrow().batches[id.sequence as usize].clone() };
+        let batches = Vec::from_iter(ids.iter().map(saved));
         self.store.stage_together(&self.listing(&batches, &papers), &elements)?;
         self.store.commit(ids[0], batches[0].position.0)
     }
