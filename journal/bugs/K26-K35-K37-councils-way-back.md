@@ -11,7 +11,7 @@
 **What is left.** The library also caches the last few hundred blocks, in archives that it opens itself. If one of those rots while it runs, and a peer asks for it, it still panics.
 The node catches that. Checking the values' checksums in the fuse would tie us to the library's private format, and was not built.
 
-**Tests.** `a_read_that_fails_ends_the_run_and_never_reaches_the_engine` in `runtime.rs`, and in `council/tests/council.rs`, `a_block_that_rots_under_a_running_member_stops_it_without_a_panic` and `open_bugs`.
+**Tests.** `a_read_that_fails_ends_the_run_and_never_reaches_the_engine` in `runtime.rs`, and in `council/tests/council.rs`, `a_block_that_rots_under_a_running_member_stops_it_without_a_panic`. What is left: `open_bugs` in `storage.rs`.
 
 ## K35. Liars kept a wiped member from its share
 

@@ -62,7 +62,7 @@ impl<T: Send + 'static> Running<T> {
     }
 }
 
-fn run<T>(folder: &Path, work: impl AsyncFnOnce(Context) -> T) -> io::Result<T> {
+pub fn run<T>(folder: &Path, work: impl AsyncFnOnce(Context) -> T) -> io::Result<T> {
     let door = Door::new(folder)?;
     let settings = commonware::Config::new()
         .with_worker_threads(WORKERS)

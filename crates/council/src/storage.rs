@@ -217,3 +217,53 @@ fn archive<C>(
         replay_buffer: BUFFER,
     }
 }
+
+#[cfg(test)]
+mod open_bugs {
+    use std::os::unix::fs::FileExt;
+
+    use commonware_codec::{Decode, Encode};
+    use commonware_cryptography::{Digested, Digestible};
+    use ledgerline_committee::SigningKey;
+    use ledgerline_sharing::Seed;
+
+    use super::*;
+    use crate::config::Seats;
+    use crate::mesh::{Channel, Mesh};
+    use crate::pool::Pool;
+    use crate::{Config, GroupKey, Member, keys, runtime, term};
+
+    /// K26. A peer that lacks a recent block asks for it by its hash.
+    #[test]
+    #[should_panic(expected = "failed to get verified block")]
+    fn a_cached_block_that_rots_under_a_running_member_stops_it_without_a_panic() {
+        let (folder, identity, address) = (tempfile::tempdir().unwrap(), Seed([1; 32]), ([127, 0, 0, 1], 0).into());
+        let members = vec![Member { key: SigningKey::new(&identity).public(), address }];
+        let seats = Seats::new(&Config::new(folder.path().into(), identity, address, members)).unwrap();
+        // It is too long for the write buffer, from which it would else be read.
+        let entries = vec![bytes::Bytes::from(vec![7; 200_000])];
+        let link = Link::decode_cfg(((1u64, 1u64, [0u8; 32], 1u64, 0u8), entries).encode(), &0).unwrap();
+        let outcome = runtime::run(folder.path(), async |context| {
+            let mut mesh = Mesh::new(&context, &seats, address, b"test");
+            let storage = Storage {
+                me: seats.me(),
+                epoch: Endless(Epoch::zero()),
+                opening: Opening::genesis(&GroupKey([0; 96])),
+                scheme: keys::dealt(1)[0].scheme().unwrap(),
+                oracle: mesh.oracle.clone(),
+                proposed: mesh.open(Channel::Blocks),
+                missing: mesh.open(Channel::MissingBlocks),
+                settler: Settler { pool: Pool::new(1, 0).into(), settled: Default::default() },
+                section: CACHE_SECTION,
+            };
+            let mut tasks = vec![mesh.start()];
+            let ((marshal, _), digest) = (storage.start(&context, &mut tasks).await.unwrap(), link.digest());
+            assert!(marshal.verified(term::round_of(1), Digested::precomputed(link, digest)).await);
+            let file = folder.path().join("log/marshal-cache-cache-0-verified-value/0000000000000000");
+            std::fs::OpenOptions::new().write(true).open(file).unwrap().write_at(b"?", 100_000).unwrap();
+            marshal.get_block(&digest).await;
+            Handle::select(tasks).await
+        });
+        assert!(outcome.is_err());
+    }
+}
