@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
-use crate::{PartitionId, Position, Ranges, Seats, Statement};
+use crate::{PartitionId, Position, Ranges, Seats, Span, Statement};
 
 /// All that is public about an upload.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -51,10 +51,16 @@ impl Batch {
 
     /// How much it adds.
     pub fn extent(&self) -> Extent {
-        let runs = self.uploads.iter().flat_map(|upload| &upload.runs);
+        self.extent_in(Span::part(0, 1))
+    }
+
+    /// How much it adds of the drivers in a range.
+    pub(crate) fn extent_in(&self, range: Span) -> Extent {
+        let uploads = Vec::from_iter(self.uploads.iter().filter(|upload| range.covers(&upload.driver)));
+        let runs = uploads.iter().flat_map(|upload| &upload.runs);
         Extent {
             batches: 1,
-            uploads: self.uploads.len() as u64,
+            uploads: uploads.len() as u64,
             logbooks: runs.clone().count() as u64,
             rows: runs.map(|&rows| u64::from(rows)).sum(),
         }

@@ -6,7 +6,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::Committee;
 
-use crate::{Attested, Custody, Moment, Network, Partition, PartitionId, Ranges, Rejection, Roster, Seats, Statement};
+use crate::{
+    Attested, Custody, Extent, Moment, Network, Partition, PartitionId, Ranges, Rejection, Roster, Seats, Statement,
+};
 
 /// The steps of a handoff that follow its draw.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -28,6 +30,8 @@ pub struct Handover {
     pub stride: Stride,
     /// When they said so, by the council's clock.
     pub made_ms: u64,
+    /// How much of the [uncounted](Partition::uncounted) batches is in the lower half of the partition's range.
+    pub lower: Extent,
 }
 
 impl Handover {
@@ -171,15 +175,16 @@ impl Partition {
         now: Moment,
         attested: &Attested<Handover>,
     ) -> Result<(), Rejection> {
-        let Handover { tenure, stride, made_ms, .. } = attested.statement;
+        let Handover { tenure, stride, made_ms, lower, .. } = attested.statement;
         let (custody, _) =
             self.demands(stride, roster).filter(|it| it.0.tenure == tenure).ok_or(Rejection::Outdated)?;
         let signers = attested.verify(network, &custody.committee, custody.committee.quorum())?;
-        if now.time_ms > made_ms.saturating_add(Handover::LIFE_MS) {
+        if now.time_ms > made_ms.saturating_add(Handover::LIFE_MS) || lower.batches != self.uncounted() {
             return Err(Rejection::Outdated);
         } else if !self.suffice(network, roster, stride, signers, now) {
             return Err(Rejection::NotReady);
         }
+        self.lower = self.lower + lower;
         let succession = &mut self.succession;
         if let Stride::Release(tenure) = stride {
             let released = succession.outgoing.extract_if(.., |(custody, _)| custody.tenure == tenure);

@@ -84,8 +84,10 @@ pub struct Partition {
     pub range: Span,
     /// How many handoffs it has finished.
     pub handoffs: u64,
-    /// How much it holds. Of what was saved before a split, each half counts every batch and half of the rest.
+    /// How much it holds. Of what was saved before a split, each half counts every batch, and its own drivers' uploads.
     pub extent: Extent,
+    /// How much of that is in the lower half of its range, but for the [`uncounted`](Self::uncounted) batches.
+    pub(crate) lower: Extent,
     /// The digest of its last batch, or zeros.
     pub head: Digest,
     /// The position of its first batch. It is empty in every version before that and, after a split, perhaps in later ones.
@@ -118,6 +120,7 @@ impl Partition {
             succession: Succession::default(),
             handoffs: 0,
             extent: Extent::default(),
+            lower: Extent::default(),
             head: Digest::default(),
             first_saved: None,
             history: Accumulator::default(),
@@ -175,6 +178,7 @@ impl Partition {
         }
         self.head = digest;
         self.extent = self.extent + batch.extent();
+        self.lower = self.lower + batch.extent_in(self.range.halves().0);
         self.first_saved.get_or_insert(at);
         for custody in self.custodies_mut() {
             let holders = if custody.tenure == batch.tenure { by } else { Seats::default() };

@@ -38,7 +38,8 @@ impl Span {
         self.last - self.first
     }
 
-    pub(crate) fn halves(&self) -> (Self, Self) {
+    /// The lower and the upper, into which it would split.
+    pub fn halves(&self) -> (Self, Self) {
         let middle = self.first.midpoint(self.last);
         (Self { last: middle, ..*self }, Self { first: middle + 1, ..*self })
     }

@@ -81,20 +81,20 @@ impl Partition {
         self.custodies().find_map(|custody| custody.forebear)
     }
 
+    /// How many of its first batches the state cannot divide between the halves of its range. It lists no drivers, so after a
+    /// split the next committee to take its seat must [say](crate::Handover::lower), and that comes before the next split.
+    pub fn uncounted(&self) -> u64 {
+        self.extent.batches - self.lower.batches
+    }
+
     /// Becomes its own lower half, and returns the upper. The tenure is new, so nothing signed for the whole counts for either.
     fn fork(&mut self, id: PartitionId) -> Self {
         let (batches, resharings) = (self.extent.batches, self.resharings.count());
         self.sitting.forebear = Some(Forebear { partition: self.id, tenure: self.tenure, batches, resharings });
         self.sitting.tenure = self.succession.next_tenure();
-        let ((low, high), whole) = (self.range.halves(), self.extent);
-        // The state lists no drivers, so it cannot tell how they fall. The sum stays exact.
-        let share = |half: fn(u64) -> u64| Extent {
-            batches,
-            uploads: half(whole.uploads),
-            logbooks: half(whole.logbooks),
-            rows: half(whole.rows),
-        };
-        (self.range, self.extent) = (low, share(|count| count.div_ceil(2)));
-        Self { id, range: high, extent: share(|count| count / 2), ..self.clone() }
+        let ((low, high), lower) = (self.range.halves(), Extent { batches, ..std::mem::take(&mut self.lower) });
+        let upper = Extent { batches, ..self.extent.each(lower, u64::saturating_sub) };
+        (self.range, self.extent) = (low, lower);
+        Self { id, range: high, extent: upper, ..self.clone() }
     }
 }

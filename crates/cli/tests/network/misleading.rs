@@ -360,7 +360,8 @@ fn a_member_whose_shares_have_rotted_signs_no_release() {
     let (follower, folders) = (liar.node().follower(), ledgerline_cli::local::folders(network.dir()).unwrap());
     let signs = |index: usize| {
         let made_ms = follower.replica().current().tip.moment.time_ms;
-        let approve = Approve(Handover { partition: PartitionId(0), tenure, stride: Stride::Release(0), made_ms });
+        let (stride, lower) = (Stride::Release(0), Default::default());
+        let approve = Approve(Handover { partition: PartitionId(0), tenure, stride, made_ms, lower });
         let member = follower.peer(&folders[index].id().unwrap()).unwrap();
         runtime.block_on(wire::call(follower.endpoint(), member, approve, DEADLINE)).is_ok_and(|it| it.is_some())
     };

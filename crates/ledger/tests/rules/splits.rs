@@ -144,17 +144,35 @@ fn the_widest_partitions_split_first_and_the_ranges_always_tile() {
     assert_eq!((ranges[0].first, Vec::from_iter(eighths)), (0, vec![1, 1, 2, 2, 2]));
 }
 
-mod open_bugs {
-    use super::*;
+/// A partition that has just split, with four uploads. Their drivers are all in the lower half, and one in its lower half.
+fn lopsided() -> Log {
+    let mut log = Log::founded(4, 0);
+    let in_quarter =
+        |quarter| (0..).filter(move |driver| Span::locate(&key("driver", *driver).public()) >> 62 == quarter);
+    in_quarter(0).take(1).chain(in_quarter(1).take(3)).for_each(|driver| _ = log.save(driver..driver + 1, ALL));
+    assert_eq!([0..9, 0..9].map(|nodes| (log.epoch(nodes), log.hand_all_over()).0), [1, 1]);
+    assert_eq!(log.epoch(0..9), 2);
+    log
+}
 
-    /// K18.
-    #[test]
-    #[should_panic(expected = "a half's uploads are not its own drivers'")]
-    fn each_half_counts_its_own_drivers_uploads() {
-        let mut log = Log::founded(4, 0);
-        let is_low = |driver: &u32| Span::locate(&key("driver", *driver).public()) < 1 << 63;
-        (0..).filter(is_low).take(4).for_each(|driver| _ = log.save(driver..driver + 1, ALL));
-        assert_eq!(log.epochs([0..9, 0..9, 0..9]), [1, 1, 2]);
-        assert_eq!(log.first().extent.uploads, 4, "a half's uploads are not its own drivers'");
+#[test]
+fn each_half_counts_its_own_drivers_uploads() {
+    let log = lopsided();
+    assert_eq!(Vec::from_iter(log.state.partitions().map(|it| (it.extent.uploads, it.extent.rows))), [(4, 32), (0, 0)]);
+}
+
+#[test]
+fn and_so_does_each_half_of_a_half_on_the_word_of_its_first_committee() {
+    let mut log = lopsided();
+    let (old, tenure) = (log.first().tenure, log.first().incoming().unwrap().tenure);
+    (0..4).for_each(|batch| log.carry_in(FIRST, tenure, batch, ALL));
+    for (batches, is_taken) in [(3, false), (4, true)] {
+        let lower = Extent { batches, uploads: 1, logbooks: 1, rows: 8 };
+        let seat = Handover { partition: FIRST, tenure, stride: Stride::Seat, made_ms: log.now.time_ms, lower };
+        assert_eq!(log.apply(&Entry::Handover(log.signed(FIRST, tenure, ALL, seat))).is_ok(), is_taken);
     }
+    log.apply(&log.handover_in(FIRST, tenure, Stride::Release(old), ALL)).unwrap();
+    log.hand_over_the_drawn(ALL);
+    assert_eq!(log.epochs(vec![0..20; 3]), [2, 2, 4]);
+    assert_eq!(Vec::from_iter(log.state.partitions().map(|it| it.extent.uploads)), [1, 0, 3, 0]);
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use ledgerline_client::errands::Approve;
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_ledger::{
-    Alarm, Entry, Handover, History, Ranges, Seats, Signed, Snapshot, Statement, Stride, vacancies_to_repair,
+    Alarm, Entry, Extent, Handover, History, Partition, Ranges, Seats, Signed, Snapshot, Statement, Stride,
+    vacancies_to_repair,
 };
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, timeout};
@@ -120,11 +121,19 @@ impl Keeper {
 
     async fn try_stride(&self, stride: Stride) -> bool {
         let (node, tenure, present) = (&self.seat.node, self.seat.tenure, self.presence.of(&self.seat.committee).await);
-        let made_ms = node.caught_up().await.tip.moment.time_ms;
-        let handover = Handover { partition: tenure.partition, tenure: tenure.number, stride, made_ms };
+        let current = node.caught_up().await;
+        self.seat.reach(&current).await;
+        let Some((partition, _)) = custody_of(&self.seat, &current) else { return false };
+        let (made_ms, lower) = (current.tip.moment.time_ms, self.lower(partition));
+        let handover = Handover { partition: tenure.partition, tenure: tenure.number, stride, made_ms, lower };
         let attested = self.attest(present, handover, Approve).await;
         tracing::info!(?tenure, ?stride, signers = attested.signatures.len(), "asking for a step of a handoff");
         node.submit(&Entry::Handover(attested)).await.is_ok()
+    }
+
+    /// See [`Handover::lower`].
+    fn lower(&self, partition: &Partition) -> Extent {
+        self.seat.index().borrow().extent_in(partition.range.halves().0, partition.uncounted())
     }
 
     /// Signs for a step if this member's disk, and not only the log, says that it has what the step calls for.
@@ -134,7 +143,7 @@ impl Keeper {
         let reached = |now: &Arc<Snapshot>| (now.tip.moment.time_ms >= handover.made_ms).then(|| now.clone());
         let (node, current) = (&self.seat.node, self.seat.node.replica().until(reached).await);
         self.seat.reach(&current).await;
-        let (partition, _) = custody_of(&self.seat, &current)?;
+        let (partition, _) = custody_of(&self.seat, &current).filter(|it| self.lower(it.0) == handover.lower)?;
         let (signers, batches) = partition.demands(handover.stride, current.state.roster())?;
         let holds =
             signers.tenure == handover.tenure && lacking(&self.seat, batches.clone(), Depth::Listing).await?.is_empty();

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Event, Load, Position, Ranges, Record, Resharing, Seats, Span};
+use ledgerline_ledger::{Event, Extent, Load, Position, Ranges, Record, Resharing, Seats, Span};
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
 
@@ -93,6 +93,15 @@ impl Index {
     pub fn rows_of(&self, driver: &PublicKey) -> usize {
         let runs = self.uploads_of(driver).iter().flat_map(|&number| self.batches[number as usize].runs.iter());
         runs.filter(|run| run.0 == *driver).map(|run| run.1).sum()
+    }
+
+    /// How much of the first so many batches is of the drivers in a range.
+    pub fn extent_in(&self, range: Span, batches: u64) -> Extent {
+        let runs = self.batches.iter().take(batches as usize).flat_map(|saved| saved.runs.iter());
+        let rows = Vec::from_iter(runs.filter(|run| range.covers(&run.0)).map(|run| run.1 as u64));
+        let uploads = self.drivers.iter().flat_map(|(driver, numbers)| numbers.iter().map(move |it| (driver, *it)));
+        let uploads = uploads.filter(|(driver, number)| *number < batches && range.covers(driver)).count() as u64;
+        Extent { batches, uploads, logbooks: rows.len() as u64, rows: rows.iter().sum() }
     }
 
     /// Whether a sharing is its batch's current one.
