@@ -37,6 +37,7 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
         "nodes": state.roster().nodes().len(),
         "absent": absent.map(|node| node.id.to_string()).collect::<Vec<_>>(),
         "turnout": {"present": turnout.present, "needed": turnout.needed},
+        "thin_draw": state.thin_draw().map(|it| json!({"present": it.present, "usual": it.usual()})),
         "council": council.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "term": state.council().term(),
         "cities": schema.cities(),
@@ -54,6 +55,14 @@ pub async fn status(options: &Options) -> anyhow::Result<()> {
             "No committee is drawn or repaired: {} nodes count as present, and it takes {}. Bring nodes back, add some, or see \
              `ledgerline group accept-turnout`.",
             turnout.present, turnout.needed
+        ));
+    }
+    if let Some(thin) = state.thin_draw() {
+        output.say(format!(
+            "Alarm: a draw of this epoch had only {} nodes, where about {} are usual. If somebody silenced the rest, colluders \
+             have more seats than `ledgerline plan` forecasts. Ask the absent why they were.",
+            thin.present,
+            thin.usual()
         ));
     }
     let added = Vec::from_iter(state.cities().added(state.position()));

@@ -79,12 +79,11 @@ fn exposure(scenario: &Scenario, cost: &Cost) -> f64 {
     scenario.churn * (1.5 * scenario.grace.as_secs_f64() + cost.repair_seconds) / 3600.0
 }
 
-/// A repair begins with the vacancies that call for one, or with those of a handoff that carried on, which are at most t.
+/// A repair begins with one vacancy, or with those of a handoff that carried on, which are at most t.
 fn vacancies(scenario: &Scenario, members: u32, exposure: f64) -> Odds {
-    let (tolerance, mut odds) = (scenario.tolerance(), vec![0.0; scenario.t() as usize + 1]);
+    let mut odds = vec![0.0; scenario.t() as usize + 1];
     for (late, chance) in (0..).zip(leavers(members, exposure * (1.0 - scenario.undecided()))) {
-        // One more may have gone in the first half, and is taken to have.
-        odds[(late + tolerance - 1).clamp(tolerance, scenario.t()) as usize] += chance;
+        odds[late.clamp(1, scenario.t()) as usize] += chance;
     }
     odds
 }
@@ -116,18 +115,16 @@ impl<'a> Race<'a> {
     /// Jobs need 2t+1 of the sitting committee until a handoff is finished. Its survivors sit in the incoming committee too,
     /// so the departures that use them up also start the handoff over, unless it has got far enough to carry on.
     fn for_the_seat(scenario: &'a Scenario, cost: &Cost) -> Self {
-        let (members, needed, tolerance) = (scenario.committee, 2 * scenario.t() + 1, scenario.tolerance());
+        let (members, needed) = (scenario.committee, 2 * scenario.t() + 1);
         let (exposure, undecided) = (exposure(scenario, cost), scenario.undecided());
         let early = leavers(members, exposure * undecided);
-        let (finishes, restarts) = (&early[..tolerance as usize], at_least(&early, tolerance));
+        let (finishes, restarts) = (early[0], at_least(&early, 1));
         let late = |holders: u32| {
             at_least(&leavers(holders, exposure * (1.0 - undecided)), (holders + 1).saturating_sub(needed))
         };
         let mut risk = vec![1.0; needed as usize];
         for holders in needed..=members {
-            let among = |gone| hypergeometric(members.into(), holders.into(), gone);
-            let too_late = expect(finishes, |gone| expect(&among(gone), |lost| late(holders.saturating_sub(lost))));
-            let thinned = among(tolerance);
+            let (too_late, thinned) = (finishes * late(holders), hypergeometric(members.into(), holders.into(), 1));
             let later = expect(&thinned[1..], |more| risk[holders.saturating_sub(more + 1) as usize]);
             // A restart that costs no holder leaves the race where it was.
             risk.push((too_late + restarts * later) / (1.0 - restarts * thinned[0]));
@@ -142,11 +139,7 @@ impl<'a> Race<'a> {
 
     /// The storm picks its victims from `exposed` nodes.
     fn in_a_storm(&self, exposed: u32) -> f64 {
-        let struck = |holders: u32| {
-            let victims = hypergeometric(exposed.into(), self.scenario.storm.into(), holders);
-            expect(&victims, |gone| if gone == 0 { 0.0 } else { self.risk[(holders - gone) as usize] })
-        };
-        let vacancy = self.scenario.standing_vacancy();
-        (1.0 - vacancy) * struck(self.members) + vacancy * struck(self.members - 1)
+        let victims = hypergeometric(exposed.into(), self.scenario.storm.into(), self.members);
+        expect(&victims, |gone| if gone == 0 { 0.0 } else { self.risk[(self.members - gone) as usize] })
     }
 }

@@ -98,14 +98,9 @@ impl Scenario {
         (self.nodes * 9 / (10 * self.committee)).max(1)
     }
 
-    /// How many vacancies call for a repair.
-    pub(crate) fn tolerance(&self) -> u32 {
-        self.t().min(2)
-    }
-
-    /// The part of a handoff in which that many vacancies start it over. Later it carries on, if it has a member to spare.
+    /// The part of a handoff in which a vacancy starts it over. Later it carries on, if it has a member to spare.
     pub(crate) fn undecided(&self) -> f64 {
-        if self.tolerance() < self.t() { 0.5 } else { 1.0 }
+        if self.t() > 1 { 0.5 } else { 1.0 }
     }
 
     pub(crate) fn honest_nodes(&self) -> u32 {
@@ -131,19 +126,9 @@ impl Scenario {
         HOURS_A_YEAR / self.epoch_hours()
     }
 
-    /// How many members a committee loses in an epoch, taken as a Poisson stream.
-    fn departures(&self) -> f64 {
-        (f64::from(self.committee) - f64::from(self.tolerance() - 1) / 2.0) * self.churn * self.epoch_hours()
-    }
-
-    /// The chance that an epoch ends with a vacancy that has not called for a repair, which is an odd number of departures.
-    pub(crate) fn standing_vacancy(&self) -> f64 {
-        f64::from(self.tolerance() - 1) * -(-2.0 * self.departures()).exp_m1() / 2.0
-    }
-
-    /// A partition's handoffs in an epoch: one for the draw, and one for each repair.
+    /// A partition's handoffs in an epoch: one for the draw, and one for each member that it loses.
     pub(crate) fn handoffs_an_epoch(&self) -> f64 {
-        1.0 + (self.departures() - self.standing_vacancy()) / f64::from(self.tolerance())
+        1.0 + f64::from(self.committee) * self.churn * self.epoch_hours()
     }
 }
 

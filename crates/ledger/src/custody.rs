@@ -146,8 +146,13 @@ impl Custody {
 
     /// How many seats have been resigned, or are those of members who do not stay.
     pub(crate) fn vacancies(&self, stays: impl Fn(&PublicKey) -> bool) -> usize {
-        let members = self.committee.members.iter().enumerate();
-        members.filter(|&(seat, member)| self.resigned.contains(seat) || !stays(&member.id)).count()
+        self.vacant(stays).count()
+    }
+
+    /// The members of those seats.
+    pub(crate) fn vacant(&self, stays: impl Fn(&PublicKey) -> bool) -> impl Iterator<Item = PublicKey> {
+        let members = self.committee.members.iter().map(|member| member.id).enumerate();
+        members.filter(move |(seat, id)| self.resigned.contains(*seat) || !stays(id)).map(|(_, id)| id)
     }
 
     pub(crate) fn resign(&mut self, member: &PublicKey) -> Result<(), Rejection> {

@@ -36,7 +36,7 @@ pub fn draw(nodes: &[Node], size: usize, count: usize, cap: usize, seed: Digest)
     let order = shuffled(nodes, &mut coins);
     let Some(mut groups) = (1..=cap).find_map(|each| choose(&order, count * size, count * each)) else {
         let (mut tables, all) = (vec![vec![None; size]; count], Vec::from_iter(0..count));
-        return refill(&mut tables, &all, nodes, &BTreeSet::new(), cap, seed);
+        return refill(&mut tables, &all, nodes, &BTreeSet::new(), |_, _| false, cap, seed);
     };
     shuffle(&mut groups, &mut coins);
 
@@ -55,11 +55,13 @@ pub fn draw(nodes: &[Node], size: usize, count: usize, cap: usize, seed: Digest)
 /// A seat goes to a node of the group that has fewest at that table, and among those to one with the fewest seats. Only the
 /// cap gets a node more than one seat beyond its share, or a small group would sit everywhere. A seat
 /// that was `vacated` still counts, or colluders would leave the committees that they cannot capture and be first in line.
+/// A group that a table `spurns` comes last of all.
 pub fn refill(
     tables: &mut [Vec<Option<Node>>],
     order: &[usize],
     nodes: &[Node],
     vacated: &BTreeSet<PublicKey>,
+    spurns: impl Fn(usize, &PublicKey) -> bool,
     cap: usize,
     seed: Digest,
 ) -> Vec<Committee> {
@@ -74,7 +76,7 @@ pub fn refill(
             let held = |node: &Node| seated().filter(|other| other.group == node.group).count();
             let merit = |node: &&Node| {
                 let load = loads.get(&node.id).copied().unwrap_or(0);
-                (load > share, held(node), load)
+                (spurns(index, &node.group), load > share, held(node), load)
             };
             let free = nodes.iter().filter(|node| held(node) < cap && seated().all(|other| other.id != node.id));
             let chosen = *free.min_by_key(merit).expect("there are nodes enough for a committee");

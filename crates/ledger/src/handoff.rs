@@ -3,8 +3,10 @@
 //! Only Release destroys anything, and it needs the fresh word of the sitting committee that it holds all that is
 //! destroyed. A committee that is drawn and never seated is released like any other, for it may have outlived its source.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_committee::Committee;
+use ledgerline_committee::{Committee, PublicKey};
 
 use crate::{
     Attested, Custody, Extent, Moment, Network, Partition, PartitionId, Ranges, Rejection, Roster, Seats, Statement,
@@ -58,11 +60,13 @@ pub(crate) struct Succession {
     pub stocked_ms: u64,
     /// Whether an epoch's draw found it in a handoff, and it has had no fresh committee since.
     pub missed_renewal: bool,
+    /// How many of its seats each member group has vacated in this epoch.
+    pub forfeits: BTreeMap<PublicKey, usize>,
     /// When the last committee was drawn.
     drawn_ms: u64,
     /// When that last came nearer to having everything, or took its seat.
     pub advanced_ms: u64,
-    /// How many stuck handoffs have been drawn again since an epoch's draw last found the partition at rest.
+    /// How many stuck handoffs have been drawn again since a renewal last found the partition at rest.
     pub redraws: u32,
 }
 

@@ -68,7 +68,6 @@ pub use muster::{Alarm, Chime, Draw};
 pub use partition::{Partition, PartitionId, Seats};
 pub use ranges::Ranges;
 pub use reach::{Dialled, Reached};
-pub use redraw::vacancies_to_repair;
 pub use request::{Abort, Answer, Cancellation, JobId, JobRequest, Milestone, Opening, Outcome};
 pub use resolution::{Groups, Resolution, Resolved};
 pub use review::{Approval, Declaration};

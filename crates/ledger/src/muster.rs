@@ -15,7 +15,7 @@ use ledgerline_sharing::Digest;
 use crate::clock::{Clock, Timer};
 use crate::redraw::Plan;
 use crate::turnout::Quorum;
-use crate::{Moment, Network, Parameters, Statement};
+use crate::{Moment, Network, Parameters, Statement, Turnout};
 
 /// If no honest leader has a [`crate::Reveal`] for so long after the round, the value is lost, as when the whole council has
 /// restarted. Nothing less may end the wait, or whoever disliked the draw could have another.
@@ -94,6 +94,7 @@ pub(crate) struct Musters {
     /// For the answers, and then for the beacon.
     timer: Timer,
     pub quorum: Quorum,
+    pub thin_draw: Option<Turnout>,
     /// Of the draw that is due.
     plan: Arc<Plan>,
     /// The nodes that have been replaced in this epoch.
@@ -130,7 +131,8 @@ impl Musters {
     }
 
     /// Closes a muster that has had its turnout.
-    pub fn close(&mut self, network: &Network, plan: Plan, quorum: Quorum, now: Moment) {
+    pub fn close(&mut self, network: &Network, plan: Plan, turnout: Turnout, quorum: Quorum, now: Moment) {
+        self.thin_draw = Some(turnout).filter(Turnout::is_thin).or(self.thin_draw.filter(|_| !plan.renews));
         self.quorum = quorum;
         self.plan = Arc::new(plan);
         self.name_round(network, now);

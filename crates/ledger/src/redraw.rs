@@ -9,12 +9,18 @@ use ledgerline_sharing::Digest;
 
 use crate::census::Census;
 use crate::split::{Growth, ripe, split};
-use crate::{Custody, Moment, Network, Node, Partition, Roster, Seats, draw, group_cap, refill};
+use crate::{Moment, Network, Node, Partition, Roster, Seats, draw, group_cap, refill};
 
-/// When one seat in this many is vacant, it is a storm, and every vacancy is filled.
-const STORM: usize = 20;
+/// A group that has vacated so many more of a partition's seats in an epoch than it may hold at once is spurned in its repairs.
+/// Or else one with many nodes would win back each seat that it gave up, and call for one handoff after another.
+const SPARE_FORFEITS: usize = 2;
 
 impl Partition {
+    /// Whether an epoch's draw found it in a handoff that has since ended.
+    pub(crate) fn is_overdue(&self) -> bool {
+        self.succession.missed_renewal && self.custodies().count() == 1
+    }
+
     /// Whether a stuck handoff cannot wait for the epoch's end: its committees are losing members, and another could do
     /// better. None could, if all that is still to come has too few holders for a rescue.
     pub(crate) fn is_wasting_away(&self, roster: &Roster, stays: impl Fn(&PublicKey) -> bool) -> bool {
@@ -42,29 +48,12 @@ impl Partition {
 }
 
 /// The partitions whose latest committee must be repaired, closest to loss first. `stays` says who could keep a seat.
-pub(crate) fn depleted(
-    partitions: &[Arc<Partition>],
-    roster: &Roster,
-    renews: bool,
-    stays: impl Fn(&PublicKey) -> bool,
-) -> Vec<usize> {
+pub(crate) fn depleted(partitions: &[Arc<Partition>], renews: bool, stays: impl Fn(&PublicKey) -> bool) -> Vec<usize> {
     let gone: Vec<_> = partitions.iter().map(|partition| partition.latest().vacancies(&stays)).collect();
-    let seats: usize = partitions.iter().map(|partition| partition.committee.n()).sum();
-    let storm = gone.iter().sum::<usize>() * STORM >= seats;
-    let is_depleted = |&index: &usize| {
-        let Custody { committee, resigned, .. } = partitions[index].latest();
-        let leaves = committee.members.iter().any(|member| roster.is_leaving(&member.id) && !stays(&member.id));
-        let vacancies = if storm || leaves || !resigned.is_empty() { 1 } else { vacancies_to_repair(committee) };
-        gone[index] >= vacancies && !partitions[index].carries_on(gone[index], renews)
-    };
+    let is_depleted = |&index: &usize| gone[index] > 0 && !partitions[index].carries_on(gone[index], renews);
     let mut depleted: Vec<_> = (0..partitions.len()).filter(is_depleted).collect();
     depleted.sort_by_key(|&index| std::cmp::Reverse(gone[index]));
     depleted
-}
-
-/// How many members a committee must lose before it is worth a handoff to replace them.
-pub fn vacancies_to_repair(committee: &Committee) -> usize {
-    committee.t().min(2)
 }
 
 /// All of a draw but the beacon's value. It is fixed when the muster closes: whatever could still be changed once that value
@@ -79,8 +68,8 @@ pub(crate) struct Plan {
     /// How many partitions to make, at the first draw.
     founded: usize,
     split: Vec<usize>,
-    /// At an epoch, every partition that is not in a handoff gets a fresh committee. One that is gets it at its next repair,
-    /// or a member could keep its fellows in their seats for ever, by leaving just before each epoch.
+    /// At an epoch, every partition that is not in a handoff gets a fresh committee. One that is gets it when that ends,
+    /// or at its next repair, or a member could keep its fellows in their seats for ever, by leaving just before each epoch.
     renewed: Vec<usize>,
     /// Those among them whose handoffs are stuck.
     stuck: Vec<usize>,
@@ -88,6 +77,8 @@ pub(crate) struct Plan {
     repaired: Vec<usize>,
     /// The seats that have been resigned, in each partition's latest committee.
     resigned: Vec<Seats>,
+    /// For each vacancy that is repaired, its partition and its member's group.
+    forfeits: Vec<(usize, PublicKey)>,
 }
 
 impl Plan {
@@ -110,20 +101,27 @@ impl Plan {
         }
         let ids = BTreeSet::from_iter(candidates.iter().map(|node| node.id));
         let stays = |id: &PublicKey| ids.contains(id);
-        let depleted = depleted(partitions, roster, renews, stays);
+        let depleted = depleted(partitions, renews, stays);
         let is_stuck = |it: &Partition| it.is_stuck(network, now) && (renews || it.is_wasting_away(roster, stays));
         let stuck = Vec::from_iter((0..partitions.len()).filter(|&index| is_stuck(&partitions[index])));
         let is_renewed = |index: &usize| {
             let partition = &partitions[*index];
             (renews && partition.custodies().count() == 1)
+                || partition.is_overdue()
                 || stuck.contains(index)
                 || (partition.succession.missed_renewal && depleted.contains(index))
         };
+        let repaired = Vec::from_iter(depleted.iter().copied().filter(|index| !is_renewed(index)));
+        let forfeits = |&index: &usize| {
+            let groups = partitions[index].latest().vacant(stays).filter_map(|id| roster.node(&id));
+            groups.map(move |node| (index, node.group))
+        };
         Self {
             founded: if partitions.is_empty() { census.partitions(size, cap, 0) } else { 0 },
-            split: ripe(partitions, roster, if renews { room } else { 0 }),
+            split: ripe(partitions, roster, room).into_iter().filter(is_renewed).collect(),
             renewed: (0..partitions.len()).filter(is_renewed).collect(),
-            repaired: depleted.iter().copied().filter(|index| !is_renewed(index)).collect(),
+            forfeits: repaired.iter().flat_map(forfeits).collect(),
+            repaired,
             resigned: partitions.iter().map(|partition| partition.latest().resigned).collect(),
             stuck,
             candidates,
@@ -162,7 +160,13 @@ impl Plan {
             let resigned = self.resigned[index].iter().filter_map(|seat| tables[index][seat].take());
             vacated.extend(resigned.map(|node| node.id));
         }
-        let refilled = refill(&mut tables, &self.repaired, &self.candidates, vacated, self.cap, seed);
+        for &(index, group) in &self.forfeits {
+            *Arc::make_mut(&mut partitions[index]).succession.forfeits.entry(group).or_default() += 1;
+        }
+        let spurns = |index: usize, group: &PublicKey| {
+            partitions[index].succession.forfeits.get(group).is_some_and(|&count| count >= self.cap + SPARE_FORFEITS)
+        };
+        let refilled = refill(&mut tables, &self.repaired, &self.candidates, vacated, spurns, self.cap, seed);
         let replaced = self.repaired.iter().flat_map(|&index| &partitions[index].latest().committee.members);
         vacated.extend(replaced.map(|member| member.id).filter(|id| !by_id.contains_key(id)));
         for (index, committee) in drawn.into_iter().chain(self.repaired.iter().copied().zip(refilled)) {
@@ -178,9 +182,12 @@ impl Plan {
             let is_at_rest = partition.custodies().count() == 1;
             let succession = &mut Arc::make_mut(partition).succession;
             succession.missed_renewal = !is_fresh(&index);
+            if self.renews {
+                succession.forfeits.clear();
+            }
             if self.stuck.contains(&index) {
                 succession.redraws = succession.redraws.saturating_add(1);
-            } else if self.renews && is_at_rest {
+            } else if is_at_rest {
                 succession.redraws = 0;
             }
         }

@@ -11,7 +11,7 @@ use crate::Rejection;
 const DECAY: u32 = 8;
 
 /// The nodes that are present, and how many a draw needs. Of each member group, only as many count as could be seated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub struct Turnout {
     pub present: u32,
@@ -24,6 +24,16 @@ impl Turnout {
     /// Whether a draw could be made.
     pub fn is_met(&self) -> bool {
         self.present >= self.needed
+    }
+
+    /// About how many the best-attended of the recent draws had.
+    pub fn usual(&self) -> u32 {
+        2 * self.needed.saturating_sub(1)
+    }
+
+    /// Whether over a quarter of the usual are missing, which is twice a storm. Colluders then have a third more of a draw.
+    pub fn is_thin(&self) -> bool {
+        4 * self.present < 3 * self.usual()
     }
 
     /// Whether earlier draws ask for more than a majority of those who are present now. Until they no longer do, the absent

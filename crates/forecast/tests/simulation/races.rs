@@ -46,10 +46,10 @@ impl Partition {
         self.holders.iter().any(|holders| holders.len() < 5)
     }
 
-    /// Fills the latest committee if it has so many vacancies, unless it is past halfway and has a member to spare.
-    fn muster(&mut self, vacancies: usize) {
+    /// Fills the latest committee if it has a vacancy, unless it is past halfway and has a member to spare.
+    fn muster(&mut self) {
         let gone = 13 - self.latest().len();
-        if gone >= vacancies && !self.incoming.as_ref().is_some_and(|it| gone < 4 && 2 * it.1.len() < LOADS) {
+        if gone > 0 && !self.incoming.as_ref().is_some_and(|it| gone < 4 && 2 * it.1.len() < LOADS) {
             let members = self.latest().iter().copied().chain(self.newcomers.clone().take(gone)).collect();
             (self.incoming, self.newcomers.start) =
                 (Some((members, (0..LOADS).collect())), self.newcomers.start + gone);
@@ -70,7 +70,7 @@ impl Partition {
         if let Some((members, _)) = self.incoming.take_if(|incoming| incoming.1.is_empty()) {
             self.sitting = members;
         }
-        self.muster(2);
+        self.muster();
     }
 }
 
@@ -109,9 +109,8 @@ fn storms_do_as_much_harm_as_forecast() {
     let (mut short, mut lost) = (0.0, 0.0);
     for _ in 0..RUNS {
         let (mut partition, mut nodes) = (Partition::whole(), Vec::from_iter((0..13).chain(1000..1007)));
-        (0..dice.below(2)).for_each(|member| partition.lose(member));
         (0..7).for_each(|_| partition.lose(nodes.swap_remove(dice.below(nodes.len()))));
-        partition.muster(1);
+        partition.muster();
         let mut is_lost = partition.is_lost();
         while partition.incoming.is_some() && partition.sitting.last() < Some(&13) && !is_lost {
             partition.step(hours, &mut dice);
@@ -124,15 +123,15 @@ fn storms_do_as_much_harm_as_forecast() {
 }
 
 #[test]
-fn every_second_departure_costs_a_handoff() {
+fn every_departure_costs_a_handoff() {
     let (scenario, mut dice) = (Scenario { epoch: 4 * HOUR, ..SLOW }, Dice::new());
     let epoch = |_| {
         let (mut now, mut gone) = (dice.wait(13.0 * scenario.churn), 0);
         while now < 4.0 {
             gone += 1;
-            now += dice.wait(f64::from(13 - gone % 2) * scenario.churn);
+            now += dice.wait(13.0 * scenario.churn);
         }
-        f64::from(1 + gone / 2)
+        f64::from(1 + gone)
     };
     let seen = (0..RUNS).map(epoch).sum::<f64>() * 6.0 / RUNS as f64;
     assert_ratio("handoffs a day", scenario.forecast().unwrap().cost.handoffs_a_day, seen, 0.98, 1.02);

@@ -46,8 +46,8 @@ impl Network {
         self.tables = committees.iter().map(|committee| table(&committee.members)).collect();
     }
 
-    /// Honest nodes give way to newcomers of their groups, and a table is refilled when it has so many vacancies.
-    fn churn(&mut self, turns: f64, tolerance: usize) {
+    /// Honest nodes give way to newcomers of their groups, and a table is refilled when it has a vacancy.
+    fn churn(&mut self, turns: f64) {
         let rate = self.nodes.len() as f64;
         let mut now = self.dice.wait(rate);
         while now < turns {
@@ -57,7 +57,7 @@ impl Network {
             if !self.colluders.contains(&gone.id) {
                 self.nodes[index].id = PublicKey(self.dice.seed().0);
                 self.tables.iter_mut().flatten().for_each(|seat| _ = seat.take_if(|node| node.id == gone.id));
-                let depleted = |&at: &usize| self.tables[at].iter().filter(|seat| seat.is_none()).count() >= tolerance;
+                let depleted = |&at: &usize| self.tables[at].iter().any(Option::is_none);
                 let order: Vec<_> = (0..self.tables.len()).filter(depleted).collect();
                 if !order.is_empty() {
                     refill(
@@ -65,6 +65,7 @@ impl Network {
                         &order,
                         &self.nodes,
                         &self.vacated.clone().unwrap_or_default(),
+                        |_, _| false,
                         self.cap,
                         self.dice.seed(),
                     );
@@ -81,7 +82,7 @@ impl Network {
         }
         let honest: Vec<_> = self.nodes.iter().copied().filter(|node| !colludes(node)).collect();
         let order = Vec::from_iter(1..self.tables.len());
-        refill(&mut self.tables, &order, &honest, &BTreeSet::new(), self.cap, self.dice.seed());
+        refill(&mut self.tables, &order, &honest, &BTreeSet::new(), |_, _| false, self.cap, self.dice.seed());
     }
 
     fn held(&self, table: usize) -> usize {
@@ -122,7 +123,7 @@ fn repairs_add_to_capture_and_no_more_than_forecast() {
     for (groups, colluders) in [(20, Colluders::Nodes(30)), (40, Colluders::Groups(7))] {
         let scenario = Scenario { groups, colluders, churn: CHURN, ..CALM };
         let capture = scenario.forecast().unwrap().capture;
-        let seen = captured(&scenario, 500, |network| network.churn(0.2, 2));
+        let seen = captured(&scenario, 500, |network| network.churn(0.2));
         assert_ratio(&format!("repaired, {colluders:?}"), each(capture.with_repairs), seen, 1.0, 1.8);
         assert!(seen > each(capture.by_draws));
     }
@@ -132,7 +133,7 @@ fn repairs_add_to_capture_and_no_more_than_forecast() {
 fn four_whole_groups_never_capture_a_committee() {
     let scenario = Scenario { colluders: Colluders::Groups(4), churn: CHURN, ..CALM };
     assert_eq!(scenario.forecast().unwrap().capture.with_repairs, 0.0);
-    assert_eq!(captured(&scenario, 100, |network| network.churn(0.2, 2)), 0.0);
+    assert_eq!(captured(&scenario, 100, |network| network.churn(0.2)), 0.0);
 }
 
 /// The part of 200 epochs in which colluders who give up their other seats capture their best committee.
@@ -143,7 +144,7 @@ fn captured_by_lurking(mut network: Network) -> f64 {
         network.tables.swap(0, best);
         for _ in 0..10 {
             network.lurk();
-            network.churn(0.02, 2);
+            network.churn(0.02);
         }
         network.held(0) > 4
     };

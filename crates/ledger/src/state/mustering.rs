@@ -33,6 +33,11 @@ impl State {
         self.musters.quorum.turnout(self.seatable(network, self.roster.willing()), self.seatable(network, staying))
     }
 
+    /// The turnout of the last of this epoch's draws that was [thin](Turnout::is_thin), if any was.
+    pub fn thin_draw(&self) -> Option<Turnout> {
+        self.musters.thin_draw
+    }
+
     /// Whether some nodes are at least half as many as those who are present, counted as for a turnout.
     pub(crate) fn is_half_of_the_roster<'a>(
         &self,
@@ -81,7 +86,7 @@ impl State {
             let renews = self.musters.is_epoch_over(network.parameters(), now);
             let plan = Plan::new(network, &self.roster, &self.partitions, &mut self.growth, renews, now);
             let quorum = Quorum::met(turnout, self.dependable(network), self.musters.number, plan.renews);
-            self.musters.close(network, plan, quorum, now);
+            self.musters.close(network, plan, turnout, quorum, now);
         } else {
             self.musters.draw = Draw::Inquorate { time_ms: now.time_ms };
         }
@@ -89,8 +94,10 @@ impl State {
 
     fn needs_repair(&self, network: &Network, now: Moment) -> bool {
         let stays = |id: &PublicKey| self.roster.is_candidate(id);
-        let is_urgent = |it: &Arc<Partition>| it.is_stuck(network, now) && it.is_wasting_away(&self.roster, stays);
-        (self.partitions.iter().any(is_urgent) || !depleted(&self.partitions, &self.roster, false, stays).is_empty())
+        let is_urgent = |it: &Arc<Partition>| {
+            it.is_overdue() || (it.is_stuck(network, now) && it.is_wasting_away(&self.roster, stays))
+        };
+        (self.partitions.iter().any(is_urgent) || !depleted(&self.partitions, false, stays).is_empty())
             && self.could_draw(network)
     }
 

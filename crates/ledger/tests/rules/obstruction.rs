@@ -189,31 +189,61 @@ fn a_storm_that_takes_an_eighth_of_the_nodes_and_f_of_the_leaders_is_repaired_by
     assert!(log.state.partitions().all(|it| roster.serving(&it.custodies().last().unwrap().committee).count() == 13));
 }
 
-mod open_bugs {
-    use super::*;
+#[test]
+fn one_member_that_vanishes_from_a_large_network_is_replaced() {
+    let mut log = Log::of_thirteen(60);
+    let gone = log.member(FIRST, 0).public();
+    log.wait(GRACE_MS);
+    log.apply(&log.alarm(1)).unwrap();
+    log.muster_of(0..60, &[gone]);
+    assert!(log.state.roster().is_absent(&gone));
+    assert!(log.first().incoming().is_some(), "one vacancy waits for the next epoch");
+}
 
-    /// K36.
-    #[test]
-    #[should_panic(expected = "one group keeps the partition in handoffs")]
-    fn a_group_cannot_call_for_one_handoff_after_another() {
-        let mut log = Log::crowded();
-        let calls_for_one = |_| {
-            log.first_group_gives_up_its_seat();
-            log.first().incoming().is_some().then(|| log.hand_all_over_with(&ALL)).is_some()
+#[test]
+fn a_group_cannot_call_for_one_handoff_after_another() {
+    let mut log = Log::crowded();
+    for _ in 0..2 {
+        let calls_for_one = |_: &_| {
+            let has_a_seat = !log.camps().0.is_empty();
+            has_a_seat.then(|| (log.first_group_gives_up_its_seat(), log.hand_all_over_with(&ALL))).is_some()
         };
-        assert!(!(0..10).all(calls_for_one), "one group keeps the partition in handoffs");
+        assert_eq!((0..10).take_while(calls_for_one).count(), 3, "one group keeps the partition in handoffs");
+        // It has its chance again in the next epoch.
+        log.wait(EPOCH_MS);
+        log.draw_without(&[]);
+        log.hand_all_over_with(&ALL);
     }
+}
 
-    /// K60.
-    #[test]
-    #[should_panic(expected = "one vacancy waits for the next epoch")]
-    fn one_member_that_vanishes_from_a_large_network_is_replaced() {
-        let mut log = Log::of_thirteen(60);
-        let gone = log.member(FIRST, 0).public();
-        log.wait(GRACE_MS);
-        log.apply(&log.alarm(1)).unwrap();
-        log.muster_of(0..60, &[gone]);
-        assert!(log.state.roster().is_absent(&gone));
-        assert!(log.first().incoming().is_some(), "one vacancy waits for the next epoch");
-    }
+#[test]
+fn a_partition_that_an_epoch_finds_in_a_handoff_gets_its_fresh_committee_when_that_ends() {
+    let mut log = Log::crowded();
+    log.first_group_gives_up_its_seat();
+    (0..1).for_each(|batch| log.carry_in(FIRST, log.latest().tenure, batch, &ALL));
+    let (others, epoch) = (log.camps().1, log.state.epoch());
+    log.wait(EPOCH_MS);
+    let (old, tenure) = (log.first().tenure, log.latest().tenure);
+    log.apply(&log.handover_in(FIRST, tenure, Stride::Seat, &ALL)).unwrap();
+    log.draw_without(&[]);
+    assert_eq!((log.state.epoch(), log.latest().tenure), (epoch + 1, tenure));
+
+    log.apply(&log.handover_in(FIRST, tenure, Stride::Release(old), &ALL)).unwrap();
+    log.wait(GRACE_MS);
+    log.draw_without(&[]);
+    assert_ne!(log.camps().1, others, "the partition keeps its committee for another epoch");
+    log.hand_all_over_with(&ALL);
+    log.wait(GRACE_MS);
+    assert_eq!((log.state.epoch(), log.state.chime(&log.network, log.now)), (epoch + 1, None));
+}
+
+#[test]
+fn a_draw_among_far_fewer_nodes_than_usual_is_shown_until_all_are_drawn_again() {
+    let mut log = Log::of_thirteen(20);
+    let mut thin_after = |nodes| {
+        log.epoch_of(0..nodes);
+        log.hand_all_over_with(&ALL);
+        log.state.thin_draw().map(|it| it.present)
+    };
+    assert_eq!([20, 17, 20, 13, 20].map(&mut thin_after), [None, None, None, Some(13), None]);
 }

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use ledgerline_client::errands::Errand;
-use ledgerline_ledger::{Partition, Roster, Snapshot, Stride, vacancies_to_repair};
+use ledgerline_ledger::{Partition, Roster, Snapshot, Stride};
 
 /// A part that takes less than this has met no queue, on a link or at a processor.
 const BRISK: Duration = Duration::from_millis(400);
@@ -19,7 +19,7 @@ const REPAIR_YIELDS: Duration = Duration::from_secs(120);
 /// How soon a partition needs its errands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
-    /// An epoch's handoff, from a committee that is whole or nearly so.
+    /// An epoch's handoff, from a committee that is whole.
     Routine,
     /// It has holders to spare.
     Repair,
@@ -104,10 +104,10 @@ impl Pace {
     }
 }
 
-/// Whether a partition's handoff can wait, because its sitting committee is whole or nearly so.
+/// Whether a partition's handoff can wait, because its sitting committee is whole.
 pub fn is_routine(partition: &Partition, current: &Snapshot) -> bool {
     let (committee, roster) = (&partition.committee, current.state.roster());
-    committee.n() - roster.serving(committee).count() < vacancies_to_repair(committee)
+    roster.serving(committee).count() == committee.n()
         && partition.demands(Stride::Seat, roster).is_some_and(|(_, bulk)| !bulk.is_empty())
 }
 

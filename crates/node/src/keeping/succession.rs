@@ -7,7 +7,6 @@ use ledgerline_client::errands::Approve;
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_ledger::{
     Alarm, Entry, Extent, Handover, History, Partition, Ranges, Seats, Signed, Snapshot, Statement, Stride,
-    vacancies_to_repair,
 };
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, timeout};
@@ -31,7 +30,7 @@ const READ_BACK_REST: u32 = 4;
 pub type ReadBack = Option<(Ranges, Instant)>;
 
 impl Keeper {
-    /// Raises the alarm when so many fellows are silent that the log would replace them.
+    /// Raises the alarm when a fellow whom the log counts on is silent.
     pub(super) async fn watch(&self) {
         let (node, committee) = (&self.seat.node, &self.seat.committee);
         let period = Duration::from_millis(node.network().parameters().grace_ms / 4);
@@ -53,10 +52,8 @@ impl Keeper {
         let (node, state) = (&self.seat.node, &current.state);
         let (_, own) = custody_of(&self.seat, current).filter(|(partition, own)| partition.receives(own.tenure))?;
         let (committee, serving) = (&own.committee, state.roster().serving(&own.committee));
-        let missed =
-            serving.iter().filter(|&seat| self.presence.silence(&committee.members[seat].id) >= silence).count();
-        let worthwhile = missed > 0 && missed + committee.n() - serving.count() >= vacancies_to_repair(committee);
-        let allowed = worthwhile && state.may_alarm(node.network(), &node.id(), current.tip.moment);
+        let is_missed = serving.iter().any(|seat| self.presence.silence(&committee.members[seat].id) >= silence);
+        let allowed = is_missed && state.may_alarm(node.network(), &node.id(), current.tip.moment);
         allowed.then_some(Alarm { muster: state.muster() + 1 })
     }
 
