@@ -41,7 +41,7 @@ impl Envelope {
 
 /// An envelope that only its recipient's epoch key opens.
 ///
-/// A link's key outlives a tenure. So a sender that is kept from the log could be led to deal to a committee that has
+/// A link's key outlives a tenure. So a member that is kept from the log could be led to deal to a committee that has
 /// since been released, and then captured. But by then its members have erased their epoch keys.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Pouch {
@@ -53,11 +53,10 @@ pub struct Pouch {
 }
 
 impl Pouch {
-    /// Whether an envelope must travel in one, because it has a parcel of a transfer. Those of t+1 senders spell the data,
-    /// and so do those of the crew.
-    pub fn is_needed(task: &Task, envelope: &Envelope) -> bool {
+    /// Whether an envelope must travel in one, because it has a parcel. One more than the liars' t spells what was dealt.
+    pub fn is_needed(envelope: &Envelope) -> bool {
         let has_parcel = |word: &Word| matches!(word, Word::Note { parcel: Some(_), .. });
-        task.senders.is_some() && matches!(&envelope.message, Message::Step { word, .. } if has_parcel(word))
+        matches!(&envelope.message, Message::Step { word, .. } if has_parcel(word))
     }
 
     /// `None` if the recipient's key is degenerate. The randomness must be [fresh](Seed::fresh).

@@ -270,7 +270,7 @@ impl Tasks {
     fn send(&self, task: &Task, to: &PublicKey, envelope: Envelope) {
         let message = Message::Task(envelope);
         match &message {
-            Message::Task(envelope) if Pouch::is_needed(task, envelope) => {
+            Message::Task(envelope) if Pouch::is_needed(envelope) => {
                 let pouch = self.node.tap.lets_out(to, &message).then(|| Pouch::new(task, envelope, &Seed::fresh()));
                 pouch.flatten().into_iter().for_each(|pouch| self.node.send(to, &Message::Pouch(pouch)));
             }

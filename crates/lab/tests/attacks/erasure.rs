@@ -48,7 +48,7 @@ fn what_a_sender_deals_is_useless_to_whoever_takes_a_seat_once_its_epoch_key_is_
     for envelope in stage.wire.sent().into_iter().filter(|envelope| !cast.task.computes(envelope.from)) {
         let Message::Step { word, .. } = &envelope.message else { continue };
         let Word::Note { parcel: Some(parcel), .. } = &**word else { continue };
-        assert!(Pouch::is_needed(&cast.task, &envelope));
+        assert!(Pouch::is_needed(&envelope));
         let pouch = Pouch::new(&cast.task, &envelope, &SEED).unwrap();
         assert!(!borsh::to_vec(&pouch).unwrap().windows(16).any(|window| parcel.ends_with(window)));
         assert!(pouch.open(&EpochSecret::new(&SEED.derive(&"the next epoch"))).is_none());
@@ -68,10 +68,21 @@ fn every_parcel_of_a_transfer_through_kings_needs_a_pouch() {
     for envelope in stage.wire.sent() {
         let Message::Step { word, .. } = &envelope.message else { continue };
         let Word::Note { note, parcel: Some(_) } = &**word else { continue };
-        assert!(Pouch::is_needed(&cast.task, &envelope) && cast.task.computes(envelope.to));
+        assert!(Pouch::is_needed(&envelope) && cast.task.computes(envelope.to));
         purposes.insert(note.header().purpose);
     }
     assert_eq!(purposes, [Purpose::Pieces, Purpose::Sums, Purpose::Fingerprints].into());
+}
+
+/// A member that has not heard of its Release would otherwise deal its shares' products to whoever has a fellow's seat by then.
+#[test]
+fn so_does_every_parcel_of_a_product() {
+    let cast = Cast::new(4, &SEED);
+    let mut stage = Stage::new(&cast, &[SECRET], |held, cx| Box::pin(cx.times(held, held)));
+    assert!(stage.finishes_despite(&[]));
+    let has_parcel = |message: &Message| matches!(message, Message::Step { word, .. } if matches!(**word, Word::Note { parcel: Some(_), .. }));
+    let dealt = Vec::from_iter(stage.wire.sent().into_iter().filter(|envelope| has_parcel(&envelope.message)));
+    assert!(!dealt.is_empty() && dealt.iter().all(Pouch::is_needed), "a parcel travels under the link's key alone");
 }
 
 /// A dealer refutes a rejection by publishing the parcel, and one parcel more than their own t is all that liars need.
