@@ -10,9 +10,12 @@ use futures::future::join_all;
 use ledgerline_client::errands::{Approve, Errand, Join};
 use ledgerline_client::wire;
 use ledgerline_lab::misleading::{Asked, Impostor, Misleader, Slighter};
-use ledgerline_ledger::{Attested, Handover, Load, PartitionId, Ranges, Resharing, Seats, Snapshot, Stride};
+use ledgerline_ledger::{
+    Attested, Event, Handover, History, Load, PartitionId, Ranges, Resharing, Seats, Snapshot, Stride,
+};
 use ledgerline_net::{Endpoint, Peer};
-use serde_json::Value;
+use ledgerline_node::Node;
+use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -95,6 +98,13 @@ fn a_leader_cannot_put_one_part_of_a_transfer_in_place_of_another() {
     let network = committee_of(7, "1h");
     ["a", "b"].into_iter().for_each(|driver| upload(&network, driver, 1_000, &["seattle"]));
     assert_unspoilt_by_a_stutter(&network, 2, false, 0);
+}
+
+#[test]
+fn nor_in_a_committee_of_thirteen() {
+    let network = committee_of(13, "1h");
+    upload(&network, "a", 2_000, &["boston"]);
+    assert_unspoilt_by_a_stutter(&network, 1, false, 0);
 }
 
 /// Every row of a rescue keeps its seal, so nothing would look amiss.
@@ -306,18 +316,34 @@ fn a_leader_of_tiny_convoys_keeps_nobody_from_being_topped_up() {
 /// There are so many batches, and the liar takes turns with all but the first. So it is never made to pause for long.
 const OVERTAKERS_BATCHES: u64 = 12;
 
-/// Whenever a fellow asks node 3 to sign, that first takes a small re-sharing of its own to the log. Returns how often it has.
+/// Whenever a fellow asks node 3 to sign, that first takes a small re-sharing of its own to the log. Returns how often the
+/// log has then taken the fellow's too.
 fn overtake(network: &Cooperative, runtime: &Runtime, left_out: Seats) -> Arc<AtomicUsize> {
     let ((mut liar, mut asked), overtaken) = (replace(network, 3, runtime), Arc::<AtomicUsize>::default());
     let count = overtaken.clone();
     runtime.spawn(async move {
         for batch in (1..OVERTAKERS_BATCHES).cycle() {
-            let Some((theirs, _hold)) = asked.recv().await else { return };
+            let Some((theirs, hold)) = asked.recv().await else { return };
             let come_first = tokio::time::timeout(Duration::from_secs(5), liar.reshare(theirs.tenure, batch, left_out));
-            count.fetch_add(come_first.await.ok().flatten().into_iter().count(), Relaxed);
+            if come_first.await.is_ok_and(|taken| taken.is_some()) {
+                tokio::spawn(count_if_taken(liar.node().clone(), theirs, count.clone()));
+            }
+            drop(hold);
         }
     });
     overtaken
+}
+
+/// Counts a re-sharing if the log takes its very loads from now on.
+async fn count_if_taken(node: Arc<Node>, theirs: Resharing, count: Arc<AtomicUsize>) {
+    let history = History::Custody(theirs.partition, theirs.tenure);
+    let Ok(first) = node.replica().current().state.history(history).map(|it| it.count()) else { return };
+    for index in first.. {
+        let record = node.records(history, index..index + 1).await.remove(0);
+        if matches!(record.event, Event::Reshared { resharing, .. } if resharing.loads == theirs.loads) {
+            count.fetch_add(1, Relaxed);
+        }
+    }
 }
 
 #[test]
@@ -336,8 +362,18 @@ fn one_liar_stops_no_handoff() {
     let overtaken = overtake(&network, &runtime, Seats::default());
     replace_node_0(&network);
     eventually("the handoff is over", || network.status()["partitions"][0]["handoffs"] != 0);
+    // A liar that is late, or out of its allowance, lets a convoy through anyway. So there are handoffs until it has come first.
+    eventually("a convoy has counted though the liar came first", || {
+        let partition = &network.status()["partitions"][0];
+        if overtaken.load(Relaxed) == 0 && partition["incoming"].is_null() && partition["outgoing"] == json!([]) {
+            let newest = *network.members(0).iter().filter(|&&index| index > 3).max().unwrap();
+            network.local("add", "1 --no-council").ok();
+            ledgerline_cli::local::folders(network.dir()).unwrap()[newest].leave().unwrap();
+            eventually("it is replaced", || !network.members(0).contains(&newest));
+        }
+        overtaken.load(Relaxed) > 0
+    });
     books.check(&network);
-    eprintln!("{overtaken:?} convoys were overtaken");
 }
 
 fn replace_node_0(network: &Cooperative) {
@@ -454,6 +490,6 @@ fn a_holder_that_was_passed_over_still_counts_towards_a_rescue() {
 }
 
 #[test]
-fn two_holders_that_were_passed_over_still_count_towards_a_rescue() {
-    pass_over_and_lose(2);
+fn four_holders_that_were_passed_over_still_count_towards_a_rescue() {
+    pass_over_and_lose(4);
 }

@@ -109,7 +109,7 @@ impl Misleader {
     }
 
     /// Its node.
-    pub fn node(&self) -> &Node {
+    pub fn node(&self) -> &Arc<Node> {
         &self.node
     }
 

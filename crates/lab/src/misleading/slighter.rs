@@ -31,8 +31,12 @@ impl Slighter {
     /// Runs the stopped node of one of the `accomplices` as one, until the runtime is dropped. If it `withholds`, it never
     /// sends the parcel, even when a witness demands it.
     pub fn start(folder: Folder, accomplices: Vec<PublicKey>, withholds: bool, runtime: &Runtime) {
-        let slighter = Arc::new(Self { accomplices, withholds, ..Self::default() });
+        let slighter = Self::new(accomplices, withholds);
         run_here(folder, slighter.clone(), &slighter.node, runtime);
+    }
+
+    pub(crate) fn new(accomplices: Vec<PublicKey>, withholds: bool) -> Arc<Self> {
+        Arc::new(Self { accomplices, withholds, ..Self::default() })
     }
 
     fn note_plan(&self, message: &wire::Message) -> Option<()> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_client::saving::{Courier, Driver};
 use ledgerline_client::{Client, Scope, lock};
 use ledgerline_committee::SigningKey;
-use ledgerline_ledger::{Enrolment, Entry, Position, Role, Signed, Vouch};
+use ledgerline_ledger::{Enrolment, Entry, Position, Role, Signed, Span, Vouch};
 use ledgerline_net::Peer;
 use ledgerline_query::{Answer, Question, Trip};
 use ledgerline_sharing::Seed;
@@ -24,6 +24,7 @@ const PHONES: usize = 2;
 pub struct Record {
     pub contributions: Vec<Contribution>,
     pub jobs: Vec<Job>,
+    pub withdrawals: Vec<Withdrawal>,
 }
 
 /// When something ended and how, once it has.
@@ -34,6 +35,12 @@ pub struct Contribution {
     pub trips: Vec<Trip>,
     pub sent: Duration,
     /// Its receipt's position.
+    pub outcome: Outcome<Position>,
+}
+
+pub struct Withdrawal {
+    pub driver: usize,
+    /// The position at which it took effect.
     pub outcome: Outcome<Position>,
 }
 
@@ -49,10 +56,17 @@ pub struct Job {
 }
 
 impl Record {
-    /// How many contributions and jobs have not ended.
+    /// How many contributions and jobs have not ended. Withdrawals count among the first.
     pub fn open(&self) -> (usize, usize) {
         let contributions = self.contributions.iter().filter(|it| it.outcome.is_none()).count();
-        (contributions, self.jobs.iter().filter(|it| it.outcome.is_none()).count())
+        let withdrawals = self.withdrawals.iter().filter(|it| it.outcome.is_none()).count();
+        (contributions + withdrawals, self.jobs.iter().filter(|it| it.outcome.is_none()).count())
+    }
+
+    /// The drivers who have withdrawn, each with when it was told so, and the position.
+    pub fn withdrawn(&self) -> impl Iterator<Item = (usize, Duration, Position)> {
+        let outcomes = self.withdrawals.iter().filter_map(|it| Some((it.driver, it.outcome.as_ref()?)));
+        outcomes.filter_map(|(driver, (told, outcome))| Some((driver, *told, *outcome.as_ref().ok()?)))
     }
 
     pub fn receipts(&self) -> impl Iterator<Item = (&Contribution, Duration, Position)> {
@@ -118,15 +132,42 @@ impl Clients {
     pub fn contribute(&self, driver: usize, trips: Vec<Trip>) {
         let (record, index) = (self.record.clone(), lock(&self.record).contributions.len());
         lock(&record).contributions.push(Contribution { driver, trips: trips.clone(), sent: now(), outcome: None });
-        let (phone, secret) = (self.phones[index % PHONES].clone(), self.secrets.derive(&driver));
-        let mut driver =
-            Driver::new(&secret, |pseudonym| Enrolment::new(phone.parts().0.network(), &self.enrolment, pseudonym));
+        let (phone, mut driver) = (self.phones[index % PHONES].clone(), self.driver(driver));
         kernel::spawn(phone.machine, async move {
             let (client, courier) = phone.parts();
             client.ready().await;
             let outcome = courier.contribute(&mut driver, trips).await.map(|receipt| receipt.position);
             lock(&record).contributions[index].outcome = Some((now(), outcome.map_err(|error| error.to_string())));
         });
+    }
+
+    /// Has a driver who has receipts, and sends no more, take back all its trips.
+    pub fn withdraw(&self, driver: usize) {
+        let (record, index) = (self.record.clone(), lock(&self.record).withdrawals.len());
+        lock(&record).withdrawals.push(Withdrawal { driver, outcome: None });
+        let (phone, mut driver) = (self.phones[index % PHONES].clone(), self.driver(driver));
+        kernel::spawn(phone.machine, async move {
+            let (client, courier) = phone.parts();
+            client.ready().await;
+            let outcome = courier.withdraw(&mut driver).await.map_err(|error| error.to_string()).and_then(|_| {
+                let state = &client.replica().current().state;
+                let mut positions = (0..=state.position().0).map(Position);
+                positions
+                    .find(|&at| state.exclusions().has_withdrawn(at, &driver.pseudonym()))
+                    .ok_or("it had no effect".into())
+            });
+            lock(&record).withdrawals[index].outcome = Some((now(), outcome));
+        });
+    }
+
+    fn driver(&self, number: usize) -> Driver {
+        let network = self.analyst.parts().0.network();
+        Driver::new(&self.secrets.derive(&number), |pseudonym| Enrolment::new(network, &self.enrolment, pseudonym))
+    }
+
+    /// How many of the contributions with receipts are of the drivers in a range.
+    pub fn saved_in(&self, range: Span) -> usize {
+        lock(&self.record).receipts().filter(|it| range.covers(&self.driver(it.0.driver).pseudonym())).count()
     }
 
     pub fn ask(&self, query: Query, named: Option<Position>) {

@@ -19,6 +19,7 @@ use super::system::now;
 use super::tap::{Sightings, Watcher};
 use super::{Scenario, kernel};
 use crate::corrupt::{Kind, Orders, Rogue};
+use crate::misleading::Slighter;
 
 /// How often Linux writes out what nobody has synced.
 const WRITE_BACK: Duration = Duration::from_secs(30);
@@ -37,6 +38,7 @@ pub struct Nodes {
     pub all: Vec<Volunteer>,
     /// Noting every sync is slow, and of no use unless the power may fail.
     loses_power: bool,
+    slighters: Vec<PublicKey>,
 }
 
 pub struct Volunteer {
@@ -60,6 +62,7 @@ impl Nodes {
         let notary = Notary::fresh();
         let network = Arc::new(Network::new(charter(scenario, &founders, &ids, &notary)?)?);
 
+        let slighters = scenario.slighters.iter().map(|&index| ids[index]).collect();
         let mut all = Vec::new();
         for (index, (folder, id)) in folders.into_iter().zip(ids).enumerate() {
             let (round_trip, mbit_s) = scenario.lines[index];
@@ -79,7 +82,7 @@ impl Nodes {
         }
         let (council, loses_power) = (Council::convene(notary, network.clone()), scenario.loses_power());
         write_back();
-        Ok(Self { network, founders, council, sightings: Arc::default(), all, loses_power })
+        Ok(Self { network, founders, council, sightings: Arc::default(), all, slighters, loses_power })
     }
 
     /// Starts a node, unless it is running.
@@ -97,7 +100,11 @@ impl Nodes {
         kernel::with(|kernel| kernel.machines[index].disk = disk);
 
         node.rogue = node.lies.map(|kind| Rogue::new(accomplices, Orders::usual(kind)));
-        let inner = node.rogue.clone().map_or(Arc::new(Untapped) as Arc<dyn Tap>, |rogue| rogue);
+        let inner: Arc<dyn Tap> = match node.rogue.clone() {
+            Some(rogue) => rogue,
+            None if self.slighters.contains(&node.id) => Slighter::new(self.slighters.clone(), true),
+            None => Arc::new(Untapped),
+        };
         let (folder, sightings) = (Folder::new(node.path.clone()), self.sightings.clone());
         let tap = Watcher { machine: index, inner, council: self.council.clone(), sightings: sightings.clone() };
         kernel::start(index, async move {

@@ -15,6 +15,8 @@ pub enum Violation {
     WrongAnswer { job: usize, version: Position, got: Vec<Vec<Value>>, wanted: Vec<Vec<Value>> },
     #[error("job {job} has version {version}, but {wanted} was asked for or already acknowledged")]
     WrongVersion { job: usize, version: Position, wanted: Position },
+    #[error("the log has {logged} uploads in partition {partition}, whose drivers have {receipts} receipts")]
+    WrongSize { partition: u32, logged: u64, receipts: usize },
     #[error("{0} was refused: {1}")]
     Refused(String, String),
     #[error("node {0} is honest, and was named")]
@@ -77,6 +79,11 @@ pub fn check_record(record: &Record) -> Result<(), Violation> {
             return Err(Violation::Refused(format!("contribution {index}"), why.clone()));
         }
     }
+    for (index, withdrawal) in record.withdrawals.iter().enumerate() {
+        if let Some((_, Err(why))) = &withdrawal.outcome {
+            return Err(Violation::Refused(format!("withdrawal {index}"), why.clone()));
+        }
+    }
     record.jobs.iter().enumerate().try_for_each(|(index, job)| check_job(record, index, job))
 }
 
@@ -86,13 +93,15 @@ fn check_job(record: &Record, index: usize, job: &Job) -> Result<(), Violation> 
         Some((_, Err(why))) => return Err(Violation::Refused(format!("job {index}"), why.clone())),
         None => return Ok(()),
     };
-    let acknowledged = record.receipts().filter(|receipt| receipt.1 <= job.asked).map(|receipt| receipt.2).max();
+    let told = record.receipts().map(|it| (it.1, it.2)).chain(record.withdrawn().map(|it| (it.1, it.2)));
+    let acknowledged = told.filter(|it| it.0 <= job.asked).map(|it| it.1).max();
     if let Some(wanted) =
         job.named.map_or(acknowledged.filter(|&it| it > version), |it| Some(it).filter(|&it| it != version))
     {
         return Err(Violation::WrongVersion { job: index, version, wanted });
     }
-    let saved = record.receipts().filter(|receipt| receipt.2 <= version);
+    let is_withdrawn = |driver| record.withdrawn().any(|it| it.0 == driver && it.2 <= version);
+    let saved = record.receipts().filter(|receipt| receipt.2 <= version && !is_withdrawn(receipt.0.driver));
     let distinct: HashSet<_> = saved.flat_map(|(it, ..)| it.trips.iter().map(|trip| (it.driver, trip))).collect();
     let wanted = job.query.rows(&Vec::from_iter(distinct.into_iter().map(|(_, trip)| trip)));
     let mut got = if let Answer::Rows(table) = answer { table.rows.clone() } else { Vec::new() };

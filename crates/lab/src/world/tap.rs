@@ -25,6 +25,8 @@ pub struct Sightings {
     pub attempts: BTreeMap<Digest, BTreeSet<Digest>>,
     /// By machine, the nodes that its present process has announced a verdict on.
     pub caught: BTreeMap<usize, BTreeSet<PublicKey>>,
+    /// Of the re-sharings that have been posted.
+    pub fewest_signers: Option<usize>,
     /// Why nodes have stopped by themselves.
     pub failures: Vec<String>,
 }
@@ -80,6 +82,10 @@ impl Tap for Watcher {
     }
 
     fn lets_post(&self, entry: &Entry) -> bool {
+        if let Entry::Resharing(attested) = entry {
+            let fewest = &mut lock(&self.sightings).fewest_signers;
+            *fewest = Some(attested.signatures.len().min(fewest.unwrap_or(usize::MAX)));
+        }
         self.inner.lets_post(entry)
     }
 }
