@@ -65,7 +65,7 @@ impl Quorum {
         let calm = ever(stalls(0), HOURS_A_YEAR / term);
         let stormy = expect(&hypergeometric(scenario.nodes.into(), scenario.storm.into(), seats), stalls);
         Self {
-            lost_to_churn: race.in_a_handoff() * handoffs_a_year(scenario),
+            lost_to_churn: race.in_a_handoff() * handoffs_a_year(scenario) / starts(scenario, cost),
             lost_in_a_storm: in_a_storm * partitions,
             any_in_a_storm: ever(in_a_storm, partitions),
             council_lost: calm + (1.0 - calm) * ever(stormy, scenario.storms_a_year),
@@ -86,6 +86,12 @@ fn vacancies(scenario: &Scenario, members: u32, exposure: f64) -> Odds {
         odds[late.clamp(1, scenario.t()) as usize] += chance;
     }
     odds
+}
+
+/// How many handoffs are begun in one race for the seat, whose risk covers them all. It is over after t+1 in any case.
+fn starts(scenario: &Scenario, cost: &Cost) -> f64 {
+    let restarts = at_least(&leavers(scenario.committee, exposure(scenario, cost) * scenario.undecided()), 1);
+    (0..=scenario.t()).map(|times| restarts.powf(times.into())).sum()
 }
 
 fn handoffs_a_year(scenario: &Scenario) -> f64 {

@@ -16,6 +16,9 @@ use super::route::Route;
 use super::{Keeper, READYING, custody_of};
 use crate::blocking;
 
+/// The most sharings that are read of one member's reply.
+const MOST_NAMED: usize = 128 * Load::MAX_BATCHES as usize;
+
 /// A sharing, with its batch's number.
 type Sharing = (u64, Digest);
 
@@ -69,7 +72,7 @@ impl Keeper {
         };
         let mut holders = BTreeMap::<Sharing, Seats>::new();
         for (seat, reply) in join_all(self.presence.of(&source.committee).await.iter().map(ask)).await {
-            for sharing in reply.into_iter().flatten().filter(|sharing| batches.contains(sharing.0)) {
+            for sharing in reply.into_iter().flatten().take(MOST_NAMED).filter(|sharing| batches.contains(sharing.0)) {
                 let seats = holders.entry(sharing).or_default();
                 *seats = seats.with(seat);
             }

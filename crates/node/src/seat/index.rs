@@ -162,7 +162,7 @@ impl Index {
                 // A member may hold what it was too late to sign for. If so it signs now, or is passed over.
                 let holders = saved.signers.iter().chain(resharing.passed_over.iter()).chain(signers.iter()).collect();
                 let rows = OVERHEAD + saved.runs.iter().map(|run| run.1 as u64).sum::<u64>();
-                let former = Former { id: saved.id(), holders, rows };
+                let former = Former { id: saved.id(), holders, rows, replaced_ms: resharing.made_ms };
                 self.spent.extend(self.formers.replace(former, signers, room).into_iter().map(|id| (at, id)));
                 self.replaced.insert(former.id.name);
                 (saved.sharing, saved.signers) = (name, signers);
