@@ -49,14 +49,22 @@ unsafe extern "C" fn epoll_wait(epoll: c_int, events: *mut epoll_event, most: c_
 
 #[unsafe(no_mangle)]
 extern "C" fn fsync(file: c_int) -> c_int {
-    // SAFETY: it takes an integer.
-    if system::sync(file) { 0 } else { unsafe { libc::syscall(libc::SYS_fsync, file) as c_int } }
+    sync(libc::SYS_fsync, file)
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(file: c_int) -> c_int {
+    sync(libc::SYS_fdatasync, file)
+}
+
+fn sync(call: libc::c_long, file: c_int) -> c_int {
+    if system::lacks_room(file) {
+        // SAFETY: every thread has one.
+        unsafe { libc::__errno_location().write(libc::ENOSPC) };
+        return -1;
+    }
     // SAFETY: it takes an integer.
-    if system::sync(file) { 0 } else { unsafe { libc::syscall(libc::SYS_fdatasync, file) as c_int } }
+    if system::sync(file) { 0 } else { unsafe { libc::syscall(call, file) as c_int } }
 }
 
 /// A simulated machine has one core, so that a seed goes the same way on any real one.

@@ -71,8 +71,12 @@ impl Client {
             let healths = join_all(partition.committee.members.iter().map(|it| self.probe(it.id, PATIENCE))).await;
             let (answering, needed) = (healths.iter().flatten().count(), partition.committee.quorum());
             let keeps_up = |&seat: &usize| healths[seat].is_some_and(|health| is_fresh(health.tip));
-            let rescue = job.and(Backlog::of(partition)).map(Holdup::Rescue);
-            let (holding, partition) = (partition.holders().iter().filter(keeps_up).count(), partition.id);
+            // A committee that has just taken its seat gets its last batches in a moment. Only a running job waits for that.
+            let is_queued = job.and_then(|job| jobs.get(&job)).is_some_and(|job| matches!(job.stage, Stage::Queued(_)));
+            let is_hindered = !is_queued || !partition.in_doubt(current.state.roster()).is_empty();
+            let rescue = job.and(Backlog::of(partition)).filter(|_| is_hindered).map(Holdup::Rescue);
+            let given = Ranges::from(0..partition.extent.batches).without(partition.unshared());
+            let (holding, partition) = (partition.holders_of_all(&given).iter().filter(keeps_up).count(), partition.id);
             let unheld = rescue.or((holding < needed).then_some(Holdup::Holders { partition, holding, needed }));
             (answering < needed).then_some(Holdup::Quorum { partition, answering, needed }).or(unheld)
         });

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use ledgerline_client::saving::{Courier, Driver};
-use ledgerline_client::{Client, Scope, lock};
+use ledgerline_client::{Client, Holdup, Scope, lock};
 use ledgerline_committee::SigningKey;
 use ledgerline_ledger::{Enrolment, Entry, Position, Role, Signed, Span, Vouch};
 use ledgerline_net::Peer;
@@ -25,6 +25,8 @@ pub struct Record {
     pub contributions: Vec<Contribution>,
     pub jobs: Vec<Job>,
     pub withdrawals: Vec<Withdrawal>,
+    /// What a driver has been told of partitions that have no holder.
+    pub blames: Vec<String>,
 }
 
 /// When something ended and how, once it has.
@@ -157,6 +159,16 @@ impl Clients {
                     .ok_or("it had no effect".into())
             });
             lock(&record).withdrawals[index].outcome = Some((now(), outcome));
+        });
+    }
+
+    /// Has a driver ask what a contribution would be waiting for.
+    pub fn ask_why(&self) {
+        let (record, phone) = (self.record.clone(), self.phones[0].clone());
+        kernel::spawn(phone.machine, async move {
+            if let holdup @ Holdup::Holders { holding: 0, .. } = phone.parts().0.holdup(None).await {
+                lock(&record).blames.push(holdup.to_string());
+            }
         });
     }
 

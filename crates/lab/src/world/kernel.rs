@@ -38,6 +38,8 @@ pub struct Kernel {
     pub running: Option<usize>,
     pub meter: Meter,
     pub coins: Prg,
+    /// The names of folders in which no file of shares can be synced, for want of room.
+    pub full: Vec<String>,
     /// By their times, and then in the order in which they were made.
     events: BTreeMap<(Duration, u64), Box<dyn FnOnce()>>,
     events_made: u64,
@@ -66,9 +68,9 @@ pub struct Machine {
 pub fn boot(seed: &Seed, meter: Meter) {
     system::take_over(&seed.derive(&"operating system"));
     simulator::install(&Seam);
-    let (machines, running, events, events_made, ready) = Default::default();
+    let (machines, running, full, events, events_made, ready) = Default::default();
     let coins = Prg::new(&seed.derive(&"kernel"));
-    KERNEL.set(Some(Kernel { machines, running, meter, coins, events, events_made, ready }));
+    KERNEL.set(Some(Kernel { machines, running, meter, coins, full, events, events_made, ready }));
 }
 
 /// Nothing in `act` may run a task or drop one.

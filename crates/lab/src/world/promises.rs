@@ -17,6 +17,8 @@ pub enum Violation {
     WrongVersion { job: usize, version: Position, wanted: Position },
     #[error("the log has {logged} uploads in partition {partition}, whose drivers have {receipts} receipts")]
     WrongSize { partition: u32, logged: u64, receipts: usize },
+    #[error("on a sound network, a driver was told that {0}")]
+    FalseReason(String),
     #[error("{0} was refused: {1}")]
     Refused(String, String),
     #[error("node {0} is honest, and was named")]
@@ -78,6 +80,9 @@ pub fn check_record(record: &Record) -> Result<(), Violation> {
         if let Some((_, Err(why))) = &contribution.outcome {
             return Err(Violation::Refused(format!("contribution {index}"), why.clone()));
         }
+    }
+    if let Some(blame) = record.blames.first() {
+        return Err(Violation::FalseReason(blame.clone()));
     }
     for (index, withdrawal) in record.withdrawals.iter().enumerate() {
         if let Some((_, Err(why))) = &withdrawal.outcome {

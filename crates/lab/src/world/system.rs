@@ -1,8 +1,10 @@
 //! The operating system of the simulator's thread. Each function declines on any other.
 
 use std::cell::{Cell, RefCell};
+use std::fs;
 use std::future::poll_fn;
 use std::os::fd::RawFd;
+use std::path::Path;
 use std::task::{Poll, Waker};
 use std::time::{Duration, SystemTime};
 
@@ -95,6 +97,16 @@ pub fn idle(timeout_ms: i32) -> bool {
         });
     }
     is_simulated()
+}
+
+/// Whether a file is one that a full disk has no room for.
+pub fn lacks_room(file: RawFd) -> bool {
+    const KEY_FILE: u64 = 64;
+    let is_in = |path: &Path, folders: &[String]| folders.iter().any(|it| path.iter().any(|part| part == it.as_str()));
+    let link = format!("/proc/self/fd/{file}");
+    is_simulated()
+        && kernel::with(|it| !it.full.is_empty() && fs::read_link(&link).is_ok_and(|path| is_in(&path, &it.full)))
+        && fs::metadata(&link).is_ok_and(|it| it.is_file() && it.len() > KEY_FILE)
 }
 
 /// Makes a file or a folder durable on the running machine's disk.

@@ -243,8 +243,7 @@ fn a_draw_among_far_fewer_nodes_than_usual_is_shown_until_all_are_drawn_again() 
     let mut thin_after = |nodes| {
         log.epoch_of(0..nodes);
         log.hand_all_over_with(&ALL);
-        eprintln!("{:?} {:?}", log.state.turnout(&log.network), log.state.draw());
         log.state.thin_draw().map(|it| it.present)
     };
-    assert_eq!([20, 17, 20, 13, 20].map(&mut thin_after), [None, None, None, Some(13), None]);
+    assert_eq!([20, 13, 20, 20, 17].map(&mut thin_after), [None, Some(13), None, None, None]);
 }

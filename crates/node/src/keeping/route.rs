@@ -103,8 +103,13 @@ impl Keeper {
             };
             for batch in stretch {
                 let size = self.seat.shape(&index.borrow().batches[batch as usize]).stored_len();
-                let has_room =
-                    |load: &Ranges| load.count() < Load::MAX_BATCHES && load.as_slice().len() < Load::MAX_RANGES;
+                // A sender may have the batches from before a split only in the store of the whole, and the rest in its own.
+                let is_inherited = |batch| source.forebear.is_some_and(|forebear| batch < forebear.batches);
+                let has_room = |load: &Ranges| {
+                    load.count() < Load::MAX_BATCHES
+                        && load.as_slice().len() < Load::MAX_RANGES
+                        && load.iter().take(1).all(|first| is_inherited(first) == is_inherited(batch))
+                };
                 if !(loads.last().is_some_and(has_room) && suffice(common) && elements + size <= LOAD) {
                     if loads.len() == Resharing::MAX_LOADS {
                         return loads;

@@ -172,7 +172,7 @@ impl Keeper {
     ) -> Option<()> {
         let (seat, key, is_last) =
             (self.seat.clone(), (errand.to, carry.leader, errand.lane), part + 1 == cargo.parts());
-        seat.inherited(batches.last()?.number + 1).await;
+        seat.within_reach(batches.last()?.number + 1).await;
         let lane = lock(&self.serving.sending).entry(key).or_default().clone();
         let mut lane = lane.lock_owned().await;
         let earlier = lane.take().and_then(|earlier| {

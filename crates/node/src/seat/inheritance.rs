@@ -42,6 +42,7 @@ impl Seating {
             tracing::info!(tenure = ?heir.tenure, took = ?began.elapsed(), "took this half's rows from the whole");
         }
         heir.inherited.send_replace(u64::MAX);
+        heir.estate.send_replace(None);
         self.bequeathed.notify_one();
     }
 
@@ -58,6 +59,7 @@ impl Seating {
         heir.reach_records(Read { batches: forebear.batches, resharings: forebear.resharings }).await;
         let (seat, store) = (heir.clone(), estate.clone());
         blocking(move || seat.wind_up(&store)).await?;
+        heir.estate.send_replace(Some(estate.clone()));
         while *heir.inherited.borrow() < forebear.batches {
             let (seat, estate, first) = (heir.clone(), estate.clone(), *heir.inherited.borrow());
             let next = blocking(move || seat.inherit(&estate, first..forebear.batches.min(first + WINDOW))).await?;
@@ -86,6 +88,21 @@ impl Seat {
     /// Waits until none of the batches below a number is still to be copied from an estate.
     pub async fn inherited(&self, below: u64) {
         _ = self.inherited.subscribe().wait_for(|&inherited| inherited >= below).await;
+    }
+
+    /// Waits until they can be read, here or in the estate. A member without room for a copy must still hand them over.
+    pub(crate) async fn within_reach(&self, below: u64) {
+        let mut estate = self.estate.subscribe();
+        tokio::select! {
+            biased;
+            () = self.inherited(below) => {}
+            _ = estate.wait_for(Option::is_some) => {}
+        }
+    }
+
+    /// The estate, while some of it is still to be copied.
+    pub(super) fn estate(&self) -> Option<Store> {
+        self.estate.borrow().clone()
     }
 
     /// The old seat stopped following the log at the split, and may have left its last sharings staged. This blocks.
@@ -119,7 +136,8 @@ impl Seat {
         }
     }
 
-    fn copy(&self, estate: &Store, ids: &[BatchId]) -> Result<(), Error> {
+    /// Reads this half's papers and elements of some sharings of the whole. This blocks.
+    pub(super) fn half(&self, estate: &Store, ids: &[BatchId]) -> Result<(Vec<Vec<Papers>>, Shares), Error> {
         let whole = estate.snapshot(ids)?;
         let papers = ids.iter().enumerate().map(|(at, &id)| papers::read(&whole, at, id));
         let mut papers = papers.collect::<Result<Vec<_>, _>>()?;
@@ -130,7 +148,11 @@ impl Seat {
         let kept = elements.iter().zip(shape.mark(&runs)).filter_map(|(&element, stays)| stays.then_some(element));
         let elements: Shares = kept.collect();
         papers.iter_mut().for_each(|batch| batch.retain(is_ours));
+        Ok((papers, elements))
+    }
 
+    fn copy(&self, estate: &Store, ids: &[BatchId]) -> Result<(), Error> {
+        let (papers, elements) = self.half(estate, ids)?;
         // Until it is committed, the file could be taken for a load of the same name.
         let _settling = lock(&self.settling);
         let saved =

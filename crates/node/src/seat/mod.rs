@@ -118,6 +118,8 @@ pub struct Seat {
     settling: Mutex<()>,
     /// The batches below this number need no more copying from the forebear's store.
     inherited: watch::Sender<u64>,
+    /// That store, once it can be read and until all has been.
+    estate: watch::Sender<Option<Store>>,
     recent: papers::Recent,
     doubts: Notify,
 }
@@ -142,7 +144,7 @@ impl Seat {
         let forgotten = node.replica().current().state.partition(tenure.partition).map_or(0, |it| it.forgotten.count());
         let index = watch::Sender::new(Index::after(forgotten));
         let settled = watch::Sender::new(Read { batches: forgotten, resharings: 0 });
-        let (settling, inherited, recent, doubts) = Default::default();
+        let (settling, inherited, estate, recent, doubts) = Default::default();
         Ok(Self {
             node,
             tenure,
@@ -158,6 +160,7 @@ impl Seat {
             settled,
             settling,
             inherited,
+            estate,
             recent,
             doubts,
         })
@@ -275,7 +278,11 @@ impl Seat {
 
     /// Reads this member's shares of some batches: each table in turn, and each column through all of them. This blocks.
     pub fn elements(&self, batches: &[Saved]) -> Result<Shares, Error> {
-        let snapshot = self.store.snapshot(&Vec::from_iter(batches.iter().map(Saved::id)))?;
+        let ids = Vec::from_iter(batches.iter().map(Saved::id));
+        let snapshot = match (self.store.snapshot(&ids), self.estate()) {
+            (Err(Error::Missing(_)), Some(estate)) => return Ok(self.half(&estate, &ids)?.1),
+            (snapshot, _) => snapshot?,
+        };
         match snapshot.batches().zip(batches).find(|(held, saved)| held.shapes != self.shape(saved).tables()) {
             Some((held, _)) => Err(Error::Damaged(held.id)),
             None => snapshot.elements(),

@@ -33,7 +33,8 @@ impl Seat {
     fn papers(&self, batches: &[Saved]) -> Result<Vec<Vec<Papers>>, Error> {
         let ids = self.sharings(&numbers(batches))?;
         if ids.len() < batches.len() {
-            return Err(Error::Missing(batches[0].id()));
+            let (estate, ids) = (self.estate(), Vec::from_iter(batches.iter().map(Saved::id)));
+            return Ok(self.half(&estate.ok_or(Error::Missing(ids[0]))?, &ids)?.0);
         }
         let snapshot = self.store.snapshot(&ids)?;
         ids.iter().enumerate().map(|(at, &id)| read(&snapshot, at, id)).collect()
