@@ -1,12 +1,16 @@
-# K18. After a split, `status` gives each half an even share of the earlier rows
+# K18. After a split, `status` gave each half an even share of the earlier rows
 
-**Status:** open
+**Status:** fixed
 
-**How it shows.** If all earlier drivers fall in one half, each half is still said to have half of the uploads and rows. The sum is right.
-Answers do not rest on these figures, and nor does the bound on a partition's size, for which members count their own rows.
+**How it showed.** With all earlier drivers in one half, each half was said to have half of the uploads and rows. Only the sum was right.
 
-**Cause.** The state lists no drivers, so it cannot tell how they fall.
+**Cause.** The state lists no drivers, so it could not tell how they fall.
 
-**Fix.** None was tried. The first committee of each half could sign for its true size when it takes its seat.
+**Fix.** It counts, as batches are saved, how much is in the lower half of each range. That is exact for the next split, and says nothing of the one after. So the members who
+sign a half's first Seat, which comes before it can split again, also sign for how its earlier batches fall. Each has worked that out from the records.
+Batches that were given up with a whole partition have no records, and from a second split on count in the upper half.
 
-**Test.** `splits::open_bugs::each_half_counts_its_own_drivers_uploads` is expected to fail.
+**Tests.** `splits::each_half_counts_its_own_drivers_uploads`, which was an expected failure, and `and_so_does_each_half_of_a_half_on_the_word_of_its_first_committee`. The simulator's `growth`
+holds each partition's count to the receipts after two splits, and fails if members sign for nothing.
+
+**Cost.** A partition and a `Handover` have 32 bytes more.

@@ -1,6 +1,6 @@
 # K3, K51. The defaults lost data, or gave it away, at the size that we are built for
 
-**Status:** fixed for K3; K51 is partly fixed
+**Status:** fixed, as far as a fix is possible
 
 **How it showed.** By `ledgerline plan`, committees of 13 among 800 nodes lose a partition at 3% a year, and are captured at 50%. With a
 year's intake the loss is nearly certain. Founding chose 13, and nothing limited what a partition took.
@@ -9,8 +9,11 @@ year's intake the loss is nearly certain. Founding chose 13, and nothing limited
 
 **Fix.** `charter draft` takes the fewest seats for which both risks are under 0.1%, at 800 nodes or its own if more: 22. With too few
 founders for that it stops, and says how to choose fewer. The charter bounds a partition at four million rows, a majority of the groups can
-raise that, and members refuse uploads beyond it with the reason. More than t colluders or losses remain beyond any size. That silencing
-honest nodes doubles the colluders' part is not addressed (K51).
+raise that, and members refuse uploads beyond it with the reason. More than t colluders or losses remain beyond any size.
+
+Silencing honest nodes doubles the colluders' part (K51). A draw that lacks a quarter of the usual nodes now raises an alarm in `status` and in the nodes' logs, until an epoch's draw does not
+(`obstruction::a_draw_among_far_fewer_nodes_than_usual_is_shown_until_all_are_drawn_again`). The gain itself cannot be taken away: the log of a network whose nodes are silenced is that of one whose
+nodes have left, and that one must go on drawing (P14, P19). For the same reason, silencing an eighth an epoch raises no alarm.
 
 **Test.** `founding::a_draft_has_the_committees_that_the_forecast_finds_safe_unless_its_drafter_asks_for_others`,
 `founding::a_full_partition_refuses_uploads_with_the_reason_until_the_groups_raise_the_bound`, and one in `plan.rs` that holds the bound to the forecast.

@@ -1,7 +1,11 @@
 # K31, K32, K33, K40. Bulk loads and storms do not always settle
 
-**Status:** open
+**Status:** K33 is fixed, and the rest are open
 
-With 450 drivers waiting at each committee, top-ups fed on themselves (K31). 20 minutes after 100 of 800 nodes died, 23 jobs were open and 16 partitions still moving (K32).
-A partition shows no full holder for up to 15 s as a committee sits, and clients blame it (K33). Two stalls were never traced (K40).
-H3 and H4 may be the cause. No fix has been tried, and no test shows it.
+**K33.** A committee takes its seat a moment before it has the last batches. Clients that gave up then were told that it had no holders, or that their queued job waited for a rescue. A holder now
+counts for that if it has all that its committee has been given, and a queued job blames a partition only if no committee has a quorum of holders. `status` was right, and says what is still to
+come. A job is cancelled only if none of the partition's committees has enough holders. The test is `world::a_bulk_load_ends_and_no_driver_is_told_that_a_new_committee_has_no_holder`.
+
+**The rest.** With 450 drivers waiting at each committee, top-ups fed on themselves (K31). 20 minutes after 100 of 800 nodes died, 23 jobs were open and 16 partitions still moving (K32).
+Two stalls were never traced (K40). The first two were on machines whose processors were saturated, which the simulator does not model: its `bulk` and `storm` end. H3 and H4 may have been the cause.
+Those runs have not been repeated, and no test of CI's size shows it.

@@ -1,8 +1,16 @@
-# K58. Committees are not always handed over each epoch
+# K58. Committees were not always handed over each epoch
 
-**Status:** open
+**Status:** fixed
 
-On separate machines, under a queue of jobs, partitions were handed over 3 and 4 times in 23 epochs. A handoff has since stopped giving way after half an epoch.
-One that outlasts its epoch still skips a draw, so nothing bounds a tenure.
-No test fails for it. With little data, `ledgerline-lab world --scenario queue --trips 1000 --seed 0` had 21 handoffs in 466 s of 20 s epochs, under a queue that never emptied.
-The run on separate machines has not been repeated.
+**How it showed.** On separate machines, under a queue of jobs, partitions were handed over 3 and 4 times in 23 epochs.
+
+**Cause.** Handoffs gave way to jobs without end, which was mended before. And a partition that an epoch's draw found in a handoff, however near its end, kept its members for another
+whole epoch. A group could bring that about by leaving, and put off a split likewise.
+
+**Fix.** Such a partition calls a muster as soon as its handoff ends, and is drawn afresh or split then. So each epoch gives each partition a fresh committee, unless a handoff takes longer
+than an epoch, and then one follows another. Nothing can do more than that.
+
+**Tests.** `obstruction::a_partition_that_an_epoch_finds_in_a_handoff_gets_its_fresh_committee_when_that_ends`. `world::a_partition_is_handed_over_in_every_epoch_under_a_queue_of_jobs` is
+a guard. The run on separate machines has not been repeated.
+
+**Cost.** A muster for each such partition, and the handoff that it used to skip.

@@ -1,13 +1,15 @@
-# K60. One vacancy waits for the next epoch
+# K60. One vacancy waited for the next epoch
 
-**Status:** partly fixed
+**Status:** fixed
 
-**How it shows.** A partition stays at n-1 holders for up to an epoch when one member vanishes, if t > 1 and under one seat in twenty of the network is vacant.
+**How it showed.** A partition stayed at n-1 holders for up to an epoch when one member vanished, if t > 1 and under one seat in twenty of the network was vacant.
 
-**Cause.** A repair deals every share afresh, so it waits for a second vacancy.
+**Cause.** A repair deals every share afresh, so it waited for a second vacancy.
 
-**Fix.** A member that is there, but has lost its key or cannot use its disk, is replaced even if it is the only one
-([L3](L3-PB5-K8-holders-who-hold-nothing.md)). For one that vanishes no fix was tried. `vacancies_to_repair` would be 1, which nearly doubles
-the handoffs at the forecast's churn. The forecast, its simulations and the sizes that rest on them would have to follow.
+**Fix.** Any vacancy calls for a repair. The rules for storms, leavers and [resignations](L3-PB5-K8-holders-who-hold-nothing.md) were exceptions to that wait, and have gone with it.
+The forecast follows. It had counted each restart of a handoff as a new race for the quorum, and now counts the race once.
 
-**Test.** `obstruction::open_bugs::one_member_that_vanishes_from_a_large_network_is_replaced` is expected to fail.
+**Test.** `obstruction::one_member_that_vanishes_from_a_large_network_is_replaced`, which was an expected failure. The forecast's simulations copy the new rule, with their bounds as they were.
+One test of `minorities` held that an absent member's request to leave brings no draw after the beacon is seen. There is a draw now anyway, so it holds that the request changes nothing in it.
+
+**Cost.** By the forecast, 800 nodes hand over 22 times a day where it was 12, and committees of 22 use 9.8 Mbit/s where it was 5.3. The risk of loss falls to a third.

@@ -13,7 +13,7 @@ the t who owe most are waited for no more. One whose convoy fails says so. A mem
 
 **Tests.** In `network/misleading.rs`: `one_liar_stops_no_handoff`, `one_liar_keeps_no_empty_disk_from_being_topped_up` and
 `a_leader_of_tiny_convoys_keeps_nobody_from_being_topped_up`. Unit tests in `keeping/rivals.rs` and `keeping/allowance.rs`.
-The last two of those three fail without the fix. The first took twice as long without it and passed, so it is only a guard. No test on processes repeats a plea, or claims
+All three fail without the fix. The first used to pass, so it now has handoffs go on until the log has taken a convoy that the liar came before. No test on processes repeats a plea, or claims
 a batch at the last moment.
 
 **Cost.** Each liar can still waste about 35 seconds of a top-up. A rescue takes other batches along, at twice the price of a transfer.

@@ -12,6 +12,7 @@ known for it has cost a receiver the part, the same leader makes the errand agai
 
 **Tests.** In `network/misleading.rs`: `an_empty_disk_is_topped_up`, and `a_handoff_reaches_every_member_though_parcels_are_late` and `_withheld`.
 The first two fail without the fix. The last passed without it in two runs, since the victims got their shares by errands of their own, so it is only a guard.
+`world::withheld_parcels_leave_no_member_out_of_any_re_sharing` fails without it.
 
 **Cost.** A receiver that joins and then falls silent, or a dealer that withholds, costs a leader up to 30 seconds where it cost four: the first once in two minutes,
 the second once.

@@ -159,3 +159,19 @@ mod memory {
         }
     }
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// K49. Two of four seats have been taken after their Release, and no quorum is left without them.
+    #[test]
+    #[should_panic(expected = "seats without their epoch keys still speak")]
+    fn whoever_takes_a_seat_once_its_epoch_key_is_erased_has_no_say_in_a_product() {
+        let mut cast = Cast::new(4, &SEED);
+        for taken in &mut cast.keys[2..] {
+            *taken = Keys { signing: taken.signing.clone(), epoch: EpochSecret::new(&SEED.derive(&"erased")) }.into();
+        }
+        let mut stage = Stage::new(&cast, &[SECRET], |held, cx| Box::pin(cx.times(held, held)));
+        assert!(!stage.finishes_despite(&[]), "seats without their epoch keys still speak");
+    }
+}
