@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_client::age;
 use ledgerline_client::wire::Message;
-use ledgerline_committee::message::{Envelope, Pouch};
+use ledgerline_committee::message::{self, Envelope, Pouch};
 use ledgerline_committee::{
     Bench, Committee, Conduct, EpochSecret, Event, Floor, Host, Keys, Place, Program, PublicKey, Task, WaitingRoom,
     Worker,
@@ -103,6 +103,7 @@ pub(crate) struct Running<O> {
     again: watch::Sender<Pace>,
     news: Arc<Notify>,
     aftermath: watch::Receiver<Aftermath>,
+    roll: Arc<Mutex<Vec<Place>>>,
 }
 
 /// See [`Worker::aftermath`].
@@ -130,6 +131,11 @@ impl<O> Running<O> {
     /// What becomes of this member's own attempt at the others, once it has its result.
     pub fn aftermath(&self) -> watch::Receiver<Aftermath> {
         self.aftermath.clone()
+    }
+
+    /// The places in the last plan that this member has made. No other can have its result.
+    pub fn roll(&self) -> Vec<Place> {
+        lock(&self.roll).clone()
     }
 
     /// Ends the worker without its lingering, because no other member needs it any more.
@@ -198,7 +204,8 @@ impl Tasks {
         let room = (0..task.places()).map(|_| Arc::new(Semaphore::new(INBOX))).collect();
         let (address, route) =
             ((task.id(), place), Arc::new(Route { task: task.clone(), inbox, room, lost: Mutex::default() }));
-        let (tasks, running) = (self.clone(), Running { reports, again, news: Arc::default(), aftermath });
+        let (tasks, running) =
+            (self.clone(), Running { reports, again, news: Arc::default(), aftermath, roll: Arc::default() });
         // Without the key, the committee has been released, and whoever asked for this is about to find out.
         let Some(keys) = self.keys_for(&task, place) else { return running };
         let timeout = TIMEOUT * program.leisure();
@@ -212,7 +219,7 @@ impl Tasks {
         };
         lock(&self.routes).insert(address, route.clone());
 
-        let news = running.news.clone();
+        let (news, roll) = (running.news.clone(), running.roll.clone());
         tokio::spawn(async move {
             tasks.node.tap.joined(&task, place, &host.keys);
             let mut worker = blocking(move || Worker::new(task, place, program, host, &Seed::fresh())).await;
@@ -224,6 +231,7 @@ impl Tasks {
                 waiting: Turns::default(),
                 reporter,
                 chronicle,
+                roll,
                 timeout,
                 origin: Instant::now(),
             };
@@ -329,6 +337,7 @@ struct Driver<P: Program> {
     waiting: Turns<PublicKey, Delivery>,
     reporter: mpsc::Sender<Report<P::Output>>,
     chronicle: watch::Sender<Aftermath>,
+    roll: Arc<Mutex<Vec<Place>>>,
     /// On a machine that is not busy.
     timeout: Duration,
     origin: Instant,
@@ -409,6 +418,11 @@ impl<P: Program> Driver<P> {
     fn pass_on_events(&mut self) {
         let tasks = &self.tasks;
         while let Some(event) = self.worker.next_event() {
+            if let Event::Send(_, Envelope { message: message::Message::Plan(plan), from, .. }) = &event
+                && plan.conductor == *from
+            {
+                *lock(&self.roll) = plan.everybody().collect();
+            }
             match event {
                 Event::Send(to, envelope) if to == tasks.node.id() => tasks.deliver(to, envelope, Bytes::new()),
                 Event::Send(to, envelope) => tasks.send(&self.task, &to, envelope),

@@ -105,8 +105,10 @@ impl Nodes {
             None if self.slighters.contains(&node.id) => Slighter::new(self.slighters.clone(), true),
             None => Arc::new(Untapped),
         };
+        let is_honest = node.lies.is_none() && !self.slighters.contains(&node.id);
         let (folder, sightings) = (Folder::new(node.path.clone()), self.sightings.clone());
-        let tap = Watcher { machine: index, inner, council: self.council.clone(), sightings: sightings.clone() };
+        let tap =
+            Watcher { machine: index, is_honest, inner, council: self.council.clone(), sightings: sightings.clone() };
         kernel::start(index, async move {
             let Err(error) = ledgerline_node::run_tapped(folder, Arc::new(tap)).await;
             lock(&sightings).failures.push(format!("node {index} stopped: {:#}", anyhow::Error::from(error)));

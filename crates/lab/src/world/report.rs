@@ -20,9 +20,7 @@ pub struct Report {
     pub named: usize,
     /// The handoffs that were finished.
     pub handoffs: u64,
-    /// The epochs that were begun.
-    pub epochs: u64,
-    /// The fewest who signed any re-sharing that was posted.
+    /// The fewest who signed any re-sharing or Release that an honest node posted.
     pub fewest_signers: Option<usize>,
     /// Its parts, in order.
     pub phases: Vec<Phase>,

@@ -9,7 +9,7 @@ use ledgerline_client::wire::Message;
 use ledgerline_committee::message::{self, Envelope};
 use ledgerline_committee::{Conduct, Keys, Place, PublicKey, Task};
 use ledgerline_council::Blocks;
-use ledgerline_ledger::Entry;
+use ledgerline_ledger::{Entry, Stride};
 use ledgerline_net::BoxFuture;
 use ledgerline_node::{Engine, Node, Tap};
 use ledgerline_sharing::Digest;
@@ -25,7 +25,7 @@ pub struct Sightings {
     pub attempts: BTreeMap<Digest, BTreeSet<Digest>>,
     /// By machine, the nodes that its present process has announced a verdict on.
     pub caught: BTreeMap<usize, BTreeSet<PublicKey>>,
-    /// Of the re-sharings that have been posted.
+    /// Of the re-sharings and Releases that honest nodes have posted.
     pub fewest_signers: Option<usize>,
     /// Why nodes have stopped by themselves.
     pub failures: Vec<String>,
@@ -33,6 +33,7 @@ pub struct Sightings {
 
 pub struct Watcher {
     pub machine: usize,
+    pub is_honest: bool,
     pub inner: Arc<dyn Tap>,
     pub council: Arc<Council>,
     pub sightings: Arc<Mutex<Sightings>>,
@@ -82,10 +83,13 @@ impl Tap for Watcher {
     }
 
     fn lets_post(&self, entry: &Entry) -> bool {
-        if let Entry::Resharing(attested) = entry {
-            let fewest = &mut lock(&self.sightings).fewest_signers;
-            *fewest = Some(attested.signatures.len().min(fewest.unwrap_or(usize::MAX)));
-        }
+        let signers = match entry {
+            Entry::Resharing(attested) => Some(attested.signatures.len()),
+            Entry::Handover(it) if it.statement.stride != Stride::Seat => Some(it.signatures.len()),
+            _ => None,
+        };
+        let fewest = &mut lock(&self.sightings).fewest_signers;
+        *fewest = signers.filter(|_| self.is_honest).into_iter().chain(*fewest).min();
         self.inner.lets_post(entry)
     }
 }

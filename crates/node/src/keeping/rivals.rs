@@ -36,6 +36,8 @@ struct Rival {
     /// The re-sharing that its convoy is to follow.
     previous: Position,
     heard: Instant,
+    /// When a part of that convoy last arrived.
+    arrival: Option<Instant>,
     /// How long this member has waited for that convoy, and how much of that since a part arrived.
     waited: Duration,
     idled: Duration,
@@ -62,6 +64,7 @@ impl Rivals {
         let fresh = Rival {
             previous,
             heard: now,
+            arrival: None,
             waited: Duration::ZERO,
             idled: Duration::ZERO,
             is_marked: false,
@@ -74,7 +77,7 @@ impl Rivals {
     /// Notes that the part has arrived.
     pub fn credit(&mut self, leader: &PublicKey, now: Instant) {
         if let Some(rival) = self.leaders.get_mut(leader) {
-            (rival.heard, rival.idled, self.arrival) = (now, Duration::ZERO, Some(now));
+            (rival.heard, rival.idled, rival.arrival, self.arrival) = (now, Duration::ZERO, Some(now), Some(now));
         }
     }
 
@@ -108,6 +111,12 @@ impl Rivals {
 
     pub fn have_advanced_since(&self, moment: Instant) -> bool {
         self.arrival > Some(moment)
+    }
+
+    /// Whether a convoy that is to follow `previous` is getting anywhere.
+    pub fn are_advancing(&self, previous: Position, now: Instant) -> bool {
+        let mut live = self.leaders.values().filter(|rival| rival.previous >= previous && !rival.has_given_up);
+        live.any(|rival| rival.arrival.is_some_and(|arrival| now < arrival + COURTESY))
     }
 
     /// Whether to leave the successor of `previous` to others for a further `pause`, which is charged to them.

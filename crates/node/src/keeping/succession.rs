@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_client::errands::Approve;
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_ledger::{
-    Alarm, Entry, Extent, Handover, History, Partition, Ranges, Seats, Signed, Snapshot, Statement, Stride,
+    Alarm, Custody, Entry, Extent, Handover, History, Partition, Ranges, Seats, Signed, Snapshot, Statement, Stride,
 };
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, timeout};
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::audit::{Depth, lacking};
 use super::pace::is_routine;
 use super::{Keeper, TURN, custody_of};
-use crate::blocking;
+use crate::{blocking, lock};
 
 /// Jobs wait for what is left to move after Seat. So Seat waits, for a while, until that is no more batches than this.
 const TAIL: usize = 4;
@@ -22,6 +22,9 @@ const TAIL: usize = 4;
 /// A job goes on under a new committee, but without its rows in play. So a routine Seat waits for the jobs that are running,
 /// for an eighth of an epoch and at most this long.
 const FOR_JOBS: Duration = Duration::from_secs(60);
+
+/// For how long Release waits for members who are being topped up, beyond the grace period.
+const FOR_TOP_UPS: Duration = Duration::from_secs(120);
 
 /// What has read back is taken to be sound for as long as a signature counts, and for this many times as long as that took.
 const READ_BACK_REST: u32 = 4;
@@ -125,7 +128,8 @@ impl Keeper {
         let handover = Handover { partition: tenure.partition, tenure: tenure.number, stride, made_ms, lower };
         let attested = self.attest(present, handover, Approve).await;
         tracing::info!(?tenure, ?stride, signers = attested.signatures.len(), "asking for a step of a handoff");
-        node.submit(&Entry::Handover(attested)).await.is_ok()
+        attested.signatures.len() >= self.seat.committee.quorum()
+            && node.submit(&Entry::Handover(attested)).await.is_ok()
     }
 
     /// See [`Handover::lower`].
@@ -144,6 +148,7 @@ impl Keeper {
         let (signers, batches) = partition.demands(handover.stride, current.state.roster())?;
         let holds =
             signers.tenure == handover.tenure && lacking(&self.seat, batches.clone(), Depth::Listing).await?.is_empty();
+        let holds = holds && (handover.stride == Stride::Seat || !self.awaits_top_up(signers, &batches));
         if holds && handover.stride != Stride::Seat {
             self.await_read_back(&batches).await?;
         }
@@ -152,6 +157,14 @@ impl Keeper {
             (node.clone(), [History::Partition(partition.id), History::Custody(partition.id, signers.tenure)]);
         let holds = holds && blocking(move || histories.into_iter().all(|it| own.log.histories.secure(it))).await;
         holds.then(|| node.keys().signing.sign(&handover.digest(node.network())))
+    }
+
+    /// Whether fellows who lack some batches are about to get them. A lying leader can leave t honest members out of a handoff,
+    /// and its accomplices can then make their own errands outlast the grace period.
+    fn awaits_top_up(&self, own: &Custody, batches: &Ranges) -> bool {
+        own.holders_of_all(batches).count() < own.committee.n()
+            && lock(&self.rivals).are_advancing(own.reshared, Instant::now())
+            && self.awaited_top_ups.get_or_init(Instant::now).elapsed() < FOR_TOP_UPS
     }
 
     /// `None` unless some batches have lately read back whole. A file that is listed may have rotted since the last scrub.
