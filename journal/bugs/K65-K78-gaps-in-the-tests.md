@@ -8,7 +8,7 @@
 - K69: `network/stock.rs` no longer shows that a job drew on stock.
 - K71: the audit of a wrong transfer through kings asks less than that of a dealt one.
 - K72: the forecast may be 2, 4 and 3 times its simulation, where it was 1.1, 1.6 and 1.3.
-- K73: two of the three fixes of syncing have no test that fails without them.
+- K73: without the sync of a seat's folder, all eight seeds of `blackout` fail. Without that of the epoch keys' folder none does, nor any of 32 of `release-blackout` without that of the records. Other syncs may cover both by now.
 - K74: the test of stallers leaves the first job out, and that of a restarted member retries until a baton is handed over.
 - K75: several fixes have no test on processes, such as a restart in the middle of a jury's case.
 - K76: the random trials miss some planted bugs. Entries, clients' calls and the council's links are not fuzzed.
