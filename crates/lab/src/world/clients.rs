@@ -182,6 +182,11 @@ impl Clients {
         lock(&self.record).receipts().filter(|it| range.covers(&self.driver(it.0.driver).pseudonym())).count()
     }
 
+    pub fn on_outage(&self, act: impl FnOnce(Holdup) + Send + 'static) {
+        let client = self.analyst.parts().0.clone();
+        kernel::spawn(self.analyst.machine, async move { act(client.outage().await) });
+    }
+
     pub fn ask(&self, query: Query, named: Option<Position>) {
         let (record, index, analyst) = (self.record.clone(), lock(&self.record).jobs.len(), self.analyst.clone());
         if lock(&record).open().1 == 0 {
