@@ -14,3 +14,5 @@ Batches that were given up with a whole partition have no records, and from a se
 holds each partition's count to the receipts after two splits, and fails if members sign for nothing.
 
 **Cost.** A partition and a `Handover` have 32 bytes more.
+
+**Second reader.** Grew a network from 4 to 20 nodes through two rounds of splits, and the halves were exact. By reading, tried a liar's count, and a partition that has begun again.

@@ -11,3 +11,5 @@
 **Test.** `world::a_committee_without_room_to_divide_its_stores_still_hands_both_halves_over`.
 
 **Cost.** Such a sender reads twice as much. Jobs wait for the handoff.
+
+**Second reader.** Found that a member who could not read the store of the whole would have stayed a holder. Only a lack of room leaves it one now. Such a member takes no part in a salvage.

@@ -15,4 +15,4 @@ A disk that has left runs no code, and t+1 such disks are the same bytes that a 
 
 **Tests.** `erasure::so_does_every_parcel_of_a_product`, and `wiping::tests`. `erasure::open_bugs` shows what is left.
 
-**Cost.** One public-key encryption for each parcel of a job or a batch, and a pass over all memory that is freed.
+**Cost.** One public-key encryption for each parcel of a job or a batch, and a pass over all memory that is freed. A vector that grows is always copied.

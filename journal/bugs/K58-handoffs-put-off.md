@@ -14,3 +14,5 @@ than an epoch, and then one follows another. Nothing can do more than that.
 The run on separate machines has not been repeated.
 
 **Cost.** A muster for each such partition, and the handoff that it used to skip.
+
+**Second reader.** Looked for musters without end, and at splits between epochs, by reading and with epochs of 4 s on processes.

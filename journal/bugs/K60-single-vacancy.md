@@ -13,3 +13,5 @@ The forecast follows. It had counted each restart of a handoff as a new race for
 One test of `minorities` held that an absent member's request to leave brings no draw after the beacon is seen. There is a draw now anyway, so it holds that the request changes nothing in it.
 
 **Cost.** By the forecast, 800 nodes hand over 22 times a day where it was 12, and committees of 22 use 9.8 Mbit/s where it was 5.3. The risk of loss falls to a third.
+
+**Second reader.** Checked that the changed tests are as strict.

@@ -40,8 +40,8 @@ impl Duty {
     /// The seat that cannot get at its shares without it.
     fn shuts(self) -> Option<Tenure> {
         match self {
-            Self::Open(tenure) | Self::Follow(tenure) | Self::Scrub(tenure) => Some(tenure),
-            Self::File | Self::Inherit(_) | Self::Stage(_) | Self::Commit(_) => None,
+            Self::Open(tenure) | Self::Follow(tenure) | Self::Inherit(tenure) | Self::Scrub(tenure) => Some(tenure),
+            Self::File | Self::Stage(_) | Self::Commit(_) => None,
         }
     }
 }

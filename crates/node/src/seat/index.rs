@@ -97,6 +97,9 @@ impl Index {
 
     /// How much of the first so many batches is of the drivers in a range.
     pub fn extent_in(&self, range: Span, batches: u64) -> Extent {
+        if batches == 0 {
+            return Extent::default();
+        }
         let runs = self.batches.iter().take(batches as usize).flat_map(|saved| saved.runs.iter());
         let rows = Vec::from_iter(runs.filter(|run| range.covers(&run.0)).map(|run| run.1 as u64));
         let uploads = self.drivers.iter().flat_map(|(driver, numbers)| numbers.iter().map(move |it| (driver, *it)));

@@ -36,10 +36,13 @@ impl Seating {
         if let Some(forebear) = heir.forebear {
             while let Err(error) = self.divide(&heir, forebear).await {
                 tracing::warn!(tenure = ?heir.tenure, %error, "cannot yet divide a store");
-                heir.note(Duty::Inherit, false);
+                // A member that only lacks room is still a holder.
+                let can_send = matches!(error, Error::Full) && heir.estate().is_some();
+                heir.note(if can_send { Duty::Stage } else { Duty::Inherit }, false);
                 sleep(RETRY).await;
             }
             heir.note(Duty::Inherit, true);
+            heir.note(Duty::Stage, true);
             tracing::info!(tenure = ?heir.tenure, took = ?began.elapsed(), "took this half's rows from the whole");
         }
         heir.inherited.send_replace(u64::MAX);
