@@ -3,10 +3,14 @@
 //! Only Release destroys anything, and it needs the fresh word of the sitting committee that it holds all that is
 //! destroyed. A committee that is drawn and never seated is released like any other, for it may have outlived its source.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_committee::Committee;
+use std::collections::BTreeMap;
 
-use crate::{Attested, Custody, Moment, Network, Partition, PartitionId, Ranges, Rejection, Roster, Seats, Statement};
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::{Committee, PublicKey};
+
+use crate::{
+    Attested, Custody, Extent, Moment, Network, Partition, PartitionId, Ranges, Rejection, Roster, Seats, Statement,
+};
 
 /// The steps of a handoff that follow its draw.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -28,6 +32,8 @@ pub struct Handover {
     pub stride: Stride,
     /// When they said so, by the council's clock.
     pub made_ms: u64,
+    /// How much of the [uncounted](Partition::uncounted) batches is in the lower half of the partition's range.
+    pub lower: Extent,
 }
 
 impl Handover {
@@ -54,11 +60,13 @@ pub(crate) struct Succession {
     pub stocked_ms: u64,
     /// Whether an epoch's draw found it in a handoff, and it has had no fresh committee since.
     pub missed_renewal: bool,
+    /// How many of its seats each member group has vacated in this epoch.
+    pub forfeits: BTreeMap<PublicKey, usize>,
     /// When the last committee was drawn.
     drawn_ms: u64,
     /// When that last came nearer to having everything, or took its seat.
     pub advanced_ms: u64,
-    /// How many stuck handoffs have been drawn again since an epoch's draw last found the partition at rest.
+    /// How many stuck handoffs have been drawn again since a renewal last found the partition at rest.
     pub redraws: u32,
 }
 
@@ -171,15 +179,16 @@ impl Partition {
         now: Moment,
         attested: &Attested<Handover>,
     ) -> Result<(), Rejection> {
-        let Handover { tenure, stride, made_ms, .. } = attested.statement;
+        let Handover { tenure, stride, made_ms, lower, .. } = attested.statement;
         let (custody, _) =
             self.demands(stride, roster).filter(|it| it.0.tenure == tenure).ok_or(Rejection::Outdated)?;
         let signers = attested.verify(network, &custody.committee, custody.committee.quorum())?;
-        if now.time_ms > made_ms.saturating_add(Handover::LIFE_MS) {
+        if now.time_ms > made_ms.saturating_add(Handover::LIFE_MS) || lower.batches != self.uncounted() {
             return Err(Rejection::Outdated);
         } else if !self.suffice(network, roster, stride, signers, now) {
             return Err(Rejection::NotReady);
         }
+        self.lower = self.lower + lower;
         let succession = &mut self.succession;
         if let Stride::Release(tenure) = stride {
             let released = succession.outgoing.extract_if(.., |(custody, _)| custody.tenure == tenure);

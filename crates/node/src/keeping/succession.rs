@@ -7,7 +7,7 @@ use ledgerline_client::errands::Approve;
 use ledgerline_client::securing::await_any_quorum;
 use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_ledger::{
-    Alarm, Entry, Handover, History, Partition, Ranges, Seats, Signed, Snapshot, Statement, Stride, vacancies_to_repair,
+    Alarm, Custody, Entry, Extent, Handover, History, Partition, Ranges, Seats, Signed, Snapshot, Statement, Stride,
 };
 use ledgerline_sharing::Digest;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::audit::{Depth, lacking};
 use super::pace::is_routine;
 use super::{Keeper, TURN, custody_of};
-use crate::blocking;
+use crate::{blocking, lock};
 
 /// Jobs wait for what is left to move after Seat. So Seat waits, for a while, until that is no more batches than this.
 const TAIL: usize = 4;
@@ -23,6 +23,9 @@ const TAIL: usize = 4;
 /// A job goes on under a new committee, but without its rows in play. So a routine Seat waits for the jobs that are running,
 /// for an eighth of an epoch and at most this long.
 const FOR_JOBS: Duration = Duration::from_secs(60);
+
+/// For how long Release waits for members who are being topped up, beyond the grace period.
+const FOR_TOP_UPS: Duration = Duration::from_secs(120);
 
 /// Seat waits for the draw to be safe from decrees for a grace period, and at least this long.
 const LEAST_PATIENCE: Duration = Duration::from_secs(10);
@@ -34,7 +37,7 @@ const READ_BACK_REST: u32 = 4;
 pub type ReadBack = Option<(Ranges, Instant)>;
 
 impl Keeper {
-    /// Raises the alarm when so many fellows are silent that the log would replace them.
+    /// Raises the alarm when a fellow whom the log counts on is silent.
     pub(super) async fn watch(&self) {
         let (node, committee) = (&self.seat.node, &self.seat.committee);
         let period = Duration::from_millis(node.network().parameters().grace_ms / 4);
@@ -56,10 +59,8 @@ impl Keeper {
         let (node, state) = (&self.seat.node, &current.state);
         let (_, own) = custody_of(&self.seat, current).filter(|(partition, own)| partition.receives(own.tenure))?;
         let (committee, serving) = (&own.committee, state.roster().serving(&own.committee));
-        let missed =
-            serving.iter().filter(|&seat| self.presence.silence(&committee.members[seat].id) >= silence).count();
-        let worthwhile = missed > 0 && missed + committee.n() - serving.count() >= vacancies_to_repair(committee);
-        let allowed = worthwhile && state.may_alarm(node.network(), &node.id(), current.tip.moment);
+        let is_missed = serving.iter().any(|seat| self.presence.silence(&committee.members[seat].id) >= silence);
+        let allowed = is_missed && state.may_alarm(node.network(), &node.id(), current.tip.moment);
         allowed.then_some(Alarm { muster: state.muster() + 1 })
     }
 
@@ -143,11 +144,20 @@ impl Keeper {
 
     async fn try_stride(&self, stride: Stride) -> bool {
         let (node, tenure, present) = (&self.seat.node, self.seat.tenure, self.presence.of(&self.seat.committee).await);
-        let made_ms = node.caught_up().await.tip.moment.time_ms;
-        let handover = Handover { partition: tenure.partition, tenure: tenure.number, stride, made_ms };
+        let current = node.caught_up().await;
+        self.seat.reach(&current).await;
+        let Some((partition, _)) = custody_of(&self.seat, &current) else { return false };
+        let (made_ms, lower) = (current.tip.moment.time_ms, self.lower(partition));
+        let handover = Handover { partition: tenure.partition, tenure: tenure.number, stride, made_ms, lower };
         let attested = self.attest(present, handover, Approve).await;
         tracing::info!(?tenure, ?stride, signers = attested.signatures.len(), "asking for a step of a handoff");
-        node.submit(&Entry::Handover(attested)).await.is_ok()
+        attested.signatures.len() >= self.seat.committee.quorum()
+            && node.submit(&Entry::Handover(attested)).await.is_ok()
+    }
+
+    /// See [`Handover::lower`].
+    fn lower(&self, partition: &Partition) -> Extent {
+        self.seat.index().borrow().extent_in(partition.range.halves().0, partition.uncounted())
     }
 
     /// Signs for a step if this member's disk, and not only the log, says that it has what the step calls for.
@@ -157,10 +167,11 @@ impl Keeper {
         let reached = |now: &Arc<Snapshot>| (now.tip.moment.time_ms >= handover.made_ms).then(|| now.clone());
         let (node, current) = (&self.seat.node, self.seat.node.replica().until(reached).await);
         self.seat.reach(&current).await;
-        let (partition, _) = custody_of(&self.seat, &current)?;
+        let (partition, _) = custody_of(&self.seat, &current).filter(|it| self.lower(it.0) == handover.lower)?;
         let (signers, batches) = partition.demands(handover.stride, current.state.roster())?;
         let holds =
             signers.tenure == handover.tenure && lacking(&self.seat, batches.clone(), Depth::Listing).await?.is_empty();
+        let holds = holds && (handover.stride == Stride::Seat || !self.awaits_top_up(signers, &batches));
         match handover.stride {
             Stride::Seat if holds => self.await_lasting_draw().await,
             Stride::Release(_) if holds => self.await_read_back(&batches).await?,
@@ -172,6 +183,14 @@ impl Keeper {
         let holds = holds && blocking(move || histories.into_iter().all(|it| own.log.histories.secure(it))).await;
         // A decree may drop the step itself, but not the blocks that its signers have on disk.
         (holds && node.log.is_on_disk()).then(|| node.keys().signing.sign(&handover.digest(node.network())))
+    }
+
+    /// Whether fellows who lack some batches are about to get them. A lying leader can leave t honest members out of a handoff,
+    /// and its accomplices can then make their own errands outlast the grace period.
+    fn awaits_top_up(&self, own: &Custody, batches: &Ranges) -> bool {
+        own.holders_of_all(batches).count() < own.committee.n()
+            && lock(&self.rivals).are_advancing(own.reshared, Instant::now())
+            && self.awaited_top_ups.get_or_init(Instant::now).elapsed() < FOR_TOP_UPS
     }
 
     /// `None` unless some batches have lately read back whole. A file that is listed may have rotted since the last scrub.
