@@ -125,7 +125,9 @@ impl Walk {
             26..37 => {
                 let released = it.custodies().nth(self.below(it.custodies().count()))?.tenure;
                 let stride = [Stride::Seat, Stride::Release(released)][self.below(2)];
-                Entry::Handover(self.attested(&members, Handover { partition, tenure, stride, made_ms }))
+                Entry::Handover(
+                    self.attested(&members, Handover { partition, tenure, stride, made_ms, lower: Default::default() }),
+                )
             }
             37 => Entry::Resignation(self.signed(member, Resignation { partition, tenure })),
             38 => {
