@@ -1,6 +1,6 @@
 //! Turns the blocks on this member's disk into the stream that the node reads.
 //!
-//! The stream reads the disk at the node's pace, so a slow node never holds up the member's votes, and a node that
+//! The stream reads the disk at the node's pace, so a slow node holds up the member's votes only once it has a whole [backlog](crate::Config::backlog), and a node that
 //! has lost its own state can start again from any height.
 
 use std::sync::Arc;
@@ -53,11 +53,28 @@ pub struct Feed {
     pub scheme: Scheme,
     /// The height from which the marshal counts.
     pub base: u64,
+    /// The height of the last block that it has sent.
+    pub sent: watch::Sender<u64>,
+    /// See [`crate::pruning`].
+    pub skipped: watch::Receiver<u64>,
 }
 
 impl Feed {
-    /// Sends every block from `height` to the term's last. It returns only if the disk fails it.
-    pub async fn run(mut self, mut height: u64, out: mpsc::Sender<CertifiedBlock>) -> Option<()> {
+    /// Sends every block from `height` to the term's last, but for those that the node has got past. It returns only if the disk fails it.
+    pub async fn run(mut self, mut height: u64, out: mpsc::Sender<CertifiedBlock>) {
+        loop {
+            self.send_from(height, &out).await;
+            let skipped = *self.skipped.borrow();
+            if skipped <= *self.sent.borrow() {
+                return;
+            }
+            height = skipped + 1;
+            self.sent.send_replace(skipped);
+        }
+    }
+
+    /// Returns at the first block that is not on the disk.
+    async fn send_from(&mut self, mut height: u64, out: &mpsc::Sender<CertifiedBlock>) -> Option<()> {
         loop {
             let first = self.block(height).await?;
             let (headers, finalization) = self.run_from(first.header).await?;
@@ -73,6 +90,7 @@ impl Feed {
                     // A member votes whether or not anybody reads, and until the others have the last block too.
                     return std::future::pending().await;
                 }
+                self.sent.send_replace(height);
                 height += 1;
             }
         }

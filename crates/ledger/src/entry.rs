@@ -1,8 +1,10 @@
 //! What may be written in the log, and why it may not count.
 
 use std::fmt;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_committee::TwoBallots;
 use ledgerline_sharing::Digest;
 
 use crate::{
@@ -86,7 +88,9 @@ impl Item {
             | Entry::Milestone(Attested { signatures, .. }) => signatures.len(),
             Entry::Resolution(resolved) => resolved.signatures.len(),
             Entry::Exclusion(Exclusion::ByGroups(resolved)) => resolved.signatures.len(),
-            Entry::Exclusion(Exclusion::ByDriver(_)) => 2,
+            Entry::Exclusion(Exclusion::ByDriver(_)) | Entry::Verdict(Accusation::TwoBallots(_)) | Entry::Unseat(_) => {
+                2
+            }
             _ => 1,
         };
         signatures.clamp(1, HEAVY)
@@ -145,6 +149,14 @@ pub enum Entry {
     Opening(Attested<Opening>),
     /// A member has lost its seat's key.
     Resignation(Signed<Resignation>),
+    /// A council member has voted twice, though perhaps for an old disk. It is not named, but makes way.
+    Unseat(Arc<TwoBallots>),
+}
+
+impl From<TwoBallots> for Entry {
+    fn from(both: TwoBallots) -> Self {
+        if both.is_wilful() { Self::Verdict(Accusation::TwoBallots(both.into())) } else { Self::Unseat(both.into()) }
+    }
 }
 
 impl From<Resolved> for Entry {
@@ -239,6 +251,12 @@ pub enum Rejection {
     NotStandard,
     #[error("the job's home is opening a round, and the log must first have what comes of that")]
     BeingOpened,
+    #[error("the member group has as many nodes, analysts and withdrawn vouches as one may have")]
+    NoRoomForKeys,
+    #[error(
+        "the open and recent jobs of the analyst and its member group take up all their room; cancel some, or wait"
+    )]
+    NoRoomForJobs,
 }
 
 impl Rejection {

@@ -8,7 +8,6 @@ use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_sharing::Digest;
 
 use crate::handoff::Succession;
-use crate::split::Spread;
 use crate::{
     Accumulator, Attested, Batch, Custody, Extent, Holding, Moment, Network, Position, Ranges, Rejection, Resharing,
     Span,
@@ -87,8 +86,8 @@ pub struct Partition {
     pub handoffs: u64,
     /// How much it holds. Of what was saved before a split, each half counts every batch, and its own drivers' uploads.
     pub extent: Extent,
-    /// How that would fall in a split.
-    pub(crate) spread: Spread,
+    /// How much of that is in the lower half of its range, but for the [`uncounted`](Self::uncounted) batches.
+    pub(crate) lower: Extent,
     /// The digest of its last batch, or zeros.
     pub head: Digest,
     /// The position of its first batch. It is empty in every version before that and, after a split, perhaps in later ones.
@@ -121,7 +120,7 @@ impl Partition {
             succession: Succession::default(),
             handoffs: 0,
             extent: Extent::default(),
-            spread: Spread::default(),
+            lower: Extent::default(),
             head: Digest::default(),
             first_saved: None,
             history: Accumulator::default(),
@@ -179,7 +178,7 @@ impl Partition {
         }
         self.head = digest;
         self.extent = self.extent + batch.extent();
-        batch.uploads.iter().for_each(|upload| self.spread.note(self.range, upload));
+        self.lower = self.lower + batch.extent_in(self.range.halves().0);
         self.first_saved.get_or_insert(at);
         for custody in self.custodies_mut() {
             let holders = if custody.tenure == batch.tenure { by } else { Seats::default() };

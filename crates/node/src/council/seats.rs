@@ -1,6 +1,6 @@
 //! Taking a seat, leaving it, and erasing what is left of it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
 use std::io;
 use std::mem::{Discriminant, discriminant};
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::{files, is_fresh};
-use ledgerline_committee::PublicKey;
+use ledgerline_committee::{PublicKey, TwoBallots};
 use ledgerline_council::{Blocks, Config, Convened, Council, Error, GroupKey, Opening, Outside};
 use ledgerline_ledger::{LastBlock, Rotation, Snapshot};
 use ledgerline_net::Peer;
@@ -120,6 +120,7 @@ impl Usher {
         };
         node.tap.sitting(opening(node, current));
         self.feed.spawn(feed(node.clone(), current.state.council().term(), blocks));
+        tokio::spawn(accuse(node.clone(), seat.caught()));
         *lock(&node.chamber.sitting) = Some(seat.clone());
         self.outgoing.iter().flat_map(Council::waiting).for_each(|entry| _ = seat.submit(entry));
     }
@@ -221,6 +222,7 @@ impl Usher {
         if current.tip.height > council.opened_after() {
             self.dismiss().await;
         }
+        node.chamber.council().iter().for_each(|seat| seat.rest_on(secured_height, node.log.last_block()));
         let superseded = secured_height > council.opened_after() && self.outgoing.is_none();
         let sweep = (council.issued(), if superseded { council.term() } else { 0 });
         if self.swept != Some(sweep) {
@@ -272,6 +274,16 @@ async fn feed(node: Arc<Node>, term: u32, mut blocks: Blocks) {
         let tip = node.replica().current().tip;
         if tip.height == height && is_fresh(tip) {
             node.chamber.pulse.send_replace(());
+        }
+    }
+}
+
+/// Takes each member that a seat catches voting twice to the log, even after that seat's term.
+async fn accuse(node: Arc<Node>, mut caught: watch::Receiver<BTreeMap<PublicKey, TwoBallots>>) {
+    while caught.changed().await.is_ok() {
+        let evidence = caught.borrow_and_update().clone();
+        for both in evidence.into_values() {
+            _ = node.submit(&both.into()).await;
         }
     }
 }
