@@ -56,6 +56,9 @@ async fn each_round(post: Arc<Post>, tenure: u64, committee: Committee) {
             () = supervise(&mut tasks) => return,
         };
         let (post, leg, other) = (post.clone(), post.work.leg(round, progress).await, committee.clone());
+        if leg.fits.is_err() {
+            continue;
+        }
         tasks.spawn(async move {
             if tenure < post.tenure {
                 return inherit(&post, &leg, receive(&post, &leg, tenure, &other)).await;

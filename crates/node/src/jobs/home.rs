@@ -115,10 +115,13 @@ impl Home {
                 tasks.spawn(self.clone().record(milestone.clone()));
             }
             self.work.gauge.note(round, 0, 0);
+            let can_be_logged = after.as_ref().is_none_or(|it| it.statement.progress.len() <= MOST_OUTPUT_BYTES);
             let (leg, conclusion) = (self.work.leg(round, progress).await, Slot::new());
             if let Err(refusal) = &leg.fits {
                 // What has been opened is published all the same.
-                self.work.until_logged(round).await;
+                if can_be_logged {
+                    self.work.until_logged(round).await;
+                }
                 return (round, Err(refusal.clone()));
             }
             let order = Order { job: self.work.id, round, after, again: false };
