@@ -29,6 +29,8 @@ if those had been lost before the draw, in which case they must be able to decre
 
 **What is left** of C2. If the groups go on without a committee that is alive, under a council that is alive too, it may hand its partition over in the dropped blocks and erase its shares.
 The new log does not know the committee that has them, so the batches show as lost. See `open_bugs::trips_that_an_unpledged_committee_handed_over_in_dropped_blocks_still_count`.
+It cannot be prevented, since that committee must erase and cannot know of the decree. It could be mended, which is not built: t+1 of its members name their heir in the new log, which takes that as an outgoing committee and salvages from it.
+The heir must then keep its folder and its book through the decree, tenures must not be given out again, and dropped withdrawals and splits need more.
 
 **Tests.** In `decrees.rs`: `a_decree_keeps_the_trips_of_a_committee_that_missed_their_block`, `a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_it` and
 `a_node_pledges_only_to_a_signed_decree_that_keeps_all_it_has_and_then_takes_no_more`. The ledger's `snapshots.rs` has the rules for pledges. One of its tests

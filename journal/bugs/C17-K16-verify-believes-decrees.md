@@ -12,8 +12,9 @@ and has not heard of a decree, cannot know that its key was replaced.
 That broke P42: after any decree the charter alone verified nothing. So a decree now has a *pedigree*: the last bulletin that the old council endorsed, and the pledges of 2t+1 of each of its committees, with the
 same for earlier decrees. An honest node pledges only to a decree of the groups that it knows to be members, so those who have been expelled cannot make one. `verify` goes forward from the key that it trusts
 by such steps, and never back. The groups sign the pedigree's hash and every follower checks it, so no relay can strip it.
+The checker lost a council three seconds after a Seat, with the old committee, and its decree had no pedigree. So the council now endorses the very block of a Seat.
 
-**What cannot be fixed.** A decree with `--unpledged` may have no such pledges, and nor may one that comes within seconds of a Seat, if the old committee is not all there. All that then ties the new key to the charter is the
+**What cannot be fixed.** A decree with `--unpledged` may have no such pledges, and nor may one for a council that was lost between a Seat and its word on that, if the old committee is not all there. All that then ties the new key to the charter is the
 groups' signatures. Take a network whose founders truly decreed so, and one that has expelled them, where they make the same bytes offline around an answer of their own. A reader with only the charter is shown the
 same file in both, and P42 has him believe it in one and refuse it in the other. He is asked for the key.
 

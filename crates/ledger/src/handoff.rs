@@ -56,7 +56,9 @@ pub(crate) struct Succession {
     bulk: u64,
     /// Each with whether it ever sat.
     pub outgoing: Vec<(Custody, bool)>,
-    /// When the sitting committee took its seat, or last got a batch that was new to it.
+    /// When the sitting committee took its seat.
+    pub seated_ms: u64,
+    /// When it did, or last got a batch that was new to it.
     pub stocked_ms: u64,
     /// Whether an epoch's draw found it in a handoff, and it has had no fresh committee since.
     pub missed_renewal: bool,
@@ -195,7 +197,8 @@ impl Partition {
             self.handoffs += released.filter(|&(_, sat)| sat).count() as u64;
         } else if let Some(incoming) = succession.incoming.take() {
             succession.outgoing.push((std::mem::replace(&mut self.sitting, incoming), true));
-            (succession.stocked_ms, succession.advanced_ms) = (now.time_ms, now.time_ms);
+            (succession.seated_ms, succession.stocked_ms, succession.advanced_ms) =
+                (now.time_ms, now.time_ms, now.time_ms);
         }
         Ok(())
     }

@@ -38,7 +38,9 @@ impl Snapshot {
         let (before, now) = (previous.moment.time_ms, self.tip.moment.time_ms);
         let begins = |period| now / period > before / period;
         let changed = self.state.changed_ms() / BUSY_PERIOD_MS >= before / BUSY_PERIOD_MS;
-        begins(IDLE_PERIOD_MS) || (begins(BUSY_PERIOD_MS) && changed)
+        // A decree's pedigree needs the council's word on who sits.
+        let has_seated = self.state.partitions().any(|partition| partition.succession.seated_ms > before);
+        has_seated || begins(IDLE_PERIOD_MS) || (begins(BUSY_PERIOD_MS) && changed)
     }
 
     /// A height at which this and an earlier state are seen to have had different blocks. A decree may drop any.

@@ -41,7 +41,7 @@ impl Log {
     }
 
     /// Makes the draw that the state calls for, if any, among the candidates who are not `silent`.
-    fn draw_without(&mut self, silent: &[u32]) {
+    pub fn draw_without(&mut self, silent: &[u32]) {
         self.chime();
         if matches!(self.state.draw(), Draw::Mustering { .. }) {
             let answers = |node: &u32| self.state.roster().is_candidate(&id(*node)) && !silent.contains(node);

@@ -290,3 +290,19 @@ fn a_snapshot_is_due_soon_after_a_change_and_seldom_without_one() {
     };
     assert_eq!((1..100).filter(due).collect::<Vec<_>>(), [4, 20, 80]);
 }
+
+#[test]
+fn a_snapshot_is_due_as_soon_as_a_committee_has_taken_its_seat() {
+    let mut log = Log::founded(6, 0);
+    log.wait(EPOCH_MS);
+    log.draw_without(&[]);
+    let due = [false, true, false].map(|is_seated| {
+        let previous = tip(log.now.time_ms);
+        log.now.time_ms += 1;
+        if is_seated {
+            log.apply(&log.handover_in(FIRST, 1, Stride::Seat, QUORUM)).unwrap();
+        }
+        Snapshot { tip: tip(log.now.time_ms), state: log.state.clone() }.is_due(previous)
+    });
+    assert_eq!(due, [false, true, false]);
+}
