@@ -61,7 +61,7 @@ rot-council := soak --rounds 3 --faults rot-council
 liars-1 := soak --rounds 1 --faults $(addprefix corrupt-,wrong-product wrong-transfer two-faced false-accuser \
 	forgetful staller mute babbler grudging garbler stale-gateway)
 liars-2 := soak --rounds 1 --faults $(addprefix corrupt-,wrong-proof wrong-opening bad-parcel \
-	braggart dawdler tyrant loaded-dice withholder forger false-home twin)
+	scribbler braggart dawdler tyrant loaded-dice withholder forger false-home twin)
 liars-3 := soak --rounds 1 --nodes 14 --faults flood $(addprefix corrupt-,needle last-word colluder usurper shirker \
 	equivocator censor bad-proposer idler stuffer)
 PROVABLE := wrong-product wrong-proof wrong-transfer wrong-opening bad-parcel two-faced false-accuser

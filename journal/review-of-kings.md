@@ -90,6 +90,8 @@ rule for masks. The network's `stock.rs` no longer sees that a job drew on stock
 
 ## Silence in an inquest
 
+This held only while accounts were dealt after the gap, which has since been [changed](bugs/M10-unnamed-lies.md).
+
 A liar that falls silent during an inquest is struck, and not named. We looked for a proof against it, and believe that there is none.
 
 - **Silence is no evidence.** Let a king K and a member A both say nothing more. Either A sent a wrong piece and K is slow, or K

@@ -6,7 +6,6 @@
 - K66: no one commit has passed all of `make check`, the hour and the planted bugs.
 - K67, K68: the checker's soaks have no reviewers or version gap, wrong clocks, committees above 13, or two kinds of liar at once.
 - K69: `network/stock.rs` no longer shows that a job drew on stock.
-- K71: the audit of a wrong transfer through kings asks less than that of a dealt one.
 - K72: the forecast may be 2, 4 and 3 times its simulation, where it was 1.1, 1.6 and 1.3.
 - K73: two of the three fixes of syncing have no test that fails without them.
 - K74: the test of stallers leaves the first job out, and that of a restarted member retries until a baton is handed over.

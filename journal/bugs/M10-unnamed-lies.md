@@ -1,13 +1,31 @@
 # M10. Six lies that honest members detect name nobody
 
-**Status:** open
+**Status:** fixed, in plans with 2t+1 honest members. The rest is [M13](M13-inquest-without-a-quorum.md).
 
 **How it showed.** In the simulator: a share outside the field; a king that spoils a product, or a transfer, and falls silent once the gap is open; one that hides its lie in a piece
 and will not show it; one that spoils a rescue; and a dealer that signs for a ciphertext with no parcel in it.
 
-**Cause.** Accounts are dealt only after the gap is opened, and by the whole crew. A rescue through kings has no gap. A misshapen note counts as silence, and a member cannot show what it decrypted.
+**Cause.** Accounts were dealt only after the gap was opened, and by the whole crew. Only a piece's receiver was asked for it. A rescue through kings had no gap. A misshapen
+note counted as silence, and a member could not show what it had decrypted.
 
-**Fix.** Rough fixes named the liar in four of the six: take the signed note as evidence, deal the accounts before the gap, and give a rescue the same inquest.
-They were not finished or measured. The hidden piece and the ciphertext were not tried.
+**Fix.**
 
-**Test.** `lab/tests/attacks/unnamed.rs` and `kings.rs`, in `open_bugs`.
+- Accounts are dealt before the gap is opened, in a step that was there already. An inquest then needs only openings, and names all whose accounts are amiss.
+- Either end shows a disputed piece. A sender that has left does so on t+1 summonses under epoch keys, so those who take a released committee's seats get nothing.
+  A node that differs with itself is named at once, or it would hide every lie in its own piece.
+- A rescue through kings is a transfer through kings, and then the seal's test. A rescue by dealing compares its senders if there are more than 2t+1.
+- A step's purpose and length are hashed into the view that its notes are signed under. So a misshapen note convicts its signer, with no witnesses.
+- A handover is encrypted to a key for that parcel alone, whose secret the member publishes.
+
+The four arguments that some lies cannot be named were checked, and are in [the protocol](../../docs/protocol.md#lies-that-nobody-can-be-named-for), with two more: what
+is unsigned, which covers gateways, and a view that nobody shares. The argument about rescues holds only where no 2t+1 senders agree, which led to the comparison above.
+
+**Tests.** `attacks/unnamed.rs`, and the silent liars of `attacks/{kings,transfers,rescues}.rs`. Against framing, `a_bad_{note,handover}_cannot_be_forged`. Against leaks,
+`a_sender_shows_a_piece_only_to_…`, `a_witness_cannot_have_a_slow_members_parcel_sent_…`, and `tests/privacy`. On processes, the `garbler` and the `scribbler` of `network/liars.rs`.
+
+Tests that expected nobody to be named now expect the liar. The seal's own test, which a wrong sum no longer reaches, is held by a sender's wrong shares.
+
+**Cost.** Views, complaints, demands and waybills have new forms, and there are two new words, two kinds of evidence and the offence `bad-note`. Each proof after kings and each transfer
+has a pass over the pieces, and the crew deal once more in a transfer. A rescue through kings has three more steps. A complaint costs a key and a signature for each parcel.
+
+**Second reader.** PENDING

@@ -20,6 +20,9 @@ OFFENCES = {
     "wrong-transfer": ["wrong-transfer"],
     "wrong-opening": ["wrong-opening"],
     "bad-parcel": ["bad-parcel"],
+    "garbler": ["bad-parcel"],
+    "scribbler": ["bad-note"],
+    "deserter": ["wrong-product", "wrong-transfer"],
     "two-faced": ["two-faced", "wrong-opening"],
     "false-accuser": ["false-complaint"],
     "needle": ["wrong-product", "wrong-transfer", "wrong-opening"],
@@ -27,7 +30,7 @@ OFFENCES = {
     "colluder": ["wrong-opening", "wrong-transfer"],
     **dict.fromkeys(["usurper", "shirker", *COUNCILLORS], []),
     **dict.fromkeys(["forgetful", "braggart", "staller", "dawdler", "mute", "tyrant", "babbler", "loaded-dice"], []),
-    **dict.fromkeys(["grudging", "withholder", "garbler", "forger", "stale-gateway", "false-home", "twin"], []),
+    **dict.fromkeys(["grudging", "withholder", "forger", "stale-gateway", "false-home", "twin"], []),
 }
 # This one spoils a dealing of made-up values. If its victim's complaint comes late, the others find those values wrong.
 BESIDES = {"bad-parcel": ["wrong-transfer", "wrong-product"]}

@@ -10,7 +10,7 @@ use std::task::Poll;
 use borsh::BorshSerialize;
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
-use crate::exchange::{Reply, Round, Scattered, Setting, Slot, Speech};
+use crate::exchange::{Reply, Round, Setting, Slot, Speech};
 use crate::note::Purpose;
 use crate::workings::Unproved;
 use crate::{Input, Moment, Place, Task};
@@ -128,14 +128,20 @@ impl Context {
         Ok(self.take_step(round, values.map_or(Speech::Silence, |it| Speech::Dealing(it.into()))).await.vectors)
     }
 
-    /// A step in which each speaker sends each of the crew a piece of a packed sharing. Returns those that this member got.
-    pub(crate) async fn scatter(&mut self, round: Round, pieces: Option<Arc<[Shares]>>) -> (Vec<Shares>, Scattered) {
+    /// A step in which each speaker sends each of the crew a piece of a packed sharing. Returns those that this member got,
+    /// and the step's number.
+    pub(crate) async fn scatter(&mut self, round: Round, pieces: Option<Arc<[Shares]>>) -> (Vec<Shares>, usize) {
         self.endorsed = false;
-        let (speakers, step) = (round.speakers.clone(), self.step);
-        let Reply { vectors, commitments, .. } =
-            self.take_step(round, pieces.map_or(Speech::Silence, Speech::Pieces)).await;
-        let commitments = speakers.into_iter().zip(commitments).collect();
-        (vectors, Scattered { attempt: self.attempt(), step, commitments })
+        let step = self.step;
+        (self.take_step(round, pieces.map_or(Speech::Silence, Speech::Pieces)).await.vectors, step)
+    }
+
+    /// A step that ends when either end has shown a piece that was scattered in the step `disputed`. Its receiver passes it.
+    ///
+    /// The view has the piece's hash, so nobody can tell it two ways, and it calls for no new endorsement.
+    pub(crate) async fn disclose(&mut self, disputed: usize, ends: [Place; 2], got: Option<Vec<Fp>>) -> Shares {
+        let round = Round { disputed: Some(disputed), ..Round::new(Purpose::Disclosure, &ends, 0) };
+        self.take_step(round, got.map_or(Speech::Silence, Speech::Showing)).await.vectors.remove(0)
     }
 
     /// A step in which each speaker says some elements in public.

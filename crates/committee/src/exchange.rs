@@ -1,12 +1,10 @@
 //! What passes between a program and the attempt that carries out its steps.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_sharing::dealing::Commitment;
 use ledgerline_sharing::{Digest, Fp, Shares};
 
-use crate::note::{Purpose, dealing_context};
+use crate::note::Purpose;
 use crate::{Conduct, Keys, Place, Plan, Task};
 
 /// What stays fixed through an attempt.
@@ -27,16 +25,13 @@ pub(crate) struct Round {
     pub len: usize,
     /// Whether the senders listen too, because they need the challenge that follows.
     pub overheard: bool,
+    /// The step whose piece is to be shown, if this is a hearing. The speakers are then its sender and its receiver.
+    pub disputed: Option<usize>,
 }
 
 impl Round {
     pub fn new(purpose: Purpose, speakers: &[Place], len: usize) -> Self {
-        Self { purpose, speakers: speakers.to_vec(), len, overheard: false }
-    }
-
-    /// How many bytes the body of each note has, in a committee of `n`.
-    pub fn body_size(&self, n: usize) -> usize {
-        if self.purpose.deals() { Commitment::size(n) } else { self.len * size_of::<Fp>() }
+        Self { purpose, speakers: speakers.to_vec(), len, overheard: false, disputed: None }
     }
 }
 
@@ -47,28 +42,14 @@ pub(crate) enum Speech {
     Dealing(Shares),
     /// One for each of the crew.
     Pieces(Arc<[Shares]>),
+    /// The disputed piece, as this member got it.
+    Showing(Vec<Fp>),
 }
 
 pub(crate) struct Reply {
     pub view: Digest,
     /// What each speaker dealt to this member or said, in order; or the one vector that was opened.
     pub vectors: Vec<Shares>,
-    /// What each speaker committed to, if the step has parcels.
-    pub commitments: Vec<Commitment>,
-}
-
-/// What is left of a step in which pieces were scattered.
-pub(crate) struct Scattered {
-    pub attempt: Digest,
-    pub step: usize,
-    pub commitments: BTreeMap<Place, Commitment>,
-}
-
-impl Scattered {
-    /// Whether a speaker sent this piece to one of the crew.
-    pub fn has(&self, from: Place, to: Place, piece: &[Fp]) -> bool {
-        self.commitments[&from].promises(&dealing_context(&self.attempt, self.step, from), to, piece)
-    }
 }
 
 #[derive(Default)]

@@ -154,8 +154,7 @@ impl EpochSecret {
 
     /// Signs with the scalar that decrypts, as XEdDSA does.
     pub fn sign(&self, digest: &Digest) -> EpochSignature {
-        let (mut scalar, mut bytes) = (Seed([0; 32]), Zeroizing::new([0; 64]));
-        self.0.write_exact(&mut scalar.0);
+        let (scalar, mut bytes) = (self.scalar(), Zeroizing::new([0; 64]));
         bytes[..32].copy_from_slice(&scalar.0);
         bytes[32..].copy_from_slice(&scalar.derive(&"nonces of an epoch key").0);
         let secret = ExpandedSecretKey::from_bytes(&bytes);
@@ -169,5 +168,16 @@ impl EpochSecret {
         let (ephemeral, ciphertext) = ciphertext.split_at_checked(32)?;
         let ephemeral = Deserializable::from_bytes(ephemeral).ok()?;
         hpke::single_shot_open::<Aead, Kdf, Kem>(&OpModeR::Base, &self.0, &ephemeral, &context.0, ciphertext, &[]).ok()
+    }
+
+    /// A secret for one purpose, which is erased with this one and tells nothing of it.
+    pub(crate) fn derive(&self, purpose: &impl BorshSerialize) -> Seed {
+        self.scalar().derive(purpose)
+    }
+
+    fn scalar(&self) -> Seed {
+        let mut scalar = Seed([0; 32]);
+        self.0.write_exact(&mut scalar.0);
+        scalar
     }
 }

@@ -20,6 +20,7 @@ mod conduct;
 mod context;
 mod exchange;
 pub mod gadget;
+mod handover;
 mod keys;
 pub mod message;
 pub mod note;

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ledgerline_sharing::{Digest, Seed};
 
-use crate::note::{Note, Protest, Signed, Waybill};
-use crate::{EpochSecret, Input, Place, Plan, Task, Ticket, Verdict};
+use crate::note::{Mailbox, Note, Protest, Signed, Waybill};
+use crate::{EpochSecret, EpochSignature, Input, Place, Plan, Task, Ticket, Verdict};
 
 /// A message and its address.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -129,21 +129,51 @@ pub enum Word {
         /// The recipient's parcel, if it comes straight from its dealer.
         parcel: Option<Bytes>,
     },
-    /// To a witness: "I never got these speakers' notes or parcels."
-    Missing(Vec<Place>),
+    /// To a witness: "I never got these speakers' notes or parcels." For parcels, there is a mailbox for each.
+    Missing(Vec<Place>, Vec<Mailbox>),
     /// From a witness to a dealer: "Hand me this member's parcel."
-    Demand(Place),
+    Demand(Place, Mailbox),
     /// A parcel on its way from the dealer, through a witness, to its member.
     Handover {
         /// The dealer's note.
         note: Note,
         /// The dealer's word on the ciphertext.
         waybill: Waybill,
-        /// The parcel, encrypted to the member's epoch key.
+        /// The parcel, encrypted to the member's mailbox.
         ciphertext: Bytes,
     },
     /// From the member, through a witness, to the dealer.
     Rejected(Protest),
     /// "Somebody's view differs from mine, and these headers made mine."
     Differs(Vec<Signed>),
+    /// From a member to the sender of a piece, which may have left: "An inquest needs to see it."
+    Summons(Summons),
+    /// The parcel with a disputed piece, from either end or through a witness.
+    Shown(Bytes),
+}
+
+/// A member's word that the two ends of a piece differ on it, so that one of them is a liar, who knows it.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Summons {
+    /// Whom the piece was for.
+    pub receiver: Place,
+    /// The step that waits for it.
+    pub hearing: usize,
+    /// By the member's epoch key: those who have taken a released committee's seats must not be shown a piece.
+    pub signature: EpochSignature,
+}
+
+impl Summons {
+    /// Asks for the piece with this [label](ledgerline_sharing::dealing::label).
+    pub fn new(label: &Digest, receiver: Place, hearing: usize, key: &EpochSecret) -> Self {
+        Self { receiver, hearing, signature: key.sign(&Self::digest(label)) }
+    }
+
+    pub(crate) fn is_genuine(&self, task: &Task, member: Place, label: &Digest) -> bool {
+        task.member(member).is_some_and(|member| member.epoch_key.signed(&Self::digest(label), &self.signature))
+    }
+
+    fn digest(label: &Digest) -> Digest {
+        Digest::of("summons", label)
+    }
 }

@@ -2,10 +2,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use ledgerline_sharing::dealing::{self, Commitment};
+use ledgerline_sharing::dealing::Commitment;
 use ledgerline_sharing::{Digest, Fp};
 
-use crate::{EpochSignature, Keys, Member, Place, Signature, SigningKey, Task};
+pub use crate::handover::{Mailbox, Protest, Rejection, Waybill};
+use crate::{Place, Signature, SigningKey, Task};
 
 /// What a step is for. It is signed, so that a stranger to the attempt can judge evidence from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -16,7 +17,7 @@ pub enum Purpose {
     Randoms,
     /// Senders deal their shares.
     Shares,
-    /// Senders deal the fingerprints of their shares, or of their pieces; or the crew of those that it got.
+    /// Senders deal the fingerprints of their shares.
     Fingerprints,
     /// The crew state one padded round of their proofs, and share its challenge.
     Folding,
@@ -38,7 +39,9 @@ pub enum Purpose {
     Sums,
     /// The crew state those sums, since the result is to be public.
     PublicSums,
-    /// One of the crew shows a piece, since it and the sender differ on it.
+    /// Both ends of each piece deal what it adds to a check. No step is for this alone.
+    Accounts,
+    /// Either end shows a piece, since they differ on it. Its commitment vouches for it, so this step has no notes.
     Disclosure,
     /// Members open how far each account of the pieces is from the others.
     Discrepancies,
@@ -63,6 +66,60 @@ impl Purpose {
     }
 }
 
+/// What a step calls for. It is part of the view, so a note that does not fit the view in its own header convicts its signer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Shape {
+    /// The hash of all that came before.
+    pub before: Digest,
+    /// What the step is for.
+    pub purpose: Purpose,
+    /// How many elements each speaker deals or says, or has in a slice of what it packs.
+    pub len: usize,
+}
+
+impl Shape {
+    /// The view under which the step's notes are signed.
+    pub fn view(&self) -> Digest {
+        Digest::of("view of a step", self)
+    }
+
+    /// How many bytes the body of each note has, in a committee of `n`.
+    pub(crate) fn body_size(&self, n: usize) -> usize {
+        if self.purpose.deals() { Commitment::size(n) } else { self.len.saturating_mul(size_of::<Fp>()) }
+    }
+
+    /// The first block that shows a note not to fit, if it does not.
+    pub(crate) fn flaw(&self, n: usize, note: &Note) -> Option<usize> {
+        let blocks = note.body.chunks(Note::BLOCK);
+        match self.frames(n, note.header(), blocks.len()) {
+            true => blocks.enumerate().position(|(block, text)| !self.allows(n, block, text)),
+            false => Some(0),
+        }
+    }
+
+    /// Whether an excerpt shows that its note was signed under this shape's view, and does not fit it.
+    pub(crate) fn refutes(&self, n: usize, block: usize, excerpt: &Excerpt) -> bool {
+        let Excerpt { signed: Signed { header, .. }, hashes, text } = excerpt;
+        let is_flawed = || excerpt.quotes(block) && !self.allows(n, block, text);
+        header.view == self.view()
+            && header.body == root(hashes)
+            && (!self.frames(n, header, hashes.len()) || is_flawed())
+    }
+
+    fn frames(&self, n: usize, header: &Header, blocks: usize) -> bool {
+        header.purpose == self.purpose && blocks == self.body_size(n).div_ceil(Note::BLOCK)
+    }
+
+    /// Whether a body can have this block, which is one of as many as it should have. A commitment takes only one.
+    fn allows(&self, n: usize, block: usize, text: &[u8]) -> bool {
+        text.len() == Note::BLOCK.min(self.body_size(n) - block * Note::BLOCK)
+            && match self.purpose.deals() {
+                true => borsh::from_slice(text).is_ok_and(|commitment: Commitment| commitment.fits(n, self.len)),
+                false => Fp::from_bytes(text).is_some(),
+            }
+    }
+}
+
 /// What a speaker signs. An honest one signs at most one header for each step of an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Header {
@@ -74,7 +131,7 @@ pub struct Header {
     pub speaker: Place,
     /// What the step is for.
     pub purpose: Purpose,
-    /// The hash of all that the speaker saw before this step.
+    /// The hash of all that the speaker saw before this step, and of the step's [`Shape`].
     pub view: Digest,
     /// The hash of the hashes of the body's blocks.
     pub body: Digest,
@@ -116,7 +173,7 @@ impl Signed {
     }
 }
 
-fn signed_by(task: &Task, place: Place, digest: &Digest, signature: &Signature) -> bool {
+pub(crate) fn signed_by(task: &Task, place: Place, digest: &Digest, signature: &Signature) -> bool {
     task.member(place).is_some_and(|member| member.id.signed(digest, signature))
 }
 
@@ -174,9 +231,11 @@ pub struct Excerpt {
 impl Excerpt {
     /// The elements, if the speaker signed them as block number `block`.
     pub(crate) fn elements(&self, task: &Task, block: usize) -> Option<Vec<Fp>> {
-        let quoted =
-            self.hashes.get(block) == Some(&block_hash(&self.text)) && root(&self.hashes) == self.signed.header.body;
-        Fp::from_bytes(&self.text).filter(|_| quoted && self.signed.is_genuine(task))
+        Fp::from_bytes(&self.text).filter(|_| self.quotes(block) && self.signed.is_genuine(task))
+    }
+
+    fn quotes(&self, block: usize) -> bool {
+        self.hashes.get(block) == Some(&block_hash(&self.text)) && root(&self.hashes) == self.signed.header.body
     }
 }
 
@@ -190,81 +249,4 @@ fn block_hashes(body: &[u8]) -> Vec<Digest> {
 
 fn root(hashes: &[Digest]) -> Digest {
     Digest::of("body of a note", hashes)
-}
-
-/// A dealer's word that one ciphertext holds the parcel that it owes to a member.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Waybill {
-    /// The dealing.
-    pub dealing: Header,
-    /// Whose parcel it is.
-    pub member: Place,
-    /// The [hash](dealing::hash) of the ciphertext.
-    pub ciphertext: Digest,
-    /// The dealer's signature on the above.
-    pub signature: Signature,
-}
-
-impl Waybill {
-    /// Signs for a ciphertext.
-    pub fn new(dealing: Header, member: Place, ciphertext: &[u8], key: &SigningKey) -> Self {
-        let unsigned = Self { dealing, member, ciphertext: dealing::hash(ciphertext), signature: Signature([0; 64]) };
-        Self { signature: key.sign(&unsigned.digest("waybill")), ..unsigned }
-    }
-
-    /// What the parcel is encrypted under.
-    pub fn label(&self) -> Digest {
-        dealing::label(&self.dealing.context(), self.member)
-    }
-
-    /// Signs, as the member, that the ciphertext is unusable.
-    pub fn reject(self, key: &SigningKey) -> Rejection {
-        Rejection { waybill: self, signature: key.sign(&self.digest("rejection")) }
-    }
-
-    pub(crate) fn is_genuine(&self, task: &Task) -> bool {
-        signed_by(task, self.dealing.speaker, &self.digest("waybill"), &self.signature)
-    }
-
-    fn digest(&self, domain: &str) -> Digest {
-        Digest::of(domain, &(self.dealing, self.member, self.ciphertext))
-    }
-}
-
-/// A member's word that a ciphertext which its dealer signed for is unusable. One of the two is lying.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Rejection {
-    /// What the dealer signed.
-    pub waybill: Waybill,
-    /// The member's signature.
-    pub signature: Signature,
-}
-
-impl Rejection {
-    pub(crate) fn is_genuine(&self, task: &Task) -> bool {
-        let Self { waybill, signature } = self;
-        waybill.is_genuine(task) && signed_by(task, waybill.member, &waybill.digest("rejection"), signature)
-    }
-}
-
-/// A rejection as a witness or a dealer takes it. The dealer's answer publishes the parcel, so only somebody who could
-/// decrypt that anyway may ask for one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Protest {
-    /// What becomes evidence, if it is false.
-    pub rejection: Rejection,
-    signature: EpochSignature,
-}
-
-impl Protest {
-    /// Rejects a waybill with both of a member's keys.
-    pub fn new(waybill: Waybill, keys: &Keys) -> Self {
-        Self { rejection: waybill.reject(&keys.signing), signature: keys.epoch.sign(&waybill.digest("protest")) }
-    }
-
-    pub(crate) fn is_genuine(&self, task: &Task) -> bool {
-        let Self { rejection: rejection @ Rejection { waybill, .. }, signature } = self;
-        let has_key = |member: &Member| member.epoch_key.signed(&waybill.digest("protest"), signature);
-        rejection.is_genuine(task) && task.member(waybill.member).is_some_and(has_key)
-    }
 }

@@ -9,14 +9,14 @@ use ledgerline_sharing::dealing::{self, ParcelError};
 use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::{Digest, Fp, Seed};
 
-use crate::note::{Excerpt, Header, Note, Purpose, Rejection, Signed};
+use crate::note::{Excerpt, Header, Note, Purpose, Rejection, Shape, Signed, Waybill};
 use crate::protocol::judge;
-use crate::{Place, Plan, PublicKey, Task};
+use crate::{EpochSecret, Place, Plan, PublicKey, Task};
 
 /// What a node can be named for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Offence {
-    /// It committed to a parcel that is off its own check polynomial.
+    /// It committed to a parcel that is off its own check polynomial, or signed for a ciphertext that holds none.
     BadParcel,
     /// Its proof of a product failed, or it lied to a king or as one.
     WrongProduct,
@@ -28,6 +28,8 @@ pub enum Offence {
     TwoFaced,
     /// It signed that a good parcel was unusable.
     FalseComplaint,
+    /// It signed a note that does not have the shape of its step.
+    BadNote,
 }
 
 impl fmt::Display for Offence {
@@ -39,6 +41,7 @@ impl fmt::Display for Offence {
             Self::WrongOpening => "wrong-opening",
             Self::TwoFaced => "two-faced",
             Self::FalseComplaint => "false-complaint",
+            Self::BadNote => "bad-note",
         })
     }
 }
@@ -97,16 +100,36 @@ pub enum Evidence {
         /// Anything that the culprit signed in the attempt.
         took_part: Signed,
     },
+    /// A note that does not fit the view in its own header.
+    BadNote {
+        /// What that view is the hash of.
+        shape: Shape,
+        /// Which block is quoted.
+        block: usize,
+        /// The note.
+        excerpt: Excerpt,
+    },
+    /// A handover that holds no usable parcel.
+    BadHandover {
+        /// The dealer's note.
+        note: Note,
+        /// Its word on the ciphertext.
+        waybill: Waybill,
+        /// The ciphertext.
+        ciphertext: Bytes,
+        /// The secret of the member's [mailbox](crate::note::Mailbox) for that parcel.
+        secret: Seed,
+    },
 }
 
 impl Evidence {
     /// The length of the dealing that a judge has to go through, which a seed can make far longer than the evidence.
     pub fn dealing_len(&self) -> usize {
         match self {
-            Self::BadParcel { note, .. } | Self::FalseComplaint { note, .. } => {
+            Self::BadParcel { note, .. } | Self::FalseComplaint { note, .. } | Self::BadHandover { note, .. } => {
                 note.commitment().map_or(0, |commitment| commitment.len as usize)
             }
-            Self::TwoVersions(_) | Self::WrongOpening { .. } | Self::FailedCheck { .. } => 0,
+            Self::TwoVersions(_) | Self::WrongOpening { .. } | Self::FailedCheck { .. } | Self::BadNote { .. } => 0,
         }
     }
 
@@ -116,7 +139,11 @@ impl Evidence {
     /// end them all, for being named does not keep it from following.
     pub(crate) fn spoils_attempt(&self, task: &Task, plan: &Plan, culprit: Place) -> bool {
         let is_needed = || plan.crew(task).contains(&culprit) || plan.senders(task).contains(&culprit);
-        matches!(self, Self::TwoVersions(_) | Self::BadParcel { .. }) && is_needed()
+        match self {
+            Self::TwoVersions(_) | Self::BadParcel { .. } | Self::BadHandover { .. } => is_needed(),
+            Self::BadNote { shape, .. } => !shape.purpose.opens() && is_needed(),
+            Self::FalseComplaint { .. } | Self::WrongOpening { .. } | Self::FailedCheck { .. } => false,
+        }
     }
 }
 
@@ -146,6 +173,14 @@ impl Verdict {
             }
             Evidence::WrongOpening { block, agreeing, off } => trial.wrong_opening(*block, agreeing, off),
             Evidence::FailedCheck { notes, took_part } => trial.failed_check(notes, took_part),
+            Evidence::BadNote { shape, block, excerpt } => {
+                let misfits =
+                    trial.culprit_signed(&excerpt.signed) && shape.refutes(self.task.committee.n(), *block, excerpt);
+                misfits.then_some(Offence::BadNote)
+            }
+            Evidence::BadHandover { note, waybill, ciphertext, secret } => {
+                trial.bad_handover(note, waybill, ciphertext, secret)
+            }
         };
         Some((self.task.member(self.culprit)?.id, offence?))
     }
@@ -183,10 +218,23 @@ impl Trial<'_> {
         if waybill.member != self.culprit || waybill.dealing != *note.header() || !rejection.is_genuine(self.task) {
             return None;
         }
-        let ciphertext = self.task.member(self.culprit)?.epoch_key.encrypt(&waybill.label(), parcel, randomness)?;
+        let ciphertext = waybill.mailbox.key.encrypt(&waybill.label(), parcel, randomness)?;
         let usable =
             dealing::hash(&ciphertext) == waybill.ciphertext && self.unpack(note, self.culprit, parcel)?.is_ok();
         usable.then_some(Offence::FalseComplaint)
+    }
+
+    fn bad_handover(&self, note: &Note, waybill: &Waybill, ciphertext: &[u8], secret: &Seed) -> Option<Offence> {
+        let is_signed_for = self.culprit_signed(&note.signed)
+            && waybill.dealing == *note.header()
+            && waybill.ciphertext == dealing::hash(ciphertext)
+            && waybill.is_genuine(self.task);
+        if !is_signed_for || !waybill.is_addressed(self.task) {
+            return is_signed_for.then_some(Offence::BadParcel);
+        }
+        let key = Some(EpochSecret::new(secret)).filter(|key| key.public() == waybill.mailbox.key)?;
+        let Some(parcel) = key.decrypt(&waybill.label(), ciphertext) else { return Some(Offence::BadParcel) };
+        self.unpack(note, waybill.member, &parcel)?.is_err().then_some(Offence::BadParcel)
     }
 
     fn wrong_opening(&self, block: usize, agreeing: &[Excerpt], off: &Excerpt) -> Option<Offence> {

@@ -9,7 +9,6 @@ use ledgerline_sharing::vector::{ExtVec, Fingerprint};
 use ledgerline_sharing::{Ext, Field, Fp, Shares};
 
 use crate::Place;
-use crate::exchange::Scattered;
 
 /// Every product since the last proof, folded into one inner product for each dealer.
 #[derive(Default)]
@@ -48,7 +47,8 @@ pub(crate) struct Reshared {
     pub senders: Vec<Place>,
     /// What takes the senders' points to the secret.
     pub weights: Vec<Fp>,
-    pub scattered: Scattered,
+    /// The step in which the pieces were sent.
+    pub scattered: usize,
     /// This member's pieces for the crew, if it is a sender.
     pub sent: Option<Arc<[Shares]>>,
     /// Each sender's piece for this member.

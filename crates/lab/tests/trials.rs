@@ -52,6 +52,16 @@ fn transfers_through_kings_keep_the_promises() {
     }
 }
 
+#[test]
+fn deserters_and_scribblers_are_named_in_products_transfers_and_rescues() {
+    for (n, seeds) in [(4, 150), (7, 60), (13, 15)] {
+        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        let sweep = Sweep::run(n, Trial::DESERTERS..Trial::DESERTERS + seeds, threads);
+        let offences = [Offence::WrongProduct, Offence::WrongTransfer, Offence::BadNote];
+        assert!(sweep.failures.is_empty() && offences.iter().all(|it| sweep.named.contains_key(it)), "{sweep}");
+    }
+}
+
 /// Two honest senders' attempts stalled in the storm. They were then left out for good, so that no 2t+1 ever agreed.
 #[test]
 fn laggards_are_taken_back_after_an_inconclusive_transfer() {
@@ -78,9 +88,11 @@ fn each_provable_attack_is_named_for_what_it_is_and_no_other_is_named() {
             Attack::WrongProduct | Attack::WrongProof => (&[Offence::WrongProduct], Workload::Products { rows: 9000 }),
             Attack::WrongTransfer => (&[Offence::WrongTransfer], Workload::Transfer { len: 3000 }),
             Attack::WrongOpening => (&[Offence::WrongOpening], Workload::Comparison),
-            Attack::BadParcel => (&[Offence::BadParcel], Workload::Products { rows: 9 }),
+            Attack::Deserter => (&[Offence::WrongProduct], Workload::Kings { rows: 90 }),
+            Attack::BadParcel | Attack::Garbler => (&[Offence::BadParcel], Workload::Products { rows: 9 }),
             // Outside the crew it speaks only in openings, where its second version is also a wrong share.
             Attack::TwoFaced => (&[Offence::WrongOpening, Offence::TwoFaced], Workload::Products { rows: 9 }),
+            Attack::Scribbler => (&[Offence::BadNote], Workload::Comparison),
             Attack::FalseAccuser => (&[Offence::FalseComplaint], Workload::Comparison),
             _ => (&[], Workload::Comparison),
         };

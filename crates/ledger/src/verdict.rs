@@ -131,7 +131,11 @@ impl State {
     /// Whether evidence is still in time. What the culprit's own signatures prove always is.
     pub fn hears(&self, verdict: &Verdict) -> bool {
         match verdict.evidence {
-            Evidence::TwoVersions(_) | Evidence::BadParcel { .. } | Evidence::FalseComplaint { .. } => true,
+            Evidence::TwoVersions(_)
+            | Evidence::BadParcel { .. }
+            | Evidence::FalseComplaint { .. }
+            | Evidence::BadNote { .. }
+            | Evidence::BadHandover { .. } => true,
             Evidence::WrongOpening { .. } | Evidence::FailedCheck { .. } => {
                 self.witnesses.0.contains_key(&Witnesses::name(&verdict.task.committee))
             }

@@ -55,6 +55,8 @@ liars! {
     a_rare_wrong_product_is_named: "wrong-product --one-in 5" => Some("wrong-product"),
     a_wrong_transfer_is_named: "wrong-transfer" => Some("wrong-transfer"),
     a_bad_parcel_is_named: "bad-parcel" => Some("bad-parcel"),
+    a_dealer_that_hands_over_rubbish_is_named: "garbler" => Some("bad-parcel"),
+    a_note_of_the_wrong_shape_is_named: "scribbler" => Some("bad-note"),
     a_wrong_opening_is_named: "wrong-opening" => Some("wrong-opening"),
     a_false_accuser_is_named: "false-accuser" => Some("false-complaint"),
     a_two_faced_member_changes_no_answer: "two-faced" => None,
@@ -147,8 +149,8 @@ macro_rules! through_handoffs {
 
 through_handoffs! {
     true: wrong_product, wrong_proof, wrong_transfer, wrong_opening, bad_parcel, two_faced, false_accuser,
-        needle "--every 20000", last_word, colluder;
-    false: loaded_dice, grudging, withholder, garbler, staller, mute, tyrant, babbler, forgetful, braggart, dawdler, forger,
+        needle "--every 20000", last_word, colluder, garbler, scribbler;
+    false: loaded_dice, grudging, withholder, staller, mute, tyrant, babbler, forgetful, braggart, dawdler, forger,
         stale_gateway, false_home, twin, usurper, shirker, equivocator, censor, bad_proposer, idler, stuffer;
 }
 

@@ -3,6 +3,7 @@
 //! A step ends when every speaker has been heard, or, in an opening, when 2t+1 shares agree. Only notes that were signed
 //! under this member's own view count. Finished steps are kept, to check latecomers and to help those who fell behind.
 
+mod hearing;
 mod opening;
 mod step;
 mod witness;
@@ -81,8 +82,7 @@ impl<O: Send> Attempt<O> {
 
     /// Whether the current step cannot end without `speaker`.
     pub fn waits_for(&self, speaker: Place) -> bool {
-        let needs = |step: &Step| !step.round.purpose.opens() && step.missing().contains(&speaker);
-        self.is_running() && self.steps.last().is_some_and(needs)
+        self.is_running() && self.steps.last().is_some_and(|step| step.needs(speaker))
     }
 
     /// Whether `step` has begun here. Words about later steps have to wait.
@@ -94,11 +94,13 @@ impl<O: Send> Attempt<O> {
     pub fn receive(&mut self, from: Place, step: usize, word: Word) {
         match word {
             Word::Note { note, parcel } => self.take_note(step, note, parcel),
-            Word::Missing(speakers) => self.hear_complaint(step, from, &speakers),
-            Word::Demand(member) => self.hand_over(step, from, member),
+            Word::Missing(speakers, mailboxes) => self.hear_complaint(step, from, &speakers, &mailboxes),
+            Word::Demand(member, mailbox) => self.hand_over(step, from, member, mailbox),
             Word::Handover { note, waybill, ciphertext } => self.take_handover(step, from, note, waybill, ciphertext),
             Word::Rejected(protest) => self.hear_rejection(step, protest),
             Word::Differs(headers) => self.compare_view(step, from, &headers),
+            Word::Summons(summons) => self.hear_summons(step, from, summons),
+            Word::Shown(parcel) => self.take_exhibit(step, parcel),
         }
         while self.is_running() && self.finish_step() {
             self.resume();
@@ -123,6 +125,7 @@ impl<O: Send> Attempt<O> {
         let (round, speech) = request.expect("a program waits for nothing but its context");
         let listens = round.overheard || self.setting.task.computes(self.setting.me);
         self.steps.push(Step::new(round, self.view));
+        self.summon();
         self.speak(speech);
         if !listens {
             self.halt(Halt::Dismissed);
@@ -137,11 +140,12 @@ impl<O: Send> Attempt<O> {
                 (borsh::to_vec(&commitment).expect("a vector accepts every write").into(), parcels)
             }
             (None, Speech::Elements(elements)) => (Bytes::copy_from_slice(Fp::as_bytes(&elements)), Vec::new()),
+            (None, Speech::Showing(piece)) => return self.show_piece(&piece),
             (None, _) => return,
         };
         let Round { purpose, overheard, .. } = self.steps[step].round;
-        let header =
-            Header { attempt: setting.id, step, speaker: setting.me, purpose, view: self.view, body: self.view };
+        let view = self.steps[step].view;
+        let header = Header { attempt: setting.id, step, speaker: setting.me, purpose, view, body: view };
         let note = Note::new(header, body, &setting.keys.signing);
         for place in setting.plan.everybody().filter(|&place| overheard || setting.task.computes(place)) {
             self.send(place, step, Word::Note { note: note.clone(), parcel: parcels.get(place).cloned() });
@@ -154,7 +158,7 @@ impl<O: Send> Attempt<O> {
         let Setting { id, task, plan, me, .. } = &*self.setting;
         let (context, n) = (dealing_context(id, step, *me), task.committee.n());
         match speech {
-            Speech::Silence | Speech::Elements(_) => None,
+            Speech::Silence | Speech::Elements(_) | Speech::Showing(_) => None,
             Speech::Dealing(values) => {
                 let mut coins = Prg::new(&self.secret.derive(&("dealing", step)));
                 Some(Dealing::new(&context, n, *me, values, &mut coins))
@@ -171,48 +175,48 @@ impl<O: Send> Attempt<O> {
         if !self.record(step, &note) || self.steps[step].heard.contains(&note.header().speaker) {
             return;
         }
-        let Round { purpose, len, .. } = self.steps[step].round;
-        let Setting { task, plan, me, conduct, .. } = &*self.setting.clone();
-        let vector = if purpose.deals() {
-            let Some(commitment) = note.commitment().filter(|c| c.fits(task.committee.n(), len)) else { return };
-            if task.computes(*me) {
-                // Evidence too long to send would stop this member and convince nobody, so it counts as never sent.
-                let Some(parcel) = parcel.filter(|parcel| parcel.len() <= longest_parcel(len)) else { return };
-                let context = note.header().context();
-                let unpacked = if purpose.scatters() {
-                    commitment.piece(&context, *me, plan.piece_len(task, *me, len), &parcel)
-                } else {
-                    commitment.unpack(&context, *me, &parcel)
-                };
-                match unpacked {
-                    Ok(shares) => shares,
-                    Err(ParcelError::Foreign) => return,
-                    Err(ParcelError::Faulty) => {
-                        conduct.examining(note.header());
-                        return self.accuse(note.header().speaker, Evidence::BadParcel { note, member: *me, parcel });
-                    }
-                }
-            } else {
-                Shares::default()
-            }
-        } else {
-            let Some(elements) = Fp::from_bytes(&note.body).filter(|elements| elements.len() == len) else { return };
-            elements.into()
+        let (purpose, speaker) = (self.steps[step].round.purpose, note.header().speaker);
+        let Setting { task, me, conduct, .. } = &*self.setting.clone();
+        let vector = match (purpose.deals(), task.computes(*me)) {
+            (true, true) => parcel.and_then(|parcel| self.unpack(step, &note, *me, parcel)),
+            (true, false) => Some(Shares::default()),
+            (false, _) => Fp::from_bytes(&note.body).map(Shares::from),
         };
+        let Some(vector) = vector else { return };
         conduct.examining(note.header());
-        self.steps[step].hear(note.header().speaker, vector);
-        self.pass_on(step, note.header().speaker);
+        self.steps[step].hear(speaker, vector);
+        self.pass_on(step, speaker);
         if purpose.opens() {
-            self.weigh_share(step, note.header().speaker);
+            self.weigh_share(step, speaker);
         }
     }
 
-    /// Keeps the first genuine note of each speaker. Returns whether this is that note, signed under this member's view.
+    /// What the parcel of `member` holds, if it belongs to a recorded note and is sound. A faulty one names its dealer.
+    fn unpack(&mut self, step: usize, note: &Note, member: Place, parcel: Bytes) -> Option<Shares> {
+        let (Round { purpose, len, .. }, context) = (&self.steps[step].round, note.header().context());
+        let Setting { task, plan, conduct, .. } = &*self.setting;
+        // Evidence too long to send would stop this member and convince nobody, so it counts as never sent.
+        let commitment = note.commitment().filter(|_| parcel.len() <= longest_parcel(*len))?;
+        let unpacked = match purpose.scatters() {
+            true => commitment.piece(&context, member, plan.piece_len(task, member, *len), &parcel),
+            false => commitment.unpack(&context, member, &parcel),
+        };
+        if matches!(unpacked, Err(ParcelError::Faulty)) {
+            conduct.examining(note.header());
+            self.accuse(note.header().speaker, Evidence::BadParcel { note: note.clone(), member, parcel });
+        }
+        unpacked.ok()
+    }
+
+    /// Keeps the first genuine note of each speaker that has the step's length. Returns whether this is that note, signed under
+    /// this member's view and of the step's shape.
     fn record(&mut self, step: usize, note: &Note) -> bool {
-        let (header, here) = (note.header(), &self.steps[step]);
-        if header.attempt != self.setting.id || header.step != step || !here.round.speakers.contains(&header.speaker) {
+        let (header, here, n) = (note.header(), &self.steps[step], self.setting.task.committee.n());
+        let may_speak = here.round.speakers.contains(&header.speaker) && here.round.disputed.is_none();
+        if header.attempt != self.setting.id || header.step != step || !may_speak {
             return false;
         }
+        let (agrees, shape) = (header.view == here.view, here.shape);
         match here.notes.get(&header.speaker) {
             Some(first) if first.signed == note.signed && first.body == note.body => {}
             // A signer can make many signatures on one header. They are all one version.
@@ -221,13 +225,17 @@ impl<O: Send> Attempt<O> {
                 self.compare(&note.signed);
                 return false;
             }
-            None if note.body.len() != here.round.body_size(self.setting.task.committee.n()) => return false,
-            None if note.is_genuine(&self.setting.task) => {
-                drop(self.steps[step].notes.insert(header.speaker, note.clone()))
+            None if note.body.len() != shape.body_size(n) && !agrees => return false,
+            None if !note.is_genuine(&self.setting.task) => return false,
+            None => {
+                if let Some(block) = agrees.then(|| shape.flaw(n, note)).flatten() {
+                    self.setting.conduct.examining(header);
+                    self.accuse(header.speaker, Evidence::BadNote { shape, block, excerpt: note.excerpt(block) });
+                    return false;
+                }
+                self.steps[step].notes.insert(header.speaker, note.clone());
             }
-            None => return false,
         }
-        let agrees = header.view == self.steps[step].view && header.purpose == self.steps[step].round.purpose;
         if !agrees {
             self.show_view(step);
         }
@@ -275,10 +283,8 @@ impl<O: Send> Attempt<O> {
             vectors = vec![self.conclude_opening(index, vectors)];
         }
         self.view = self.steps[index].next_view();
-        let Step { round, notes, .. } = &self.steps[index];
-        let commitments = round.speakers.iter().filter_map(|speaker| notes.get(speaker)?.commitment()).collect();
         self.slot.lock().expect("nothing panics while it holds the slot").reply =
-            Some(Reply { view: self.view, vectors, commitments });
+            Some(Reply { view: self.view, vectors });
         true
     }
 

@@ -74,13 +74,7 @@ impl<O: Send> Attempt<O> {
         let base: Vec<_> = agreeing.iter().copied().zip(vectors).take(setting.task.committee.t() + 1).collect();
         let purpose = self.steps[index].round.purpose;
         let opened = interpolate(&base, Point::SECRET).into();
-        if matches!(purpose, Purpose::Values | Purpose::Discrepancies) {
-            return opened;
-        }
-        let Some(judgement) = judge(purpose, &setting.task, &setting.plan, &base) else {
-            self.halt(Halt::Inconclusive);
-            return Shares::default();
-        };
+        let Some(judgement) = judge(purpose, &setting.task, &setting.plan, &base) else { return opened };
         for culprit in judgement.culprits {
             let notes = agreeing.iter().map(|member| self.steps[index].notes[member].clone()).collect();
             if let Some(took_part) =

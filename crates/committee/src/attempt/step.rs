@@ -2,16 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use ledgerline_sharing::{Digest, Shares};
 
 use super::opening::Tally;
 use super::witness::Witnessed;
 use crate::Place;
 use crate::exchange::{Round, Speech};
-use crate::note::Note;
+use crate::message::Summons;
+use crate::note::{Note, Shape};
 
 pub(super) struct Step {
     pub round: Round,
+    pub shape: Shape,
     /// The view under which the step's notes must be signed.
     pub view: Digest,
     /// Each speaker's first genuine note, whether or not it was of use.
@@ -28,13 +31,19 @@ pub(super) struct Step {
     pub shown: bool,
     /// Those who have shown it theirs.
     pub compared: BTreeSet<Place>,
+    /// Each member's first summons for one of this member's pieces, unless it was forged.
+    pub summonses: BTreeMap<Place, Option<Summons>>,
+    /// In a hearing, the parcel that was shown.
+    pub exhibit: Option<Bytes>,
 }
 
 impl Step {
-    pub fn new(round: Round, view: Digest) -> Self {
+    pub fn new(round: Round, before: Digest) -> Self {
+        let shape = Shape { before, purpose: round.purpose, len: round.len };
         Self {
             round,
-            view,
+            shape,
+            view: shape.view(),
             notes: BTreeMap::new(),
             heard: BTreeSet::new(),
             vectors: BTreeMap::new(),
@@ -43,6 +52,8 @@ impl Step {
             witnessed: Witnessed::default(),
             shown: false,
             compared: BTreeSet::new(),
+            summonses: BTreeMap::new(),
+            exhibit: None,
         }
     }
 
@@ -53,6 +64,11 @@ impl Step {
 
     pub fn missing(&self) -> Vec<Place> {
         self.round.speakers.iter().copied().filter(|speaker| !self.heard.contains(speaker)).collect()
+    }
+
+    /// Whether the step cannot end without `speaker`.
+    pub fn needs(&self, speaker: Place) -> bool {
+        !self.round.purpose.opens() && self.round.disputed.is_none() && self.missing().contains(&speaker)
     }
 
     /// The vectors that end this step: every speaker's, or in an opening those of 2t+1 who agree.
@@ -69,6 +85,6 @@ impl Step {
     pub fn next_view(&self) -> Digest {
         let counted = self.notes.values().filter(|_| !self.round.purpose.opens());
         let bodies: Vec<_> = counted.map(|note| (note.header().speaker, note.header().body)).collect();
-        Digest::of("view", &(self.view, self.round.purpose, self.round.len, bodies))
+        Digest::of("view", &(self.view, bodies))
     }
 }

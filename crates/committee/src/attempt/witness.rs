@@ -1,8 +1,9 @@
 //! "I never got it", settled without dropping both sides and without publishing anybody's share.
 //!
 //! The member tells the witnesses. They pass on the public notes that they hold. For a parcel they turn to its dealer,
-//! which from then on is in debt until it hands the parcel over, encrypted to the member. If the member signs that it is
-//! unusable, the debt is back, and the dealer can clear it only by proving the complaint false.
+//! which from then on is in debt until it hands the parcel over, encrypted to a key that the member made for it. If that is
+//! unusable, the member names the dealer by publishing the key. It also signs a rejection, which brings the debt back: the dealer
+//! can clear that only by proving the complaint false.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,10 +11,11 @@ use bytes::Bytes;
 use ledgerline_sharing::{Digest, Seed, dealing};
 
 use super::Attempt;
+use super::step::Step;
 use crate::exchange::Round;
 use crate::message::Word;
-use crate::note::{Note, Protest, Waybill};
-use crate::{EpochKey, Evidence, Place};
+use crate::note::{Mailbox, Note, Protest, Waybill};
+use crate::{EpochKey, EpochSecret, Evidence, Place};
 
 /// The complaints about one step.
 #[derive(Default)]
@@ -34,7 +36,7 @@ enum Case {
     /// The member lacks a public note, which this witness has not yet been able to pass on.
     Wanted,
     /// The dealer owes the parcel.
-    Demanded,
+    Demanded(Box<Mailbox>),
     Served,
     /// The dealer owes a proof that the rejection is false.
     Disputed(Box<Protest>),
@@ -55,9 +57,13 @@ impl<O: Send> Attempt<O> {
             step.witnessed.complaints += 1;
             // The conductor alone nearly always does, and each further witness costs the dealer a copy.
             let (missing, asked) = (step.missing(), if step.witnessed.complaints == 1 { 1 } else { usize::MAX });
+            let wants_parcels = step.round.purpose.deals() && self.setting.task.computes(self.setting.me);
+            let mailbox = |&dealer| Mailbox::new(&self.label(index, dealer, self.setting.me), &self.setting.keys.epoch);
+            let mailboxes = Vec::from_iter(missing.iter().filter(|_| wants_parcels).map(mailbox));
             for witness in self.witnesses().into_iter().take(asked) {
-                self.send(witness, index, Word::Missing(missing.clone()));
+                self.send(witness, index, Word::Missing(missing.clone(), mailboxes.clone()));
             }
+            self.summon();
         }
         for (step, member, dealer) in self.debts() {
             self.press(step, member, dealer);
@@ -67,7 +73,7 @@ impl<O: Send> Attempt<O> {
     /// Says that nothing is missing from the step just finished, which gives the conductor a reason to wait.
     pub fn report(&mut self) {
         if let Some(finished) = self.steps.len().checked_sub(2).filter(|_| self.is_running()) {
-            self.send(self.setting.plan.conductor, finished, Word::Missing(Vec::new()));
+            self.send(self.setting.plan.conductor, finished, Word::Missing(Vec::new(), Vec::new()));
         }
     }
 
@@ -100,30 +106,40 @@ impl<O: Send> Attempt<O> {
     pub fn debts(&self) -> Vec<(usize, Place, Place)> {
         let steps = self.steps.iter().enumerate();
         let cases = steps.flat_map(|(index, step)| step.witnessed.cases.iter().map(move |case| (index, case)));
-        let debts = cases.filter(|(_, (_, case))| matches!(case, Case::Demanded | Case::Disputed(_)));
+        let debts = cases.filter(|(_, (_, case))| matches!(case, Case::Demanded(_) | Case::Disputed(_)));
         debts.map(|(index, (&(member, dealer), _))| (index, member, dealer)).collect()
     }
 
-    pub(super) fn hear_complaint(&mut self, index: usize, member: Place, speakers: &[Place]) {
+    pub(super) fn hear_complaint(&mut self, index: usize, member: Place, speakers: &[Place], mailboxes: &[Mailbox]) {
         let (setting, witnesses) = (self.setting.clone(), self.witnesses());
         if !witnesses.contains(&setting.me) || !setting.plan.everybody().any(|place| place == member) {
             return;
         }
-        let step = &mut self.steps[index];
-        let (computes, overheard) = (setting.task.computes(member), step.round.overheard);
-        let speakers: Vec<_> = step.round.speakers.iter().copied().filter(|s| speakers.contains(s)).collect();
-        if (computes || overheard) && step.witnessed.complainers.insert(member) {
-            let case = if computes && step.round.purpose.deals() { Case::Demanded } else { Case::Wanted };
-            // No dealer could encrypt to a degenerate key, and none should be blamed for that.
-            let key = setting.task.member(member).map(|member| member.epoch_key);
-            if case == Case::Wanted
-                || key.is_some_and(|key| key.encrypt(&Digest::default(), &[], &Seed([0; 32])).is_some())
-            {
-                step.witnessed.cases.extend(speakers.iter().map(|&speaker| ((member, speaker), case.clone())));
-                self.case_moved();
+        let Step { round, witnessed, .. } = &mut self.steps[index];
+        let (computes, lacked) =
+            (setting.task.computes(member), |speaker| speakers.iter().position(|&it| it == speaker));
+        let lacked = Vec::from_iter(round.speakers.iter().filter_map(|&speaker| Some((speaker, lacked(speaker)?))));
+        let wants_parcels = computes && round.purpose.deals();
+        if (computes || round.overheard) && witnessed.complainers.insert(member) {
+            for &(speaker, position) in &lacked {
+                let case = match mailboxes.get(position) {
+                    _ if !wants_parcels => Case::Wanted,
+                    Some(mailbox) if self.is_usable(index, speaker, member, mailbox) => {
+                        Case::Demanded(Box::new(*mailbox))
+                    }
+                    _ => continue,
+                };
+                self.steps[index].witnessed.cases.insert((member, speaker), case);
             }
+            self.case_moved();
         }
-        speakers.into_iter().for_each(|speaker| self.press(index, member, speaker));
+        lacked.into_iter().for_each(|(speaker, _)| self.press(index, member, speaker));
+    }
+
+    /// No dealer would encrypt to a forged key, or could to a degenerate one, and none should be blamed for that.
+    fn is_usable(&self, step: usize, dealer: Place, member: Place, mailbox: &Mailbox) -> bool {
+        mailbox.is_genuine(&self.setting.task, member, &self.label(step, dealer, member))
+            && mailbox.key.encrypt(&Digest::default(), &[], &Seed([0; 32])).is_some()
     }
 
     /// Gives the conductor more time before it strikes anybody. Any other witness keeps its clock, or liars could keep
@@ -145,31 +161,30 @@ impl<O: Send> Attempt<O> {
     fn press(&mut self, index: usize, member: Place, speaker: Place) {
         let step = &mut self.steps[index];
         let Some(case) = step.witnessed.cases.get_mut(&(member, speaker)) else { return };
-        match (case.clone(), step.notes.get(&speaker).cloned()) {
-            (Case::Wanted, Some(note)) => {
+        let note = step.notes.get(&speaker).map(|note| Word::Note { note: note.clone(), parcel: None });
+        match (case.clone(), note.or_else(|| step.exhibit.clone().map(Word::Shown))) {
+            (Case::Wanted, Some(word)) => {
                 *case = Case::Served;
-                self.send(member, index, Word::Note { note, parcel: None });
+                self.send(member, index, word);
             }
-            (Case::Demanded, _) => self.send(speaker, index, Word::Demand(member)),
+            (Case::Demanded(mailbox), _) => self.send(speaker, index, Word::Demand(member, *mailbox)),
             (Case::Disputed(protest), _) => self.send(speaker, index, Word::Rejected(*protest)),
             (Case::Wanted | Case::Served, _) => {}
         }
     }
 
     /// As the dealer, meets a witness's demand.
-    pub(super) fn hand_over(&mut self, index: usize, witness: Place, member: Place) {
-        let (setting, randomness) = (self.setting.clone(), self.randomness(index, member));
-        let is_witness = self.witnesses().contains(&witness);
-        let step = &mut self.steps[index];
+    pub(super) fn hand_over(&mut self, index: usize, witness: Place, member: Place, mailbox: Mailbox) {
+        let (setting, is_witness) = (self.setting.clone(), self.witnesses().contains(&witness));
+        let (label, step) = (self.label(index, setting.me, member), &mut self.steps[index]);
         let Some(note) = step.notes.get(&setting.me).cloned() else { return };
-        if !is_witness || !setting.task.computes(member) || !step.witnessed.handed.insert((witness, member)) {
-            return;
-        }
-        let Some(parcel) = &self.parcel(index, member) else { return };
-        let label = dealing::label(&note.header().context(), member);
-        if let Some(ciphertext) = setting.task.committee.members[member].epoch_key.encrypt(&label, parcel, &randomness)
+        let is_new = is_witness && setting.task.computes(member) && step.witnessed.handed.insert((witness, member));
+        if is_new
+            && mailbox.is_genuine(&setting.task, member, &label)
+            && let Some(parcel) = self.parcel(index, member)
+            && let Some(ciphertext) = mailbox.key.encrypt(&label, &parcel, &self.randomness(index, member, mailbox))
         {
-            let waybill = Waybill::new(*note.header(), member, &ciphertext, &setting.keys.signing);
+            let waybill = Waybill::new(*note.header(), member, mailbox, &ciphertext, &setting.keys.signing);
             self.send(witness, index, Word::Handover { note, waybill, ciphertext: ciphertext.into() });
         }
     }
@@ -177,16 +192,14 @@ impl<O: Send> Attempt<O> {
     /// As a witness, passes a parcel on; as its member, opens it.
     pub(super) fn take_handover(&mut self, index: usize, from: Place, note: Note, waybill: Waybill, ciphertext: Bytes) {
         let (setting, (member, dealer)) = (self.setting.clone(), (waybill.member, note.header().speaker));
-        let demanded = self.steps[index].witnessed.cases.get(&(member, dealer)) == Some(&Case::Demanded);
+        let demanded = matches!(self.steps[index].witnessed.cases.get(&(member, dealer)), Some(Case::Demanded(_)));
         let signed_for = || {
             waybill.dealing == *note.header()
                 && waybill.ciphertext == dealing::hash(&ciphertext)
                 && waybill.is_genuine(&setting.task)
         };
         let Round { purpose, len, .. } = self.steps[index].round;
-        let fits = purpose.deals()
-            && ciphertext.len() <= dealing::longest_parcel(len) + EpochKey::OVERHEAD
-            && note.commitment().is_some_and(|c| c.fits(setting.task.committee.n(), len));
+        let fits = purpose.deals() && ciphertext.len() <= dealing::longest_parcel(len) + EpochKey::OVERHEAD;
         if !(demanded || member == setting.me) || !self.record(index, &note) || !fits || !signed_for() {
             return;
         }
@@ -197,20 +210,22 @@ impl<O: Send> Attempt<O> {
         if member != setting.me {
             self.send(member, index, Word::Handover { note, waybill, ciphertext });
         } else if setting.task.computes(member) {
-            self.open_handover(index, if demanded { member } else { from }, note, waybill, &ciphertext);
+            self.open_handover(index, if demanded { member } else { from }, note, waybill, ciphertext);
         }
     }
 
-    fn open_handover(&mut self, index: usize, witness: Place, note: Note, waybill: Waybill, ciphertext: &[u8]) {
+    fn open_handover(&mut self, index: usize, witness: Place, note: Note, waybill: Waybill, ciphertext: Bytes) {
         let (setting, dealer) = (self.setting.clone(), note.header().speaker);
-        if let Some(parcel) = setting.keys.epoch.decrypt(&waybill.label(), ciphertext) {
-            self.take_note(index, note, Some(parcel.into()));
+        let secret = Mailbox::secret(&waybill.label(), &setting.keys.epoch);
+        if let Some(parcel) = EpochSecret::new(&secret).decrypt(&waybill.label(), &ciphertext) {
+            self.take_note(index, note.clone(), Some(parcel.into()));
         }
         // A member that has lost its epoch key cannot tell whose fault this is, and would be named for a guess.
         let has_key = setting.task.member(setting.me) == Some(&setting.keys.member());
-        // Every handover gets its answer: a witness that heard none would take the debt for paid.
-        if has_key && !self.steps[index].heard.contains(&dealer) && !self.accused.contains(&dealer) {
+        if has_key && !self.steps[index].heard.contains(&dealer) {
+            // Every handover gets its answer: a witness that heard none would take the debt for paid.
             self.send(witness, index, Word::Rejected(Protest::new(waybill, &setting.keys)));
+            self.accuse(dealer, Evidence::BadHandover { note, waybill, ciphertext, secret });
         }
     }
 
@@ -227,10 +242,10 @@ impl<O: Send> Attempt<O> {
         if dealing.speaker == self.setting.me {
             // Only a liar rejects what an honest dealer signed for, so this parcel is no secret from the liars.
             if let Some(parcel) = (!self.accused.contains(&member)).then(|| self.parcel(index, member)).flatten() {
-                let randomness = self.randomness(index, member);
+                let randomness = self.randomness(index, member, rejection.waybill.mailbox);
                 self.accuse(member, Evidence::FalseComplaint { note, rejection, parcel, randomness });
             }
-        } else if let Some(case @ (Case::Demanded | Case::Served)) =
+        } else if let Some(case @ (Case::Demanded(_) | Case::Served)) =
             step.witnessed.cases.get_mut(&(member, dealing.speaker))
         {
             *case = Case::Disputed(Box::new(protest));
@@ -239,14 +254,14 @@ impl<O: Send> Attempt<O> {
         }
     }
 
-    fn parcel(&mut self, step: usize, member: Place) -> Option<Bytes> {
+    pub(super) fn parcel(&mut self, step: usize, member: Place) -> Option<Bytes> {
         if let Some(dealt) = self.steps[step].dealt.take() {
             self.steps[step].witnessed.parcels = self.dealing(step, &dealt).map(|dealing| dealing.parcels);
         }
         self.steps[step].witnessed.parcels.as_ref()?.get(member).cloned()
     }
 
-    fn randomness(&self, step: usize, member: Place) -> Seed {
-        self.secret.derive(&("handover", step, member))
+    fn randomness(&self, step: usize, member: Place, mailbox: Mailbox) -> Seed {
+        self.secret.derive(&("handover", step, member, mailbox.key))
     }
 }

@@ -58,7 +58,8 @@ impl Context {
 
     /// Makes a batch in one step. In a committee of 13 that sends 72 elements an output.
     pub async fn multiply_by_dealing(&mut self, products: &[Product<'_>]) -> Result<Vec<Shares>, Halt> {
-        let dealings = self.deal_products(outputs(products), self.rank().map(|_| evaluate(products))).await?;
+        let mine = self.rank().map(|_| self.uttered(Purpose::Products, evaluate(products)));
+        let dealings = self.deal_products(outputs(products), mine).await?;
         let (weights, mut challenge) = (self.crew_weights(), self.challenge());
         let (unproved, mut start) = (self.unproved.get_or_insert_default(), 0);
         let combine = |product: &Product| {
@@ -87,9 +88,7 @@ impl Context {
     pub(super) async fn deal_products(&mut self, len: usize, mine: Option<Vec<Fp>>) -> Result<Vec<Shares>, Halt> {
         let crew = self.crew();
         let kit = self.unproved.get_or_insert_default().kit_wanted(crew.len());
-        let own_kit = mine.is_some().then(|| self.coins.elements(kit));
-        let (mine, own_kit) =
-            (mine.map(|it| self.uttered(Purpose::Products, it)), own_kit.map(|it| self.uttered(Purpose::Randoms, it)));
+        let own_kit = mine.is_some().then(|| self.coins.elements(kit)).map(|it| self.uttered(Purpose::Randoms, it));
         let mine = mine.zip(own_kit.as_ref()).map(|(mut values, kit)| {
             values.extend(kit);
             values

@@ -15,10 +15,10 @@ use ledgerline_sharing::sumcheck::{Claimed, RADIX, blinded_claim, folded_claim};
 use ledgerline_sharing::{Ext, Field, Fp};
 
 use super::Judgement;
-use super::inquest::{Account, own_pieces};
+use super::inquest::Accounts;
 use crate::exchange::Round;
 use crate::note::Purpose;
-use crate::workings::{Batch, Dealer, Pads, Unproved};
+use crate::workings::{Dealer, Pads, Unproved};
 use crate::{Context, Halt, Place};
 
 /// Vectors up to this length are finished by each dealer alone: then a step costs more than folding 2t+1 times.
@@ -58,23 +58,19 @@ impl Context {
         let Some(kings) = self.unproved.as_mut().and_then(|unproved| unproved.through_kings.take()) else {
             return self.prove_and_open(None).await.map(drop);
         };
-        // What went through kings was never dealt, so each of the crew deals its fold now, and proves that.
-        let dealt = self.deal_products(2, self.rank().map(|_| Ext::to_pairs([kings.own]))).await?;
-        let folds = Vec::from_iter(dealt.iter().map(|dealt| Ext::from_pairs(&dealt[..2])[0]));
-        self.unproved.get_or_insert_default().claim(folds.iter().copied());
-        let proved: Ext = folds.iter().zip(self.crew_weights()).map(|(&fold, weight)| fold * weight).sum();
-        if self.prove_and_open(Some(proved - kings.results)).await? == Some(Ext::ZERO) {
-            return Ok(());
+        // What went through kings was never dealt, so each of the crew deals its fold now, with its accounts, and proves that.
+        let (batches, crew) = (&kings.batches, self.crew().len());
+        let mine = self.rank().map(|_| {
+            let fold = self.uttered(Purpose::Products, Ext::to_pairs([kings.own]));
+            [fold, self.account_of_sent(batches), self.account_of_got(batches)].concat()
+        });
+        let dealt = self.deal_products(2 * (1 + 2 * crew), mine).await?;
+        let accounts = Accounts::new(batches, &dealt, dealt.iter().map(|dealt| &dealt[2 * (1 + crew)..]));
+        self.unproved.get_or_insert_default().claim(accounts.points.iter().copied());
+        match self.prove_and_open(Some(accounts.gap(kings.results))).await? {
+            Some(Ext::ZERO) => Ok(()),
+            _ => Err(self.inquire(&accounts).await),
         }
-        let accounts = self.account(&kings.batches, folds).await?;
-        Err(self.inquire(&kings.batches, &accounts).await)
-    }
-
-    /// The crew deal what each of their pieces adds to the fold.
-    async fn account(&mut self, batches: &[Batch], folds: Vec<Ext>) -> Result<Vec<Account>, Halt> {
-        let own = own_pieces(batches).map(|pieces| self.uttered(Purpose::Fingerprints, Ext::to_pairs(pieces)));
-        let dealt = self.deal(Round::new(Purpose::Fingerprints, &self.crew(), 2 * folds.len()), own).await?;
-        Ok(folds.into_iter().zip(dealt).map(|(points, it)| Account { points, pieces: Ext::from_pairs(&it) }).collect())
     }
 
     /// Proves the claims, and opens with their ends the `gap` between what was proved and what came from kings.

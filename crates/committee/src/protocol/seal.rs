@@ -7,7 +7,7 @@ use ledgerline_sharing::polynomial::{Point, interpolate, lagrange};
 use ledgerline_sharing::vector::{ExtVec, Fingerprint, dot};
 use ledgerline_sharing::{Field, Fp, Prg, Product, Runs, Shares};
 
-use super::transfer::{holding, seats};
+use super::transfer::{compare, holding, seats, through_kings};
 use crate::exchange::Round;
 use crate::note::Purpose;
 use crate::{Context, Halt};
@@ -88,7 +88,8 @@ const LARGEST_BATCH: usize = 1 << 14;
 /// program's [`fewest_holders`](crate::Program::fewest_holders) is t+1.
 ///
 /// Every sender deals all that it has. The committee looks for t+1 whose dealings combine into tables that their own keys
-/// seal, and opens only "zero or not" of each try. Nobody is named: errors can cancel, and then the data is right.
+/// seal, and opens only "zero or not" of each try. Errors can cancel, and then the data is right. So a sender is
+/// named only if 2t+1 others agree against it.
 pub async fn rescue(
     cx: &mut Context,
     shapes: &[(usize, usize)],
@@ -100,12 +101,16 @@ pub async fn rescue(
     }
     let mine = holding(cx, len, held)?.map(|held| cx.uttered(Purpose::Shares, held.to_vec()));
     let dealings = cx.deal(Round::new(Purpose::Shares, &senders, len), mine).await?;
+    if senders.len() > cx.task().source().quorum() {
+        let fingerprint = Fingerprint::new(len, &mut cx.challenge());
+        compare(cx, &Vec::from_iter(dealings.iter().map(|shares| fingerprint.of(shares))), None).await?;
+    }
     let seats = Vec::from_iter(seats(cx.task(), &senders));
     find_sealed(cx, shapes, &seats, &dealings, needed).await
 }
 
 /// A rescue from exactly t+1 senders, whose one combination is made [through kings](super::kings). That sends under half as
-/// much, but one liar among the senders or the crew makes it inconclusive, and is not named. Then use [`rescue`].
+/// much, but one sender with wrong shares makes it inconclusive, and cannot be told from the others. Then use [`rescue`].
 pub async fn rescue_through_kings(
     cx: &mut Context,
     shapes: &[(usize, usize)],
@@ -115,8 +120,7 @@ pub async fn rescue_through_kings(
     if senders.len() != cx.task().source().t() + 1 {
         return Err(Halt::Abstained);
     }
-    let own = holding(cx, len, held)?.map(Shares::from);
-    let (shares, _) = cx.reshare(&senders, len, own, Purpose::Sums, false).await?;
+    let shares = through_kings(cx, len, held).await?;
     // It is tested as the dealing of a lone sender would be, whose seat makes no difference.
     find_sealed(cx, shapes, &[0], &[shares], 1).await
 }

@@ -8,7 +8,7 @@ use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::vector::Fingerprint;
 use ledgerline_sharing::{Ext, Field, Fp, Shares, decode};
 
-use super::inquest::{Account, own_pieces};
+use super::inquest::Accounts;
 use super::{Judgement, WORTH_KINGS};
 use crate::exchange::Round;
 use crate::note::Purpose;
@@ -40,49 +40,63 @@ pub async fn transfer_by_dealing(cx: &mut Context, len: usize, held: Option<&[Fp
 
     let prints = dealings.iter().map(|shares| fingerprint.of(shares));
     let prints = Vec::from_iter(prints.chain(dealt.iter().flat_map(|print| Ext::from_pairs(print))));
-    compare(cx, &prints, None).await?;
+    if !compare(cx, &prints, None).await?.0 {
+        return Err(Halt::Inconclusive);
+    }
     Ok(interpolate(&Vec::from_iter(seats(cx.task(), dealers).zip(dealings)), Point::SECRET).into())
 }
 
 /// A transfer in which the first t+1 senders' shares go [through kings](super::kings).
 pub async fn transfer_through_kings(cx: &mut Context, len: usize, held: Option<&[Fp]>) -> Result<Shares, Halt> {
-    let (senders, held) = (quorum(cx)?, holding(cx, len, held)?);
+    quorum(cx)?;
+    through_kings(cx, len, held).await
+}
+
+/// Shares what the first t+1 senders' shares spell, or names a liar. Any further senders must bear them out.
+pub(super) async fn through_kings(cx: &mut Context, len: usize, held: Option<&[Fp]>) -> Result<Shares, Halt> {
+    let (senders, crew) = (cx.senders(), cx.crew());
+    let held = holding(cx, len, held)?.map(|held| Shares::from(cx.uttered(Purpose::Shares, held.to_vec())));
     let first = &senders[..=cx.task().source().t()];
-    let own = held.filter(|_| first.contains(&cx.place())).map(Shares::from);
+    let own = held.as_ref().filter(|_| first.contains(&cx.place())).cloned();
     // The senders stay to hear the sums fixed, since the challenge must come after that.
     let (shares, reshared) = cx.reshare(first, len, own, Purpose::Sums, true).await?;
 
-    let (mut challenge, slice, crew) = (cx.challenge(), reshared.packing.slice(), reshared.packing.receivers());
+    let (mut challenge, slice) = (cx.challenge(), reshared.packing.slice());
     let fingerprints = (0..=cx.task().committee.t()).map(|_| Fingerprint::new(slice, &mut challenge));
     let batches = [Batch { fold: Fold::Fingerprints(fingerprints.collect()), reshared }];
-    // The senders are gone by the time of any inquest, so they account for their pieces now.
-    let mine = held.map(|held| {
-        let pieces = own_pieces(&batches).unwrap_or_else(|| vec![Ext::ZERO; crew]);
-        cx.uttered(Purpose::Fingerprints, Ext::to_pairs([batches[0].of(held)].into_iter().chain(pieces)))
-    });
-    let dealt = cx.deal(Round::new(Purpose::Fingerprints, &senders, 2 * (1 + crew)), mine).await?;
-    let account = |dealt: &Shares| Account { points: Ext::from_pairs(dealt)[0], pieces: Ext::from_pairs(&dealt[2..]) };
-    let accounts = Vec::from_iter(dealt.iter().map(account));
+    let mine = match held {
+        Some(held) => {
+            let print = cx.uttered(Purpose::Fingerprints, Ext::to_pairs([batches[0].of(&held)]));
+            Some([print, cx.account_of_sent(&batches)].concat())
+        }
+        None => cx.rank().map(|_| cx.account_of_got(&batches)),
+    };
+    let (speakers, longest) = ([&senders[..], &crew].concat(), 2 * first.len().max(1 + crew.len()));
+    let mine = mine.map(|account| Shares::from(account).resized(longest).into_vec());
+    let dealt = cx.deal(Round::new(Purpose::Fingerprints, &speakers, longest), mine).await?;
+    let (of_senders, of_crew) = dealt.split_at(senders.len());
+    let accounts = Accounts::new(&batches, of_senders, of_crew.iter().map(Shares::as_ref));
 
-    let prints = Vec::from_iter(accounts.iter().map(|account| account.points));
-    let promised: Ext = prints.iter().zip(&batches[0].reshared.weights).map(|(&print, &weight)| print * weight).sum();
-    match compare(cx, &prints, Some(promised - batches[0].of(&shares))).await? {
-        Some(Ext::ZERO) => Ok(shares),
-        _ => Err(cx.inquire(&batches, &accounts[..first.len()]).await),
+    let prints = Vec::from_iter(of_senders.iter().map(|dealt| Ext::from_pairs(&dealt[..2])[0]));
+    let (agree, gap) = compare(cx, &prints, Some(accounts.gap(batches[0].of(&shares)))).await?;
+    match gap {
+        Some(Ext::ZERO) if agree || senders == first => Ok(shares),
+        Some(Ext::ZERO) => Err(Halt::Inconclusive),
+        _ => Err(cx.inquire(&accounts).await),
     }
 }
 
-/// Goes on only if 2t+1 senders' fingerprints agree, the first t+1 among them. Opens with that any `gap` between their
-/// secret and the result's fingerprint.
-async fn compare(cx: &mut Context, prints: &[Ext], gap: Option<Ext>) -> Result<Option<Ext>, Halt> {
+/// Returns whether 2t+1 senders' fingerprints agree. If so those who differ are named, which ends the attempt if one of the
+/// first t+1 does. Opens with that any `gap` between their secret and the result's fingerprint.
+pub(super) async fn compare(cx: &mut Context, prints: &[Ext], gap: Option<Ext>) -> Result<(bool, Option<Ext>), Halt> {
     let points = Vec::from_iter(seats(cx.task(), &cx.senders()).zip(prints.iter().map(|&it| Ext::to_pairs([it]))));
     let (first, others) = points.split_at(cx.task().source().t() + 1);
     let difference =
         |(seat, print): &(usize, Vec<Fp>)| Shares::from(&print[..]) - &interpolate(first, Point::seat(*seat));
     let differences = Shares::concat(others.iter().map(difference).chain([Ext::to_pairs(gap).into()]));
     cx.prove().await?;
-    let opened = cx.reveal(Purpose::Differences, differences.into_vec()).await?;
-    Ok(gap.and(Ext::from_pairs(&opened).pop()))
+    let opened = Ext::from_pairs(&cx.reveal(Purpose::Differences, differences.into_vec()).await?);
+    Ok((dissenters(cx.task(), &cx.senders(), &opened).is_some(), gap.and(opened.last().copied())))
 }
 
 /// The senders, if they are enough.
@@ -104,15 +118,20 @@ pub(super) fn seats(task: &Task, senders: &[Place]) -> impl Iterator<Item = usiz
     senders.iter().filter_map(|&sender| task.sender_seat(sender))
 }
 
-/// The differences, with zero for the first t+1 senders, are the senders' errors plus a polynomial of degree t.
+/// Judges the opening of the differences. Unless 2t+1 senders agree, nothing can be said.
 pub(super) fn judge(task: &Task, senders: &[Place], shares: &[(Place, impl AsRef<[Fp]>)]) -> Option<Judgement> {
+    let culprits = dissenters(task, senders, &Ext::from_pairs(&interpolate(shares, Point::SECRET)))?;
+    Some(Judgement { spoilt: senders[..=task.source().t()].iter().any(|first| culprits.contains(first)), culprits })
+}
+
+/// The differences, with zero for the first t+1 senders, are the senders' errors plus a polynomial of degree t.
+fn dissenters(task: &Task, senders: &[Place], opened: &[Ext]) -> Option<Vec<Place>> {
     let t = task.source().t();
-    let differences = [vec![Ext::ZERO; t + 1], Ext::from_pairs(&interpolate(shares, Point::SECRET))].concat();
+    let differences = [&vec![Ext::ZERO; t + 1], opened].concat();
     // A gap may follow.
     if !(senders.len()..=senders.len() + 1).contains(&differences.len()) {
         return None;
     }
     let decoded = decode(&Vec::from_iter(seats(task, senders).zip(differences)), t)?;
-    let culprits: Vec<_> = decoded.off.iter().map(|seat| task.committee.n() + seat).collect();
-    Some(Judgement { spoilt: senders[..=t].iter().any(|first| culprits.contains(first)), culprits })
+    Some(decoded.off.iter().map(|seat| task.committee.n() + seat).collect())
 }

@@ -109,7 +109,7 @@ mod tests {
     /// What each of a hundred tasks keeps when `sender` sends it one word of `size`.
     fn flood(room: &WaitingRoom, sender: u8, size: usize) -> Vec<Backlog> {
         let keep = |_| {
-            let early = Early { attempt: Digest::default(), step: 0, word: Box::new(Word::Demand(0)), size };
+            let early = Early { attempt: Digest::default(), step: 0, word: Box::new(Word::Differs(Vec::new())), size };
             let mut backlog = Backlog::default();
             backlog.keep(room, PublicKey([sender; 32]), 0, early);
             backlog

@@ -45,6 +45,10 @@ pub enum Attack {
     Tyrant,
     /// Sends damaged and misplaced copies of everything that it says and hears.
     Babbler,
+    /// Lies only to a king or as one, and says nothing more once it has given its share of the check.
+    Deserter,
+    /// Signs notes that are too long, or hold no field elements.
+    Scribbler,
 }
 
 /// A lie that was told.
@@ -103,6 +107,7 @@ impl Conduct for Liar {
             Attack::WrongProduct => at.purpose == Purpose::Products || is_for_kings,
             Attack::WrongProof => matches!(at.purpose, Purpose::Folding | Purpose::Proof),
             Attack::WrongTransfer => matches!(at.purpose, Purpose::Shares | Purpose::Fingerprints) || is_for_kings,
+            Attack::Deserter => is_for_kings,
             Attack::WrongOpening => at.purpose.opens(),
             Attack::LoadedDice => matches!(at.purpose, Purpose::Randoms | Purpose::Seeds),
             _ => false,
@@ -111,9 +116,7 @@ impl Conduct for Liar {
         if self.attack == Attack::LoadedDice {
             values.fill(Fp::new(0));
         } else {
-            // What follows a sender's fingerprint is read only in an inquest.
-            let telling = if at.purpose == Purpose::Fingerprints { 2 } else { values.len() };
-            values[coins.below(telling as u64) as usize] += Fp::new(1 + coins.below(Fp::MODULUS - 1));
+            values[coins.below(values.len() as u64) as usize] += Fp::new(1 + coins.below(Fp::MODULUS - 1));
         }
         self.confess(at);
     }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Message, Word};
-use ledgerline_committee::note::{Header, Note, Protest, Waybill};
+use ledgerline_committee::note::{Header, Mailbox, Note, Protest, Purpose, Waybill};
 use ledgerline_committee::{Input, Keys, Moment, Place, Plan, Task, Ticket};
-use ledgerline_sharing::{Digest, Fp, Prg};
+use ledgerline_sharing::{Digest, Fp, Prg, dealing};
 
 use super::{Attack, Liar, babble, redeal, repledge, spoil_parcel};
 use crate::sim::Tap;
@@ -69,6 +69,12 @@ impl LyingTap {
                 let body = Fp::as_bytes(&coins.elements(note.body.len() / 8)).to_vec();
                 (Note::new(*note.header(), body.into(), key), None)
             }
+            Attack::Scribbler => {
+                self.liar.confess(at);
+                let len =
+                    if note.body.is_empty() || coins.below(2) == 0 { note.body.len() + 8 } else { note.body.len() };
+                (Note::new(*note.header(), vec![0xff; len].into(), key), parcel)
+            }
             Attack::Grudging | Attack::Withholder | Attack::Garbler if slighted => return None,
             Attack::Staller => {
                 self.stalled.insert(at.attempt);
@@ -81,14 +87,23 @@ impl LyingTap {
 
     fn rewrite(&mut self, to: Place, word: Word) -> Option<Word> {
         match (self.liar.attack, word) {
-            (_, Word::Note { note, parcel }) if note.header().speaker == self.me => self.own_note(to, note, parcel),
-            // These would hand over the version that the honest worker inside made, and give the game away.
-            (Attack::Withholder | Attack::BadParcel | Attack::TwoFaced, Word::Handover { .. } | Word::Differs(_)) => {
+            (Attack::Deserter, Word::Shown(_)) => None,
+            (Attack::Deserter, Word::Note { note, .. })
+                if matches!(note.header().purpose, Purpose::Discrepancies | Purpose::Finding) =>
+            {
                 None
             }
+            (_, Word::Note { note, parcel }) if note.header().speaker == self.me => self.own_note(to, note, parcel),
+            // These would hand over the version that the honest worker inside made, and give the game away.
+            (
+                Attack::Withholder | Attack::BadParcel | Attack::TwoFaced | Attack::Scribbler,
+                Word::Handover { .. } | Word::Differs(_),
+            ) => None,
             (Attack::Garbler, Word::Handover { note, waybill, .. }) if note.header().speaker == self.me => {
+                self.liar.confess(moment(note.header()));
                 let ciphertext = Bytes::copy_from_slice(&self.coins.bytes::<80>());
-                let waybill = Waybill::new(waybill.dealing, waybill.member, &ciphertext, &self.keys.signing);
+                let waybill =
+                    Waybill::new(waybill.dealing, waybill.member, waybill.mailbox, &ciphertext, &self.keys.signing);
                 Some(Word::Handover { note, waybill, ciphertext })
             }
             (_, word) => Some(word),
@@ -98,7 +113,8 @@ impl LyingTap {
     fn accuse_falsely(&mut self, attempt: Digest, step: usize, word: &Word) -> Vec<Envelope> {
         let word = match word {
             Word::Note { note, parcel: Some(_) } if self.liar.chance(moment(note.header())).is_some() => {
-                Word::Missing(vec![note.header().speaker])
+                let mailbox = Mailbox::new(&dealing::label(&note.header().context(), self.me), &self.keys.epoch);
+                Word::Missing(vec![note.header().speaker], vec![mailbox])
             }
             Word::Handover { waybill, .. }
                 if waybill.member == self.me && !self.accomplices.contains(&waybill.dealing.speaker) =>

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use ledgerline_committee::note::{Header, Mailbox};
 use ledgerline_committee::{Committee, EpochSecret, Keys, Place, SigningKey, Task};
-use ledgerline_sharing::dealing::Dealing;
+use ledgerline_sharing::dealing::{self, Dealing};
 use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
@@ -17,6 +18,11 @@ pub struct Cast {
 }
 
 impl Cast {
+    /// What `member` would ask its parcel of a dealing to be encrypted to.
+    pub fn mailbox(&self, dealing: &Header, member: Place) -> Mailbox {
+        Mailbox::new(&dealing::label(&dealing.context(), member), &self.keys[member].epoch)
+    }
+
     /// A committee of `n`.
     pub fn new(n: usize, seed: &Seed) -> Self {
         Self::of(keys(0..n, seed), n, seed)

@@ -1,15 +1,16 @@
-//! Works out, from what honest members did and not from what they concluded, which lies reached a check.
+//! Works out, from what honest members did and not from what they concluded, which lies reached a check, and whether
+//! they kept the rules that no lie may happen to test.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use ledgerline_committee::message::{Message, Word};
-use ledgerline_committee::note::{Header, Purpose};
-use ledgerline_committee::{Conduct, Moment, Place, Plan, Program};
-use ledgerline_sharing::{Digest, Shares};
+use ledgerline_committee::message::{Envelope, Message, Word};
+use ledgerline_committee::note::{Header, Purpose, Waybill};
+use ledgerline_committee::{Conduct, Moment, Place, Plan, Program, Task};
+use ledgerline_sharing::{Digest, Fp, Shares};
 
-use super::Running;
+use super::{Running, Violation};
 use crate::liar::{Attack, Lie};
 use crate::sim::{Sim, TIMEOUT};
 
@@ -22,14 +23,81 @@ struct Seen {
     finished: BTreeMap<Moment, BTreeSet<Place>>,
     /// When each place first sent a rejection in each attempt.
     rejected: BTreeMap<(Digest, Place), Duration>,
+    /// By attempt and dealer: who rejected a handover.
+    rejecters: BTreeMap<(Digest, Place), BTreeSet<Place>>,
+    /// By attempt: who sent a verdict.
+    accusers: BTreeMap<Digest, BTreeSet<Place>>,
+    /// By attempt, step and member: when it first told the conductor that it lacked a third member's parcel.
+    complaints: BTreeMap<(Digest, usize, Place), Duration>,
+    /// Likewise, whose parcels a conductor has demanded.
+    demands: BTreeSet<(Digest, usize, Place)>,
+    standing: BTreeMap<(Digest, Place), Standing>,
+    hasty: Option<(Place, Moment)>,
+}
+
+/// What one member has yet to do in an attempt before it may open anything.
+#[derive(Default)]
+struct Standing {
+    is_endorsed: bool,
+    is_unproved: bool,
+}
+
+impl Seen {
+    fn watch(&mut self, task: &Task, now: Duration, envelope: &Envelope) {
+        match &envelope.message {
+            Message::Plan(plan) => _ = self.plans.entry(plan.attempt(task)).or_insert((plan.clone(), now)),
+            Message::Verdict(verdict) => {
+                self.accusers.entry(verdict.plan.attempt(task)).or_default().insert(envelope.from);
+            }
+            Message::Step { attempt, step, word } => {
+                let conductor = self.plans.get(attempt).map(|(plan, _)| plan.conductor);
+                match &**word {
+                    Word::Rejected(protest) => {
+                        let Waybill { dealing, member, .. } = protest.rejection.waybill;
+                        self.rejected.entry((*attempt, envelope.from)).or_insert(now);
+                        if member == envelope.from {
+                            self.rejecters.entry((*attempt, dealing.speaker)).or_default().insert(member);
+                        }
+                    }
+                    Word::Missing(dealers, mailboxes)
+                        if conductor == Some(envelope.to) && !mailboxes.is_empty() && dealers != &[envelope.to] =>
+                    {
+                        self.complaints.entry((*attempt, *step, envelope.from)).or_insert(now);
+                    }
+                    Word::Demand(member, _) if conductor == Some(envelope.from) => {
+                        self.demands.insert((*attempt, *step, *member));
+                    }
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether an attempt's exchanges could run their course until then. A storm, a lying conductor or a newer plan cuts them short.
+    fn is_undisturbed(&self, running: &Running, attempt: &Digest, until: Duration) -> bool {
+        let (plan, planned_at) = &self.plans[attempt];
+        let mut plans = self.plans.values();
+        let replaced = plans.any(|(next, at)| next.conductor == plan.conductor && at > planned_at && *at <= until);
+        let timely = *planned_at >= running.sim.weather.heals_at && until <= running.sim.now();
+        timely && !replaced && !running.liars.contains_key(&plan.conductor)
+    }
 }
 
 #[derive(Clone, Default)]
 pub(super) struct Audit(Arc<Mutex<Seen>>);
 
-struct Observer(Audit, Place);
+/// With its place, and whether the task has senders, whose pieces are no products.
+struct Observer(Audit, Place, bool);
 
 impl Conduct for Observer {
+    fn uttering(&self, at: Moment, _: &mut [Fp]) {
+        let seen = &mut *self.0.seen();
+        if at.purpose.opens() && !seen.standing.entry((at.attempt, self.1)).or_default().is_endorsed {
+            seen.hasty = Some((self.1, at));
+        }
+    }
+
     fn examining(&self, header: &Header) {
         self.0
             .seen()
@@ -40,7 +108,19 @@ impl Conduct for Observer {
     }
 
     fn heard(&self, at: Moment, _: &[Shares]) {
-        self.0.seen().finished.entry(at).or_default().insert(self.1);
+        let seen = &mut *self.0.seen();
+        seen.finished.entry(at).or_default().insert(self.1);
+        let standing = seen.standing.entry((at.attempt, self.1)).or_default();
+        if !at.purpose.opens() && at.purpose != Purpose::Disclosure {
+            standing.is_endorsed = at.purpose == Purpose::Endorsement;
+        }
+        match at.purpose {
+            Purpose::Products => standing.is_unproved = true,
+            Purpose::Pieces if !self.2 => standing.is_unproved = true,
+            Purpose::Proof => standing.is_unproved = false,
+            Purpose::Endorsement if standing.is_unproved => seen.hasty = Some((self.1, at)),
+            _ => {}
+        }
     }
 }
 
@@ -48,22 +128,34 @@ impl Audit {
     /// Observes every place. Those that are then made liars drop out of its sight.
     pub fn attach<P: Program>(sim: &mut Sim<P>) -> Self {
         let (audit, task) = (Self::default(), sim.cast.task.clone());
-        (0..task.places()).for_each(|place| sim.set_conduct(place, Arc::new(Observer(audit.clone(), place))));
+        for place in 0..task.places() {
+            sim.set_conduct(place, Arc::new(Observer(audit.clone(), place, task.senders.is_some())));
+        }
         let watching = audit.clone();
-        sim.watch(move |now, envelope| match &envelope.message {
-            Message::Plan(plan) => {
-                watching.seen().plans.entry(plan.attempt(&task)).or_insert((plan.clone(), now));
-            }
-            Message::Step { attempt, word, .. } if matches!(**word, Word::Rejected(_)) => {
-                watching.seen().rejected.entry((*attempt, envelope.from)).or_insert(now);
-            }
-            _ => {}
-        });
+        sim.watch(move |now, envelope| watching.seen().watch(&task, now, envelope));
         audit
     }
 
     pub fn attempts(&self) -> usize {
         self.seen().plans.len()
+    }
+
+    pub fn check_conduct(&self, running: &Running) -> Result<(), Violation> {
+        let seen = self.seen();
+        if let Some((place, at)) = seen.hasty {
+            return Err(Violation::Hasty(place, at));
+        }
+        let is_unheard = |(complaint, at): &(&(Digest, usize, Place), &Duration)| {
+            let (attempt, step, member) = **complaint;
+            let conductor = seen.plans[&attempt].0.conductor;
+            let mut finished = seen.finished.iter().filter(|(it, _)| it.attempt == attempt && it.step + 1 == step);
+            !running.liars.contains_key(&member)
+                && seen.is_undisturbed(running, &attempt, **at + TIMEOUT)
+                && (step == 0 || finished.any(|(_, by)| by.contains(&conductor)))
+                && !seen.demands.contains(complaint)
+        };
+        let unheard = seen.complaints.iter().find(is_unheard);
+        unheard.map_or(Ok(()), |(&(attempt, step, member), _)| Err(Violation::Unheard(member, attempt, step)))
     }
 
     pub fn reached_a_check(&self, running: &Running, liar: Place, lie: &Lie, all: &[(Place, Lie)]) -> bool {
@@ -77,20 +169,23 @@ impl Audit {
             .iter()
             .filter(|(by, _)| seen.finished.get(&lie.at).is_some_and(|done| done.contains(by)))
             .collect();
-        // These two checks are exchanges of messages, which a storm, a lying conductor or a newer plan can cut short.
-        let undisturbed = |until: Duration| {
-            let mut plans = seen.plans.values();
-            let replaced = plans.any(|(next, at)| next.conductor == plan.conductor && at > planned_at && *at <= until);
-            let timely = *planned_at >= running.sim.weather.heals_at && until <= running.sim.now();
-            timely && !replaced && !running.liars.contains_key(&plan.conductor)
-        };
+        let undisturbed = |until: Duration| seen.is_undisturbed(running, &attempt, until);
+        let is_honest = |place: &Place| !running.liars.contains_key(place);
         match lie.attack {
-            // An inquest names one liar, and a failed proof stops the attempt before any inquest.
-            Attack::WrongProduct | Attack::WrongTransfer
+            Attack::WrongProduct | Attack::WrongTransfer | Attack::Deserter
                 if matches!(lie.at.purpose, Purpose::Pieces | Purpose::Sums | Purpose::PublicSums) =>
             {
-                finished_later(Purpose::Finding)
-                    && all.iter().all(|(by, other)| *by == liar || other.at.attempt != attempt)
+                // The slice of any king but the first may end in padding, which nothing reads.
+                let is_read = lie.at.purpose == Purpose::Pieces
+                    || plan.rank(task, liar).is_some_and(|rank| !(1..=task.committee.t()).contains(&rank));
+                let is_alone = all.iter().all(|(by, other)| *by == liar || other.at.attempt != attempt);
+                // Once the check is open, only a verdict or the want of 2t+1 honest members may end the attempt.
+                let is_due = is_read
+                    && (finished_later(Purpose::ProofCheck) || finished_later(Purpose::Differences))
+                    && plan.members(task).into_iter().filter(is_honest).count() >= task.committee.quorum()
+                    && seen.accusers.get(&attempt).is_none_or(|accusers| !accusers.iter().any(is_honest))
+                    && undisturbed(*planned_at);
+                is_due || (finished_later(Purpose::Finding) && (is_read || is_alone))
             }
             Attack::WrongProduct | Attack::WrongProof => finished_later(Purpose::ProofCheck),
             Attack::WrongTransfer => {
@@ -113,6 +208,8 @@ impl Audit {
                 let crew_speaks_next = !lie.at.purpose.opens() && lie.at.purpose != Purpose::Shares;
                 split && crew_speaks_next && !spoilt && undisturbed(*planned_at)
             }
+            Attack::Garbler => seen.rejecters.get(&(attempt, liar)).is_some_and(|by| by.iter().any(is_honest)),
+            Attack::Scribbler => !examined.is_empty(),
             Attack::FalseAccuser => seen.rejected.get(&(attempt, liar)).is_some_and(|&at| undisturbed(at + TIMEOUT)),
             _ => false,
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clap::ValueEnum;
-use ledgerline_committee::{Offence, Place};
+use ledgerline_committee::{Moment, Offence, Place};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
 use self::audit::Audit;
@@ -52,6 +52,12 @@ pub enum Violation {
     /// A lie reached a check and its teller was not named.
     #[error("place {0} got away with {1:?}")]
     Unnamed(Place, Lie),
+    /// An honest member opened something under a view that was not endorsed, or endorsed products that were not proved.
+    #[error("place {0} went on too soon at {1:?}")]
+    Hasty(Place, Moment),
+    /// An honest conductor did nothing about a parcel that an honest member lacked.
+    #[error("the complaint of place {0} about step {2} of attempt {1:?} was not heard")]
+    Unheard(Place, Digest, usize),
     /// An honest member never got a result.
     #[error("the work did not finish after the network healed")]
     Unfinished,
@@ -90,6 +96,8 @@ impl Trial {
     pub const KINGS: u64 = 1_000_000_000;
     /// From this seed on they transfer through kings instead.
     pub const KING_TRANSFERS: u64 = 2 * Self::KINGS;
+    /// From this seed on they do any work through kings, and all the liars desert or scribble.
+    pub const DESERTERS: u64 = 3 * Self::KINGS;
 
     /// Honest members on a calm network.
     pub fn calm(seed: u64, n: usize, workload: Workload) -> Self {
@@ -102,6 +110,8 @@ impl Trial {
         let (mut coins, t) = (Prg::new(&Digest::of("trial", &(seed, n)).into()), n / 3);
         let size = coins.below(40) as usize;
         let workload = match coins.below(16) {
+            0..=6 if seed >= Self::DESERTERS => Workload::Kings { rows: size },
+            7..=11 if seed >= Self::DESERTERS => Workload::KingRescue { rows: size },
             _ if seed >= Self::KING_TRANSFERS => Workload::KingTransfer { len: size },
             _ if seed >= Self::KINGS => Workload::Kings { rows: size },
             0 => Workload::Products { rows: 6000 + size },
@@ -122,7 +132,9 @@ impl Trial {
             shuffled(n..places, &mut coins)
         };
         let attack = |coins: &mut Prg| {
-            let attacks = Attack::value_variants();
+            let of_kings = [Attack::Deserter, Attack::Deserter, Attack::Scribbler];
+            let attacks = Attack::value_variants().iter().copied().filter(|attack| !of_kings.contains(attack));
+            let attacks = if seed >= Self::DESERTERS { of_kings.into() } else { Vec::from_iter(attacks) };
             (attacks[coins.below(attacks.len() as u64) as usize], [1, 2, 5][coins.below(3) as usize])
         };
         let (common, alike) = (attack(&mut coins), coins.below(2) == 0);
@@ -130,9 +142,8 @@ impl Trial {
             .liars
             .extend(receivers[..t].iter().map(|&place| (place, if alike { common } else { attack(&mut coins) })));
         for &place in senders.iter().take(t) {
-            trial
-                .liars
-                .insert(place, if coins.below(2) == 0 { (Attack::WrongTransfer, 1) } else { attack(&mut coins) });
+            let is_plain = coins.below(2) == 0 && seed < Self::DESERTERS;
+            trial.liars.insert(place, if is_plain { (Attack::WrongTransfer, 1) } else { attack(&mut coins) });
         }
         if let Workload::Rescue { .. } = workload {
             trial.gone = senders[t..][..coins.below(t as u64 + 1) as usize].to_vec();
@@ -172,7 +183,8 @@ impl Trial {
         let (workload, input) = (self.workload, self.workload.input(&mut coins));
         let shares = cast.share(&input, &mut coins);
         let mut sim = Sim::new(cast.clone(), &seed, move |place| Script {
-            rescuing: matches!(workload, Workload::Rescue { .. }),
+            rescuing: matches!(workload, Workload::Rescue { .. } | Workload::KingRescue { .. }),
+            thrifty: matches!(workload, Workload::KingRescue { .. }),
             ..Script::new((workload, shares[place].clone()), |(workload, input), cx| Box::pin(workload.run(cx, input)))
         });
         sim.weather = self.weather.clone();
@@ -199,7 +211,7 @@ impl Trial {
     }
 
     fn has_senders(&self) -> bool {
-        matches!(self.workload, Workload::Transfer { .. } | Workload::KingTransfer { .. } | Workload::Rescue { .. })
+        !matches!(self.workload, Workload::Products { .. } | Workload::Kings { .. } | Workload::Comparison)
     }
 }
 
@@ -207,6 +219,7 @@ impl Running {
     /// Checks all that must hold at any moment, whether or not the work is finished.
     pub fn judge(&self) -> Result<Summary, Violation> {
         self.check_results()?;
+        self.audit.check_conduct(self)?;
         let (record, task) = (&self.sim.record, &self.sim.cast.task);
         let mut named = BTreeSet::new();
         for (_, verdict) in record.verdicts.iter().filter(|(by, _)| !self.liars.contains_key(by)) {

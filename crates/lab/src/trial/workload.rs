@@ -1,7 +1,7 @@
 //! The work that trials do, with its answers worked out in the clear.
 
 use ledgerline_committee::gadget::{self, Masks};
-use ledgerline_committee::{Context, Halt, rescue, transfer, transfer_through_kings};
+use ledgerline_committee::{Context, Halt, rescue, rescue_through_kings, transfer, transfer_through_kings};
 use ledgerline_sharing::{Field, Fp, Prg, Product, Runs, Shares};
 
 /// What a task computes.
@@ -34,6 +34,11 @@ pub enum Workload {
         /// The number of rows.
         rows: usize,
     },
+    /// The same from t+1 senders, through kings.
+    KingRescue {
+        /// The number of rows.
+        rows: usize,
+    },
 }
 
 /// A member's result.
@@ -56,7 +61,7 @@ impl Workload {
             Self::Products { rows } | Self::Kings { rows } => coins.elements(3 * rows),
             Self::Comparison => (0..2).map(|_| Fp::new(coins.below(1 << COMPARED_BITS))).collect(),
             Self::Transfer { len } | Self::KingTransfer { len } => coins.elements(len),
-            Self::Rescue { rows } => {
+            Self::Rescue { rows } | Self::KingRescue { rows } => {
                 let (key, random_row) = (coins.elements(WIDTH), coins.elements(WIDTH));
                 // A column of zeros is where an error in the key could hide.
                 let columns = [coins.elements(rows), vec![Fp::ZERO; rows], coins.elements(rows)];
@@ -79,7 +84,9 @@ impl Workload {
                 (cross.to_vec(), runs.iter().map(|&sum: &Fp| sum * (sum + cross[0])).collect())
             }
             Self::Comparison => (vec![Fp::from(input[0].value() < input[1].value())], Vec::new()),
-            Self::Transfer { .. } | Self::KingTransfer { .. } | Self::Rescue { .. } => (Vec::new(), input.to_vec()),
+            Self::Transfer { .. } | Self::KingTransfer { .. } | Self::Rescue { .. } | Self::KingRescue { .. } => {
+                (Vec::new(), input.to_vec())
+            }
         }
     }
 
@@ -106,6 +113,9 @@ impl Workload {
             Self::Transfer { len } => (Vec::new(), transfer(cx, len, Some(input)).await?),
             Self::KingTransfer { len } => (Vec::new(), transfer_through_kings(cx, len, Some(input)).await?),
             Self::Rescue { rows } => (Vec::new(), rescue(cx, &[(WIDTH, rows)], Some(input)).await?[0].flatten()),
+            Self::KingRescue { rows } => {
+                (Vec::new(), rescue_through_kings(cx, &[(WIDTH, rows)], Some(input)).await?[0].flatten())
+            }
         };
         Ok(Outcome { opened, shared })
     }

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use ledgerline_committee::message::Word;
 use ledgerline_committee::note::{Header, Note, Waybill};
-use ledgerline_committee::{SigningKey, Upload, UploadError};
+use ledgerline_committee::{EpochSecret, Evidence, SigningKey, Upload, UploadError};
 use ledgerline_lab::sim::Cast;
-use ledgerline_sharing::dealing::{Commitment, Dealing, ParcelError};
+use ledgerline_sharing::dealing::{self, Commitment, Dealing, ParcelError};
 use ledgerline_sharing::{Digest, Ext, Field, Prg, Seed};
 
 use crate::stage::{SECRET, SEED, Stage, usual_roll};
@@ -79,13 +79,21 @@ fn a_dealer_cannot_turn_another_dealers_parcel_into_evidence() {
     stage.rewrite(liar, |_, _| None);
     let plan = stage.begin();
     let (honest, parcels) = stage.wire.speech(&plan, 0, dealer);
-    stage.say(liar, dealer, honest.header(), Word::Demand(victim));
+    stage.say(liar, dealer, honest.header(), Word::Demand(victim, cast.mailbox(honest.header(), victim)));
     let Some((_, Word::Handover { ciphertext, .. })) = stage.wire.words().pop() else { panic!("no handover") };
 
     let body = borsh::to_vec(&with_bad_polynomial(honest.commitment().unwrap())).unwrap();
     let note = Note::new(Header { speaker: liar, ..*honest.header() }, body.into(), &stage.key(liar));
-    let waybill = Waybill::new(*note.header(), victim, &ciphertext, &stage.key(liar));
+    let waybill =
+        Waybill::new(*note.header(), victim, cast.mailbox(note.header(), victim), &ciphertext, &stage.key(liar));
     stage.say(liar, victim, honest.header(), Word::Handover { note, waybill, ciphertext });
     assert!(!stage.wire.exposed(victim, &parcels[&victim]), "the victim published an honest dealer's parcel");
-    assert!(matches!(stage.wire.words().pop(), Some((_, Word::Rejected(_)))), "the victim did look at it");
+    let Evidence::BadHandover { waybill, ciphertext, secret, .. } = &stage.sim.record.verdicts[0].1.evidence else {
+        panic!("the victim did not look at it")
+    };
+    let labels = [waybill.label(), dealing::label(&honest.header().context(), victim)];
+    assert!(
+        labels.iter().all(|label| EpochSecret::new(secret).decrypt(label, ciphertext).is_none()),
+        "its key opens it"
+    );
 }

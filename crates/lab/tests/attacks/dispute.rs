@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use ledgerline_committee::message::Word;
 use ledgerline_committee::note::{Header, Note, Waybill};
-use ledgerline_committee::{Evidence, Place, Plan, SigningKey, Verdict};
+use ledgerline_committee::{Evidence, Place, Plan, Verdict};
 use ledgerline_lab::sim::Cast;
 use ledgerline_sharing::Digest;
 
@@ -43,9 +43,9 @@ impl Dispute {
 
     /// Has the liar withhold the victim's parcel, and hand over `len` bytes of rubbish for it.
     pub fn garble(&mut self, len: usize) {
-        let (key, victim) = (self.stage.key(self.liar), self.victim);
+        let (cast, victim) = (self.stage.sim.cast.clone(), self.victim);
         self.withhold(self.liar, 0, move |word| match word {
-            Word::Handover { note, .. } => Some(rubbish(note, victim, len, &key)),
+            Word::Handover { note, .. } => Some(rubbish(&cast, note, victim, len)),
             _ => None,
         });
     }
@@ -67,9 +67,10 @@ impl Dispute {
 }
 
 /// A signed handover of `len` bytes that decrypt to nothing.
-pub fn rubbish(note: Note, member: Place, len: usize, key: &SigningKey) -> Word {
+pub fn rubbish(cast: &Cast, note: Note, member: Place, len: usize) -> Word {
     let ciphertext = Bytes::from(vec![7; len]);
-    Word::Handover { waybill: Waybill::new(*note.header(), member, &ciphertext, key), note, ciphertext }
+    let (mailbox, key) = (cast.mailbox(note.header(), member), &cast.keys[note.header().speaker].signing);
+    Word::Handover { waybill: Waybill::new(*note.header(), member, mailbox, &ciphertext, key), note, ciphertext }
 }
 
 /// A true verdict against `liar`, of its own making.

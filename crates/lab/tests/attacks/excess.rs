@@ -28,7 +28,7 @@ fn a_bloated_note_is_not_kept() {
     let header = Header { speaker: liar, ..*stage.wire.speech(&plan, 1, conductor).0.header() };
     let note = Note::new(header, vec![0; BLOAT].into(), &stage.key(liar));
     stage.say(liar, conductor, &header, Word::Note { note, parcel: None });
-    stage.say(liar, conductor, &header, Word::Missing(vec![liar]));
+    stage.say(liar, conductor, &header, Word::Missing(vec![liar], Vec::new()));
     nobody_repeats_the_bloat(&stage, liar);
 }
 

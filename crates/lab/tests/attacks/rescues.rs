@@ -1,7 +1,8 @@
-//! A rescue through kings has no inquest. The seal alone must stop a lie, and a rescue by dealing must then get past the liar.
+//! A rescue through kings names whoever lies to a king or as one. Only the seal stops a sender's wrong shares, and a rescue by dealing
+//! must then get past that sender.
 
 use ledgerline_committee::note::Purpose;
-use ledgerline_committee::{Place, rescue, rescue_through_kings};
+use ledgerline_committee::{Offence, Place, rescue, rescue_through_kings};
 use ledgerline_lab::sim::{Cast, Script, Step, TIMEOUT};
 use ledgerline_sharing::{Field, Fp, Prg, Shares};
 
@@ -41,11 +42,12 @@ fn rescuing(is_hopeful: bool) -> Stage {
     stage
 }
 
-fn assert_rescued(mut stage: Stage, liars: &[Place]) {
+fn assert_rescued(mut stage: Stage, liars: &[Place], named: &[Place]) {
     assert!(stage.finishes_despite(liars));
     let honest = (0..N).filter(|place| !liars.contains(place));
     let shares = Vec::from_iter(honest.map(|place| (place, &stage.sim.record.results[place][0].1)));
-    assert_eq!((stage.sim.cast.reconstruct(&shares), stage.named()), (Some(table()), vec![]));
+    let named = Vec::from_iter(named.iter().map(|&place| (place, Offence::WrongTransfer)));
+    assert_eq!((stage.sim.cast.reconstruct(&shares), stage.named()), (Some(table()), named));
 }
 
 /// Runs the first attempt with a liar, which must end with a gap that is not zero, and with nobody named.
@@ -59,30 +61,54 @@ fn assert_inconclusive(liar: Place, purposes: &'static [Purpose], index: usize) 
     assert!(stage.sim.record.results.iter().all(Vec::is_empty) && stage.named().is_empty());
 }
 
+fn assert_named(liar: Place, purposes: &'static [Purpose], index: usize) {
+    let mut stage = rescuing(true);
+    stage.nudge(liar, purposes, index);
+    assert_rescued(stage, &[liar], &[liar]);
+}
+
 /// They have no part in the seal's test, and no shares to test it on.
 #[test]
 fn the_senders_leave_once_they_have_sent_their_pieces() {
-    assert_rescued(rescuing(true), &[]);
+    assert_rescued(rescuing(true), &[], &[]);
 }
 
 #[test]
 fn the_seal_stops_a_wrong_sum_from_any_king_or_masker_at_any_element() {
     for liar in usual_roll(&cast()).into_iter().take(CREW) {
-        (0..SLICE).for_each(|index| assert_inconclusive(liar, &[Purpose::Sums], index));
+        (0..SLICE).for_each(|index| assert_named(liar, &[Purpose::Sums], index));
     }
 }
 
 #[test]
 fn the_seal_stops_a_wrong_piece_at_any_element() {
     let liar = usual_roll(&cast())[N];
-    (0..table().len()).for_each(|index| assert_inconclusive(liar, &[Purpose::Pieces], index));
+    (0..table().len()).for_each(|index| assert_named(liar, &[Purpose::Pieces], index));
 }
 
-/// Nobody is named, so the same liars have the same places.
+/// Its accounts bear its shares out, and any t+1 shares lie on some polynomial.
+#[test]
+fn the_seal_stops_a_wrong_share_at_any_element() {
+    let liar = usual_roll(&cast())[N];
+    (0..table().len()).for_each(|index| assert_inconclusive(liar, &[Purpose::Shares], index));
+}
+
+#[test]
+fn a_rescue_by_dealing_names_a_sender_that_2t_plus_1_others_contradict() {
+    for liar in [0, N - 1].map(|index| usual_roll(&cast())[N + index]) {
+        let shares = cast().share(&table(), &mut Prg::new(&SEED));
+        let script = move |place: Place| Script { rescuing: true, ..Script::new(shares[place].clone(), BY_DEALING) };
+        let mut stage = Stage::of(&cast(), script);
+        stage.nudge(liar, &[Purpose::Shares], 0);
+        assert_rescued(stage, &[liar], &[liar]);
+    }
+}
+
+/// Too few senders are left to name any of them.
 #[test]
 fn those_who_spoil_a_rescue_through_kings_cannot_spoil_one_by_dealing() {
     let (mut stage, roll) = (rescuing(false), usual_roll(&cast()));
     let liars = [roll[1], roll[4], roll[N]];
     liars.iter().for_each(|&liar| stage.nudge(liar, &[Purpose::Pieces, Purpose::Sums, Purpose::Shares], 0));
-    assert_rescued(stage, &liars);
+    assert_rescued(stage, &liars, &[]);
 }

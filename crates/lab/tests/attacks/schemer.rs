@@ -90,15 +90,12 @@ pub enum End {
     /// At a proof or at a transfer's differences, with no inquest.
     Check,
     Accounts,
-    FalsePiece,
     Dispute,
 }
 
 pub fn end(stage: &Stage) -> End {
-    let is_shown = stage.wire.notes().iter().any(|(_, note, _)| note.header().purpose == Purpose::Disclosure);
     match (stage.wire.opened(Purpose::Finding).len(), stage.wire.opened(Purpose::Discrepancies).len()) {
         (0, _) => End::Check,
-        (_, 1) if is_shown => End::FalsePiece,
         (_, 1) => End::Accounts,
         _ => End::Dispute,
     }

@@ -77,6 +77,17 @@ impl<P: Program> Stage<P> {
         });
     }
 
+    /// Has `liar` say nothing more in an attempt once it has given its share of a check.
+    pub fn fall_silent_after(&mut self, liar: Place, check: Purpose) {
+        let mut has_spoken = false;
+        self.rewrite(liar, move |_, word| {
+            let Word::Note { note, .. } = &word else { return None };
+            let (is_check, is_first) = (note.header().purpose == check, note.header().step == 0);
+            has_spoken = is_check || (has_spoken && !is_first);
+            (is_check || !has_spoken).then_some(word)
+        });
+    }
+
     pub fn send(&mut self, from: Place, to: Place, message: Message) {
         let envelope = Envelope { task: self.sim.cast.task.id(), from, to, message };
         self.sim.inject(self.sim.now(), from, to, envelope.encode());

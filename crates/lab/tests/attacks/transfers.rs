@@ -1,6 +1,6 @@
 //! A transfer through kings: every way through its inquest ends at a liar, though the senders have left by then.
 
-use ledgerline_committee::message::Word;
+use ledgerline_committee::message::{Summons, Word};
 use ledgerline_committee::note::Purpose;
 use ledgerline_committee::{Offence, Place, transfer_through_kings};
 use ledgerline_lab::liar::{redeal, repledge};
@@ -8,7 +8,7 @@ use ledgerline_lab::sim::Cast;
 use ledgerline_sharing::packing::{self, Packing};
 use ledgerline_sharing::polynomial::{Point, lagrange};
 use ledgerline_sharing::vector::Fingerprint;
-use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg};
+use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg, dealing};
 
 use crate::schemer::{End, Known, Lie, add, end, err, lie, scheme, spread_by_masker};
 use crate::stage::{SEED, Stage, usual_roll};
@@ -53,11 +53,16 @@ fn print(known: &Known, error: &[Fp]) -> Ext {
     error.chunks(SLICE).map(|slice| Fingerprint::new(SLICE, &mut challenge).of_start(slice)).sum()
 }
 
-/// Adds the fingerprint of an error to one entry of an account. A sender's has its shares, and then a piece for each rank.
-/// That of one of the crew has a piece from each sender.
+/// Adds the fingerprint of an error to one entry of an account. A sender's has a piece for each rank, and that of one of the
+/// crew a piece from each sender.
 fn shift(entry: usize, error: &[Fp]) -> Lie {
     let error = error.to_vec();
-    lie(Purpose::Fingerprints, 0, move |known, account| add(&mut account[2 * entry..], print(known, &error)))
+    lie(Purpose::Accounts, 0, move |known, account| add(&mut account[2 * entry..], print(known, &error)))
+}
+
+/// Adds the fingerprint of an error in the first element to that of a sender's shares.
+fn misprint(error: Fp) -> Lie {
+    lie(Purpose::Fingerprints, 0, move |known, own| add(own, print(known, &[error])))
 }
 
 /// Runs to the end, and checks that the honest have shares of the input.
@@ -98,20 +103,22 @@ fn a_wrong_sum_names_its_king_or_masker() {
 fn errors_in_two_slices_do_not_cancel() {
     let opposite = lie(Purpose::Sums, 0, |_, sum| sum[0] -= Fp::ONE);
     let stage = survive(transferring(), vec![(ranked(0), vec![err(Purpose::Sums, 0)]), (ranked(1), vec![opposite])]);
-    assert_eq!(stage.named(), [(ranked(0), Offence::WrongTransfer)]);
+    let mut liars = [ranked(0), ranked(1)];
+    liars.sort();
+    assert_eq!(stage.named(), liars.map(|it| (it, Offence::WrongTransfer)));
 }
 
 /// The gap is zero. The other senders' fingerprints are not on its polynomial.
 #[test]
 fn a_wrong_piece_cannot_be_made_up_for_in_the_senders_fingerprint() {
-    let lies = vec![err(Purpose::Pieces, 0), shift(0, &[Fp::ONE])];
+    let lies = vec![err(Purpose::Pieces, 0), misprint(Fp::ONE)];
     let stage = assert_named(vec![(sender(1), lies)], sender(1), End::Check);
     assert!(stage.wire.opened(Purpose::Differences)[0].ends_with(&[Fp::ZERO; 2]), "the liar has closed the gap");
 }
 
 #[test]
 fn a_sender_cannot_make_up_for_a_kings_wrong_sum() {
-    let make_up = shift(0, &[lagrange_weight(2).inverse().unwrap()]);
+    let make_up = misprint(lagrange_weight(2).inverse().unwrap());
     let liars = vec![(ranked(0), vec![err(Purpose::Sums, 0)]), (sender(2), vec![make_up])];
     let stage = assert_named(liars, sender(2), End::Check);
     assert!(stage.wire.opened(Purpose::Differences)[0].ends_with(&[Fp::ZERO; 2]), "the liars have closed the gap");
@@ -120,7 +127,7 @@ fn a_sender_cannot_make_up_for_a_kings_wrong_sum() {
 #[test]
 fn a_sender_that_hides_its_lie_in_any_piece_does_not_frame_the_receiver() {
     for rank in 0..CREW {
-        let lies = vec![err(Purpose::Pieces, 0), shift(1 + rank, &[-lagrange_weight(1)])];
+        let lies = vec![err(Purpose::Pieces, 0), shift(rank, &[-lagrange_weight(1)])];
         assert_named(vec![(sender(1), lies)], sender(1), End::Dispute);
     }
 }
@@ -140,7 +147,7 @@ fn a_king_or_masker_that_hides_its_lie_in_any_piece_does_not_frame_the_absent_se
 fn showing_another_piece_or_seed_than_was_sent_does_not_frame_its_sender() {
     for (rank, error) in [(0, vec![Fp::ONE]), (3, spread_by_masker(3, LEN).to_vec())] {
         let lies = vec![err(Purpose::Sums, 0), shift(2, &error), err(Purpose::Disclosure, 0)];
-        assert_named(vec![(ranked(rank), lies)], ranked(rank), End::FalsePiece);
+        assert_named(vec![(ranked(rank), lies)], ranked(rank), End::Dispute);
     }
 }
 
@@ -148,9 +155,9 @@ fn showing_another_piece_or_seed_than_was_sent_does_not_frame_its_sender() {
 #[test]
 fn a_lie_hidden_in_a_piece_between_a_sender_and_a_king_names_one_of_them() {
     let king = || (ranked(0), vec![err(Purpose::Sums, 0), shift(1, &[Fp::ONE])]);
-    assert_named(vec![king(), (sender(1), vec![shift(1, &[Fp::ONE])])], sender(1), End::Accounts);
+    assert_named(vec![king(), (sender(1), vec![shift(0, &[Fp::ONE])])], sender(1), End::Accounts);
     for honest in [1, 4] {
-        let lies = vec![shift(1, &[Fp::ONE]), shift(1 + honest, &[-Fp::ONE])];
+        let lies = vec![shift(0, &[Fp::ONE]), shift(honest, &[-Fp::ONE])];
         assert_named(vec![king(), (sender(1), lies)], sender(1), End::Dispute);
     }
 }
@@ -233,21 +240,41 @@ fn the_maskers_cannot_test_a_guess_at_a_kings_piece_for_want_of_its_salt() {
     assert!(seen.windows(2).all(|pair| pair[0] != pair[1]), "a salt is known from another piece");
 }
 
-/// Silence proves nothing. But the leader is the only conductor of a real transfer, so its strike must suffice.
+/// The sender has left by then, and is summoned.
 #[test]
 fn a_king_that_will_not_show_the_disputed_piece_loses_its_place_in_the_crew() {
     let (mut stage, liar) = (transferring(), ranked(2));
-    stage.rewrite(liar, |_, word| match &word {
-        Word::Note { note, .. } if note.header().purpose == Purpose::Disclosure => None,
-        _ => Some(word),
-    });
+    stage.fall_silent_after(liar, Purpose::Differences);
     let error = [vec![Fp::ZERO; 2 * SLICE], vec![Fp::ONE]].concat();
     let stage = survive(stage, vec![(liar, vec![err(Purpose::Sums, 0), shift(0, &error)])]);
     let mut plans = stage.wire.plans().into_iter().filter(|plan| plan.conductor == ranked(0));
     assert!(!plans.nth(1).unwrap().crew(&stage.sim.cast.task).contains(&liar));
-    assert_eq!(stage.named(), []);
+    assert_eq!(stage.named(), [(liar, Offence::WrongTransfer)]);
 }
 
+/// With their own t pieces, one more tells liars of the sender's shares. They may have taken every seat since a Release.
+#[test]
+fn a_sender_shows_a_piece_only_to_t_plus_1_who_ask_for_it_with_their_epoch_keys() {
+    let is_shown = |summoners: &[(usize, usize, usize)]| {
+        let (mut stage, cast) = (transferring(), cast());
+        let plan = stage.begin();
+        let (note, parcels) = stage.wire.speech(&plan, 0, sender(0));
+        for &(from, key, receiver) in summoners {
+            let label = dealing::label(&note.header().context(), receiver);
+            let summons = Summons::new(&label, receiver, 9, &cast.keys[key].epoch);
+            stage.say(from, sender(0), note.header(), Word::Summons(summons));
+        }
+        stage.wire.exposed(ranked(0), &parcels[&ranked(0)][size_of::<Digest>()..])
+    };
+    let (king, other) = (ranked(0), ranked(1));
+    assert!(is_shown(&[(1, 1, king), (2, 2, king), (3, 3, king)]));
+    assert!(!is_shown(&[(1, 1, king), (2, 2, king), (2, 2, king)]), "for t members");
+    assert!(!is_shown(&[(1, 1, king), (2, 2, king), (3, 2, king), (4, 1, king)]), "without epoch keys");
+    assert!(!is_shown(&[(3, 3, other), (1, 1, king), (2, 2, king)]), "for a dispute about another piece");
+    assert!(!is_shown(&[(1, 1, king), (2, 2, king), (N, N, king), (N + 1, N + 1, king)]), "for senders");
+}
+
+/// At most: one inquest names all who have not hidden their lies.
 #[test]
 fn t_senders_and_t_of_the_crew_who_always_lie_cost_an_attempt_each() {
     let mut stage = transferring();
@@ -258,5 +285,5 @@ fn t_senders_and_t_of_the_crew_who_always_lie_cost_an_attempt_each() {
     let shares = Vec::from_iter(honest.iter().map(|&place| (place, &stage.sim.record.results[place][0].1)));
     assert_eq!(stage.sim.cast.reconstruct(&shares), Some(input()));
     liars.sort();
-    assert_eq!((stage.named(), stage.wire.plans().len()), (liars.map(|it| (it, Offence::WrongTransfer)).to_vec(), 5));
+    assert_eq!((stage.named(), stage.wire.plans().len()), (liars.map(|it| (it, Offence::WrongTransfer)).to_vec(), 2));
 }

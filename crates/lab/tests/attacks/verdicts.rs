@@ -1,6 +1,8 @@
 //! Rule 9. Whatever the liar makes of its own key and of all that the honest ever signed, it names none of them.
 
-use ledgerline_committee::note::{Excerpt, Header, Note, Purpose, Signed, Waybill};
+use bytes::Bytes;
+use ledgerline_committee::message::Word;
+use ledgerline_committee::note::{Excerpt, Header, Mailbox, Note, Purpose, Shape, Signed, Waybill};
 use ledgerline_committee::{Evidence, Place, Plan, Task, Verdict, transfer};
 use ledgerline_lab::liar::redeal;
 use ledgerline_lab::sim::Cast;
@@ -150,20 +152,75 @@ fn a_false_complaint_cannot_be_forged() {
     let forger = Forger::new();
     let (victim, key, randomness) = (forger.honest[0], forger.stage.key(forger.liar), Seed([1; 32]));
     let (note, parcels) = redeal(&forger.note(forger.liar, Purpose::Products), &key, &mut Prg::new(&SEED)).unwrap();
-    let (label, epoch_key) =
-        (dealing::label(&note.header().context(), victim), forger.stage.sim.cast.keys[victim].epoch.public());
-    let waybill = |parcel: &[u8]| {
-        Waybill::new(*note.header(), victim, &epoch_key.encrypt(&label, parcel, &randomness).unwrap(), &key)
+    let label = dealing::label(&note.header().context(), victim);
+    let addressed = |owner: Place, parcel: &[u8]| {
+        let mailbox = Mailbox::new(&label, &forger.stage.sim.cast.keys[owner].epoch);
+        Waybill::new(*note.header(), victim, mailbox, &mailbox.key.encrypt(&label, parcel, &randomness).unwrap(), &key)
     };
+    let waybill = |parcel: &[u8]| addressed(victim, parcel);
     let (good, bad) = (parcels[victim].clone(), parcels[victim].slice(1..));
     let rejection = waybill(&bad).reject(&forger.stage.key(victim));
     for (what, rejection, parcel) in [
         ("a parcel that was not sent", rejection, good.clone()),
         ("the unusable parcel itself", rejection, bad),
+        ("another's mailbox", addressed(forger.liar, &good).reject(&forger.stage.key(victim)), good.clone()),
         ("a forged rejection", waybill(&good).reject(&key), good),
     ] {
         let (note, randomness) = (note.clone(), randomness.clone());
         forger.fails(what, &Evidence::FalseComplaint { note, rejection, parcel, randomness });
+    }
+}
+
+/// The liar has an honest dealer hand its parcel over, and says that there was none.
+#[test]
+fn a_bad_handover_cannot_be_forged() {
+    let mut forger = Forger::new();
+    let (dealer, liar, cast) = (forger.honest[0], forger.liar, forger.stage.sim.cast.clone());
+    let about = *forger.note(dealer, Purpose::Products).header();
+    forger.stage.say(liar, dealer, &about, Word::Demand(liar, cast.mailbox(&about, liar)));
+    let Some((_, Word::Handover { note, waybill, ciphertext })) = forger.stage.wire.words().pop() else {
+        panic!("no handover")
+    };
+    let (secret, rubbish) = (Mailbox::secret(&waybill.label(), &cast.keys[liar].epoch), Bytes::from(vec![7; 80]));
+    let signed = Waybill::new(about, liar, waybill.mailbox, &rubbish, &cast.keys[liar].signing);
+    let (mailbox, member) = (cast.mailbox(&about, dealer), dealer);
+    let mut commitment = note.commitment().unwrap();
+    commitment.check[0] += Ext::ONE;
+    let rewritten = Note { body: borsh::to_vec(&commitment).unwrap().into(), ..note.clone() };
+    for (what, note, waybill, ciphertext, secret) in [
+        ("a good handover", &note, waybill, &ciphertext, &secret),
+        ("another secret", &note, waybill, &ciphertext, &SEED),
+        ("another ciphertext", &note, waybill, &rubbish, &secret),
+        ("a forged waybill", &note, signed, &rubbish, &secret),
+        ("another mailbox", &note, Waybill { mailbox, ..waybill }, &ciphertext, &secret),
+        ("another member", &note, Waybill { member, ..waybill }, &ciphertext, &secret),
+        ("an altered commitment", &rewritten, waybill, &ciphertext, &secret),
+        ("another dealer's note", &forger.note(forger.honest[1], Purpose::Products), waybill, &ciphertext, &secret),
+    ] {
+        let (note, ciphertext, secret) = (note.clone(), ciphertext.clone(), secret.clone());
+        forger.fails(what, &Evidence::BadHandover { note, waybill, ciphertext, secret });
+    }
+}
+
+#[test]
+fn a_bad_note_cannot_be_forged() {
+    let forger = Forger::new();
+    let note = forger.note(forger.honest[0], Purpose::Products);
+    let (purpose, len) = (Purpose::Products, note.commitment().unwrap().len as usize);
+    let (shape, genuine) = (Shape { before: note.header().attempt, purpose, len }, note.excerpt(0));
+    assert_eq!(shape.view(), note.header().view);
+    let spoilt = Note::new(*note.header(), vec![0xff; 8].into(), &forger.stage.key(forger.liar)).excerpt(0);
+    for (what, shape, block, excerpt) in [
+        ("a good note", shape, 0, genuine.clone()),
+        ("another length", Shape { len: len + 1, ..shape }, 0, genuine.clone()),
+        ("another purpose", Shape { purpose: Purpose::Values, ..shape }, 0, genuine.clone()),
+        ("a block past the end", shape, 1, note.excerpt(1)),
+        ("another text", shape, 0, Excerpt { text: spoilt.text.clone(), ..genuine.clone() }),
+        ("no blocks", shape, 0, Excerpt { hashes: Vec::new(), ..genuine.clone() }),
+        ("another body", shape, 0, Excerpt { signed: genuine.signed, ..spoilt.clone() }),
+        ("a forged signature", shape, 0, spoilt),
+    ] {
+        forger.fails(what, &Evidence::BadNote { shape, block, excerpt });
     }
 }
 

@@ -42,7 +42,7 @@ fn a_garbling_dealer_gains_nothing_by_drawing_the_rejection_early() {
     let Dispute { stage, liar, victim, .. } = &mut dispute;
     let plan = stage.begin();
     let note = stage.wire.speech(&plan, 0, *liar).0;
-    stage.say(*liar, *victim, note.header(), rubbish(note.clone(), *victim, 100, &stage.key(*liar)));
+    stage.say(*liar, *victim, note.header(), rubbish(&stage.sim.cast, note.clone(), *victim, 100));
     dispute.costs_the_liar_its_place(&plan);
 }
 
@@ -84,7 +84,7 @@ fn a_witness_cannot_be_kept_too_busy_to_make_its_own_complaint() {
     let plan = stage.begin();
     for step in 0..STEPS {
         let about = *stage.wire.speech(&plan, step, *liar).0.header();
-        stage.say(*liar, *victim, &about, Word::Missing(Vec::new()));
+        stage.say(*liar, *victim, &about, Word::Missing(Vec::new(), Vec::new()));
         stage.sim.run_for(TIMEOUT / 2);
     }
     dispute.costs_the_liar_its_place(&plan);

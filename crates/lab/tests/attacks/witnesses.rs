@@ -20,7 +20,7 @@ fn a_false_accuser_is_named_and_the_dealer_keeps_its_place() {
     stage.rewrite(*liar, |_, _| None);
     let plan = stage.begin();
     let about = *stage.wire.speech(&plan, 0, *victim).0.header();
-    stage.say(*liar, *conductor, &about, Word::Missing(vec![*victim]));
+    stage.say(*liar, *conductor, &about, Word::Missing(vec![*victim], vec![stage.sim.cast.mailbox(&about, *liar)]));
     let Some((_, Word::Handover { waybill, .. })) = stage.wire.words().pop() else { panic!("no handover") };
     stage.say(*liar, *conductor, &about, Word::Rejected(Protest::new(waybill, &stage.sim.cast.keys[*liar])));
     assert_eq!(stage.named(), [(*liar, Offence::FalseComplaint)]);
@@ -31,12 +31,13 @@ fn a_false_accuser_is_named_and_the_dealer_keeps_its_place() {
 /// the handover. Checks that the parcel stays secret.
 fn meddle(prepare: impl Fn(&mut Dispute), meddling: impl Fn(&Dispute, Note, Waybill, Bytes) -> (Place, Word)) {
     let mut dispute = Dispute::new();
+    let cast = dispute.stage.sim.cast.clone();
     prepare(&mut dispute);
     dispute.withhold(dispute.conductor, 0, Some);
     let (dealer, liar, victim) = (dispute.conductor, dispute.liar, dispute.victim);
     let plan = dispute.stage.begin();
     let about = *dispute.stage.wire.speech(&plan, 0, dealer).0.header();
-    dispute.stage.say(liar, dealer, &about, Word::Demand(victim));
+    dispute.stage.say(liar, dealer, &about, Word::Demand(victim, cast.mailbox(&about, victim)));
     let Some((_, Word::Handover { note, waybill, ciphertext })) = dispute.stage.wire.words().pop() else {
         panic!("no handover")
     };
@@ -99,6 +100,6 @@ fn a_dealer_answers_for_a_later_attempt_long_after_its_own_part_is_over() {
     let plan = (100..106).map(|serial| stage.convene(witness, serial)).last().unwrap();
     let about = *stage.wire.speech(&plan, 0, dealer).0.header();
     stage.sim.run_for(TIMEOUT * 500);
-    stage.say(witness, dealer, &about, Word::Demand(1));
+    stage.say(witness, dealer, &about, Word::Demand(1, stage.sim.cast.mailbox(&about, 1)));
     assert!(matches!(stage.wire.words().pop(), Some((_, Word::Handover { .. }))), "the demand was not met");
 }

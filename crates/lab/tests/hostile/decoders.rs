@@ -99,7 +99,7 @@ fn verdicts_from_a_made_up_committee_are_judged_in_bounded_memory() {
         offence
     };
     let upheld: BTreeSet<_> = (0..10_000).filter_map(judge).collect();
-    assert_eq!(upheld.len(), 6, "forgeries reach the end of every kind of check: {upheld:?}");
+    assert_eq!(upheld.len(), 7, "forgeries reach the end of every kind of check: {upheld:?}");
 }
 
 /// No seat past 127 has a point to evaluate a polynomial at. The forger cannot deal to so many, so this is made by hand.

@@ -101,7 +101,7 @@ fn about(header: Header, word: Word) -> Message {
 fn words_about_attempts_that_never_come_are_kept_only_up_to_a_limit() {
     for (places, count, limit) in [(0, 20_000, 64 << 10), (MB / 8, 120, 48 * MB)] {
         let mut flood = Flood::new(0, Attack::Mute);
-        let word = Box::new(Word::Missing(vec![0; places]));
+        let word = Box::new(Word::Missing(vec![0; places], Vec::new()));
         let early = |step| Message::Step { attempt: Digest::of("never", &step), step, word: word.clone() };
         let memory = measured(|| (0..count).for_each(|step| assert!(flood.send(&early(step)).is_empty()))).1;
         assert!((limit / 2..=limit).contains(&flood.backlog()) && memory.kept as usize <= limit + MB);
@@ -148,8 +148,9 @@ fn repeating_any_message_at_any_stage_gains_next_to_nothing() {
 #[test]
 fn a_witness_gets_each_parcel_once_however_often_it_asks() {
     let mut flood = Flood::new(0, Attack::Mute);
-    let header = *flood.attempt().header();
-    let handed = (0..100 * N).map(|member| flood.send(&about(header, Word::Demand(member % (2 * N)))).len());
+    let (header, cast) = (Header { speaker: VICTIM, ..*flood.attempt().header() }, flood.0.sim.cast.clone());
+    let demand = |member| about(header, Word::Demand(member % (2 * N), cast.mailbox(&header, member % N)));
+    let handed = (0..100 * N).map(|member| flood.send(&demand(member)).len());
     assert_eq!(handed.sum::<usize>(), N);
 }
 
@@ -210,8 +211,9 @@ fn a_witness_does_not_pass_on_a_ciphertext_longer_than_a_parcel() {
     for (length, passed_on) in [(200, true), (4 * MB, false)] {
         let mut flood = Flood::new(0, Attack::Mute);
         let (note, ciphertext) = (flood.attempt(), Bytes::from(vec![0; length]));
-        let (header, waybill) = (*note.header(), Waybill::new(*note.header(), FLOODER, &ciphertext, &flood.key()));
-        flood.send(&about(header, Word::Missing(vec![FLOODER])));
+        let (header, mailbox) = (*note.header(), flood.0.sim.cast.mailbox(note.header(), FLOODER));
+        let waybill = Waybill::new(header, FLOODER, mailbox, &ciphertext, &flood.key());
+        flood.send(&about(header, Word::Missing(vec![FLOODER], vec![mailbox])));
         assert_eq!(!flood.send(&about(header, Word::Handover { note, waybill, ciphertext })).is_empty(), passed_on);
     }
 }

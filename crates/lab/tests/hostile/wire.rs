@@ -2,8 +2,8 @@
 //! `UPDATE_SNAPSHOT=1 cargo test -p ledgerline-lab --test hostile wire`.
 
 use bytes::Bytes;
-use ledgerline_committee::message::{Envelope, Message, Word};
-use ledgerline_committee::note::{Header, Note, Protest, Purpose, Waybill};
+use ledgerline_committee::message::{Envelope, Message, Summons, Word};
+use ledgerline_committee::note::{Header, Note, Protest, Purpose, Shape, Waybill};
 use ledgerline_committee::{Evidence, Input, Plan, Task, Ticket, Upload, Verdict};
 use ledgerline_lab::sim::Cast;
 use ledgerline_sharing::dealing::Dealing;
@@ -21,7 +21,11 @@ fn messages(cast: &Cast) -> Vec<(&'static str, Vec<u8>)> {
     let (ticket, inputs) = (Ticket([0x77; 16]), vec![Input { slot: 1, name: Digest([0x11; 32]) }]);
     let plan = Plan { conductor: 1, serial: 2, roll: vec![(1, ticket), (3, ticket)], inputs: inputs.clone() };
     let envelope = |message| Envelope { task: cast.task.id(), from: 1, to: 2, message }.encode().to_vec();
-    let step = Message::Step { attempt: plan.attempt(&cast.task), step: 5, word: Box::new(Word::Demand(3)) };
+    let step = Message::Step {
+        attempt: plan.attempt(&cast.task),
+        step: 5,
+        word: Box::new(Word::Demand(3, cast.mailbox(note(cast).header(), 3))),
+    };
     let evidence = Evidence::TwoVersions([note(cast).signed; 2]);
     let verdict = Verdict { task: Task::clone(&cast.task), plan: plan.clone(), culprit: 3, evidence };
     vec![
@@ -44,20 +48,27 @@ fn note(cast: &Cast) -> Note {
 
 fn words_and_evidence(cast: &Cast) -> Vec<(&'static str, Vec<u8>)> {
     let (note, parcel) = (|| note(cast), || Bytes::from_static(b"\xcc\xcc"));
-    let waybill = Waybill::new(*note().header(), 2, &parcel(), &cast.keys[1].signing);
+    let mailbox = cast.mailbox(note().header(), 2);
+    let waybill = Waybill::new(*note().header(), 2, mailbox, &parcel(), &cast.keys[1].signing);
     let (rejection, excerpt) = (waybill.reject(&cast.keys[2].signing), || note().excerpt(0));
     let complaint = Evidence::FalseComplaint { note: note(), rejection, parcel: parcel(), randomness: SEED };
     let opening = Evidence::WrongOpening { block: 0, agreeing: vec![excerpt()], off: excerpt() };
+    let shape = Shape { before: Digest([0xbb; 32]), purpose: Purpose::Values, len: 2 };
+    let handover = Evidence::BadHandover { note: note(), waybill, ciphertext: parcel(), secret: SEED };
     vec![
         ("word: note", encoded(&Word::Note { note: note(), parcel: Some(parcel()) })),
-        ("word: missing", encoded(&Word::Missing(vec![0, 3]))),
+        ("word: missing", encoded(&Word::Missing(vec![0, 3], vec![mailbox]))),
         ("word: handover", encoded(&Word::Handover { note: note(), waybill, ciphertext: parcel() })),
         ("word: rejected", encoded(&Word::Rejected(Protest::new(waybill, &cast.keys[2])))),
         ("word: differs", encoded(&Word::Differs(vec![note().signed]))),
+        ("word: summons", encoded(&Word::Summons(Summons::new(&waybill.label(), 2, 9, &cast.keys[3].epoch)))),
+        ("word: shown", encoded(&Word::Shown(parcel()))),
         ("evidence: bad parcel", encoded(&Evidence::BadParcel { note: note(), member: 2, parcel: parcel() })),
         ("evidence: false complaint", encoded(&complaint)),
         ("evidence: wrong opening", encoded(&opening)),
         ("evidence: failed check", encoded(&Evidence::FailedCheck { notes: vec![note()], took_part: note().signed })),
+        ("evidence: bad note", encoded(&Evidence::BadNote { shape, block: 0, excerpt: excerpt() })),
+        ("evidence: bad handover", encoded(&handover)),
     ]
 }
 

@@ -76,7 +76,7 @@ fn a_wrong_piece_teaches_nothing_though_all_accounts_are_compared() {
 /// The first king errs, says that its error came in a piece from the next of the crew, and has to show that.
 const COVER_UP: &[(Purpose, Twist)] = &[
     (Purpose::Sums, ADD_ONE),
-    (Purpose::Fingerprints, |account| {
+    (Purpose::Accounts, |account| {
         thread_local!(static IS_RECEIVER: Cell<bool> = const { Cell::new(false) });
         // It accounts for what it sent, and then for what it got.
         if IS_RECEIVER.replace(!IS_RECEIVER.get()) {

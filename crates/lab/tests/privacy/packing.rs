@@ -83,7 +83,7 @@ fn a_wrong_piece_or_sum_in_a_transfer_teaches_a_king_or_a_masker_nothing() {
 /// The first king errs, and blames the last of the first t+1 senders, who is the honest one.
 const COVER_UP: &[(Purpose, Twist)] = &[
     (Purpose::Sums, ADD_ONE),
-    (Purpose::Fingerprints, |account| {
+    (Purpose::Accounts, |account| {
         let weight = Fingerprint::new(3usize.div_ceil(account.len() / 2), &mut first_challenge()).of_start(&[Fp::ONE]);
         let [.., re, im] = account else { unreachable!() };
         (*re, *im) = (*re + weight.re, *im + weight.im);
@@ -139,11 +139,18 @@ fn a_rescue_shows_nothing_to_a_king_and_a_masker_of_seven() {
     assert_eq!(rescuing(7, &[1, 3]).compare(&tables()), Ok(()));
 }
 
-/// Its error falls on the key. Bare, the gap would be an equation in the rows.
 #[test]
 fn a_wrong_sum_in_a_rescue_teaches_its_king_nothing() {
+    let scene = Scene { lie: &[(Purpose::Sums, ADD_ONE)], ends_in_a_verdict: true, ..rescuing(4, &[0]) };
+    assert_eq!(scene.once(&tables()[0]).opened(Purpose::Finding).len(), 1);
+    assert_eq!(scene.compare(&tables()), Ok(()));
+}
+
+/// Its error falls on the key. Bare, the gap would be an equation in the rows.
+#[test]
+fn a_wrong_share_in_a_rescue_teaches_its_sender_nothing() {
     let lens = Lens { degree: 2, on: &[Purpose::Values] };
-    let scene = Scene { lie: &[(Purpose::Sums, ADD_ONE)], lens, ..rescuing(4, &[0]) };
+    let scene = Scene { lie: &[(Purpose::Shares, ADD_ONE)], lens, ..rescuing(4, &[0]) };
     assert_ne!(scene.once(&tables()[0]).opened(Purpose::Values), [[Fp::ZERO]]);
     assert_eq!(scene.compare(&tables()), Ok(()));
 }

@@ -169,7 +169,7 @@ impl Scene<'_> {
                 let (liar, keys) = (Liar::new(Attack::FalseAccuser, 1, SEED), cast.keys[place].clone());
                 sim.set_tap(place, LyingTap::new(liar, cast.task.clone(), place, keys, corrupt.to_vec()));
             } else if self.demanding {
-                sim.set_tap(place, Demanding(n));
+                sim.set_tap(place, Demanding(cast.clone()));
             }
         }
         (n..n + n / 3).filter(|_| rescuing).for_each(|place| sim.keep_away(place));
@@ -202,15 +202,17 @@ fn share(cast: &Cast, corrupt: &[Place], input: &[Fp]) -> Vec<Shares> {
     vec![Shares::default(); first].into_iter().chain((0..n).map(Point::seat).map(at)).collect()
 }
 
-struct Demanding(usize);
+/// Asks for every parcel, as if every member had complained.
+struct Demanding(Cast);
 
 impl Tap for Demanding {
     fn incoming(&mut self, envelope: &Envelope) -> Vec<Envelope> {
         let Envelope { task, from, to, message: Message::Step { attempt, step, ref word } } = *envelope else {
             return Vec::new();
         };
-        let members = if matches!(**word, Word::Note { .. }) { 0..self.0 } else { 0..0 };
-        let demands = members.map(|member| Message::Step { attempt, step, word: Box::new(Word::Demand(member)) });
+        let Word::Note { note, .. } = &**word else { return Vec::new() };
+        let demand = |member| Box::new(Word::Demand(member, self.0.mailbox(note.header(), member)));
+        let demands = self.0.members().into_iter().map(|member| Message::Step { attempt, step, word: demand(member) });
         demands.map(|message| Envelope { task, from: to, to: from, message }).collect()
     }
 }

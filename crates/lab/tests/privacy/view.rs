@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Message, Word};
-use ledgerline_committee::note::{Note, Purpose};
-use ledgerline_committee::{Evidence, Place, Plan, Task};
+use ledgerline_committee::note::{Mailbox, Note, Purpose};
+use ledgerline_committee::{EpochSecret, Evidence, Place, Plan, Task};
 use ledgerline_lab::sim::Cast;
 use ledgerline_sharing::dealing::{self, Commitment};
 use ledgerline_sharing::packing::Packing;
@@ -122,17 +122,31 @@ impl Wiretap {
                 Evidence::BadParcel { note, parcel, .. } | Evidence::FalseComplaint { note, parcel, .. } => {
                     self.record(note, Some(parcel.clone()), true);
                 }
+                Evidence::BadHandover { note, waybill, ciphertext, secret } => {
+                    let parcel = EpochSecret::new(secret).decrypt(&waybill.label(), ciphertext);
+                    self.record(note, parcel.map(Bytes::from), true);
+                }
                 // These quote notes that are on record already.
-                Evidence::TwoVersions(_) | Evidence::WrongOpening { .. } | Evidence::FailedCheck { .. } => {}
+                Evidence::TwoVersions(_)
+                | Evidence::WrongOpening { .. }
+                | Evidence::FailedCheck { .. }
+                | Evidence::BadNote { .. } => {}
             },
             Message::Step { word, .. } => match &**word {
                 Word::Note { note, parcel } => self.record(note, parcel.clone(), self.corrupt.contains(&envelope.to)),
                 Word::Handover { note, waybill, ciphertext } => {
-                    let mut keys = self.corrupt.iter().map(|&place| &self.cast.keys[place].epoch);
+                    let keys = self.corrupt.iter().map(|&place| &self.cast.keys[place].epoch);
+                    let mut keys = keys.map(|key| EpochSecret::new(&Mailbox::secret(&waybill.label(), key)));
                     let parcel = keys.find_map(|key| key.decrypt(&waybill.label(), ciphertext));
                     self.record(note, parcel.map(Bytes::from), true);
                 }
-                Word::Missing(_) | Word::Demand(_) | Word::Rejected(_) | Word::Differs(_) => {}
+                Word::Shown(parcel) => {
+                    let is_promised =
+                        |note: &Note| note.commitment().is_some_and(|it| it.hashes.contains(&dealing::hash(parcel)));
+                    let note = self.spoken.values().map(|spoken| spoken.note.clone()).find(is_promised);
+                    self.record(&note.expect("only true pieces are shown in a scene"), Some(parcel.clone()), true);
+                }
+                Word::Missing(..) | Word::Demand(..) | Word::Rejected(_) | Word::Differs(_) | Word::Summons(_) => {}
             },
         }
     }

@@ -1,6 +1,6 @@
 //! Forged verdicts.
 
-use ledgerline_committee::note::{Excerpt, Header, Note, Signed};
+use ledgerline_committee::note::{Excerpt, Header, Mailbox, Note, Shape, Signed};
 use ledgerline_committee::{Evidence, Place, Task, Verdict};
 use ledgerline_sharing::{Digest, Seed};
 
@@ -36,7 +36,7 @@ impl Forger {
             .collect();
         notes.sort_by_key(|note| note.header().speaker);
         notes.dedup_by_key(|note| note.header().speaker);
-        let evidence = match self.dice.below(5) {
+        let evidence = match self.dice.below(7) {
             0 => Evidence::TwoVersions([note.signed; 2]),
             1 => Evidence::BadParcel { note, member, parcel },
             2 => Evidence::FalseComplaint {
@@ -50,6 +50,15 @@ impl Forger {
                 agreeing: notes.iter().map(|note| note.excerpt(0)).collect(),
                 off: note.excerpt(0),
             },
+            4 => {
+                let Header { attempt, purpose, .. } = *note.header();
+                let len = note.commitment().map_or(note.body.len() / 8, |commitment| commitment.len as usize);
+                Evidence::BadNote { shape: Shape { before: attempt, purpose, len }, block: 0, excerpt: note.excerpt(0) }
+            }
+            5 => {
+                let (waybill, ciphertext) = self.waybill(&note, member, &parcel);
+                Evidence::BadHandover { note, waybill, ciphertext, secret: Seed([0; 32]) }
+            }
             _ => Evidence::FailedCheck { notes, took_part: note.signed },
         };
         Some(Verdict { task: Task::clone(&self.cast.task), plan, culprit, evidence })
@@ -89,6 +98,21 @@ impl Forger {
                 let mut notes = self.shares(notes.into_iter(), attempt);
                 self.dice.disturb(&mut notes);
                 Evidence::FailedCheck { notes, took_part: self.signed(moved(took_part), culprit) }
+            }
+            Evidence::BadNote { mut shape, block, mut excerpt } => {
+                shape.len = if self.dice.one_in(6) { self.dice.edge() } else { self.dice.near(shape.len) };
+                if self.dice.one_in(2) {
+                    excerpt.signed = self.signed(Header { view: shape.view(), ..moved(excerpt.signed) }, culprit);
+                }
+                self.dice.disturb(&mut excerpt.hashes);
+                Evidence::BadNote { shape, block: self.dice.near(block), excerpt }
+            }
+            Evidence::BadHandover { mut note, waybill, .. } => {
+                note.signed.header.attempt = attempt;
+                let (note, parcel) = self.note(&note, culprit, waybill.member);
+                let (waybill, ciphertext) = self.waybill(&note, waybill.member, &parcel.unwrap_or_default());
+                let secret = Mailbox::secret(&waybill.label(), &self.keys(waybill.member).epoch);
+                Evidence::BadHandover { note, waybill, ciphertext, secret }
             }
         }
     }

@@ -3,8 +3,8 @@
 mod evidence;
 
 use bytes::Bytes;
-use ledgerline_committee::message::{Envelope, Message, Word};
-use ledgerline_committee::note::{Header, Note, Protest, Purpose, Signed, Waybill};
+use ledgerline_committee::message::{Envelope, Message, Summons, Word};
+use ledgerline_committee::note::{Header, Mailbox, Note, Protest, Purpose, Signed, Waybill};
 use ledgerline_committee::{Input, Keys, Place, Plan, SigningKey, Ticket, Verdict};
 use ledgerline_sharing::dealing::{self, Dealing};
 use ledgerline_sharing::{Digest, Prg, Seed};
@@ -92,20 +92,31 @@ impl Forger {
 
     fn word(&mut self, from: Place, model: Note, parcel: Option<Bytes>) -> Option<Word> {
         let (member, speaker) = (self.place(), model.header().speaker);
-        Some(match self.dice.below(8) {
+        Some(match self.dice.below(10) {
             0 => Word::Note { note: model, parcel },
             1 | 2 => {
                 let (note, parcel) = self.note(&model, from, member);
                 Word::Note { note, parcel }
             }
-            3 => Word::Missing((0..self.dice.below(12)).map(|_| self.place()).chain([speaker]).collect()),
-            4 => Word::Demand(member),
+            3 => {
+                let speakers = Vec::from_iter((0..self.dice.below(12)).map(|_| self.place()).chain([speaker]));
+                let mailbox = |&speaker| self.mailbox(&Header { speaker, ..*model.header() }, from);
+                let mut mailboxes = Vec::from_iter(speakers.iter().map(mailbox));
+                self.dice.disturb(&mut mailboxes);
+                Word::Missing(speakers, mailboxes)
+            }
+            4 => Word::Demand(member, self.mailbox(model.header(), member)),
             5 => {
                 let (note, parcel) = if speaker == from { (model, parcel) } else { self.note(&model, from, member) };
                 let (waybill, ciphertext) = self.waybill(&note, member, &parcel.unwrap_or_default());
                 Word::Handover { note, waybill, ciphertext }
             }
             6 => Word::Rejected(self.protest(&model)),
+            7 => {
+                let (label, hearing) = (dealing::label(&model.header().context(), member), self.dice.below(12));
+                Word::Summons(Summons::new(&label, member, hearing, &self.keys(from).epoch))
+            }
+            8 => Word::Shown(self.garbled(&parcel.unwrap_or_default(), 32)),
             _ => Word::Differs(vec![
                 model.signed,
                 self.signed(*model.header(), from),
@@ -176,10 +187,15 @@ impl Forger {
     }
 
     fn waybill(&mut self, note: &Note, member: Place, parcel: &[u8]) -> (Waybill, Bytes) {
-        let (label, key) = (dealing::label(&note.header().context(), member), self.cast.task.member(member));
-        let ciphertext = key.and_then(|member| member.epoch_key.encrypt(&label, parcel, &Seed([0; 32])));
+        let (label, mailbox) = (dealing::label(&note.header().context(), member), self.mailbox(note.header(), member));
+        let ciphertext = mailbox.key.encrypt(&label, parcel, &Seed([0; 32]));
         let ciphertext = self.garbled(&ciphertext.unwrap_or_default(), 0);
-        (Waybill::new(*note.header(), member, &ciphertext, self.key(note.header().speaker)), ciphertext)
+        (Waybill::new(*note.header(), member, mailbox, &ciphertext, self.key(note.header().speaker)), ciphertext)
+    }
+
+    /// Mailboxes are public, so any member's may have been seen.
+    fn mailbox(&self, dealing: &Header, member: Place) -> Mailbox {
+        self.cast.mailbox(dealing, member.min(self.cast.keys.len() - 1))
     }
 
     fn protest(&mut self, note: &Note) -> Protest {
