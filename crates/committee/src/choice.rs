@@ -1,18 +1,16 @@
 //! Choosing a sharing for each input, so that enough members hold them all.
 //!
-//! Liars can make one sharing look the most widely held, and offer nothing to go with it. So a choice that leaves some
-//! offers behind may have to be taken back.
+//! Liars can make one sharing look the most widely held, and offer nothing to go with it. So the search is for the members,
+//! by branch and bound, and the sharings follow.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::Input;
 
 /// Some of the offers, a bit for each. No committee has more seats than that.
 type Offers = u128;
-
-/// A search gives up after so many. A committee of up to 16 has fewer sets of 2t+1 or more members.
-const DEAD_ENDS: usize = 1 << 13;
+/// The sharings for one slot, each with the offers that have it.
+type Candidates = [(Input, Offers)];
 
 /// Chooses a name for each of `slots` inputs, in order, leaning on the most trusted offers that suffice.
 pub fn one_of_each(slots: usize, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
@@ -20,45 +18,46 @@ pub fn one_of_each(slots: usize, offers: &[&[Input]], quorum: usize) -> Option<V
     for (index, offer) in offers.iter().enumerate() {
         offer.iter().filter(|input| input.slot < slots).for_each(|&it| *holders.entry(it).or_default() |= 1 << index);
     }
+    holders.retain(|_, holders| holders.count_ones() as usize >= quorum);
     let mut candidates = vec![Vec::new(); slots];
-    for (input, holders) in holders.into_iter().filter(|it| it.1.count_ones() as usize >= quorum) {
-        candidates[input.slot].push((input, holders));
-    }
-    (quorum..=offers.len())
-        .find_map(|trusted| Search { quorum, dead_ends: BTreeSet::new() }.complete(&candidates, (1 << trusted) - 1))
+    holders.into_iter().for_each(|(input, holders)| candidates[input.slot].push((input, holders)));
+
+    let all = Vec::from_iter(candidates.iter().map(Vec::as_slice));
+    let among = |trusted: usize| {
+        // Any quorum without the last of these has been tried.
+        let (offers, last) = ((1 << trusted) - 1, (1 << trusted) >> 1);
+        let agreeing = agreeing(&all, quorum as u32, last, offers)?;
+        let most_held = |slot: &&Candidates| {
+            let common = slot.iter().filter(|it| it.1 & agreeing == agreeing);
+            common.max_by_key(|it| (it.1 & offers).count_ones()).map(|it| it.0)
+        };
+        all.iter().map(most_held).collect()
+    };
+    (quorum..=offers.len()).find_map(among)
 }
 
-struct Search {
-    quorum: usize,
-    /// Sets of offers among which no quorum holds one of each.
-    dead_ends: BTreeSet<Offers>,
-}
-
-impl Search {
-    /// An input for each of the remaining slots. Each call within it has fewer offers, so it goes at most t deep.
-    fn complete(&mut self, slots: &[Vec<(Input, Offers)>], offers: Offers) -> Option<Vec<Input>> {
-        let mut chosen = Vec::new();
-        for (slot, candidates) in slots.iter().enumerate() {
-            let left = candidates.iter().map(|&(input, holders)| (input, holders & offers));
-            let mut left = Vec::from_iter(left.filter(|it| it.1.count_ones() as usize >= self.quorum));
-            left.sort_by_key(|&(input, holders)| Reverse((holders.count_ones(), input)));
-            if let Some(&(input, _)) = left.first().filter(|best| best.1 == offers) {
-                chosen.push(input);
-                continue;
-            }
-            for (input, holders) in left {
-                if self.dead_ends.len() < DEAD_ENDS
-                    && !self.dead_ends.contains(&holders)
-                    && let Some(rest) = self.complete(&slots[slot + 1..], holders)
-                {
-                    return Some([chosen, vec![input], rest].concat());
-                }
-            }
-            self.dead_ends.insert(offers);
-            return None;
+/// A quorum or more of `offers`, with all that are `kept`, that have a sharing in common for each slot.
+///
+/// Each branch keeps or drops one offer, so no set is tried twice and nothing has to be remembered.
+fn agreeing(slots: &[&Candidates], quorum: u32, kept: Offers, offers: Offers) -> Option<Offers> {
+    let mut spare = offers.count_ones().checked_sub(quorum)?;
+    let (mut unsettled, mut counted, mut tightest) = (Vec::new(), 0, (usize::MAX, 0));
+    for &slot in slots {
+        let viable = slot.iter().map(|it| it.1 & offers).filter(|it| it & kept == kept && it.count_ones() >= quorum);
+        let least_loss = offers & !viable.clone().max_by_key(|holders| holders.count_ones())?;
+        if least_loss == 0 {
+            continue;
         }
-        Some(chosen)
+        // Slots that could not lose the same offers each cost their own.
+        let at_risk = viable.clone().fold(0, |lacking, holders| lacking | (offers & !holders));
+        if at_risk & counted == 0 {
+            (counted, spare) = (counted | at_risk, spare.checked_sub(least_loss.count_ones())?);
+        }
+        tightest = tightest.min((viable.count(), least_loss));
+        unsettled.push(slot);
     }
+    let Some(doubtful) = tightest.1.checked_ilog2().map(|offer| 1 << offer) else { return Some(offers) };
+    agreeing(&unsettled, quorum, kept, offers & !doubtful).or_else(|| agreeing(&unsettled, quorum, kept | doubtful, offers))
 }
 
 /// The same, and then an input for each further slot, which the program can do without, if all who hold the others hold it too.
@@ -109,6 +108,26 @@ mod tests {
             }
         }
         assert!((200..1800).contains(&found), "{found}");
+    }
+
+    /// The honest all hold one sharing for each slot. The liars come first and offer only others, each of which one honest member
+    /// lacks, and no t of those would cover every slot.
+    #[test]
+    fn the_honest_members_choice_is_found_behind_any_number_of_dead_ends() {
+        for (n, baits, slots) in [(22, 6, 2000), (31, 4, 400)] {
+            let (t, mut coins) = (n / 3, Prg::new(&Seed([7; 32])));
+            let mut offers = vec![Vec::new(); n];
+            for slot in 0..slots {
+                let mut honest = Vec::from_iter(t..n);
+                honest.iter().for_each(|&seat| offers[seat].push(input(slot, 0)));
+                honest.sort_by_cached_key(|_| coins.bytes::<8>());
+                for &lacking in &honest[..baits] {
+                    (0..n).filter(|&seat| seat != lacking).for_each(|seat| offers[seat].push(input(slot, lacking as u8)));
+                }
+            }
+            let chosen = choose(slots, &offers, 2 * t + 1).expect("the search gave up");
+            assert!(chosen.into_iter().eq((0..slots).map(|slot| input(slot, 0))));
+        }
     }
 
     /// Each of 60 slots has two names, which one member each lacks. There are 2^42 ways to leave out 42 of them.

@@ -93,8 +93,9 @@ impl Context {
         self.setting.id
     }
 
-    pub(crate) fn view(&self) -> Digest {
-        self.view
+    /// The name of the result, if the program ends here.
+    pub(crate) fn name(&self) -> Digest {
+        self.setting.plan.name_result(self.view)
     }
 
     pub(crate) fn crew(&self) -> Vec<Place> {

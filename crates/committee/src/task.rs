@@ -67,8 +67,15 @@ impl Task {
 pub struct Input {
     /// Which input it is.
     pub slot: usize,
-    /// The hash of the transcript that made it.
+    /// Its [name](Plan::name_result).
     pub name: Digest,
+}
+
+impl Input {
+    /// Who conducted it, if an attempt made it.
+    pub(crate) fn maker(&self) -> u8 {
+        self.name.0[0]
+    }
 }
 
 /// The most inputs that one member may offer, and so the most that a plan can list. Every verdict quotes its plan.
@@ -154,6 +161,13 @@ impl Plan {
     /// The name of the attempt that follows this plan.
     pub fn attempt(&self, task: &Task) -> Digest {
         Digest::of("attempt", &(task.id(), self))
+    }
+
+    /// The name of the result of an attempt that ends in this view. It begins with the conductor's place, so that whoever is
+    /// offered the sharing knows who made it.
+    pub fn name_result(&self, mut view: Digest) -> Digest {
+        view.0[0] = self.conductor as u8;
+        view
     }
 
     /// Everybody who takes part.

@@ -60,7 +60,7 @@ impl<O: Send> Attempt<O> {
         let program = Box::pin(async move {
             let output = program.run(&mut cx).await?;
             cx.settle().await?;
-            Ok((cx.view(), output))
+            Ok((cx.name(), output))
         });
         let mut attempt = Self {
             view: setting.id,

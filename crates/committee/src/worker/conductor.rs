@@ -106,12 +106,15 @@ impl Conducting {
         self.held_until = None;
     }
 
-    /// Conducts at once, unless somebody else has begun to. `passer` is whoever gave its turn up.
-    pub fn take_turn(&mut self, passer: Option<Place>) {
-        let is_free = matches!(self.state, State::Waiting { .. }) && self.held_until.is_none();
-        if is_free && passer.is_none_or(|passer| self.passers.insert(passer)) {
+    /// Conducts at once, unless somebody else has begun to.
+    pub fn take_turn(&mut self) {
+        if self.is_free() {
             self.state = State::Waiting { pause: Some(Duration::ZERO), since: None };
         }
+    }
+
+    fn is_free(&self) -> bool {
+        matches!(self.state, State::Waiting { .. }) && self.held_until.is_none()
     }
 }
 
@@ -122,6 +125,15 @@ impl<P: Program> Worker<P> {
             return vec![sole];
         }
         self.order().filter(|&seat| self.is_reliable(seat) && !self.conducts_badly(seat)).collect()
+    }
+
+    /// Takes the turn that another has given up. A liar can give its own to everybody, so those ahead have a moment first.
+    pub(super) fn take_passed_turn(&mut self, passer: Place) {
+        if self.conducting.is_free() && self.conducting.passers.insert(passer) {
+            let ahead = self.turns().into_iter().filter(|&seat| seat != passer).position(|seat| seat == self.me);
+            let pause = self.host.timeout / 8 * ahead.unwrap_or(0) as u32;
+            self.conducting.state = State::Waiting { pause: Some(pause), since: None };
+        }
     }
 
     /// Every seat, in an order that all members share. Each task starts at another.

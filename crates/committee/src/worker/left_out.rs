@@ -36,7 +36,7 @@ impl<P: Program> Worker<P> {
             }
             Some(false) => {
                 self.conducting.stop_holding_back();
-                self.conducting.take_turn(None);
+                self.conducting.take_turn();
             }
             None => {}
         }

@@ -59,7 +59,7 @@ pub enum Event<O> {
     Send(PublicKey, Envelope),
     /// An attempt has succeeded. Others may too, each with another sharing of the same values.
     Done {
-        /// The hash of the transcript, which names the sharing.
+        /// The sharing's [name](Plan::name_result).
         name: Digest,
         /// Whose attempt it was.
         conductor: Place,
@@ -231,14 +231,14 @@ impl<P: Program> Worker<P> {
         }
         self.conducting.restart(self.task.computes(self.me));
         if self.is_excused() == Some(false) {
-            self.conducting.take_turn(None);
+            self.conducting.take_turn();
         }
     }
 
     /// Works [again](Self::again) without waiting for its turn, because the others have their results and will not conduct.
     pub fn catch_up(&mut self) {
         self.again();
-        self.conducting.take_turn(None);
+        self.conducting.take_turn();
     }
 
     /// Answers the open roll calls again, because what the program holds has changed.
@@ -258,10 +258,12 @@ impl<P: Program> Worker<P> {
             Message::Call { serial } => {
                 self.conducting.has_had_turn.insert(from);
                 self.give_way(from);
-                self.answer_call(from, serial);
+                if self.following.get_mut(&from).is_none_or(|it| it.ration.hears_call(self.now, self.host.timeout)) {
+                    self.answer_call(from, serial);
+                }
             }
             Message::Present { serial, ticket, holdings } => self.count_present(from, serial, ticket, holdings),
-            Message::YourTurn => self.conducting.take_turn(Some(from)),
+            Message::YourTurn => self.take_passed_turn(from),
             Message::LeftOut { excused } => self.take_notice(from, excused),
             Message::Plan(plan) => self.join(from, plan),
             Message::Verdict(verdict) => self.learn(from, *verdict),
@@ -331,11 +333,13 @@ impl<P: Program> Worker<P> {
     }
 
     fn join(&mut self, conductor: Place, plan: Plan) {
+        let allowance = self.allowance();
         let Some(following) = self.following.get_mut(&conductor) else { return };
         let consented = |ticket| plan.roll.contains(&(self.me, ticket));
         if plan.conductor != conductor || !plan.suits(&self.task) || !following.tickets.spend(consented) {
             return;
         }
+        following.ration.join(self.now, self.host.timeout, allowance);
         if let Some(old) = following.run.take() {
             self.backlog.forget(&old.attempt.setting.id);
         }

@@ -162,7 +162,7 @@ impl Misleader {
                     && let Word::Note { note, .. } = *word
                     && (attempt, note.header().purpose) == (plan.attempt(&part.task), last)
                 {
-                    return Some(Digest::of("view", &(note.header().view, 0u32)));
+                    return Some(plan.name_result(Digest::of("view", &(note.header().view, 0u32))));
                 }
             }
         };

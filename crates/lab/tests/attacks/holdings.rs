@@ -1,9 +1,12 @@
 //! Liars can steer a conductor to a sharing that only t+1 honest members hold, and then lie where nobody can be blamed.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+
 use ledgerline_committee::note::Purpose;
-use ledgerline_committee::{Context, Halt, Input, Place, Program, one_of_each, transfer};
+use ledgerline_committee::{Conduct, Context, Halt, Input, Moment, Place, Program, one_of_each, transfer};
 use ledgerline_lab::sim::{Cast, TIMEOUT};
-use ledgerline_sharing::{Digest, Prg, Shares};
+use ledgerline_sharing::{Digest, Field, Fp, Prg, Shares};
 
 use crate::stage::{SECRET, SEED, Stage, usual_roll};
 
@@ -61,6 +64,68 @@ fn an_opening_moves_on_from_a_sharing_that_too_few_honest_members_hold() {
 #[test]
 fn a_transfer_moves_on_from_a_sharing_that_too_few_honest_senders_hold() {
     moves_on_from_a_thin_sharing(&Cast::with_senders(4, 4, &SEED));
+}
+
+/// Adds up one sharing for each of three slots, and opens or transfers that. An honest conductor has made one for each, which
+/// all the honest hold. For each slot the liar has made two that one of them lacks, and it makes others after each attempt.
+struct Remade {
+    shares: Shares,
+    holds_good: bool,
+    holds_thin: bool,
+    generation: Arc<AtomicU8>,
+}
+
+impl Program for Remade {
+    type Output = Shares;
+
+    fn holdings(&self) -> Vec<Input> {
+        let latest = self.generation.load(Relaxed);
+        let good = [(2, 0)].into_iter().filter(|_| self.holds_good);
+        let thin = [(1, latest), (1, latest.wrapping_sub(1))].into_iter().filter(|_| self.holds_thin);
+        let name = |(maker, generation): (u8, u8)| Digest(std::array::from_fn(|at| [maker, generation][at.min(1)]));
+        good.chain(thin).map(name).flat_map(|name| (0..3).map(move |slot| Input { slot, name })).collect()
+    }
+
+    fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
+        one_of_each(3, offers, quorum)
+    }
+
+    async fn run(&self, cx: &mut Context) -> Result<Shares, Halt> {
+        match cx.task().senders {
+            Some(_) => transfer(cx, 1, Some(&self.shares)).await,
+            None => Ok(cx.open(&self.shares).await?.into()),
+        }
+    }
+}
+
+/// Gives a wrong share, and has fresh sharings ready for the next attempt.
+struct Remaker(Arc<AtomicU8>);
+
+impl Conduct for Remaker {
+    fn uttering(&self, at: Moment, values: &mut [Fp]) {
+        if matches!(at.purpose, Purpose::Values | Purpose::Shares | Purpose::Fingerprints) {
+            values[0] += Fp::ONE;
+            self.0.fetch_add(1, Relaxed);
+        }
+    }
+}
+
+#[test]
+fn a_liar_that_always_has_fresh_thin_sharings_for_several_slots_stops_nothing() {
+    for cast in [Cast::new(4, &SEED), Cast::with_senders(4, 4, &SEED)] {
+        let (shares, generation) = (cast.share(&[SECRET], &mut Prg::new(&SEED)), Arc::<AtomicU8>::default());
+        let [.., liar, _, last] = usual_roll(&cast)[..] else { unreachable!() };
+        let remaker = Arc::new(Remaker(generation.clone()));
+        let mut stage = Stage::of(&cast, move |place| Remade {
+            shares: shares[place].clone(),
+            holds_good: place != liar,
+            holds_thin: place != last,
+            generation: generation.clone(),
+        });
+        stage.sim.set_conduct(liar, remaker);
+        assert_eq!(stage.begin().inputs[0].name.0[0], 1, "the bait was not taken");
+        assert!(stage.finishes_despite(&[liar]), "no result after {} attempts", stage.wire.plans().len());
+    }
 }
 
 /// The liar plays along, so the attempt succeeds, and its result is as thin as its input.

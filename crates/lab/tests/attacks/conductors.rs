@@ -1,0 +1,57 @@
+//! A lying conductor can waste only so much of its fellows' work.
+
+use std::collections::BTreeSet;
+
+use ledgerline_committee::message::Message;
+use ledgerline_committee::note::{Note, Purpose};
+use ledgerline_lab::sim::{Cast, TIMEOUT};
+
+use crate::stage::{SEED, Stage, usual_roll};
+
+/// The liar is in each crew and says nothing, so each attempt costs the others a step and never ends.
+#[test]
+fn attempts_that_fail_come_ever_more_slowly() {
+    let cast = Cast::new(4, &SEED);
+    let [_, member, _, liar] = usual_roll(&cast)[..] else { unreachable!() };
+    let mut stage = Stage::multiplying(&cast);
+    stage.sim.keep_away(liar);
+    assert!(stage.finishes_despite(&[liar]));
+    let start = stage.sim.now();
+    for serial in 100..400 {
+        stage.convene_with(liar, serial, |plan| plan.roll.sort_by_key(|entry| (entry.0 != liar, entry.0 != member)));
+    }
+    let is_dealing = |note: &Note| {
+        (note.header().speaker, note.header().purpose) == (member, Purpose::Products)
+    };
+    let dealings = stage.wire.notes().iter().filter(|(to, note, _)| *to == liar && is_dealing(note)).count();
+    assert!(stage.sim.now() - start < TIMEOUT * 100);
+    assert!((8..=30).contains(&dealings), "{dealings} attempts in under a hundred timeouts");
+}
+
+#[test]
+fn calls_that_lead_to_no_plan_are_answered_only_now_and_then() {
+    let cast = Cast::new(4, &SEED);
+    let [_, member, _, liar] = usual_roll(&cast)[..] else { unreachable!() };
+    let mut stage = Stage::multiplying(&cast);
+    assert!(stage.finishes_despite(&[]));
+    let answers = |stage: &Stage| {
+        let sent = stage.wire.sent().into_iter().filter(|it| (it.from, it.to) == (member, liar));
+        sent.filter(|it| matches!(it.message, Message::Present { .. })).count()
+    };
+    (100..1100).for_each(|serial| stage.send(liar, member, Message::Call { serial }));
+    stage.sim.run_for(TIMEOUT);
+    let at_once = answers(&stage);
+    assert!((1..=10).contains(&at_once), "{at_once} answers");
+    stage.broadcast(liar, &Message::Call { serial: 1100 });
+    assert_eq!(answers(&stage), at_once + 1, "a call a timeout later is answered");
+}
+
+#[test]
+fn a_turn_that_is_passed_to_everybody_is_not_taken_by_all() {
+    let cast = Cast::new(13, &SEED);
+    let (mut stage, liar) = (Stage::multiplying(&cast), usual_roll(&cast)[12]);
+    stage.broadcast(liar, &Message::YourTurn);
+    assert!(stage.finishes_despite(&[]));
+    let conductors = BTreeSet::from_iter(stage.wire.plans().iter().map(|plan| plan.conductor));
+    assert!(conductors.len() <= 2, "{conductors:?} conducted");
+}
