@@ -3,8 +3,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use ledgerline_client::files;
-use ledgerline_committee::Verdict;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledgerline_client::wire::{self, Exhibit};
+use ledgerline_client::{Client, files};
+use ledgerline_committee::{PublicKey, Verdict};
 use ledgerline_ledger::{Accusation, Event, Finding, Named, Network};
 use serde_json::json;
 
@@ -12,12 +15,14 @@ use crate::home::anonymous;
 use crate::{Failure, Options};
 
 const PATIENCE: Duration = Duration::from_secs(60);
+/// No juror has been shown more.
+const LONGEST_EVIDENCE: usize = 64 << 20;
 
 #[derive(clap::Args)]
 pub struct Command {
     /// The verdict's position, as `verdicts` lists it
     position: u64,
-    /// Evidence that was too long for the log. Its finder and jurors keep it in data/evidence, under its hash
+    /// Evidence that was too long for the log. Without this, it is fetched from the jurors, who keep it in data/evidence
     #[arg(long, value_name = "FILE")]
     evidence: Option<PathBuf>,
 }
@@ -34,12 +39,14 @@ impl Command {
             return Err(Failure::Refused("the log has no accusation behind this verdict".into()).into());
         };
 
-        let Finding { culprit, offence, evidence } = self.check(home.network(), named, &accusation)?;
+        let finding @ Finding { culprit, offence, evidence } = self.check(home.network(), named, &accusation)?;
         let jurors = match &accusation {
             Accusation::Proved(_) => Vec::new(),
-            Accusation::Sworn { jurors, .. } => jurors.keys().map(ToString::to_string).collect(),
+            Accusation::Sworn { jurors, .. } => jurors.keys().copied().collect(),
         };
-        let saw_evidence = jurors.is_empty() || self.evidence.is_some();
+        let fetching = options.within(PATIENCE, "no juror has shown the evidence", is_shown(&client, &jurors, finding));
+        let saw_evidence = jurors.is_empty() || self.evidence.is_some() || fetching.await.unwrap_or(false);
+        let jurors = Vec::from_iter(jurors.iter().map(ToString::to_string));
         output.record(&json!({
             "node": culprit.to_string(), "offence": offence.to_string(), "position": self.position,
             "evidence": evidence.to_string(), "evidence_checked": saw_evidence, "jurors": jurors,
@@ -48,7 +55,7 @@ impl Command {
             true => format!("The evidence proves {offence} against {culprit}."),
             false => format!(
                 "{} jurors signed that they saw proof of {offence} against {culprit}.\n\
-                 To check it yourself, get data/evidence/{evidence} from its finder and pass it with --evidence.",
+                 None of them has shown it. Get data/evidence/{evidence} from one, or from its finder, and pass it with --evidence.",
                 jurors.len()
             ),
         });
@@ -65,4 +72,21 @@ impl Command {
         let holds = Finding::of(network, &verdict) == Some(finding);
         holds.then_some(finding).ok_or(Failure::Refused("the file is not the evidence for this verdict".into()))
     }
+}
+
+/// Whether any juror has evidence that bears the finding out. All are asked at once, since t of them may lie or dawdle.
+async fn is_shown(client: &Client, jurors: &[PublicKey], finding: Finding) -> bool {
+    let fetch = async |juror: &PublicKey| {
+        let (follower, mut bytes) = (client.follower(), Vec::new());
+        for part in 0..(LONGEST_EVIDENCE / Exhibit::PART) as u32 {
+            let call = Exhibit { evidence: finding.evidence, part };
+            let more = wire::call(follower.endpoint(), follower.peer(juror)?, call, PATIENCE).await.ok()?;
+            bytes.extend(more.get(..Exhibit::PART).unwrap_or(&more));
+            if more.len() < Exhibit::PART {
+                break;
+            }
+        }
+        Finding::of(client.network(), &borsh::from_slice(&bytes).ok()?)
+    };
+    FuturesUnordered::from_iter(jurors.iter().map(fetch)).any(async |found| found == Some(finding)).await
 }

@@ -92,6 +92,7 @@ calls! {
     Mark => Option<Trail>,
     Watch => News,
     Judge => Option<Signature>,
+    Exhibit => Vec<u8>,
     Bequeath => Option<Vec<u8>>,
     Introduce => bool,
     Offer => Fate,
@@ -187,6 +188,20 @@ impl fmt::Debug for Judge {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("Judge").finish_non_exhaustive()
     }
+}
+
+/// Asks a juror for part of the evidence that it signed for. Only the last part is short.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Exhibit {
+    /// The hash in the jury's finding.
+    pub evidence: Digest,
+    /// Counts from zero.
+    pub part: u32,
+}
+
+impl Exhibit {
+    /// The bytes in a part, which a node must be willing to hold for a stranger.
+    pub const PART: usize = 256 << 10;
 }
 
 /// A sitting council member gives a nominee its part of the key, and asks for an acknowledgement.

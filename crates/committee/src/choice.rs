@@ -57,7 +57,8 @@ fn agreeing(slots: &[&Candidates], quorum: u32, kept: Offers, offers: Offers) ->
         unsettled.push(slot);
     }
     let Some(doubtful) = tightest.1.checked_ilog2().map(|offer| 1 << offer) else { return Some(offers) };
-    agreeing(&unsettled, quorum, kept, offers & !doubtful).or_else(|| agreeing(&unsettled, quorum, kept | doubtful, offers))
+    agreeing(&unsettled, quorum, kept, offers & !doubtful)
+        .or_else(|| agreeing(&unsettled, quorum, kept | doubtful, offers))
 }
 
 /// The same, and then an input for each further slot, which the program can do without, if all who hold the others hold it too.
@@ -122,7 +123,9 @@ mod tests {
                 honest.iter().for_each(|&seat| offers[seat].push(input(slot, 0)));
                 honest.sort_by_cached_key(|_| coins.bytes::<8>());
                 for &lacking in &honest[..baits] {
-                    (0..n).filter(|&seat| seat != lacking).for_each(|seat| offers[seat].push(input(slot, lacking as u8)));
+                    (0..n)
+                        .filter(|&seat| seat != lacking)
+                        .for_each(|seat| offers[seat].push(input(slot, lacking as u8)));
                 }
             }
             let chosen = choose(slots, &offers, 2 * t + 1).expect("the search gave up");

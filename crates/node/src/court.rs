@@ -3,8 +3,9 @@
 //! Whoever holds true evidence keeps it on disk and goes on until the log names the culprit, through lost messages,
 //! redrawn committees and its own restarts. So one honest finder is enough, however long the evidence.
 
-use std::collections::{BTreeMap, HashSet};
-use std::fs;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fs::{self, File};
+use std::io::{Read, Seek, SeekFrom};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -12,9 +13,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_client::files;
-use ledgerline_client::wire::{self, Judge};
+use ledgerline_client::wire::{self, Exhibit, Judge};
 use ledgerline_committee::{Committee, PublicKey, Signature, Verdict};
 use ledgerline_ledger::{Accusation, Entry, Finding, Snapshot, Statement};
+use ledgerline_sharing::Digest;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
@@ -32,7 +34,10 @@ pub(crate) struct Court {
     accused: Mutex<HashSet<PublicKey>>,
     /// Those who have brought false evidence. Checking can cost far more than sending, so they get one try.
     slanderers: Mutex<HashSet<PublicKey>>,
+    /// By finder and culprit, the one piece of evidence that this juror has kept for them while the case is open.
+    sworn: Mutex<HashMap<(PublicKey, PublicKey), Digest>>,
     hearing: Arc<Semaphore>,
+    reading: Arc<Semaphore>,
 }
 
 impl Court {
@@ -41,7 +46,9 @@ impl Court {
             node,
             accused: Mutex::default(),
             slanderers: Mutex::default(),
+            sworn: Mutex::default(),
             hearing: Semaphore::new(1).into(),
+            reading: Semaphore::new(1).into(),
         })
     }
 
@@ -71,11 +78,12 @@ impl Court {
                     () = court.prosecute(verdict.clone(), finding) => {}
                 }
             }
+            lock(&court.sworn).retain(|parties, _| parties.1 != culprit);
             lock(&court.accused).remove(&culprit);
         });
     }
 
-    /// Checks another node's evidence, and signs what it shows. The juror then accuses too, so that a liar cannot have it
+    /// Checks another node's evidence, keeps it, and signs what it shows. The juror then accuses too, so that a liar cannot have it
     /// check evidence against itself for ever.
     pub async fn judge(self: &Arc<Self>, from: PublicKey, Judge(verdict): Judge) -> Option<Signature> {
         let current = self.node.replica().current();
@@ -91,21 +99,38 @@ impl Court {
                 lock(&court.slanderers).insert(from);
                 return None;
             };
+            let is_only = *lock(&court.sworn).entry((from, culprit)).or_insert(finding.evidence) == finding.evidence;
+            let is_kept = is_only && court.keep(&verdict, &finding);
             court.accuse(verdict);
-            Some(court.node.keys().signing.sign(&finding.digest(network)))
+            is_kept.then(|| court.node.keys().signing.sign(&finding.digest(network)))
         })
         .await
     }
 
-    /// Checks evidence and writes it down, under its hash, for whoever wants to recheck a jury.
+    /// Serves evidence to anybody. It holds only what a liar had seen, and would be in the log if it were short.
+    pub async fn exhibit(&self, Exhibit { evidence, part }: Exhibit) -> Vec<u8> {
+        let (path, turn) = (self.folder().join(evidence.to_string()), self.reading.clone().acquire_owned().await);
+        let read = move || {
+            let (_turn, mut file, mut bytes) = (turn, File::open(path)?, Vec::new());
+            file.seek(SeekFrom::Start(u64::from(part) * Exhibit::PART as u64))?;
+            file.take(Exhibit::PART as u64).read_to_end(&mut bytes).map(|_| bytes)
+        };
+        blocking(read).await.unwrap_or_default()
+    }
+
+    /// Checks evidence, and keeps it if it can.
     fn file(&self, verdict: &Verdict) -> Option<Finding> {
         let finding = Finding::of(self.node.network(), verdict)?;
         tracing::warn!(node = %finding.culprit, offence = %finding.offence, evidence = %finding.evidence, "caught a liar");
-        _ = fs::create_dir_all(self.folder());
-        if let Err(error) = files::replace(&self.folder().join(finding.evidence.to_string()), &wire::encode(verdict)) {
-            tracing::warn!(%error, "cannot keep evidence");
-        }
+        self.keep(verdict, &finding);
         Some(finding)
+    }
+
+    /// Writes evidence down under its hash, for whoever wants to recheck a jury. Returns whether that worked.
+    fn keep(&self, verdict: &Verdict, finding: &Finding) -> bool {
+        _ = fs::create_dir_all(self.folder());
+        let written = files::replace(&self.folder().join(finding.evidence.to_string()), &wire::encode(verdict));
+        written.inspect_err(|error| tracing::warn!(%error, "cannot keep evidence")).is_ok()
     }
 
     /// Tries for ever.

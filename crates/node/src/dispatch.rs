@@ -78,6 +78,7 @@ impl Parts {
             Request::Inventory(call) => answer(call, |call| self.jobs.inventory(call)).await,
             Request::Watch(call) => answer(call, |call| self.jobs.news(call)).await,
             Request::Judge(call) => answer(call, |call| self.tasks.court.judge(from, call)).await,
+            Request::Exhibit(call) => answer(call, |call| self.tasks.court.exhibit(call)).await,
             Request::Bequeath(call) => answer(call, |call| council::read_letter(&self.node, from, call)).await,
             Request::Introduce(call) => answer(call, |call| self.intake.introduce(from, call)).await,
             Request::Offer(call) => answer(call, |call| self.intake.offer(call)).await,

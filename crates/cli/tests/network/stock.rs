@@ -1,5 +1,7 @@
 //! Products through kings on real nodes, with masks in stock and without.
 
+use std::collections::BTreeSet;
+
 use serde_json::json;
 
 use crate::harness::{Cooperative, eventually};
@@ -23,8 +25,18 @@ fn a_median_is_the_same_with_stock_after_a_restart_and_with_a_liar_who_is_named(
     };
     let stock = || network.status()["partitions"][0]["stock"]["masks"].as_u64().unwrap_or(0);
 
-    eventually("there is stock", || stock() > 0);
-    ask();
+    let lots = |saying: &str| {
+        let log = std::fs::read_to_string(network.log(0)).unwrap();
+        let lot = |line: &str| Some(line.split_once(r#""lot":"#)?.1.split('"').nth(1)?.to_owned());
+        BTreeSet::from_iter(log.lines().filter(|line| line.contains(saying)).filter_map(lot))
+    };
+
+    // A busy machine may leave a member out of a lot, and the job then goes without.
+    eventually("a job has drawn on the stock", || {
+        eventually("there is stock", || stock() > 0);
+        ask();
+        !lots("masks are in stock").is_disjoint(&lots("masks are spent"))
+    });
 
     network.kill(&[1]);
     network.restart();

@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use ledgerline_cli::local::folders;
 use ledgerline_client::wire::{self, Judge};
-use ledgerline_committee::{Committee, Keys, Task, Verdict};
+use ledgerline_committee::{Committee, EpochSecret, Keys, Task, Verdict};
 use ledgerline_lab::liar::{Attack, Liar, LyingTap};
 use ledgerline_lab::sim::{Cast, Script, Sim, Step, TIMEOUT};
 use ledgerline_ledger::{Accusation, Entry, Event, Finding, Rejection, Statement};
 use ledgerline_net::Endpoint;
+use ledgerline_node::Folder;
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 use serde_json::json;
 
+use crate::books::await_full_strength;
 use crate::harness::{Cooperative, DEADLINE, eventually, in_time};
 use crate::log::connect;
 
@@ -104,9 +106,63 @@ async fn long_evidence_that_reaches_one_juror_is_sworn_to_and_can_be_rechecked()
     assert_eq!((&named["node"], &named["offence"]), (&network.nodes()[1]["id"], &json!("bad-parcel")));
     let (position, file) =
         (named["position"].to_string(), network.data(0).join(format!("evidence/{}", finding.evidence)));
-    assert_eq!(network.run(&["recheck", &position]).ok()[0]["evidence_checked"], false);
+    let is_served = || network.run(&["recheck", &position]).ok()[0]["evidence_checked"] == true;
+    assert!(is_served(), "no juror serves the evidence");
     let recheck = || network.run(&["recheck", &position, "--evidence", file.to_str().unwrap()]);
     assert_eq!(recheck().ok()[0]["evidence_checked"], true);
-    std::fs::write(&file, wire::encode(&evidence(client.network().id(), keys))).unwrap();
+    network.kill(&[0, 1, 2, 3]);
+    let other = wire::encode(&evidence(client.network().id(), keys));
+    let kept = (0..4).map(|node| network.data(node).join(format!("evidence/{}", finding.evidence)));
+    kept.filter(|file| file.exists()).for_each(|file| std::fs::write(file, &other).unwrap());
+    network.restart();
     recheck().fails(3, "not the evidence");
+    assert!(!is_served(), "other evidence was taken for it");
+}
+
+/// The keys of the first four nodes, with epoch keys that no committee has.
+fn with_other_epoch_keys(network: &Cooperative) -> Vec<Arc<Keys>> {
+    let keys =
+        |folder: &Folder| Keys { signing: folder.keys().unwrap().signing.clone(), epoch: EpochSecret::new(&SEED) };
+    folders(network.dir()).unwrap().iter().take(4).map(keys).map(Arc::new).collect()
+}
+
+/// The same nodes under other epoch keys are a committee that the state does not know, as one that was released long ago is.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_juror_does_not_sign_for_the_notes_of_a_committee_that_is_forgotten() {
+    let network = Cooperative::up("--nodes 4 --committee 4");
+    let client = connect(&network).await;
+    let present: Vec<_> =
+        folders(network.dir()).unwrap().iter().map(|folder| folder.keys().unwrap().for_muster(0).unwrap()).collect();
+    let juror = client.follower().peer(&present[0].signing.public()).unwrap();
+    let signs = async |keys: &[Arc<Keys>]| {
+        let verdict = Arc::new(evidence(client.network().id(), keys.to_vec()));
+        assert!(Finding::of(client.network(), &verdict).is_some());
+        wire::call(&Endpoint::client(&present[2].signing), juror, Judge(verdict), DEADLINE).await.unwrap().is_some()
+    };
+    await_full_strength(&network);
+    assert!(!signs(&with_other_epoch_keys(&network)).await, "the juror signed");
+    assert!(signs(&present).await);
+}
+
+/// The finder had written its evidence down, and was stopped before any juror had seen it.
+#[test]
+fn a_case_goes_on_after_its_finder_has_restarted_and_its_jury_has_been_drawn_again() {
+    let network = Cooperative::up("--nodes 6 --committee 4 --epoch 10s");
+    let ours = network.home().network().clone();
+    let verdict = long_evidence(ours.id(), with_other_epoch_keys(&network));
+    network.kill(&[5]);
+    let folder = network.data(5).join("evidence");
+    std::fs::create_dir_all(&folder).unwrap();
+    let name = Finding::of(&ours, &verdict).unwrap().evidence.to_string();
+    std::fs::write(folder.join(name), wire::encode(&verdict)).unwrap();
+
+    let handoffs = || network.status()["partitions"][0]["handoffs"].as_u64();
+    let before = handoffs();
+    eventually("the jury has been drawn again", || handoffs() > before);
+    assert!(network.run(&["verdicts"]).ok().is_empty());
+    network.restart();
+    eventually("the log has the verdict", || !network.run(&["verdicts"]).ok().is_empty());
+    let named = network.run(&["verdicts"]).ok().remove(0);
+    assert_eq!(named["node"], network.nodes()[1]["id"]);
+    assert_eq!(network.run(&["recheck", &named["position"].to_string()]).ok()[0]["evidence_checked"], true);
 }

@@ -20,9 +20,7 @@ fn attempts_that_fail_come_ever_more_slowly() {
     for serial in 100..400 {
         stage.convene_with(liar, serial, |plan| plan.roll.sort_by_key(|entry| (entry.0 != liar, entry.0 != member)));
     }
-    let is_dealing = |note: &Note| {
-        (note.header().speaker, note.header().purpose) == (member, Purpose::Products)
-    };
+    let is_dealing = |note: &Note| (note.header().speaker, note.header().purpose) == (member, Purpose::Products);
     let dealings = stage.wire.notes().iter().filter(|(to, note, _)| *to == liar && is_dealing(note)).count();
     assert!(stage.sim.now() - start < TIMEOUT * 100);
     assert!((8..=30).contains(&dealings), "{dealings} attempts in under a hundred timeouts");

@@ -21,7 +21,7 @@ impl Shelf {
     pub fn take(&self, name: &Digest) -> Option<Stock> {
         let mut taken = None;
         self.0.send_modify(|lots| taken = lots.extract_if(.., |lot| lot.0 == *name).next());
-        taken.map(|lot| lot.1)
+        taken.map(|lot| lot.1).inspect(|_| tracing::info!(lot = %name, "masks are spent"))
     }
 
     pub fn clear(&self) {

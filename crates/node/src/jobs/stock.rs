@@ -93,6 +93,7 @@ impl Stock {
                     running.conduct();
                 },
                 report = running.next() => if let Report::Done { name, output, .. } = report {
+                    tracing::info!(lot = %name, "masks are in stock");
                     self.shelves[index].put(name, output);
                 },
             }
