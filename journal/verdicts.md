@@ -39,7 +39,7 @@ since the evidence can be checked at any later time, by anybody. Who signs?
 
 The finder writes the evidence to `data/evidence/`, and asks again after lost calls, redraws and its own restarts. A juror
 that signs becomes a finder too. `ledgerline recheck POSITION` checks a logged verdict again; for a jury's it checks the
-signatures, and the evidence if it is given the file. No node serves that file yet. Redraws and restarts in mid-case have no test.
+signatures, and the evidence if it is given the file. Jurors have since been made to [serve that file](bugs/K61-evidence-of-juries.md).
 
 ## What being named does
 

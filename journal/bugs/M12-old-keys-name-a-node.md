@@ -11,7 +11,7 @@ and jurors take a wrong opening or a failed check only from those. A finder drop
 own signatures prove never lapses.
 
 **Test.** `verdicts::the_keys_of_a_committee_that_was_released_long_ago_name_nobody`, which also shows that evidence counts for an epoch after the release.
-The jurors' refusal uses the same rule, and has no test of its own.
+`network/verdicts.rs` has `a_juror_does_not_sign_for_the_notes_of_a_committee_that_is_forgotten`.
 
 **Cost.** The state has a new field, of about 40 bytes for each recent committee. Such a lie goes unnamed if all its finders are away until it lapses. Liars who
 come by 2t+1 keys of one committee before then, which is up to three epochs after its release, can still frame a member.

@@ -1,21 +1,18 @@
 # M6. t liars steer the choice of inputs into a dead end
 
-**Status:** fixed for committees of up to 16
+**Status:** fixed
 
 **How it showed.** Liars had one chunk summed again without one honest member, and then offered that sharing and nothing else.
 All honest members held a whole set, and yet no attempt was ever made.
 
 **Cause.** `one_of_each` took the most held sharing of each slot, and never went back.
 
-**Fix.** It searches (`committee/src/choice.rs`). A sharing that all remaining offers have is taken at once. Any other leaves an offer
-behind, so the search goes at most t deep, and a set of offers that led nowhere is not tried again.
+**Fix.** It searches (`committee/src/choice.rs`). The first fix went by slots, remembered its dead ends, and gave up after 8,192, which was complete only up to 16 seats.
+The search now keeps or drops one offer at a time. That meets no set twice, so it needs no memory and no limit. A slot with nothing left for the kept offers ends a branch, as does a
+count of the offers that must yet be lost.
 
-The search stops after 8,192 dead ends for each number of trusted offers. With up to 16 seats there are not that many sets, so it is
-complete. With more seats it can run out: at 31, if liars keep three thin sharings open in each of ten slots. That is the matter of K29,
-and is not fixed here.
+**Tests.** `attacks/dead_end.rs`, `network/dead_end.rs`, and in `choice.rs` a comparison with trying every quorum, and `the_honest_members_choice_is_found_behind_any_number_of_dead_ends`, on which the first fix gives up.
 
-**Tests.** `attacks/dead_end.rs`, `network/dead_end.rs`, and in `choice.rs` a comparison with trying every quorum.
+**Cost.** None unless the first choice fails. That test, with 2,000 slots at 22 seats and 400 at 31, takes 0.14 s. The problem is as hard as hitting sets, so liars may find worse.
 
-**Cost.** None unless the first choice fails.
-
-**Second reader.** They attacked a copy of the search with a bait in each of 8 to 21 slots. It found a choice at 13, 22 and 31 seats.
+**Second reader.** They attacked a copy of the first search with a bait in each of 8 to 21 slots. It found a choice at 13, 22 and 31 seats.

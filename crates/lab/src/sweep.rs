@@ -26,7 +26,7 @@ pub struct Sweep {
     lies: usize,
     lies_checked: usize,
     /// The longest that any trial went on after its network healed, and its seed.
-    slowest: (Duration, u64),
+    pub slowest: (Duration, u64),
 }
 
 impl Sweep {

@@ -1,6 +1,7 @@
 //! The core's promises, with t liars, in any weather.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use clap::ValueEnum;
 use ledgerline_committee::Offence;
@@ -9,9 +10,13 @@ use ledgerline_lab::sim::TIMEOUT;
 use ledgerline_lab::sweep::Sweep;
 use ledgerline_lab::trial::{Running, Trial, Workload};
 
+/// How soon after its network heals a trial must end.
+const SOON: Duration = Duration::from_secs(120);
+
 fn sweep(n: usize, seeds: u64) {
     let sweep = Sweep::run(n, 0..seeds, std::thread::available_parallelism().map_or(1, usize::from));
     assert!(sweep.failures.is_empty() && !sweep.named.is_empty(), "{sweep}");
+    assert!(sweep.slowest.0 < SOON, "{sweep}");
 }
 
 #[test]
@@ -66,6 +71,13 @@ fn deserters_and_scribblers_are_named_in_products_transfers_and_rescues() {
 #[test]
 fn laggards_are_taken_back_after_an_inconclusive_transfer() {
     Trial::random(101_916, 13).run().unwrap();
+}
+
+/// It once took 457 s.
+#[test]
+fn a_repair_among_stallers_on_both_sides_ends_soon_after_the_storm() {
+    let trial = Trial::random(110_618, 13);
+    assert!(trial.run().unwrap().finished_at < trial.weather.heals_at + SOON);
 }
 
 /// One sender of six dealt a wrong share and another dealt at random, so no 2t+1 agreed and nobody could be named.

@@ -54,9 +54,9 @@ impl<O: Send> Attempt<O> {
         }
     }
 
-    /// Ends a hearing, if this is the parcel that it waits for.
-    pub(super) fn take_exhibit(&mut self, hearing: usize, parcel: Bytes) {
-        let is_open = self.steps[hearing].exhibit.is_none();
+    /// Ends a hearing, if this is the parcel that it waits for. Each sender has one try.
+    pub(super) fn take_exhibit(&mut self, hearing: usize, from: Place, parcel: Bytes) {
+        let is_open = self.steps[hearing].exhibit.is_none() && self.steps[hearing].exhibitors.insert(from);
         let Some((step, sender, receiver)) = self.dispute(hearing).filter(|_| is_open) else { return };
         let note = self.steps[step].notes[&sender].clone();
         let Some(piece) = self.unpack(step, &note, receiver, parcel.clone()) else { return };

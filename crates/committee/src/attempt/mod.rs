@@ -100,7 +100,7 @@ impl<O: Send> Attempt<O> {
             Word::Rejected(protest) => self.hear_rejection(step, protest),
             Word::Differs(headers) => self.compare_view(step, from, &headers),
             Word::Summons(summons) => self.hear_summons(step, from, summons),
-            Word::Shown(parcel) => self.take_exhibit(step, parcel),
+            Word::Shown(parcel) => self.take_exhibit(step, from, parcel),
         }
         while self.is_running() && self.finish_step() {
             self.resume();
@@ -147,6 +147,10 @@ impl<O: Send> Attempt<O> {
         let view = self.steps[step].view;
         let header = Header { attempt: setting.id, step, speaker: setting.me, purpose, view, body: view };
         let note = Note::new(header, body, &setting.keys.signing);
+        // A slip in a program must not get its member named.
+        if self.steps[step].shape.flaw(setting.task.committee.n(), &note).is_some() {
+            return self.halt(Halt::Abstained);
+        }
         for place in setting.plan.everybody().filter(|&place| overheard || setting.task.computes(place)) {
             self.send(place, step, Word::Note { note: note.clone(), parcel: parcels.get(place).cloned() });
         }

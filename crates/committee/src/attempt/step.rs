@@ -35,6 +35,8 @@ pub(super) struct Step {
     pub summonses: BTreeMap<Place, Option<Summons>>,
     /// In a hearing, the parcel that was shown.
     pub exhibit: Option<Bytes>,
+    /// Those who have offered one.
+    pub exhibitors: BTreeSet<Place>,
 }
 
 impl Step {
@@ -54,6 +56,7 @@ impl Step {
             compared: BTreeSet::new(),
             summonses: BTreeMap::new(),
             exhibit: None,
+            exhibitors: BTreeSet::new(),
         }
     }
 

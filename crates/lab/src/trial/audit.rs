@@ -64,6 +64,10 @@ impl Seen {
                     {
                         self.complaints.entry((*attempt, *step, envelope.from)).or_insert(now);
                     }
+                    // It has finished the step, and word of that may overtake its complaint.
+                    Word::Missing(dealers, _) if dealers.is_empty() => {
+                        self.complaints.remove(&(*attempt, *step, envelope.from));
+                    }
                     Word::Demand(member, _) if conductor == Some(envelope.from) => {
                         self.demands.insert((*attempt, *step, *member));
                     }
@@ -154,7 +158,9 @@ impl Audit {
                 && (step == 0 || finished.any(|(_, by)| by.contains(&conductor)))
                 && !seen.demands.contains(complaint)
         };
-        let unheard = seen.complaints.iter().find(is_unheard);
+        // A babbler puts others' names on what it sends, which only its recipient can tell.
+        let is_clear = running.liars.values().all(|liar| liar.attack() != Attack::Babbler);
+        let unheard = seen.complaints.iter().find(is_unheard).filter(|_| is_clear);
         unheard.map_or(Ok(()), |(&(attempt, step, member), _)| Err(Violation::Unheard(member, attempt, step)))
     }
 
@@ -179,10 +185,11 @@ impl Audit {
                 let is_read = lie.at.purpose == Purpose::Pieces
                     || plan.rank(task, liar).is_some_and(|rank| !(1..=task.committee.t()).contains(&rank));
                 let is_alone = all.iter().all(|(by, other)| *by == liar || other.at.attempt != attempt);
+                let took_part = seen.finished.get(&lie.at).into_iter().flatten().filter(|&&it| task.computes(it));
                 // Once the check is open, only a verdict or the want of 2t+1 honest members may end the attempt.
                 let is_due = is_read
                     && (finished_later(Purpose::ProofCheck) || finished_later(Purpose::Differences))
-                    && plan.members(task).into_iter().filter(is_honest).count() >= task.committee.quorum()
+                    && took_part.count() >= task.committee.quorum()
                     && seen.accusers.get(&attempt).is_none_or(|accusers| !accusers.iter().any(is_honest))
                     && undisturbed(*planned_at);
                 is_due || (finished_later(Purpose::Finding) && (is_read || is_alone))

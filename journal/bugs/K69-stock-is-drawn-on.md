@@ -1,0 +1,9 @@
+# K69. No test shows that a job draws on stock
+
+**Status:** fixed
+
+**How it showed.** By reading. The assertion in `network/stock.rs` had gone with the counter that it read.
+
+**Fix.** A node logs the name of each lot that it stocks and of each that it spends. The test asks until one that was stocked beforehand has been spent. A lot that is made for the job does not count.
+
+**Cost.** A few lines of log for each job.

@@ -1,0 +1,14 @@
+# K76. The random trials miss planted bugs
+
+**Status:** fixed for the three that were missed. Entries, clients' calls and the council's links are [still not fuzzed](K65-K78-gaps-in-the-tests.md).
+
+**How it showed.** With no witness hearing a complaint, or nothing endorsed, no seed failed. With the last proof skipped, one in 400 did.
+
+**Cause.** The trials judged only results and names. Those rules guard against what no random liar does, or cost only time.
+
+**Fix.** The audit watches the rules themselves. An honest member opens nothing unless an endorsement followed the last dealing, and endorses no product that is unproved. In a timely attempt, an honest conductor
+makes a demand for each parcel that an honest member lacks.
+
+**Test.** `tests/trials.rs`. PLANTED
+
+**Cost.** None to the system.
