@@ -7,7 +7,7 @@
 - K67, K68: the checker's soaks have no reviewers or version gap, wrong clocks, committees above 13, or two kinds of liar at once.
 - K72: the forecast may be 2, 4 and 3 times its simulation, where it was 1.1, 1.6 and 1.3.
 - K73: two of the three fixes of syncing have no test that fails without them.
-- K74: the test of stallers leaves the first job out, and that of a restarted member retries until a baton is handed over.
+- K74: the test of a restarted member retries until a baton is handed over.
 - K75: several fixes have no test on processes.
 - K76: entries, clients' calls and the council's links are not fuzzed.
 - K78: the wheel and the container have never been built.

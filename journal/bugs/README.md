@@ -22,7 +22,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K21, K62. A backlog of jobs starves the log](K21-K62-backlog.md)
 - [K22, K23, K34. A node's memory and threads have no bound](K22-K23-K34-memory-and-threads.md)
 - [K26, K35, K37. Three ways in which a council does not mend itself](K26-K35-K37-councils-way-back.md)
-- [K28, K29. A lying conductor can waste work without end](K28-K29-endless-attempts.md)
+- [K28. A lying conductor can start failing attempts without end](K28-endless-attempts.md)
 - [K30. Hostile drivers can stop others from saving](K30-hostile-drivers.md)
 - [K31, K32, K33, K40. Bulk loads and storms do not always settle](K31-K32-K33-K40-storms.md)
 - [K46. A quorum of any past council can forge the log for ever](K46-old-councils-forge.md)

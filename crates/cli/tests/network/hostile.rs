@@ -3,15 +3,18 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use ledgerline_cli::local::folders;
 use ledgerline_client::Client;
-use ledgerline_client::saving::{Fate, Inquire, Introduce, Offer, Refusal};
+use ledgerline_client::saving::{Fate, Inquire, Introduce, Offer, Papers, Refusal};
 use ledgerline_client::wire::{self, Call};
 use ledgerline_committee::{Committee, SigningKey};
 use ledgerline_lab::hostile::{Cheat, Hostile};
+use ledgerline_lab::misleading::Squatter;
 use ledgerline_ledger::{Enrolment, PartitionId};
 use ledgerline_query::Trip;
 use ledgerline_sharing::Seed;
 use rustix::process::Signal;
+use tokio::runtime::Runtime;
 
 use crate::handoffs::apart_from_the_council;
 use crate::harness::{Cooperative, DEADLINE, in_time};
@@ -136,6 +139,34 @@ async fn every_cheat_is_refused_with_its_reason_while_honest_drivers_are_saved()
     assert!(load.wait_with_output().unwrap().status.success());
     assert_eq!(network.totals(), totals(&honest));
     assert_eq!(network.run(&["verdicts"]).ok().len(), 0);
+}
+
+/// An attempt on an invalid upload has a result, and a result sends the others to the back of the line.
+#[test]
+fn a_conductor_that_has_invalid_uploads_tested_without_end_keeps_nobody_from_saving() {
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 --grace 1h {UNGUARDED}"));
+    let (runtime, honest, few) = (Runtime::new().unwrap(), network.synthesize(50, 1), trips(&network, 5));
+    network.kill(&[3]);
+    let liar = Squatter::start(folders(network.dir()).unwrap().remove(3), &runtime);
+    let siege = async {
+        let gateway = Gateway::new(&network).await;
+        let squat = async || {
+            let upload = gateway.upload(&few, Cheat::NonBits);
+            gateway.offer(&upload, N).await;
+            let Offer { manifest, tags, dealing, .. } = upload[0][0].clone();
+            let attempts = liar.call(Papers { manifest, tags, dealings: vec![dealing] }.digest());
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            attempts
+        };
+        while squat().await < 3 {}
+        let mut load = network.begin("load", &honest);
+        while load.try_wait().unwrap().is_none() {
+            squat().await;
+        }
+        load.wait_with_output().unwrap().status.success()
+    };
+    assert!(runtime.block_on(in_time("the honest drivers are saved", siege)));
+    assert_eq!(network.totals(), totals(&honest));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -425,6 +425,25 @@ fn a_handoff_reaches_every_member_though_parcels_are_withheld() {
 mod open_bugs {
     use super::*;
 
+    /// K28. Each gives the leader a new worker, which will deal for its next few plans.
+    #[test]
+    #[should_panic(expected = "a part is begun as often as its leader likes")]
+    fn a_leader_cannot_have_one_part_begun_again_and_again() {
+        let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
+        upload(&network, "a", 10, &["boston"]);
+        let (mut liar, _) = replace(&network, 3, &runtime);
+        let begin = async {
+            let errand = liar.errand(0, (0..1).into(), false).await.unwrap();
+            for _ in 0..200 {
+                while !liar.begin(&errand).await {
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            }
+        };
+        let has_ended = runtime.block_on(async { tokio::time::timeout(DEADLINE, begin).await.is_ok() });
+        assert!(!has_ended, "a part is begun as often as its leader likes");
+    }
+
     /// K4. Node 1 is passed over while it restarts, and node 0 then loses its disk. Nodes 1 and 2 have kept theirs throughout.
     #[test]
     #[should_panic(expected = "two honest disks were not enough")]

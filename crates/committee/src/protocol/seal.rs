@@ -139,7 +139,7 @@ async fn find_sealed(
 ) -> Result<Vec<SealedTable>, Halt> {
     let gaps = Gaps::new(cx, dealings, shapes).await?;
     let points: Vec<_> = seats.iter().copied().map(Point::seat).collect();
-    let (mut subsets, mut batch_size) = (subsets(dealings.len(), needed, &mut cx.challenge()), 1);
+    let (mut subsets, mut batch_size) = (trials(dealings.len(), needed, &mut cx.challenge()), 1);
     loop {
         let batch: Vec<_> = subsets.by_ref().take(batch_size).collect();
         if batch.is_empty() {
@@ -210,6 +210,15 @@ impl Gaps {
     }
 }
 
+/// The subsets to try, of `size` = t+1 senders. Each wrong one is a chance for the liars, so after a few of all the senders' come those of
+/// the first 2t+1, of which one is honest. The rest is for when more than t hold wrong shares.
+fn trials(count: usize, size: usize, order: &mut Prg) -> impl Iterator<Item = Vec<usize>> + use<> {
+    let (mut all, quorum) = (subsets(count, size, order).peekable(), 2 * size - 1);
+    let first = Vec::from_iter(all.by_ref().take(LARGEST_BATCH));
+    let of_a_quorum = (count > quorum && all.peek().is_some()).then(|| subsets(quorum, size, order));
+    first.into_iter().chain(of_a_quorum.into_iter().flatten()).chain(all)
+}
+
 /// Every subset of `size` out of `count`, once each, in a scattered order: where the honest are many, one of theirs
 /// comes early, wherever the liars sit.
 fn subsets(count: usize, size: usize, order: &mut Prg) -> impl Iterator<Item = Vec<usize>> + use<> {
@@ -243,6 +252,15 @@ mod tests {
     use ledgerline_sharing::Seed;
 
     use super::*;
+
+    /// There are 319,770 in all.
+    #[test]
+    fn among_22_senders_every_subset_of_15_is_tried_early() {
+        let mut trials = trials(22, 8, &mut Prg::new(&Seed([3; 32])));
+        let early = BTreeSet::from_iter(trials.by_ref().take(LARGEST_BATCH + 6435));
+        assert_eq!(early.iter().filter(|subset| subset[0] < 15).count(), 6435);
+        assert_eq!(BTreeSet::from_iter(trials.chain(early)).len(), 319_770);
+    }
 
     #[test]
     fn every_subset_is_tried_once() {

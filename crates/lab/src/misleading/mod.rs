@@ -7,6 +7,7 @@ mod delayer;
 mod impostor;
 mod ploys;
 mod slighter;
+mod squatter;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -29,6 +30,7 @@ use tokio::time::timeout;
 pub use self::delayer::Delayer;
 pub use self::impostor::{Asked, Impostor};
 pub use self::slighter::Slighter;
+pub use self::squatter::Squatter;
 
 /// How long a fellow has to answer, or to take an attempt a step further.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -87,6 +89,11 @@ impl Misleader {
             names.push(name);
         }
         (!names.is_empty()).then(|| load(errand, &names))
+    }
+
+    /// Has its fellows take their places in an errand's first part, and does no more. Returns whether enough of them do.
+    pub async fn begin(&self, errand: &Errand) -> bool {
+        self.join(errand, 0, Seats::default()).await.is_some()
     }
 
     /// Collects the signatures of those who give them, and adds its own.

@@ -126,3 +126,15 @@ fn a_conductor_waits_only_a_timeout_or_so_for_a_member_that_never_begins() {
     stage.rewrite(staller, |_, _| None);
     assert!(stage.finishes_despite(&[staller]) && stage.sim.now() < TIMEOUT * 2, "{:?}", stage.sim.now());
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// K74.
+    #[test]
+    #[should_panic(expected = "the first job is slowed")]
+    fn the_first_job_that_meets_withholders_takes_at_most_three_times_as_long() {
+        let first = slowdowns(Waster::Attacking(Attack::Withholder, 1), |_| None)[0];
+        assert!(first <= 3.0, "the first job is slowed {first:.1} times");
+    }
+}
