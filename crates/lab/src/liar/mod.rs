@@ -75,11 +75,6 @@ impl Liar {
         Arc::new(Self { attack, one_in, seed, told: Mutex::default() })
     }
 
-    /// How it lies.
-    pub fn attack(&self) -> Attack {
-        self.attack
-    }
-
     /// The lies that it has told.
     pub fn told(&self) -> Vec<Lie> {
         self.told.lock().expect("no liar panics").clone()

@@ -70,7 +70,7 @@ struct Node<P: Program> {
     delay: Duration,
 }
 
-type Watcher = Box<dyn FnMut(Duration, &Envelope)>;
+type Watcher = Box<dyn FnMut(Duration, Place, &Envelope)>;
 
 /// One task, run by all its places.
 pub struct Sim<P: Program> {
@@ -154,7 +154,12 @@ impl<P: Program> Sim<P> {
     }
 
     /// Shows every message to `watcher` as it is sent.
-    pub fn watch(&mut self, watcher: impl FnMut(Duration, &Envelope) + 'static) {
+    pub fn watch(&mut self, mut watcher: impl FnMut(Duration, &Envelope) + 'static) {
+        self.watch_links(move |now, _, envelope| watcher(now, envelope));
+    }
+
+    /// The same, with its true sender, whatever name is on it.
+    pub fn watch_links(&mut self, watcher: impl FnMut(Duration, Place, &Envelope) + 'static) {
         self.watcher = Some(Box::new(watcher));
     }
 
@@ -211,6 +216,14 @@ impl<P: Program> Sim<P> {
     /// Runs until each of `places` has a result, or for at most `limit`. Returns whether they all have.
     pub fn finish(&mut self, places: &[Place], limit: Duration) -> bool {
         self.run_until(limit, |record| places.iter().all(|&place| !record.results[place].is_empty()))
+    }
+
+    /// Lets time pass in which nothing happens.
+    pub fn stand_still(&mut self, time: Duration) {
+        self.now += time;
+        self.nodes.iter_mut().flat_map(|node| &mut node.next_tick).for_each(|tick| *tick += time);
+        let agenda = std::mem::take(&mut self.agenda).into_iter();
+        self.agenda = agenda.map(|((at, order), action)| ((at + time, order), action)).collect();
     }
 
     /// Runs for a time.
@@ -293,7 +306,7 @@ impl<P: Program> Sim<P> {
             return;
         }
         if let Some(watcher) = &mut self.watcher {
-            watcher(self.now, &envelope);
+            watcher(self.now, from, &envelope);
         }
         self.record.bytes += bytes.len() as u64;
         self.record.messages += 1;

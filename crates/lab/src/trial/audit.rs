@@ -136,7 +136,11 @@ impl Audit {
             sim.set_conduct(place, Arc::new(Observer(audit.clone(), place, task.senders.is_some())));
         }
         let watching = audit.clone();
-        sim.watch(move |now, envelope| watching.seen().watch(&task, now, envelope));
+        sim.watch_links(move |now, from, envelope| {
+            if envelope.from == from {
+                watching.seen().watch(&task, now, envelope);
+            }
+        });
         audit
     }
 
@@ -158,9 +162,7 @@ impl Audit {
                 && (step == 0 || finished.any(|(_, by)| by.contains(&conductor)))
                 && !seen.demands.contains(complaint)
         };
-        // A babbler puts others' names on what it sends, which only its recipient can tell.
-        let is_clear = running.liars.values().all(|liar| liar.attack() != Attack::Babbler);
-        let unheard = seen.complaints.iter().find(is_unheard).filter(|_| is_clear);
+        let unheard = seen.complaints.iter().find(is_unheard);
         unheard.map_or(Ok(()), |(&(attempt, step, member), _)| Err(Violation::Unheard(member, attempt, step)))
     }
 

@@ -24,8 +24,7 @@ const VICTIM: Place = 1;
 const MB: usize = 1 << 20;
 
 /// A simulation that stands still while the flooder talks to its victim. What the victim says meanwhile is lost.
-/// The victim's clock may be put ahead.
-struct Flood(Running, Duration);
+struct Flood(Running);
 
 impl Flood {
     fn new(seed: u64, attack: Attack) -> Self {
@@ -34,12 +33,12 @@ impl Flood {
         // A trial's observer keeps a record, which would count as the victim's memory.
         running.sim.set_conduct(VICTIM, Arc::new(Honest));
         running.sim.run_for(Duration::ZERO);
-        Self(running, Duration::ZERO)
+        Self(running)
     }
 
     /// Delivers a message in its wire form. Returns what the victim sends because of it.
     fn send(&mut self, message: &Message) -> Vec<Envelope> {
-        let (now, task, sender) = (self.0.sim.now() + self.1, self.0.sim.cast.task.id(), self.key().public());
+        let (now, task, sender) = (self.0.sim.now(), self.0.sim.cast.task.id(), self.key().public());
         let bytes = Envelope { task, from: FLOODER, to: VICTIM, message: message.clone() }.encode();
         let worker = self.0.sim.worker_mut(VICTIM).unwrap();
         worker.receive(now, &sender, Envelope::decode(&bytes).unwrap());
@@ -115,7 +114,7 @@ fn a_conductor_that_starts_attempts_without_end_takes_the_memory_of_one() {
     let mut flood = Flood::new(0, Attack::Mute);
     let mut attempts = |serials: std::ops::Range<u32>| {
         for serial in serials {
-            flood.1 += TIMEOUT * 32;
+            flood.0.sim.stand_still(TIMEOUT * 32);
             let plan = flood.plan(serial);
             assert_eq!(flood.send(&Message::Plan(plan)).len(), N - 1, "the victim deals");
         }
