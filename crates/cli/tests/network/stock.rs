@@ -17,12 +17,15 @@ fn a_median_is_the_same_with_stock_after_a_restart_and_with_a_liar_who_is_named(
     let number = |row: &[&str], name| row[lines[0].iter().position(|it| *it == name).unwrap()].parse::<u64>().unwrap();
     let earned =
         |row: &[&str]| ["base_pay_cents", "tip_cents", "bonus_cents"].map(|it| number(row, it)).iter().sum::<u64>();
-    let mut pay = Vec::from_iter(lines[1..].iter().map(|row| earned(row) * 3600 / number(row, "duration_s")));
-    pay.sort();
-    let ask = || {
-        let done = network.run(&["query", "SELECT median(hourly_pay) FROM trips", "--timeout", "180s"]).ok().pop();
-        assert_eq!(done.unwrap()["rows"], json!([[pay[(pay.len() - 1) / 2]]]));
+    let city = lines[0].iter().position(|it| *it == "city").unwrap();
+    let median = |of: Option<&str>| {
+        let rows = lines[1..].iter().filter(|row| of.is_none_or(|of| row[city] == of));
+        let mut pay = Vec::from_iter(rows.map(|row| earned(row) * 3600 / number(row, "duration_s")));
+        pay.sort();
+        pay[(pay.len() - 1) / 2]
     };
+    let rows = |sql| network.run(&["query", sql, "--timeout", "180s"]).ok().pop().unwrap()["rows"].take();
+    let ask = || assert_eq!(rows("SELECT median(hourly_pay) FROM trips"), json!([[median(None)]]));
     let stock = || network.status()["partitions"][0]["stock"]["masks"].as_u64().unwrap_or(0);
 
     let lots = |saying: &str| {
@@ -34,9 +37,12 @@ fn a_median_is_the_same_with_stock_after_a_restart_and_with_a_liar_who_is_named(
     // A busy machine may leave a member out of a lot, and the job then goes without.
     eventually("a job has drawn on the stock", || {
         eventually("there is stock", || stock() > 0);
-        ask();
+        // One median takes too few masks to be worth a lot.
+        let by_city = rows("SELECT city, median(hourly_pay) FROM trips GROUP BY city");
+        assert!(by_city.as_array().unwrap().iter().all(|row| row[1] == median(row[0].as_str())), "{by_city}");
         !lots("masks are in stock").is_disjoint(&lots("masks are spent"))
     });
+    ask();
 
     network.kill(&[1]);
     network.restart();
