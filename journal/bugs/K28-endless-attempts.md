@@ -13,8 +13,8 @@ attempts later. A member that is passed a turn lets those ahead of it go first.
 **What is left.** Each `Join` of an errand makes a new worker, with a new ration, so a leader can keep one attempt going in each of its lanes. Charging that to its allowance was weighed, and not
 done: senders never learn whether a part arrived, and an honest leader on a bad link would earn pauses of up to an hour.
 
-**Tests.** `attacks/conductors.rs`. The rest is in `network/misleading.rs`, in `open_bugs`. The test of a flooding conductor's memory now lets time pass between its 1,000 attempts, so that they are still made.
+**Tests.** `attacks/conductors.rs`. The rest is in `network/misleading.rs`, in `open_bugs`. The test of a flooding conductor's memory now lets time pass between its 1,000 attempts, so that they are still made. In that of parked attempts, the liars make as many of their 40 as they are allowed.
 
 **Cost.** A passed turn is taken up to n/8 timeouts later. A conductor that restarts after many failures may wait 32 timeouts for an answer.
 
-**Second reader.** PENDING
+**Second reader.** Found that an honest conductor is delayed by at most 32 timeouts, and that a late attempt of one that has restarted may be thin.

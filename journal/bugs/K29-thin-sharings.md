@@ -14,4 +14,4 @@ turns (`worker/doubts.rs`). Members who are asked for a result again and again s
 
 **Cost.** Names have 248 bits of hash. Liars can still cost each conductor 2t attempts, and a remake from deep in a job still goes back one task at a time.
 
-**Second reader.** PENDING
+**Second reader.** Checked that no maker can be forged, since the conductor is signed into the attempt.

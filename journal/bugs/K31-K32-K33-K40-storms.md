@@ -7,4 +7,4 @@ A partition shows no full holder for up to 15 s as a committee sits, and clients
 H3 and H4 may be the cause. No fix has been tried, and no test shows it.
 
 K40's other stall, a trial that ended 457 s after its network had healed, is gone: seed 110618 at n = 13 now ends 12 s after. That figure was from before members marked laggards, and the
-seed has since been drawn from more kinds of liar, so the very run cannot be repeated. `tests/trials.rs` now holds that seed, and every trial of its four sweeps, to 120 s. SWEEP
+seed has since been drawn from more kinds of liar, so the very run cannot be repeated. `tests/trials.rs` now holds that seed, and every trial of its four sweeps, to 120 s.

@@ -13,4 +13,4 @@
 
 **Cost.** A new call. A juror with a full disk does not sign. The evidence lasts only as long as one honest juror does, or a copy that somebody has taken.
 
-**Second reader.** PENDING
+**Second reader.** Read it as a stranger. Noted that a group with many nodes can have a juror keep a file for each, until the culprit is named.

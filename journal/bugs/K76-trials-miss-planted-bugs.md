@@ -9,6 +9,6 @@
 **Fix.** The audit watches the rules themselves. An honest member opens nothing unless an endorsement followed the last dealing, and endorses no product that is unproved. In a timely attempt, an honest conductor
 makes a demand for each parcel that an honest member lacks.
 
-**Test.** `tests/trials.rs`. PLANTED
+**Test.** `tests/trials.rs`.
 
 **Cost.** None to the system.

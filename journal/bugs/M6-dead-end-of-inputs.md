@@ -16,3 +16,4 @@ count of the offers that must yet be lost.
 **Cost.** None unless the first choice fails. That test, with 2,000 slots at 22 seats and 400 at 31, takes 0.14 s. The problem is as hard as hitting sets, so liars may find worse.
 
 **Second reader.** They attacked a copy of the first search with a bait in each of 8 to 21 slots. It found a choice at 13, 22 and 31 seats.
+Another ran the second search on random hitting sets of 60 to 2,000 slots. It always found the choice, in at most 0.23 s.

@@ -132,7 +132,9 @@ fn liars_who_park_attempts_on_the_floor_do_not_keep_the_honest_off_it() {
     let mut tickets = Vec::from_iter((0..24).map(|task| node.call(task, 1 + task % 4)));
     for serial in 0..40 {
         for (task, ticket) in tickets.iter_mut().enumerate() {
-            let (conductor, roll) = (1 + task % 4, (0..N).map(|place| (place, ticket.unwrap())).collect());
+            // They go on for as long as their rations last.
+            let Some(consent) = *ticket else { continue };
+            let (conductor, roll) = (1 + task % 4, (0..N).map(|place| (place, consent)).collect());
             node.say(task, conductor, Message::Plan(Plan { conductor, serial, roll, inputs: Vec::new() }));
             *ticket = node.call(task, conductor);
         }

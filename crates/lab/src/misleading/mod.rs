@@ -5,6 +5,7 @@
 
 mod delayer;
 mod impostor;
+mod laggard;
 mod ploys;
 mod slighter;
 mod squatter;
@@ -29,6 +30,7 @@ use tokio::time::timeout;
 
 pub use self::delayer::Delayer;
 pub use self::impostor::{Asked, Impostor};
+pub use self::laggard::Laggard;
 pub use self::slighter::Slighter;
 pub use self::squatter::Squatter;
 
@@ -73,6 +75,7 @@ impl Misleader {
             to,
             previous: partition.custody(to)?.reshared,
             batches,
+            sharings: Vec::new(),
             rescue,
             is_hopeful: false,
             lane: Errand::LANES as u8 - 1,

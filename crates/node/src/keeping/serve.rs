@@ -138,7 +138,7 @@ impl Keeper {
         let ((batches, cargo), part) = (self.cargo(&errand)?, part as usize);
         let seat = receivers.seat_of(&leader).filter(|_| part < cargo.parts())?;
         if !sending && seat != self.seat.place {
-            lock(&self.rivals).hear(leader, errand.previous, Instant::now());
+            lock(&self.rivals).hear(leader, errand.previous, self.clock.now());
         }
         let carry = Carry { method: cargo.method(part), leader: seat, is_hopeful: errand.is_hopeful, held: None };
         let task = Arc::new(Task {
@@ -157,14 +157,15 @@ impl Keeper {
     pub(super) fn cargo(&self, errand: &Errand) -> Option<(Vec<Saved>, Cargo)> {
         let batches = self.seat.index().borrow().load(&errand.batches)?;
         let cargo = Cargo::new(batches.iter().map(|saved| self.seat.shape(saved)).collect(), errand.rescue)?;
-        (usize::from(errand.lane) < Errand::LANES).then_some((batches, cargo))
+        let is_sound = errand.sharings.is_empty() || errand.rescue && errand.sharings.len() == batches.len();
+        (is_sound && usize::from(errand.lane) < Errand::LANES).then_some((batches, cargo))
     }
 
     /// A member that lacks the batches takes its place too, so that the roll call need not wait for it.
     async fn send(
         &self,
         errand: Errand,
-        (batches, cargo): (Vec<Saved>, Cargo),
+        (mut batches, cargo): (Vec<Saved>, Cargo),
         part: usize,
         task: Arc<Task>,
         carry: Carry,
@@ -178,21 +179,28 @@ impl Keeper {
             earlier.running.end();
             earlier.held.filter(|_| earlier.errand == errand)
         });
+        batches.iter_mut().zip(&errand.sharings).for_each(|(saved, name)| saved.sharing = *name);
+        let (numbers, is_salvage) = (errand.batches.clone(), !errand.sharings.is_empty());
         // The read goes on if the request is given up, and so must the lock.
         let (mut lane, (held, piece)) = blocking(move || {
             let names = Digest::of("sharings", &Vec::from_iter(batches.iter().map(|saved| saved.sharing)));
-            let read = || Some(Arc::new((names, seat.elements_for(key.0, &batches).ok()?)));
+            let are_offered = |all: Vec<_>| batches.iter().all(|saved| all.contains(&saved.id()));
+            let read = || {
+                (!is_salvage || seat.all_sharings(&numbers).is_ok_and(are_offered)).then_some(())?;
+                Some(Arc::new((names, seat.elements_for(key.0, &batches).ok()?)))
+            };
             (lane, earlier.or_else(read).map(|held| (held.clone(), (held.0, cargo.cut(part, &held.1)))).unzip())
         })
         .await;
         let current = self.seat.node.replica().current();
-        if held.is_none() && !errand.batches.meets(custody_of(&self.seat, &current)?.1.missing(self.seat.place)?) {
+        let missing = custody_of(&self.seat, &current)?.1.missing(self.seat.place)?;
+        if held.is_none() && !is_salvage && !errand.batches.meets(missing) {
             self.seat.doubt();
         }
         let (place, holds): (Place, _) = (task.committee.n() + self.seat.place, held.is_some());
         let running = self.tasks.stand_by(task, place, Carry { held: piece, ..carry });
         let held = held.filter(|_| !is_last);
-        *lane = Some(Sending { errand, held, running, joined: Instant::now() });
+        *lane = Some(Sending { errand, held, running, joined: self.clock.now() });
         holds.then_some(())
     }
 
@@ -219,7 +227,7 @@ impl Keeper {
             }
             None => return None,
         };
-        let (running, joined) = (self.tasks.stand_by(task, self.seat.place, carry), Instant::now());
+        let (running, joined) = (self.tasks.stand_by(task, self.seat.place, carry), self.clock.now());
         *berth = Some(Receiving { errand, arrival, part, running, result: None, joined });
         Some(())
     }
@@ -238,7 +246,7 @@ impl Keeper {
                 open.result = Some((name, output));
             }
         };
-        lock(&self.rivals).credit(&caller, Instant::now());
+        lock(&self.rivals).credit(&caller, self.clock.now());
         let Arrival { batches, cargo, papers, elements, names } = &mut open.arrival;
         if names.is_empty() {
             lock(&self.serving.desks[leader].allowance).charge(&errand.batches, Instant::now());
@@ -335,10 +343,9 @@ impl Keeper {
     pub(super) async fn sweep(&self) {
         let mut states = self.seat.node.replica().watch();
         while states.changed().await.is_ok() {
-            let current = self.seat.node.replica().current();
-            let is_live = |errand: &Errand, joined: Instant| {
-                joined.elapsed() < ABANDONED && committees(errand, &current).is_some()
-            };
+            let (current, now) = (self.seat.node.replica().current(), self.clock.now());
+            let is_live =
+                |errand: &Errand, joined: Instant| now < joined + ABANDONED && committees(errand, &current).is_some();
             let is_taken =
                 |lane: &Lane| lane.try_lock().is_ok_and(|it| it.iter().any(|it| is_live(&it.errand, it.joined)));
             lock(&self.serving.sending).retain(|_, lane| Arc::strong_count(lane) > 1 || is_taken(lane));

@@ -1,0 +1,204 @@
+//! A clock that runs slowly while the links that some work needs are backed up.
+//!
+//! A timeout that runs out adds traffic: parcels are asked for again, and attempts made anew. So on narrow links fixed
+//! timeouts end in no progress at all. But longer ones would reward stallers. This clock goes by the [lag](ledgerline_net::Endpoint::lags)
+//! of a committee's links once the t worst are set aside, so liars cannot make it slower than an honest member's link does.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use ledgerline_client::wire::Message;
+use ledgerline_committee::{Bench, Committee, PublicKey, Task};
+use ledgerline_ledger::{PartitionId, Seats};
+use ledgerline_net::LONGEST_LAG;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Node, lock};
+
+/// A timeout lasts for so many lags. The speaker may have waited for one before it spoke, and a lag is known only as it grows.
+const LAGS: u32 = 4;
+/// While members are away, fewer than t can be set aside, and a liar may have the say. Its word counts for no more than this.
+const UNVOUCHED: Duration = Duration::from_secs(10);
+/// A wait takes the lag anew at least this often, and no more often than the other.
+const LONGEST_NAP: Duration = Duration::from_secs(1);
+const SHORTEST_NAP: Duration = Duration::from_millis(20);
+
+/// How often a node whose links lag says so, and for how long that holds.
+pub(crate) const TELLING: Duration = Duration::from_secs(1);
+const TOLD: Duration = Duration::from_secs(10);
+
+type ByNode = BTreeMap<PublicKey, Duration>;
+
+/// How late each node may be. A member whose own links are idle must still wait for those whose links to each other are not.
+pub(crate) struct Lags {
+    node: Arc<Node>,
+    bench: Bench,
+    /// What each has said of itself, and when.
+    told: Mutex<BTreeMap<PublicKey, (Duration, Instant)>>,
+}
+
+impl Lags {
+    pub fn new(node: Arc<Node>, bench: Bench) -> Arc<Self> {
+        Arc::new(Self { node, bench, told: Mutex::default() })
+    }
+
+    pub fn hear(&self, node: PublicKey, ms: u32) {
+        lock(&self.told).insert(node, (Duration::from_millis(ms.into()).min(LONGEST_LAG), Instant::now()));
+    }
+
+    /// Tells the members of some tasks what this node has measured. What it was told is left out, or it would echo for ever.
+    pub fn tell(&self, tasks: Vec<Arc<Task>>) {
+        let (measured, mut worst) = (self.node.follower().endpoint().lags(), ByNode::new());
+        for task in tasks {
+            let lag = vouched_lag(&task.committee, &measured).max(vouched_lag(task.source(), &measured));
+            for member in (0..task.places()).filter_map(|place| task.member(place)).filter(|_| !lag.is_zero()) {
+                worst.entry(member.id).and_modify(|known| *known = lag.max(*known)).or_insert(lag);
+            }
+        }
+        for (member, lag) in worst {
+            match member == self.node.id() {
+                true => self.hear(member, lag.as_millis() as u32),
+                false => self.node.send(&member, &Message::Lagging(lag.as_millis() as u32)),
+            }
+        }
+    }
+
+    /// What this node tells others.
+    pub fn own(&self) -> Duration {
+        self.all().remove(&self.node.id()).unwrap_or_default()
+    }
+
+    pub fn all(&self) -> ByNode {
+        let (mut lags, mut told) = (self.node.follower().endpoint().lags(), lock(&self.told));
+        told.retain(|_, (_, at)| at.elapsed() < TOLD);
+        for (&node, &(lag, _)) in told.iter() {
+            lags.entry(node).and_modify(|measured| *measured = lag.max(*measured)).or_insert(lag);
+        }
+        lags
+    }
+
+    /// A clock that keeps true time for as long as `timeout` is long enough.
+    pub fn clock(self: &Arc<Self>, scope: Scope, timeout: Duration) -> Clock {
+        Clock { lags: self.clone(), scope, timeout, last: Mutex::new((Instant::now(), Instant::now())) }
+    }
+}
+
+pub(crate) struct Clock {
+    lags: Arc<Lags>,
+    scope: Scope,
+    timeout: Duration,
+    /// The true time when it was last read, and what it showed.
+    last: Mutex<(Instant, Instant)>,
+}
+
+/// Whose links count.
+pub(crate) enum Scope {
+    Committees(Vec<Committee>),
+    /// All of its committees.
+    Partition(PartitionId),
+}
+
+impl Clock {
+    /// It cannot be compared with any other clock's.
+    pub fn now(&self) -> Instant {
+        self.read().0
+    }
+
+    pub async fn sleep_until(&self, moment: Instant) {
+        loop {
+            let (now, slowness) = self.read();
+            if now >= moment {
+                return;
+            }
+            let left = moment - now;
+            sleep(if slowness > 1.0 { left.mul_f64(slowness).clamp(SHORTEST_NAP, LONGEST_NAP) } else { left }).await;
+        }
+    }
+
+    pub async fn sleep(&self, pause: Duration) {
+        self.sleep_until(self.now() + pause).await;
+    }
+
+    pub async fn timeout_at<T>(&self, moment: Instant, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = pin!(work);
+        loop {
+            let (now, slowness) = self.read();
+            match timeout((moment - now).mul_f64(slowness).min(LONGEST_NAP), &mut work).await {
+                Ok(done) => return Some(done),
+                Err(_) if now >= moment => return None,
+                Err(_) => {}
+            }
+        }
+    }
+
+    pub async fn timeout<T>(&self, patience: Duration, work: impl Future<Output = T>) -> Option<T> {
+        self.timeout_at(self.now() + patience, work).await
+    }
+
+    /// The time, and how many times as long as it shows a wait now takes.
+    fn read(&self) -> (Instant, f64) {
+        let slowness = (LAGS * self.lag()).div_duration_f64(self.timeout).max(1.0);
+        let (mut last, now) = (lock(&self.last), Instant::now());
+        let passed = now - last.0;
+        *last = (now, last.1 + if slowness > 1.0 { passed.div_f64(slowness) } else { passed });
+        (last.1, slowness)
+    }
+
+    fn lag(&self) -> Duration {
+        let lags = self.lags.all();
+        if lags.is_empty() {
+            return Duration::ZERO;
+        }
+        let current = self.lags.node.replica().current();
+        let of = |committee: &Committee| {
+            let serving = current.state.roster().serving(committee);
+            let present = serving.iter().filter(|&seat| self.lags.bench.is_expected(&committee.members[seat].id));
+            common_lag(committee, present.collect(), &lags)
+        };
+        let worst = match &self.scope {
+            Scope::Committees(committees) => committees.iter().map(of).max(),
+            Scope::Partition(id) => {
+                current.state.partition(*id).ok().and_then(|it| it.custodies().map(|it| of(&it.committee)).max())
+            }
+        };
+        worst.unwrap_or_default()
+    }
+}
+
+/// The worst lag that a committee cannot work around.
+fn common_lag(committee: &Committee, present: Seats, lags: &ByNode) -> Duration {
+    let spare = present.count().saturating_sub(committee.quorum());
+    vouched_lag(committee, lags).max(worst_but(spare, committee, present, lags).min(UNVOUCHED))
+}
+
+/// A lag that some honest member has.
+fn vouched_lag(committee: &Committee, lags: &ByNode) -> Duration {
+    worst_but(committee.t(), committee, (0..committee.n()).collect(), lags)
+}
+
+fn worst_but(spare: usize, committee: &Committee, seats: Seats, lags: &ByNode) -> Duration {
+    let mut lags = Vec::from_iter(seats.iter().filter_map(|seat| lags.get(&committee.members[seat].id)));
+    lags.sort();
+    lags.into_iter().nth_back(spare).copied().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_committee::{EpochKey, Member};
+
+    use super::*;
+
+    fn lag(seconds: &[u64], present: usize) -> u64 {
+        let member = |index| Member { id: PublicKey([index; 32]), epoch_key: EpochKey([0; 32]) };
+        let lags = seconds.iter().zip(0..).map(|(&lag, seat)| (member(seat).id, Duration::from_secs(lag))).collect();
+        common_lag(&Committee { members: (0..7).map(member).collect() }, (0..present).collect(), &lags).as_secs()
+    }
+
+    #[test]
+    fn t_liars_lengthen_no_timeout_unless_they_cannot_be_done_without_and_then_not_by_much() {
+        assert_eq!([lag(&[300, 300], 7), lag(&[300, 300, 2], 7), lag(&[40, 50, 60, 70], 7)], [0, 2, 50]);
+        assert_eq!([lag(&[300], 6), lag(&[3], 5), lag(&[300], 5)], [0, 3, UNVOUCHED.as_secs()]);
+    }
+}
