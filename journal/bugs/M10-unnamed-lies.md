@@ -23,6 +23,9 @@ is unsigned, which covers gateways, and a view that nobody shares. The argument 
 **Tests.** `attacks/unnamed.rs`, and the silent liars of `attacks/{kings,transfers,rescues}.rs`. Against framing, `a_bad_{note,handover}_cannot_be_forged`. Against leaks,
 `a_sender_shows_a_piece_only_to_…`, `a_witness_cannot_have_a_slow_members_parcel_sent_…`, and `tests/privacy`. On processes, the `garbler` and the `scribbler` of `network/liars.rs`.
 
+At first a rescue from t+1 senders that named one of them was no longer inconclusive, so its leader went on with the same few until the errand ran out of time.
+`with_four_honest_members_and_two_liars_…` showed that, and `a_rescue_from_the_fewest_senders_is_inconclusive_…` holds the fix.
+
 Tests that expected nobody to be named now expect the liar. The seal's own test, which a wrong sum no longer reaches, is held by a sender's wrong shares.
 
 **Cost.** Views, complaints, demands and waybills have new forms, and there are two new words, two kinds of evidence and the offence `bad-note`. Each proof after kings and each transfer

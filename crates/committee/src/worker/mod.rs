@@ -392,7 +392,10 @@ impl<P: Program> Worker<P> {
             for place in setting.plan.everybody().filter(|&place| is_news && place != setting.me) {
                 self.send(place, Message::Verdict(Box::new(verdict.clone())));
             }
+            // The fewest senders may be unable to do without a liar, however often it is named.
+            let needs_more = conductor == self.me && self.program.is_thrifty() && !self.task.computes(verdict.culprit);
             self.learn(self.me, verdict);
+            self.events.extend(needs_more.then_some(Event::Inconclusive));
         }
         match effects.ending {
             Some(Ok((name, output))) => {
