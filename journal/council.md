@@ -53,6 +53,8 @@ again. Now a dealing is decoded once and an unchanged letter is resent once a se
 
 ## Restarts
 
+*Since replaced: see [C5, K47](bugs/C5-K47-old-council-disks.md).*
+
 Rule 4 of the design says that a restarted member votes only in views past those that a quorum reports. Taken
 literally it deadlocks when all restart: leaving the current view takes votes in it. What holds:
 
@@ -72,6 +74,8 @@ The bound on views has unit tests, and members with old and empty disks are test
 a second signature from an old disk. One known gap: a peer asked while it replays its own journal reports too low a view.
 
 ## A lost share
+
+*Lying helpers are now found out: see [K35](bugs/K26-K35-K37-councils-way-back.md).*
 
 Each wiped disk would cost the council a seat until its next term. Leaving each share with the others,
 encrypted to its member's identity key, is simple, but the group key never changes: those copies would outlive every
@@ -130,4 +134,4 @@ answers to a member that rejoins or is repaired, and two faces that choose their
 
 ## Not done
 
-Nobody is named for lying on the council, or loses a seat for it. Rotation, pruning and the slow start are in `council-rotation.md`.
+Nobody is named for lying on the council, but for [voting twice](bugs/C9-equivocator-unnamed.md). Rotation, pruning and the slow start are in `council-rotation.md`.

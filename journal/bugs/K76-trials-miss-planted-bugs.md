@@ -1,6 +1,6 @@
 # K76. The random trials miss planted bugs
 
-**Status:** fixed for the three that were missed. Entries, clients' calls and the council's links are [still not fuzzed](K65-K78-gaps-in-the-tests.md).
+**Status:** fixed for the three that were missed. Clients' calls are [still not fuzzed](K65-K78-gaps-in-the-tests.md).
 
 **How it showed.** With no witness hearing a complaint, or nothing endorsed, no seed failed. With the last proof skipped, one in 400 did.
 

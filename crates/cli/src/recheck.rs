@@ -41,7 +41,7 @@ impl Command {
 
         let finding @ Finding { culprit, offence, evidence } = self.check(home.network(), named, &accusation)?;
         let jurors = match &accusation {
-            Accusation::Proved(_) => Vec::new(),
+            Accusation::Proved(_) | Accusation::TwoBallots(_) => Vec::new(),
             Accusation::Sworn { jurors, .. } => jurors.keys().copied().collect(),
         };
         let fetching = options.within(PATIENCE, "no juror has shown the evidence", is_shown(&client, &jurors, finding));

@@ -12,6 +12,8 @@
 //! Commonware's simplex, with its marshal to store and fetch blocks. No other crate names Commonware, and none of its
 //! types appears in this one's interface.
 
+mod archives;
+mod ballots;
 mod beacon;
 mod block;
 mod certificate;
@@ -27,23 +29,28 @@ mod feed;
 mod founding;
 mod fuse;
 mod greeting;
+#[cfg(test)]
+mod hostile;
 mod informant;
 mod inquiry;
 mod keys;
 mod mesh;
 mod notary;
+mod past;
 mod pool;
+mod pruning;
 mod rejoin;
 mod repair;
 mod resharing;
 mod runtime;
+mod scheme;
 mod spread;
 mod storage;
 mod term;
 
 pub use block::{Block, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Stage};
 pub use certificate::{Certificate, CertifiedBlock, Forged, GroupKey};
-pub use conduct::Conduct;
+pub use conduct::{Conduct, Faithful};
 pub use config::{Config, Error, Member, Outside};
 pub use council::{Blocks, Convened, Council};
 pub use endorse::Endorsement;

@@ -25,6 +25,7 @@ use crate::config::Peer;
 use crate::feed::Settler;
 use crate::keys::Scheme;
 use crate::mesh::{MAILBOX, Oracle, Receiver, Sender};
+use crate::past::Past;
 use crate::runtime::Context;
 use crate::term::Endless;
 
@@ -51,18 +52,27 @@ pub struct Storage {
     pub proposed: (Sender, Receiver),
     pub missing: (Sender, Receiver),
     pub settler: Settler,
+    /// Final blocks are let go of so many at a time.
+    pub section: NonZeroU64,
 }
 
 impl Storage {
     /// Opens the disk, and adds the tasks that it starts to `tasks`.
-    pub async fn start(self, context: &Context, tasks: &mut Vec<Handle<()>>) -> Result<Marshal, std::io::Error> {
+    pub async fn start(
+        self,
+        context: &Context,
+        tasks: &mut Vec<Handle<()>>,
+    ) -> Result<(Marshal, Past), std::io::Error> {
         self.try_caches(context).await?;
-        try_votes(context).await.map_err(std::io::Error::other)?;
+        let past = try_votes(context).await.map_err(std::io::Error::other)?;
         let cache = page_cache();
-        let finalizations = Archive::init(context.child("finalizations"), archive("finalizations", &cache, ()));
+        let finalizations =
+            Archive::init(context.child("finalizations"), archive("finalizations", &cache, self.section, ()));
         let finalizations = read_through(finalizations.await).await.map_err(std::io::Error::other)?;
-        let blocks = Archive::init(context.child("blocks"), archive("blocks", &cache, self.opening.height));
+        let blocks =
+            Archive::init(context.child("blocks"), archive("blocks", &cache, self.section, self.opening.height));
         let blocks = read_through(blocks.await).await.map_err(std::io::Error::other)?;
+        let (finalizations, blocks) = (context.fused(finalizations), context.fused(blocks));
         let (actor, marshal, _) =
             Actor::init(context.child("marshal"), finalizations, blocks, self.marshal(cache)).await;
 
@@ -75,7 +85,7 @@ impl Storage {
         // The marshal does not report again the blocks that it reported before a restart.
         let processed = base + marshal.get_processed().await.map_or(0, |processed| processed.height().get());
         settled.send_modify(|settled| *settled = processed.max(*settled));
-        Ok(marshal)
+        Ok((marshal, past))
     }
 
     /// The marshal panics if it cannot open one of its caches. So each is opened here first, where damage is an error.
@@ -98,8 +108,7 @@ impl Storage {
             metadata_partition: partition("metadata"),
             key_partition: partition("key"),
             value_partition: partition("value"),
-            items_per_section: CACHE_SECTION,
-            ..archive(name, &page_cache(), codec)
+            ..archive(name, &page_cache(), CACHE_SECTION, codec)
         };
         let opened = Archive::<_, _, Digest, T>::init(context.child("trial").child(name), config).await;
         read_through(opened).await.map(drop).map_err(std::io::Error::other)
@@ -161,7 +170,7 @@ async fn read_through<A: MultiArchive>(opened: Result<A, archive::Error>) -> Res
 }
 
 /// The voter likewise panics on a journal that it cannot read to the end.
-async fn try_votes(context: &Context) -> Result<(), journal::Error> {
+async fn try_votes(context: &Context) -> Result<Past, journal::Error> {
     let config = variable::Config {
         partition: VOTES.into(),
         compression: None,
@@ -172,10 +181,12 @@ async fn try_votes(context: &Context) -> Result<(), journal::Error> {
     let journal =
         variable::Journal::<_, Artifact<Scheme, Digest>>::init(context.child("trial").child(VOTES), config).await?;
     let mut replay = journal.replay(0, 0, BUFFER, ReadOptions::DONT_CACHE).await?;
-    while let Some(artifact) = replay.next().await {
-        artifact?;
+    let mut past = Past::default();
+    while let Some(item) = replay.next().await {
+        let (.., artifact) = item?;
+        past.read(artifact);
     }
-    replay.finish().map(drop)
+    replay.finish().map(|_| past)
 }
 
 type MarshalConfig = marshal::Config<
@@ -186,7 +197,12 @@ type MarshalConfig = marshal::Config<
     commonware_cryptography::Digested<Link>,
 >;
 
-fn archive<C>(name: &str, cache: &CacheRef, codec_config: C) -> prunable::Config<EightCap, C> {
+fn archive<C>(
+    name: &str,
+    cache: &CacheRef,
+    items_per_section: NonZeroU64,
+    codec_config: C,
+) -> prunable::Config<EightCap, C> {
     prunable::Config {
         translator: EightCap,
         metadata_partition: format!("{name}-metadata"),
@@ -195,9 +211,59 @@ fn archive<C>(name: &str, cache: &CacheRef, codec_config: C) -> prunable::Config
         value_partition: format!("{name}-values"),
         compression: None,
         codec_config,
-        items_per_section: NZU64!(1 << 16),
+        items_per_section,
         key_write_buffer: BUFFER,
         value_write_buffer: BUFFER,
         replay_buffer: BUFFER,
+    }
+}
+
+#[cfg(test)]
+mod open_bugs {
+    use std::os::unix::fs::FileExt;
+
+    use commonware_codec::{Decode, Encode};
+    use commonware_cryptography::{Digested, Digestible};
+    use ledgerline_committee::SigningKey;
+    use ledgerline_sharing::Seed;
+
+    use super::*;
+    use crate::config::Seats;
+    use crate::mesh::{Channel, Mesh};
+    use crate::pool::Pool;
+    use crate::{Config, GroupKey, Member, keys, runtime, term};
+
+    /// K26. A peer that lacks a recent block asks for it by its hash.
+    #[test]
+    #[should_panic(expected = "failed to get verified block")]
+    fn a_cached_block_that_rots_under_a_running_member_stops_it_without_a_panic() {
+        let (folder, identity, address) = (tempfile::tempdir().unwrap(), Seed([1; 32]), ([127, 0, 0, 1], 0).into());
+        let members = vec![Member { key: SigningKey::new(&identity).public(), address }];
+        let seats = Seats::new(&Config::new(folder.path().into(), identity, address, members)).unwrap();
+        // It is too long for the write buffer, from which it would else be read.
+        let entries = vec![bytes::Bytes::from(vec![7; 200_000])];
+        let link = Link::decode_cfg(((1u64, 1u64, [0u8; 32], 1u64, 0u8), entries).encode(), &0).unwrap();
+        let outcome = runtime::run(folder.path(), async |context| {
+            let mut mesh = Mesh::new(&context, &seats, address, b"test");
+            let storage = Storage {
+                me: seats.me(),
+                epoch: Endless(Epoch::zero()),
+                opening: Opening::genesis(&GroupKey([0; 96])),
+                scheme: keys::dealt(1)[0].scheme().unwrap(),
+                oracle: mesh.oracle.clone(),
+                proposed: mesh.open(Channel::Blocks),
+                missing: mesh.open(Channel::MissingBlocks),
+                settler: Settler { pool: Pool::new(1, 0).into(), settled: Default::default() },
+                section: CACHE_SECTION,
+            };
+            let mut tasks = vec![mesh.start()];
+            let ((marshal, _), digest) = (storage.start(&context, &mut tasks).await.unwrap(), link.digest());
+            assert!(marshal.verified(term::round_of(1), Digested::precomputed(link, digest)).await);
+            let file = folder.path().join("log/marshal-cache-cache-0-verified-value/0000000000000000");
+            std::fs::OpenOptions::new().write(true).open(file).unwrap().write_at(b"?", 100_000).unwrap();
+            marshal.get_block(&digest).await;
+            Handle::select(tasks).await
+        });
+        assert!(outcome.is_err());
     }
 }

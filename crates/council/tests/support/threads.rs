@@ -1,5 +1,7 @@
 //! A council whose members run in this process, on real sockets and disks.
 
+use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +20,7 @@ pub struct Threads {
     pub log: Vec<CertifiedBlock>,
     members: Vec<Option<Seat>>,
     folder: TempDir,
+    adjust: fn(Config) -> Config,
 }
 
 struct Seat {
@@ -29,12 +32,18 @@ struct Seat {
 impl Threads {
     /// Founds a council, and starts all of its members.
     pub async fn found(size: usize) -> Self {
+        Self::found_with(size, |config| config).await
+    }
+
+    /// The same, with other settings.
+    pub async fn found_with(size: usize, adjust: fn(Config) -> Config) -> Self {
         let folder = TempDir::new().unwrap();
         let configs: Vec<_> = (0..size).map(|index| plan::config(folder.path(), size, index)).collect();
         let keys = timeout(DEADLINE, join_all(configs.iter().map(found))).await.expect("founding stalled");
         let keys: Vec<_> = keys.into_iter().map(Result::unwrap).collect();
         assert!(keys.iter().all(|key| *key == keys[0]));
-        let mut council = Self { group: keys[0], log: Vec::new(), members: (0..size).map(|_| None).collect(), folder };
+        let mut council =
+            Self { group: keys[0], log: Vec::new(), members: (0..size).map(|_| None).collect(), folder, adjust };
         for index in 0..size {
             council.start(index, 1).await;
         }
@@ -42,17 +51,43 @@ impl Threads {
     }
 
     pub fn config(&self, index: usize) -> Config {
-        plan::config(self.folder.path(), self.members.len(), index)
+        (self.adjust)(plan::config(self.folder.path(), self.members.len(), index))
     }
 
     pub async fn start(&mut self, index: usize, from_height: u64) {
-        let convened = Convened::resume(self.config(index), self.group).unwrap();
+        self.start_as(self.config(index), index, from_height);
+    }
+
+    pub fn start_as(&mut self, config: Config, index: usize, from_height: u64) {
+        let convened = Convened::resume(config, self.group).unwrap();
         let (council, blocks) = convened.open(Opening::genesis(&self.group), from_height);
         self.members[index] = Some(Seat { council, blocks, next_height: from_height });
     }
 
     pub async fn stop(&mut self, index: usize) {
         self.members[index].take().unwrap().council.stop().await;
+    }
+
+    /// Has a member's blocks read as they come, and thrown away.
+    pub fn start_reading(&mut self, index: usize) {
+        let seat = self.members[index].as_mut().unwrap();
+        let mut blocks = std::mem::replace(&mut seat.blocks, tokio::sync::mpsc::channel(1).1.into());
+        tokio::spawn(async move { while blocks.next().await.is_some() {} });
+    }
+
+    /// Copies a stopped member's folder.
+    pub fn back_up(&self, index: usize) {
+        let folder = self.config(index).folder;
+        assert!(
+            Command::new("cp").arg("-r").arg(&folder).arg(folder.with_extension("old")).status().unwrap().success()
+        );
+    }
+
+    /// Puts the copy in its place.
+    pub fn restore(&self, index: usize) {
+        let folder = self.config(index).folder;
+        fs::remove_dir_all(&folder).unwrap();
+        fs::rename(folder.with_extension("old"), folder).unwrap();
     }
 
     pub fn member(&self, index: usize) -> &Council {
