@@ -51,3 +51,6 @@ grace period if no committee answers. Decrees, the state, `Follow` and a batch's
 
 A later reading found that members who had obeyed a decree counted as beyond it, so that a slower node took its pledge back (`a_node_that_cannot_keep_a_decree_keeps_its_pledge_when_the_others_obey`). It also found that a split
 dropped the sharings that the log had never named, and that jobs could read them. All three are mended.
+
+**Under load.** The checker lost the council twice under load, with t of each committee silent and t on old disks, and then brought a quorum back from old disks. All 529 acknowledged contributions were counted,
+and a newcomer found the last census through every node.

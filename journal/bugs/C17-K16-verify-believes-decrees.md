@@ -1,6 +1,6 @@
 # C17, K16. `verify` believed expelled groups, and councils that had been replaced
 
-**Status:** fixed
+**Status:** fixed, but for decrees without a pedigree, where no fix is possible
 
 **How it showed.** By reading. Groups that once were a majority could decree a key of their own and put any state under it. A replaced council's key was good for ever.
 
@@ -23,3 +23,5 @@ forged, borrowed and stripped pedigrees.
 
 **Cost.** After a decree, a reader who knows of it refuses earlier exhibits, which must be exported again. Every snapshot carries each decree's bulletin and pledges, about 200 bytes a node, and a follower that
 starts checks the last one's pledges.
+
+**Second reading.** It found nothing to mend.

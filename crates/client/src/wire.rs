@@ -94,6 +94,7 @@ calls! {
     Mark => Option<Trail>,
     Watch => News,
     Judge => Option<Signature>,
+    Exhibit => Vec<u8>,
     Bequeath => Option<Vec<u8>>,
     Introduce => bool,
     Offer => Fate,
@@ -110,6 +111,7 @@ calls! {
     DialBack => Option<Signature>,
     Secured => bool,
     Summon => Option<Signature>,
+    Piece => Option<Vec<u8>>,
 }
 
 /// Asks for the log beyond a height. If there is none yet, the node waits up to [`Follow::WAIT`] for some.
@@ -160,9 +162,15 @@ pub struct Update {
     pub height: u64,
     /// Stands in for the blocks up to its own.
     pub snapshot: Option<CertifiedSnapshot>,
+    /// If that is long, it is sent without its bytes, and these are the hashes of their [`Piece`]s.
+    pub pieces: Vec<Digest>,
     /// Consecutive blocks.
     pub blocks: Vec<CertifiedBlock>,
 }
+
+/// Asks for a piece of a snapshot that the node has lately offered, by its hash.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Piece(pub Digest);
 
 /// Asks for consecutive records of a history. The node gives as many as it likes, which may be none.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -190,6 +198,20 @@ impl fmt::Debug for Judge {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("Judge").finish_non_exhaustive()
     }
+}
+
+/// Asks a juror for part of the evidence that it signed for. Only the last part is short.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Exhibit {
+    /// The hash in the jury's finding.
+    pub evidence: Digest,
+    /// Counts from zero.
+    pub part: u32,
+}
+
+impl Exhibit {
+    /// The bytes in a part, which a node must be willing to hold for a stranger.
+    pub const PART: usize = 256 << 10;
 }
 
 /// A sitting council member gives a nominee its part of the key, and asks for an acknowledgement.

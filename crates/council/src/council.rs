@@ -1,19 +1,23 @@
 //! The handle on a running member.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_committee::{PublicKey, TwoBallots};
 use ledgerline_sharing::Digest;
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
+use crate::ballots::Caught;
 use crate::beacon::Beacons;
 use crate::config::Seats;
 use crate::endorse::Endorser;
 use crate::engine::{Engine, Summons};
 use crate::keys::{self, Keys};
 use crate::pool::Pool;
-use crate::rejoin::{Journal, Position};
+use crate::pruning::Footing;
+use crate::rejoin::{self, Journal, Position};
 use crate::runtime::Running;
 use crate::{CertifiedBlock, Config, Endorsement, Error, GroupKey, Inheritance, Opening, Rejected};
 
@@ -30,6 +34,8 @@ pub struct Council {
     position: Position,
     endorser: Arc<Endorser>,
     closing: watch::Sender<bool>,
+    caught: watch::Receiver<Caught>,
+    footing: watch::Sender<Footing>,
     /// Closes when the engine ends.
     alive: watch::Receiver<()>,
     running: Arc<Mutex<Option<Running<()>>>>,
@@ -67,14 +73,23 @@ impl Convened {
             return Err(Error::OtherCouncil);
         }
         let pool = Arc::new(Pool::new(seats.all().len(), seats.mine.into()).weighing(config.weigh));
+        let token = rejoin::token();
+        if stored.as_ref().is_none_or(|(_, journal)| *journal != Journal::New) && seats.quorum() < seats.all().len() {
+            // Before any other entry, so that whoever sees one of those in a block knows that the member can vote.
+            pool.submit(&token).expect("the pool is empty");
+        }
         let endorser = Arc::new(Endorser::new(group, seats.all().len()));
         let ((living, alive), (summons, summoned)) = (watch::channel(()), oneshot::channel());
         let (beacons, position, closing) = (Beacons::default(), Position::default(), watch::Sender::new(false));
-        let (reaching, reached) = watch::channel(0);
+        let ((reaching, reached), (catching, caught)) = (watch::channel(0), watch::channel(Caught::new()));
+        let footing = watch::Sender::default();
         let engine = Engine {
+            footing: footing.subscribe(),
             config: config.clone(),
             seats: seats.clone(),
             reached: reaching,
+            token,
+            caught: catching,
             group,
             pool: pool.clone(),
             beacons: beacons.clone(),
@@ -90,7 +105,7 @@ impl Convened {
         })?;
         let running = Arc::new(Mutex::new(Some(running)));
         Ok(Self {
-            council: Council { pool, beacons, position, endorser, closing, alive, running },
+            council: Council { pool, beacons, position, endorser, closing, caught, footing, alive, running },
             summons,
             reached,
             seats,
@@ -126,6 +141,12 @@ impl Council {
         self.closing.send_if_modified(|closing| !std::mem::replace(closing, true));
     }
 
+    /// Says that the node has the state at height `secured` on its disk, and has verified and applied a block. The member then lets go of
+    /// blocks that are [long past](Config::kept). If it is far behind that block itself, it skips to there, and so do its [`Blocks`].
+    pub fn rest_on(&self, secured: u64, applied: Option<CertifiedBlock>) {
+        self.footing.send_replace(Footing { secured, applied: applied.map(Arc::new) });
+    }
+
     /// The entries that were submitted here and are not final yet, which the next term may want.
     pub fn waiting(&self) -> Vec<Bytes> {
         self.pool.waiting()
@@ -152,9 +173,14 @@ impl Council {
         self.beacons.proof(round).map(Vec::from)
     }
 
+    /// The members that this one has caught voting twice, each with the evidence. It closes when the member stops.
+    pub fn caught(&self) -> watch::Receiver<BTreeMap<PublicKey, TwoBallots>> {
+        self.caught.clone()
+    }
+
     /// Whether this member has rejoined since it started. Until then it counts among the f that may be missing.
     pub fn is_voting(&self) -> bool {
-        self.position.report().is_some()
+        self.position.is_voting()
     }
 
     /// Stops the member, and waits until its port and its folder are free.
