@@ -271,8 +271,8 @@ fn an_error_that_is_truly_zero_does_not_come_out_tiny() {
     for (formula, errors) in [
         // Each driver has a city of their own, so every driver's scores add up to zero.
         ("tip_cents ~ city", StandardErrors::Cluster),
-        ("log(distance_m^3) ~ log(distance_m)", StandardErrors::Classical),
-        ("log(distance_m^3) ~ log(distance_m)", StandardErrors::Hc1),
+        ("log(distance_m^3) ~ log(distance_m) - 1", StandardErrors::Classical),
+        ("log(distance_m^3) ~ log(distance_m) - 1", StandardErrors::Hc1),
         ("I(3 * distance_m) ~ distance_m | driver_id", StandardErrors::Cluster),
     ] {
         let fit = fit(&pool, formula, errors).unwrap();
