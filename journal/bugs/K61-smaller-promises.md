@@ -2,8 +2,13 @@
 
 **Status:** open
 
+<<<<<<< HEAD
 A page saves a long file in uploads of 64 trips, and shows no answer whose question is 1,024 records older. Stallers slow a first job 7.9 times, where 3 is stated. `disk_gb` and `monthly_gb` are no hard caps.
 No node serves the evidence behind a jury's verdict.
+=======
+A page saves a long file in uploads of 64 trips, and shows no answer whose question is 1,024 records older. `disk_gb` and `monthly_gb` are no hard caps.
+A job that waits while a city is added can be refused as too heavy.
+>>>>>>> next
 No fix has been tried, and no test shows it.
 
 **Fixed: a job that waited while a city was added could be refused as too heavy.** Its home weighed it with the version's cities, which its analyst could not know. It now also takes the weight with the cities at the request's position.

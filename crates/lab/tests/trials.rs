@@ -1,6 +1,7 @@
 //! The core's promises, with t liars, in any weather.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use clap::ValueEnum;
 use ledgerline_committee::Offence;
@@ -9,9 +10,13 @@ use ledgerline_lab::sim::TIMEOUT;
 use ledgerline_lab::sweep::Sweep;
 use ledgerline_lab::trial::{Running, Trial, Workload};
 
+/// How soon after its network heals a trial must end.
+const SOON: Duration = Duration::from_secs(120);
+
 fn sweep(n: usize, seeds: u64) {
     let sweep = Sweep::run(n, 0..seeds, std::thread::available_parallelism().map_or(1, usize::from));
     assert!(sweep.failures.is_empty() && !sweep.named.is_empty(), "{sweep}");
+    assert!(sweep.slowest.0 < SOON, "{sweep}");
 }
 
 #[test]
@@ -52,10 +57,27 @@ fn transfers_through_kings_keep_the_promises() {
     }
 }
 
+#[test]
+fn deserters_and_scribblers_are_named_in_products_transfers_and_rescues() {
+    for (n, seeds) in [(4, 150), (7, 60), (13, 15)] {
+        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        let sweep = Sweep::run(n, Trial::DESERTERS..Trial::DESERTERS + seeds, threads);
+        let offences = [Offence::WrongProduct, Offence::WrongTransfer, Offence::BadNote];
+        assert!(sweep.failures.is_empty() && offences.iter().all(|it| sweep.named.contains_key(it)), "{sweep}");
+    }
+}
+
 /// Two honest senders' attempts stalled in the storm. They were then left out for good, so that no 2t+1 ever agreed.
 #[test]
 fn laggards_are_taken_back_after_an_inconclusive_transfer() {
     Trial::random(101_916, 13).run().unwrap();
+}
+
+/// It once took 457 s.
+#[test]
+fn a_repair_among_stallers_on_both_sides_ends_soon_after_the_storm() {
+    let trial = Trial::random(110_618, 13);
+    assert!(trial.run().unwrap().finished_at < trial.weather.heals_at + SOON);
 }
 
 /// One sender of six dealt a wrong share and another dealt at random, so no 2t+1 agreed and nobody could be named.
@@ -78,9 +100,11 @@ fn each_provable_attack_is_named_for_what_it_is_and_no_other_is_named() {
             Attack::WrongProduct | Attack::WrongProof => (&[Offence::WrongProduct], Workload::Products { rows: 9000 }),
             Attack::WrongTransfer => (&[Offence::WrongTransfer], Workload::Transfer { len: 3000 }),
             Attack::WrongOpening => (&[Offence::WrongOpening], Workload::Comparison),
-            Attack::BadParcel => (&[Offence::BadParcel], Workload::Products { rows: 9 }),
+            Attack::Deserter => (&[Offence::WrongProduct], Workload::Kings { rows: 90 }),
+            Attack::BadParcel | Attack::Garbler => (&[Offence::BadParcel], Workload::Products { rows: 9 }),
             // Outside the crew it speaks only in openings, where its second version is also a wrong share.
             Attack::TwoFaced => (&[Offence::WrongOpening, Offence::TwoFaced], Workload::Products { rows: 9 }),
+            Attack::Scribbler => (&[Offence::BadNote], Workload::Comparison),
             Attack::FalseAccuser => (&[Offence::FalseComplaint], Workload::Comparison),
             _ => (&[], Workload::Comparison),
         };
