@@ -55,7 +55,7 @@ pub struct Pouch {
 impl Pouch {
     /// Whether an envelope must travel in one, because it has a parcel. One more than the liars' t spells what was dealt.
     pub fn is_needed(envelope: &Envelope) -> bool {
-        let has_parcel = |word: &Word| matches!(word, Word::Note { parcel: Some(_), .. });
+        let has_parcel = |word: &Word| matches!(word, Word::Note { parcel: Some(_), .. } | Word::Shown(_));
         matches!(&envelope.message, Message::Step { word, .. } if has_parcel(word))
     }
 

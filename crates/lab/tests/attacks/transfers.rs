@@ -1,6 +1,6 @@
 //! A transfer through kings: every way through its inquest ends at a liar, though the senders have left by then.
 
-use ledgerline_committee::message::{Summons, Word};
+use ledgerline_committee::message::{Envelope, Message, Pouch, Summons, Word};
 use ledgerline_committee::note::Purpose;
 use ledgerline_committee::{Offence, Place, transfer_through_kings};
 use ledgerline_lab::liar::{redeal, repledge};
@@ -175,6 +175,8 @@ fn a_lie_in_the_padding_spoils_nothing_and_frames_nobody() {
 fn an_inquest_shows_the_disputed_piece_and_no_other() {
     let lies = vec![err(Purpose::Sums, 0), shift(1, &[Fp::ONE])];
     let stage = assert_named(vec![(ranked(0), lies)], ranked(0), End::Dispute);
+    let shows = |it: &Envelope| matches!(&it.message, Message::Step { word, .. } if matches!(**word, Word::Shown(_)));
+    assert!(stage.wire.sent().into_iter().filter(shows).all(|it| Pouch::is_needed(&it)), "it is shown in the clear");
     let plan = &stage.wire.plans()[0];
     let (senders, crew) = (plan.senders(&stage.sim.cast.task), plan.crew(&stage.sim.cast.task));
     for (from, to) in (0..KINGS).flat_map(|from| (0..CREW).map(move |to| (from, to))) {
