@@ -150,4 +150,17 @@ mod tests {
         (0..100).for_each(|name| slot.keep(Digest([name; 32]), if name == 5 { honest } else { liar }, ()));
         assert_eq!(Vec::from_iter(slot.offers(0).iter().map(|input| input.name.0[0])), [0, 5, 98, 99]);
     }
+
+    mod open_bugs {
+        use super::*;
+
+        /// K22. The bound on what a job keeps counts one result of each chunk.
+        #[test]
+        #[should_panic(expected = "times what was counted")]
+        fn chunks_that_are_summed_again_take_no_more_memory() {
+            let slot = Slot::new();
+            (0..100).for_each(|name| slot.keep(Digest([name; 32]), usize::from(name % 13), ()));
+            assert!(slot.results().len() <= 2, "{} times what was counted", slot.results().len());
+        }
+    }
 }
