@@ -45,7 +45,7 @@ impl Restart {
 
     /// Whether only dropped blocks can have given out a position.
     pub fn skips(&self, position: Position) -> bool {
-        self.position < position && position <= self.resumed()
+        self.position < position && position < self.resumed()
     }
 }
 

@@ -92,6 +92,19 @@ impl Log {
 }
 
 #[test]
+fn an_edition_that_is_made_before_any_entry_after_a_decree_can_be_named() {
+    let mut log = founded();
+    log.ask(0, Rates);
+    log.contribute(8..12);
+    let (job, state) = (log.ask(0, Rates), log.state.clone());
+    crate::snapshots::restart_from(&mut log, state);
+    log.let_pass(61);
+    let version = log.stage(job).version().unwrap().position;
+    assert_eq!(version, log.state.council().restarts()[0].resumed());
+    log.try_to_ask(1, Rates, Some(version)).unwrap();
+}
+
+#[test]
 fn a_job_is_admitted_by_the_second_group_to_sign_and_its_version_is_made_then() {
     let mut log = founded();
     let job = log.ask(0, Review);

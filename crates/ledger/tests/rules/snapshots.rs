@@ -51,7 +51,7 @@ fn decree(log: &Log, from: &Snapshot, signers: &[(&str, u32)]) -> Decreed {
 }
 
 /// Has the groups restart the log from an earlier state.
-fn restart_from(log: &mut Log, state: State) {
+pub fn restart_from(log: &mut Log, state: State) {
     let last = Snapshot { tip: tip(log.now.time_ms), state };
     log.state =
         verify(log, &CertifiedSnapshot::decreed(last.encode(), decree(log, &last, &MAJORITY)), &last).unwrap().state;
