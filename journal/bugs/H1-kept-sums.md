@@ -23,3 +23,4 @@ Folding finished chunks into a running sum would win these back. It was not trie
 
 **Still open.** Any bound on a figure that grows with the partition is tipped by some one upload, so no better estimate can keep the promise. What a member keeps must stop growing: it must fold
 finished chunks into a baton as it goes, and drop them. `sizes::open_bugs` in the engine shows it. Results that were made again are not counted either: a slot keeps two of each conductor's beside the first.
+`jobs/slot.rs` has an expected failure for that. The engine's test of the refusal has since been seen to fail with the bound taken out.

@@ -27,6 +27,7 @@
   `usual_robust_errors_are_still_certain_at_millions_of_trips`. `against_duckdb` holds each error to its bound, and no longer allows a millionth of the classical one.
 - **Cost.** The second pass takes two masks a trip for one, HC1 two for each column, and it publishes four times the sums. Answers have a new field. The bound is for
   the worst case, so it leaves out some errors that would have been right: a clustered log-log fit with an R² of 0.92 has them at 10 million trips, and only their upper bounds at 40.
+- **Second reader.** Followed the room in the field by hand, and held 96 fits on extreme values to exact fractions. Every error was within its bound.
 
 ## The bound
 
