@@ -91,7 +91,7 @@ cuts-13 := soak --rounds 1 --epoch 60s --committee 13 --faults cuts
 full-disks := soak --rounds 2 --faults fill-t-disks fill-too-many-disks
 
 # Not a part of `make check`: it takes over an hour.
-hour := soak --minutes 60 --rounds 0 --nodes 200 --committee 13 --council 31 --epoch 2m --pace 3 30 4 --faults crashes losses cuts churn \
+hour := soak --minutes 60 --rounds 1 --nodes 200 --committee 13 --council 31 --epoch 2m --pause 4 --faults crashes losses cuts churn \
 	pull-the-plug $(addprefix corrupt-,wrong-product bad-parcel staller) $(addprefix crash-amid-,wrong-transfer two-faced)
 
 # Five bugs, planted in real nodes, must each be caught under the right name.

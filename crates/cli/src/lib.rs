@@ -133,7 +133,7 @@ impl Cli {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         if let Command::Node(_) = self.command {
             ledgerline_node::share_one_heap();
-            runtime.worker_threads(node::LINK_THREADS);
+            runtime.worker_threads(node::LINK_THREADS).max_blocking_threads(ledgerline_node::BLOCKING_THREADS);
         }
         let runtime = runtime.enable_all().build()?;
         let outcome = runtime.block_on(self.command.run(&self.options));

@@ -92,6 +92,15 @@ impl<'a> Descent<'a> {
         Some(self.step(self.path(floor)?.tier, round).is_some())
     }
 
+    /// The least that a quantile was known to be after so many rounds, given what a later one has found.
+    pub fn floor_after(&self, later: i128, rounds: u32) -> Option<i128> {
+        let Path { tier, digits } = self.path(later)?;
+        let radices = self.index.tiers[tier].1.iter().map(|digit| digit.len() as i128);
+        let found = self.step(tier, rounds.checked_sub(1)?).map_or(radices.len(), |step| step.end);
+        let since = radices.zip(&digits[1..]).skip(found).fold(0, |sum, (radix, &digit)| sum * radix + digit as i128);
+        Some(later - since)
+    }
+
     /// The first round: every chosen row is in play.
     pub fn begin(&self, tallies: &mut Tallies, groups: &Groups, chosen: &Wire) -> Vec<Search> {
         let floors: Vec<_> = self.buckets().map(|(_, floor)| floor).collect();

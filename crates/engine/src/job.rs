@@ -221,6 +221,15 @@ impl Job {
         })
     }
 
+    /// The progress after so many rounds, given that after as many or more. Later rounds only add digits to quantiles.
+    pub fn earlier(&self, later: Progress, rounds: u32) -> Option<Progress> {
+        match rounds {
+            0 => Some(Progress::default()),
+            _ if rounds < later.round => self.query.as_ref()?.earlier(&later, rounds),
+            _ => (rounds == later.round).then_some(later),
+        }
+    }
+
     /// Counts the cost.
     pub fn cost(&self) -> Cost {
         let mut cost = Cost::default();

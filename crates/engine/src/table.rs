@@ -74,6 +74,17 @@ impl Query {
         })
     }
 
+    /// See [`Job::earlier`](crate::Job::earlier).
+    pub fn earlier(&self, later: &Progress, round: u32) -> Option<Progress> {
+        let mut cells = self.goes_on(later).map(|_| later.cells.clone())?;
+        for (measure, _, descent) in self.descents() {
+            for (cell, floor) in published(&self.table, &later.cells, measure) {
+                cells[cell].as_mut()?[measure] = descent.floor_after(floor, round)?;
+            }
+        }
+        Some(Progress { round, cells })
+    }
+
     /// Whether a later round has a digit to find. `None` if the progress cannot be this table's.
     fn goes_on(&self, Progress { round, cells }: &Progress) -> Option<bool> {
         let Table { grouping, measures, .. } = &*self.table;

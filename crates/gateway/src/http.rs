@@ -3,7 +3,7 @@
 //! It speaks no TLS. On the open internet it stands behind a proxy on the same machine, which names each caller.
 
 use std::convert::Infallible;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,13 +18,14 @@ use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use ledgerline_net::Doorway;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-/// Each has one request at a time, so with [`MAX_BODY`] this bounds the memory.
+/// Each has one request at a time, so with [`MAX_BODY`] this bounds the memory. A proxy on this machine has as many again.
 const MAX_CONNECTIONS: usize = 256;
 /// The longest request.
 pub const MAX_BODY: usize = 1 << 20;
@@ -85,12 +86,16 @@ type Rates = Arc<DefaultKeyedRateLimiter<IpAddr>>;
 pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
     let rates = Rates::new(RateLimiter::keyed(Quota::per_second(RATE).allow_burst(BURST)));
     let (routes, room) = (routes.layer(DefaultBodyLimit::max(MAX_BODY)), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+    let doorway = Doorway::new(MAX_CONNECTIONS);
     loop {
-        let place = room.clone().acquire_owned().await;
         let Ok((stream, peer)) = listener.accept().await else {
             sleep(Duration::from_millis(100)).await;
             continue;
         };
+        // A proxy's connections are many callers', so they wait. Anybody else's push out those of whoever has most.
+        let is_proxy =
+            matches!(peer.ip().to_canonical(), IpAddr::V4(Ipv4Addr::LOCALHOST) | IpAddr::V6(Ipv6Addr::LOCALHOST));
+        let place = if is_proxy { Ok(room.clone().acquire_owned().await) } else { Err(doorway.enter(peer.ip())) };
         _ = stream.set_nodelay(true);
         let service = routes.clone().layer(from_fn_with_state((rates.clone(), peer.ip()), limit));
         let connection = http1::Builder::new()
@@ -98,7 +103,12 @@ pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
             .header_read_timeout(IDLE)
             .max_buf_size(64 << 10)
             .serve_connection(TokioIo::new(stream), TowerToHyperService::new(service));
-        tokio::spawn(async move { drop((timeout(LIFE, connection).await, place)) });
+        tokio::spawn(async move {
+            match place {
+                Ok(_permit) => drop(timeout(LIFE, connection).await),
+                Err(seat) => drop(seat.hold(timeout(LIFE, connection)).await),
+            }
+        });
     }
 }
 
@@ -131,7 +141,7 @@ mod tests {
     use axum::body::Bytes;
     use axum::routing::post;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::TcpStream;
+    use tokio::net::{TcpSocket, TcpStream};
 
     use super::*;
 
@@ -164,6 +174,27 @@ mod tests {
             }
         }
         panic!("the flood was served");
+    }
+
+    #[tokio::test]
+    async fn a_caller_that_holds_every_connection_keeps_nobody_out() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(serve(listener, Router::new().route("/", post(async |_: Bytes| ()))));
+        let post = async |host, length| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+            let mut stream = socket.connect(address).await.unwrap();
+            stream.write_all(format!("POST / HTTP/1.1\r\ncontent-length: {length}\r\n\r\n").as_bytes()).await.unwrap();
+            stream
+        };
+        let mut held = Vec::new();
+        for _ in 0..MAX_CONNECTIONS {
+            held.push(post(2, 1).await);
+        }
+        let mut status = [0; 12];
+        timeout(PATIENCE / 2, post(3, 0).await.read_exact(&mut status)).await.expect("it is kept out").unwrap();
+        assert_eq!(&status[9..], b"200");
     }
 
     #[test]

@@ -167,6 +167,10 @@ impl Rehearsal {
             for conclusion in conclusions {
                 match conclusion {
                     Conclusion::Done(outputs) => {
+                        for (progress, rounds) in history.iter().zip(1..) {
+                            let recalled = history.last().and_then(|last| job.earlier(Progress::clone(last), rounds));
+                            assert_eq!(recalled.as_ref(), Some(progress), "the log keeps only the last");
+                        }
                         let answer = job.plan().finish(&outputs);
                         let Stage { opened, products, .. } = stage;
                         return Outcome {

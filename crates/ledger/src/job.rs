@@ -22,7 +22,7 @@ const RECENT_JOBS: usize = 256;
 
 const MAX_OPEN_JOBS_OF_AN_ANALYST: usize = 256;
 const MAX_QUESTION_BYTES: usize = 16 << 10;
-/// Of one job's milestones together. A job that opens more on its way repeats those rounds under a new home.
+/// No entry has room for more.
 const MAX_MILESTONE_BYTES: usize = 1 << 20;
 
 /// A job may run for this long, and for twice its charge besides. It is there to free a lane that nothing else would, so it is
@@ -76,8 +76,10 @@ pub struct Job {
     pub asked: Position,
     /// How far it has come.
     pub stage: Stage,
-    /// The [`Milestone::progress`] after each of its first rounds.
-    pub milestones: Vec<Arc<Vec<u8>>>,
+    /// How many of its rounds have a [`Milestone`].
+    pub milestones: u32,
+    /// The [`Milestone::progress`] of the last, from which that of the others follows.
+    pub progress: Arc<Vec<u8>>,
     /// How many of its first rounds the home may [open](Opening).
     pub openings: u32,
     /// When the log will refuse it. The clock runs until it is admitted, and afresh once it or its test begins, so a queue costs it nothing.
@@ -127,7 +129,7 @@ impl Job {
 
     /// Whether somebody may know more of its answer than the log does.
     pub fn is_being_opened(&self) -> bool {
-        self.openings as usize > self.milestones.len()
+        self.openings > self.milestones
     }
 
     /// Why nobody works on it any more, if that is so.
@@ -305,7 +307,8 @@ impl Jobs {
             request: request.clone(),
             asked: present.version.position,
             stage: Stage::Held,
-            milestones: Vec::new(),
+            milestones: 0,
+            progress: Arc::default(),
             openings: 0,
             deadline_ms: Some(present.time_ms + LONGEST_HOLD_MS),
             is_test: false,
@@ -442,21 +445,20 @@ impl Jobs {
 
     /// All that an open job has opened so far, as the log has it.
     pub(crate) fn opened(&self, id: &JobId) -> Vec<u8> {
-        self.get(id).and_then(|job| job.milestones.last()).map(|progress| progress.to_vec()).unwrap_or_default()
+        self.get(id).map(|job| job.progress.to_vec()).unwrap_or_default()
     }
 
     /// Takes a running job's next milestone.
     pub(crate) fn reach(&mut self, milestone: &Milestone) -> Result<(), Rejection> {
         let job = self.open.iter_mut().find(|job| job.id == milestone.job).ok_or(Rejection::NotRunning)?;
-        let bytes = job.milestones.iter().map(|progress| progress.len()).sum::<usize>() + milestone.progress.len();
-        if (milestone.round as usize) < job.milestones.len() {
+        if milestone.round < job.milestones {
             return Err(Rejection::Repeated);
-        } else if milestone.round as usize > job.milestones.len() {
+        } else if milestone.round > job.milestones {
             return Err(Rejection::Premature);
-        } else if bytes > MAX_MILESTONE_BYTES {
+        } else if milestone.progress.len() > MAX_MILESTONE_BYTES {
             return Err(Rejection::TooLarge);
         }
-        job.milestones.push(Arc::new(milestone.progress.clone()));
+        (job.milestones, job.progress) = (job.milestones + 1, Arc::new(milestone.progress.clone()));
         Ok(())
     }
 

@@ -23,7 +23,7 @@ pub struct Cap {
     /// For one key.
     pub each: usize,
     /// For all keys of one standing together. Nobody is given more while it has more than is left, and strangers at one
-    /// address count as one, so a flood leaves room for others.
+    /// address count as one, so a flood leaves room for others. Each such address has 1/512 in any case, up to as much again in all.
     pub all: usize,
 }
 
@@ -52,7 +52,7 @@ pub struct Config {
     pub client: Limits,
     /// For [`Standing::Stranger`].
     pub stranger: Limits,
-    /// Incoming handshakes in progress. One too many ends the oldest from the address that has most.
+    /// Incoming handshakes in progress, and as many again from the addresses of nodes. One too many ends the oldest from the address that has most.
     pub handshakes: usize,
     /// Bytes waiting for one peer, in each of the three lanes, beyond which messages are dropped.
     pub queue: usize,

@@ -1,5 +1,6 @@
 //! The program behind an endpoint.
 
+use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 
@@ -15,6 +16,11 @@ pub type BoxFuture<'a, T> = Pin<Box<dyn Future<Output = T> + Send + 'a>>;
 pub trait Host: Send + Sync + 'static {
     /// Which limits apply to `peer`. It is asked again for every frame.
     fn standing(&self, peer: &PublicKey) -> Standing;
+
+    /// Whether a node is known to be at an address. Strangers elsewhere cannot crowd out its handshakes.
+    fn expects(&self, _address: IpAddr) -> bool {
+        false
+    }
 
     /// Takes a message. Its link is not read meanwhile, so a slow host slows the sender.
     fn message(&self, from: PublicKey, message: Bytes) -> BoxFuture<'_, ()>;

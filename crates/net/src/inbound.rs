@@ -15,12 +15,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::frame::{CHUNK, Kind};
 use crate::outbox::{Outbox, Outgoing};
-use crate::party::{Owner, Party};
+use crate::party::Party;
 use crate::reader::{Incoming, Reader, Shed};
-use crate::seats::Seats;
+use crate::seats::{Doorway, Seats};
 use crate::shared::Shared;
 use crate::simulator::Arrivals;
-use crate::{Cap, Config, Peer, Standing};
+use crate::{Config, Peer, Standing};
 
 /// Accepting fails when descriptors run out; trying again at once would spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -31,14 +31,18 @@ const MOST_CHARGED: usize = 4 << 20;
 
 pub(crate) async fn listen(shared: Arc<Shared>, listener: TcpListener) {
     let config = &shared.config;
-    let handshakes = Seats::new(Cap { each: config.handshakes, all: config.handshakes });
+    let handshakes = [(); 2].map(|()| Doorway::new(config.handshakes));
     let links = Arc::new(seats_by_standing(config));
     loop {
         let Ok((socket, address)) = listener.accept().await else {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let (seat, links, task) = (handshakes.take(Owner::at(address.ip()), None), links.clone(), shared.clone());
+        let (seat, links, task) = (
+            handshakes[usize::from(shared.host.expects(address.ip()))].enter(address.ip()),
+            links.clone(),
+            shared.clone(),
+        );
         shared.spawn(async move {
             match seat.hold(timeout(task.config.connect, Box::pin(task.tls.accept(socket)))).await {
                 Some(Ok(Ok((key, stream)))) => admit(task, links, Party { key, address: address.ip() }, stream).await,

@@ -34,6 +34,7 @@ pub use host::{BoxFuture, Host};
 pub use lag::LONGEST_LAG;
 pub use outbox::Topic;
 pub use peer::Peer;
+pub use seats::{Doorway, Seat};
 
 /// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

@@ -12,6 +12,9 @@ use tokio::sync::Notify;
 use crate::party::{Owner, Party};
 use crate::{Cap, Standing, lock};
 
+/// As many addresses as strangers have links each get that part of the cap, whatever the others have.
+const ASSURED: usize = 512;
+
 #[derive(Default)]
 pub(crate) struct Quota {
     usage: Mutex<Usage>,
@@ -51,7 +54,11 @@ impl Claim {
         let (key, owner) = (self.party.key, self.party.owner(self.standing));
         let (own, owners) = (*usage.by_key.get(&key).unwrap_or(&0), *usage.by_owner.get(&owner).unwrap_or(&0));
         let left = self.cap.all.saturating_sub(usage.by_standing[self.standing as usize]);
-        if own >= self.cap.each || left == 0 || owners > left {
+        // Each address of a flood takes half of what is left, so a dozen would leave nothing.
+        let is_assured = self.standing == Standing::Stranger
+            && owners < self.cap.all / ASSURED
+            && usage.by_standing[self.standing as usize] < 2 * self.cap.all;
+        if own >= self.cap.each || (!is_assured && (left == 0 || owners > left)) {
             return false;
         }
         usage.by_key.insert(key, own + more);
@@ -114,5 +121,20 @@ mod tests {
         };
         let flood = Vec::from_iter((0..10_000).filter_map(|count| take(count as u8 % 8, (count % 250) as u8)));
         assert!(flood.len() > 1024 && take(0, 254).is_none() && take(9, 255).is_some());
+    }
+
+    #[test]
+    fn so_do_strangers_at_as_many_addresses_as_they_can_have_links() {
+        let quota = Arc::<Quota>::default();
+        let take = |host: u16, key: u8| {
+            let [high, low] = host.to_be_bytes();
+            let key = PublicKey(std::array::from_fn(|at| [high, low, key][at % 3]));
+            let party = Party { key, address: [10, 0, high, low].into() };
+            let mut claim = quota.claim(party, Standing::Stranger, Cap { each: 64, all: 2048 });
+            claim.try_grow(1).then_some(claim)
+        };
+        let flood =
+            Vec::from_iter((0..511).flat_map(|host| (0..2048).map_while(move |at| take(host, (at / 64) as u8))));
+        assert!(flood.len() <= 2 * 2048 && [0, 1, 2, 3].map(|key| take(600, key)).iter().all(Option::is_some));
     }
 }

@@ -3,6 +3,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
+use std::net::IpAddr;
 use std::sync::Mutex;
 
 use ledgerline_committee::PublicKey;
@@ -26,7 +27,22 @@ struct Taken {
 }
 
 /// One connection's place. It is free again once dropped.
-pub(crate) struct Seat(oneshot::Receiver<()>);
+pub struct Seat(oneshot::Receiver<()>);
+
+/// Room for so many connections, of which nothing is known but their addresses.
+pub struct Doorway(Seats);
+
+impl Doorway {
+    /// An empty one.
+    pub fn new(room: usize) -> Self {
+        Self(Seats::new(Cap { each: room, all: room }))
+    }
+
+    /// Takes a place, if need be that of the oldest connection from the address that has most.
+    pub fn enter(&self, address: IpAddr) -> Seat {
+        self.0.take(Owner::at(address), None)
+    }
+}
 
 impl Seats {
     pub fn new(cap: Cap) -> Self {
@@ -78,5 +94,19 @@ mod tests {
         let mut flood = Vec::from_iter((0..100).map(|host| take(&format!("2001:db8::{host}"))));
         assert!(is_open(&mut honest));
         assert_eq!(flood.iter_mut().map(is_open).filter(|&open| open).count(), 7);
+    }
+
+    mod open_bugs {
+        use super::*;
+
+        /// K54. Nothing tells a new client from a stranger before its handshake has ended.
+        #[test]
+        #[should_panic(expected = "a handshake is crowded out")]
+        fn a_flood_from_as_many_addresses_as_there_is_room_for_closes_no_new_clients_handshake() {
+            let doorway = Doorway::new(256);
+            let mut honest = doorway.enter([192, 0, 2, 1].into());
+            let _flood = Vec::from_iter((0..=255).map(|host| doorway.enter([10, 0, 0, host].into())));
+            assert_eq!(honest.0.try_recv(), Err(TryRecvError::Empty), "a handshake is crowded out");
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Endpoints talking over loopback.
 
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
@@ -10,7 +11,7 @@ use ledgerline_committee::{PublicKey, SigningKey};
 use ledgerline_net::{BoxFuture, CallError, Cap, Config, Endpoint, Host, Peer, Standing};
 use ledgerline_sharing::Seed;
 use tokio::io::AsyncReadExt;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -55,6 +56,10 @@ impl Drop for Hanging {
 impl Host for Echo {
     fn standing(&self, peer: &PublicKey) -> Standing {
         if *peer == key(NODE).public() { Standing::Node } else { Standing::Stranger }
+    }
+
+    fn expects(&self, address: IpAddr) -> bool {
+        address == Ipv4Addr::LOCALHOST
     }
 
     fn message(&self, from: PublicKey, message: Bytes) -> BoxFuture<'_, ()> {
@@ -274,4 +279,17 @@ async fn both_ends_of_a_narrow_link_learn_that_it_lags() {
     node.send(server.peer, pattern(32 * MB));
     let lags = |at: &Endpoint, peer: &Endpoint| at.lags().get(&peer.key()).is_some_and(|lag| lag.as_secs() >= 1);
     until(|| lags(&node, &server.endpoint) && lags(&server.endpoint, &node)).await;
+}
+
+#[tokio::test]
+async fn strangers_at_many_addresses_crowd_out_no_handshake_from_that_of_a_node() {
+    let server = Server::start(Config { handshakes: 4, connect: Duration::from_hours(1), ..Config::default() });
+    let mut streams = Vec::new();
+    for host in 1..=6 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        streams.push(socket.connect(server.peer.address).await.unwrap());
+    }
+    assert_eq!(timeout(DEADLINE, streams[1].read(&mut [0])).await.unwrap().unwrap(), 0);
+    assert!(timeout(Duration::from_millis(200), streams[0].read(&mut [0])).await.is_err(), "the node's was closed");
 }

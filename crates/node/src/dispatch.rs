@@ -1,5 +1,6 @@
 //! The one place where what peers send is sorted by kind, and handed to the part of the node that deals with it.
 
+use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -113,6 +114,18 @@ pub(crate) struct Dispatch(pub OnceLock<Parts>);
 impl Host for Dispatch {
     fn standing(&self, peer: &PublicKey) -> Standing {
         self.0.get().map_or(Standing::Stranger, |parts| parts.standing(peer))
+    }
+
+    fn expects(&self, address: IpAddr) -> bool {
+        let is_there = |parts: &Parts| {
+            let current = parts.node.replica().current();
+            current
+                .state
+                .roster()
+                .nodes()
+                .any(|node| node.contact.address.ip().to_canonical() == address.to_canonical())
+        };
+        self.0.get().is_some_and(is_there)
     }
 
     fn message(&self, from: PublicKey, bytes: Bytes) -> BoxFuture<'_, ()> {

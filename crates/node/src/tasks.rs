@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::clock::{Clock, Lags, Scope, TELLING};
 use crate::court::Court;
 use crate::strain::Strain;
+use crate::threads::Threads;
 use crate::turns::Turns;
 use crate::{Node, NodeError, blocking, lock, memory};
 
@@ -47,6 +48,7 @@ pub(crate) struct Tasks {
     room: WaitingRoom,
     floor: Floor,
     strain: Strain,
+    threads: Threads,
     conduct: Arc<dyn Conduct>,
     routes: Mutex<HashMap<(Digest, Place), Arc<Route>>>,
     /// Those that have sent nothing since somebody [listened](Self::listen) for them.
@@ -156,6 +158,7 @@ impl Tasks {
             room: WaitingRoom::default(),
             floor: Floor::default(),
             strain: Strain::default(),
+            threads: Threads::default(),
             quiet: Mutex::default(),
             conduct,
             routes: Mutex::default(),
@@ -204,7 +207,7 @@ impl Tasks {
         let (tasks, running) = (self.clone(), Running { reports, again, news: Arc::default(), aftermath });
         // Without the key, the committee has been released, and whoever asked for this is about to find out.
         let Some(keys) = self.keys_for(&task, place) else { return running };
-        let timeout = TIMEOUT * program.leisure();
+        let (timeout, is_bulky) = (TIMEOUT * program.leisure(), program.is_bulky());
         let host = Host {
             keys,
             bench: self.bench.clone(),
@@ -218,7 +221,8 @@ impl Tasks {
         let news = running.news.clone();
         tokio::spawn(async move {
             tasks.node.tap.joined(&task, place, &host.keys);
-            let mut worker = blocking(move || Worker::new(task, place, program, host, &Seed::fresh())).await;
+            let make = move || Worker::new(task, place, program, host, &Seed::fresh());
+            let mut worker = tasks.threads.compute(is_bulky, make).await;
             worker.stand_by();
             let committees = [&route.task.committee].into_iter().chain(&route.task.senders).cloned().collect();
             let clock = tasks.lags.clock(Scope::Committees(committees), timeout);
@@ -230,6 +234,7 @@ impl Tasks {
                 reporter,
                 chronicle,
                 timeout,
+                is_bulky,
                 origin: clock.now(),
                 clock,
             };
@@ -349,6 +354,7 @@ struct Driver<P: Program> {
     chronicle: watch::Sender<Aftermath>,
     /// On a machine that is not busy.
     timeout: Duration,
+    is_bulky: bool,
     clock: Clock,
     origin: Instant,
 }
@@ -383,15 +389,16 @@ impl<P: Program> Driver<P> {
                 delivery = deliveries.recv() => delivery,
                 () = self.clock.sleep_until(end.map_or(due, |end| due.min(end))) => None,
             };
-            (self, deliveries, due) = blocking(move || {
+            let (tasks, is_bulky) = (self.tasks.clone(), self.is_bulky);
+            let step = move || {
                 let tasks = self.tasks.clone();
                 self.worker.set_timeout(tasks.strain.stretch(self.timeout));
                 let due = tasks.strain.measure(|| self.work(first, &mut deliveries));
                 let aftermath = self.worker.aftermath();
                 self.chronicle.send_if_modified(|known| std::mem::replace(known, aftermath) != *known);
                 (self, deliveries, due)
-            })
-            .await;
+            };
+            (self, deliveries, due) = tasks.threads.compute(is_bulky, step).await;
         }
     }
 

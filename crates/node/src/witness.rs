@@ -141,7 +141,7 @@ async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
     if let Some(open) = jobs.get(&id) {
         return Some(match open.stage {
             Stage::Running { version, .. } => {
-                json!({"stage": "running", "version": version.position.0, "rounds_done": open.milestones.len()})
+                json!({"stage": "running", "version": version.position.0, "rounds_done": open.milestones})
             }
             Stage::Held => {
                 let _turn = TURN.acquire().await;

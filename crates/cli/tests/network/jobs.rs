@@ -76,7 +76,7 @@ impl Onlooker {
     /// Waits until the log has so many milestones of the one open job, and returns its home.
     fn await_milestones(&self, count: usize) -> usize {
         let home = |job: &Job| match job.stage {
-            Stage::Running { home, .. } if job.milestones.len() >= count => Some(home.0 as usize),
+            Stage::Running { home, .. } if job.milestones as usize >= count => Some(home.0 as usize),
             _ => None,
         };
         let reached = |current: &Arc<Snapshot>| current.state.jobs().open().iter().find_map(home);
@@ -249,4 +249,21 @@ fn a_job_whose_sums_a_node_could_not_keep_is_refused_with_the_reason_and_the_nex
     network.run(&["query", sql, "--timeout", "600s"]).fails(3, "megabytes for a node to keep");
     network.run(&["query", sql, "--explain"]).fails(3, "megabytes for a node to keep");
     assert_eq!(network.totals(), crate::trips::totals(&rows));
+}
+
+#[test]
+fn the_threads_that_sum_chunks_give_way_to_those_of_the_log() {
+    let (network, _) = loaded("--nodes 4", 500);
+    let pid = network.nodes()[0]["pid"].to_string();
+    // The fields after a thread's name begin with the third, and its niceness is the nineteenth.
+    let niceness = |thread: &str| {
+        let stat = fs::read_to_string(format!("/proc/{pid}/task/{thread}/stat")).ok()?;
+        stat.rsplit_once(") ")?.1.split(' ').nth(16)?.parse::<i32>().ok()
+    };
+    eventually("a thread gives way", || {
+        network.run(&["query", "SELECT median(tip_cents) FROM trips"]).ok();
+        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        let usual = niceness(&pid).unwrap();
+        threads.any(|thread| niceness(thread.file_name().to_str().unwrap()) >= Some(19.min(usual + 5)))
+    });
 }

@@ -107,8 +107,19 @@ fn milestones_count_in_order_and_only_from_the_home() {
     assert_eq!(post(&[0, 1], 1, 1), Err(Rejection::Premature));
     post(&[0, 1], 0, 1).unwrap();
     assert_eq!(post(&[0, 1], 0, 2), Err(Rejection::Repeated));
-    assert_eq!(post(&[0, 1], 1, 1 << 20), Err(Rejection::TooLarge));
-    assert_eq!(*log.state.jobs().get(&job).unwrap().milestones[0], [7]);
+    assert_eq!(post(&[0, 1], 1, (1 << 20) + 1), Err(Rejection::TooLarge));
+    assert_eq!(*log.state.jobs().get(&job).unwrap().progress, [7]);
+}
+
+#[test]
+fn the_log_has_every_round_of_a_job_that_opens_megabytes_and_keeps_only_one() {
+    let mut log = with_two_analysts();
+    let job = ask(&mut log, 0, 1).unwrap();
+    for round in 0..8 {
+        let milestone = Milestone { job, round, progress: vec![7; 500_000] };
+        log.apply(&Entry::Milestone(log.attest(FIRST, &[0, 1], milestone))).unwrap();
+    }
+    assert!(borsh::object_length(log.state.jobs()).unwrap() < 1 << 20);
 }
 
 /// Posts what the council would, and returns each job that it ends with the reason.

@@ -102,7 +102,7 @@ impl Jobs {
             self.cast(&current, (pace, &wariness), &mut playing);
             let has_seat = current.state.custodies_of(self.node.id()).next().is_some();
             let under_way = current.state.jobs().under_way().filter(|_| has_seat);
-            wariness.note(under_way.map(|(job, ..)| (job.id, job.milestones.len())).collect()).await;
+            wariness.note(under_way.map(|(job, ..)| (job.id, job.milestones as usize)).collect()).await;
             tokio::select! {
                 _ = states.changed() => (current, pace) = (states.borrow_and_update().clone(), Pace::InTurn),
                 () = wariness.a_pause_ends() => {}
@@ -163,7 +163,7 @@ impl Jobs {
                     let key = (job.id, part, partition.id, custody.tenure);
                     // A committee that waits for its release can only pass on what it already has.
                     let may_begin = partition.receives(custody.tenure);
-                    let from = wariness.stays_out(&(job.id, job.milestones.len()));
+                    let from = wariness.stays_out(&(job.id, job.milestones as usize));
                     let begin =
                         || may_begin.then(|| self.take_up(&work, part, (partition, custody), (pace, from), playing));
                     roles.extend(old.remove(&key).or_else(begin).map(|role| (key, role)));

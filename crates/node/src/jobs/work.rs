@@ -109,11 +109,14 @@ impl Work {
         known.get_or_init(|| blocking(leg)).await.clone()
     }
 
-    /// The progress that a round follows, if the log has it.
+    /// The progress that a round follows, if the log has it. The job must have been planned.
     pub fn logged(&self, round: u32) -> Option<Progress> {
-        let Some(before) = round.checked_sub(1) else { return Some(Progress::default()) };
+        if round == 0 {
+            return Some(Progress::default());
+        }
         let current = self.node.replica().current();
-        borsh::from_slice(current.state.jobs().get(&self.id)?.milestones.get(before as usize)?).ok()
+        let job = current.state.jobs().get(&self.id).filter(|job| job.milestones >= round)?;
+        self.plan.get()?.as_ref().ok()?.earlier(borsh::from_slice(&job.progress).ok()?, round)
     }
 
     /// Waits for that.
@@ -129,7 +132,7 @@ impl Work {
 
     /// The last round that the log knows of.
     pub fn last_logged(&self) -> u32 {
-        self.node.replica().current().state.jobs().get(&self.id).map_or(0, |job| job.milestones.len() as u32)
+        self.node.replica().current().state.jobs().get(&self.id).map_or(0, |job| job.milestones)
     }
 
     /// Whether no older job is running at this one's home. Only then may it use the stock, so that two never want one lot.

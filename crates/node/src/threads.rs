@@ -1,0 +1,80 @@
+//! The threads on which a node computes. There are only so many, and those of jobs give way to all others.
+//!
+//! Jobs take whatever processor time there is. On equal terms with them, the log and saving fall behind for as long as any is queued.
+
+use std::sync::LazyLock;
+
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::Semaphore;
+
+use crate::blocking;
+
+/// The most threads for all work that blocks, but for the chunks of jobs. The node's runtime must keep to it.
+pub const BLOCKING_THREADS: usize = 48;
+/// How many of those workers may have at once, so that the log and the disk never wait for them.
+const WORKERS: usize = 24;
+/// Twice the chunks that a node has [room](ledgerline_committee::Floor) for, so that a long step keeps no short one waiting.
+const JOB_THREADS: usize = 8;
+/// Linux then gives such a thread a third of the time of another.
+#[cfg(target_os = "linux")]
+const NICENESS: i32 = 5;
+
+/// Only its blocking threads are used.
+static JOBS: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut runtime = Builder::new_current_thread();
+    runtime.max_blocking_threads(JOB_THREADS).thread_name("jobs");
+    // Elsewhere it would be the whole process that gives way.
+    #[cfg(target_os = "linux")]
+    runtime.on_thread_start(|| _ = rustix::process::nice(NICENESS));
+    runtime.build().expect("it has no driver that could fail")
+});
+
+pub(crate) struct Threads(Semaphore);
+
+impl Default for Threads {
+    fn default() -> Self {
+        Self(Semaphore::new(WORKERS))
+    }
+}
+
+impl Threads {
+    /// Runs a step of a worker.
+    pub async fn compute<T: Send + 'static>(&self, is_bulky: bool, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if !is_bulky || ledgerline_net::simulator::installed().is_some() {
+            let _turn = self.0.acquire().await;
+            return blocking(work).await;
+        }
+        let node = Handle::current();
+        let done = JOBS.spawn_blocking(move || {
+            let _spawns_there = node.enter();
+            work()
+        });
+        done.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+    use std::thread;
+    use std::time::Duration;
+
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_thousand_workers_that_wake_at_once_take_only_so_many_threads() {
+        let (threads, busy) = (Threads::default(), std::sync::Arc::new(()));
+        let step = |at: usize| {
+            let busy = std::sync::Arc::downgrade(&busy);
+            threads.compute(at.is_multiple_of(2), move || {
+                let _mine = busy.upgrade();
+                thread::sleep(Duration::from_millis(5));
+                busy.strong_count() - 1
+            })
+        };
+        let at_once: HashSet<_> = join_all((0..1000).map(step)).await.into_iter().collect();
+        assert!(at_once.iter().all(|&count| count <= WORKERS + JOB_THREADS), "{at_once:?}");
+    }
+}
