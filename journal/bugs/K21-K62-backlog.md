@@ -1,6 +1,14 @@
 # K21, K62. A backlog of jobs starves the log
 
-**Status:** open
+**Status:** fixed, but the hour's soak has not been run again
 
-With 52 jobs open on 200 nodes the log fell 10 s behind, since jobs do not give way to it. The hour's soak was then lightened, and has not been restored (K62).
-No fix has been tried, and no test shows it.
+**How it showed.** With 52 jobs open on 200 nodes the log fell 10 s behind. The hour's soak was then lightened (K62).
+
+**Cause.** Only five jobs run at once, but a backlog keeps every processor busy for good. Their steps had as many threads as they liked, each equal to one of the log's,
+and the log's work shared their pool.
+
+**Fix.** Chunks are summed on eight threads of their own, which give way to all others, and no worker can take the threads that the log needs (`node/src/threads.rs`). The Makefile has the soak's old load again.
+
+**Test.** `network/jobs.rs`: `the_threads_that_sum_chunks_give_way_to_those_of_the_log`. It shows the mechanism, and not the log's pace, which depends on the machine.
+
+**Cost.** Jobs also give way to the volunteer's other programs, with a third of their share. Only Linux does this.

@@ -2,6 +2,10 @@
 
 **Status:** open
 
-A page saves a long file in uploads of 64 trips, and shows no answer whose question is 1,024 records older. Stallers slow a first job 7.9 times, where 3 is stated. `disk_gb` and `monthly_gb` are no hard caps.
+A page saves a long file in uploads of 64 trips, and shows no answer whose question is 1,024 records older. Stallers slow a first job 7.9 times, where 3 is stated.
 A job that waits while a city is added can be refused as too heavy. No node serves the evidence behind a jury's verdict.
 No fix has been tried, and no test shows it.
+
+**Partly fixed: `disk_gb` and `monthly_gb` were no hard caps.** A node at its limit on disk refused uploads, and still took new sharings. It now refuses those too, as one with a full disk does,
+so a committee that cannot replace it has one holder fewer. The log still grows. The test is `a_node_that_nobody_can_replace_takes_no_shares_beyond_its_limit`, in `network/volunteering.rs`.
+Traffic is left as it was, with a test in `open_bugs` there. No node can stop others from sending to it, and one that stopped at its limit could be switched off by any stranger, with its shares.

@@ -46,10 +46,21 @@ struct Crowded {
 
 impl Crowded {
     fn new(tasks: u8) -> Self {
+        Self::with_links(tasks, usize::MAX)
+    }
+
+    fn with_links(tasks: u8, longest: usize) -> Self {
         let (cast, program) = (Cast::new(N, &SEED), Bulky::default());
         let (bench, room, floor) = (Default::default(), Default::default(), Floor::default());
-        let host =
-            Host { keys: cast.keys[ME].clone(), bench, room, floor, conduct: Arc::new(Honest), timeout: TIMEOUT };
+        let host = Host {
+            keys: cast.keys[ME].clone(),
+            bench,
+            room,
+            floor,
+            conduct: Arc::new(Honest),
+            timeout: TIMEOUT,
+            longest,
+        };
         let worker = |index| {
             let task = Arc::new(Task { work: Digest([index; 32]), ..Task::clone(&cast.task) });
             let mut worker = Worker::new(task.clone(), ME, program.clone(), host.clone(), &Seed([index; 32]));
@@ -93,6 +104,29 @@ impl Crowded {
             self.workers.iter_mut().for_each(|(_, worker)| _ = worker.tick(self.now));
         }
     }
+}
+
+#[test]
+fn a_task_whose_messages_no_link_carries_is_not_tried_again() {
+    for (longest, goes_on) in [(usize::MAX, true), (100, false)] {
+        let mut node = Crowded::with_links(1, longest);
+        let (ticket, conductor) = (node.call(0, 1).unwrap(), 1);
+        let roll = (0..N).map(|place| (place, ticket)).collect();
+        node.say(0, conductor, Message::Plan(Plan { conductor, serial: 0, roll, inputs: Vec::new() }));
+        node.workers[0].1.again();
+        assert_eq!(node.call(0, conductor).is_some(), goes_on);
+    }
+}
+
+#[test]
+fn what_is_unsent_of_an_attempt_is_called_back_when_its_conductor_begins_another() {
+    let mut node = Crowded::new(1);
+    let replaces = [(); 2].map(|()| {
+        let ticket = node.call(0, 1).unwrap();
+        node.plan(0, 1, ticket);
+        std::iter::from_fn(|| node.workers[0].1.next_event()).any(|event| matches!(event, Event::Replaced(_)))
+    });
+    assert_eq!(replaces, [false, true]);
 }
 
 #[test]

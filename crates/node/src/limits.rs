@@ -23,7 +23,7 @@ const GIGABYTE: f64 = 1e9;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Limits {
-    /// The size of the node's data. At the limit itself it also refuses uploads.
+    /// The size of the node's data. At the limit itself it also refuses uploads and new sharings.
     pub disk_gb: Option<f64>,
     /// How fast it sends, its votes on the council aside.
     pub upload_mbit_s: Option<NonZero<u64>>,

@@ -35,6 +35,8 @@ const QUIET: Duration = Duration::from_secs(6);
 const OUT_OF_TOUCH: Duration = Duration::from_secs(60);
 /// Messages from one place that may wait for one worker. Their bytes count against the sender's link meanwhile.
 const INBOX: usize = 1024;
+/// More than a message has besides its note and its parcel.
+const WRAPPING: usize = 4 << 10;
 /// Results that may wait for their owner. A lying conductor can cause any number, so further ones are dropped.
 const REPORTS: usize = 16;
 
@@ -215,6 +217,7 @@ impl Tasks {
             floor: self.floor.clone(),
             conduct: self.conduct.clone(),
             timeout,
+            longest: ledgerline_net::Config::default().node.frame - WRAPPING,
         };
         lock(&self.routes).insert(address, route.clone());
 
@@ -441,6 +444,9 @@ impl<P: Program> Driver<P> {
                 Event::Send(to, envelope) if to == tasks.node.id() => tasks.deliver(to, envelope, Bytes::new()),
                 Event::Send(to, envelope) => tasks.send(&self.task, &to, envelope),
                 Event::Replaced(attempt) => tasks.node.follower().endpoint().retract(&attempt.0),
+                Event::TooLong(length) => {
+                    tracing::error!(length, "a task is given up, since no link carries its messages")
+                }
                 Event::Verdict(verdict) => tasks.court.accuse(verdict.into()),
                 Event::Done { name, conductor, output } => {
                     _ = self.reporter.try_send(Report::Done { name, conductor, output })

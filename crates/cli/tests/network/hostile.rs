@@ -281,3 +281,17 @@ async fn one_piece_of_a_huge_upload_keeps_no_long_one_waiting() {
     assert_eq!(gateway.call(0, huge[0].clone()).await, Fate::Held);
     assert_eq!(gateway.call(0, long[0].clone()).await, Fate::Held, "a long upload finds no room");
 }
+
+/// A parcel that is a seed stands for 4 MB, and an offer that names a city which the log lacks waits for ten seconds.
+#[tokio::test(flavor = "multi_thread")]
+async fn offers_that_wait_hold_no_more_than_they_have_sent() {
+    let network = Cooperative::up(&format!("--nodes 4 --committee 4 --spare-cities 2 {UNGUARDED}"));
+    let gateway = Gateway::new(&network).await;
+    let offers = gateway.upload(&trips(&network, 1000), Cheat::InventedCity).remove(0);
+    let (seat, offer) = offers.into_iter().enumerate().min_by_key(|(_, offer)| offer.parcel.len()).unwrap();
+    assert_eq!(join_all((0..200).map(|_| gateway.call(seat, offer.clone()))).await, [Fate::Unknown; 200]);
+    let pid = &network.nodes()[network.members(0)[seat]]["pid"];
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let kilobytes: u64 = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
+    assert!(kilobytes < 400_000, "the member took {kilobytes} kB");
+}

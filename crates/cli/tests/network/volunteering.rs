@@ -12,6 +12,7 @@ use ledgerline_node::{Config, Limits};
 use serde_json::{Value, json};
 
 use crate::harness::{Cooperative, Ran, eventually};
+use crate::jobs::{loaded, logged};
 
 fn get(address: SocketAddr, path: &str) -> String {
     let (mut answer, request) = (String::new(), format!("GET {path} HTTP/1.1\r\nconnection: close\r\n\r\n"));
@@ -54,6 +55,22 @@ fn a_node_near_its_limit_hands_over_its_seat_and_its_page_says_why() {
     eventually("its page says so", || get(status, "/").contains("Near one of its limits"));
     eventually("it has no seat", || !is_seated(&network, &id));
     assert!(get(status, "/metrics").contains("\nledgerline_disk_free_bytes 0\n"));
+}
+
+#[test]
+fn a_node_that_nobody_can_replace_takes_no_shares_beyond_its_limit() {
+    let (network, _) = loaded("--nodes 4 --grace 10m", 50);
+    let folder = folders(network.dir()).unwrap().swap_remove(0);
+    network.kill(&[0]);
+    network.load(&network.synthesize(50, 2)).ok();
+    let limits = Limits { disk_gb: Some(1e-9), ..Limits::default() };
+    folder.configure(&Config { limits, ..folder.config().unwrap() }).unwrap();
+    network.restart();
+    eventually("it refuses a top-up", || {
+        let holders = network.status()["partitions"][0]["holders"].clone();
+        assert!(!holders.as_array().unwrap().contains(&network.nodes()[0]["id"]), "it has gone over its limit");
+        !logged(&network, [0], "a new sharing would take the node over its limit on disk").is_empty()
+    });
 }
 
 #[test]
@@ -189,4 +206,27 @@ fn when_most_nodes_fall_silent_nothing_is_drawn_until_the_groups_accept_the_turn
         network.run(&[&["group", "--key", key.to_str().unwrap()], &act[..]].concat()).ok();
     }
     eventually("a committee is repaired", || tenures() != before);
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// K61.
+    #[test]
+    #[should_panic(expected = "it has gone over its limit")]
+    fn a_node_keeps_to_its_monthly_traffic() {
+        let network = Cooperative::up("--nodes 4");
+        let folder = folders(network.dir()).unwrap().swap_remove(0);
+        let (usual, limits) = (folder.config().unwrap(), Limits { monthly_gb: Some(1e-7), ..Limits::default() });
+        let status = SocketAddr::new(usual.address.ip(), usual.address.port() + 3);
+        network.kill(&[0]);
+        folder.configure(&Config { status: Some(status), gateway: None, limits, ..usual }).unwrap();
+        network.restart();
+        eventually("it has stopped", || {
+            let used =
+                get(status, "/metrics").lines().find_map(|it| it.strip_prefix("ledgerline_month_bytes ")?.parse().ok());
+            assert!(used.is_none_or(|used: u64| used <= 100), "it has gone over its limit");
+            !network.running().contains(&0)
+        });
+    }
 }

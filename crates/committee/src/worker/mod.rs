@@ -51,6 +51,8 @@ pub struct Host {
     pub conduct: Arc<dyn Conduct>,
     /// How long a message is waited for before complaining: a few slow round trips. It grows with each failed attempt.
     pub timeout: Duration,
+    /// The most bytes of a note and its parcel that its links carry.
+    pub longest: usize,
 }
 
 /// What a worker asks of its host, or tells it.
@@ -76,6 +78,8 @@ pub enum Event<O> {
     Excused,
     /// This attempt's conductor has begun another. What is still waiting to be sent in it would only hold that up.
     Replaced(Digest),
+    /// The program has a step of so many bytes, which no link carries. No attempt can succeed, so the worker makes and joins no more.
+    TooLong(usize),
 }
 
 /// An attempt with no progress for this many timeouts has stalled: one to complain, two for the witness, one to spare.
@@ -123,6 +127,7 @@ pub struct Worker<P: Program> {
     following: BTreeMap<Place, Following<P::Output>>,
     conducting: Conducting,
     resting: bool,
+    is_hopeless: bool,
     /// Those who have sent a false verdict. Checking one can cost far more than sending it, so they get one try.
     slanderers: BTreeSet<Place>,
     notices: Notices,
@@ -149,6 +154,7 @@ impl<P: Program> Worker<P> {
             coins: Prg::new(seed),
             following: BTreeMap::new(),
             resting: false,
+            is_hopeless: false,
             slanderers: BTreeSet::new(),
             notices: Notices::default(),
             backlog: Backlog::default(),
@@ -226,6 +232,9 @@ impl<P: Program> Worker<P> {
 
     /// Works towards another result, because too few members hold the last.
     pub fn again(&mut self) {
+        if self.is_hopeless {
+            return;
+        }
         self.resting = false;
         self.following.values_mut().for_each(|following| following.ration.reopen());
         if self.conducting.is_stopped() {
@@ -378,6 +387,12 @@ impl<P: Program> Worker<P> {
         run.footing.take_if(|_| effects.ending.is_some());
         if effects.progress {
             (run.since, run.waited) = (None, 0);
+        }
+        // A note has the length that its step calls for, whoever made it.
+        let length = effects.sends.iter().map(|(_, message)| message.note_len()).max().unwrap_or(0);
+        if length > self.host.longest && !std::mem::replace(&mut self.is_hopeless, true) {
+            self.rest();
+            self.events.push_back(Event::TooLong(length));
         }
         effects.sends.into_iter().for_each(|(to, message)| self.send(to, message));
         for verdict in effects.verdicts {

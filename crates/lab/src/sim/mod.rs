@@ -249,6 +249,7 @@ impl<P: Program> Sim<P> {
                     room: Default::default(),
                     floor: Default::default(),
                     timeout: TIMEOUT,
+                    longest: usize::MAX,
                 };
                 let seed = node.salt.iter().fold(self.coins.seed(), |seed, salt| seed.derive(salt));
                 node.worker = Some(Worker::new(self.cast.task.clone(), place, (self.program)(place), host, &seed));
@@ -277,7 +278,7 @@ impl<P: Program> Sim<P> {
                 (Event::Verdict(verdict), _) => self.record.verdicts.push((place, *verdict)),
                 (Event::Lacking, _) => self.record.lacking.push(place),
                 (Event::Inconclusive, _) => self.record.inconclusive.push(place),
-                (Event::Excused | Event::Replaced(_), _) => {}
+                (Event::Excused | Event::Replaced(_) | Event::TooLong(_), _) => {}
             }
         }
         if node.next_tick.is_none_or(|scheduled| next_tick < scheduled) {

@@ -205,4 +205,20 @@ mod tests {
             assert_eq!(covered, owners);
         }
     }
+
+    mod open_bugs {
+        use super::*;
+
+        /// K24. A baton has no subtotals, so an heir must sum again all the pieces that a chunk closes.
+        #[test]
+        #[should_panic(expected = "a handoff can undo")]
+        fn a_handoff_undoes_only_a_few_chunks_however_long_a_driver_is() {
+            let runs = [(PublicKey([0; 32]), 100_000)].into();
+            let saved = Saved { number: 0, position: Position(0), sharing: Digest::default(), runs };
+            let limit = ChunkLimit { rows: 1000, runs: 100, drivers: Some(100), cities: 1, closes_in_parts: false };
+            let cuts = cut(&Selection { batches: vec![saved], excluded: [].into() }, |_, _| false, limit);
+            let most = cuts.iter().enumerate().map(|(at, cut)| cut.portion.pieces(at).len()).max().unwrap();
+            assert!(most <= 8, "a handoff can undo {most} chunks");
+        }
+    }
 }

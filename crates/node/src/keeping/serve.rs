@@ -264,6 +264,10 @@ impl Keeper {
         elements: &Shares,
     ) -> Option<()> {
         let (seat, desk) = (&self.seat, &self.serving.desks[leader]);
+        if seat.node.config.limits.room(&lock(&seat.node.used)) < size_of_val(&elements[..]) as u64 {
+            tracing::warn!("a new sharing would take the node over its limit on disk");
+            return None;
+        }
         let anew = |saved: Saved| Saved {
             sharing: load.sharing(seat.tenure.partition, seat.tenure.number, saved.number),
             ..saved

@@ -1,6 +1,0 @@
-# K22, K23, K34. A node's memory and threads have no bound
-
-**Status:** open
-
-At full size two committees reached 2 GB, untraced (K22). A driver with a logbook in each of 512 cities makes an attempt of 200,000 rows (K23). Threads grow towards 512 a node (K34).
-No fix has been tried. The tests of H1, H2 and W2b show three causes; these have none of their own.
