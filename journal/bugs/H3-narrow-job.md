@@ -14,5 +14,7 @@ The messages of an attempt that has been replaced, and replies that are no longe
 **Test.** `lab/tests/world.rs`: `a_job_ends_on_narrow_lines`, which was an expected failure, and now also allows under twice the bytes. `clock.rs` has the bound on liars,
 and `net/tests/links.rs` the measure and the dropping.
 
-**Cost.** While links lag, a silent member is waited for longer, and for some times the lag afterwards. In a committee that has members away, a liar can pass for a link that
+**Cost.** While links lag, a silent member is waited for longer, and for some times the lag afterwards. In a committee that has members away, or that this node has stopped waiting for, a liar can pass for a link that
 lags by 10 s, and so make a timeout 40 s. Messages carry a time, and there is a new frame and a new message for lags.
+
+**Afterwards** the first case was answered in 57 s, with 1.0 times its bytes. **Second reader.** Read the links and the clock for ways in which liars lengthen it, and found the one under Cost.

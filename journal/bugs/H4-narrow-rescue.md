@@ -13,3 +13,5 @@ One late part still costs its load.
 **Test.** `lab/tests/world.rs`: `a_rescue_ends_on_narrow_lines`, which was an expected failure, and `an_analyst_waits_for_a_slow_rescue_and_blames_no_liars`.
 
 **Cost.** H3's. The answer to a probe has two more fields.
+
+**Afterwards** the first case's rescue ended in 163 s, with 1.1 times its bytes, and the job was not cancelled.

@@ -13,3 +13,5 @@ A frame may take 30 s for each 64 kB, where it had ten minutes in all. The watch
 **Test.** `lab/tests/world.rs`: `an_upload_over_a_narrow_line_is_saved`, which was an expected failure, and one of several pieces. `intake/pool.rs` and `cli/src/load.rs` have the rest.
 
 **Cost.** An upload that its driver has given up can still be saved for an hour, if somebody asks after it.
+
+**Afterwards** the first cases were saved in 85 s and 353 s, with nothing sent twice.

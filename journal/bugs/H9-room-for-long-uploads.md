@@ -13,4 +13,7 @@ The charge for sending slowly is gone, since it fell on honest drivers too.
 **Test.** `network/hostile.rs`: `one_piece_of_a_huge_upload_keeps_no_long_one_waiting`, which was an expected failure. In `pool.rs`, two tests that allowed a squatter all the room for a tenth
 of the time now allow no wait for half of it.
 
-**Cost.** When more than 512 MB of long uploads arrive at once, the later ones are sent again. An upload that needs nearly all the room waits for those before it, which may send a piece a minute.
+**Cost.** When more than 512 MB of long uploads arrive at once, the later ones are sent again. A driver who has really sent most of the room's worth, and then sends a piece a minute,
+keeps an upload that no longer fits waiting for about a minute for each 4 MB of that upload. For the longest that is two hours, where it was nine minutes a driver.
+
+**Second reader.** Tried on paper to make the sums underflow, to have a whole upload leave early, and to hold room by cancelling offers. Asked for a guard on whole uploads, and for the late arrival in the test.

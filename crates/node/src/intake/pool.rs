@@ -197,7 +197,8 @@ impl Pool {
         if index == 0 && self.pieces(manifest) == 0 && !self.line_up(manifest, elements, now) {
             return Admission::Leave;
         }
-        if let Some(entry) = self.entry_mut(manifest).filter(|entry| entry.pieces() == index) {
+        if let Some(entry) = self.entry_mut(manifest).filter(|entry| entry.pieces() == index && entry.whole().is_none())
+        {
             let is_granted = entry.claim.is_some_and(|claim| claim.is_granted);
             entry.claim = Some(Claim { elements: PIECE.min(elements - entry.held), is_granted, until: now + CLAIM });
             entry.until = now + LIFE;
@@ -484,6 +485,12 @@ mod tests {
         assert_eq!(wait(LARGE_ROOM / 2, drip), 0);
         // The longest needs all the room, and so waits until the other has ended.
         assert!(wait(LARGE_ROOM, drip) <= 130 * 60);
+        // One that comes when too little is left waits a minute for each piece of its own, at most.
+        let late = |pool: &mut Pool, second: usize, now| {
+            let pieces = if second == 0 { 125 } else { second.is_multiple_of(59).into() };
+            _ = send(pool, &upload_of(0, 0), LARGE_ROOM, pieces, now);
+        };
+        assert!(wait(4 * PIECE, late) <= 5 * 60);
     }
 
     #[test]
