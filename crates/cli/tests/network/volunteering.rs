@@ -215,7 +215,7 @@ mod open_bugs {
     #[test]
     #[should_panic(expected = "it has gone over its limit")]
     fn a_node_keeps_to_its_monthly_traffic() {
-        let network = Cooperative::up("--nodes 4");
+        let network = Cooperative::up("--nodes 4 --committee 4");
         let folder = folders(network.dir()).unwrap().swap_remove(0);
         let (usual, limits) = (folder.config().unwrap(), Limits { monthly_gb: Some(1e-7), ..Limits::default() });
         let status = SocketAddr::new(usual.address.ip(), usual.address.port() + 3);
