@@ -11,3 +11,5 @@
 **Test.** `rules/schedule.rs`: `the_log_has_every_round_of_a_job_that_opens_megabytes_and_keeps_only_one`. Every job that is rehearsed in the lab checks what `earlier` gives against the real rounds.
 
 **Cost.** The state's format has changed.
+
+**Second reader.** Followed `floor_after` by hand through joined digits, tiers that end early, signed values and withheld cells.

@@ -115,6 +115,8 @@ fn a_task_whose_messages_no_link_carries_is_not_tried_again() {
         node.say(0, conductor, Message::Plan(Plan { conductor, serial: 0, roll, inputs: Vec::new() }));
         node.workers[0].1.again();
         assert_eq!(node.call(0, conductor).is_some(), goes_on);
+        node.wait(8);
+        assert!(node.call(0, 2).is_some(), "one conductor's plan stops no other's");
     }
 }
 

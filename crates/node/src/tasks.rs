@@ -445,7 +445,7 @@ impl<P: Program> Driver<P> {
                 Event::Send(to, envelope) => tasks.send(&self.task, &to, envelope),
                 Event::Replaced(attempt) => tasks.node.follower().endpoint().retract(&attempt.0),
                 Event::TooLong(length) => {
-                    tracing::error!(length, "a task is given up, since no link carries its messages")
+                    tracing::error!(length, "an attempt is given up, since no link carries its messages")
                 }
                 Event::Verdict(verdict) => tasks.court.accuse(verdict.into()),
                 Event::Done { name, conductor, output } => {

@@ -78,7 +78,7 @@ pub enum Event<O> {
     Excused,
     /// This attempt's conductor has begun another. What is still waiting to be sent in it would only hold that up.
     Replaced(Digest),
-    /// The program has a step of so many bytes, which no link carries. No attempt can succeed, so the worker makes and joins no more.
+    /// An attempt has a step of so many bytes, which no link carries. The worker joins no more of that conductor's.
     TooLong(usize),
 }
 
@@ -127,7 +127,8 @@ pub struct Worker<P: Program> {
     following: BTreeMap<Place, Following<P::Output>>,
     conducting: Conducting,
     resting: bool,
-    is_hopeless: bool,
+    /// Those with a plan that had a step which no link carries.
+    hopeless: BTreeSet<Place>,
     /// Those who have sent a false verdict. Checking one can cost far more than sending it, so they get one try.
     slanderers: BTreeSet<Place>,
     notices: Notices,
@@ -154,7 +155,7 @@ impl<P: Program> Worker<P> {
             coins: Prg::new(seed),
             following: BTreeMap::new(),
             resting: false,
-            is_hopeless: false,
+            hopeless: BTreeSet::new(),
             slanderers: BTreeSet::new(),
             notices: Notices::default(),
             backlog: Backlog::default(),
@@ -232,15 +233,12 @@ impl<P: Program> Worker<P> {
 
     /// Works towards another result, because too few members hold the last.
     pub fn again(&mut self) {
-        if self.is_hopeless {
-            return;
-        }
         self.resting = false;
         self.following.values_mut().for_each(|following| following.ration.reopen());
         if self.conducting.is_stopped() {
             self.doubt_inputs();
         }
-        self.conducting.restart(self.task.computes(self.me));
+        self.conducting.restart(self.task.computes(self.me) && !self.hopeless.contains(&self.me));
         if self.is_excused() == Some(false) {
             self.conducting.take_turn(None);
         }
@@ -307,7 +305,8 @@ impl<P: Program> Worker<P> {
     }
 
     fn answer_call_since(&mut self, conductor: Place, serial: u32, since: Duration) {
-        if self.resting || !self.may_conduct(conductor) || self.is_deferring(conductor) {
+        let is_welcome = self.may_conduct(conductor) && !self.hopeless.contains(&conductor);
+        if self.resting || !is_welcome || self.is_deferring(conductor) {
             return;
         }
         let has_room = self.has_room(conductor, since);
@@ -390,8 +389,10 @@ impl<P: Program> Worker<P> {
         }
         // A note has the length that its step calls for, whoever made it.
         let length = effects.sends.iter().map(|(_, message)| message.note_len()).max().unwrap_or(0);
-        if length > self.host.longest && !std::mem::replace(&mut self.is_hopeless, true) {
-            self.rest();
+        if length > self.host.longest && self.hopeless.insert(conductor) {
+            if conductor == self.me {
+                self.conducting.stop();
+            }
             self.events.push_back(Event::TooLong(length));
         }
         effects.sends.into_iter().for_each(|(to, message)| self.send(to, message));

@@ -217,7 +217,13 @@ mod tests {
         #[should_panic(expected = "a handoff can undo")]
         fn a_handoff_undoes_only_a_few_chunks_however_long_a_driver_is() {
             let runs = [(PublicKey([0; 32]), 100_000)].into();
-            let saved = Saved { number: 0, position: Position(0), sharing: Digest::default(), runs };
+            let saved = Saved {
+                number: 0,
+                position: Position(0),
+                sharing: Digest::default(),
+                signers: Default::default(),
+                runs,
+            };
             let limit = ChunkLimit { rows: 1000, runs: 100, drivers: Some(100), cities: 1, closes_in_parts: false };
             let cuts = cut(&Selection { batches: vec![saved], excluded: [].into() }, |_, _| false, limit);
             let most = cuts.iter().enumerate().map(|(at, cut)| cut.portion.pieces(at).len()).max().unwrap();
