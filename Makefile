@@ -104,7 +104,7 @@ full-disks := soak --rounds 2 --faults fill-t-disks fill-too-many-disks
 
 # Not parts of `make check`: the first takes many cores, and the second over an hour.
 narrow-storm := $(storm) --mbit 20
-hour := soak --minutes 60 --rounds 1 --nodes 200 --committee 13 --council 31 --epoch 2m --pause 4 --faults crashes losses cuts churn \
+hour := soak --minutes 60 --rounds 1 --nodes 200 --committee 13 --council 31 --epoch 2m --pace 4 4 inf --faults crashes losses cuts churn \
 	pull-the-plug $(addprefix corrupt-,wrong-product bad-parcel staller) $(addprefix crash-amid-,wrong-transfer two-faced)
 
 # Five bugs, planted in real nodes, must each be caught under the right name.
