@@ -2,8 +2,8 @@
 
 **Status:** open
 
-A page saves a long file in uploads of 64 trips, and shows no answer whose question is 1,024 records older. Stallers slow a first job 7.9 times, where 3 is stated.
-A job that waits while a city is added can be refused as too heavy. No node serves the evidence behind a jury's verdict.
+A page saves a long file in uploads of 64 trips, and shows no answer whose question is 1,024 records older.
+A job that waits while a city is added can be refused as too heavy.
 No fix has been tried, and no test shows it.
 
 **Partly fixed: `disk_gb` and `monthly_gb` were no hard caps.** A node at its limit on disk refused uploads, and still took new sharings. It now refuses those too, as one with a full disk does,

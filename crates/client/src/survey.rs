@@ -28,7 +28,7 @@ pub struct Survey {
 
 /// Asks the `hints`, and all the nodes that their answers name, again and again until none has anything new.
 pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>) -> Survey {
-    let follower = Follower::new(Replica::new(network.clone()), endpoint, hints);
+    let follower = Arc::new(Follower::new(Replica::new(network.clone()), endpoint, hints));
     let mut certified = None::<CertifiedSnapshot>;
     // The follower does not check a snapshot that it has no need of.
     let is_genuine = |snapshot: &CertifiedSnapshot| {
@@ -38,8 +38,8 @@ pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>)
         let follow = Follow::beyond(&follower.replica().current(), true);
         let (mut calls, mut answered, mut keepers) = (JoinSet::new(), HashSet::new(), HashSet::new());
         for peer in follower.everybody() {
-            let endpoint = follower.endpoint().clone();
-            calls.spawn(async move { (peer, wire::call(&endpoint, peer, follow, PATIENCE).await) });
+            let follower = follower.clone();
+            calls.spawn(async move { (peer, follower.ask(peer, follow, PATIENCE).await) });
         }
         while let Some(Ok((peer, reply))) = calls.join_next().await {
             let Ok(update) = reply else { continue };

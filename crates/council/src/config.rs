@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{Signer, ed25519};
 use commonware_p2p::Address;
 use commonware_utils::ordered::{Map, Quorum, Set};
-use commonware_utils::{N3f1, Participant};
+use commonware_utils::{N3f1, NZU64, Participant};
 use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Seed;
 use tokio::sync::watch;
@@ -55,11 +55,16 @@ pub struct Config {
     /// The least time that this member leaves between a block and its own proposal. A block costs every member the
     /// same signatures however little it holds, so this caps what a steady trickle of entries costs.
     pub spacing: Duration,
-    /// A starting member that sees no certificate made for this long takes the council to have stalled.
+    /// A starting member that sees no block made for this long takes the council to have stalled.
     pub patience: Duration,
     /// As how many entries one counts, which is at least one. It bounds what a block costs those who read it, so they
     /// need pass over nothing. It must be the same at every member.
     pub weigh: fn(&[u8]) -> usize,
+    /// It votes for no entries while more than this many final blocks wait for its node. So the log goes
+    /// no faster than a quorum's nodes can check it, whatever a leader puts in it.
+    pub backlog: u64,
+    /// How many blocks it keeps from before the state on its node's disk, for members that lag. It must be the same at every member.
+    pub kept: NonZeroU64,
     /// A member that resumes from its journal waits until this is known.
     pub outside: watch::Receiver<Outside>,
     /// How it leads.
@@ -81,6 +86,8 @@ impl Config {
             spacing,
             patience: Duration::from_secs(4),
             weigh: |_| 1,
+            kept: NZU64!(16_384),
+            backlog: u64::MAX,
             outside: watch::channel(Outside::Reaches(None)).1,
             conduct: Arc::new(Faithful),
         }

@@ -75,6 +75,7 @@ impl Parts {
         self.tasks.hear(&from);
         match request {
             Request::Follow(call) => answer(call, |call| log::serve_update(&self.node, call)).await,
+            Request::Piece(call) => answer(call, |call| async move { self.node.log.piece(call) }).await,
             Request::Records(call) => answer(call, |call| log::serve_records(self.node.clone(), call)).await,
             Request::Secured(call) => answer(call, |call| log::serve_secured(&self.node, call)).await,
             Request::Summon(call) => answer(call, |call| log::pledge(self.node.clone(), call)).await,
@@ -84,6 +85,7 @@ impl Parts {
             Request::Inventory(call) => answer(call, |call| self.jobs.inventory(call)).await,
             Request::Watch(call) => answer(call, |call| self.jobs.news(call)).await,
             Request::Judge(call) => answer(call, |call| self.tasks.court.judge(from, call)).await,
+            Request::Exhibit(call) => answer(call, |call| self.tasks.court.exhibit(call)).await,
             Request::Bequeath(call) => answer(call, |call| council::read_letter(&self.node, from, call)).await,
             Request::Introduce(call) => answer(call, |call| self.intake.introduce(from, call)).await,
             Request::Offer(call) => answer(call, |call| self.intake.offer(call)).await,

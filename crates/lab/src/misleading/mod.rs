@@ -8,6 +8,7 @@ mod impostor;
 mod laggard;
 mod ploys;
 mod slighter;
+mod squatter;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -31,6 +32,7 @@ pub use self::delayer::Delayer;
 pub use self::impostor::{Asked, Impostor};
 pub use self::laggard::Laggard;
 pub use self::slighter::Slighter;
+pub use self::squatter::Squatter;
 
 /// How long a fellow has to answer, or to take an attempt a step further.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -92,6 +94,11 @@ impl Misleader {
         (!names.is_empty()).then(|| load(errand, &names))
     }
 
+    /// Has its fellows take their places in an errand's first part, and does no more. Returns whether enough of them do.
+    pub async fn begin(&self, errand: &Errand) -> bool {
+        self.join(errand, 0, Seats::default()).await.is_some()
+    }
+
     /// Collects the signatures of those who give them, and adds its own.
     pub async fn attest(&self, errand: &Errand, loads: Vec<Load>, passed_over: Seats) -> Option<Attested<Resharing>> {
         let (partition, tenure, committee) = (self.partition, errand.to, self.committee(errand.to)?);
@@ -111,7 +118,7 @@ impl Misleader {
     }
 
     /// Its node.
-    pub fn node(&self) -> &Node {
+    pub fn node(&self) -> &Arc<Node> {
         &self.node
     }
 
@@ -165,7 +172,7 @@ impl Misleader {
                     && let Word::Note { note, .. } = *word
                     && (attempt, note.header().purpose) == (plan.attempt(&part.task), last)
                 {
-                    return Some(Digest::of("view", &(note.header().view, last, note.body.len() / 8, 0u32)));
+                    return Some(plan.name_result(Digest::of("view", &(note.header().view, 0u32))));
                 }
             }
         };
