@@ -48,12 +48,16 @@ impl Lags {
         lock(&self.told).insert(node, (Duration::from_millis(ms.into()).min(LONGEST_LAG), Instant::now()));
     }
 
-    /// Tells the members of some tasks what this node has measured. What it was told is left out, or it would echo for ever.
+    /// Tells the members of some tasks, and of this node's partitions, what it has measured. What it was told is left out, or it
+    /// would echo for ever.
     pub fn tell(&self, tasks: Vec<Arc<Task>>) {
         let (measured, mut worst) = (self.node.follower().endpoint().lags(), ByNode::new());
-        for task in tasks {
-            let lag = vouched_lag(&task.committee, &measured).max(vouched_lag(task.source(), &measured));
-            for member in (0..task.places()).filter_map(|place| task.member(place)).filter(|_| !lag.is_zero()) {
+        let current = self.node.replica().current();
+        let partitions = current.state.custodies_of(self.node.id());
+        let circles = partitions.map(|(partition, ..)| Vec::from_iter(partition.custodies().map(|it| &it.committee)));
+        for circle in circles.chain(tasks.iter().map(|task| vec![&task.committee, task.source()])) {
+            let lag = circle.iter().map(|committee| vouched_lag(committee, &measured)).max().unwrap_or_default();
+            for member in circle.iter().flat_map(|committee| &committee.members).filter(|_| !lag.is_zero()) {
                 worst.entry(member.id).and_modify(|known| *known = lag.max(*known)).or_insert(lag);
             }
         }

@@ -14,6 +14,7 @@ use ledgerline_store::{BatchId, Error, Snapshot, Store};
 use super::{Saved, Seat, Seating};
 use crate::{blocking, lock};
 
+/// How long a fellow may be silent. A large batch has megabytes of papers.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// How long one fellow has before the next is asked too.
 const STAGGER: Duration = Duration::from_millis(150);
@@ -113,7 +114,8 @@ impl Seat {
             let call = FetchPapers { partition, batches: batches.clone() };
             calls.spawn(async move {
                 tokio::time::sleep(STAGGER * turn).await;
-                wire::call(node.follower().endpoint(), node.follower().peer(&member)?, call, PATIENCE).await.ok()?
+                let (endpoint, peer) = (node.follower().endpoint(), node.follower().peer(&member)?);
+                endpoint.while_moving(&member, PATIENCE, wire::call(endpoint, peer, call, Duration::MAX)).await?.ok()?
             });
         }
         while let Some(reply) = calls.join_next().await {
