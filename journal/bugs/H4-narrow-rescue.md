@@ -8,7 +8,7 @@
 links, and busy members were taken for silent. The analyst's client saw only the log, which shows nothing until a whole batch has come.
 
 **Fix.** All those waits go by [H3's clock](H3-narrow-job.md). The client asks the members, and waits while more than t say that parts arrive; its two minutes grow with their lag.
-One late part still costs its load.
+A receiver fetches the papers beside the parts, and no longer before it joins. One late part still costs its load, and a handoff that the log sees standing still is drawn afresh, each time with twice as long.
 
 **Test.** `lab/tests/world.rs`: `a_rescue_ends_on_narrow_lines`, which was an expected failure, and `an_analyst_waits_for_a_slow_rescue_and_blames_no_liars`.
 

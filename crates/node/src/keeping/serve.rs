@@ -11,13 +11,14 @@ use ledgerline_committee::{Committee, Place, PublicKey, Signature, Task};
 use ledgerline_ledger::{Load, Resharing, Snapshot, Statement};
 use ledgerline_sharing::{Digest, Shares};
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
 
 use super::allowance::Allowance;
 use super::cargo::{Cargo, Carry};
 use super::dock::Dock;
 use super::lead::Plea;
-use super::{Keeper, custody_of};
+use super::{Keeper, READYING, custody_of};
 use crate::seat::{Bid, Saved};
 use crate::tasks::{Report, Running};
 use crate::{blocking, lock};
@@ -72,7 +73,8 @@ pub struct Receiving {
 struct Arrival {
     batches: Vec<Saved>,
     cargo: Cargo,
-    papers: Vec<Vec<Papers>>,
+    /// They come beside the parts. A member that joined only once it had them would on narrow links be left out.
+    papers: JoinSet<Option<Vec<Vec<Papers>>>>,
     elements: Shares,
     /// Of the parts adopted.
     names: Vec<Digest>,
@@ -222,7 +224,8 @@ impl Keeper {
         let arrival = match earlier {
             Some(arrival) => arrival,
             None if part == 0 && is_allowed() => {
-                let (papers, elements) = (self.seat.fetch_all_papers(&batches).await?, Shares::zeros(cargo.elements()));
+                let (papers, elements) =
+                    (self.send_for_papers(batches.clone()).await?, Shares::zeros(cargo.elements()));
                 Arrival { batches, cargo, papers, elements, names: Vec::new() }
             }
             None => return None,
@@ -230,6 +233,16 @@ impl Keeper {
         let (running, joined) = (self.tasks.stand_by(task, self.seat.place, carry), self.clock.now());
         *berth = Some(Receiving { errand, arrival, part, running, result: None, joined });
         Some(())
+    }
+
+    /// Begins to fetch some batches' papers. `None` if it is soon plain that nobody has them.
+    async fn send_for_papers(&self, batches: Vec<Saved>) -> Option<JoinSet<Option<Vec<Vec<Papers>>>>> {
+        let (seat, mut fetching) = (self.seat.clone(), JoinSet::new());
+        fetching.spawn(async move { seat.fetch_all_papers(&batches).await });
+        if let Ok(fetched) = timeout(READYING / 2, fetching.join_next()).await {
+            fetching.spawn(std::future::ready(Some(fetched?.ok()??)));
+        }
+        Some(fetching)
     }
 
     /// Waits for the result that the leader names, and keeps it. With the last part it stages the batches.
@@ -257,7 +270,8 @@ impl Keeper {
             return Some(());
         }
         // The worker stays, for the sake of members that lag.
-        let (keeper, batches, papers, elements) = (self.clone(), take(batches), take(papers), take(elements));
+        let papers = papers.join_next().await?.ok()??;
+        let (keeper, batches, elements) = (self.clone(), take(batches), take(elements));
         let load = load(&errand, names);
         blocking(move || keeper.stage(leader, load, batches, &papers, &elements)).await
     }
