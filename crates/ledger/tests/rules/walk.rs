@@ -162,8 +162,7 @@ impl Walk {
             2 | 3 => return Some(Entry::Approval(self.signed(&group, Approval(job.id)))),
             _ => state.jobs().under_way().last()?,
         };
-        let (home, job, round) =
-            (self.keys(&state.partition(home).ok()?.committee), running.id, running.milestones.len() as u32);
+        let (home, job, round) = (self.keys(&state.partition(home).ok()?.committee), running.id, running.milestones);
         Some(match self.below(3) {
             0 => Entry::Opening(self.attested(&home, Opening { job, round })),
             1 => Entry::Milestone(self.attested(&home, Milestone { job, round, progress: vec![1; 8] })),
