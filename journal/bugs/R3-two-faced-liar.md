@@ -1,7 +1,13 @@
-# R3. The lab's two-faced liar is sometimes named for a wrong transfer
+# R3. The lab's two-faced liar was sometimes named for a wrong transfer
 
-**Status:** open
+**Status:** fixed
 
-It can show a whole crew only its made-up dealing. The verdict is then true, and `make check-liars-1` fails its test of innocence. The fault is the lab's.
-`make test` is not affected: its test of that liar accepts any offence, and its soak has no liars.
-It was seen on other code, and has not been run on this. No fix has been tried, and no test shows it.
+**How it showed.** `make check-liars-1` failed its test of innocence, on other code. The verdict was true.
+
+**Cause.** The lab's. The liar drew by chance whom to show its made-up dealing, and sometimes drew a whole crew, for whom that was then its only one.
+
+**Fix.** When the draw would give a quorum, it shows that dealing to its victim alone. The check is as it was.
+
+**Test.** `lab/src/liar/tap.rs`, `a_two_faced_liar_shows_its_second_face_to_some_and_never_to_a_quorum`. `make check-liars-1` has not been run again.
+
+**Cost.** None.

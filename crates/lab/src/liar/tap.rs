@@ -44,7 +44,7 @@ impl LyingTap {
         let (at, key) = (moment(note.header()), &self.keys.signing);
         let Some(mut coins) = self.liar.chance(at) else { return Some(Word::Note { note, parcel }) };
         let victim = self.liar.victim(at, self.me, self.task.committee.n());
-        let slighted = to == victim || Digest::of("slight", &(at.attempt, to)).0[0] < 100;
+        let slighted = slights(self.liar.attack, at.attempt, self.task.committee.n(), victim, to);
         let (note, parcel) = match self.liar.attack {
             Attack::BadParcel if at.purpose.scatters() => {
                 self.liar.confess(at);
@@ -209,4 +209,24 @@ impl Tap for LyingTap {
 
 fn moment(header: &Header) -> Moment {
     Moment { attempt: header.attempt, step: header.step, purpose: header.purpose }
+}
+
+/// Whether the liar treats `to` as it does its victim. If a quorum saw its second face, they would rightly take that for its only one.
+fn slights(attack: Attack, attempt: Digest, n: usize, victim: Place, to: Place) -> bool {
+    let is_drawn = |place: &Place| *place == victim || Digest::of("slight", &(attempt, place)).0[0] < 100;
+    let is_quorum = attack == Attack::TwoFaced && (0..n).filter(is_drawn).count() > n / 3 * 2;
+    if is_quorum { to == victim } else { is_drawn(&to) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_two_faced_liar_shows_its_second_face_to_some_and_never_to_a_quorum() {
+        for (n, number) in [4, 7, 13].into_iter().flat_map(|n| (0..1000u32).map(move |number| (n, number))) {
+            let shown = (0..n).filter(|&to| slights(Attack::TwoFaced, Digest::of("attempt", &number), n, 1, to));
+            assert!((1..=n / 3 * 2).contains(&shown.count()));
+        }
+    }
 }
