@@ -30,6 +30,7 @@ Tests that expected nobody to be named now expect the liar. The seal's own test,
 
 **Cost.** Views, complaints, demands and waybills have new forms, and there are two new words, two kinds of evidence and the offence `bad-note`. Each proof after kings and each transfer
 has a pass over the pieces, and the crew deal once more in a transfer. A rescue through kings has three more steps. A complaint costs a key and a signature for each parcel.
+At 13 seats, products and transfers through kings send up to 1% more. Beside a dealt product in the same run, one through kings takes about a fifth more processor time, on a busy machine and across two kinds of build.
 
 **Second reader.** Read it for framing, leaks and panics, and ran a deserter and a garbler among seven processes with crashes and handoffs. Only those two were named. On their advice a member now refuses to sign
 a misshapen note of its own, and hears one exhibit from each sender.
