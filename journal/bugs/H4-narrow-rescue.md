@@ -1,6 +1,6 @@
 # H4. On slow links a rescue stops
 
-**Status:** fixed
+**Status:** fixed, but for [H10](H10-rescue-carried-twice.md) on far narrower links
 
 **How it showed.** Three of a committee of seven died, and the others had 5 Mbit/s. Five batches never came, and a waiting job was cancelled with a false reason.
 
