@@ -4,6 +4,7 @@ import math
 
 from ..network import GRACE, PATIENCE, eventually, seconds
 from ..stage import Stuck
+from .burdens import load
 from .crashes import kill_while_recovering
 
 
@@ -22,6 +23,7 @@ def replace(stage):
 def exodus(stage):
     """An eighth of the nodes vanish at once, among them t+1 of one committee. Every job must end, and every partition be whole."""
     network = stage.network
+    load(stage, 40_000)
     stage.demand_holders()
     committees, council = network.seats()
     stricken = min(committees, key=lambda members: len(members & council))
