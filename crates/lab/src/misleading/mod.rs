@@ -111,7 +111,7 @@ impl Misleader {
     }
 
     /// Its node.
-    pub fn node(&self) -> &Node {
+    pub fn node(&self) -> &Arc<Node> {
         &self.node
     }
 

@@ -9,7 +9,7 @@ use ledgerline_client::wire::Message;
 use ledgerline_committee::message::{self, Envelope};
 use ledgerline_committee::{Conduct, Keys, Place, PublicKey, Task};
 use ledgerline_council::Blocks;
-use ledgerline_ledger::Entry;
+use ledgerline_ledger::{Entry, Stride};
 use ledgerline_net::BoxFuture;
 use ledgerline_node::{Engine, Node, Tap};
 use ledgerline_sharing::Digest;
@@ -25,12 +25,15 @@ pub struct Sightings {
     pub attempts: BTreeMap<Digest, BTreeSet<Digest>>,
     /// By machine, the nodes that its present process has announced a verdict on.
     pub caught: BTreeMap<usize, BTreeSet<PublicKey>>,
+    /// Of the re-sharings and Releases that honest nodes have posted.
+    pub fewest_signers: Option<usize>,
     /// Why nodes have stopped by themselves.
     pub failures: Vec<String>,
 }
 
 pub struct Watcher {
     pub machine: usize,
+    pub is_honest: bool,
     pub inner: Arc<dyn Tap>,
     pub council: Arc<Council>,
     pub sightings: Arc<Mutex<Sightings>>,
@@ -80,6 +83,13 @@ impl Tap for Watcher {
     }
 
     fn lets_post(&self, entry: &Entry) -> bool {
+        let signers = match entry {
+            Entry::Resharing(attested) => Some(attested.signatures.len()),
+            Entry::Handover(it) if it.statement.stride != Stride::Seat => Some(it.signatures.len()),
+            _ => None,
+        };
+        let fewest = &mut lock(&self.sightings).fewest_signers;
+        *fewest = signers.filter(|_| self.is_honest).into_iter().chain(*fewest).min();
         self.inner.lets_post(entry)
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Event, Load, Position, Ranges, Record, Resharing, Seats, Span};
+use ledgerline_ledger::{Event, Extent, Load, Position, Ranges, Record, Resharing, Seats, Span};
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
 
@@ -95,6 +95,18 @@ impl Index {
         runs.filter(|run| run.0 == *driver).map(|run| run.1).sum()
     }
 
+    /// How much of the first so many batches is of the drivers in a range.
+    pub fn extent_in(&self, range: Span, batches: u64) -> Extent {
+        if batches == 0 {
+            return Extent::default();
+        }
+        let runs = self.batches.iter().take(batches as usize).flat_map(|saved| saved.runs.iter());
+        let rows = Vec::from_iter(runs.filter(|run| range.covers(&run.0)).map(|run| run.1 as u64));
+        let uploads = self.drivers.iter().flat_map(|(driver, numbers)| numbers.iter().map(move |it| (driver, *it)));
+        let uploads = uploads.filter(|(driver, number)| *number < batches && range.covers(driver)).count() as u64;
+        Extent { batches, uploads, logbooks: rows.len() as u64, rows: rows.iter().sum() }
+    }
+
     /// Whether a sharing is its batch's current one.
     pub fn has(&self, id: &BatchId) -> bool {
         self.batches.get(id.sequence as usize).is_some_and(|saved| saved.sharing == id.name)
@@ -153,7 +165,7 @@ impl Index {
                 // A member may hold what it was too late to sign for. If so it signs now, or is passed over.
                 let holders = saved.signers.iter().chain(resharing.passed_over.iter()).chain(signers.iter()).collect();
                 let rows = OVERHEAD + saved.runs.iter().map(|run| run.1 as u64).sum::<u64>();
-                let former = Former { id: saved.id(), holders, rows };
+                let former = Former { id: saved.id(), holders, rows, replaced_ms: resharing.made_ms };
                 self.spent.extend(self.formers.replace(former, signers, room).into_iter().map(|id| (at, id)));
                 self.replaced.insert(former.id.name);
                 (saved.sharing, saved.signers) = (name, signers);
