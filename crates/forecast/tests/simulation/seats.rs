@@ -169,7 +169,7 @@ fn colluders_whose_vacated_seats_did_not_count_would_do_far_better() {
 /// Seats go by lot, and the senior member retires every half hour.
 #[test]
 fn colluders_who_stay_take_over_the_council_as_often_as_forecast() {
-    const YEARS: f64 = 60.0;
+    const YEARS: f64 = 600.0;
     let scenario = Scenario { groups: 200, council: 31, colluders: Colluders::Nodes(20), churn: 0.05, ..CALM };
     let (mut dice, mut seats, mut falls) = (Dice::new(), vec![false; 31], 0);
     let (mut now, mut retirement) = (0.0, 0.5);
@@ -190,5 +190,5 @@ fn colluders_who_stay_take_over_the_council_as_often_as_forecast() {
         }
     }
     let a_year = -(-scenario.forecast().unwrap().capture.council).ln_1p();
-    assert_ratio("council, falls a year", a_year, f64::from(falls) / YEARS, 0.8, 3.0);
+    assert_ratio("council, falls a year", a_year, f64::from(falls) / YEARS, 0.8, 1.3);
 }
