@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use commonware_consensus::Reporters;
 use commonware_consensus::marshal::standard::Inline;
 use commonware_consensus::simplex::elector::RoundRobin;
@@ -12,9 +13,9 @@ use commonware_cryptography::{Blake3, Digestible};
 use commonware_parallel::Sequential;
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use commonware_utils::NonZeroDuration;
-use futures::FutureExt;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::ballots::{Ballots, Caught, Sealed};
 use crate::beacon::Beacons;
 use crate::chain::{Finalization, Link, Marshal, Rules};
 use crate::clocks::Clocks;
@@ -26,7 +27,8 @@ use crate::inquiry::Inquirer;
 use crate::keys::{Keys, Scheme};
 use crate::mesh::{Channel, MAILBOX, Mesh, Oracle, Receiver, Sender};
 use crate::pool::Pool;
-use crate::rejoin::{Journal, Position, Rejoin};
+use crate::pruning::{Footing, Pruner};
+use crate::rejoin::{Journal, Position, Rejoin, Stance};
 use crate::runtime::Context;
 use crate::storage::{self, BUFFER, FETCH_RETRY, FETCH_TIMEOUT, RETENTION, Storage};
 use crate::term::Endless;
@@ -48,6 +50,10 @@ pub struct Engine {
     pub beacons: Beacons,
     pub position: Position,
     pub endorser: Arc<Endorser>,
+    /// See [`crate::rejoin::token`].
+    pub token: Bytes,
+    pub caught: watch::Sender<Caught>,
+    pub footing: watch::Receiver<Footing>,
     pub closing: watch::Receiver<bool>,
     /// How many members it has heard before the term opens.
     pub reached: watch::Sender<usize>,
@@ -57,14 +63,16 @@ pub struct Engine {
 pub type Summons = (Opening, u64, mpsc::Sender<CertifiedBlock>);
 
 /// What the engine votes with.
-struct Ballot {
+struct Means {
     opening: Opening,
     scheme: Scheme,
     marshal: Marshal,
     oracle: Oracle,
     position: Position,
     settled: watch::Receiver<u64>,
+    sent: watch::Receiver<u64>,
     channels: [(Sender, Receiver); 3],
+    ballots: Arc<Ballots>,
 }
 
 impl Engine {
@@ -76,18 +84,20 @@ impl Engine {
         summons: oneshot::Receiver<Summons>,
     ) -> Result<(), Error> {
         let Self { config, seats, group, pool, .. } = &self;
-        let namespace = [b"ledgerline council ", &group.0[..], &config.term.to_le_bytes()].concat();
-        let mut mesh = Mesh::new(&context, seats, config.listen, &namespace);
+        let mut mesh = Mesh::new(&context, seats, config.listen, &namespace(group, config.term));
         let channels = [Channel::Votes, Channel::Certificates, Channel::MissingCertificates].map(|id| mesh.open(id));
         let [proposed, missing, entries, questions, answers] =
             [Channel::Blocks, Channel::MissingBlocks, Channel::Entries, Channel::Questions, Channel::Answers]
                 .map(|id| mesh.open(id));
-        let [endorsements, greetings] = [Channel::Endorsements, Channel::Greetings].map(|id| mesh.open(id));
+        let [endorsements, greetings, shown] =
+            [Channel::Endorsements, Channel::Greetings, Channel::Ballots].map(|id| mesh.open(id));
+        let ballots = Ballots::new(config, *group, self.caught.clone(), shown.0);
         let oracle = mesh.oracle.clone();
         let inquirer = Inquirer::new(questions.0, seats);
         let mut tasks = vec![
             mesh.start(),
             spawn(&context, "answers", inquirer.clone().listen(answers.1)),
+            spawn(&context, "ballots", ballots.clone().listen(shown.1)),
             spawn(&context, "spread", spread::send(pool.clone(), entries.0, config.heartbeat)),
             spawn(&context, "gather", spread::receive(pool.clone(), entries.1, seats.clone())),
             spawn(&context, "endorsements", self.endorser.clone().listen(endorsements.1, seats.clone())),
@@ -108,40 +118,68 @@ impl Engine {
         let (settler, settled) = watch::channel(0);
         let settler = Settler { pool: pool.clone(), settled: settler };
         let (me, position, epoch) = (seats.me(), self.position.clone(), self.epoch());
-        let storage =
-            Storage { me, epoch, opening, scheme: scheme.clone(), oracle: oracle.clone(), proposed, missing, settler };
-        let marshal = storage.start(&context, &mut tasks).await?;
+        let storage = Storage {
+            me,
+            epoch,
+            opening,
+            scheme: scheme.clone(),
+            oracle: oracle.clone(),
+            proposed,
+            missing,
+            settler,
+            section: config.kept,
+        };
+        let (marshal, past) = storage.start(&context, &mut tasks).await?;
         let informant = Informant { keys: keys.clone(), position: position.clone(), marshal: marshal.clone() };
         tasks.push(spawn(&context, "questions", informant.serve(questions.1, answers.0)));
+        let (sending, sent) = watch::channel(from_height - 1);
+        let (skipping, skipped) = watch::channel(0);
+        let pruner = Pruner {
+            marshal: marshal.clone(),
+            settled: settled.clone(),
+            skipped: skipping,
+            base: opening.height,
+            epoch: epoch.0,
+            kept: config.kept.get(),
+        };
+        tasks.push(spawn(&context, "pruner", pruner.run(self.footing.clone())));
         let feed = Feed {
+            skipped,
+            sent: sending,
             marshal: marshal.clone(),
             settled: settled.clone(),
             inquirer: inquirer.clone(),
             scheme: scheme.clone(),
             base: opening.height,
         };
-        tasks.push(spawn(&context, "feed", feed.run(from_height, out).map(drop)));
+        tasks.push(spawn(&context, "feed", feed.run(from_height, out)));
 
-        let (patience, outside) = (config.patience, config.outside.clone());
-        let floor = Rejoin {
+        let rejoin = Rejoin {
             seats,
             scheme: &scheme,
+            folder: &config.folder,
             inquirer,
             marshal: marshal.clone(),
+            settled: settled.clone(),
+            base: opening.height,
             epoch: epoch.0,
-            journal,
-            outside,
-            patience,
-        }
-        .floor()
-        .await;
+            position: &position,
+            past: &past,
+            token: &self.token,
+            outside: config.outside.clone(),
+            patience: config.patience,
+        };
+        let (floor, bar) = rejoin.wait(journal).await?;
+        position.last.note(past.voted(), false);
+        position.take(Stance::Voting(None));
+        let scheme = scheme.behind(bar, position.last.clone());
         if journal == Journal::Lost {
             // Not before now: a share on disk says that the journal beside it was kept.
             keys.save(&config.folder)?;
         }
         tasks.push(self.vote(
             &context,
-            Ballot { opening, scheme, marshal, oracle, position, settled, channels },
+            Means { opening, scheme, marshal, oracle, position, settled, sent, channels, ballots },
             floor,
         ));
         let _ = Handle::select(tasks).await;
@@ -152,32 +190,34 @@ impl Engine {
         Endless(Epoch::new(self.config.term.into()))
     }
 
-    fn vote(&self, context: &Context, ballot: Ballot, floor: Option<Finalization>) -> Handle<()> {
+    fn vote(&self, context: &Context, means: Means, floor: Option<Finalization>) -> Handle<()> {
         let Config { heartbeat, spacing, .. } = self.config;
         let rules = Rules {
             pool: self.pool.clone(),
-            settled: ballot.settled,
+            settled: means.settled,
+            sent: means.sent,
+            backlog: self.config.backlog,
             closing: self.closing.clone(),
             conduct: self.config.conduct.clone(),
             clocks: Clocks::new(self.seats.all().len()).into(),
             heartbeat,
             spacing,
         };
-        let automaton = Inline::new(context.child("rules"), rules, ballot.marshal, self.epoch());
+        let automaton = Inline::new(context.child("rules"), rules, means.marshal, self.epoch());
         let config = simplex::Config {
-            scheme: ballot.scheme,
+            scheme: means.scheme,
             // The ledger counts leaders, so this must agree with `term::leader`.
             elector: RoundRobin::<Blake3>::default(),
-            blocker: ballot.oracle,
+            blocker: means.oracle,
             automaton: automaton.clone(),
             relay: automaton.clone(),
-            reporter: Reporters::from((Reporters::from((ballot.position, self.beacons.clone())), automaton)),
+            reporter: Reporters::from((Reporters::from((means.position, self.beacons.clone())), automaton)),
             track_historical_votes: false,
             strategy: Sequential,
             partition: storage::VOTES.into(),
             mailbox_size: MAILBOX,
             epoch: self.epoch().0,
-            floor: floor.map_or_else(|| Floor::Genesis(Link::genesis(&ballot.opening).digest()), Floor::Finalized),
+            floor: floor.map_or_else(|| Floor::Genesis(Link::genesis(&means.opening).digest()), Floor::Finalized),
             replay_buffer: BUFFER,
             write_buffer: BUFFER,
             page_cache: storage::page_cache(),
@@ -190,9 +230,15 @@ impl Engine {
             fetch_retry_delay: FETCH_RETRY,
             forward: ForwardPolicy::Disabled,
         };
-        let [votes, certificates, missing] = ballot.channels;
+        let [votes, certificates, missing] = means.channels;
+        let votes = (Sealed(votes.0, means.ballots.clone()), Sealed(votes.1, means.ballots));
         simplex::Engine::new(context.child("simplex"), config).start(votes, certificates, missing)
     }
+}
+
+/// Keeps one term's links from another's.
+pub fn namespace(group: &GroupKey, term: u32) -> Vec<u8> {
+    [b"ledgerline council ", &group.0[..], &term.to_le_bytes()].concat()
 }
 
 fn spawn(context: &Context, name: &'static str, task: impl Future<Output = ()> + Send + 'static) -> Handle<()> {

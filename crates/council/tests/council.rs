@@ -7,12 +7,16 @@ mod threads;
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_council::{
-    Certificate, Convened, Error, Forged, GroupKey, Header, MAX_ENTRY_BYTES, Opening, Rejected, found, leader,
+    Block, Certificate, Conduct, Config, Convened, Council, Error, Forged, GroupKey, Header, MAX_ENTRY_BYTES, Opening,
+    Rejected, found, leader,
 };
 use threads::{DEADLINE, Threads};
 use tokio::time::{sleep, timeout};
@@ -98,6 +102,62 @@ async fn a_member_with_one_rotten_block_stops_before_anybody_can_ask_for_it() {
         (Convened::resume(council.config(0), council.group).unwrap(), Opening::genesis(&council.group));
     let (_member, mut blocks) = convened.open(opening, council.log.len() as u64 + 1);
     assert!(timeout(DEADLINE, blocks.next()).await.unwrap().is_none());
+}
+
+/// Tells whether any thread has since panicked in some file of the engine's.
+fn watch_for_panics(file: &'static str) -> impl Fn() -> bool {
+    static HOOK: Mutex<()> = Mutex::new(());
+    let (panicked, _alone) = (Arc::new(AtomicBool::new(false)), HOOK.lock());
+    let (usual, noted) = (std::panic::take_hook(), panicked.clone());
+    std::panic::set_hook(Box::new(move |panic| {
+        noted.fetch_or(panic.location().is_some_and(|it| it.file().ends_with(file)), Ordering::SeqCst);
+        usual(panic);
+    }));
+    move || panicked.load(Ordering::SeqCst)
+}
+
+#[tokio::test]
+async fn a_block_that_rots_under_a_running_member_stops_it_without_a_panic() {
+    let has_panicked = watch_for_panics("marshal/core/actor.rs");
+    let mut council = Threads::found(1).await;
+    for index in 0..12 {
+        council.commit(0, format!("entry {index}")).await;
+    }
+    council.commit(0, "to rot").await;
+    council.stop(0).await;
+    // It reads no more than eight blocks ahead of its node.
+    let (convened, opening) =
+        (Convened::resume(council.config(0), council.group).unwrap(), Opening::genesis(&council.group));
+    let (member, mut blocks) = convened.open(opening, 1);
+    while !member.is_voting() {
+        sleep(Duration::from_millis(50)).await;
+    }
+    let file = council.config(0).folder.join("log/blocks-values/0000000000000000");
+    let at = fs::read(&file).unwrap().windows(6).position(|window| window == b"to rot").unwrap();
+    fs::OpenOptions::new().write(true).open(file).unwrap().write_at(b"?", at as u64).unwrap();
+    timeout(DEADLINE, async { while blocks.next().await.is_some() {} }).await.unwrap();
+    assert!(!has_panicked());
+}
+
+#[tokio::test]
+async fn the_log_takes_no_more_entries_while_its_members_nodes_are_far_behind() {
+    let mut council = Threads::found_with(4, |config| Config { backlog: 4, ..config }).await;
+    let mut entries = Vec::new();
+    let is_final = async |member: &Council| {
+        while !member.waiting().is_empty() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    // Nobody reads. Eight blocks are read ahead.
+    while entries.len() < 20 && timeout(Duration::from_secs(8), is_final(council.member(0))).await.is_ok() {
+        entries.push(Bytes::from(format!("entry {}", entries.len())));
+        council.member(0).submit(entries[entries.len() - 1].clone()).unwrap();
+    }
+    assert!(entries.len() < 20, "the log runs away from its nodes");
+    for index in 1..4 {
+        council.start_reading(index);
+    }
+    council.commit(0, "they have caught up").await;
 }
 
 #[tokio::test]
@@ -247,4 +307,122 @@ async fn a_member_with_an_old_disk_catches_up_and_votes() {
     council.commit(3, "caught up").await;
     council.stop(0).await;
     council.commit(3, "the quorum needs its vote").await;
+}
+
+/// A council that has stopped whole. The `old` members have since been put back to where they were a dozen blocks before.
+async fn stopped_with_old_disks(old: &[usize]) -> Threads {
+    let mut council = Threads::found(4).await;
+    for &index in old {
+        council.commit(index, format!("{index} is up")).await;
+        council.stop(index).await;
+        council.back_up(index);
+        council.start(index, 1).await;
+        council.commit(index, format!("{index} is back")).await;
+    }
+    let members = Vec::from_iter(council.config(0).members.iter().map(|member| member.key));
+    for &index in old {
+        // Whatever it has yet to deliver may be from before the copy.
+        council.commit(index, format!("after the copy of {index}")).await;
+        while leader(council.next(index).await.block.header.round, members.clone()) != members[index] {}
+    }
+    for index in 0..4 {
+        council.commit(index, format!("{index} has it all")).await;
+    }
+    for index in 0..4 {
+        council.stop(index).await;
+    }
+    old.iter().for_each(|&index| council.restore(index));
+    council
+}
+
+/// Whether a member goes without voting for twice as long as it would wait for anybody.
+async fn holds_back(council: &Threads, index: usize) -> bool {
+    let votes = async {
+        while !council.member(index).is_voting() {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(2 * council.config(index).patience, votes).await.is_err()
+}
+
+/// Had one of the two been a liar, it could have finalized a block with the absent member and the votes that are forgotten.
+#[tokio::test]
+async fn a_member_with_an_old_disk_does_not_make_up_a_quorum_while_another_is_unheard() {
+    let mut council = stopped_with_old_disks(&[3]).await;
+    for index in 1..4 {
+        council.start(index, 1).await;
+    }
+    assert!(holds_back(&council, 3).await, "it trusts a journal that is old");
+    council.start(0, 1).await;
+    council.commit(3, "all are back").await;
+    council.stop(0).await;
+    council.commit(3, "the quorum needs its vote").await;
+}
+
+#[tokio::test]
+async fn two_members_with_old_disks_vote_only_once_both_others_have_given_up_the_view() {
+    let mut council = stopped_with_old_disks(&[2, 3]).await;
+    for index in 1..4 {
+        council.start(index, 1).await;
+    }
+    assert!(holds_back(&council, 3).await && !council.member(2).is_voting(), "they trust journals that are old");
+    council.start(0, 1).await;
+    for index in 0..4 {
+        council.commit(index, format!("{index} goes on")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_disk_is_found_to_be_old_by_a_vote_that_others_saw_though_its_member_led_no_block_since() {
+    struct Shy;
+    impl Conduct for Shy {
+        fn proposing(&self, _: &mut Block) -> bool {
+            false
+        }
+    }
+    let mut council = Threads::found(4).await;
+    council.commit(3, "early").await;
+    council.stop(3).await;
+    council.back_up(3);
+    council.start_as(Config { conduct: Arc::new(Shy), ..council.config(3) }, 3, 1);
+    council.commit(3, "back").await;
+    council.stop(0).await;
+    for entry in ["the quorum needs its vote", "and again"] {
+        council.commit(3, entry).await;
+    }
+    council.stop(3).await;
+    council.restore(3);
+    council.start(3, 1).await;
+    assert!(holds_back(&council, 3).await, "it trusts a journal that is old");
+}
+
+#[tokio::test]
+async fn a_long_term_lets_go_of_its_oldest_blocks_and_a_member_that_missed_them_still_comes_back() {
+    let mut council = Threads::found_with(4, |config| Config { kept: 8.try_into().unwrap(), ..config }).await;
+    council.commit(3, "early").await;
+    council.stop(3).await;
+    for index in 0..40 {
+        council.commit(0, format!("entry {index}")).await;
+    }
+    let last = council.log.last().unwrap().block.header.height;
+    for index in 0..3 {
+        let oldest = council.config(index).folder.join("log/blocks-values/0000000000000000");
+        council.commit(index, format!("{index} has them all")).await;
+        council.member(index).rest_on(last, None);
+        let is_gone = async {
+            while oldest.exists() {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        timeout(DEADLINE, is_gone).await.expect("the blocks pile up");
+    }
+    // It votes for no entry unless its blocks, too, have come past the gap.
+    council.start_as(Config { backlog: 8, ..council.config(3) }, 3, 1);
+    council.start_reading(3);
+    while !council.member(3).is_voting() {
+        let applied = council.next(0).await;
+        council.member(3).rest_on(0, Some(applied));
+    }
+    council.stop(0).await;
+    council.commit(1, "the quorum needs its vote").await;
 }

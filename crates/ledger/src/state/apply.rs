@@ -56,6 +56,7 @@ impl State {
             Entry::Alarm(alarm) => self.raise(network, now, alarm),
             Entry::Handover(handover) => self.hand_over(network, now, handover),
             Entry::Council(motion) => self.hear(network, motion),
+            Entry::Unseat(both) => Arc::make_mut(&mut self.council).suspect(network, &self.roster, both).map(|()| None),
             Entry::Opening(opening) => self.begin_opening(network, now, opening),
             Entry::Milestone(milestone) => self.reach(network, milestone),
             Entry::Cancel(cancellation) => self.cancel(network, now, cancellation),
@@ -124,6 +125,9 @@ impl State {
     fn resolve(&mut self, network: &Network, resolved: &Resolved) -> Result<Filing, Rejection> {
         let at = self.next();
         self.roster.groups().check(network, resolved)?;
+        if let Resolution::Withdraw(key) = &resolved.resolution {
+            resolved.signatures.keys().try_for_each(|group| self.roster.has_room(group, key))?;
+        }
         match &resolved.resolution {
             Resolution::AddCities(names) => Arc::make_mut(&mut self.cities).add(network, at, names)?,
             Resolution::AcceptTurnout { after, nodes } => self.musters.quorum.lower(*after, *nodes)?,
@@ -148,6 +152,11 @@ impl State {
         }
         let node = Node { id: contact.signer, group: vouch.signer, contact: contact.statement, joined: self.next() };
         self.roster.admits(&node)?;
+        // It is then absent, and in the end forgotten.
+        let has_seat = || self.custodies_of(node.id).next().is_some() || self.council.needs(network, &node.id);
+        if self.roster.is_revoked(&node.id) && !has_seat() {
+            return Err(Rejection::Revoked);
+        }
         let place = |node: &Node| (node.contact.address, node.contact.muster);
         if self.roster.node(&node.id).map(place) != Some(place(&node)) {
             reached.verify(network, &self.roster, &node, now)?;
@@ -244,9 +253,8 @@ impl State {
     }
 
     fn ask(&mut self, network: &Network, now: Moment, request: &Signed<JobRequest>) -> Result<Filing, Rejection> {
-        if !self.roster.is_analyst(&request.signer) {
-            return Err(Rejection::UnknownAnalyst);
-        } else if self.partitions.is_empty() {
+        let vouchers = self.roster.vouchers(&request.signer).ok_or(Rejection::UnknownAnalyst)?;
+        if self.partitions.is_empty() {
             return Err(Rejection::NoCommittees);
         }
         request.verify(network)?;
@@ -257,7 +265,7 @@ impl State {
             return Err(Rejection::Barred(why));
         }
         let (reviewers, present) = (self.reviewers(network), self.present(network, now));
-        Arc::make_mut(&mut self.jobs).ask(request.id(network), request, &reviewers, present)?;
+        Arc::make_mut(&mut self.jobs).ask(request.id(network), request, vouchers, &reviewers, present)?;
         Ok(self.publish(Event::Asked(request.clone())))
     }
 
