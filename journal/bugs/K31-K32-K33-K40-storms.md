@@ -7,5 +7,8 @@ counts for that if it has all that its committee has been given, and a queued jo
 come. A job is cancelled only if none of the partition's committees has enough holders. The test is `world::a_bulk_load_ends_and_no_driver_is_told_that_a_new_committee_has_no_holder`.
 
 **The rest.** With 450 drivers waiting at each committee, top-ups fed on themselves (K31). 20 minutes after 100 of 800 nodes died, 23 jobs were open and 16 partitions still moving (K32).
-Two stalls were never traced (K40). The first two were on machines whose processors were saturated, which the simulator does not model: its `bulk` and `storm` end. H3 and H4 may have been the cause.
+A job that waited on full disks was never traced (K40). The first two were on machines whose processors were saturated, which the simulator does not model: its `bulk` and `storm` end. H3 and H4 may have been the cause.
 Those runs have not been repeated, and no test of CI's size shows it.
+
+K40's other stall, a trial that ended 457 s after its network had healed, is gone: seed 110618 at n = 13 now ends 12 s after. That figure was from before members marked laggards, and the
+seed has since been drawn from more kinds of liar, so the very run cannot be repeated. `tests/trials.rs` now holds that seed, and every trial of its four sweeps, to 120 s.
