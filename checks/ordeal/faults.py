@@ -262,7 +262,7 @@ class Faults(Run):
         with self.spoil(rng, "lie") as (victims, fields), self.down(victims):
             fields["kind"], self.has_lied = rng.choice(rng.choice([LIES, LIES[:6]])), True
             for node in victims:
-                kind = rng.choice(LIES) if is_mixed and node is not victims[0] else fields["kind"]
+                kind = rng.choice([*LIES, "scribbler", "deserter", "misleader"]) if is_mixed else fields["kind"]
                 self.note("liar", id=node.id, kind=kind)
                 if not command("corrupt", self.net, node.index, kind, program=LAB, group=NODES + node.index)["code"]:
                     node.adopt(is_stray=False)

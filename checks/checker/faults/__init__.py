@@ -26,7 +26,7 @@ COUNCILS = named(councils.decree, councils.decree_unseen, councils.old_council)
 CLOCKS = named(clocks.slow_clock, clocks.wild_clocks, clocks.clocks_jump)
 LIARS = {f"corrupt-{kind}": partial(liars.corrupt, kind) for kind in liars.OFFENCES}
 CRASHES_AMID_LIARS = {f"crash-amid-{kind}": partial(liars.crash_amid, kind) for kind in liars.OFFENCES}
-BULK = {f"bulk-amid-{kind}": partial(liars.bulk_amid, kind) for kind in ["wrong-product", "wrong-transfer", "needle"]}
+BULK = {f"bulk-amid-{kind}": partial(liars.bulk_amid, kind) for kind in ["wrong-product", "wrong-transfer", "needle", "deserter"]}
 
 GROUPS = {"crashes": CRASHES, "losses": LOSSES, "full-disks": FULL_DISKS, "cuts": CUTS, "churn": CHURN}
 GROUPS |= {"liars": LIARS, "crashes-amid-liars": CRASHES_AMID_LIARS, "bulk-amid-liars": BULK, "councils": COUNCILS, "clocks": CLOCKS}

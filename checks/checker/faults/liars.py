@@ -105,7 +105,8 @@ def corrupt(kind, stage):
 
 def two_lies(stage):
     """One kind of liar that leaves evidence, and any other, at once. This needs committees of 7 or more."""
-    kinds = [kind for kind in OFFENCES if kind not in COUNCILLORS]
+    # A deserter lies only where vectors are long.
+    kinds = [kind for kind in OFFENCES if kind not in [*COUNCILLORS, "deserter"]]
     first = stage.rng.choice([kind for kind in kinds if OFFENCES[kind]])
     with watching_verdicts(stage), lying(stage, first, stage.rng.choice([kind for kind in kinds if kind != first])) as liars:
         demand_justice(stage, liars)
