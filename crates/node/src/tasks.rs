@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::clock::{Clock, Lags, Scope, TELLING};
 use crate::court::Court;
 use crate::strain::Strain;
+use crate::threads::Threads;
 use crate::turns::Turns;
 use crate::{Node, NodeError, blocking, lock, memory};
 
@@ -34,6 +35,8 @@ const QUIET: Duration = Duration::from_secs(6);
 const OUT_OF_TOUCH: Duration = Duration::from_secs(60);
 /// Messages from one place that may wait for one worker. Their bytes count against the sender's link meanwhile.
 const INBOX: usize = 1024;
+/// More than a message has besides its note and its parcel.
+const WRAPPING: usize = 4 << 10;
 /// Results that may wait for their owner. A lying conductor can cause any number, so further ones are dropped.
 const REPORTS: usize = 16;
 
@@ -47,6 +50,7 @@ pub(crate) struct Tasks {
     room: WaitingRoom,
     floor: Floor,
     strain: Strain,
+    threads: Threads,
     conduct: Arc<dyn Conduct>,
     routes: Mutex<HashMap<(Digest, Place), Arc<Route>>>,
     /// Those that have sent nothing since somebody [listened](Self::listen) for them.
@@ -162,6 +166,7 @@ impl Tasks {
             room: WaitingRoom::default(),
             floor: Floor::default(),
             strain: Strain::default(),
+            threads: Threads::default(),
             quiet: Mutex::default(),
             conduct,
             routes: Mutex::default(),
@@ -211,7 +216,7 @@ impl Tasks {
             (self.clone(), Running { reports, again, news: Arc::default(), aftermath, roll: Arc::default() });
         // Without the key, the committee has been released, and whoever asked for this is about to find out.
         let Some(keys) = self.keys_for(&task, place) else { return running };
-        let timeout = TIMEOUT * program.leisure();
+        let (timeout, is_bulky) = (TIMEOUT * program.leisure(), program.is_bulky());
         let host = Host {
             keys,
             bench: self.bench.clone(),
@@ -219,13 +224,15 @@ impl Tasks {
             floor: self.floor.clone(),
             conduct: self.conduct.clone(),
             timeout,
+            longest: ledgerline_net::Config::default().node.frame - WRAPPING,
         };
         lock(&self.routes).insert(address, route.clone());
 
         let (news, roll) = (running.news.clone(), running.roll.clone());
         tokio::spawn(async move {
             tasks.node.tap.joined(&task, place, &host.keys);
-            let mut worker = blocking(move || Worker::new(task, place, program, host, &Seed::fresh())).await;
+            let make = move || Worker::new(task, place, program, host, &Seed::fresh());
+            let mut worker = tasks.threads.compute(is_bulky, make).await;
             worker.stand_by();
             let committees = [&route.task.committee].into_iter().chain(&route.task.senders).cloned().collect();
             let clock = tasks.lags.clock(Scope::Committees(committees), timeout);
@@ -238,6 +245,7 @@ impl Tasks {
                 chronicle,
                 roll,
                 timeout,
+                is_bulky,
                 origin: clock.now(),
                 clock,
             };
@@ -358,6 +366,7 @@ struct Driver<P: Program> {
     roll: Arc<Mutex<Vec<Place>>>,
     /// On a machine that is not busy.
     timeout: Duration,
+    is_bulky: bool,
     clock: Clock,
     origin: Instant,
 }
@@ -392,15 +401,16 @@ impl<P: Program> Driver<P> {
                 delivery = deliveries.recv() => delivery,
                 () = self.clock.sleep_until(end.map_or(due, |end| due.min(end))) => None,
             };
-            (self, deliveries, due) = blocking(move || {
+            let (tasks, is_bulky) = (self.tasks.clone(), self.is_bulky);
+            let step = move || {
                 let tasks = self.tasks.clone();
                 self.worker.set_timeout(tasks.strain.stretch(self.timeout));
                 let due = tasks.strain.measure(|| self.work(first, &mut deliveries));
                 let aftermath = self.worker.aftermath();
                 self.chronicle.send_if_modified(|known| std::mem::replace(known, aftermath) != *known);
                 (self, deliveries, due)
-            })
-            .await;
+            };
+            (self, deliveries, due) = tasks.threads.compute(is_bulky, step).await;
         }
     }
 
@@ -448,6 +458,9 @@ impl<P: Program> Driver<P> {
                 Event::Send(to, envelope) if to == tasks.node.id() => tasks.deliver(to, envelope, Bytes::new()),
                 Event::Send(to, envelope) => tasks.send(&self.task, &to, envelope),
                 Event::Replaced(attempt) => tasks.node.follower().endpoint().retract(&attempt.0),
+                Event::TooLong(length) => {
+                    tracing::error!(length, "an attempt is given up, since no link carries its messages")
+                }
                 Event::Verdict(verdict) => tasks.court.accuse(verdict.into()),
                 Event::Done { name, conductor, output } => {
                     _ = self.reporter.try_send(Report::Done { name, conductor, output })

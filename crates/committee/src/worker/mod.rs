@@ -51,6 +51,8 @@ pub struct Host {
     pub conduct: Arc<dyn Conduct>,
     /// How long a message is waited for before complaining: a few slow round trips. It grows with each failed attempt.
     pub timeout: Duration,
+    /// The most bytes of a note and its parcel that its links carry.
+    pub longest: usize,
 }
 
 /// What a worker asks of its host, or tells it.
@@ -76,6 +78,8 @@ pub enum Event<O> {
     Excused,
     /// This attempt's conductor has begun another. What is still waiting to be sent in it would only hold that up.
     Replaced(Digest),
+    /// An attempt has a step of so many bytes, which no link carries. The worker joins no more of that conductor's.
+    TooLong(usize),
 }
 
 /// An attempt with no progress for this many timeouts has stalled: one to complain, two for the witness, one to spare.
@@ -123,6 +127,8 @@ pub struct Worker<P: Program> {
     following: BTreeMap<Place, Following<P::Output>>,
     conducting: Conducting,
     resting: bool,
+    /// Those with a plan that had a step which no link carries.
+    hopeless: BTreeSet<Place>,
     /// Those who have sent a false verdict. Checking one can cost far more than sending it, so they get one try.
     slanderers: BTreeSet<Place>,
     notices: Notices,
@@ -149,6 +155,7 @@ impl<P: Program> Worker<P> {
             coins: Prg::new(seed),
             following: BTreeMap::new(),
             resting: false,
+            hopeless: BTreeSet::new(),
             slanderers: BTreeSet::new(),
             notices: Notices::default(),
             backlog: Backlog::default(),
@@ -231,7 +238,7 @@ impl<P: Program> Worker<P> {
         if self.conducting.is_stopped() {
             self.doubt_inputs();
         }
-        self.conducting.restart(self.task.computes(self.me));
+        self.conducting.restart(self.task.computes(self.me) && !self.hopeless.contains(&self.me));
         if self.is_excused() == Some(false) {
             self.conducting.take_turn();
         }
@@ -300,7 +307,8 @@ impl<P: Program> Worker<P> {
     }
 
     fn answer_call_since(&mut self, conductor: Place, serial: u32, since: Duration) {
-        if self.resting || !self.may_conduct(conductor) || self.is_deferring(conductor) {
+        let is_welcome = self.may_conduct(conductor) && !self.hopeless.contains(&conductor);
+        if self.resting || !is_welcome || self.is_deferring(conductor) {
             return;
         }
         let has_room = self.has_room(conductor, since);
@@ -382,6 +390,14 @@ impl<P: Program> Worker<P> {
         run.footing.take_if(|_| effects.ending.is_some());
         if effects.progress {
             (run.since, run.waited) = (None, 0);
+        }
+        // A note has the length that its step calls for, whoever made it.
+        let length = effects.sends.iter().map(|(_, message)| message.note_len()).max().unwrap_or(0);
+        if length > self.host.longest && self.hopeless.insert(conductor) {
+            if conductor == self.me {
+                self.conducting.stop();
+            }
+            self.events.push_back(Event::TooLong(length));
         }
         effects.sends.into_iter().for_each(|(to, message)| self.send(to, message));
         for verdict in effects.verdicts {
