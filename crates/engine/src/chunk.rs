@@ -55,11 +55,23 @@ pub(crate) struct Left {
     pub subtotals: Shares,
 }
 
+impl Summed {
+    /// A piece that adds nothing to any of so many sums.
+    pub fn piece(sums: usize, subtotals: Shares) -> Self {
+        Self { sums: Shares::zeros(sums), left: Left { subtotals, ..Left::default() } }
+    }
+
+    /// In a piece, its part of its driver's sums. Otherwise there are none.
+    pub fn subtotals(&self) -> &Shares {
+        &self.left.subtotals
+    }
+}
+
 impl Chunk {
-    /// Says what it is of a long driver. A closing chunk needs what this round has made of each of the pieces.
+    /// Says what it is of a long driver. A closing chunk needs this round's subtotals, which must count each piece once.
     #[must_use]
-    pub fn being<'a>(self, portion: Portion, pieces: impl IntoIterator<Item = &'a Summed>) -> Self {
-        let subtotals = pieces.into_iter().map(|piece| piece.left.subtotals.clone()).reduce(|a, b| a + &b);
+    pub fn being(self, portion: Portion, subtotals: impl IntoIterator<Item = Shares>) -> Self {
+        let subtotals = subtotals.into_iter().reduce(|a, b| a + &b);
         // A closing chunk has no rows, so its driver takes the place of the last piece's last.
         let first = self.first - usize::from(subtotals.is_some());
         Self { portion, first, subtotals: subtotals.unwrap_or_default(), ..self }

@@ -128,7 +128,12 @@ impl Tallies {
 impl Rollup {
     /// The most subtotals that a piece leaves.
     fn subtotals_len(&self) -> usize {
-        let slots = if self.by_city { self.subject.format.schema().cities().len() } else { 1 };
+        self.subtotals_of(usize::MAX)
+    }
+
+    /// How many it leaves of a driver with so many runs.
+    pub fn subtotals_of(&self, runs: usize) -> usize {
+        let slots = if self.by_city { runs.min(self.subject.format.schema().cities().len()) } else { 1 };
         slots * self.lanes.len() * self.sums.len()
     }
 

@@ -307,6 +307,11 @@ impl Round {
         self.pass.len()
     }
 
+    /// How many subtotals a piece leaves, if its driver has so many runs.
+    pub fn subtotals(&self, runs: usize) -> usize {
+        self.pass.rollups().next().map_or(0, |rollup| rollup.subtotals_of(runs))
+    }
+
     /// How large its chunks may be. A later round depends on what was opened, and may take far more than was planned, as where
     /// quantiles lie far apart. It is then cut for what it really takes, and so are those after it, which may have to repeat it.
     pub fn limit(&self) -> ChunkLimit {

@@ -104,8 +104,7 @@ impl Pass {
 
     /// `recap` has the earlier rounds' circuits, for a chunk that has lost what they left.
     pub async fn run(&self, cx: &mut Context, seed: Digest, trips: &Chunk, recap: &[Tallies]) -> Result<Summed, Halt> {
-        let nothing =
-            |subtotals| Summed { sums: Shares::zeros(self.len()), left: Left { subtotals, ..Left::default() } };
+        let nothing = |subtotals| Summed::piece(self.len(), subtotals);
         match (&self.preparation.rollup, trips.portion, &trips.left) {
             // All else is done to the driver's sums, and so by the closing chunk.
             (Some(_), Portion::Piece { .. }, Some(left)) => Ok(nothing(left.subtotals.clone())),

@@ -222,7 +222,10 @@ impl Rehearsal {
             };
             let before = before.map(|summed| &summed[member]);
             let Ok(chunk) = round.chunk((first, runs.iter().map(|run| run.0).collect()), before, column, city);
-            (round.clone(), Arc::new(chunk.being(*portion, pieces.iter().map(|piece| &piece[member]))))
+            (
+                round.clone(),
+                Arc::new(chunk.being(*portion, pieces.iter().map(|piece| piece[member].subtotals().clone()))),
+            )
         };
         let states = (0..self.committee).map(load).collect();
         stage.perform(states, |(round, chunk), cx| Box::pin(round.sum_chunk(cx, chunk)), bytes)

@@ -1,6 +1,7 @@
 //! Passing on what has been summed, so that no chunk is summed twice.
 //!
-//! A *baton* is one round's sum over a partition's first chunks. From its draw, an incoming committee keeps taking one for
+//! A *baton* is one round's sum over a partition's first chunks, with the subtotals of a long driver that they end in.
+//! From its draw, an incoming committee keeps taking one for
 //! each round from the sitting one, and takes a last one when it is seated. A member that has restarted gets one from its
 //! fellows. Nothing waits for a baton, and nothing depends on it: without one, the chunks are summed again.
 
@@ -63,7 +64,7 @@ async fn each_round(post: Arc<Post>, tenure: u64, committee: Committee) {
             if tenure < post.tenure {
                 return inherit(&post, &leg, receive(&post, &leg, tenure, &other)).await;
             }
-            let _giving = give(&post, &leg, post.sums(&*post.rows(&leg).await, round), tenure, &other);
+            let _giving = give(&post, &leg, post.sums(&*post.rows(&leg).await, &leg), tenure, &other);
             std::future::pending().await
         });
     }
@@ -115,5 +116,9 @@ fn give(post: &Post, leg: &Leg, sums: Sums, to: u64, receivers: &Committee) -> R
 fn receive(post: &Post, leg: &Leg, from: u64, senders: &Committee) -> Running<Baton> {
     let duty = Duty::Baton { partition: post.partition, from, to: post.tenure };
     let task = post.work.task(leg, duty, &post.committee, Some(senders));
-    post.work.tasks.stand_by(task, post.place, ReceiveBaton(leg.round.sums()))
+    post.work.tasks.stand_by(
+        task,
+        post.place,
+        ReceiveBaton { len: leg.round.sums(), most_room: leg.round.subtotals(usize::MAX) },
+    )
 }

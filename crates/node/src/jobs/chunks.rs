@@ -10,6 +10,7 @@ use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error};
 
 use super::excuses::Excuses;
+use super::pieces::Pieces;
 use super::scattered::Scattered;
 use super::slot::Slot;
 use crate::seat::{LOGBOOKS, Seat, Selection, TRIPS, Tenure};
@@ -70,6 +71,17 @@ pub(super) fn name(cuts: &[Cut]) -> Digest {
     Digest::of("cut", &Vec::from_iter(cuts.iter().map(runs)))
 }
 
+/// For each chunk, the first of its long driver's pieces, or else itself.
+pub(super) fn firsts(portions: impl Iterator<Item = Portion>) -> Arc<[usize]> {
+    let mut firsts = Vec::new();
+    for (at, portion) in portions.enumerate() {
+        let pieces = portion.pieces(at);
+        firsts.push(pieces.start);
+        firsts[pieces.clone()].fill(pieces.start);
+    }
+    firsts.into()
+}
+
 /// The task of summing one chunk. Its first input is the sharings of the chunk's batches, named together, and then come any
 /// pieces that it closes. Last is what the round before made of the chunk, unless somebody lacks it.
 #[derive(Clone)]
@@ -77,7 +89,7 @@ pub(super) struct SumChunk {
     pub seat: Arc<Seat>,
     pub round: Arc<Round>,
     pub cut: Arc<Cut>,
-    pub pieces: Vec<Arc<Slot<Summed>>>,
+    pub pieces: Pieces,
     pub before: Arc<Slot<Summed>>,
     pub excuses: Arc<Excuses>,
 }
@@ -100,7 +112,7 @@ impl SumChunk {
 
     /// How many inputs it cannot do without.
     fn needed(&self) -> usize {
-        1 + self.pieces.len()
+        1 + self.pieces.range.len()
     }
 
     /// The sharings that the store has of the chunk's batches, if it has one of each.
@@ -126,7 +138,7 @@ impl Program for SumChunk {
     type Output = Summed;
 
     fn holdings(&self) -> Vec<Input> {
-        let pieces = self.pieces.iter().zip(1..).flat_map(|(piece, slot)| piece.offers(slot));
+        let pieces = self.pieces.offers();
         self.held().map(|held| held.0).into_iter().chain(pieces).chain(self.before.offers(self.needed())).collect()
     }
 
@@ -135,7 +147,7 @@ impl Program for SumChunk {
         let may_spare = !self.before.is_empty() || self.before.is_excused();
         let enough = if may_spare { self.excuses.enough(offers.len(), quorum) } else { offers.len() };
         // Of a piece that was summed again, the result that most hold is taken, so that whoever asked for it can join.
-        let widest = if self.pieces.is_empty() { quorum } else { offers.len() };
+        let widest = if self.pieces.range.is_empty() { quorum } else { offers.len() };
         let without_before = || (quorum..=widest).rev().find_map(|it| one_of_each_and_extra(self.needed(), offers, it));
         one_of_each(self.needed() + 1, offers, enough).or_else(without_before)
     }
@@ -154,8 +166,8 @@ impl Program for SumChunk {
         if inputs.first() != Some(&batches) {
             return Err(Halt::Abstained);
         }
-        let piece = |(piece, slot): (&Arc<Slot<_>>, _)| piece.chosen(slot, inputs.get(slot)?);
-        let pieces: Vec<_> = self.pieces.iter().zip(1..).map(piece).collect::<Option<_>>().ok_or(Halt::Abstained)?;
+        let (pieces, len) = (inputs.get(1..self.needed()), self.round.subtotals(self.cut.runs.len()));
+        let subtotals = pieces.and_then(|inputs| self.pieces.chosen(inputs, len)).ok_or(Halt::Abstained)?;
         let before = match &inputs[self.needed()..] {
             [] => None,
             [before] => Some(self.before.chosen(self.needed(), before).ok_or(Halt::Abstained)?),
@@ -167,7 +179,7 @@ impl Program for SumChunk {
             tracing::warn!(%error, "cannot read a chunk");
             self.seat.doubt();
         });
-        let chunk = chunk.map_err(|_| Halt::Abstained)?.being(self.cut.portion, pieces.iter().map(AsRef::as_ref));
+        let chunk = chunk.map_err(|_| Halt::Abstained)?.being(self.cut.portion, subtotals);
         self.round.sum_chunk(cx, &chunk).await
     }
 }
@@ -206,28 +218,6 @@ mod tests {
                 covered.extend(cut.runs.iter().enumerate().flat_map(|(at, run)| vec![first_run + at; run.rows]));
             }
             assert_eq!(covered, owners);
-        }
-    }
-
-    mod open_bugs {
-        use super::*;
-
-        /// K24. A baton has no subtotals, so an heir must sum again all the pieces that a chunk closes.
-        #[test]
-        #[should_panic(expected = "a handoff can undo")]
-        fn a_handoff_undoes_only_a_few_chunks_however_long_a_driver_is() {
-            let runs = [(PublicKey([0; 32]), 100_000)].into();
-            let saved = Saved {
-                number: 0,
-                position: Position(0),
-                sharing: Digest::default(),
-                signers: Default::default(),
-                runs,
-            };
-            let limit = ChunkLimit { rows: 1000, runs: 100, drivers: Some(100), cities: 1, closes_in_parts: false };
-            let cuts = cut(&Selection { batches: vec![saved], excluded: [].into() }, |_, _| false, limit);
-            let most = cuts.iter().enumerate().map(|(at, cut)| cut.portion.pieces(at).len()).max().unwrap();
-            assert!(most <= 8, "a handoff can undo {most} chunks");
         }
     }
 }

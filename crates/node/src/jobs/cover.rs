@@ -18,6 +18,8 @@ use super::slot::Slot;
 enum Term {
     /// No sharing, but a cut into so many chunks. Its name commits to their runs.
     Cut(usize),
+    /// No sharing, but how many subtotals a baton has room for.
+    Room(usize),
     /// The sum of so many first chunks.
     Baton(usize),
     Chunk(usize),
@@ -28,15 +30,24 @@ enum Term {
 impl Term {
     fn slot(self) -> usize {
         match self {
-            Self::Cut(chunks) => 4 * chunks,
-            Self::Baton(reach) => 4 * reach + 1,
-            Self::Chunk(index) => 4 * index + 2,
-            Self::Child(index) => 4 * index + 3,
+            Self::Cut(chunks) => 5 * chunks,
+            Self::Baton(reach) => 5 * reach + 1,
+            Self::Chunk(index) => 5 * index + 2,
+            Self::Child(index) => 5 * index + 3,
+            Self::Room(subtotals) => 5 * subtotals + 4,
         }
     }
 
     fn of(slot: usize) -> Self {
-        [Self::Cut, Self::Baton, Self::Chunk, Self::Child][slot % 4](slot / 4)
+        [Self::Cut, Self::Baton, Self::Chunk, Self::Child, Self::Room][slot % 5](slot / 5)
+    }
+
+    fn room(self) -> Option<usize> {
+        if let Self::Room(subtotals) = self { Some(subtotals) } else { None }
+    }
+
+    fn start(self) -> Option<usize> {
+        if let Self::Baton(reach) = self { Some(reach) } else { None }
     }
 }
 
@@ -47,6 +58,8 @@ struct Cover {
     start: usize,
     reach: usize,
     children: usize,
+    /// For subtotals, if it makes a baton.
+    room: Option<usize>,
 }
 
 /// What a transfer is to bring.
@@ -61,7 +74,8 @@ pub(super) enum Wanted {
 impl Cover {
     fn slots(self) -> impl Iterator<Item = usize> {
         let baton = (self.start > 0).then_some(Term::Baton(self.start));
-        let terms = [Term::Cut(self.chunks)].into_iter().chain(baton).chain((self.start..self.reach).map(Term::Chunk));
+        let shape = [Term::Cut(self.chunks)].into_iter().chain(self.room.map(Term::Room));
+        let terms = shape.chain(baton).chain((self.start..self.reach).map(Term::Chunk));
         terms.chain((0..self.children).map(Term::Child)).map(Term::slot)
     }
 
@@ -69,15 +83,16 @@ impl Cover {
     fn read(inputs: &[Input], wanted: Wanted) -> Option<Self> {
         let mut terms = inputs.iter().map(|input| Term::of(input.slot));
         let Term::Cut(chunks) = terms.next()? else { return None };
-        let start = if let Some(Term::Baton(start)) = terms.clone().next() { start } else { 0 };
+        let (room, start) = (terms.clone().find_map(Term::room), terms.clone().find_map(Term::start).unwrap_or(0));
         let reach = start + terms.filter(|term| matches!(term, Term::Chunk(_))).count();
-        Self::new(chunks, start, reach, wanted).filter(|cover| cover.slots().eq(inputs.iter().map(|input| input.slot)))
+        Self::new(chunks, room, start, reach, wanted)
+            .filter(|cover| cover.slots().eq(inputs.iter().map(|input| input.slot)))
     }
 
-    fn new(chunks: usize, start: usize, reach: usize, wanted: Wanted) -> Option<Self> {
+    fn new(chunks: usize, room: Option<usize>, start: usize, reach: usize, wanted: Wanted) -> Option<Self> {
         match wanted {
-            Wanted::Total(children) => (reach == chunks).then_some(Self { chunks, start, reach, children }),
-            Wanted::Baton => (reach <= chunks).then_some(Self { chunks, start, reach, children: 0 }),
+            Wanted::Total(children) => (reach == chunks).then_some(Self { chunks, start, reach, children, room: None }),
+            Wanted::Baton => (reach <= chunks).then_some(Self { chunks, start, reach, children: 0, room: Some(room?) }),
         }
     }
 
@@ -90,11 +105,11 @@ impl Cover {
         holders.retain(|_, count| *count >= quorum);
         let held = || holders.keys().map(|&slot| Term::of(slot));
         let chunks = held().find_map(|term| if let Term::Cut(chunks) = term { Some(chunks) } else { None })?;
-        let starts = held().filter_map(|term| if let Term::Baton(start) = term { Some(start) } else { None });
+        let (room, starts) = (held().find_map(Term::room), held().filter_map(Term::start));
         let reach =
             |start| (start..chunks).find(|&at| !holders.contains_key(&Term::Chunk(at).slot())).unwrap_or(chunks);
         let mut covers =
-            Vec::from_iter(starts.chain([0]).filter_map(|start| Self::new(chunks, start, reach(start), wanted)));
+            Vec::from_iter(starts.chain([0]).filter_map(|start| Self::new(chunks, room, start, reach(start), wanted)));
         covers.sort_by_key(|cover| (Reverse(cover.reach), cover.start));
         covers.into_iter().find_map(|cover| cover.name(offers, quorum))
     }
@@ -116,6 +131,8 @@ pub(super) struct Baton {
     pub reach: usize,
     pub is_whole: bool,
     sums: Shares,
+    /// If it ends inside a long driver, the total of what those of the driver's pieces that it reaches have left. Then zeros.
+    pub subtotals: Shares,
 }
 
 /// What a member has summed, or been passed, of its partition in one round.
@@ -124,6 +141,10 @@ pub(super) struct Sums {
     pub cut: Digest,
     pub chunks: Arc<[Arc<Slot<Summed>>]>,
     pub batons: Arc<Slot<Baton>>,
+    /// For each chunk, the first of its long driver's pieces, or else itself.
+    pub firsts: Arc<[usize]>,
+    /// The most subtotals that any of the pieces leaves.
+    pub room: usize,
 }
 
 impl Sums {
@@ -137,12 +158,31 @@ impl Sums {
         (self.carried()..self.chunks.len()).filter(|&index| self.chunks[index].is_empty()).collect()
     }
 
-    /// Waits until it has a chunk, one way or the other.
+    /// Whether it has a chunk, one way or the other.
+    pub fn has(&self, index: usize) -> bool {
+        !self.chunks[index].is_empty() || self.carried() > index
+    }
+
+    /// Waits for that.
     pub async fn covers(&self, index: usize) {
         tokio::select! {
             _ = self.chunks[index].first() => {}
             _ = self.batons.find(|baton| baton.cut == self.cut && baton.reach > index) => {}
         }
+    }
+
+    /// The first piece whose subtotals a baton of this reach has.
+    fn first_open(&self, reach: usize) -> usize {
+        self.firsts.get(reach).copied().unwrap_or(reach)
+    }
+
+    /// The batons that have the subtotals of the pieces from `first` on, the furthest first.
+    pub fn batons_among(&self, first: usize) -> Vec<(Digest, Arc<Baton>)> {
+        let is_among = |baton: &Baton| baton.reach > first && self.first_open(baton.reach) == first;
+        let mut batons = Vec::from_iter(self.usable_batons().filter(|(_, baton)| is_among(baton)));
+        batons.sort_by_key(|(_, baton)| baton.reach);
+        batons.reverse();
+        batons
     }
 
     fn usable_batons(&self) -> impl Iterator<Item = (Digest, Arc<Baton>)> {
@@ -165,22 +205,33 @@ impl SendSums {
     /// What this member deals under a plan with these inputs, if anything.
     fn total(&self, inputs: &[Input]) -> Option<Shares> {
         let wanted = self.children.as_ref().map_or(Wanted::Baton, |children| Wanted::Total(children.len()));
-        Cover::read(inputs, wanted).filter(|_| (self.trusts_receivers)())?;
-        inputs.iter().try_fold(Shares::zeros(self.len), |total, input| self.add(total, input))
-    }
-
-    /// Adds this member's shares of one of a cover's inputs, if it has them.
-    fn add(&self, total: Shares, input: &Input) -> Option<Shares> {
-        let Sums { cut, chunks, .. } = &self.sums;
-        match Term::of(input.slot) {
-            Term::Cut(count) => ((count, input.name) == (chunks.len(), *cut)).then_some(total),
-            Term::Baton(reach) => {
-                let is_named = |(name, baton): &(Digest, Arc<Baton>)| (*name, baton.reach) == (input.name, reach);
-                Some(total + &self.sums.usable_batons().find(is_named)?.1.sums)
+        let cover = Cover::read(inputs, wanted).filter(|_| (self.trusts_receivers)())?;
+        let Sums { cut, chunks, room, .. } = &self.sums;
+        let (first, room) = (self.sums.first_open(cover.reach), if cover.room.is_some() { *room } else { 0 });
+        let (mut sums, mut subtotals) = (Shares::zeros(self.len), Shares::zeros(room));
+        for input in inputs {
+            match Term::of(input.slot) {
+                Term::Cut(count) => ((count, input.name) == (chunks.len(), *cut)).then_some(())?,
+                Term::Room(asked) => (asked == room).then_some(())?,
+                Term::Baton(reach) => {
+                    let is_named = |(name, baton): &(Digest, Arc<Baton>)| (*name, baton.reach) == (input.name, reach);
+                    let (_, baton) = self.sums.usable_batons().find(is_named)?;
+                    sums = sums + &baton.sums;
+                    if reach > first {
+                        subtotals = subtotals + &baton.subtotals.clone().resized(room);
+                    }
+                }
+                Term::Chunk(index) => {
+                    let chunk = chunks.get(index)?.chosen(input.slot, input)?;
+                    sums = sums + &chunk.sums;
+                    if index >= first {
+                        subtotals = subtotals + &chunk.subtotals().clone().resized(room);
+                    }
+                }
+                Term::Child(index) => sums = sums + &*self.children.as_ref()?.get(index)?.chosen(input.slot, input)?,
             }
-            Term::Chunk(index) => Some(total + &chunks.get(index)?.chosen(input.slot, input)?.sums),
-            Term::Child(index) => Some(total + &*self.children.as_ref()?.get(index)?.chosen(input.slot, input)?),
         }
+        Some(Shares::concat([sums, subtotals]))
     }
 }
 
@@ -188,8 +239,9 @@ impl Program for SendSums {
     type Output = ();
 
     fn holdings(&self) -> Vec<Input> {
-        let Sums { cut, chunks, .. } = &self.sums;
-        let mut held = vec![Input { slot: Term::Cut(chunks.len()).slot(), name: *cut }];
+        let Sums { cut, chunks, room, .. } = &self.sums;
+        let shape = [Term::Cut(chunks.len()), Term::Room(*room)];
+        let mut held = Vec::from(shape.map(|term| Input { slot: term.slot(), name: *cut }));
         held.extend(self.sums.usable_batons().map(|(name, it)| Input { slot: Term::Baton(it.reach).slot(), name }));
         held.extend(chunks.iter().enumerate().flat_map(|(at, chunk)| chunk.offers(Term::Chunk(at).slot())));
         held.extend(self.children.iter().flatten().enumerate().flat_map(|(at, it)| it.offers(Term::Child(at).slot())));
@@ -198,7 +250,7 @@ impl Program for SendSums {
 
     async fn run(&self, cx: &mut Context) -> Result<(), Halt> {
         let total = self.total(cx.inputs()).ok_or(Halt::Abstained)?;
-        transfer(cx, self.len, Some(&total)).await.map(drop)
+        transfer(cx, total.len(), Some(&total)).await.map(drop)
     }
 }
 
@@ -220,8 +272,12 @@ impl Program for ReceiveTotal {
     }
 }
 
-/// The same for a baton of so many sums.
-pub(super) struct ReceiveBaton(pub usize);
+/// The same for a baton.
+pub(super) struct ReceiveBaton {
+    pub len: usize,
+    /// The most subtotals that a driver could have.
+    pub most_room: usize,
+}
 
 impl Program for ReceiveBaton {
     type Output = Baton;
@@ -231,15 +287,22 @@ impl Program for ReceiveBaton {
     }
 
     async fn run(&self, cx: &mut Context) -> Result<Baton, Halt> {
-        let Cover { chunks, reach, .. } = Cover::read(cx.inputs(), Wanted::Baton).ok_or(Halt::Abstained)?;
-        let cut = cx.inputs()[0].name;
-        Ok(Baton { cut, reach, is_whole: reach == chunks, sums: transfer(cx, self.0, None).await? })
+        let Cover { chunks, reach, room, .. } = Cover::read(cx.inputs(), Wanted::Baton).ok_or(Halt::Abstained)?;
+        let (cut, room) = (cx.inputs()[0].name, room.filter(|&room| room <= self.most_room).ok_or(Halt::Abstained)?);
+        let all = transfer(cx, self.len + room, None).await?;
+        let (sums, subtotals) = (all[..self.len].into(), all[self.len..].into());
+        Ok(Baton { cut, reach, is_whole: reach == chunks, sums, subtotals })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Term::{Baton, Child, Chunk, Cut};
+    use ledgerline_engine::Portion;
+    use ledgerline_sharing::Fp;
+
+    use super::super::chunks::firsts;
+    use super::super::pieces::Pieces;
+    use super::Term::{Baton, Child, Chunk, Cut, Room};
     use super::*;
 
     fn inputs(terms: &[Term]) -> Vec<Input> {
@@ -264,22 +327,98 @@ mod tests {
         assert!(!wrong.into_iter().any(is_total));
     }
 
+    /// Two long drivers, of whom the first is closed in two parts and has fewer subtotals, and then whole drivers.
+    const PORTIONS: [Portion; 10] = {
+        const fn closing(pieces: usize, part: usize) -> Portion {
+            Portion::Closing { pieces, part, slots: 1 }
+        }
+        let piece = Portion::Piece { first: 0, of: 1 };
+        [piece, piece, piece, piece, closing(4, 0), closing(4, 1), piece, piece, closing(2, 0), Portion::Whole]
+    };
+
+    /// What some of the pieces leave. Each has a digit of its own, so that one which is counted twice shows.
+    fn left_by(pieces: std::ops::Range<usize>) -> Shares {
+        let digits: u32 = pieces.clone().map(|at| 10u32.pow(at as u32)).sum();
+        Shares::constant(Fp::from(digits), if pieces.start < 6 { 2 } else { 3 })
+    }
+
+    /// A member that has summed some chunks, and has been handed a baton by each of some others.
+    fn member(own: std::ops::Range<usize>, givers: &[&Sums]) -> Sums {
+        let (chunks, firsts) = (PORTIONS.map(|_| Slot::new()).into(), firsts(PORTIONS.into_iter()));
+        let sums = Sums { cut: Digest::default(), chunks, batons: Slot::new(), firsts, room: 3 };
+        for at in own {
+            let left = matches!(PORTIONS[at], Portion::Piece { .. }).then(|| left_by(at..at + 1));
+            sums.chunks[at].keep(Digest::of("chunk", &at), 0, Summed::piece(1, left.unwrap_or_default()));
+        }
+        for (place, &giver) in givers.iter().enumerate() {
+            let sender = SendSums { len: 1, sums: giver.clone(), children: None, trusts_receivers: Arc::new(|| true) };
+            let inputs = Cover::choose(&[&sender.holdings()], 1, Wanted::Baton).unwrap();
+            let (reach, all) = (Cover::read(&inputs, Wanted::Baton).unwrap().reach, sender.total(&inputs).unwrap());
+            let (cut, subtotals) = (giver.cut, all[1..].into());
+            let baton = super::Baton { cut, reach, is_whole: false, sums: all[..1].into(), subtotals };
+            sums.batons.keep(Digest::of("baton", &place), place, baton);
+        }
+        sums
+    }
+
+    /// Closes each driver that a member has yet to, in every way that a conductor could choose.
+    fn close(sums: &Sums) {
+        for at in [4, 5, 8].into_iter().filter(|&at| at >= sums.carried()) {
+            let pieces = Pieces { sums: sums.clone(), range: PORTIONS[at].pieces(at) };
+            let (offers, expected) = (pieces.offers(), left_by(pieces.range.clone()));
+            let mut plans = vec![Vec::new()];
+            for slot in 1..=pieces.range.len() {
+                let names = offers.iter().filter(|input| input.slot == slot);
+                plans = names.flat_map(|&it| plans.iter().map(move |plan| [&plan[..], &[it]].concat())).collect();
+            }
+            assert!(!plans.is_empty(), "a piece must be summed again");
+            for plan in plans {
+                assert_eq!(Shares::sum(&pieces.chosen(&plan, expected.len()).unwrap())[..], expected[..]);
+                assert!(pieces.chosen(&plan[1..], expected.len()).is_none());
+            }
+        }
+    }
+
+    #[test]
+    fn a_handoff_undoes_only_a_few_chunks_however_long_a_driver_is() {
+        let end = PORTIONS.len();
+        for (first, second) in (0..=end).flat_map(|first| (first..=end).map(move |second| (first, second))) {
+            let founder = member(0..first, &[]);
+            let heir = member(first..second, &[&founder]);
+            close(&member(second..end, &[&heir]));
+            // It may also have an earlier baton, and have summed some pieces before the last one came.
+            (0..=second).for_each(|from| close(&member(from..end, &[&founder, &heir])));
+        }
+    }
+
+    #[test]
+    fn a_baton_stands_for_no_piece_beyond_its_reach_nor_for_another_drivers() {
+        let sums = member(0..10, &[&member(0..2, &[])]);
+        let name = sums.batons.results()[0].0;
+        for range in [0..4, 6..8] {
+            let plan = Vec::from_iter((1..=range.len()).map(|slot| Input { slot, name }));
+            assert!(Pieces { sums: sums.clone(), range }.chosen(&plan, 2).is_none());
+        }
+    }
+
     #[test]
     fn a_member_deals_nothing_to_receivers_that_it_no_longer_trusts() {
         for trusted in [true, false] {
-            let sums = Sums { cut: Digest::default(), chunks: [].into(), batons: Slot::new() };
+            let sums =
+                Sums { cut: Digest::default(), chunks: [].into(), batons: Slot::new(), firsts: [].into(), room: 0 };
             let sender = SendSums { len: 1, sums, children: None, trusts_receivers: Arc::new(move || trusted) };
-            assert_eq!(sender.total(&inputs(&[Cut(0)])).is_some(), trusted);
+            assert_eq!(sender.total(&inputs(&[Cut(0), Room(0)])).is_some(), trusted);
         }
     }
 
     #[test]
     fn a_conductor_takes_the_widest_cover_that_a_quorum_holds_and_chunks_before_a_baton() {
-        let (ahead, behind) = (inputs(&[Cut(4), Baton(2), Chunk(2), Chunk(3)]), inputs(&[Cut(4), Baton(2), Chunk(2)]));
+        let ahead = inputs(&[Cut(4), Room(1), Baton(2), Chunk(2), Chunk(3)]);
+        let behind = inputs(&[Cut(4), Room(1), Baton(2), Chunk(2)]);
         let offers = [&ahead[..], &behind, &ahead, &[]];
         assert_eq!(Cover::choose(&offers, 3, Wanted::Baton), Some(behind.clone()));
         assert_eq!(Cover::choose(&offers, 3, Wanted::Total(0)), None);
-        assert_eq!(Cover::choose(&offers, 2, Wanted::Total(0)), Some(ahead));
+        assert_eq!(Cover::choose(&offers, 2, Wanted::Total(0)), Some(inputs(&[Cut(4), Baton(2), Chunk(2), Chunk(3)])));
 
         let both = inputs(&[Cut(2), Baton(2), Chunk(0), Chunk(1)]);
         assert_eq!(Cover::choose(&[&both[..]; 3], 3, Wanted::Total(0)), Some(inputs(&[Cut(2), Chunk(0), Chunk(1)])));

@@ -16,6 +16,7 @@ mod excuses;
 mod home;
 mod masks;
 mod partition;
+mod pieces;
 mod post;
 mod pulse;
 mod scattered;

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ledgerline_committee::{Committee, Place, PublicKey};
-use ledgerline_engine::{ChunkLimit, Summed};
+use ledgerline_engine::{ChunkLimit, Portion, Summed};
 use ledgerline_ledger::{Custody, Partition, PartitionId, Snapshot, Version};
 use ledgerline_sharing::Digest;
 use tokio::sync::watch;
@@ -114,8 +114,11 @@ impl Post {
             .clone()
     }
 
-    pub fn sums(&self, rows: &Rows, round: u32) -> Sums {
-        Sums { cut: rows.name, chunks: self.results_before(rows, round + 1), batons: self.batons(round) }
+    pub fn sums(&self, rows: &Rows, leg: &Leg) -> Sums {
+        let (chunks, batons) = (self.results_before(rows, leg.number + 1), self.batons(leg.number));
+        let closings = rows.cuts.iter().filter(|cut| matches!(cut.portion, Portion::Closing { .. }));
+        let room = closings.map(|cut| leg.round.subtotals(cut.runs.len())).max().unwrap_or(0);
+        Sums { cut: rows.name, chunks, batons, firsts: chunks::firsts(rows.cuts.iter().map(|cut| cut.portion)), room }
     }
 
     pub async fn find_rows(&self, seating: &Seating) {

@@ -19,6 +19,7 @@ use super::baton;
 use super::chunks::{Cut, SumChunk};
 use super::collector::Collector;
 use super::cover::{SendSums, Sums};
+use super::pieces::Pieces;
 use super::post::{Post, Rows};
 use super::slot::{Backoff, Slot};
 use super::tree::Tree;
@@ -48,9 +49,9 @@ pub(super) struct Summing {
 
 impl Summing {
     pub fn new(post: Arc<Post>, rows: &Rows, leg: Arc<Leg>, pace: Pace) -> Self {
-        let sums = post.sums(rows, leg.number);
+        let sums = post.sums(rows, &leg);
         let chunk = |(index, (cut, before)): (_, (Arc<Cut>, _))| {
-            let pieces = sums.chunks[cut.portion.pieces(index)].to_vec();
+            let pieces = Pieces { sums: sums.clone(), range: cut.portion.pieces(index) };
             let (seat, round, excuses) = (rows.seat.clone(), leg.round.clone(), post.excuses.clone());
             SumChunk { seat, round, cut, pieces, before, excuses }
         };
@@ -216,15 +217,19 @@ impl Summing {
         stream::iter(chunks).for_each_concurrent(REDONE_AT_ONCE, redo).await;
     }
 
-    /// Whether it holds all that a chunk is made from. It goes for the pieces that it lacks, since no baton stands for those.
+    /// Whether it holds all that a chunk is made from. It goes for the pieces that it lacks.
     async fn is_ready(&self, index: usize) -> bool {
-        for piece in self.chunks[index].cut.portion.pieces(index) {
-            let slot = &self.sums.chunks[piece];
-            if slot.is_empty() && self.has_rows(piece).await && slot.is_empty() {
-                tokio::join!(slot.refill(), self.hurry_if_alone(piece));
+        let mut pieces = self.chunks[index].cut.portion.pieces(index);
+        for piece in pieces.clone() {
+            if !self.sums.has(piece) && self.has_rows(piece).await {
+                tokio::select! {
+                    biased;
+                    () = self.sums.covers(piece) => {}
+                    _ = async { tokio::join!(self.sums.chunks[piece].refill(), self.hurry_if_alone(piece)) } => {}
+                }
             }
         }
-        self.chunks[index].pieces.iter().all(|piece| !piece.is_empty()) && self.has_rows(index).await
+        pieces.all(|piece| self.sums.has(piece)) && self.has_rows(index).await
     }
 
     async fn has_rows(&self, index: usize) -> bool {

@@ -1,0 +1,53 @@
+//! The inputs of a closing chunk: subtotals that together count each of a long driver's pieces exactly once.
+//!
+//! Each piece has a slot, from 1 on. A [`Baton`](super::cover::Baton) that ended among the pieces is offered in the slot of each that it
+//! reaches, so it is chosen, or passed over, like any result of theirs. Whatever mixture is chosen, the furthest baton in it
+//! stands for all the pieces that it reaches.
+
+use std::ops::Range;
+
+use ledgerline_committee::Input;
+use ledgerline_sharing::Shares;
+
+use super::cover::Sums;
+
+/// How many inputs the batons in an offer may come to. The furthest is offered in any case.
+const FOR_BATONS: usize = 4096;
+
+/// The chunks that one closes, if any.
+#[derive(Clone)]
+pub(super) struct Pieces {
+    pub sums: Sums,
+    pub range: Range<usize>,
+}
+
+impl Pieces {
+    pub fn offers(&self) -> Vec<Input> {
+        let own = self.sums.chunks[self.range.clone()].iter().zip(1..).flat_map(|(piece, slot)| piece.offers(slot));
+        let most = FOR_BATONS.checked_div(self.range.len()).map_or(0, |most| most.max(1));
+        let batons = self.sums.batons_among(self.range.start).into_iter().take(most);
+        let carried = batons.flat_map(|(name, it)| (1..=self.within(it.reach)).map(move |slot| Input { slot, name }));
+        own.chain(carried).collect()
+    }
+
+    /// This member's shares of what must be added up, each `len` long, if it has what was chosen for every piece.
+    pub fn chosen(&self, inputs: &[Input], len: usize) -> Option<Vec<Shares>> {
+        let (batons, mut own, mut named) = (self.sums.batons_among(self.range.start), Vec::new(), Vec::new());
+        for (piece, slot) in self.sums.chunks[self.range.clone()].iter().zip(1..) {
+            let input = inputs.get(slot - 1).filter(|input| input.slot == slot)?;
+            match batons.iter().find(|(name, baton)| *name == input.name && slot <= self.within(baton.reach)) {
+                Some((_, baton)) => named.push(baton),
+                None => own.push((slot, piece.chosen(slot, input)?)),
+            }
+        }
+        let furthest = named.into_iter().max_by_key(|baton| baton.reach);
+        let reached = furthest.map_or(0, |baton| self.within(baton.reach));
+        let rest = own.iter().filter(|(slot, _)| *slot > reached).map(|(_, piece)| piece.subtotals().clone());
+        Some(furthest.map(|baton| baton.subtotals.clone().resized(len)).into_iter().chain(rest).collect())
+    }
+
+    /// How many of the pieces a baton reaches that ended among them, or among their closing chunks.
+    fn within(&self, reach: usize) -> usize {
+        reach.min(self.range.end) - self.range.start
+    }
+}
