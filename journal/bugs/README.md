@@ -5,68 +5,55 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 
 ## Open
 
-- [C6, H5. One group can make the state too large to fetch, and then cannot be expelled](C6-H5-state-without-bound.md)
-- [C9. A council member that is caught signing twice is never named](C9-equivocator-unnamed.md)
-- [C18. A decree with all its pledges can drop a top-up that a holder has acted on](C18-decree-drops-a-top-up.md)
-- [D11, D12. A large upload's average pay, and the city of a city's tenth driver](D11-D12-what-editions-leave.md)
-- [H3. On home links a job makes no progress](H3-narrow-job.md)
-- [H4. On slow links a rescue stops](H4-narrow-rescue.md)
-- [H6. An upload over a slow line is never saved](H6-narrow-upload.md)
-- [H8. One committee without its quorum stops every job until its partition has moved](H8-jobs-wait-for-a-rescue.md)
-- [H9. One driver can keep all long uploads waiting](H9-room-for-long-uploads.md)
-- [K2. The log dies with f+1 council disks](K2-council-disks.md)
-- [K4. A re-sharing can leave only t+1 honest copies](K4-passed-over-holder.md)
-- [K17. A driver can invent trips](K17-invented-trips.md)
-- [K18. After a split, `status` gives each half an even share of the earlier rows](K18-even-shares-after-a-split.md)
-- [K20, K24, K25. Some jobs cannot outlast their handoffs](K20-K24-K25-jobs-and-handoffs.md)
-- [K21, K62. A backlog of jobs starves the log](K21-K62-backlog.md)
-- [K22, K23, K34. A node's memory and threads have no bound](K22-K23-K34-memory-and-threads.md)
-- [K26, K35, K37. Three ways in which a council does not mend itself](K26-K35-K37-councils-way-back.md)
-- [K28. A lying conductor can start failing attempts without end](K28-endless-attempts.md)
-- [K30. Hostile drivers can stop others from saving](K30-hostile-drivers.md)
-- [K31, K32, K33, K40. Bulk loads and storms do not always settle](K31-K32-K33-K40-storms.md)
+- [D7, D11, D12. An odd trip among regular ones, a large upload's average pay, and the city of a city's tenth driver](D11-D12-what-editions-leave.md)
+- [H10. On very narrow links a rescue is carried more than once](H10-rescue-carried-twice.md)
+- [K20, K24. Some jobs cannot outlast their handoffs](K20-K24-jobs-and-handoffs.md)
 - [K46. A quorum of any past council can forge the log for ever](K46-old-councils-forge.md)
-- [K49, K52. Old shares outlast their tenure](K49-K52-old-shares.md)
-- [K54. Strangers at many addresses can shut clients out](K54-strangers-crowd-out.md)
 - [K55, K57. More lies that go unnamed](K55-K57-lies-that-cost-nothing.md)
-- [K56, K59. Exclusions narrow the first two promises](K56-K59-exclusions.md)
-- [K58. Committees are not always handed over each epoch](K58-handoffs-put-off.md)
 - [K61. Smaller broken promises](K61-smaller-promises.md)
-- [K65 to K69, K71 to K76, K78. Tests that prove less than they seem to](K65-K78-gaps-in-the-tests.md)
-- [M10. Six lies that honest members detect name nobody](M10-unnamed-lies.md)
-- [Q1. With every node up, a job can wait in a queue for longer than P17 allows](Q1-queues-outlast-the-bound.md)
-- [R2. Stuffed blocks can leave starved nodes behind without bound](R2-stuffed-blocks.md)
-- [R3. The lab's two-faced liar is sometimes named for a wrong transfer](R3-two-faced-liar.md)
+- [K74. Stallers slow the first job by more than three times](K74-stallers-slow-a-first-job.md)
+- [M13. An inquest stops if its plan cannot do without the liars](M13-inquest-without-a-quorum.md)
 
 ## Partly fixed
 
 - [C1, C2, C3, K1. A decree dropped acknowledged trips, stranded a committee, and left two logs](C1-C2-C3-K1-decree-drops-trips.md)
-- [C5, K47. Council members with old disks voted at once, and the log forked](C5-K47-old-council-disks.md)
-- [C12. A quorum's clocks that were ahead for ten seconds stopped the log until that time came](C12-clocks-ahead.md)
+- [C4. One relay, with no key, could fork a node or a client for good](C4-relay-forks-a-follower.md)
 - [E2, W1. One job in the log stopped every node at every start](E2-W1-poison-job.md)
-- [K3, K51. The defaults lost data, or gave it away, at the size that we are built for](K3-K51-unsafe-defaults.md)
-- [K13, K70. The random comparisons missed whole classes, and accepted any number of refusals](K13-K70-random-comparisons.md)
-- [K36. Draws and handoffs can be stopped within the rules](K36-obstruction.md)
-- [K53. Soundness falls with the committee's size](K53-large-committees.md)
-- [K60. One vacancy waits for the next epoch](K60-single-vacancy.md)
+- [H1. One standard question takes every node past 4 GB](H1-kept-sums.md)
+- [H8. One committee without its quorum stops every job until its partition has moved](H8-jobs-wait-for-a-rescue.md)
+- [K2. The log stops when f+1 council disks are lost, and a member that was wiped with them could not pledge](K2-council-disks.md)
+- [K4. A re-sharing could leave only t+1 honest copies](K4-passed-over-holder.md)
+- [K17. A driver can invent trips](K17-invented-trips.md)
+- [K22, K23. A node's memory has no bound](K22-K23-memory.md)
+- [K26, K35, K37. Three ways in which a council did not mend itself](K26-K35-K37-councils-way-back.md)
+- [K28. A lying conductor can start failing attempts without end](K28-endless-attempts.md)
+- [K31, K32, K33, K40. Bulk loads and storms do not always settle](K31-K32-K33-K40-storms.md)
+- [K36. Draws and handoffs could be stopped within the rules](K36-obstruction.md)
+- [K49, K52. Old shares outlast their tenure](K49-K52-old-shares.md)
+- [K54. Strangers at many addresses can shut clients out](K54-strangers-crowd-out.md)
+- [K56, K59. Exclusions narrow the first two promises](K56-K59-exclusions.md)
 - [K64. The test of floods failed once](K64-flood-test.md)
+- [K65 to K69, K71 to K76, K78. Tests that prove less than they seem to](K65-K78-gaps-in-the-tests.md)
+- [K76. The random trials miss planted bugs](K76-trials-miss-planted-bugs.md)
 - [L4, K36. A stuck handoff was never drawn again](L4-K36-stuck-handoff.md)
-- [M6. t liars steer the choice of inputs into a dead end](M6-dead-end-of-inputs.md)
-- [W2b. Clustered errors take gigabytes when columns are nearly collinear](W2b-second-pass.md)
-- [W4, W5, K14. Rounded fits passed for exact ones](W4-W5-K14-rounded-fits.md)
+- [Q1. With every node up, a job can wait in a queue for longer than P17 allows](Q1-queues-outlast-the-bound.md)
 
 ## Fixed
 
-- [C4. One relay, with no key, could fork a node or a client for good](C4-relay-forks-a-follower.md)
+- [C5, K47. Council members with old disks voted at once, and the log forked](C5-K47-old-council-disks.md)
+- [C6, H5. One group could make the state too large to fetch, and then could not be expelled](C6-H5-state-without-bound.md)
 - [C7, K48. A relay could fill a node's memory and disk with false certificates](C7-K48-false-certificates.md)
 - [C8. Nodes that never answer hide the ones that do](C8-silent-roster.md)
+- [C9. A council member that was caught signing twice was never named](C9-equivocator-unnamed.md)
 - [C10. A member that left as it was told to kept its share of the council's key](C10-leaver-keeps-its-share.md)
 - [C11. One clock that was six seconds slow, with f members down, stopped epochs and rotation](C11-slow-clock.md)
+- [C12. A quorum's clocks that were ahead for ten seconds stopped the log until that time came](C12-clocks-ahead.md)
 - [C13. A decree could not be drafted a second time with another member](C13-second-draft.md)
 - [C14. One group of five can stop all draws in a network that has shrunk](C14-one-group-stops-draws.md)
 - [C15. A liar could bury a snapshot's endorsement](C15-buried-endorsement.md)
 - [C16. A stranger could make a node absent with its old contacts](C16-old-contacts.md)
 - [C17, K16. `verify` believed expelled groups, and councils that had been replaced](C17-K16-verify-believes-decrees.md)
+- [C18. A decree with all its pledges could drop a top-up that a holder had acted on](C18-decree-drops-a-top-up.md)
 - [D1. Answers could be subtracted down to one trip (with D2, D3, D5, D6, D7, D9, D10 and K41 to K45)](D1-editions.md)
 - [D4. The reviewers' brief said that a question published a count, and it published a trip](D4-brief-omits.md)
 - [D8, PB3. A question about sums was admitted on a version that lacked acknowledged trips](D8-PB3-admitted-late.md)
@@ -81,16 +68,34 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [E11. The desk's folder says which invitation went to which pseudonym](E11-desk-links-invitations.md)
 - [E13. The device's store of receipts filled up](E13-receipts-fill-the-device.md)
 - [E16. One liar could make a long-standing driver's `contribute` time out](E16-dripping-recall.md)
-- [H1. One standard question takes every node past 4 GB](H1-kept-sums.md)
 - [H2, W2a. One driver who uploads weekly makes a standard question hang](H2-W2a-many-logbooks.md)
+- [H3. On home links a job makes no progress](H3-narrow-job.md)
+- [H4. On slow links a rescue stops](H4-narrow-rescue.md)
+- [H6. An upload over a slow line is never saved](H6-narrow-upload.md)
 - [H7, K19. A city that was added later was refused as a slip](H7-K19-later-city.md)
+- [H9. One driver can keep all long uploads waiting](H9-room-for-long-uploads.md)
 - [J1. After a decree, a stranger could replay a job's old milestones or outcome](J1-replay-after-a-decree.md)
+- [K3, K51. The defaults lost data, or gave it away, at the size that we are built for](K3-K51-unsafe-defaults.md)
 - [K5. Records could be lost, or never repaired](K5-records-never-repaired.md)
 - [K6. A committee that vanished whole raised no alarm](K6-vanished-committee.md)
 - [K9. A merge on a nearly full disk could fail a batch](K9-merge-takes-a-batchs-room.md)
+- [K13, K70. The random comparisons missed whole classes, and accepted any number of refusals](K13-K70-random-comparisons.md)
 - [K15, K50. A page believed any one committee, even one that had been released](K15-K50-page-believes-one-committee.md)
+- [K18. After a split, `status` gave each half an even share of the earlier rows](K18-even-shares-after-a-split.md)
+- [K21, K62. A backlog of jobs starves the log](K21-K62-backlog.md)
+- [K25. A job that opens over 1 MB repeats its later rounds after each handoff](K25-long-milestones.md)
 - [K27. A damaged Parquet file prints a panic](K27-parquet-panic.md)
+- [K29. Thin sharings in several slots stall a job](K29-thin-sharings.md)
+- [K30. Hostile drivers can stop others from saving](K30-hostile-drivers.md)
+- [K34. Threads grow towards 512 a node](K34-threads.md)
+- [K39. A member without room for a second copy tried a split for ever](K39-split-without-room.md)
+- [K53. Soundness falls with the committee's size](K53-large-committees.md)
+- [K58. Committees were not always handed over each epoch](K58-handoffs-put-off.md)
+- [K60. One vacancy waited for the next epoch](K60-single-vacancy.md)
+- [K61. No node serves the evidence behind a jury's verdict](K61-evidence-of-juries.md)
 - [K63. The test of sixteen uploads failed now and then](K63-offers-before-the-desk.md)
+- [K69. No test shows that a job draws on stock](K69-stock-is-drawn-on.md)
+- [K71. The trials ask less of a lie through kings than of a dealt one](K71-audit-of-kings.md)
 - [K77. The equivocator's test waited on chance](K77-equivocator-shut-out.md)
 - [L1. One lying member rewrote saved trips (also M1)](L1-M1-repeated-part.md)
 - [L2. A liar kept a signed re-sharing back, and one lost disk then lost the batch (also M2)](L2-M2-resharing-kept-back.md)
@@ -109,16 +114,26 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [L17. A petition to give up lost batches could be kept, and used in a later outage](L17-kept-back-petition.md)
 - [M3. Late parcels kept honest members without shares](M3-late-parcels.md)
 - [M5. One liar outside the crew stops every job, by convicting itself again and again](M5-follower-convicts-itself.md)
+- [M6. t liars steer the choice of inputs into a dead end](M6-dead-end-of-inputs.md)
 - [M7. One liar stops a job with forged headers](M7-forged-headers.md)
 - [M8. A few requests from one member took gigabytes of a fellow's memory](M8-many-joins.md)
+- [M10. Six lies that honest members detect name nobody](M10-unnamed-lies.md)
 - [M11. Every member of a job's home learnt which absorbed levels were thin](M11-thin-levels.md)
 - [M12. The keys of a committee that was released long ago can get an honest node named](M12-old-keys-name-a-node.md)
 - [PB4. A job gave its analyst an answer, and the log had it as cancelled](PB4-answered-and-cancelled.md)
 - [PB6, PB7. `result` said that an answered job did not exist](PB6-PB7-no-such-job.md)
+- [Q2. A decree dropped jobs that their analysts saw admitted](Q2-decree-drops-admitted-jobs.md)
+- [Q3. Two mute members of seven make a handoff outlast two epochs](Q3-mute-members-slow-a-handoff.md)
+- [Q4. An edition that was made just after a decree could not be named](Q4-edition-just-after-a-decree.md)
 - [R1. A driver's count of cities could not be compared](R1-distinct-cities.md)
+- [R2. Stuffed blocks could leave starved nodes behind without bound](R2-stuffed-blocks.md)
+- [R3. The lab's two-faced liar was sometimes named for a wrong transfer](R3-two-faced-liar.md)
 - [R4. A late call can cost a member its place in an attempt](R4-overtaken-call.md)
 - [S1. A power cut just after a split lost both halves](S1-power-cut-after-split.md)
+- [T1. A local network could get a port that browsers refuse](T1-refused-port.md)
+- [W2b. Clustered errors take gigabytes when columns are nearly collinear](W2b-second-pass.md)
 - [W3. An aggregate over no rows was taken to be not NULL](W3-aggregate-of-no-rows.md)
+- [W4, W5, K14. Rounded fits passed for exact ones](W4-W5-K14-rounded-fits.md)
 - [W6. Dividing by a NULL gave a number](W6-null-divisor.md)
 - [W7, W8, W9, E12. Each reader guessed what a value was](W7-W8-W9-E12-types.md)
 - [W10. A key beyond 64 bits made the command panic](W10-wide-key.md)
