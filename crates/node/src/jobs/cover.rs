@@ -338,8 +338,8 @@ mod tests {
 
     /// What some of the pieces leave. Each has a digit of its own, so that one which is counted twice shows.
     fn left_by(pieces: std::ops::Range<usize>) -> Shares {
-        let digits: u32 = pieces.clone().map(|at| 10u32.pow(at as u32)).sum();
-        Shares::constant(Fp::from(digits), if pieces.start < 6 { 2 } else { 3 })
+        let digits = Fp::new(pieces.clone().map(|at| 10u64.pow(at as u32)).sum());
+        Shares::constant(digits, if pieces.start < 6 { 2 } else { 3 })
     }
 
     /// A member that has summed some chunks, and has been handed a baton by each of some others.
@@ -422,5 +422,17 @@ mod tests {
 
         let both = inputs(&[Cut(2), Baton(2), Chunk(0), Chunk(1)]);
         assert_eq!(Cover::choose(&[&both[..]; 3], 3, Wanted::Total(0)), Some(inputs(&[Cut(2), Chunk(0), Chunk(1)])));
+    }
+
+    mod open_bugs {
+        use super::*;
+
+        /// K20. The next round resumes from what this one has made of a chunk.
+        #[test]
+        #[should_panic(expected = "the next round begins from nothing")]
+        fn an_heir_has_what_the_carried_chunks_left_for_the_next_round() {
+            let heir = member(6..10, &[&member(0..6, &[])]);
+            assert!(heir.chunks.iter().all(|chunk| !chunk.is_empty()), "the next round begins from nothing");
+        }
     }
 }

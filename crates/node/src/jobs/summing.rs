@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
 use ledgerline_client::rounds::Order;
 use ledgerline_engine::CHUNKS_OF_A_JOB;
 use ledgerline_ledger::Snapshot;
@@ -109,14 +109,16 @@ impl Summing {
     }
 
     /// Goes through the chunks in order, as many at once as is this job's share.
+    ///
+    /// An heir works up to that from one. The next handoff undoes all that is under way, and may come before several are done.
     async fn sum_all(&self) {
         let jobs = || self.post.work.node.replica().current().state.jobs().under_way().count().max(1);
-        let mut under_way = FuturesUnordered::new();
+        let (mut under_way, mut most) = (FuturesUnordered::new(), if self.post.is_heir { 1 } else { CHUNKS_OF_A_JOB });
         for index in 0..self.chunks.len() {
-            while under_way.len() >= (CHUNKS_OF_A_NODE / jobs()).clamp(1, CHUNKS_OF_A_JOB) {
-                under_way.next().await;
+            while under_way.len() >= (CHUNKS_OF_A_NODE / jobs()).clamp(1, most.min(CHUNKS_OF_A_JOB)) {
+                most += usize::from(under_way.next().await == Some(true));
             }
-            under_way.push(self.sum(index));
+            under_way.push(self.sum(index).map(move |()| !self.sums.chunks[index].is_empty()));
         }
         under_way.count().await;
     }

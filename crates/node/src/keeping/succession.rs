@@ -21,7 +21,7 @@ use crate::{blocking, lock};
 const TAIL: usize = 4;
 
 /// A job goes on under a new committee, but without its rows in play. So a routine Seat waits for the jobs that are running,
-/// for an eighth of an epoch and at most this long.
+/// but at most this long.
 const FOR_JOBS: Duration = Duration::from_secs(60);
 
 /// For how long Release waits for members who are being topped up, beyond the grace period.
@@ -35,6 +35,12 @@ const READ_BACK_REST: u32 = 4;
 
 /// The batches that a member has last read every byte of, and until when it relies on that.
 pub type ReadBack = Option<(Ranges, Instant)>;
+
+/// How long Seat waits for jobs, in a handoff of some age: an eighth of an epoch. But one that fills a whole epoch is followed
+/// by the next at once, and jobs would never have the members to themselves. So they then get as long as it took.
+fn for_jobs(epoch: Duration, age: Duration) -> Duration {
+    FOR_JOBS.min(if age + epoch / 8 < epoch { epoch / 8 } else { age })
+}
 
 impl Keeper {
     /// Raises the alarm when a fellow whom the log counts on is silent.
@@ -115,7 +121,7 @@ impl Keeper {
             (!is_routine(partition, current) || current.state.jobs().under_way().all(|it| !jobs.contains(&it.0.id)))
                 .then_some(())
         };
-        let patience = FOR_JOBS.min(Duration::from_millis(node.network().parameters().epoch_ms / 8));
+        let patience = for_jobs(Duration::from_millis(node.network().parameters().epoch_ms), self.since.elapsed());
         _ = timeout(patience, node.replica().until(are_over)).await;
         let is_short = |current: &Arc<Snapshot>| {
             let (partition, own) = custody_of(&self.seat, current)?;
