@@ -9,7 +9,8 @@ was handed four chunks, and summed the same four again (K24). Two medians in 768
 by the next at once. Three chunks that were begun together were then often all undone by the next Seat.
 
 **Fix.** A baton that ends inside a driver carries the total of the subtotals so far, and the closing chunk takes it in place of those pieces. If too few hold it, they are summed again as before.
-An heir begins with one chunk at a time. The Seat of a handoff that has filled an epoch waits for running jobs as long again, a minute at most.
+An heir begins with one chunk at a time. The Seat of a handoff that has filled an epoch waits for running jobs as long again, or half the age of the oldest, and a minute at most.
+Without the latter, `a_job_goes_on_through_handoff_after_handoff_from_where_it_was` crawled on one core, where a single chunk outlasted most tenures.
 
 **Tests.** In `node/src/jobs/cover.rs`, `a_handoff_undoes_only_a_few_chunks_however_long_a_driver_is` hands over twice at every pair of chunks, and closes each driver in every way that a conductor could choose.
 It replaces an expected failure of that name, which looked only at the cut. The test on processes checks the answer.

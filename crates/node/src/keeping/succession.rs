@@ -37,9 +37,10 @@ const READ_BACK_REST: u32 = 4;
 pub type ReadBack = Option<(Ranges, Instant)>;
 
 /// How long Seat waits for jobs, in a handoff of some age: an eighth of an epoch. But one that fills a whole epoch is followed
-/// by the next at once, and jobs would never have the members to themselves. So they then get as long as it took.
-fn for_jobs(epoch: Duration, age: Duration) -> Duration {
-    FOR_JOBS.min(if age + epoch / 8 < epoch { epoch / 8 } else { age })
+/// by the next at once, and jobs would never have the members to themselves. So they then get as long as it took, or half the
+/// age of the oldest, whose chunks may each outlast such a tenure.
+fn for_jobs(epoch: Duration, age: Duration, oldest_job: Duration) -> Duration {
+    FOR_JOBS.min(if age + epoch / 8 < epoch { epoch / 8 } else { age.max(oldest_job / 2) })
 }
 
 impl Keeper {
@@ -112,16 +113,19 @@ impl Keeper {
 
     /// Waits for the moment at which Seat costs jobs least, unless the handoff cannot wait.
     async fn await_lull(&self) {
-        let (node, jobs) = (
-            &self.seat.node,
-            Vec::from_iter(self.seat.node.replica().current().state.jobs().under_way().map(|it| it.0.id)),
-        );
+        let (node, then) = (&self.seat.node, self.seat.node.replica().current());
+        let jobs = Vec::from_iter(then.state.jobs().under_way().map(|it| it.0.id));
+        let ages =
+            then.state.jobs().under_way().map(|it| then.tip.moment.unix_ms().saturating_sub(it.0.request.made_ms));
+        let [epoch, oldest_job] =
+            [node.network().parameters().epoch_ms, ages.max().unwrap_or(0)].map(Duration::from_millis);
+        drop(then);
         let are_over = |current: &Arc<Snapshot>| {
             let (partition, _) = custody_of(&self.seat, current)?;
             (!is_routine(partition, current) || current.state.jobs().under_way().all(|it| !jobs.contains(&it.0.id)))
                 .then_some(())
         };
-        let patience = for_jobs(Duration::from_millis(node.network().parameters().epoch_ms), self.since.elapsed());
+        let patience = for_jobs(epoch, self.since.elapsed(), oldest_job);
         _ = timeout(patience, node.replica().until(are_over)).await;
         let is_short = |current: &Arc<Snapshot>| {
             let (partition, own) = custody_of(&self.seat, current)?;
@@ -226,5 +230,20 @@ impl Keeper {
             self.read_back.send_replace(lacked.map(|lacked| (all.without(&lacked), until)));
             sleep(took).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_that_handoffs_follow_without_a_pause_gets_ever_longer_tenures_and_no_epoch_is_missed_for_it() {
+        let wait = |times: [u64; 3]| {
+            let [epoch, age, oldest_job] = times.map(Duration::from_secs);
+            for_jobs(epoch, age, oldest_job).as_secs()
+        };
+        assert_eq!([0, 40, 100, 9000].map(|oldest_job| wait([8, 10, oldest_job])), [10, 20, 50, 60]);
+        assert_eq!([wait([80, 60, 9000]), wait([8000, 60, 9000])], [10, 60]);
     }
 }
