@@ -8,6 +8,7 @@
 - K67: the ordeal has the default rules, and `make check-cases` gives up lost batches under them, amid kills.
 - K68: the checkers now have wrong clocks, decrees with nodes away, two kinds of liar at once, committees of 22, links of 20 Mbit/s, a storm of 100 nodes, a bound on memory, and a handoff in every epoch.
   `docs/reliability.md` says which of those were seen to catch a bug. Large data and real power loss are still unchecked.
+- K74: the test of a restarted member retried until a baton came in time. It now restarts the member once, after the others have summed the round, and that member must be handed every chunk.
 
 **Open.**
 
@@ -15,7 +16,6 @@
 - K72: the forecast of the council's capture is held to 1.3 times its simulation again, which now runs ten times as long. Those of lost quorums and partitions are 1.29 and 3.11 times theirs, and are held
   to 1.35 and 3.2, in place of 2 and 4. The first bounds were 1.1 and 1.6: `races::open_bugs::the_harm_of_steady_churn_is_not_overstated`. The model has not been changed for it.
 - K73: without the sync of a seat's folder, all eight seeds of `blackout` fail. Without that of the epoch keys' folder none does, nor any of 32 of `release-blackout` without that of the records. Other syncs may cover both by now.
-- K74: the test of a restarted member retries until a baton is handed over.
 - K75: several fixes have no test on processes.
 - K76: clients' calls are not fuzzed. Entries now are (`ledger/tests/rules/walk.rs`), and so are the council's links (`council/src/hostile.rs`).
 - K78: the wheel and the container have never been built.

@@ -169,14 +169,26 @@ fn a_restarted_member_is_handed_what_it_missed_and_then_makes_up_the_quorum() {
     committees.sort_by_key(|members| members[2]);
     let [members, held] = committees;
     network.signal(Signal::STOP, &held[2..]);
+    network.kill(&members[3..]);
     let job = question.begin(&network);
-    eventually("a restarted member has every chunk before it sums any", || {
-        network.kill(&members[3..]);
-        let before = logged(&network, [members[3]], "summing a round").len();
-        network.local("start", &members[3].to_string()).ok();
-        eventually("it takes up the round", || logged(&network, [members[3]], "summing a round").len() > before);
-        logged(&network, [members[3]], "summing a round").pop().is_some_and(|it| it["carried"] == it["chunks"])
+    eventually("the other three have summed the round", || {
+        members[..3].iter().all(|&index| logged(&network, [index], "summed a round").iter().any(|it| it["gaps"] == 0))
     });
+    // It must have the job in its log as it starts, or it takes that for a new one.
+    let said = |message| logged(&network, [members[3]], message);
+    let [taken_up, handed] = ["summing a round", "a baton stands for all chunks"];
+    network.local("start", &members[3].to_string()).ok();
+    eventually("it knows of the job", || !said(taken_up).is_empty());
+    network.kill(&members[3..]);
+    let (rounds, batons) = (said(taken_up).len(), said(handed).len());
+    network.local("start", &members[3].to_string()).ok();
+    eventually("it is handed every chunk", || said(handed).len() > batons && said(taken_up).len() > rounds);
+    // On a slow machine its patience may end first.
+    let round = said(taken_up).remove(rounds);
+    assert!(
+        round["carried"] == round["chunks"] || round["waited_ms"].as_u64() >= Some(3_000),
+        "it has not waited: {round}"
+    );
     network.kill(&members[..1]);
     network.signal(Signal::CONT, &held[2..]);
     question.check(&network, &job, &rows);

@@ -102,7 +102,11 @@ async fn inherit(post: &Post, leg: &Leg, mut running: Running<Baton>) {
 /// Serves fellow members who lag, and gets a baton from them when the slot is to be refilled. It never ends.
 pub(super) async fn share(post: &Post, leg: &Leg, sums: &Sums) {
     let _giving = give(post, leg, sums.clone(), post.tenure, &post.committee);
-    sums.batons.fill(receive(post, leg, post.tenure, &post.committee), Pace::Behind, || ()).await;
+    let note = async {
+        sums.batons.find(|baton| baton.is_whole).await;
+        tracing::info!(job = ?post.work.id.0, round = leg.number, "a baton stands for all chunks");
+    };
+    tokio::join!(sums.batons.fill(receive(post, leg, post.tenure, &post.committee), Pace::Behind, || ()), note);
 }
 
 fn give(post: &Post, leg: &Leg, sums: Sums, to: u64, receivers: &Committee) -> Running<()> {

@@ -68,11 +68,13 @@ impl Summing {
         let children = collector.start(tree.children(*partition), &mut tasks);
         let lacking = self.open_chunks(&mut tasks);
         let summing = async {
+            let asked = Instant::now();
             if self.pace == Pace::Behind && !self.sums.gaps().is_empty() {
                 self.catch_up().await;
             }
+            let waited_ms = asked.elapsed().as_millis() as u64;
             let (job, round, chunks) = (self.post.work.id.0, self.leg.number, self.chunks.len());
-            tracing::info!(?job, round, chunks, carried = self.sums.carried(), "summing a round");
+            tracing::info!(?job, round, chunks, carried = self.sums.carried(), waited_ms, "summing a round");
             let began = Instant::now();
             self.sum_all().await;
             let (partition, took, gaps) = (self.post.partition.0, began.elapsed(), self.sums.gaps().len());
