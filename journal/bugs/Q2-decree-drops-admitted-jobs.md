@@ -13,3 +13,6 @@ no such wait: the committees that summed it had its admission, and a job whose o
 **Tests.** `decrees::a_job_is_not_said_to_be_admitted_while_a_decree_can_drop_it`, and `make check-councils`.
 
 **Cost.** A round trip before `admitted`. While no committee at all has a quorum, `--detach` waits for one. One test in `poison.rs` relied on that not being so, and now asks through the client.
+
+**A race in the fix.** That test failed once under load: the job was said to be admitted, and the new log had no such job. The client waits for a decree and for the job's safety at once, and the second wait ends
+when the job is no longer open. If it saw the decree first, it took the dropped job for one that had ended. The client now looks at the era again after either. That wait now comes first, so the test takes this path as a rule.

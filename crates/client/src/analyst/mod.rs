@@ -131,18 +131,22 @@ impl Client {
         self.hear_of(job).await;
         loop {
             let known = self.replica().current();
-            let is_decreed = |now: &Arc<Snapshot>| (now.state.era() != known.state.era()).then(|| now.clone());
+            let is_decreed = |now: &Arc<Snapshot>| (now.state.era() != known.state.era()).then_some(());
             let admitted = async {
                 let version = self.admission_so_far(job).await?;
                 self.await_lasting(job).await;
                 Ok(version)
             };
-            let now = tokio::select! {
+            let admitted = tokio::select! {
                 biased;
-                now = self.replica().until(is_decreed) => now,
-                admitted = admitted => return admitted,
+                admitted = admitted => Some(admitted),
+                () = self.replica().until(is_decreed) => None,
             };
-            if listing::knows(&known, job) && !listing::knows(&now, job) {
+            // In no order is the decree sure to be seen first, and a job that it has dropped seems to have ended.
+            let now = self.replica().current();
+            if let Some(admitted) = admitted.filter(|_| is_decreed(&now).is_none()) {
+                return admitted;
+            } else if listing::knows(&known, job) && !listing::knows(&now, job) {
                 return Err(Refused::Dropped);
             }
         }
