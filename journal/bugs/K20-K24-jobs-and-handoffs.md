@@ -18,3 +18,5 @@ It replaces an expected failure of that name, which looked only at the cut. The 
 **Cost.** A baton's plan has one more input, and the baton one driver's subtotals if the partition has a long driver. The longer wait changes nothing with epochs of eight minutes or more.
 
 **Still open.** No baton has what a chunk leaves for the next round, so after a handoff that is worked out again, for every round. The job is slow, and not stuck. The test is in that file's `open_bugs`.
+
+**Second reader.** Tried plans that mix batons and pieces on paper, and had two long drivers closed by city through nine handoffs on processes. No liar was run.

@@ -9,6 +9,7 @@
 - K68: the checkers now have wrong clocks, decrees with nodes away, two kinds of liar at once, committees of 22, links of 20 Mbit/s, a storm of 100 nodes, a bound on memory, and a handoff in every epoch.
   `docs/reliability.md` says which of those were seen to catch a bug. Large data and real power loss are still unchecked.
 - K74: the test of a restarted member retried until a baton came in time. It now restarts the member once, after the others have summed the round, and that member must be handed every chunk.
+  That is looser in one point: a baton that always came after the member's 3 s of patience would pass.
 
 **Open.**
 
