@@ -10,7 +10,7 @@
 //! leaving                                                  there if its owner wants it relieved of its seats
 //! hints                                                    where other nodes were last seen
 //! decree                                                   the last replacement of a lost council
-//! pledge                                                   the last decree that it has promised to wait for
+//! pledge                                                   the decrees that it has promised to wait for
 //! lock                                                     held, with its process id, by the node that runs
 //! data/                                                    all that it learns; may be lost or rolled back
 //! ```

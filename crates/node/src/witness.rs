@@ -70,7 +70,7 @@ async fn uploads(node: &Node, intake: &Intake, driver: PublicKey, from: u64) -> 
     let (mut places, current) = (intake.places_of(&driver)?, node.replica().current());
     let (partition, exclusions) = (current.state.partition_of(&driver).ok()?, current.state.exclusions());
     let is_kept = |batch, position| !partition.lost.contains(batch) && !exclusions.is_withdrawn(&driver, position);
-    node.log.is_on_disk().then_some(())?;
+    node.log.can_vouch_for(&current.state).then_some(())?;
     let uploads = recalled.filings.iter().map(|filing @ &Filing { position, .. }| {
         let papers = filing.papers.as_ref().filter(|_| is_kept(filing.record, position));
         let (nonce, tags) =

@@ -519,6 +519,52 @@ async fn a_node_that_is_shown_a_decree_which_was_given_up_follows_the_log_again(
     assert!(!folders(network.dir()).unwrap()[victim].path().join("pledge").exists());
 }
 
+/// Three nodes pledge themselves to a decree, and then to a later one that keeps more. One of them also to a third, which fails.
+/// Anybody may have kept the pledges to the first.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_pledge_does_not_free_a_node_from_an_earlier() {
+    let ([twice @ .., once], network) = (OTHERS, together());
+    let (client, folders) = (connect(&network).await, folders(network.dir()).unwrap());
+    pass(&network, &client, &OTHERS, client.replica().current().tip.height).await;
+    let decree = |era, position, height, acceptors: &[usize]| {
+        let mut summon = summon(&network, &client, era, position, 0);
+        let locate = |&index: &usize| (folders[index].id().unwrap(), folders[index].config().unwrap().address);
+        summon.decree.from.height = height;
+        summon.decree.acceptors = vec![acceptors.iter().map(locate).collect()];
+        let digest = summon.decree.digest(client.network());
+        let groups = (0..client.network().charter().groups.len()).map(|it| network.home().key(&format!("group-{it}")));
+        summon.signatures = groups.flatten().map(|group| (group.public(), group.sign(&digest))).collect();
+        summon
+    };
+    network.signal(Signal::STOP, &FOUNDERS);
+    // This one only holds them still, so that it is known how far they have come.
+    let (drafted, mut kept) = (now_ms(), 0);
+    for index in OTHERS {
+        await_pledge(&network, &client, index, &decree(drafted, u64::MAX, 0, &[])).await;
+        kept = kept.max(call(&network, &client, index, Probe).await.unwrap().position.0);
+    }
+    for index in OTHERS {
+        await_pledge(&network, &client, index, &decree(drafted + 1, kept, 0, &twice)).await;
+    }
+    for index in twice {
+        await_pledge(&network, &client, index, &decree(drafted + 2, u64::MAX, u64::MAX, &[])).await;
+    }
+    await_pledge(&network, &client, twice[0], &decree(drafted + 3, kept, 0, &FOUNDERS)).await;
+    network.signal(Signal::CONT, &FOUNDERS);
+
+    network.load(&network.synthesize(5, 1)).ok();
+    in_time("the client catches up", client.catch_up()).await;
+    let beyond = Secured { era: Era::default(), position: Position(kept + 1) };
+    await_secured(&network, &client, FOUNDERS[0], beyond).await;
+    pass(&network, &client, &twice, client.replica().current().tip.height + 8).await;
+    for index in twice {
+        let reply = call(&network, &client, index, beyond).await;
+        assert_ne!(reply, Some(true), "it vouches for a block that a decree with its pledge would drop");
+    }
+    let log = fs::read_to_string(network.log(once)).unwrap();
+    assert!(!log.contains("gone on without the decree"), "it has taken back its pledge, though the others' stand");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_member_that_is_wiped_with_the_council_gets_the_log_from_its_fellows_and_pledges() {
     let network = apart();

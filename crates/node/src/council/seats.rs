@@ -36,7 +36,7 @@ pub async fn run(node: Arc<Node>) -> Result<(), NodeError> {
     let (mut states, mut secured) = (node.replica().watch(), node.log.secured.subscribe());
     let (mut usher, mut pledged) = (Usher::default(), node.log.pledged.subscribe());
     loop {
-        if pledged.borrow_and_update().is_some() {
+        if !pledged.borrow_and_update().is_empty() {
             usher.resign(&node).await;
             return std::future::pending().await;
         }

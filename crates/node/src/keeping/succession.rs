@@ -182,7 +182,8 @@ impl Keeper {
             (node.clone(), [History::Partition(partition.id), History::Custody(partition.id, signers.tenure)]);
         let holds = holds && blocking(move || histories.into_iter().all(|it| own.log.histories.secure(it))).await;
         // A decree may drop the step itself, but not the blocks that its signers have on disk.
-        (holds && node.log.is_on_disk()).then(|| node.keys().signing.sign(&handover.digest(node.network())))
+        let holds = holds && node.log.can_vouch_for(&current.state);
+        holds.then(|| node.keys().signing.sign(&handover.digest(node.network())))
     }
 
     /// Whether fellows who lack some batches are about to get them. A lying leader can leave t honest members out of a handoff,

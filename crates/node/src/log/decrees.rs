@@ -10,10 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::wire::{self, Message, Probe, Secured, Summon, Update};
+use ledgerline_client::wire::{self, Health, Message, Probe, Secured, Summon, Update};
 use ledgerline_client::{Replica, files, is_fresh, now_ms};
 use ledgerline_committee::Signature;
-use ledgerline_ledger::{CertifiedSnapshot, Decree, Era, Pledge, Position, Restart, Statement};
+use ledgerline_ledger::{CertifiedSnapshot, Decree, Era, Pledge, Position, Restart, State, Statement};
 use ledgerline_net::Peer;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -25,6 +25,7 @@ use crate::{Node, blocking, lock};
 const PROCLAIMING: Duration = Duration::from_secs(2);
 
 /// Pledges this node to a decree, unless that drops something that it has, or it has pledged itself to a later one.
+/// Its earlier pledges stand, since whoever has them can still put those decrees in force.
 pub async fn pledge(node: Arc<Node>, Summon { decree, signatures }: Summon) -> Option<Signature> {
     let current = node.replica().current();
     // A decree that was given up must not stop nodes that are new, or see the log grow.
@@ -33,12 +34,14 @@ pub async fn pledge(node: Arc<Node>, Summon { decree, signatures }: Summon) -> O
     decree.is_signed(node.network(), current.state.roster().groups(), &signatures).then_some(())?;
     blocking(move || {
         let (_writer, log) = (lock(&node.log.writer), &node.log);
-        if log.pledged.borrow().as_ref() != Some(&decree) {
+        if log.pledged.borrow().last() != Some(&decree) {
             let is_latest = log.pledged_era() < decree.restart.era;
             (is_latest && decree.keeps(&node.replica().current().state)).then_some(())?;
-            files::replace_durably(&log.folder.pledge(), &wire::encode(&decree)).ok()?;
+            let mut all = log.pledged.borrow().clone();
+            all.push(decree.clone());
+            log.save_pledges(&all)?;
             tracing::warn!(position = %decree.restart.position, "pledged to a decree; this node takes no more of the old log");
-            log.pledged.send_replace(Some(decree.clone()));
+            log.pledged.send_replace(all);
         }
         Some(node.keys().signing.sign(&Pledge(&decree).digest(node.network())))
     })
@@ -51,28 +54,34 @@ pub async fn pledge(node: Arc<Node>, Summon { decree, signatures }: Summon) -> O
 pub async fn await_failure(node: &Arc<Node>) {
     let mut pledged = node.log.pledged.subscribe();
     loop {
-        let decree = pledged.wait_for(Option::is_some).await.ok().and_then(|decree| decree.clone());
-        if let Some(decree) = decree
-            && has_failed(node, &decree).await
-        {
-            let node = node.clone();
-            let retract = move || {
-                let (_writer, log) = (lock(&node.log.writer), &node.log);
-                log.pledged.borrow().as_ref() == Some(&decree) && std::fs::remove_file(log.folder.pledge()).is_ok()
-            };
-            if blocking(retract).await {
-                return tracing::warn!("the log has gone on without the decree; this node follows it again");
-            }
+        let decrees = pledged.wait_for(|all| !all.is_empty()).await.map(|all| all.clone()).unwrap_or_default();
+        let verdicts = join_all(decrees.iter().map(|decree| has_failed(node, decree))).await;
+        let failed = Vec::from_iter(decrees.into_iter().zip(verdicts).filter_map(|(it, failed)| failed.then_some(it)));
+        let (has_any, node) = (!failed.is_empty(), node.clone());
+        let retract = move || {
+            let (_writer, log) = (lock(&node.log.writer), &node.log);
+            let rest = Vec::from_iter(log.pledged.borrow().iter().filter(|it| !failed.contains(it)).cloned());
+            log.save_pledges(&rest).map(|()| rest.len())
+        };
+        if has_any && let Some(left) = blocking(retract).await {
+            return tracing::warn!(left, "the log has gone on without the decree; this node takes its pledge back");
         }
         sleep(PROCLAIMING).await;
     }
 }
 
 /// Whether 2t+1 members of a committee whose pledges it needs have gone beyond it without it. Then t+1 honest ones never give theirs.
+///
+/// They must vouch for where they are: one that has given its pledge may have gone on to the start of a later decree.
 async fn has_failed(node: &Node, decree: &Decree) -> bool {
     let is_beyond = async |(key, address)| {
-        let health = wire::call(node.follower.endpoint(), Peer { key, address }, Probe, PROCLAIMING).await;
-        health.is_ok_and(|health| health.era < decree.restart.era && !decree.reaches(health.era, health.position))
+        let (endpoint, peer) = (node.follower.endpoint(), Peer { key, address });
+        let Ok(Health { era, position, .. }) = wire::call(endpoint, peer, Probe, PROCLAIMING).await else {
+            return false;
+        };
+        era < decree.restart.era
+            && !decree.reaches(era, position)
+            && wire::call(endpoint, peer, Secured { era, position }, PROCLAIMING).await.unwrap_or(false)
     };
     let quorum = 2 * (node.network().parameters().committee_size as usize / 3) + 1;
     for members in &decree.acceptors {
@@ -85,8 +94,21 @@ async fn has_failed(node: &Node, decree: &Decree) -> bool {
 }
 
 impl Log {
+    /// Whether the node can say, of a state that it has read from the replica, that it will never help a decree to drop it.
+    pub fn can_vouch_for(&self, state: &State) -> bool {
+        self.is_on_disk() && self.pledged.borrow().iter().all(|decree| decree.keeps(state))
+    }
+
     fn pledged_era(&self) -> Era {
-        self.pledged.borrow().as_ref().map_or(Era::default(), |decree| decree.restart.era)
+        self.pledged.borrow().last().map_or(Era::default(), |decree| decree.restart.era)
+    }
+
+    /// The caller holds `writer`.
+    fn save_pledges(&self, all: &[Decree]) -> Option<()> {
+        match all.is_empty() {
+            true => std::fs::remove_file(self.folder.pledge()).ok(),
+            false => files::replace_durably(&self.folder.pledge(), &wire::encode(&all)).ok(),
+        }
     }
 }
 
@@ -109,10 +131,10 @@ pub(super) fn keep(log: &Log, decreed: &CertifiedSnapshot) {
     }
 }
 
-/// Obeys the decree and the pledge in the folder of a node that is starting.
+/// Obeys the decree and the pledges in the folder of a node that is starting.
 pub(super) fn obey(log: &Log, replica: &Replica) -> io::Result<()> {
     let (before, path) = (replica.current(), log.folder.pledge());
-    log.pledged.send_replace(files::read::<Decree>(&path).ok());
+    log.pledged.send_replace(files::read(&path).unwrap_or_default());
     let is_due = |it: &CertifiedSnapshot| it.era() > before.state.era() && it.era() >= log.pledged_era();
     let snapshot = files::read(&log.folder.decree()).ok().filter(is_due);
     match replica.verify(Update { snapshot, ..Update::default() }) {
@@ -120,7 +142,7 @@ pub(super) fn obey(log: &Log, replica: &Replica) -> io::Result<()> {
         Err(error) => tracing::error!(%error, "the decree in this node's folder cannot be obeyed"),
     }
     let current = replica.current();
-    log.pledged.send_modify(|pledged| _ = pledged.take_if(|decree| decree.restart.era <= current.state.era()));
+    log.pledged.send_modify(|pledged| pledged.retain(|decree| decree.restart.era > current.state.era()));
     let Some(kept) = last_in_common(before.state.council().restarts(), current.state.council().restarts()) else {
         return Ok(());
     };

@@ -64,8 +64,8 @@ pub(crate) struct Log {
     due: watch::Sender<Option<Checkpoint>>,
     /// The height of the latest snapshot that is known to have reached the disk.
     pub secured: watch::Sender<u64>,
-    /// A decree that is not yet in force here, to which this node has pledged itself. It changes under `writer`.
-    pub pledged: watch::Sender<Option<Decree>>,
+    /// The decrees that are not yet in force here, to which this node has pledged itself, oldest first. They change under `writer`.
+    pub pledged: watch::Sender<Vec<Decree>>,
     /// Told when the folder has a decree that the running node has not obeyed.
     superseded: Notify,
     readers: Arc<Semaphore>,
@@ -134,7 +134,7 @@ impl Log {
     }
 
     /// Whether every state that has been read from the replica would survive a power cut.
-    pub fn is_on_disk(&self) -> bool {
+    fn is_on_disk(&self) -> bool {
         self.is_on_disk.load(Ordering::SeqCst)
     }
 
@@ -145,7 +145,7 @@ impl Log {
         if let Some((decreed, _)) = verified.snapshot.as_ref().filter(|it| it.0.era() > replica.current().state.era()) {
             decrees::keep(self, decreed);
             return Ok(());
-        } else if let Some(decree) = &*self.pledged.borrow() {
+        } else if let Some(decree) = self.pledged.borrow().last() {
             // It may still come as far as the decree's own start, whose records others may need.
             let is_kept =
                 |height| height <= decree.from.height && replica.current().state.era() == decree.restart.ended;
@@ -168,7 +168,7 @@ impl Log {
         let mut writer = lock(&self.writer);
         let current = replica.current();
         let is_next = current.state.council().term() == term && current.tip.height + 1 == block.block.header.height;
-        if !is_next || self.pledged.borrow().is_some() {
+        if !is_next || !self.pledged.borrow().is_empty() {
             return;
         } else if let Err(error) = replica.expects(&block.block.header) {
             return tracing::error!(%error, "there are two logs");
