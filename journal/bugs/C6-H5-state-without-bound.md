@@ -23,4 +23,7 @@ greatest length open, or ask about 16,000 jobs in an hour. A node may keep 128 M
 
 A node that is named, and then absent until it is forgotten, cannot join again under that key.
 
+Finished jobs were at first counted by the log's clock, and remembered by the date. So once the council's clocks [had been ahead](C12-clocks-ahead.md) for over an hour they took up no room, for good.
+Both now go by the date: `and_so_they_do_after_the_councils_clocks_have_been_a_day_ahead`.
+
 **Second reading.** A liar could have kept a follower listening to it for ever, by claiming pieces in each answer. Pieces now need a snapshot, and earn their sender one minute, once.

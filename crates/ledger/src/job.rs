@@ -312,7 +312,7 @@ impl Jobs {
             return Err(Rejection::TooManyJobs);
         }
         let tenant =
-            Tenant::seek(analyst, vouchers, OPEN_BYTES + question_bytes(request), self.tenants(present.time_ms))?;
+            Tenant::seek(analyst, vouchers, OPEN_BYTES + question_bytes(request), self.tenants(present.unix_ms))?;
         let named = request.version.map(|named| self.version(named).ok_or(Rejection::UnknownVersion(named)));
         let rows = named.transpose()?.unwrap_or(present.version).extent.rows;
         let charge_ms = Accounts::charge_ms(request.weight, rows, present.partitions);
@@ -341,8 +341,8 @@ impl Jobs {
     }
 
     /// The bytes that each job takes up. Those that have finished count for as long as they must be remembered.
-    fn tenants(&self, now_ms: u64) -> impl Iterator<Item = (Tenant, usize)> + Clone {
-        let remembered = self.finished.iter().filter(move |job| job.made_ms + REQUEST_LIFE_MS >= now_ms);
+    fn tenants(&self, unix_ms: u64) -> impl Iterator<Item = (Tenant, usize)> + Clone {
+        let remembered = self.finished.iter().filter(move |job| job.made_ms + REQUEST_LIFE_MS >= unix_ms);
         let open = self.open.iter().map(|job| (job.tenant, OPEN_BYTES + question_bytes(&job.request)));
         open.chain(remembered.map(|job| (job.tenant, FINISHED_BYTES)))
     }
