@@ -1,4 +1,4 @@
-# C19. A node that pledged itself to a second decree forgot the first
+# C21. A node that pledged itself to a second decree forgot the first
 
 **Status:** fixed
 
@@ -14,3 +14,5 @@ But it vouches for no state that any of them would drop: not to a driver, a fell
 **Test.** `decrees::a_later_pledge_does_not_free_a_node_from_an_earlier`. It checks the nodes' word, and does not go on to enact the first decree.
 
 **Cost.** `FOLDER/pledge` holds a list. Finding that a decree has failed takes a second call to each member.
+
+**Second reading.** Read for a pledge that is dropped while its decree can still come into force, and for a list that strangers can lengthen. Neither was found.
