@@ -26,6 +26,7 @@ nobody was told to, and a node beyond the decree's start could not go back.
 **What cannot be prevented** of C1. If no committee in the whole network has a quorum, a new one sits without that word, or nothing could be rescued. Let t+1 honest members of the only
 committee be cut off, and the rest of the network draw another, which gives a receipt. Then let all who saw that draw fall silent, and the first come back. The groups see exactly what they would
 if those had been lost before the draw, in which case they must be able to decree with the old committee's pledges (P49). So they do, and the receipt is lost. It takes more than t faults in each of two committees.
+See the ledger's `open_bugs::a_decree_that_misses_a_committees_draw_keeps_its_batches_or_says_that_it_may_not`.
 
 **What is left** of C2. If the groups go on without a committee that is alive, under a council that is alive too, it may hand its partition over in the dropped blocks and erase its shares.
 The new log does not know the committee that has them, so the batches show as lost. See `open_bugs::trips_that_an_unpledged_committee_handed_over_in_dropped_blocks_still_count`.

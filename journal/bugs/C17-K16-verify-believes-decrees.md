@@ -17,6 +17,7 @@ The checker lost a council three seconds after a Seat, with the old committee, a
 **What cannot be fixed.** A decree with `--unpledged` may have no such pledges, and nor may one for a council that was lost between a Seat and its word on that, if the old committee is not all there. All that then ties the new key to the charter is the
 groups' signatures. Take a network whose founders truly decreed so, and one that has expelled them, where they make the same bytes offline around an answer of their own. A reader with only the charter is shown the
 same file in both, and P42 has him believe it in one and refuse it in the other. He is asked for the key.
+See the ledger's `open_bugs::the_key_of_a_decree_that_does_without_a_committee_descends_from_the_charters`.
 
 **Tests.** `decrees::an_exhibit_counts_only_under_the_key_that_its_reader_trusts` and `an_exhibit_verifies_with_the_charter_alone_after_a_decree_that_every_committee_pledged_itself_to`. The ledger's `snapshots.rs` has
 forged, borrowed and stripped pedigrees.

@@ -13,7 +13,7 @@ raise that, and members refuse uploads beyond it with the reason. More than t co
 
 Silencing honest nodes doubles the colluders' part (K51). A draw that lacks a quarter of the usual nodes now raises an alarm in `status` and in the nodes' logs, until an epoch's draw does not
 (`obstruction::a_draw_among_far_fewer_nodes_than_usual_is_shown_until_all_are_drawn_again`). The gain itself cannot be taken away: the log of a network whose nodes are silenced is that of one whose
-nodes have left, and that one must go on drawing (P14, P19). For the same reason, silencing an eighth an epoch raises no alarm.
+nodes have left, and that one must go on drawing (P14, P19). For the same reason, silencing an eighth an epoch raises no alarm (`obstruction::open_bugs`).
 
 **Test.** `founding::a_draft_has_the_committees_that_the_forecast_finds_safe_unless_its_drafter_asks_for_others`,
 `founding::a_full_partition_refuses_uploads_with_the_reason_until_the_groups_raise_the_bound`, and one in `plan.rs` that holds the bound to the forecast.

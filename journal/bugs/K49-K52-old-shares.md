@@ -13,6 +13,6 @@ Notes would have to be signed with the epoch key, which changes all evidence. Th
 **What cannot be fixed.** Every node may lose power at once, and must come back unattended with its shares (P2). So all that it takes to read them is on the disks, and the key can lie nowhere else.
 A disk that has left runs no code, and t+1 such disks are the same bytes that a rescue must be able to read.
 
-**Tests.** `erasure::so_does_every_parcel_of_a_product`, and `wiping::tests`. `erasure::open_bugs` shows what is left.
+**Tests.** `erasure::so_does_every_parcel_of_a_product`, and `wiping::tests`. `erasure::open_bugs` shows what is left of K49, and `open_bugs` in `store/src/tests/folders.rs` of K52.
 
 **Cost.** One public-key encryption for each parcel of a job or a batch, and a pass over all memory that is freed. A vector that grows is always copied.

@@ -1,6 +1,6 @@
 # L4, K36. A stuck handoff was never drawn again
 
-**Status:** fixed for L4; K36 is partly fixed
+**Status:** fixed. The rest of K36 is [apart](K36-obstruction.md).
 
 **How it showed.** Two members of an incoming committee came back with new disks. There was no handoff in eight epochs, the sitting committee
 was not repaired as its members vanished, and 12,000 trips were lost.
@@ -10,8 +10,8 @@ musters and receive nothing are not absent.
 
 **Fix.** The state notes when a handoff last advanced. One that has stood still, or crawls, gets a fresh committee: at once if any seat of
 the partition is vacant, and else at the epoch. That includes one that only waits for its Release, and one that has been begun anew once and
-has vacancies and idlers (K36). Each such draw doubles the time allowed. A group can still keep partitions in handoffs by giving up seats,
-and groups can still raise the turnout and fall silent; those parts of K36 are open.
+has vacancies and idlers (K36). Each such draw doubles the time allowed. That a group could keep partitions in handoffs by giving up seats,
+and that groups can raise the turnout and fall silent, is [the rest of K36](K36-obstruction.md).
 
 **Test.** `an_incoming_committee_that_gets_nowhere_is_drawn_again` and the four that follow it, in `crates/ledger/tests/rules/handoffs.rs`.
 

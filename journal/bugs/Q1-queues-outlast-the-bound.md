@@ -12,4 +12,4 @@ counted towards making an edition, and not towards a cell's ten.
 That costs one byte of the state and ten more keys, and a pool in which only such drivers upload gets no new edition. The ledger's test is `drivers_who_have_withdrawn_bring_no_edition_nearer_and_their_trips_end_the_reprints`.
 Nothing has been tried for the queues. On six cores the run with 13 ended clean, with no wait over 52 s, so those three were overload.
 
-**Test.** For the queues, none but those runs, which `docs/reliability.md` lists.
+**Test.** For the queues, `open_bugs` in the ledger's `schedule.rs` shows that nothing bounds the wait. `docs/reliability.md` lists the runs.

@@ -5,6 +5,8 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 
 ## Open
 
+- [C19. After clocks that were ahead for over an hour, requests can be refused until that date](C19-requests-from-the-future.md)
+- [C20. A council that is lost while its clocks are ahead cannot be replaced until that date](C20-lost-in-the-future.md)
 - [D7, D11, D12. An odd trip among regular ones, a large upload's average pay, and the city of a city's tenth driver](D11-D12-what-editions-leave.md)
 - [H10. On very narrow links a rescue is carried more than once](H10-rescue-carried-twice.md)
 - [K20, K24. Some jobs cannot outlast their handoffs](K20-K24-jobs-and-handoffs.md)
@@ -35,7 +37,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K64. The test of floods failed once](K64-flood-test.md)
 - [K65 to K69, K71 to K76, K78. Tests that prove less than they seem to](K65-K78-gaps-in-the-tests.md)
 - [K76. The random trials miss planted bugs](K76-trials-miss-planted-bugs.md)
-- [L4, K36. A stuck handoff was never drawn again](L4-K36-stuck-handoff.md)
 - [Q1. With every node up, a job can wait in a queue for longer than P17 allows](Q1-queues-outlast-the-bound.md)
 
 ## Fixed
@@ -100,6 +101,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [L1. One lying member rewrote saved trips (also M1)](L1-M1-repeated-part.md)
 - [L2. A liar kept a signed re-sharing back, and one lost disk then lost the batch (also M2)](L2-M2-resharing-kept-back.md)
 - [L3, PB5, K8. The log counted holders who held nothing](L3-PB5-K8-holders-who-hold-nothing.md)
+- [L4, K36. A stuck handoff was never drawn again](L4-K36-stuck-handoff.md)
 - [L5. After a decree, jobs counted a dropped batch in place of an acknowledged one](L5-dropped-batch-counts.md)
 - [L6. A receipt was given for a batch that one member held](L6-late-batch.md)
 - [L7. Rot in key files and records added up unseen](L7-unscrubbed-keys-and-records.md)

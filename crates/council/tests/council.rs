@@ -426,3 +426,19 @@ async fn a_long_term_lets_go_of_its_oldest_blocks_and_a_member_that_missed_them_
     council.stop(0).await;
     council.commit(1, "the quorum needs its vote").await;
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// K2.
+    #[tokio::test]
+    #[should_panic(expected = "the log has stopped")]
+    async fn the_log_goes_on_when_two_members_of_four_are_lost() {
+        let mut council = Threads::found(4).await;
+        council.stop(0).await;
+        council.stop(1).await;
+        let entries = [Bytes::from("after the loss")];
+        council.member(3).submit(entries[0].clone()).unwrap();
+        assert!(timeout(Duration::from_secs(3), council.wait_for(3, &entries)).await.is_ok(), "the log has stopped");
+    }
+}

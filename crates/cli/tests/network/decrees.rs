@@ -12,7 +12,8 @@ use ledgerline_client::wire::{self, Call, Follow, Probe, Request, Secured, Summo
 use ledgerline_client::{Client, files, now_ms};
 use ledgerline_lab::misleading::{Delayer, Laggard};
 use ledgerline_ledger::{
-    CertifiedSnapshot, Decree, Draw, Entry, Era, Item, Pedigree, Position, Restart, Snapshot, State, Statement,
+    CertifiedSnapshot, Councillor, Decree, Decreed, Draw, Entry, Era, Item, Pedigree, Position, Restart, Snapshot,
+    State, Statement,
 };
 use ledgerline_net::Peer;
 use rustix::process::Signal;
@@ -627,8 +628,58 @@ async fn a_node_that_cannot_keep_a_decree_keeps_its_pledge_when_the_others_obey(
     assert!(!log.contains("gone on without the decree"), "it has taken back its pledge to a decree that is in force");
 }
 
+/// A log that ends with a block of tomorrow's date, and whose council is gone. A decree makes that block, as no clock here is wrong.
+async fn lose_council_in_the_future() -> Cooperative {
+    let network = together();
+    let (client, home) = (connect(&network).await, network.home());
+    let is_whole = |now: &Arc<Snapshot>| (now.state.roster().nodes().len() == 8).then(|| Snapshot::clone(now));
+    let mut from = in_time("all have joined", client.replica().until(is_whole)).await;
+    network.kill(&network.running());
+    from.tip.moment = from.tip.moment.next(from.tip.moment.round, now_ms() + 86_400_000);
+
+    let (folders, state) = (folders(network.dir()).unwrap(), &from.state);
+    let unpledged = state.partitions().map(|it| it.id).collect();
+    let seat = |index: usize| Councillor { id: folders[index].id().unwrap(), address: ([127, 0, 0, 1], 9).into() };
+    let decree = Decree {
+        from: from.encode().checkpoint(),
+        acceptors: state.acceptors(&unpledged),
+        restart: Restart { era: Era(now_ms()), ended: state.era(), position: state.position(), unpledged },
+        // The nodes may have come some terms further than this client.
+        term: state.council().issued() + 100,
+        members: OTHERS.map(seat).into(),
+        key: home.council_key().0,
+        pedigree: Pedigree::default().digest(),
+    };
+    let (digest, obeys) = (decree.digest(client.network()), Secured { era: decree.restart.era, position: Position(0) });
+    let groups = (0..client.network().charter().groups.len()).map(|it| home.key(&format!("group-{it}")).unwrap());
+    let signatures = groups.map(|group| (group.public(), group.sign(&digest))).collect();
+    let decreed =
+        Decreed { decree, signatures, lineage: Vec::new(), pledges: [].into(), pedigree: Pedigree::default() };
+    let file = wire::encode(&CertifiedSnapshot::decreed(from.encode(), decreed));
+    FOUNDERS.into_iter().for_each(|index| fs::write(folders[index].decree(), &file).unwrap());
+    start(&network, &FOUNDERS);
+    for index in FOUNDERS {
+        await_secured(&network, &client, index, obeys).await;
+    }
+    network
+}
+
 mod open_bugs {
     use super::*;
+
+    /// C20.
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "a block from the future is taken for a sign of life")]
+    async fn a_council_that_is_lost_while_its_clocks_are_ahead_can_be_replaced() {
+        let network = lose_council_in_the_future().await;
+        // Longer than `recover` wants the log to have stood still.
+        sleep(Duration::from_secs(11)).await;
+        eventually("the groups have recovered", || {
+            let ran = network.local("recover", "");
+            assert!(!ran.stderr.contains("so it is not lost"), "a block from the future is taken for a sign of life");
+            ran.code == Some(0)
+        });
+    }
 
     /// C2.
     #[tokio::test(flavor = "multi_thread")]

@@ -247,3 +247,20 @@ fn a_draw_among_far_fewer_nodes_than_usual_is_shown_until_all_are_drawn_again() 
     };
     assert_eq!([20, 13, 20, 20, 17].map(&mut thin_after), [None, Some(13), None, None, None]);
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// K51.
+    #[test]
+    #[should_panic(expected = "half the nodes are silenced without an alarm")]
+    fn silencing_nodes_a_few_at_a_time_raises_the_alarm() {
+        let mut log = Log::of_thirteen(32);
+        let alarms = [32, 28, 25, 22, 20, 18, 16].map(|nodes| {
+            log.epoch_of(0..nodes);
+            log.hand_all_over_with(&ALL);
+            log.state.thin_draw().is_some()
+        });
+        assert!(alarms.contains(&true), "half the nodes are silenced without an alarm");
+    }
+}

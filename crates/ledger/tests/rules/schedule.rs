@@ -216,3 +216,22 @@ fn neither_a_revocation_nor_a_deadline_keeps_what_is_being_opened_out_of_the_log
     assert_eq!(abort_all(&mut log), [(refused, Abort::Revoked)]);
     assert!(matches!(&log.filed.last().unwrap().record.event, Event::Aborted { opened, .. } if *opened == [7]));
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// Q1. Each job takes ten seconds, and none fails.
+    #[test]
+    #[should_panic(expected = "it was admitted, and still waits for its turn")]
+    fn a_job_that_is_admitted_begins_within_three_minutes() {
+        let mut log = with_two_analysts();
+        let jobs = Vec::from_iter((0..20).map_while(|_| ask(&mut log, 0, HEAVY).ok()));
+        for _ in 0..18 {
+            log.now.time_ms += 10_000;
+            let Some(&job) = running(&log).first() else { return };
+            log.apply(&Entry::Outcome(log.attest(FIRST, &[0, 1], outcome(&log, job)))).unwrap();
+        }
+        let waits = |job| log.state.jobs().get(job).is_some_and(|it| matches!(it.stage, Stage::Queued(_)));
+        assert!(!jobs.iter().any(waits), "it was admitted, and still waits for its turn");
+    }
+}

@@ -306,3 +306,40 @@ fn a_snapshot_is_due_as_soon_as_a_committee_has_taken_its_seat() {
     });
     assert_eq!(due, [false, true, false]);
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// C1. The founders are cut off while a committee of others is drawn, and then pledge themselves to the last block that they saw.
+    #[test]
+    #[should_panic(expected = "the decree drops a batch, and does not say so")]
+    fn a_decree_that_misses_a_committees_draw_keeps_its_batches_or_says_that_it_may_not() {
+        let mut log = Log::founded(4, 0);
+        let last = Snapshot { tip: tip(1), state: log.state.clone() };
+        let decreed = decree(&log, &last, &MAJORITY);
+        log.epoch_of(4..12);
+        log.hand_all_over_with(ALL);
+        assert!(log.first().committee.members.iter().all(|member| !decreed.pledges.contains_key(&member.id)));
+        log.save(0..1, QUORUM);
+
+        let known = Snapshot { tip: tip(log.now.time_ms), state: log.state.clone() };
+        let Ok(next) = verify(&log, &CertifiedSnapshot::decreed(last.encode(), decreed), &known) else { return };
+        let says_so = next.state.council().restarts().iter().any(|restart| restart.unpledged.contains(&FIRST));
+        assert!(next.state.extent().batches == 1 || says_so, "the decree drops a batch, and does not say so");
+    }
+
+    /// K16. The decree is the true groups', and is drafted as `recover` does when no member answers.
+    #[test]
+    #[should_panic(expected = "nothing ties the new key to the charter")]
+    fn the_key_of_a_decree_that_does_without_a_committee_descends_from_the_charters() {
+        let log = Log::founded(6, 0);
+        let from = Snapshot { tip: tip(1), state: log.state.clone() };
+        let pedigree = Pedigree::new(None, CertifiedBulletin::of(&endorsed(&log, &from, [0; 96], None)), |_| false);
+        let mut frank = Decree { acceptors: Default::default(), pedigree: pedigree.digest(), ..draft(&from) };
+        frank.restart.unpledged.insert(FIRST);
+        let decreed = Decreed { pedigree, ..signed(&log, frank, &MAJORITY, &[]) };
+        verify(&log, &CertifiedSnapshot::decreed(from.encode(), decreed.clone()), &from).unwrap();
+        let descends = decreed.descends_from(&log.network, [0; 96], |key, digest, it| sign(key, digest) == *it);
+        assert!(descends, "nothing ties the new key to the charter");
+    }
+}

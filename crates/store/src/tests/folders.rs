@@ -166,3 +166,18 @@ fn batches_that_are_staged_together_take_one_file_and_are_committed_together() {
     assert!(trips.column(2).unwrap() == column_of(&moved, TRIPS, 2));
     assert_eq!(again.metadata(3).unwrap(), moved[3].metadata());
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// K52. Whoever finds the disk has nothing else.
+    #[test]
+    #[should_panic(expected = "the disk alone gives its shares away")]
+    fn the_shares_of_a_node_that_vanished_cannot_be_read_from_its_disk() {
+        let (folder, store) = fresh();
+        let samples = fill(&store, [20]);
+        drop(store);
+        let read = Store::open(&folder).and_then(|found| read_back(&found, &samples));
+        assert!(read.is_err(), "the disk alone gives its shares away");
+    }
+}
