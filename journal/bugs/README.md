@@ -9,7 +9,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [C20. A council that is lost while its clocks are ahead cannot be replaced until that date](C20-lost-in-the-future.md)
 - [D7, D11, D12. An odd trip among regular ones, a large upload's average pay, and the city of a city's tenth driver](D11-D12-what-editions-leave.md)
 - [H10. On very narrow links a rescue is carried more than once](H10-rescue-carried-twice.md)
-- [K20, K24. Some jobs cannot outlast their handoffs](K20-K24-jobs-and-handoffs.md)
 - [K46. A quorum of any past council can forge the log for ever](K46-old-councils-forge.md)
 - [K55, K57. More lies that go unnamed](K55-K57-lies-that-cost-nothing.md)
 - [K61. Smaller broken promises](K61-smaller-promises.md)
@@ -26,6 +25,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K2. The log stops when f+1 council disks are lost, and a member that was wiped with them could not pledge](K2-council-disks.md)
 - [K4. A re-sharing could leave only t+1 honest copies](K4-passed-over-holder.md)
 - [K17. A driver can invent trips](K17-invented-trips.md)
+- [K20, K24. Some jobs cannot outlast their handoffs](K20-K24-jobs-and-handoffs.md)
 - [K22, K23. A node's memory has no bound](K22-K23-memory.md)
 - [K26, K35, K37. Three ways in which a council did not mend itself](K26-K35-K37-councils-way-back.md)
 - [K28. A lying conductor can start failing attempts without end](K28-endless-attempts.md)
@@ -55,6 +55,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [C16. A stranger could make a node absent with its old contacts](C16-old-contacts.md)
 - [C17, K16. `verify` believed expelled groups, and councils that had been replaced](C17-K16-verify-believes-decrees.md)
 - [C18. A decree with all its pledges could drop a top-up that a holder had acted on](C18-decree-drops-a-top-up.md)
+- [C21. A node that pledged itself to a second decree forgot the first](C21-second-pledge.md)
 - [D1. Answers could be subtracted down to one trip (with D2, D3, D5, D6, D7, D9, D10 and K41 to K45)](D1-editions.md)
 - [D4. The reviewers' brief said that a question published a count, and it published a trip](D4-brief-omits.md)
 - [D8, PB3. A question about sums was admitted on a version that lacked acknowledged trips](D8-PB3-admitted-late.md)
