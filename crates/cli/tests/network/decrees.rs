@@ -12,7 +12,8 @@ use ledgerline_client::wire::{self, Call, Follow, Probe, Request, Secured, Summo
 use ledgerline_client::{Client, files, now_ms};
 use ledgerline_lab::misleading::{Delayer, Laggard};
 use ledgerline_ledger::{
-    CertifiedSnapshot, Decree, Draw, Entry, Era, Item, Pedigree, Position, Restart, Snapshot, State, Statement,
+    CertifiedSnapshot, Councillor, Decree, Decreed, Draw, Entry, Era, Item, Pedigree, Position, Restart, Snapshot,
+    State, Statement,
 };
 use ledgerline_net::Peer;
 use rustix::process::Signal;
@@ -519,6 +520,52 @@ async fn a_node_that_is_shown_a_decree_which_was_given_up_follows_the_log_again(
     assert!(!folders(network.dir()).unwrap()[victim].path().join("pledge").exists());
 }
 
+/// Three nodes pledge themselves to a decree, and then to a later one that keeps more. One of them also to a third, which fails.
+/// Anybody may have kept the pledges to the first.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_pledge_does_not_free_a_node_from_an_earlier() {
+    let ([twice @ .., once], network) = (OTHERS, together());
+    let (client, folders) = (connect(&network).await, folders(network.dir()).unwrap());
+    pass(&network, &client, &OTHERS, client.replica().current().tip.height).await;
+    let decree = |era, position, height, acceptors: &[usize]| {
+        let mut summon = summon(&network, &client, era, position, 0);
+        let locate = |&index: &usize| (folders[index].id().unwrap(), folders[index].config().unwrap().address);
+        summon.decree.from.height = height;
+        summon.decree.acceptors = vec![acceptors.iter().map(locate).collect()];
+        let digest = summon.decree.digest(client.network());
+        let groups = (0..client.network().charter().groups.len()).map(|it| network.home().key(&format!("group-{it}")));
+        summon.signatures = groups.flatten().map(|group| (group.public(), group.sign(&digest))).collect();
+        summon
+    };
+    network.signal(Signal::STOP, &FOUNDERS);
+    // This one only holds them still, so that it is known how far they have come.
+    let (drafted, mut kept) = (now_ms(), 0);
+    for index in OTHERS {
+        await_pledge(&network, &client, index, &decree(drafted, u64::MAX, 0, &[])).await;
+        kept = kept.max(call(&network, &client, index, Probe).await.unwrap().position.0);
+    }
+    for index in OTHERS {
+        await_pledge(&network, &client, index, &decree(drafted + 1, kept, 0, &twice)).await;
+    }
+    for index in twice {
+        await_pledge(&network, &client, index, &decree(drafted + 2, u64::MAX, u64::MAX, &[])).await;
+    }
+    await_pledge(&network, &client, twice[0], &decree(drafted + 3, kept, 0, &FOUNDERS)).await;
+    network.signal(Signal::CONT, &FOUNDERS);
+
+    network.load(&network.synthesize(5, 1)).ok();
+    in_time("the client catches up", client.catch_up()).await;
+    let beyond = Secured { era: Era::default(), position: Position(kept + 1) };
+    await_secured(&network, &client, FOUNDERS[0], beyond).await;
+    pass(&network, &client, &twice, client.replica().current().tip.height + 8).await;
+    for index in twice {
+        let reply = call(&network, &client, index, beyond).await;
+        assert_ne!(reply, Some(true), "it vouches for a block that a decree with its pledge would drop");
+    }
+    let log = fs::read_to_string(network.log(once)).unwrap();
+    assert!(!log.contains("gone on without the decree"), "it has taken back its pledge, though the others' stand");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_member_that_is_wiped_with_the_council_gets_the_log_from_its_fellows_and_pledges() {
     let network = apart();
@@ -627,8 +674,58 @@ async fn a_node_that_cannot_keep_a_decree_keeps_its_pledge_when_the_others_obey(
     assert!(!log.contains("gone on without the decree"), "it has taken back its pledge to a decree that is in force");
 }
 
+/// A log that ends with a block of tomorrow's date, and whose council is gone. A decree makes that block, as no clock here is wrong.
+async fn lose_council_in_the_future() -> Cooperative {
+    let network = together();
+    let (client, home) = (connect(&network).await, network.home());
+    let is_whole = |now: &Arc<Snapshot>| (now.state.roster().nodes().len() == 8).then(|| Snapshot::clone(now));
+    let mut from = in_time("all have joined", client.replica().until(is_whole)).await;
+    network.kill(&network.running());
+    from.tip.moment = from.tip.moment.next(from.tip.moment.round, now_ms() + 86_400_000);
+
+    let (folders, state) = (folders(network.dir()).unwrap(), &from.state);
+    let unpledged = state.partitions().map(|it| it.id).collect();
+    let seat = |index: usize| Councillor { id: folders[index].id().unwrap(), address: ([127, 0, 0, 1], 9).into() };
+    let decree = Decree {
+        from: from.encode().checkpoint(),
+        acceptors: state.acceptors(&unpledged),
+        restart: Restart { era: Era(now_ms()), ended: state.era(), position: state.position(), unpledged },
+        // The nodes may have come some terms further than this client.
+        term: state.council().issued() + 100,
+        members: OTHERS.map(seat).into(),
+        key: home.council_key().0,
+        pedigree: Pedigree::default().digest(),
+    };
+    let (digest, obeys) = (decree.digest(client.network()), Secured { era: decree.restart.era, position: Position(0) });
+    let groups = (0..client.network().charter().groups.len()).map(|it| home.key(&format!("group-{it}")).unwrap());
+    let signatures = groups.map(|group| (group.public(), group.sign(&digest))).collect();
+    let decreed =
+        Decreed { decree, signatures, lineage: Vec::new(), pledges: [].into(), pedigree: Pedigree::default() };
+    let file = wire::encode(&CertifiedSnapshot::decreed(from.encode(), decreed));
+    FOUNDERS.into_iter().for_each(|index| fs::write(folders[index].decree(), &file).unwrap());
+    start(&network, &FOUNDERS);
+    for index in FOUNDERS {
+        await_secured(&network, &client, index, obeys).await;
+    }
+    network
+}
+
 mod open_bugs {
     use super::*;
+
+    /// C20.
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "a block from the future is taken for a sign of life")]
+    async fn a_council_that_is_lost_while_its_clocks_are_ahead_can_be_replaced() {
+        let network = lose_council_in_the_future().await;
+        // Longer than `recover` wants the log to have stood still.
+        sleep(Duration::from_secs(11)).await;
+        eventually("the groups have recovered", || {
+            let ran = network.local("recover", "");
+            assert!(!ran.stderr.contains("so it is not lost"), "a block from the future is taken for a sign of life");
+            ran.code == Some(0)
+        });
+    }
 
     /// C2.
     #[tokio::test(flavor = "multi_thread")]
