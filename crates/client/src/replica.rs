@@ -4,8 +4,8 @@ use std::sync::{Arc, Mutex};
 
 use ledgerline_council::{Block, CertifiedBlock, Forged, GroupKey, Header, Opening, Stage, leader};
 use ledgerline_ledger::{
-    Accepted, Beacon, CertifiedSnapshot, Endorsed, Entry, Item, LastBlock, Network, Position, Rejection, Snapshot,
-    SnapshotError, Tip,
+    Accepted, Beacon, CertifiedSnapshot, Council, Endorsed, Entry, Item, LastBlock, Network, Position, Rejection,
+    Snapshot, SnapshotError, State, Tip,
 };
 use ledgerline_query::Format;
 use ledgerline_sharing::Digest;
@@ -87,6 +87,10 @@ impl Beacon for CouncilBeacon {
     fn value(&self, round: u64, proof: &[u8]) -> Option<Digest> {
         self.0.beacon(round, proof)
     }
+
+    fn endorsed(&self, digest: &Digest, signature: &[u8; 48]) -> bool {
+        self.0.endorsed(digest, signature)
+    }
 }
 
 /// The state after the last block that is known to be final. It has many readers, and must have one writer at a time.
@@ -128,9 +132,13 @@ impl Replica {
         self.current.borrow().clone()
     }
 
-    /// The key under which the next block is certified.
+    /// The council's lasting key.
     pub fn council_key(&self) -> GroupKey {
         GroupKey(self.current().state.council().key(&self.network))
+    }
+
+    fn term_key(&self, state: &State) -> GroupKey {
+        GroupKey(state.council().term_key(&self.network))
     }
 
     /// The latest state, with a wake-up at every block, empty ones included.
@@ -163,7 +171,7 @@ impl Replica {
 
     /// The same after other entries: it is applied to the caller's copy of the state.
     pub fn rehearse_on(&self, Snapshot { tip, state }: &mut Snapshot, entry: &Entry) -> Result<(), Rejection> {
-        state.apply(&self.network, &CouncilBeacon(self.council_key()), tip.moment, entry).map(drop)
+        state.apply(&self.network, &CouncilBeacon(self.term_key(state)), tip.moment, entry).map(drop)
     }
 
     /// Checks what is new in `update`, with every certificate, so that the blocks may be kept and passed on.
@@ -177,7 +185,7 @@ impl Replica {
         self.check(update, usize::MAX)
     }
 
-    /// Checks and applies what is new in `update`, and keeps no block. So the last certificate is enough: the hashes that chain
+    /// Checks and applies what is new in `update`, and keeps no block. So a term's last certificate is enough: the hashes that chain
     /// the blocks extend it to the others.
     pub fn take(&self, update: Update) -> Result<(), BadUpdate> {
         let verified = self.check(update, 1)?;
@@ -201,24 +209,44 @@ impl Replica {
             Some(certified) => Some(certified.verify(&self.network, &known, endorsed).map(|it| (certified, it))?),
             None => None,
         };
+        // A state that is too old to tell has no more to go by than a newcomer. All councils of a later era came after it.
+        if let Some((certified, Snapshot { state, .. })) = &snapshot
+            && certified.era() == known.state.era()
+            && known.tip.height > 0
+            && clock::age(known.tip) < Council::memory(&self.network)
+            && !state.council().follows(&self.network, known.state.council(), endorsed)
+        {
+            return Err(SnapshotError::PastCouncil.into());
+        }
         if let Some(height) = snapshot.as_ref().and_then(|(_, snapshot)| snapshot.parts_from(&known)) {
             return Err(BadUpdate::Fork(height));
         }
         let start = snapshot.as_ref().map_or(&*known, |(_, snapshot)| snapshot);
-        let (height, key) = (start.tip.height, GroupKey(start.state.council().key(&self.network)));
-        blocks.retain(|certified| certified.block.header.height > height);
+        blocks.retain(|certified| certified.block.header.height > start.tip.height);
         if !blocks.windows(2).all(|pair| pair[1].block.header.follows(&pair[0].block.header)) {
             return Err(BadUpdate::Gap);
         } else if !blocks.iter().all(|certified| certified.block.is_whole()) {
             return Err(Forged::Entries.into());
         }
-        // The first is always checked, so that no relay can raise the alarm of a fork.
-        let (first, rest) = blocks.split_at(blocks.len().min(1));
-        for CertifiedBlock { block, certificate } in first.iter().chain(rest.iter().rev().take(certificates)) {
-            certificate.verify(&key, &block.header)?;
-        }
-        first.iter().try_for_each(|first| continues(start, &first.block.header))?;
+        self.check_terms(start, &blocks, certificates)?;
         Ok(Verified { snapshot, blocks })
+    }
+
+    /// Checks the certificates of a chain of blocks, term by term. Only the state after one term has the key of the next.
+    fn check_terms(&self, start: &Snapshot, blocks: &[CertifiedBlock], certificates: usize) -> Result<(), BadUpdate> {
+        let mut start = Arc::new(start.clone());
+        let mut terms = blocks.split_inclusive(|certified| certified.block.header.stage == Stage::Last).peekable();
+        while let Some(term @ [first, rest @ ..]) = terms.next() {
+            // The first is always checked, so that no relay can raise the alarm of a fork.
+            for CertifiedBlock { block, certificate } in rest.iter().rev().take(certificates).chain([first]) {
+                certificate.verify(&self.term_key(&start.state), &block.header)?;
+            }
+            continues(&start, &first.block.header)?;
+            if terms.peek().is_some() {
+                start = term.iter().fold(start, |before, certified| self.step_from(&before, &certified.block).reached);
+            }
+        }
+        Ok(())
     }
 
     /// Works out what the next final block does. Nobody sees the result before it is [published](Self::publish).
@@ -226,8 +254,12 @@ impl Replica {
     /// Every entry is judged, however many have failed: the council drops what a block holds, so one that was passed over
     /// would be censored. What that can cost is bounded by the entries' [weights](Item::weight).
     pub fn step(&self, block: &Block) -> Step {
-        let moment = self.current().tip.moment.next(block.header.round, block.header.time_ms);
-        let (mut state, beacon) = (self.current().state.clone(), CouncilBeacon(self.council_key()));
+        self.step_from(&self.current(), block)
+    }
+
+    fn step_from(&self, before: &Snapshot, block: &Block) -> Step {
+        let moment = before.tip.moment.next(block.header.round, block.header.time_ms);
+        let (mut state, beacon) = (before.state.clone(), CouncilBeacon(self.term_key(&before.state)));
         let (mut applied, mut endorsements, mut marks) = (Vec::new(), Vec::new(), Vec::new());
         for item in block.entries.iter().filter_map(|bytes| borsh::from_slice(bytes).ok()) {
             match item {

@@ -1,4 +1,4 @@
-//! Proof that a block is final, for anybody who holds the group key.
+//! Proof that a block is final, for anybody who holds its term's key.
 
 use std::fmt;
 use std::str::FromStr;
@@ -16,7 +16,7 @@ use crate::keys::{Scheme, VOTE_NAMESPACE};
 use crate::scheme::Bare;
 use crate::{Block, Header, Stage};
 
-/// The public key of the whole council: a BLS12-381 point of G2, compressed.
+/// A public key of the whole council, the lasting one or a term's: a BLS12-381 point of G2, compressed.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct GroupKey(pub [u8; 96]);
 

@@ -14,7 +14,7 @@ use crate::beacon::Beacons;
 use crate::config::Seats;
 use crate::endorse::Endorser;
 use crate::engine::{Engine, Summons};
-use crate::keys::{self, Keys};
+use crate::keys::{self, Keyring};
 use crate::pool::Pool;
 use crate::pruning::Footing;
 use crate::rejoin::{self, Journal, Position};
@@ -53,11 +53,11 @@ pub struct Convened {
 pub struct Blocks(mpsc::Receiver<CertifiedBlock>);
 
 impl Convened {
-    /// Starts a member from whatever its folder holds, on threads of its own.
+    /// Starts a member from whatever its folder holds, on threads of its own. `group` is the council's lasting key.
     ///
     /// The folder may be old, or empty: the other members then supply the blocks and the share that it lacks.
     pub fn resume(config: Config, group: GroupKey) -> Result<Self, Error> {
-        let stored = Keys::load(&config.folder, &Seats::new(&config)?)?;
+        let stored = Keyring::load(&config.folder, &Seats::new(&config)?)?;
         Self::new(config, group, stored.map(|keys| (keys, Journal::Kept)))
     }
 
@@ -67,9 +67,9 @@ impl Convened {
         Self::new(config, group, Some((keys, Journal::New)))
     }
 
-    fn new(config: Config, group: GroupKey, stored: Option<(Keys, Journal)>) -> Result<Self, Error> {
+    fn new(config: Config, group: GroupKey, stored: Option<(Keyring, Journal)>) -> Result<Self, Error> {
         let seats = Seats::new(&config)?;
-        if stored.as_ref().is_some_and(|(stored, _)| keys::group_key(&stored.outcome) != group) {
+        if stored.as_ref().is_some_and(|(stored, _)| keys::group_key(&stored.lasting.outcome) != group) {
             return Err(Error::OtherCouncil);
         }
         let pool = Arc::new(Pool::new(seats.all().len(), seats.mine.into()).weighing(config.weigh));
@@ -78,7 +78,7 @@ impl Convened {
             // Before any other entry, so that whoever sees one of those in a block knows that the member can vote.
             pool.submit(&token).expect("the pool is empty");
         }
-        let endorser = Arc::new(Endorser::new(group, seats.all().len()));
+        let endorser = Arc::new(Endorser::new(seats.all().len()));
         let ((living, alive), (summons, summoned)) = (watch::channel(()), oneshot::channel());
         let (beacons, position, closing) = (Beacons::default(), Position::default(), watch::Sender::new(false));
         let ((reaching, reached), (catching, caught)) = (watch::channel(0), watch::channel(Caught::new()));
@@ -152,7 +152,7 @@ impl Council {
         self.pool.waiting()
     }
 
-    /// The group's signature on `digest`, for [`GroupKey::endorsed`], if a quorum asks for it within a few seconds.
+    /// The council's signatures on `digest`, for [`GroupKey::endorsed`], if a quorum asks for them within a few seconds.
     pub async fn endorse(&self, digest: Digest) -> Option<Endorsement> {
         self.endorser.endorse(digest).await
     }

@@ -1,5 +1,5 @@
-//! The council's signature on something other than a block. It is checked with the group key alone, by somebody who
-//! has no idea who the members are today.
+//! The council's signature on something other than a block. It is made under the lasting key, for somebody who has no idea who the
+//! members are today, and under the term's.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -17,10 +17,10 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::GroupKey;
 use crate::config::Seats;
-use crate::keys::Keys;
+use crate::keys::{self, Keyring, Keys};
 use crate::mesh::{Receiver, Sender};
 
-pub const NAMESPACE: &[u8] = b"ledgerline council endorsement";
+const NAMESPACE: &[u8] = b"ledgerline council endorsement";
 /// How many of each member's latest parts are kept.
 const KEPT: usize = 4;
 /// A part goes out this many times, this far apart, before its member gives up.
@@ -28,11 +28,14 @@ const TRIES: usize = 8;
 const RESEND: Duration = Duration::from_millis(500);
 
 /// A threshold signature, or one member's part of it.
-pub type Endorsement = [u8; 48];
+type Signature = [u8; 48];
+
+/// A signature under the lasting key, and one under the term's.
+pub type Endorsement = [Signature; 2];
 
 impl GroupKey {
-    /// Whether a quorum of some term [endorsed](crate::Council::endorse) `digest`.
-    pub fn endorsed(&self, digest: &Digest, endorsement: &Endorsement) -> bool {
+    /// Whether a quorum that has held this key [endorsed](crate::Council::endorse) `digest`.
+    pub fn endorsed(&self, digest: &Digest, endorsement: &Signature) -> bool {
         let (Ok(key), Ok(signature)) = (DecodeExt::decode(Copying(&self.0)), DecodeExt::decode(Copying(endorsement)))
         else {
             return false;
@@ -42,17 +45,16 @@ impl GroupKey {
 }
 
 pub struct Endorser {
-    group: GroupKey,
     /// There once this member has its share.
-    pub means: OnceLock<(Keys, Sender)>,
+    pub means: OnceLock<(Keyring, Sender)>,
     /// By seat, unchecked.
     parts: Mutex<Vec<VecDeque<(Digest, Endorsement)>>>,
     arrived: Notify,
 }
 
 impl Endorser {
-    pub fn new(group: GroupKey, seats: usize) -> Self {
-        Self { group, means: OnceLock::new(), parts: Mutex::new(vec![VecDeque::new(); seats]), arrived: Notify::new() }
+    pub fn new(seats: usize) -> Self {
+        Self { means: OnceLock::new(), parts: Mutex::new(vec![VecDeque::new(); seats]), arrived: Notify::new() }
     }
 
     fn parts(&self) -> MutexGuard<'_, Vec<VecDeque<(Digest, Endorsement)>>> {
@@ -78,16 +80,21 @@ impl Endorser {
 
     pub async fn endorse(&self, digest: Digest) -> Option<Endorsement> {
         let (keys, sender) = self.means.get()?;
-        let mine = threshold::sign_message::<MinSig>(&keys.share, NAMESPACE, &digest.0).value.encode_fixed();
-        self.add(keys.share.index.into(), digest, mine);
-        let mut tally = Tally { keys, group: self.group, digest, seen: Vec::new(), parts: Vec::new(), wary: false };
+        let mine = keys.both().map(|keys| part(keys, &digest));
+        self.add(keys.term.share.index.into(), digest, mine);
+        let [mut lasting, mut term] = keys.both().map(|keys| {
+            let group = keys::group_key(&keys.outcome);
+            Tally { keys, group, digest, seen: Vec::new(), parts: Vec::new(), wary: false }
+        });
         for _ in 0..TRIES {
-            sender.clone().send(Recipients::All, [&digest.0[..], &mine].concat(), false);
+            sender.clone().send(Recipients::All, [&digest.0[..], mine.as_flattened()].concat(), false);
             let deadline = Instant::now() + RESEND;
             loop {
                 let arrived = self.arrived.notified();
-                if let Some(endorsement) = tally.count(self.parts_of(digest)) {
-                    return Some(endorsement);
+                if let Some(lasting) = lasting.count(self.parts_of(digest, 0))
+                    && let Some(term) = term.count(self.parts_of(digest, 1))
+                {
+                    return Some([lasting, term]);
                 } else if timeout_at(deadline, arrived).await.is_err() {
                     break;
                 }
@@ -96,10 +103,14 @@ impl Endorser {
         None
     }
 
-    fn parts_of(&self, digest: Digest) -> Vec<(u32, Endorsement)> {
-        let of = |kept: &VecDeque<(Digest, _)>| kept.iter().find(|(known, _)| *known == digest).map(|(_, part)| *part);
+    fn parts_of(&self, digest: Digest, key: usize) -> Vec<(u32, Signature)> {
+        let of = |kept: &VecDeque<(Digest, Endorsement)>| Some(kept.iter().find(|it| it.0 == digest)?.1[key]);
         self.parts().iter().zip(0..).filter_map(|(kept, seat)| Some((seat, of(kept)?))).collect()
     }
+}
+
+pub fn part(keys: &Keys, digest: &Digest) -> Signature {
+    threshold::sign_message::<MinSig>(&keys.share, NAMESPACE, &digest.0).value.encode_fixed()
 }
 
 /// Combines parts on trust, and checks them one by one only after that has failed.
@@ -113,7 +124,7 @@ struct Tally<'a> {
 }
 
 impl Tally<'_> {
-    fn count(&mut self, offered: Vec<(u32, Endorsement)>) -> Option<Endorsement> {
+    fn count(&mut self, offered: Vec<(u32, Signature)>) -> Option<Signature> {
         let (polynomial, digest) = (self.keys.outcome.public(), self.digest);
         let genuine = |part: &_| threshold::verify_message::<MinSig>(polynomial, NAMESPACE, &digest.0, part).is_ok();
         for (seat, part) in offered {

@@ -24,7 +24,7 @@ use crate::endorse::Endorser;
 use crate::feed::{Feed, Settler};
 use crate::informant::Informant;
 use crate::inquiry::Inquirer;
-use crate::keys::{Keys, Scheme};
+use crate::keys::{Keyring, Scheme};
 use crate::mesh::{Channel, MAILBOX, Mesh, Oracle, Receiver, Sender};
 use crate::pool::Pool;
 use crate::pruning::{Footing, Pruner};
@@ -80,7 +80,7 @@ impl Engine {
     pub async fn run(
         self,
         context: Context,
-        stored: Option<(Keys, Journal)>,
+        stored: Option<(Keyring, Journal)>,
         summons: oneshot::Receiver<Summons>,
     ) -> Result<(), Error> {
         let Self { config, seats, group, pool, .. } = &self;
@@ -112,7 +112,7 @@ impl Engine {
             Some(stored) => stored,
             None => (repair::recover(inquirer.clone(), seats, group).await, Journal::Lost),
         };
-        let scheme = keys.scheme().ok_or(Error::OtherCouncil)?;
+        let scheme = keys.term.scheme().ok_or(Error::OtherCouncil)?;
         _ = self.endorser.means.set((keys.clone(), endorsements.0));
 
         let (settler, settled) = watch::channel(0);

@@ -25,7 +25,7 @@ use ledgerline_sharing::Digest;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use crate::config::{Peer, Seats};
-use crate::keys::{self, Keys};
+use crate::keys::{self, Keyring, Keys};
 use crate::mesh::{Channel, Mesh};
 use crate::runtime::{Context, Running};
 use crate::{Config, Error, GroupKey};
@@ -54,7 +54,7 @@ pub async fn found(config: &Config) -> Result<GroupKey, Error> {
 
 /// The group key of the share in a member's folder, if there is one.
 pub fn founded(config: &Config) -> Result<Option<GroupKey>, Error> {
-    Ok(Keys::load(&config.folder, &Seats::new(config)?)?.map(|keys| keys::group_key(&keys.outcome)))
+    Ok(Keyring::load(&config.folder, &Seats::new(config)?)?.map(|keys| keys::group_key(&keys.lasting.outcome)))
 }
 
 async fn attend(context: Context, config: Config, seats: Seats) -> Result<GroupKey, Error> {
@@ -75,7 +75,7 @@ async fn attend(context: Context, config: Config, seats: Seats) -> Result<GroupK
             }
             _ = ticks.tick() => {
                 if let (None, Some(keys)) = (finished, founder.agreed()) {
-                    keys.save(&config.folder)?;
+                    Keyring::of_founder(keys.clone()).save(&config.folder)?;
                     finished = Some((keys::group_key(&keys.outcome), Instant::now()));
                 }
                 for peer in seats.all().iter().filter(|peer| **peer != seats.me()) {

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::chain::{Finalization, Marshal};
 use crate::config::Peer;
 use crate::inquiry::{Question, Ticket, encode};
-use crate::keys::Keys;
+use crate::keys::Keyring;
 use crate::mesh::{Receiver, Sender};
 use crate::rejoin::Position;
 use crate::repair;
@@ -23,7 +23,7 @@ const PIECE_GAP: Duration = Duration::from_millis(400);
 
 /// What a member answers from.
 pub struct Informant {
-    pub keys: Keys,
+    pub keys: Keyring,
     pub position: Position,
     pub marshal: Marshal,
 }
@@ -43,10 +43,13 @@ impl Informant {
 
     async fn answer(&self, asker: &Peer, question: Question) -> Option<Vec<u8>> {
         let answer = match question {
-            Question::Outcome => self.keys.outcome.encode(),
-            Question::Piece { helpers } => repair::piece(&self.keys, asker, &helpers)?.encode(),
+            Question::Outcome => (self.keys.lasting.outcome.clone(), self.keys.term.outcome.clone()).encode(),
+            Question::Piece { helpers } => {
+                let [lasting, term] = self.keys.both().map(|keys| repair::piece(keys, asker, &helpers));
+                (lasting?, term?).encode()
+            }
             Question::Position => {
-                let seat = self.keys.outcome.players().index(asker)?;
+                let seat = self.keys.term.outcome.players().index(asker)?;
                 encode(&self.position.report(seat, self.last_finalization().await)).into()
             }
             Question::Finalization { height } => self.marshal.get_finalization(Height::new(height)).await?.encode(),

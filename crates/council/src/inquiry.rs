@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::config::{Peer, Seats};
 use crate::mesh::{Receiver, Sender};
 
-/// Answers are short: the longest is the outcome of founding, at some 200 bytes a member.
+/// Answers are short: the longest is the outcomes, at some 400 bytes a member.
 const MAX_ANSWER_BYTES: usize = 64 << 10;
 
 /// Ties an answer to its question, so that it is known to be newer than the question.
@@ -19,9 +19,9 @@ pub type Ticket = [u8; 16];
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Question {
-    /// The public outcome of founding.
+    /// The public outcomes of the term's two sharings.
     Outcome,
-    /// The helper's piece of the asker's lost share.
+    /// The helper's pieces of the asker's lost shares.
     Piece { helpers: Vec<u32> },
     /// The member's [report](crate::rejoin::Report).
     Position,

@@ -1,4 +1,7 @@
-//! A member's share of the group's secret, and the file that keeps it.
+//! A member's shares of the council's two keys, and the file that keeps them.
+//!
+//! The *lasting* key is handed on from term to term, so that a newcomer need know nothing of who sat. Every past quorum could sign with
+//! it, so blocks are certified under a key that is made afresh for each *term*. For founders the two are the same.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
@@ -30,10 +33,13 @@ pub fn group_key(outcome: &Outcome) -> GroupKey {
     GroupKey(outcome.public().public().encode_fixed())
 }
 
-pub fn decode_outcome(bytes: &[u8], seats: &Seats) -> Option<Outcome> {
-    Outcome::decode_cfg(Copying(bytes), &(seats.count(), ModeVersion::v0())).ok()
+/// Those of the lasting key and of the term's.
+pub fn decode_outcomes(bytes: &[u8], seats: &Seats) -> Option<[Outcome; 2]> {
+    let limits = (seats.count(), ModeVersion::v0());
+    <(Outcome, Outcome)>::decode_cfg(Copying(bytes), &(limits, limits)).ok().map(Into::into)
 }
 
+/// A share of one key.
 #[derive(Clone)]
 pub struct Keys {
     pub outcome: Outcome,
@@ -46,6 +52,24 @@ impl Keys {
         let Self { outcome, share } = self.clone();
         Bare::signer(VOTE_NAMESPACE, outcome.players().clone(), outcome.public().clone(), share).map(Scheme::new)
     }
+}
+
+/// All that a member holds for one term.
+#[derive(Clone)]
+pub struct Keyring {
+    pub lasting: Keys,
+    pub term: Keys,
+}
+
+impl Keyring {
+    pub fn of_founder(keys: Keys) -> Self {
+        Self { lasting: keys.clone(), term: keys }
+    }
+
+    /// Whatever is done for both keys is done in this order.
+    pub fn both(&self) -> [&Keys; 2] {
+        [&self.lasting, &self.term]
+    }
 
     /// Reads the keys in `folder`. A damaged file counts as none, since the other members can make up for it.
     pub fn load(folder: &Path, seats: &Seats) -> Result<Option<Self>, Error> {
@@ -56,17 +80,19 @@ impl Keys {
         let Some((_, body)) = file.split_first_chunk().filter(|(sum, body)| **sum == checksum(body)) else {
             return Ok(None);
         };
-        match <(Outcome, Share)>::decode_cfg(Copying(body), &((seats.count(), ModeVersion::v0()), ())) {
-            Ok((outcome, share)) if outcome.players() == seats.all() && share.index == seats.mine => {
-                Ok(Some(Self { outcome, share }))
-            }
-            _ => Err(Error::OtherCouncil),
-        }
+        let limits = ((seats.count(), ModeVersion::v0()), ());
+        let (lasting, term) = Decode::decode_cfg(Copying(body), &(limits, limits)).map_err(|_| Error::OtherCouncil)?;
+        let mine = |(outcome, share): (Outcome, Share)| {
+            let is_mine = outcome.players() == seats.all() && share.index == seats.mine;
+            is_mine.then_some(Keys { outcome, share }).ok_or(Error::OtherCouncil)
+        };
+        Ok(Some(Self { lasting: mine(lasting)?, term: mine(term)? }))
     }
 
     /// Writes the keys durably, whole or not at all, for their owner's eyes only.
     pub fn save(&self, folder: &Path) -> io::Result<()> {
-        let body = Zeroizing::new(Vec::from((self.outcome.clone(), self.share.clone()).encode()));
+        let [lasting, term] = self.both().map(|keys| (keys.outcome.clone(), keys.share.clone()));
+        let body = Zeroizing::new(Vec::from((lasting, term).encode()));
         fs::create_dir_all(folder)?;
         let draft = folder.join(FILE).with_extension("new");
         let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;

@@ -4,8 +4,8 @@
 //! then runs a [`Council`], hands it entries and reads [`Blocks`]. Everybody else needs only
 //! [`CertifiedBlock::verify`], which starts nothing.
 //!
-//! Members sit for a *term*. Towards its end each becomes a [`Predecessor`] and deals its share to the [`Successor`]s.
-//! When those are ready, it [closes](Council::close) the term, and they [open](Convened::open) theirs. Who they are, and
+//! Members sit for a *term*. Towards its end each becomes a [`Predecessor`] and deals its share to the [`Successor`]s,
+//! along with a fresh key for their blocks. When those are ready, it [closes](Council::close) the term, and they [open](Convened::open) theirs. Who they are, and
 //! when they are ready, is for the log's own state to say.
 //!
 //! Of n members, f = (n - 1) / 3 may lie, and a *quorum* of n - f must be up for the log to grow. Agreement is

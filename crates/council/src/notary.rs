@@ -5,8 +5,6 @@ use commonware_codec::EncodeFixed;
 use commonware_consensus::simplex::types::{Finalize, Proposal};
 use commonware_consensus::types::View;
 use commonware_cryptography::blake3;
-use commonware_cryptography::bls12381::primitives::ops::threshold;
-use commonware_cryptography::bls12381::primitives::variant::MinSig;
 use ledgerline_sharing::Digest;
 
 use crate::chain::Finalization;
@@ -49,9 +47,9 @@ impl Notary {
         certificate.get().expect("it was just made").seed_signature.encode_fixed::<48>().into()
     }
 
-    /// As [`Council::endorse`](crate::Council::endorse).
+    /// As the founders' [`Council::endorse`](crate::Council::endorse).
     pub fn endorse(&self, digest: &Digest) -> Endorsement {
-        threshold::sign_message::<MinSig>(&self.keys.share, endorse::NAMESPACE, &digest.0).value.encode_fixed()
+        [endorse::part(&self.keys, digest); 2]
     }
 
     fn finalize(&self, round: u64, block: Digest) -> Finalization {

@@ -23,7 +23,7 @@ use ledgerline_sharing::Digest;
 use crate::GroupKey;
 use crate::config::{Peer, Seats};
 use crate::inquiry::{Inquirer, Question};
-use crate::keys::{self, Keys, Outcome};
+use crate::keys::{self, Keyring, Keys, Outcome};
 
 const ROLL_CALL: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -34,25 +34,30 @@ pub type Piece = (Scalar, Vec<G2>);
 /// Pairs of seats that are not to be asked together, since one of the two has lied or was silent. They may be the same seat.
 type Disputes = BTreeSet<(u32, u32)>;
 
-/// Asks until a quorum of the other members has given this one its share.
-pub async fn recover(mut inquirer: Inquirer, seats: &Seats, group: &GroupKey) -> Keys {
+/// Asks until a quorum of the other members has given this one its shares.
+pub async fn recover(mut inquirer: Inquirer, seats: &Seats, group: &GroupKey) -> Keyring {
     let mut disputes = Disputes::new();
     loop {
-        let Some((outcome, present)) = roll_call(&mut inquirer, seats, group).await else { continue };
+        let Some((outcomes, present)) = roll_call(&mut inquirer, seats, group).await else { continue };
         let Some(helpers) = pick(present, seats.quorum(), &disputes) else {
             // Some of the silent may have been only slow.
             disputes.clear();
             continue;
         };
-        match combine(&outcome, seats.mine, &helpers, &gather(&mut inquirer, seats, &helpers).await) {
-            Ok(share) => return Keys { outcome, share },
+        let pieces = gather(&mut inquirer, seats, &helpers).await;
+        let repair = |key: usize| {
+            let share = combine(&outcomes[key], seats.mine, &helpers, &pieces[key]);
+            share.map(|share| Keys { outcome: outcomes[key].clone(), share })
+        };
+        match repair(0).and_then(|lasting| Ok(Keyring { lasting, term: repair(1)? })) {
+            Ok(keys) => return keys,
             Err(found) => disputes.extend(found),
         }
     }
 }
 
-/// The outcome of founding, on the word of a quorum, and the seats of those that gave it.
-async fn roll_call(inquirer: &mut Inquirer, seats: &Seats, group: &GroupKey) -> Option<(Outcome, Vec<u32>)> {
+/// The outcomes for both keys, on the word of a quorum, and the seats of those that gave it.
+async fn roll_call(inquirer: &mut Inquirer, seats: &Seats, group: &GroupKey) -> Option<([Outcome; 2], Vec<u32>)> {
     let mut answers = inquirer.ask(&Question::Outcome, ROLL_CALL);
     let mut claims = BTreeMap::new();
     while let Some((peer, claim)) = answers.next().await {
@@ -62,8 +67,9 @@ async fn roll_call(inquirer: &mut Inquirer, seats: &Seats, group: &GroupKey) -> 
         let present: Vec<_> = claims.iter().filter(|(_, other)| *other == claim).map(|(seat, _)| *seat).collect();
         (present.len() >= seats.quorum()).then_some((claim, present))
     })?;
-    let outcome = keys::decode_outcome(claim, seats)?;
-    (keys::group_key(&outcome) == *group && outcome.players() == seats.all()).then_some((outcome, present))
+    let outcomes = keys::decode_outcomes(claim, seats)?;
+    let is_ours = keys::group_key(&outcomes[0]) == *group && outcomes.iter().all(|it| it.players() == seats.all());
+    is_ours.then_some((outcomes, present))
 }
 
 /// A quorum of those `present` that has no dispute within it. It tries at most 2^f ways to leave some out.
@@ -76,14 +82,18 @@ fn pick(present: Vec<u32>, quorum: usize, disputes: &Disputes) -> Option<Vec<u32
     without(one).or_else(|| without(other))
 }
 
-async fn gather(inquirer: &mut Inquirer, seats: &Seats, helpers: &[u32]) -> BTreeMap<u32, Piece> {
+async fn gather(inquirer: &mut Inquirer, seats: &Seats, helpers: &[u32]) -> [BTreeMap<u32, Piece>; 2] {
     let mut answers = inquirer.ask(&Question::Piece { helpers: helpers.into() }, PATIENCE);
-    let (mut pieces, limits) = (BTreeMap::new(), (ScalarReadCfg::AllowZero, (RangeCfg::exact(helpers.len() - 1), ())));
-    while pieces.len() < helpers.len()
+    let limits = || (ScalarReadCfg::AllowZero, (RangeCfg::exact(helpers.len() - 1), ()));
+    let mut pieces = [BTreeMap::new(), BTreeMap::new()];
+    while pieces[0].len() < helpers.len()
         && let Some((peer, piece)) = answers.next().await
     {
-        if let Some(seat) = seats.all().index(&peer).map(|it| it.get()).filter(|seat| helpers.contains(seat)) {
-            pieces.extend(Piece::decode_cfg(piece, &limits).ok().map(|piece| (seat, piece)));
+        if let Some(seat) = seats.all().index(&peer).map(|it| it.get()).filter(|seat| helpers.contains(seat))
+            && let Ok((lasting, term)) = <(Piece, Piece)>::decode_cfg(piece, &(limits(), limits()))
+        {
+            pieces[0].insert(seat, lasting);
+            pieces[1].insert(seat, term);
         }
     }
     pieces

@@ -1,7 +1,7 @@
-//! Passing the group's secret from one term to the next, without I/O. The group key stays, and the shares are new.
+//! Giving the next term its two keys, without I/O. The lasting key stays, with new shares, and the term's own is made afresh.
 //!
-//! 1. Each sitting member, as a [`Predecessor`], deals its share to the next term's members, in private letters.
-//! 2. Each of those, as a [`Successor`], checks its part against the dealer's public share, and acknowledges it.
+//! 1. Each sitting member, as a [`Predecessor`], deals its share and a random secret to the next term's members, in private letters.
+//! 2. Each of those, as a [`Successor`], checks its parts, the first against the dealer's public share, and acknowledges them.
 //! 3. The predecessor puts its record in the log. That reveals the parts, at most f, that nobody acknowledged.
 //! 4. Successors combine the first quorum of valid records in the log's order, so they all take the same.
 //!
@@ -27,29 +27,38 @@ use ledgerline_sharing::Digest;
 use zeroize::Zeroizing;
 
 use crate::config::{Peer, Seats, peer, peers};
-use crate::keys::{self, Keys, Outcome};
+use crate::inquiry::encode;
+use crate::keys::{self, Keyring, Keys, Outcome};
 use crate::{Config, Error, GroupKey};
 
 const NAMESPACE: &[u8] = b"ledgerline council resharing";
 
-/// Binds every signature of a resharing to the sharing that it starts from, the new term and its members.
-fn info(previous: Outcome, term: u32, next: Set<Peer>) -> Option<Info<MinSig, Peer>> {
-    let dealers = previous.players().clone();
-    Info::new::<N3f1>(NAMESPACE, term.into(), Some(previous), Mode::NonZeroCounter, Reveal::V1, dealers, next).ok()
+/// For the lasting key and for the term's. Each binds every signature to the sharing that it follows, the new term and its members.
+fn infos(previous: Outcome, term: u32, next: Set<Peer>) -> Option<[Info<MinSig, Peer>; 2]> {
+    let (dealers, fresh) = (previous.players().clone(), Digest::of("council term key", &previous.encode()[..]));
+    let info = |namespace: &[u8], from| {
+        Info::new::<N3f1>(namespace, term.into(), from, Mode::NonZeroCounter, Reveal::V1, dealers.clone(), next.clone())
+    };
+    Some([info(NAMESPACE, Some(previous)).ok()?, info(&fresh.0, None).ok()?])
+}
+
+/// Something for each of the two keys.
+fn pair(bytes: &[u8]) -> Option<[Vec<u8>; 2]> {
+    borsh::from_slice(bytes).ok()
 }
 
 /// From a predecessor to one successor. It holds a secret, and needs an encrypted link on which both are known.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Letter {
-    /// The public side of the sitting term's sharing.
+    /// The public side of the sitting term's sharing of the lasting key.
     previous: Vec<u8>,
-    /// The dealer's commitment, and the recipient's part.
-    dealing: Vec<u8>,
+    /// For each key, the dealer's commitment and the recipient's part.
+    dealings: [Vec<u8>; 2],
 }
 
 impl Drop for Letter {
     fn drop(&mut self) {
-        drop(Zeroizing::new(std::mem::take(&mut self.dealing)));
+        drop(Zeroizing::new(std::mem::take(&mut self.dealings)));
     }
 }
 
@@ -60,35 +69,41 @@ impl std::fmt::Debug for Letter {
 }
 
 /// A sitting member's side.
-pub struct Predecessor(Dealer<MinSig, PrivateKey>);
+pub struct Predecessor(Vec<Dealer<MinSig, PrivateKey>>);
 
 impl Predecessor {
     /// Deals the share in the folder of `sitting` to the members of `term`. Gives a letter for each of them.
     pub fn deal(sitting: &Config, term: u32, next: &[PublicKey]) -> Result<(Self, Vec<(PublicKey, Letter)>), Error> {
         let seats = Seats::new(sitting)?;
-        let Keys { outcome, share } = Keys::load(&sitting.folder, &seats)?.ok_or(Error::NoShare)?;
-        let previous = Vec::from(outcome.encode());
-        let info = info(outcome, term, peers(next)?).ok_or(Error::BadMembers)?;
-        let (dealer, commitment, parts) =
-            Dealer::start::<N3f1>(sys_rng(), info, seats.signer, Some(share)).map_err(|_| Error::NotAMember)?;
-        let commitment = commitment.encode();
-        let letters = parts.into_iter().map(|(to, part)| {
-            let dealing = [&commitment[..], &part.encode()].concat();
-            (PublicKey(to.encode_fixed()), Letter { previous: previous.clone(), dealing })
-        });
-        Ok((Self(dealer), letters.collect()))
+        let Keys { outcome, share } = Keyring::load(&sitting.folder, &seats)?.ok_or(Error::NoShare)?.lasting;
+        let blank = Letter { previous: outcome.encode().into(), dealings: Default::default() };
+        let infos = infos(outcome, term, peers(next)?).ok_or(Error::BadMembers)?;
+        let (mut dealers, mut letters) = (Vec::new(), BTreeMap::new());
+        for (key, (info, secret)) in infos.into_iter().zip([Some(share), None]).enumerate() {
+            let (dealer, commitment, parts) =
+                Dealer::start::<N3f1>(sys_rng(), info, seats.signer.clone(), secret).map_err(|_| Error::NotAMember)?;
+            let commitment = commitment.encode();
+            for (to, part) in parts {
+                let letter = letters.entry(PublicKey(to.encode_fixed())).or_insert_with(|| blank.clone());
+                letter.dealings[key] = [&commitment[..], &part.encode()].concat();
+            }
+            dealers.push(dealer);
+        }
+        Ok((Self(dealers), letters.into_iter().collect()))
     }
 
     /// Takes a successor's acknowledgement. A false one counts as none.
     pub fn acknowledged(&mut self, by: &PublicKey, acknowledgement: &[u8]) {
-        if let (Some(by), Ok(acknowledgement)) = (peer(by), PlayerAck::decode(Copying(acknowledgement))) {
-            _ = self.0.receive_player_ack(by, acknowledgement);
+        for (dealer, bytes) in self.0.iter_mut().zip(pair(acknowledgement).unwrap_or_default()) {
+            if let (Some(by), Ok(acknowledgement)) = (peer(by), PlayerAck::decode(bytes)) {
+                _ = dealer.receive_player_ack(by, acknowledgement);
+            }
         }
     }
 
     /// The record for the log. If more than f parts would have to be revealed, it reveals none and is of no use.
     pub fn record(self) -> Vec<u8> {
-        self.0.finalize::<N3f1>().encode().into()
+        self.0.into_iter().flat_map(|dealer| encode(&Vec::from(dealer.finalize::<N3f1>().encode()))).collect()
     }
 }
 
@@ -100,7 +115,9 @@ pub struct Successor {
     sitting: Set<Peer>,
     /// What each predecessor says the sitting term's sharing is, until more agree than can lie.
     claims: BTreeMap<Peer, Digest>,
-    work: Option<Work>,
+    work: Option<[Work; 2]>,
+    /// The dealers whose first records have been read.
+    recorded: Vec<Peer>,
     acknowledgements: BTreeMap<Peer, Vec<u8>>,
 }
 
@@ -108,18 +125,17 @@ struct Work {
     info: Info<MinSig, Peer>,
     player: Player<MinSig, PrivateKey>,
     records: Logs<MinSig, Peer, N3f1>,
-    recorded: Vec<Peer>,
 }
 
-/// A new share, with which nobody has voted yet.
-pub struct Inheritance(pub(crate) Keys);
+/// New shares, with which nobody has voted yet.
+pub struct Inheritance(pub(crate) Keyring);
 
 impl Successor {
     /// For the member and the term of `next`, which follows the `sitting` members.
     pub fn new(next: &Config, group: GroupKey, sitting: &[PublicKey]) -> Result<Self, Error> {
         let (seats, sitting) = (Seats::new(next)?, peers(sitting)?);
-        let (claims, acknowledgements) = Default::default();
-        Ok(Self { seats, group, term: next.term, sitting, claims, work: None, acknowledgements })
+        let (claims, recorded, acknowledgements) = Default::default();
+        Ok(Self { seats, group, term: next.term, sitting, claims, work: None, recorded, acknowledgements })
     }
 
     /// Acknowledges a predecessor's first good letter. One that gets no acknowledgement should be sent again: the first
@@ -130,16 +146,18 @@ impl Successor {
             self.work = self.begin(&dealer, &letter.previous);
         }
         if !self.acknowledgements.contains_key(&dealer) {
-            let player = &mut self.work.as_mut()?.player;
-            let (commitment, part) =
-                Decode::decode_cfg(Copying(&letter.dealing[..]), &(self.seats.count(), ())).ok()?;
-            let acknowledgement = player.dealer_message::<N3f1>(dealer.clone(), commitment, part).ok()??;
-            self.acknowledgements.insert(dealer.clone(), acknowledgement.encode().into());
+            let mut both = Vec::new();
+            for (work, dealing) in self.work.as_mut()?.iter_mut().zip(&letter.dealings) {
+                let (commitment, part) = Decode::decode_cfg(Copying(&dealing[..]), &(self.seats.count(), ())).ok()?;
+                let acknowledgement = work.player.dealer_message::<N3f1>(dealer.clone(), commitment, part).ok()??;
+                both.extend(encode(&Vec::from(acknowledgement.encode())));
+            }
+            self.acknowledgements.insert(dealer.clone(), both);
         }
         self.acknowledgements.get(&dealer).cloned()
     }
 
-    fn begin(&mut self, dealer: &Peer, previous: &[u8]) -> Option<Work> {
+    fn begin(&mut self, dealer: &Peer, previous: &[u8]) -> Option<[Work; 2]> {
         let claim = Digest::of("council outcome", previous);
         self.claims.insert(dealer.clone(), claim);
         if self.claims.values().filter(|other| **other == claim).count() <= self.sitting.max_faults::<N3f1>() as usize {
@@ -150,50 +168,63 @@ impl Successor {
         if keys::group_key(&previous) != self.group || *previous.players() != self.sitting {
             return None;
         }
-        let info = info(previous, self.term, self.seats.all().clone())?;
-        let player = Player::new(info.clone(), self.seats.signer.clone()).ok()?;
-        Some(Work { player, records: Logs::new(info.clone()), info, recorded: Vec::new() })
+        let [lasting, term] = infos(previous, self.term, self.seats.all().clone())?.map(|info| {
+            let player = Player::new(info.clone(), self.seats.signer.clone()).ok()?;
+            Some(Work { player, records: Logs::new(info.clone()), info })
+        });
+        Some([lasting?, term?])
     }
 
-    /// Reads all the records that the log has so far, in its order. Gives the new share, once, when they are enough.
+    /// Reads all the records that the log has so far, in its order. Gives the new shares, once, when they are enough for both keys.
     pub fn inherit<'a>(&mut self, records: impl IntoIterator<Item = (PublicKey, &'a [u8])>) -> Option<Inheritance> {
-        let work = self.work.as_mut()?;
+        let both = self.work.as_mut()?;
         let enough = records.into_iter().any(|(dealer, record)| {
-            work.record(&dealer, record, self.seats.count()).is_some()
-                && work.recorded.len() >= self.sitting.quorum::<N3f1>() as usize
-                && work.is_enough()
+            let Some(dealer) = peer(&dealer).filter(|dealer| !self.recorded.contains(dealer)) else { return false };
+            for (work, record) in both.iter_mut().zip(pair(record).unwrap_or_default()) {
+                work.record(&dealer, &record, self.seats.count());
+            }
+            self.recorded.push(dealer);
+            self.recorded.len() >= self.sitting.quorum::<N3f1>() as usize && both.iter_mut().all(Work::is_enough)
         });
-        let Work { player, records, .. } = self.work.take_if(|_| enough)?;
+        let [lasting, term] = self.work.take_if(|_| enough)?;
         // No later letter may begin the work anew.
         self.sitting = Set::default();
-        let (outcome, share) = player.finalize::<N3f1>(&mut sys_rng(), records, &Sequential).ok()?;
-        Some(Keys { outcome, share }).filter(|keys| keys.scheme().is_some()).map(Inheritance)
+        Some(Inheritance(Keyring { lasting: lasting.finish()?, term: term.finish()? }))
     }
 }
 
 impl Work {
-    /// Takes a dealer's first record, if the dealer signed it for this resharing.
-    fn record(&mut self, dealer: &PublicKey, record: &[u8], members: NonZeroU32) -> Option<()> {
-        let dealer = peer(dealer).filter(|dealer| !self.recorded.contains(dealer))?;
-        self.recorded.push(dealer.clone());
+    /// Takes a dealer's record, if the dealer signed it for this resharing.
+    fn record(&mut self, dealer: &Peer, record: &[u8], members: NonZeroU32) -> Option<()> {
         let (signer, record) = SignedDealerLog::decode_cfg(Copying(record), &members).ok()?.check(&self.info)?;
-        (signer == dealer).then(|| _ = self.records.record(dealer, record))
+        (signer == *dealer).then(|| _ = self.records.record(signer, record))
     }
 
     fn is_enough(&mut self) -> bool {
         self.records.pre_verify(&mut sys_rng(), &Sequential);
         observe(&mut sys_rng(), self.records.clone(), &Sequential).is_ok()
     }
+
+    fn finish(self) -> Option<Keys> {
+        let (outcome, share) = self.player.finalize::<N3f1>(&mut sys_rng(), self.records, &Sequential).ok()?;
+        Some(Keys { outcome, share }).filter(|keys| keys.scheme().is_some())
+    }
 }
 
 impl Inheritance {
-    /// Names the new sharing. Members can sit together only if theirs are equal.
+    /// Names the new sharings. Members can sit together only if theirs are equal.
     pub fn sharing(&self) -> Digest {
-        Digest::of("council outcome", &self.0.outcome.encode()[..])
+        Digest::of("council outcome", &self.0.both().map(|keys| keys.outcome.encode()))
+    }
+
+    /// The key under which the new term's blocks will be certified.
+    pub fn key(&self) -> GroupKey {
+        keys::group_key(&self.0.term.outcome)
     }
 
     /// The members whose shares may be known to others. Each left an honest dealer without an acknowledgement.
     pub fn exposed(&self) -> Vec<PublicKey> {
-        self.0.outcome.revealed().iter().map(|member| PublicKey(member.encode_fixed())).collect()
+        let exposed = Set::from_iter_dedup(self.0.both().into_iter().flat_map(|keys| keys.outcome.revealed().iter()));
+        exposed.iter().map(|member| PublicKey(member.encode_fixed())).collect()
     }
 }

@@ -1,4 +1,4 @@
-//! Terms. Each has its own members, shares, links and disk, and is an agreement of its own. Only the group key and the
+//! Terms. Each has its own members, shares, links and disk, and is an agreement of its own. Only the lasting key and the
 //! chain of headers run through all of them.
 //!
 //! A term ends with its [last](crate::Stage::Last) block, which is the next term's [`Opening`].

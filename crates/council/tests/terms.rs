@@ -95,23 +95,42 @@ async fn new_members_go_on_under_the_same_key_from_the_last_block_of_the_old() {
     };
 
     old[0].0.submit("too late".into()).unwrap();
-    let sit = |(successor, config): (&mut Successor, &Config)| {
-        let convened = Convened::inherit(config.clone(), terms.group, inherit(successor, &records).unwrap());
-        convened.unwrap().open(Opening::after(&last), 0)
+    let shares = Vec::from_iter(successors.iter_mut().map(|successor| inherit(successor, &records).unwrap()));
+    let key = shares[0].key();
+    let sit = |(share, config): (_, &Config)| {
+        Convened::inherit(config.clone(), terms.group, share).unwrap().open(Opening::after(&last), 0)
     };
-    let mut new: Vec<_> = successors.iter_mut().zip(&terms.next).map(sit).collect();
+    let mut new: Vec<_> = shares.into_iter().zip(&terms.next).map(sit).collect();
     let first = next(&mut new[3].1).await;
-    assert_eq!(first.verify(&terms.group), Ok(()));
+    assert_eq!((first.verify(&key), first.verify(&terms.group)), (Ok(()), Err(Forged::Signature)));
     assert!(first.block.header.follows(&last) && first.block.header.height == last.height + 1);
     assert!(first.block.header.round > last.round);
     assert!(timeout(Duration::from_secs(2), old[0].1.next()).await.is_err());
     assert_eq!(old[0].0.waiting(), ["too late"]);
-    assert_eq!(first.certificate.verify(&terms.group, &Header { stage: Stage::Void, ..last }), Err(Forged::Void));
+    assert_eq!(first.certificate.verify(&key, &Header { stage: Stage::Void, ..last }), Err(Forged::Void));
 
     let digest = Digest::of("statement", &1);
     assert_eq!(join_all(new[..2].iter().map(|(council, _)| council.endorse(digest))).await, [None, None]);
     let endorsements = join_all(new.iter().map(|(council, _)| council.endorse(digest))).await;
-    assert!(terms.group.endorsed(&digest, &endorsements.into_iter().flatten().next().unwrap()));
+    let [lasting, term] = endorsements.into_iter().flatten().next().unwrap();
+    assert!(terms.group.endorsed(&digest, &lasting) && key.endorsed(&digest, &term));
+
+    // A member that loses its disk gets both shares back, and makes up a quorum with them.
+    new[0].0.stop().await;
+    std::fs::remove_dir_all(&terms.next[0].folder).unwrap();
+    new[0] = resume(&terms.next[0]).open(Opening::after(&last), 0);
+    assert_eq!(next(&mut new[0].1).await.block, first.block);
+    let digest = Digest::of("statement", &2);
+    let endorse = || join_all(new[..3].iter().map(|(council, _)| council.endorse(digest)));
+    let endorsed = async {
+        loop {
+            if let Some(endorsement) = endorse().await[0] {
+                break endorsement;
+            }
+        }
+    };
+    let [lasting, term] = timeout(DEADLINE, endorsed).await.unwrap();
+    assert!(terms.group.endorsed(&digest, &lasting) && key.endorsed(&digest, &term));
 }
 
 #[tokio::test]

@@ -97,7 +97,7 @@ impl CertifiedBulletin {
     /// That of a verified snapshot, unless it is the state that a decree starts from, which no council has endorsed.
     pub fn of(certified: &CertifiedSnapshot) -> Option<Self> {
         let (endorsement, bulletin) =
-            (certified.endorsement?, Bulletin::of(&borsh::from_slice(&certified.bytes).ok()?));
+            (certified.endorsement?[0], Bulletin::of(&borsh::from_slice(&certified.bytes).ok()?));
         Some(Self { height: certified.height, state: certified.state(), endorsement, bulletin })
     }
 

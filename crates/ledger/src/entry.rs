@@ -10,7 +10,7 @@ use ledgerline_sharing::Digest;
 use crate::{
     Abort, Accusation, Alarm, Approval, Attested, Batch, Cancellation, Chime, Contact, Dated, Endorsed, Exclusion,
     Handover, Holding, JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId, Reached, Resharing,
-    Resignation, Resolved, Reveal, Signed, Target, Vouch,
+    Resignation, Resolved, Reveal, Signed, Speech, Target, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -73,12 +73,13 @@ impl Item {
         const HEAVY: usize = 64;
         let entry = match self {
             Self::Entry(entry) => entry,
-            Self::Endorsement(_) => return HEAVY,
+            Self::Endorsement(_) => return 2 * HEAVY,
             Self::Mark(_) => return 1,
         };
         let signatures = match entry {
             Entry::Node { .. } => 2 + Reached::SIGNERS,
             Entry::Draw(_) | Entry::Verdict(Accusation::Proved(_)) => HEAVY,
+            Entry::Council(motion) if matches!(motion.statement.speech, Speech::Succeeded(_)) => HEAVY,
             Entry::Verdict(Accusation::Sworn { jurors, .. }) => jurors.len(),
             Entry::Batch(batch) => batch.signatures.len(),
             Entry::Resharing(Attested { signatures, .. })

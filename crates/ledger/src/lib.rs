@@ -55,7 +55,7 @@ pub use charter::{Charter, CharterError, CouncilSeat, Network, Parameters};
 pub use cities::Cities;
 pub use council::{
     Acceptors, Council, Councillor, Decree, Decreed, Era, LastBlock, Motion, Pedigree, Pledge, Readiness, Restart,
-    Rotation, Speech, Term,
+    Rotation, Speech, Succession, Term,
 };
 pub use custody::{Custody, Resignation};
 pub use draw::{Beacon, Reveal, draw, partition_count, refill};

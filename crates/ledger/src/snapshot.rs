@@ -75,13 +75,13 @@ impl Statement for Checkpoint {
     const DOMAIN: &'static str = "checkpoint";
 }
 
-/// A checkpoint with the council's threshold signature, which needs no knowledge of who sat.
+/// A checkpoint with the council's threshold signatures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Endorsed {
     /// What is signed.
     pub checkpoint: Checkpoint,
-    /// On its digest.
-    pub endorsement: [u8; 48],
+    /// On its digest, under the lasting key and under that of the snapshot's term.
+    pub endorsement: [[u8; 48]; 2],
 }
 
 /// A snapshot's bytes, and the reason to believe them.
@@ -93,8 +93,8 @@ pub struct CertifiedSnapshot {
     pub bytes: Vec<u8>,
     /// The hash of its [`Bulletin`].
     pub bulletin: Digest,
-    /// The council's signature on its [`Checkpoint`]. There is none on the state that a decree starts from.
-    pub endorsement: Option<[u8; 48]>,
+    /// As in [`Endorsed`]. There is none on the state that a decree starts from.
+    pub endorsement: Option<[[u8; 48]; 2]>,
     /// Where the council's key is from, if not from the charter.
     pub decreed: Option<Decreed>,
 }
@@ -113,6 +113,9 @@ pub enum SnapshotError {
     /// No endorsement, or a bad one.
     #[error("the council has not endorsed this snapshot")]
     NotEndorsed,
+    /// Its term's key does not follow from the one that its reader knows.
+    #[error("this snapshot is signed by a council whose term had ended")]
+    PastCouncil,
     /// Too few signatures on its decree, a bad one, or a decree that makes no sense.
     #[error("a majority of the member groups has not decreed this council")]
     NotDecreed,
@@ -173,11 +176,14 @@ impl CertifiedSnapshot {
         known: &Snapshot,
         endorsed: impl Fn([u8; 96], &Digest, &[u8; 48]) -> bool,
     ) -> Result<Snapshot, SnapshotError> {
-        self.verify_pieces(network, known, &self.pieces(), endorsed)?;
-        let snapshot = borsh::from_slice(&self.bytes).map_err(|_| SnapshotError::Unreadable)?;
+        let pieces = self.pieces();
+        self.verify_pieces(network, known, &pieces, &endorsed)?;
+        let snapshot: Snapshot = borsh::from_slice(&self.bytes).map_err(|_| SnapshotError::Unreadable)?;
+        let (key, digest) = (snapshot.state.council().term_key(network), self.checkpoint_of(&pieces).digest(network));
         match (&self.endorsement, &self.decreed) {
             (None, Some(decreed)) => decreed.enact(network, snapshot),
-            _ => Ok(snapshot),
+            (Some([_, term]), _) if endorsed(key, &digest, term) => Ok(snapshot),
+            _ => Err(SnapshotError::NotEndorsed),
         }
     }
 
@@ -192,7 +198,7 @@ impl CertifiedSnapshot {
         let (checkpoint, key) = (self.checkpoint_of(pieces), self.key(network, known)?);
         let before = Checkpoint { height: self.height.saturating_sub(1), ..checkpoint };
         match (&self.endorsement, &self.decreed) {
-            (Some(endorsement), _) if endorsed(key, &checkpoint.digest(network), endorsement) => Ok(()),
+            (Some([lasting, _]), _) if endorsed(key, &checkpoint.digest(network), lasting) => Ok(()),
             (None, Some(decreed)) if decreed.decree.from == before => Ok(()),
             _ => Err(SnapshotError::NotEndorsed),
         }

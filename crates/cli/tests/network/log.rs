@@ -165,10 +165,10 @@ async fn a_gateway_cannot_alter_add_or_leave_out_anything() {
     let not_endorsed = Err(SnapshotError::NotEndorsed.into());
     assert_eq!(verify(|update| update.snapshot.as_mut().unwrap().bytes[30] ^= 1), not_endorsed);
     assert_eq!(verify(|update| update.snapshot.as_mut().unwrap().endorsement = None), not_endorsed);
-    assert_eq!(
-        verify(|update| update.snapshot.as_mut().unwrap().endorsement.as_mut().unwrap()[0] ^= 0x20),
-        not_endorsed
-    );
+    fn spoil(update: &mut Update, key: usize) {
+        update.snapshot.as_mut().unwrap().endorsement.as_mut().unwrap()[key][0] ^= 0x20;
+    }
+    assert_eq!([verify(|update| spoil(update, 0)), verify(|update| spoil(update, 1))], [not_endorsed; 2]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,13 +2,14 @@
 //!
 //! The council sits for a *term* of minutes. Then the log holds a roll call, nominates the next members from those who
 //! answer, and carries the records by which the sitting members reshare the council's key to them. When *every* nominee
-//! has said that it holds its share, the sitting council may make its last block. Until that block it goes on as if
+//! has said that it holds its share, the sitting council signs for their key and makes its last block. Until that block it goes on as if
 //! nothing were happening, so a rotation that fails at any step costs nothing, and is begun again.
 
 mod decree;
 mod nominate;
 mod pedigree;
 mod rotation;
+mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -21,6 +22,8 @@ pub use self::decree::{Acceptors, Decree, Decreed, Era, Pledge, Restart};
 use self::nominate::Lot;
 pub use self::pedigree::Pedigree;
 pub use self::rotation::{Motion, Readiness, Rotation, Speech};
+pub use self::succession::Succession;
+use self::succession::Successions;
 use crate::clock::Timer;
 use crate::{Network, Position, Rejection, Roster};
 
@@ -66,6 +69,7 @@ pub struct Council {
     sitting: Option<Term>,
     decree: Option<Decree>,
     restarts: Vec<Restart>,
+    successions: Successions,
     lot: Lot,
     /// When a member last had to stand for its seat like any other node, or 0 before the clock has started.
     retired_ms: u64,
@@ -119,7 +123,7 @@ impl Council {
         }
     }
 
-    /// The key that certifies blocks, snapshots and the beacon. Only a [`Decree`] changes it.
+    /// The lasting key, by which a newcomer believes its first snapshot. Only a [`Decree`] changes it.
     pub fn key(&self, network: &Network) -> [u8; 96] {
         self.decree.as_ref().map_or(network.charter().council_key, |decree| decree.key)
     }

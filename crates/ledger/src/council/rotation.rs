@@ -9,9 +9,9 @@ use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
 use super::nominate::Nomination;
-use super::{Council, Councillor, LastBlock, Term};
+use super::{Council, Councillor, LastBlock, Succession, Term};
 use crate::clock::Timer;
-use crate::{Network, Rejection, Signed, State, Statement};
+use crate::{Beacon, Network, Rejection, Signed, State, Statement};
 
 /// A term lasts half an epoch, and at most this long.
 const LONGEST_TERM_MS: u64 = 300_000;
@@ -26,8 +26,8 @@ const THIN_ROLL_CALL_MS: u64 = 60_000;
 /// How long a resharing may take. It doubles with each that runs out of time, this many times at most.
 const RESHARING_MS: u64 = 9_000;
 const MAX_DOUBLINGS: u32 = 4;
-/// A record has a point of 96 bytes and a key and a signature of as many for each member, at most.
-const RECORD_BYTES_A_MEMBER: usize = 256;
+/// For each of two keys, a record has a point of 96 bytes and a key and a signature of as many for each member, at most.
+const RECORD_BYTES_A_MEMBER: usize = 512;
 
 /// Where the council's replacement stands.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -54,6 +54,10 @@ pub enum Rotation {
         nominees: Vec<Councillor>,
         /// Whether the senior member had to stand for its seat.
         retiring: bool,
+        /// The next term's key.
+        succession: Succession,
+        /// The sitting term's signature on that. Its members make the last block only once this is here.
+        signature: Option<[u8; 48]>,
     },
 }
 
@@ -62,6 +66,8 @@ pub enum Rotation {
 pub struct Readiness {
     /// Names the sharing.
     pub sharing: Digest,
+    /// The new term's key.
+    pub key: [u8; 96],
     /// The nominees that were so slow that the records may give their shares away.
     pub exposed: Vec<PublicKey>,
 }
@@ -75,6 +81,8 @@ pub enum Speech {
     Dealt(Vec<u8>),
     /// A nominee has its share, and its links are up.
     Ready(Readiness),
+    /// A sitting member has its term's signature on the [`Succession`].
+    Succeeded([u8; 48]),
 }
 
 /// A node's part in one attempt at a rotation.
@@ -112,7 +120,12 @@ impl Council {
     }
 
     /// Takes the motion of a node on the roster.
-    pub(crate) fn hear(&mut self, network: &Network, motion: &Signed<Motion>) -> Result<(), Rejection> {
+    pub(crate) fn hear(
+        &mut self,
+        network: &Network,
+        beacon: &impl Beacon,
+        motion: &Signed<Motion>,
+    ) -> Result<(), Rejection> {
         let (speaker, size) = (motion.signer, network.council_size());
         if motion.statement.term != self.issued {
             return Err(Rejection::OutOfTurn);
@@ -139,6 +152,13 @@ impl Council {
             (Rotation::Resharing { ready, .. }, Speech::Ready(readiness)) => {
                 check(nominated, ready.contains_key(&speaker), readiness.exposed.len() <= size)?;
                 ready.insert(speaker, readiness.clone());
+            }
+            (Rotation::Closing { succession, signature, .. }, Speech::Succeeded(offered)) => {
+                check(sits, signature.is_some(), true)?;
+                if !beacon.endorsed(&succession.digest(network), offered) {
+                    return Err(Rejection::BadSignature);
+                }
+                *signature = Some(*offered);
             }
             _ => return Err(Rejection::OutOfTurn),
         }
@@ -207,7 +227,8 @@ impl Council {
         let benched = match agreed {
             Some(agreed) if !agreed.exposed.is_empty() => agreed.exposed.clone(),
             Some(agreed) if backers(agreed) == nominees.len() => {
-                let rotation = Rotation::Closing { nominees: nominees.to_vec(), retiring };
+                let succession = Succession { term: self.issued, key: agreed.key };
+                let rotation = Rotation::Closing { nominees: nominees.to_vec(), retiring, succession, signature: None };
                 return Some(Self { rotation, ..self.clone() });
             }
             _ if !late => return None,
@@ -222,13 +243,15 @@ impl Council {
 
     /// The council that sits after the `last` block. No quorum makes one before the rotation is closing.
     pub(crate) fn succeeded(&self, network: &Network, state: &State, last: LastBlock, now: u64) -> Option<Self> {
-        let Rotation::Closing { nominees, retiring } = &self.rotation else { return None };
+        let Rotation::Closing { nominees, retiring, succession, signature } = &self.rotation else { return None };
         let ids = || nominees.iter().map(|member| member.id);
         let changed = ids().filter(|id| !self.has(network, id)).count();
         let unfit = if changed < network.council_faults() { self.unfit(state, ids()) } else { 0 };
         let term =
             Term { number: self.issued, members: nominees.clone(), after: last, position: state.position(), unfit };
-        Some(Self { retired_ms: if *retiring { now } else { self.retired_ms }, ..self.seating(term, now) })
+        let mut successions = self.successions.clone();
+        successions.push(network, *succession, *signature, now);
+        Some(Self { retired_ms: if *retiring { now } else { self.retired_ms }, successions, ..self.seating(term, now) })
     }
 
     pub(super) fn seating(&self, term: Term, now: u64) -> Self {
@@ -242,6 +265,6 @@ impl Council {
     }
 }
 
-fn term_ms(network: &Network) -> u64 {
+pub(super) fn term_ms(network: &Network) -> u64 {
     LONGEST_TERM_MS.min(network.parameters().epoch_ms / 2)
 }

@@ -55,7 +55,7 @@ impl State {
             Entry::Chime(chime) => self.strike(network, now, *chime),
             Entry::Alarm(alarm) => self.raise(network, now, alarm),
             Entry::Handover(handover) => self.hand_over(network, now, handover),
-            Entry::Council(motion) => self.hear(network, motion),
+            Entry::Council(motion) => self.hear(network, beacon, motion),
             Entry::Unseat(both) => Arc::make_mut(&mut self.council).suspect(network, &self.roster, both).map(|()| None),
             Entry::Opening(opening) => self.begin_opening(network, now, opening),
             Entry::Milestone(milestone) => self.reach(network, milestone),
@@ -117,9 +117,9 @@ impl State {
         (self.council, self.changed_ms) = (Arc::new(council), now_ms);
     }
 
-    fn hear(&mut self, network: &Network, motion: &Signed<Motion>) -> Result<Filing, Rejection> {
+    fn hear(&mut self, network: &Network, beacon: &impl Beacon, motion: &Signed<Motion>) -> Result<Filing, Rejection> {
         self.roster.node(&motion.signer).ok_or(Rejection::NotAMember)?;
-        Arc::make_mut(&mut self.council).hear(network, motion).map(|()| None)
+        Arc::make_mut(&mut self.council).hear(network, beacon, motion).map(|()| None)
     }
 
     fn resolve(&mut self, network: &Network, resolved: &Resolved) -> Result<Filing, Rejection> {

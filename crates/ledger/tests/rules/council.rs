@@ -15,7 +15,11 @@ fn id(index: u32) -> PublicKey {
 }
 
 fn ready(sharing: u8, exposed: &[u32]) -> Speech {
-    Speech::Ready(Readiness { sharing: Digest([sharing; 32]), exposed: exposed.iter().copied().map(id).collect() })
+    Speech::Ready(Readiness {
+        sharing: Digest([sharing; 32]),
+        key: [sharing; 96],
+        exposed: exposed.iter().copied().map(id).collect(),
+    })
 }
 
 impl Log {

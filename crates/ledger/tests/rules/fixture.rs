@@ -46,6 +46,10 @@ impl Beacon for Plain {
     fn value(&self, round: u64, proof: &[u8]) -> Option<Digest> {
         (proof == round.to_le_bytes()).then(|| Digest::of("beacon", &round))
     }
+
+    fn endorsed(&self, digest: &Digest, signature: &[u8; 48]) -> bool {
+        signature.starts_with(&digest.0)
+    }
 }
 
 pub fn reveal(round: u64) -> Entry {

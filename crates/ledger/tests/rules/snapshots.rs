@@ -19,7 +19,7 @@ fn sign(key: [u8; 96], digest: &Digest) -> [u8; 48] {
 
 fn endorsed(log: &Log, snapshot: &Snapshot, key: [u8; 96], decreed: Option<&Decreed>) -> CertifiedSnapshot {
     let certified = snapshot.encode();
-    let endorsement = Some(sign(key, &certified.checkpoint().digest(&log.network)));
+    let endorsement = Some([sign(key, &certified.checkpoint().digest(&log.network)); 2]);
     CertifiedSnapshot { endorsement, decreed: decreed.cloned(), ..certified }
 }
 

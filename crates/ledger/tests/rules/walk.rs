@@ -91,7 +91,7 @@ impl Walk {
                 let speech = match state.council().rotation() {
                     Rotation::RollCall(_) => Speech::Present(([127, 0, 0, 1], 9).into()),
                     _ if self.below(4) == 0 => Speech::Dealt(vec![1; 8]),
-                    _ => Speech::Ready(Readiness { sharing: Digest::default(), exposed: Vec::new() }),
+                    _ => Speech::Ready(Readiness { sharing: Digest::default(), key: [1; 96], exposed: Vec::new() }),
                 };
                 Entry::Council(self.signed(&node, Motion { term: state.council().issued(), speech }))
             }

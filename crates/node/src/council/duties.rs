@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_client::wire::{self, Bequeath};
 use ledgerline_committee::PublicKey;
 use ledgerline_council::{Convened, Inheritance, Predecessor, Successor};
-use ledgerline_ledger::{Council, Entry, Motion, Readiness, Rotation, Signed, Snapshot, Speech};
+use ledgerline_ledger::{Council, Entry, Motion, Readiness, Rotation, Signed, Snapshot, Speech, Statement};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -31,6 +31,9 @@ pub(super) fn begin(node: &Arc<Node>, current: &Arc<Snapshot>, duties: &mut Join
             if nominees.iter().any(|nominee| nominee.id == node.id()) {
                 duties.spawn(duty().perform(Duty::succeed));
             }
+        }
+        Rotation::Closing { .. } if council.has(node.network(), &node.id()) => {
+            duties.spawn(duty().perform(Duty::make_way));
         }
         Rotation::Resting | Rotation::Closing { .. } => {}
     }
@@ -111,7 +114,8 @@ impl Duty {
         *chamber.successor.lock().await = Some((term, Successor::new(&next, key, &council.members(node.network()))?));
 
         let inheritance = self.inheritance().await;
-        let readiness = Readiness { sharing: inheritance.sharing(), exposed: inheritance.exposed() };
+        let readiness =
+            Readiness { sharing: inheritance.sharing(), key: inheritance.key().0, exposed: inheritance.exposed() };
         if readiness.exposed.is_empty() {
             node.tap.convening(&mut next);
             let mut convened = blocking(move || Convened::inherit(next, key, inheritance)).await?;
@@ -119,6 +123,19 @@ impl Duty {
             *lock(&chamber.incoming) = Some((term, convened));
         }
         Ok(Some(Speech::Ready(readiness)))
+    }
+
+    /// Signs for the next term's key, together with the other sitting members.
+    async fn make_way(self) -> Done {
+        let Rotation::Closing { succession, .. } = self.council().rotation() else { return Ok(None) };
+        loop {
+            if let Some(seat) = self.node.chamber.council()
+                && let Some([_, signature]) = seat.endorse(succession.digest(self.node.network())).await
+            {
+                return Ok(Some(Speech::Succeeded(signature)));
+            }
+            sleep(RESEND).await;
+        }
     }
 
     async fn inheritance(&self) -> Inheritance {

@@ -201,10 +201,13 @@ impl Usher {
     async fn rotate(&mut self, node: &Arc<Node>, current: &Arc<Snapshot>) {
         let council = current.state.council();
         let step = (council.issued(), discriminant(council.rotation()));
-        if let Rotation::Closing { .. } = council.rotation() {
+        if let Rotation::Closing { signature: Some(_), .. } = council.rotation() {
             return node.chamber.council().iter().for_each(Council::close);
         } else if self.step.replace(step) == Some(step) {
             return;
+        } else if let Rotation::Closing { .. } = council.rotation() {
+            // The next term's engine stays up.
+            return duties::begin(node, current, &mut self.duties);
         }
         self.duties.shutdown().await;
         *node.chamber.successor.lock().await = None;

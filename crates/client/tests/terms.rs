@@ -1,0 +1,216 @@
+//! What a council can sign once its term is over. Each notary is a term's quorum, which has kept its shares of both keys.
+
+use std::sync::Arc;
+
+use ledgerline_client::wire::{self, Update};
+use ledgerline_client::{BadUpdate, Replica, now_ms};
+use ledgerline_committee::{EpochKey, SigningKey};
+use ledgerline_council::{Block, CertifiedBlock, Forged, Header, Notary, Opening, Stage};
+use ledgerline_ledger::*;
+use ledgerline_query::Schema;
+use ledgerline_sharing::{Digest, Seed};
+
+const TERM_MS: u64 = 300_000;
+const HOUR_MS: u64 = 3_600_000;
+const PAST_COUNCIL: Result<(), BadUpdate> = Err(BadUpdate::Snapshot(SnapshotError::PastCouncil));
+
+/// Nodes are 0 to 3, and their groups 10 to 13.
+fn key(number: u8) -> SigningKey {
+    SigningKey::new(&Seed([number; 32]))
+}
+
+fn network(founders: &Notary) -> Arc<Network> {
+    let seat = |number| CouncilSeat { id: key(number).public(), address: ([127, 0, 0, 1], 1).into() };
+    let parameters = Parameters {
+        committee_size: 4,
+        epoch_ms: 2 * TERM_MS,
+        grace_ms: 1000,
+        min_drivers: 1,
+        version_gap: 0,
+        edition_ms: 0,
+        reviewers: 0,
+        founding_nodes: 4,
+        partition_rows: 1 << 22,
+    };
+    let charter = Charter {
+        schema: Schema::new(vec!["oakland".into()], vec!["lyft".into()]).unwrap(),
+        parameters,
+        groups: (10..14).map(|number| key(number).public()).collect(),
+        enrolment: key(9).public(),
+        council: (0..4).map(seat).collect(),
+        council_key: founders.group_key().0,
+    };
+    Arc::new(Network::new(charter).unwrap())
+}
+
+/// One branch of the log.
+#[derive(Clone)]
+struct Branch {
+    network: Arc<Network>,
+    /// By term. The founders' key is the lasting one.
+    councils: Vec<Arc<Notary>>,
+    blocks: Vec<CertifiedBlock>,
+    reached: Arc<Snapshot>,
+    time_ms: u64,
+}
+
+impl Branch {
+    fn founded(ago_ms: u64) -> Self {
+        let founders = Arc::new(Notary::fresh());
+        let (network, time_ms) = (network(&founders), now_ms() - ago_ms);
+        let mut branch =
+            Self { network, councils: vec![founders], blocks: Vec::new(), reached: Arc::default(), time_ms };
+        branch.block((0..4).map(|node| branch.join(node)).collect(), Stage::Within);
+        let round = branch.reached.state.draw().awaited_round().unwrap();
+        branch.block(vec![Entry::Draw(Reveal { round, proof: branch.sitting().beacon(round) })], Stage::Within);
+        branch
+    }
+
+    fn join(&self, node: u8) -> Entry {
+        let (network, id, group) = (&self.network, key(node).public(), key(10 + node));
+        let (address, made_ms) = (([127, 0, 0, 1], 1).into(), self.time_ms);
+        let (epoch_key, voucher) = (EpochKey([0; 32]), group.public());
+        let contact = Contact { address, epoch_key, muster: 0, leaving: false, serial: 0, voucher };
+        let dialled = Dialled { node: id, address, made_ms }.digest(network);
+        let signatures = [1, 2].map(|next| key((node + next) % 4)).map(|it| (it.public(), it.sign(&dialled))).into();
+        let vouch = Signed::new(network, &group, Vouch { key: id, role: Role::Node });
+        Entry::Node {
+            vouch,
+            contact: Signed::new(network, &key(node), contact),
+            reached: Reached { made_ms, signatures },
+        }
+    }
+
+    fn sitting(&self) -> &Notary {
+        self.councils.last().unwrap()
+    }
+
+    /// A follower that has come so far.
+    fn follower(&self) -> Replica {
+        let replica = Replica::new(self.network.clone());
+        replica.publish(Snapshot::clone(&self.reached).into());
+        replica
+    }
+
+    fn block(&mut self, entries: Vec<Entry>, stage: Stage) {
+        let entries = Vec::from_iter(entries.into_iter().map(|entry| wire::encode(&Item::Entry(entry))));
+        let parent = self.blocks.last().map_or(Digest::default(), |last| match last.block.header {
+            header @ Header { stage: Stage::Last, .. } => Opening::after(&header).stand_in().digest(),
+            header => header.digest(),
+        });
+        let height = self.blocks.len() as u64 + 1;
+        let round = u64::from(self.reached.state.council().term()) << 32 | height;
+        self.time_ms += 1;
+        let header = Header { height, round, parent, time_ms: self.time_ms, stage, entries: Header::commit(&entries) };
+        let block = Block { header, entries };
+        self.reached = self.follower().step(&block).reached;
+        self.blocks.push(self.sitting().certify(block));
+    }
+
+    fn all_say(&mut self, speech: Speech) {
+        let motion = Motion { term: self.reached.state.council().issued(), speech };
+        let say = |node| Entry::Council(Signed::new(&self.network, &key(node), motion.clone()));
+        self.block((0..4).map(say).collect(), Stage::Within);
+    }
+
+    /// The next term sits, so much later, under the key of `next`.
+    fn hand_over(&mut self, after_ms: u64, next: Arc<Notary>) {
+        self.time_ms += after_ms;
+        self.block(Vec::new(), Stage::Within);
+        self.all_say(Speech::Present(([127, 0, 0, 1], 2).into()));
+        let (term, key) = (self.reached.state.council().issued(), next.group_key().0);
+        self.all_say(Speech::Ready(Readiness { sharing: Digest::default(), key, exposed: Vec::new() }));
+        let [_, signature] = self.sitting().endorse(&Succession { term, key }.digest(&self.network));
+        self.all_say(Speech::Succeeded(signature));
+        self.block(Vec::new(), Stage::Last);
+        assert_eq!(self.reached.state.council().term(), term);
+        self.councils.push(next);
+    }
+
+    fn after_terms(&self, count: usize) -> Self {
+        let mut branch = self.clone();
+        (0..count).for_each(|_| branch.hand_over(TERM_MS, Notary::fresh().into()));
+        branch.block(Vec::new(), Stage::Within);
+        branch
+    }
+
+    /// The same branch in the hands of an earlier term's council.
+    fn seized_by(&self, term: usize) -> Self {
+        Self { councils: self.councils[..=term].into(), ..self.clone() }
+    }
+
+    fn replay(&self) -> Update {
+        Update { blocks: self.blocks.clone(), ..Update::default() }
+    }
+
+    fn jump(&self) -> Update {
+        let mut snapshot = self.reached.encode();
+        let digest = snapshot.checkpoint().digest(&self.network);
+        snapshot.endorsement = Some([self.councils[0].endorse(&digest)[0], self.sitting().endorse(&digest)[1]]);
+        Update { snapshot: Some(snapshot), ..Update::default() }
+    }
+}
+
+#[test]
+fn a_past_council_cannot_forge_a_block_for_a_replica_that_has_seen_its_term_end() {
+    let founded = Branch::founded(HOUR_MS);
+    let genuine = founded.after_terms(2);
+    for past in 0..2 {
+        let forged = genuine.seized_by(past).after_terms(0);
+        // The end of its term may also come in the same update.
+        for follower in [genuine.follower(), founded.follower()] {
+            assert_eq!(follower.verify(forged.replay()).map(drop), Err(Forged::Signature.into()));
+            assert_eq!(follower.take(forged.replay()), Err(Forged::Signature.into()));
+        }
+    }
+    let follower = founded.follower();
+    follower.take(genuine.replay()).unwrap();
+    assert!(follower.current() == genuine.reached);
+}
+
+#[test]
+fn nor_a_snapshot_of_that_term_or_of_one_that_it_makes_up() {
+    let first = Branch::founded(HOUR_MS).after_terms(1);
+    let genuine = first.after_terms(1);
+    let take = |branch: Branch| genuine.follower().take(branch.jump());
+    assert_eq!(take(genuine.seized_by(1).after_terms(0)), Err(SnapshotError::NotEndorsed.into()));
+    assert_eq!(take(genuine.seized_by(1).after_terms(1)), PAST_COUNCIL);
+    assert_eq!(take((0..20).fold(first.clone(), |branch, _| branch.after_terms(0))), PAST_COUNCIL, "it never ended");
+    for terms in [1, 2, 5] {
+        assert_eq!(take(first.after_terms(terms).after_terms(0)), PAST_COUNCIL, "it chose other successors");
+    }
+    for terms in [0, 1, 5] {
+        assert_eq!(take(genuine.after_terms(terms)), Ok(()));
+    }
+}
+
+#[test]
+fn a_follower_can_jump_however_long_it_was_away_and_the_state_does_not_grow_with_the_terms() {
+    let mut branch = Branch::founded(400 * TERM_MS);
+    let mut earlier = Vec::new();
+    for _ in 0..400 {
+        branch.hand_over(TERM_MS, Notary::fresh().into());
+        earlier.push(branch.follower());
+    }
+    let size = |term: usize| earlier[term].current().encode().bytes.len();
+    assert!(size(399) < size(349) + 1000);
+    // The last two are young enough to ask for every succession since.
+    for term in [0, 70, 110, 114, 398] {
+        assert_eq!(earlier[term].take(branch.jump()), Ok(()));
+        assert!(earlier[term].current() == branch.reached);
+    }
+}
+
+mod open_bugs {
+    use super::*;
+
+    /// K46. A newcomer's last state is the charter.
+    #[test]
+    #[should_panic(expected = "its branch is as good as the true one")]
+    fn a_past_council_cannot_mislead_a_follower_that_has_not_seen_its_term_end() {
+        let first = Branch::founded(HOUR_MS).after_terms(1);
+        let (genuine, forged) = (first.after_terms(2), first.after_terms(2));
+        first.follower().take(genuine.jump()).unwrap();
+        assert!(first.follower().take(forged.jump()).is_err(), "its branch is as good as the true one");
+    }
+}
