@@ -88,8 +88,8 @@ impl Beacon for CouncilBeacon {
         self.0.beacon(round, proof)
     }
 
-    fn endorsed(&self, digest: &Digest, signature: &[u8; 48]) -> bool {
-        self.0.endorsed(digest, signature)
+    fn endorsed(&self, key: [u8; 96], digest: &Digest, endorsement: &[u8; 48]) -> bool {
+        GroupKey(key).endorsed(digest, endorsement)
     }
 }
 

@@ -8,13 +8,13 @@ use ledgerline_sharing::{Digest, Prg};
 
 use crate::Node;
 
-/// Checks the sitting term's threshold signatures, whose cryptography this crate does not name.
+/// Checks the council's threshold signatures, whose cryptography this crate does not name.
 pub trait Beacon {
     /// The value of `round`, if `proof` is genuine.
     fn value(&self, round: u64, proof: &[u8]) -> Option<Digest>;
 
-    /// Whether the term has signed `digest`.
-    fn endorsed(&self, digest: &Digest, signature: &[u8; 48]) -> bool;
+    /// Whether a quorum that has held `key` has signed `digest`.
+    fn endorsed(&self, key: [u8; 96], digest: &Digest, endorsement: &[u8; 48]) -> bool;
 }
 
 /// The beacon's value for one round. It proves itself, so anybody may post it.

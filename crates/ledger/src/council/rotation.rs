@@ -131,7 +131,7 @@ impl Council {
             return Err(Rejection::OutOfTurn);
         }
         motion.verify(network)?;
-        let sits = self.has(network, &speaker);
+        let (sits, key) = (self.has(network, &speaker), self.term_key(network));
         let nominated = self.rotation.nominees().iter().any(|nominee| nominee.id == speaker);
         let check = |entitled: bool, spoke: bool, fits: bool| match (entitled, spoke, fits) {
             (false, ..) => Err(Rejection::NotAMember),
@@ -155,7 +155,7 @@ impl Council {
             }
             (Rotation::Closing { succession, signature, .. }, Speech::Succeeded(offered)) => {
                 check(sits, signature.is_some(), true)?;
-                if !beacon.endorsed(&succession.digest(network), offered) {
+                if !beacon.endorsed(key, &succession.digest(network), offered) {
                     return Err(Rejection::BadSignature);
                 }
                 *signature = Some(*offered);

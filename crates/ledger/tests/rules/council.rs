@@ -108,6 +108,21 @@ fn a_term_ends_only_when_every_nominee_holds_the_same_sharing() {
 }
 
 #[test]
+fn a_liar_cannot_spoil_the_signature_on_the_next_terms_key() {
+    let mut log = Log::resharing(8);
+    log.all_say(0..4, ready(7, &[]));
+    let (before, network) = (log.state.council().clone(), log.network.clone());
+    let signed = |by, key| Speech::Succeeded(sign([by; 96], &Succession { term: 1, key: [key; 96] }.digest(&network)));
+    assert_eq!([signed(0, 8), signed(7, 7)].map(|it| log.say(0, it)), [Err(Rejection::BadSignature); 2]);
+    assert_eq!(log.say(5, signed(0, 7)), Err(Rejection::NotAMember));
+    log.say(0, signed(0, 7)).unwrap();
+    assert_eq!(log.say(1, signed(0, 8)), Err(Rejection::Repeated));
+    log.state.end_block(&network, log.now, Some(LAST));
+    assert_eq!(log.state.council().term_key(&network), [7; 96]);
+    assert!(log.state.council().follows(&network, &before, |key, digest, it| Plain.endorsed(key, digest, it)));
+}
+
+#[test]
 fn a_nominee_that_holds_up_the_resharing_or_is_exposed_makes_way() {
     let silent: fn(&mut Log) = |log| log.all_say(0..3, ready(1, &[]));
     let dissenting: fn(&mut Log) = |log| {

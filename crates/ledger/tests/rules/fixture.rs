@@ -47,9 +47,14 @@ impl Beacon for Plain {
         (proof == round.to_le_bytes()).then(|| Digest::of("beacon", &round))
     }
 
-    fn endorsed(&self, digest: &Digest, signature: &[u8; 48]) -> bool {
-        signature.starts_with(&digest.0)
+    fn endorsed(&self, key: [u8; 96], digest: &Digest, endorsement: &[u8; 48]) -> bool {
+        sign(key, digest) == *endorsement
     }
+}
+
+/// Stands in for a threshold signature.
+pub fn sign(key: [u8; 96], digest: &Digest) -> [u8; 48] {
+    std::array::from_fn(|index| key[0] ^ digest.0[index % 32])
 }
 
 pub fn reveal(round: u64) -> Entry {

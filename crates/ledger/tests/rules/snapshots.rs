@@ -12,11 +12,6 @@ fn tip(time_ms: u64) -> Tip {
     Tip { height: 9, moment: Moment::default().next(9, time_ms), ..Tip::default() }
 }
 
-/// Stands in for a threshold signature.
-fn sign(key: [u8; 96], digest: &Digest) -> [u8; 48] {
-    std::array::from_fn(|index| key[0] ^ digest.0[index % 32])
-}
-
 fn endorsed(log: &Log, snapshot: &Snapshot, key: [u8; 96], decreed: Option<&Decreed>) -> CertifiedSnapshot {
     let certified = snapshot.encode();
     let endorsement = Some([sign(key, &certified.checkpoint().digest(&log.network)); 2]);
