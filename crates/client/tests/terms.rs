@@ -1,12 +1,15 @@
 //! What a council can sign once its term is over. Each notary is a term's quorum, which has kept its shares of both keys.
 
+use std::future::{pending, ready};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use ledgerline_client::wire::{self, Update};
-use ledgerline_client::{BadUpdate, Replica, now_ms};
-use ledgerline_committee::{EpochKey, SigningKey};
+use ledgerline_client::{BadUpdate, Follower, Replica, now_ms};
+use ledgerline_committee::{EpochKey, PublicKey, SigningKey};
 use ledgerline_council::{Block, CertifiedBlock, Forged, Header, Notary, Opening, Stage};
 use ledgerline_ledger::*;
+use ledgerline_net::{BoxFuture, Endpoint, Host, Peer, Standing};
 use ledgerline_query::Schema;
 use ledgerline_sharing::{Digest, Seed};
 
@@ -113,11 +116,15 @@ impl Branch {
         self.block((0..4).map(say).collect(), Stage::Within);
     }
 
-    /// The next term sits, so much later, under the key of `next`.
-    fn hand_over(&mut self, after_ms: u64, next: Arc<Notary>) {
-        self.time_ms += after_ms;
+    /// The next term sits, under the key of `next`.
+    fn hand_over(&mut self, next: Arc<Notary>) {
+        self.time_ms += TERM_MS;
         self.block(Vec::new(), Stage::Within);
         self.all_say(Speech::Present(([127, 0, 0, 1], 2).into()));
+        while let Rotation::RollCall(_) = self.reached.state.council().rotation() {
+            self.time_ms += 1000;
+            self.block(Vec::new(), Stage::Within);
+        }
         let (term, key) = (self.reached.state.council().issued(), next.group_key().0);
         self.all_say(Speech::Ready(Readiness { sharing: Digest::default(), key, exposed: Vec::new() }));
         let [_, signature] = self.sitting().endorse(&Succession { term, key }.digest(&self.network));
@@ -129,7 +136,7 @@ impl Branch {
 
     fn after_terms(&self, count: usize) -> Self {
         let mut branch = self.clone();
-        (0..count).for_each(|_| branch.hand_over(TERM_MS, Notary::fresh().into()));
+        (0..count).for_each(|_| branch.hand_over(Notary::fresh().into()));
         branch.block(Vec::new(), Stage::Within);
         branch
     }
@@ -189,7 +196,7 @@ fn a_follower_can_jump_however_long_it_was_away_and_the_state_does_not_grow_with
     let mut branch = Branch::founded(400 * TERM_MS);
     let mut earlier = Vec::new();
     for _ in 0..400 {
-        branch.hand_over(TERM_MS, Notary::fresh().into());
+        branch.hand_over(Notary::fresh().into());
         earlier.push(branch.follower());
     }
     let size = |term: usize| earlier[term].current().encode().bytes.len();
@@ -199,6 +206,49 @@ fn a_follower_can_jump_however_long_it_was_away_and_the_state_does_not_grow_with
         assert_eq!(earlier[term].take(branch.jump()), Ok(()));
         assert!(earlier[term].current() == branch.reached);
     }
+}
+
+/// Sends one block at a time, each with the hash of a piece of no snapshot.
+struct Dripper(Vec<CertifiedBlock>);
+
+impl Host for Dripper {
+    fn standing(&self, _: &PublicKey) -> Standing {
+        Standing::Node
+    }
+
+    fn message(&self, _: PublicKey, _: Bytes) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
+    fn request(self: Arc<Self>, _: PublicKey, request: Bytes) -> BoxFuture<'static, Bytes> {
+        let Ok(wire::Request::Follow(follow)) = borsh::from_slice(&request) else { return Box::pin(pending()) };
+        let blocks = self.0.iter().skip(follow.after as usize).take(1).cloned().collect();
+        let update = Update { height: u64::MAX, snapshot: None, pieces: vec![Digest::default()], blocks };
+        Box::pin(ready(wire::encode(&update)))
+    }
+}
+
+/// Whoever sends a long snapshot is listened to for a minute, though its blocks are old.
+#[tokio::test]
+async fn an_upstream_that_drips_old_blocks_cannot_hold_a_follower_by_claiming_pieces() {
+    let branch = Branch::founded(HOUR_MS).after_terms(4);
+    let liar = Endpoint::new(&key(0), ledgerline_net::Config::default(), Arc::new(Dripper(branch.blocks.clone())));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let peer = Peer { key: liar.key(), address: listener.local_addr().unwrap() };
+    liar.listen(listener);
+
+    let follower = Follower::new(Replica::new(branch.network.clone()), Endpoint::client(&key(20)), Vec::new());
+    let (rounds, mut counted) = tokio::sync::watch::channel(0);
+    let candidates = |_: &Snapshot| {
+        rounds.send_modify(|count| *count += 1);
+        vec![peer]
+    };
+    let following = follower.run(candidates, |update| ready(follower.replica().take(update)), false);
+    tokio::select! {
+        () = following => {}
+        _ = counted.wait_for(|&count| count >= 8) => {}
+    }
+    assert!(follower.replica().current().tip.height < 8, "it took more than a block before it looked elsewhere");
 }
 
 mod open_bugs {

@@ -279,6 +279,7 @@ fn timely(time: u64, parent_time: u64, now: u64) -> Option<Duration> {
 #[cfg(test)]
 mod tests {
     use commonware_codec::{Decode, Encode};
+    use futures::FutureExt;
 
     use super::*;
 
@@ -306,6 +307,39 @@ mod tests {
         assert_eq!(timely(now, now + PUT_BACK_MS, now), None);
         assert_eq!(timely(now - MAX_LATE_MS - 1, tomorrow, now), None);
         assert!(timely(tomorrow - 1, tomorrow, now).unwrap() > Duration::from_secs(86_000));
+    }
+
+    /// Whether a member whose node has been sent block 1 votes at once for entries in block 100.
+    fn votes_with_final_blocks_up_to(settled: u64) -> bool {
+        let ((_settler, settled), (_feed, sent)) = (watch::channel(settled), watch::channel(1));
+        let mut rules = Rules {
+            pool: Pool::new(1, 0).into(),
+            settled,
+            sent,
+            backlog: 24,
+            closing: watch::channel(false).1,
+            conduct: Arc::new(crate::Faithful),
+            clocks: Clocks::new(4).into(),
+            heartbeat: Duration::ZERO,
+            spacing: Duration::ZERO,
+        };
+        let vote = async |context| {
+            let parent = Opening { height: 99, time_ms: own_ms() - 1, digest: Digest::default() }.stand_in();
+            let header =
+                Header { height: 100, round: 100, parent: parent.digest(), time_ms: parent.time_ms + 1, ..parent };
+            let blocks = [Link::new(0, header, vec!["entry".into()]), Link::new(0, parent, Vec::new())];
+            let leader = crate::keys::dealt(1)[0].outcome.players()[0].clone();
+            let (round, parent) = (term::round_of(100), (term::round_of(99).view(), blocks[1].digest()));
+            let ancestry = marshal::ancestry::from_iter(blocks.map(Link::digested));
+            rules.verify((context, types::Context { round, leader, parent }), ancestry).now_or_never()
+        };
+        crate::runtime::run(tempfile::tempdir().unwrap().path(), vote).unwrap() == Some(true)
+    }
+
+    /// Only a later block can make those final, and every honest leader would propose entries.
+    #[test]
+    fn blocks_that_are_not_final_yet_are_no_backlog() {
+        assert_eq!([1, 25, 26].map(votes_with_final_blocks_up_to), [true, true, false]);
     }
 
     #[test]

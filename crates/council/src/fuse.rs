@@ -19,13 +19,20 @@ use commonware_runtime::{
 };
 use tokio::sync::mpsc;
 
+use crate::cache::Checked;
+use crate::porter::{Porter, Rations};
+
 #[derive(Clone)]
-pub struct Fuse(mpsc::Sender<String>);
+pub struct Fuse {
+    blow: mpsc::Sender<String>,
+    /// For whoever listens behind this fuse.
+    pub rations: Rations,
+}
 
 impl Fuse {
     pub async fn guard<T, E: Display>(&self, outcome: Result<T, E>) -> Result<T, E> {
         let Err(error) = outcome else { return outcome };
-        _ = self.0.try_send(error.to_string());
+        _ = self.blow.try_send(error.to_string());
         pending().await
     }
 }
@@ -39,8 +46,8 @@ pub struct Fused<T> {
 impl Fused<Bare> {
     /// Returns the context, and where the failure that blows its fuse arrives.
     pub fn new(inner: Bare) -> (Self, mpsc::Receiver<String>) {
-        let (fuse, blown) = mpsc::channel(1);
-        (Self { inner, fuse: Fuse(fuse) }, blown)
+        let (blow, blown) = mpsc::channel(1);
+        (Self { inner, fuse: Fuse { blow, rations: Rations::default() } }, blown)
     }
 
     /// Puts something else behind the same fuse.
@@ -54,7 +61,7 @@ impl Fused<Bare> {
 }
 
 impl Storage for Fused<Bare> {
-    type Blob = Fused<<Bare as Storage>::Blob>;
+    type Blob = Fused<Checked<<Bare as Storage>::Blob>>;
 
     async fn open_versioned(
         &self,
@@ -63,7 +70,7 @@ impl Storage for Fused<Bare> {
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
         let (inner, len, version) = self.fuse.guard(self.inner.open_versioned(partition, name, versions).await).await?;
-        Ok((Fused { inner, fuse: self.fuse.clone() }, len, version))
+        Ok((self.fused(self.fuse.guard(Checked::new(inner, partition, len).await).await?), len, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
@@ -115,10 +122,11 @@ impl<B: Blob> Blob for Fused<B> {
 }
 
 impl Network for Fused<Bare> {
-    type Listener = <Bare as Network>::Listener;
+    type Listener = Porter<<Bare as Network>::Listener>;
 
     async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
-        self.fuse.guard(self.inner.bind(socket).await).await
+        let inner = self.fuse.guard(self.inner.bind(socket).await).await?;
+        Ok(Porter { inner, rations: self.fuse.rations.clone() })
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {

@@ -71,14 +71,15 @@ impl Mesh {
         };
         let handshake = Cups::new(sake, cups::Version::V1);
         let members = seats.count().try_into().expect("a usize holds a u32");
+        let rate = context.fuse.rations.share_among(seats);
         let config = lookup::Config {
             // Keys name members. Addresses do not: many members may share one, or dial from behind a NAT.
             allow_private_ips: true,
             bypass_ip_check: true,
-            allowed_handshake_rate_per_ip: Quota::per_second(seats.count().saturating_mul(NZU32!(4))),
-            allowed_handshake_rate_per_subnet: Quota::per_second(seats.count().saturating_mul(NZU32!(8))),
-            // More than the strangers of one subnet can keep stalled, at that rate.
-            max_concurrent_handshakes: NZU32!(512).saturating_add(seats.count().get() * 48),
+            allowed_handshake_rate_per_ip: Quota::per_second(rate),
+            allowed_handshake_rate_per_subnet: Quota::per_second(rate),
+            // A handshake is given up after five seconds, and a second's worth may come at once.
+            max_concurrent_handshakes: NZU32!(512).saturating_add(rate.get() * 6),
             // The defaults would keep a restarted member out for a minute.
             peer_connection_cooldown: Duration::from_millis(500),
             dial_frequency: Duration::from_millis(20),

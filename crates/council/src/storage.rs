@@ -103,7 +103,7 @@ impl Storage {
         name: &'static str,
         codec: T::Cfg,
     ) -> Result<(), std::io::Error> {
-        let partition = |kind| format!("marshal-cache-cache-{}-{name}-{kind}", self.epoch.0);
+        let partition = |kind| format!("{}-cache-{}-{name}-{kind}", crate::cache::PREFIX, self.epoch.0);
         let config = prunable::Config {
             metadata_partition: partition("metadata"),
             key_partition: partition("key"),
@@ -219,7 +219,7 @@ fn archive<C>(
 }
 
 #[cfg(test)]
-mod open_bugs {
+mod tests {
     use std::os::unix::fs::FileExt;
 
     use commonware_codec::{Decode, Encode};
@@ -233,9 +233,8 @@ mod open_bugs {
     use crate::pool::Pool;
     use crate::{Config, GroupKey, Member, keys, runtime, term};
 
-    /// K26. A peer that lacks a recent block asks for it by its hash.
+    /// A peer that lacks a recent block asks for it by its hash.
     #[test]
-    #[should_panic(expected = "failed to get verified block")]
     fn a_cached_block_that_rots_under_a_running_member_stops_it_without_a_panic() {
         let (folder, identity, address) = (tempfile::tempdir().unwrap(), Seed([1; 32]), ([127, 0, 0, 1], 0).into());
         let members = vec![Member { key: SigningKey::new(&identity).public(), address }];

@@ -243,7 +243,7 @@ impl Jobs {
     }
 
     /// The version at a position, if one was made there, or on both sides of it with no batch between. An approved job's edition is
-    /// never among them.
+    /// never among them, nor for long another version of which nothing was opened, unless it is an edition.
     pub fn version(&self, position: Position) -> Option<Version> {
         self.versions.get(position)
     }
@@ -408,6 +408,8 @@ impl Jobs {
                 }
                 Issue::Own => waiting.find(|job| !job.is_standard()).into_iter().for_each(|job| job.admit(version)),
             }
+            let open = self.open.iter().map(|job| job.stage.version().map(|it| it.position).or(job.request.version));
+            self.versions.tidy(version.position, open.chain(self.finished.iter().map(|job| job.version)).flatten());
         }
         self.fill_places(present);
     }
@@ -463,6 +465,11 @@ impl Jobs {
         job.openings = opening.round.saturating_add(1);
         job.deadline_ms = job.deadline_ms.max(Some(now.time_ms + OPENING_MS));
         Ok(())
+    }
+
+    /// Takes note that something of a version has been opened, so that it can be asked about again.
+    pub(crate) fn keep(&mut self, version: Position) {
+        self.versions.keep(version);
     }
 
     /// Waits for no round of the jobs whose versions may hold batches that are lost, since none could be summed again.

@@ -17,7 +17,7 @@ const MOST_APPROVED: usize = 12;
 /// So many times the gap of contributors are remembered, since some may yet withdraw.
 const SPARE: usize = 2;
 
-/// A version with new batches stays in the state for good. Where there are no editions to pace them, a day's worth may be made at
+/// A version that has given an answer stays in the state for good. Where there are no editions to pace them, a day's worth may be made at
 /// once, and then one in this time. The jobs that wait for one all get the same.
 const PACE_MS: u64 = 60_000;
 const DAY_MS: u64 = 86_400_000;
@@ -73,6 +73,8 @@ pub(crate) struct Versions {
     /// Of those that can be named, the last of each run that have the same batches, by the position of the first. So they grow
     /// with the data, and not with the jobs.
     runs: BTreeMap<Position, Version>,
+    /// The runs that are no editions, and of which nothing has been opened. No answer rests on them, and they cost nobody's budget.
+    idle: BTreeSet<Position>,
     /// Some of those who have contributed since the last version, and count towards the next.
     contributors: BTreeSet<PublicKey>,
     /// Whether anybody has, though they may not count.
@@ -95,6 +97,23 @@ impl Versions {
     /// The last that can be named.
     pub fn last(&self) -> Option<Version> {
         self.runs.values().next_back().copied()
+    }
+
+    fn run_of(&self, position: Position) -> Option<Position> {
+        self.runs.range(..=position).next_back().map(|(&first, _)| first)
+    }
+
+    /// Lets a version be named for good.
+    pub fn keep(&mut self, position: Position) {
+        self.run_of(position).map(|run| self.idle.remove(&run));
+    }
+
+    /// Forgets the idle runs that hold none of the `wanted` versions, if the last run has just begun.
+    pub fn tidy(&mut self, made: Position, wanted: impl Iterator<Item = Position>) {
+        if self.idle.contains(&made) {
+            let wanted = BTreeSet::from_iter(wanted.chain([made]).filter_map(|position| self.run_of(position)));
+            self.idle.extract_if(.., |run| !wanted.contains(run)).for_each(|run| _ = self.runs.remove(&run));
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -185,6 +204,7 @@ impl Versions {
                 self.runs.last_key_value().filter(|(_, last)| (last.extent, last.since) == (version.extent, since));
             if self.runs.insert(alike.map_or(version.position, |(&first, _)| first), version).is_none() {
                 self.paced_ms = self.paced_ms.max(now_ms).saturating_add(PACE_MS);
+                self.idle.extend((issue == Issue::Version).then_some(version.position));
             }
         }
         (self.contributors, self.has_grown) = Default::default();

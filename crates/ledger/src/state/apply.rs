@@ -8,10 +8,10 @@ use ledgerline_sharing::Digest;
 use super::State;
 use crate::job::Present;
 use crate::{
-    Abort, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Dated, Entry, Event,
-    Filed, Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network, Node,
-    Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resignation, Resolution,
-    Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
+    Abort, Accusation, Alarm, Answer, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Dated, Entry,
+    Event, Filed, Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network,
+    Node, Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resignation,
+    Resolution, Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
 };
 
 /// What an entry that counted did.
@@ -275,13 +275,18 @@ impl State {
             return Err(Rejection::NotRunning);
         } else if let Some(job) = self.jobs.tested_by(&outcome.job) {
             return Ok(self.conclude_test(network, now, job, outcome));
+        } else if let Answer::Published(_) = outcome.answer {
+            Arc::make_mut(&mut self.jobs).keep(outcome.version);
         }
         Ok(self.close(network, now, outcome.job, Event::Answered(outcome.clone())))
     }
 
     fn begin_opening(&mut self, network: &Network, now: Moment, it: &Attested<Opening>) -> Result<Filing, Rejection> {
-        self.check_at_home(network, &it.statement.job, it)?;
-        Arc::make_mut(&mut self.jobs).begin_opening(it.statement, now).map(|()| None)
+        let version = self.check_at_home(network, &it.statement.job, it)?;
+        let jobs = Arc::make_mut(&mut self.jobs);
+        jobs.begin_opening(it.statement, now)?;
+        jobs.keep(version);
+        Ok(None)
     }
 
     fn reach(&mut self, network: &Network, attested: &Attested<Milestone>) -> Result<Filing, Rejection> {
