@@ -91,4 +91,4 @@ late. Whoever waits for an entry now posts it again as soon as the term changes.
 
 No test runs a lying voter, and lying dealers and nominees are tested only without a network. Rotation has run only once
 with 31 members, where it replaced three dead ones, and never across a power cut. A member that votes but never proposes keeps its seat until it retires. A quorum of any
-past term that kept its shares can forge the log for a client with no recent checkpoint.
+past term that kept its shares can forge the log for a client with no recent checkpoint. Each term has since got [a key of its own](bugs/K46-old-councils-forge.md) as well.

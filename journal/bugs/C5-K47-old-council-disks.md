@@ -32,3 +32,8 @@ or for a decree; with more than 2f old disks it needs a decree. Each start adds 
 **Second reading.** A node that first named a height of an earlier era was never asked again. Now it is.
 
 A second reader of the later fix put a member back on a copy of its live disk three times, twice with another killed too. It said that its disk was old, and every count was exact.
+
+**Second reading of the proof.** It assumes that a vote is known only to those whom it was sent to, so we tried having M lodge each vote with others first. Among the council that fails: M can wait for only 2f of
+the 3f others, when it lodges and again when it asks, and those two sets may share only the f liars. It would work with 3f+2 members, which is to say that the old disk is one of the faults.
+Lodging with a committee fails where the committee is the same four nodes, and elsewhere the log must go on when a committee has lost its quorum, so as to replace it. A lease on a range of views tells M only
+that it may have voted, which is true after every crash. A counter in hardware would do, and volunteers' machines are not assumed to have one. The proof stands.

@@ -10,12 +10,14 @@ Withdrawn vouches, cancelled jobs and an expelled group's nodes also stayed in t
 **Fix.** Each group has room (`ledger/src/room.rs`) for 4,096 keys, of nodes, analysts and withdrawn vouches, and for 4 MB of jobs, open or still remembered. No analyst takes more of
 that than it leaves. A listed key's vouch can always be withdrawn. A revoked node that holds nothing can answer no muster, and is forgotten like any absent one.
 Where there are no editions, versions with new batches are made at one a minute, after a first 1,440; the jobs that wait share the next.
+That still let cancelled jobs add 70 kB a day for good, at no charge. So a version of which nothing was opened is now forgotten, once no open or remembered job has it or names it. One that
+has given an answer stays, since it must give that again (P33): 49 bytes for a job that the committees have run and its analyst has paid for.
 
 A snapshot of over 1 MB travels in pieces. The council's signature covers their hashes, so a follower checks it before it fetches any. The sender keeps the snapshot, and the blocks after it,
 while somebody is fetching it.
 
-**Tests.** In `rules/jobs.rs` and `rules/resolutions.rs`, the three that were expected to fail, and four on room and pace. The fourth expected failure asked that a version cost its analyst
-something, which a group's 4,096 analysts would not feel. `however_much_is_asked_versions_are_made_no_faster_than_one_a_minute_and_nobody_is_refused` replaces it.
+**Tests.** In `rules/jobs.rs` and `rules/resolutions.rs`, the three that were expected to fail, and four on room and pace. The fourth, `what_one_analyst_puts_in_the_state_for_good_is_bounded_by_its_budget`, was for a while
+replaced by the looser test of the pace. It is back as it was, and `a_version_is_forgotten_only_if_nothing_of_it_was_opened_and_no_job_is_left_that_has_it` guards the other side.
 For the pieces: `network/log.rs`, `a_state_that_one_group_has_swollen_travels_in_pieces_and_the_group_is_expelled`, and one in `node/src/log/tail.rs`.
 
 **Cost.** The formats of the state, of an update and of an exported answer change. A group that has used 4,096 keys must be admitted anew, under another key. An analyst can have 125 questions of the
@@ -26,4 +28,5 @@ A node that is named, and then absent until it is forgotten, cannot join again u
 Finished jobs were at first counted by the log's clock, and remembered by the date. So once the council's clocks [had been ahead](C12-clocks-ahead.md) for over an hour they took up no room, for good.
 Both now go by the date: `and_so_they_do_after_the_councils_clocks_have_been_a_day_ahead`.
 
-**Second reading.** A liar could have kept a follower listening to it for ever, by claiming pieces in each answer. Pieces now need a snapshot, and earn their sender one minute, once.
+**Second reading.** A liar could have kept a follower listening to it for ever, by claiming pieces in each answer. Pieces now need a snapshot, and earn their sender one minute, once:
+`an_upstream_that_drips_old_blocks_cannot_hold_a_follower_by_claiming_pieces`, in `client/tests/terms.rs`.

@@ -1,6 +1,6 @@
 # K26, K35, K37. Three ways in which a council did not mend itself
 
-**Status:** K35 and K37 are fixed, and K26 is partly fixed. All three were known from reading.
+**Status:** fixed. All three were known from reading.
 
 ## K26. The engine panicked on a read that failed
 
@@ -8,10 +8,13 @@
 
 **Fix.** Reads are behind it too, and so are the archives of final blocks and certificates (`archives.rs`). The member stops, and its node takes the seat again.
 
-**What is left.** The library also caches the last few hundred blocks, in archives that it opens itself. If one of those rots while it runs, and a peer asks for it, it still panics.
-The node catches that. Checking the values' checksums in the fuse would tie us to the library's private format, and was not built.
+The library also caches the last few hundred blocks, in archives that it opens itself, and panicked if one of those rotted while it ran. Their files now have a checksum in memory for each page (`cache.rs`),
+which needs no knowledge of their format. Rot in the moment between reading them through at the start and opening them again would still go unseen.
 
-**Tests.** `a_read_that_fails_ends_the_run_and_never_reaches_the_engine` in `runtime.rs`, and in `council/tests/council.rs`, `a_block_that_rots_under_a_running_member_stops_it_without_a_panic`. What is left: `open_bugs` in `storage.rs`.
+**Tests.** `a_read_that_fails_ends_the_run_and_never_reaches_the_engine` in `runtime.rs`, and in `council/tests/council.rs`, `a_block_that_rots_under_a_running_member_stops_it_without_a_panic`. For the cache, `a_cached_block_that_rots_under_a_running_member_stops_it_without_a_panic` in `storage.rs`, which was expected to fail,
+and `no_write_resize_or_restart_is_taken_for_rot` in `cache.rs`.
+
+**Cost.** Each write to the cache reads a page first, and each read is made twice.
 
 ## K35. Liars kept a wiped member from its share
 

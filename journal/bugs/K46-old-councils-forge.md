@@ -1,18 +1,35 @@
-# K46. A quorum of any past council can forge the log for ever
+# K46. A quorum of any past council could forge the log for ever
 
-**Status:** open for a follower with a checkpoint. For one with only the charter, no fix is possible.
+**Status:** fixed for a follower that has seen that council's term end, and has not been away for a day since. No fix protects one from the council of the last state that it has, or from a later one.
 
-**How it shows.** By reading, and in a test. 2f+1 members of one term who kept their shares can sign any block or snapshot. A recent checkpoint is no defence: it keeps them from changing the past, but they can sign the next block.
+**How it showed.** By reading, and in a test. 2f+1 members of one term who kept their shares could sign any block or snapshot. A recent checkpoint was no defence: they could sign the next block.
 
-**Cause.** The key is handed on from term to term, so that a follower need know nothing of who sat. A signature does not show whose shares made it.
+**Cause.** One key was handed on from term to term, so that a follower need know nothing of who sat. A signature does not show whose shares made it.
 
-**What has been done.** Members erase their shares after each term, also when they [leave](C10-leaver-keeps-its-share.md) or have been away, so it takes 2f+1 of one term who lie or whose disks are found. A follower refuses
-[another branch](C4-relay-forks-a-follower.md) aloud, so a forgery is noticed when it next hears an honest node. A decree ends the old key for all who hear of it, and groups that once were a majority [cannot make an exhibit](C17-K16-verify-believes-decrees.md).
+**Fix.** A council has two keys.
 
-**What cannot be fixed.** A newcomer knows only the charter, and must be able to join when all the founders are gone. Whoever has the founders' secrets can play a whole network from its first block, with nodes and later terms of their own.
-Its messages are distributed exactly as a true one's, so no check tells them apart. The same goes for groups that once were a majority, and for any checkpoint whose own council has since been corrupted.
+- The *term's* key is made afresh by the dealers, along with the resharing. Votes, blocks and the beacon are under it alone, and the state has it.
+- The *lasting* key is handed on as before. It only endorses snapshots, for those who have nothing else: newcomers, pages and `verify`. A snapshot needs its term's signature too.
+- A council signs for the next term's key before it makes its last block. The state keeps those signatures for 288 terms and an eighth, which is 27 hours (`ledger/src/council/succession.rs`).
+  A follower whose state is younger than 288 terms jumps only to a snapshot whose key has been signed for from its own on. One whose state is older, by its own clock, is a newcomer.
+- A decree starts the chain anew. Every council of the new era comes after all that a follower of the old one knows.
 
-**What could be.** A key for each term, signed by the term before, would protect a follower from all terms before its checkpoint. A term lasts five minutes, so every newcomer and every page would check 100,000 signatures
-for each year of the network's age, or else trust the first key as now. The beacon needs a lasting key besides. That has not been built.
+Having sitting members sign each block with their own keys would have cost another round, and f+1 signatures a block. A second point of the one sharing would have needed no second dealing, but whoever knew the lasting key would have counted as one more liar.
 
-**Test.** `open_bugs::a_past_council_cannot_forge_a_block_for_a_replica_that_has_seen_its_term_end`, in `client/tests/blocks.rs`.
+**What cannot be fixed.** Take a follower whose last state is of term T, which may be the founders'. Whoever has the secrets of a quorum of T, or of any later term, can go on from there, with later terms of their own.
+Their messages are distributed exactly as the true network's, and the follower must follow that when all whom it knows are gone. So no check tells the two apart. That takes in every newcomer, and pages, `verify` and `recover`, which start from the charter.
+It also takes in whoever has been away for a day, whom 288 councils could mislead with a chain of any length. A longer chain would spare it only the earlier ones, for 16 MB a year on every node.
+
+Members erase their shares after each term, also when they [leave](C10-leaver-keeps-its-share.md), so it takes 2f+1 of one term who lie or whose disks are found.
+
+**Second reading of that proof.** The forgers lack the groups' keys, which the proof had passed over. But a signature of the groups on a state is only a later charter, and the councils since can forge from there.
+To stop that the groups would have to sign every five minutes, with keys that are meant to be offline, and no client could start without them (P17, P18). The word of nodes of many groups is no help, since a quorum's disks hold such nodes' keys,
+and a newcomer cannot know which vouches were withdrawn. Nor is asking many nodes: that can show two logs, and not which is true. The proof stands.
+
+**Tests.** `client/tests/terms.rs`. The expected failure had ended a term that no other followed, so that the founders still sat. Under the same name it now goes through whole rotations, and tries each past council.
+What cannot be fixed is in `open_bugs` there. With real members, `council/tests/terms.rs`: the next term's blocks fail under the old key, and a wiped member gets both shares back.
+In `rules/council.rs`, `a_liar_cannot_spoil_the_signature_on_the_next_terms_key`.
+
+**Cost.** A resharing, its records and a repair are twice as large, and a rotation takes a block more. A snapshot takes two pairings to check, and a jump one more for each term. The state has 51 kB more,
+and up to 3 MB if terms are cut short all day. A node checks the blocks before a term's end twice when later ones come with them. The formats of the state, snapshots, exported answers, motions, letters and the share's file change.
+If a follower's clock is over three hours slow, or the log's jumps ahead, one that has missed over 288 terms may have to wait until its state is a day old.

@@ -13,3 +13,5 @@
 **Cost.** While more than f members' nodes are that far behind, entries wait. A node without a seat that is slower than all those can still fall behind, and then jumps to a snapshot.
 
 **Second reading.** The first fix counted blocks that were not final, so 24 of those in a row would have stopped the log for good. Found by reading.
+
+The backlog at first counted blocks that were not final, and 24 of those in a row would have stopped the log for good. `blocks_that_are_not_final_yet_are_no_backlog`, in `council/src/chain.rs`, fails on that rule.
