@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::errands::{Approve, Errand, Join};
+use ledgerline_client::errands::{Approve, Errand, Join, Rummage};
 use ledgerline_client::wire;
 use ledgerline_lab::misleading::{Asked, Impostor, Misleader, Slighter};
 use ledgerline_ledger::{
@@ -15,6 +15,7 @@ use ledgerline_ledger::{
 };
 use ledgerline_net::{Endpoint, Peer};
 use ledgerline_node::Node;
+use ledgerline_sharing::Digest;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -465,7 +466,7 @@ fn a_handoff_reaches_every_member_though_parcels_are_withheld() {
 
 /// Nodes 1 to t are passed over while they restart, and node 0 then loses its disk. The other honest members
 /// have kept theirs throughout.
-fn pass_over_and_lose(t: usize) {
+fn pass_over_and_lose(t: usize, orders: Option<&str>) {
     let (network, runtime, mut books) = (committee_of(3 * t + 1, "1h"), Runtime::new().unwrap(), Books::default());
     books.load(&network, 50);
     let (mut liars, mut attested) = sign_during_a_restart(&network, t, &runtime);
@@ -478,20 +479,82 @@ fn pass_over_and_lose(t: usize) {
     runtime.block_on(in_time("the log has taken it", post));
     network.kill(&[0]);
     network.wipe(0);
+    if let Some(orders) = orders {
+        drop((liars, runtime));
+        let liars = Vec::from_iter(2 * t + 1..=3 * t);
+        eventually("the liars have stopped", || network.running().iter().all(|index| !liars.contains(index)));
+        liars.into_iter().for_each(|liar| network.corrupt(liar, orders));
+    }
     network.restart();
     let asked = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "180s"]);
     assert!(asked.code == Some(0), "the honest disks were not enough: {}", asked.stderr);
     books.check(&network);
+    let honest = Vec::from_iter(network.nodes()[..=2 * t].iter().map(|node| node["id"].clone()));
+    assert!(network.run(&["verdicts"]).ok().iter().all(|it| !honest.contains(&it["node"])), "an honest node is named");
 }
 
 #[test]
 fn a_holder_that_was_passed_over_still_counts_towards_a_rescue() {
-    pass_over_and_lose(1);
+    pass_over_and_lose(1, None);
 }
 
 #[test]
 fn four_holders_that_were_passed_over_still_count_towards_a_rescue() {
-    pass_over_and_lose(4);
+    pass_over_and_lose(4, None);
+}
+
+fn by_hand() -> usize {
+    std::env::var("T").unwrap().parse().unwrap()
+}
+
+#[test]
+fn liars_among_the_senders_spoil_no_salvage() {
+    pass_over_and_lose(by_hand(), Some(&std::env::var("ORDERS").unwrap()));
+}
+
+/// The two batches have one shape, and each has a former sharing, since the liar does not sign for node 0's top-up.
+#[test]
+fn a_leader_can_salvage_a_batch_from_its_own_sharings_alone() {
+    let (network, runtime) = (committee_of(3 * by_hand() + 1, "1h"), Runtime::new().unwrap());
+    upload(&network, "a", 9, &["boston"]);
+    upload(&network, "b", 10, &["boston"]);
+    let (before, (mut liar, asked)) = (totals(&network), replace(&network, 3 * by_hand(), &runtime));
+    drop(asked);
+    wipe_and_restart(&network, 0);
+    await_top_up(&network);
+    let node = liar.node().clone();
+    let fellow = ledgerline_cli::local::folders(network.dir()).unwrap()[1].id().unwrap();
+    let rummage = async {
+        loop {
+            let (follower, call) =
+                (node.follower(), Rummage { partition: PartitionId(0), tenure: 0, batches: (0..2).into() });
+            match wire::call(follower.endpoint(), follower.peer(&fellow).unwrap(), call, DEADLINE).await {
+                Ok(all) if all.len() >= 4 => return all,
+                _ => tokio::time::sleep(Duration::from_millis(100)).await,
+            }
+        }
+    };
+    let all = runtime.block_on(in_time("a fellow has former sharings", rummage));
+    let of = |batch| Vec::from_iter(all.iter().filter(|it| it.0 == batch).map(|it| it.1));
+    let (a, b) = (of(0), of(1));
+    let salvage = async {
+        let errand = liar.errand(0, (0..2).into(), true).await.unwrap();
+        let wrong = [vec![b[0], a[0]], vec![b[1], a[1]], vec![a[0], a[1]], vec![a[0], Digest::default()], vec![a[0]]];
+        for sharings in wrong {
+            assert!(!liar.begin(&Errand { sharings, ..errand.clone() }).await, "another batch's sharing is sent");
+        }
+        // Only one of each is the first, which stays.
+        for sharings in [[a[0], b[1]], [a[1], b[0]], [a[0], b[0]], [a[1], b[1]]].into_iter().cycle() {
+            let errand = Errand { sharings: sharings.into(), ..liar.errand(0, (0..2).into(), true).await.unwrap() };
+            let Some(load) = liar.carry(&errand, Seats::default()).await else { continue };
+            let attested = liar.attest(&errand, vec![load], Seats::default()).await.unwrap();
+            if liar.submit(attested).await.is_ok() {
+                return;
+            }
+        }
+    };
+    runtime.block_on(in_time("the log has taken a salvage", salvage));
+    assert_eq!(totals(&network), before, "the answer has changed");
 }
 
 mod open_bugs {
