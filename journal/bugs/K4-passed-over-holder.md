@@ -1,6 +1,6 @@
 # K4. A re-sharing could leave only t+1 honest copies
 
-**Status:** partly fixed
+**Status:** fixed
 
 **How it showed.** An honest holder was passed over while it restarted, on behalf of a liar who said that it lacked the batch. Another honest member lost its disk before
 the first was topped up. The two who had kept their disks held sharings that did not fit, and the batch was lost.
@@ -13,17 +13,19 @@ later one, since two who were passed over in turn would have none in common. A s
 fails, or who finds too few holders, asks the members what they have, and rescues from any sharing that t+1 name. So does a member that stands in for it: without that the
 first try staged the batch again and again, and the one holder never learnt that the liar took no part.
 
-**What is left.** Keeping every sharing that is not spent would let liars fill the disk (L9), and refusing to sign would let them stop top-ups. So the oldest of a batch stays in any
-case, and later ones last for two minutes, and until a partition's worth has been replaced after them. The oldest may never have had all the honest members. Liars must then pass one
-over, have the whole partition shared anew before it is topped up or replaced, and wait for a lost disk, which is one fault more than t. Keeping each member's last sharing without
-limit was weighed: t liars alone could then make every store t times larger. No bound on the store ends this while a top-up replaces sharings, since members who are silent by turns leave
-any number of which none covers another. A top-up that mends the member's share of the same sharing would, and that is a new protocol.
+**The disk.** Keeping every sharing that is not spent would let liars fill the disk (L9). At first the later ones made way after two minutes and a partition's worth, and a holder that was still not
+topped up could lose its only sharing. Now none makes way, and members refuse the re-sharing instead. One limit for the whole committee would not do: liars would use it up, no lost disk would be topped up, and
+t+1 of those in one tenure would lose batches. So beyond a small common room, a re-sharing names a *sponsor* whose own room it takes, and an honest member sponsors only what it lacks. The log checks that
+the sponsor signed, and that its fellows had seen its last one. A member that has run out resigns, which brings a handoff.
+
+No bound that is independent of t can keep every sharing and refuse no honest member. If t members each lose a disk in turn, while another restarts, each top-up leaves a sharing that may be needed, and t liars can look just like that.
 
 **Tests.** `misleading::a_holder_that_was_passed_over_still_counts_towards_a_rescue`, which was an expected failure, and the same with t liars in a larger committee. Units in
 `seat/formers.rs` and the store's `every_sharing_of_a_batch_stays_through_merges_until_it_is_forgotten`. Three of the store's tests now forget what they replace.
-`formers::tests::open_bugs` shows what is left.
+`liars_cannot_push_a_sharing_out_while_a_holder_goes_without_a_top_up` was an expected failure. The test of the bound held that later sharings make way, and now holds that they are refused.
+For sponsors: `a_large_batch_with_a_former_sharing_is_shared_anew_only_for_a_member_that_answers_for_it`, and the ledger's `a_sponsor_must_sign_…`. No test has a member run out of room and resign.
 
-**Cost.** While a member is silent, batches that are topped up take twice their room until the next handoff, and liars can make that three times. `Errand` has a new field, and
+**Cost.** While a member is silent, batches that are topped up take twice their room until the next handoff, and liars can make that t+2 times. `Errand`, `Resharing` and a seat's shelf in the state have a new field, and
 `Rummage` is a new call. A member that lacks a lost batch asks its fellows about it every eight seconds.
 
 **Second reader.** Had ten batches salvaged on processes after two top-ups, restarts and two wiped disks. By reading, tried names that a liar chooses, crashes in a split's copy, and old

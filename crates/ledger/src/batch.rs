@@ -142,6 +142,8 @@ pub struct Resharing {
     pub loads: Vec<Load>,
     /// Holders that each signer has itself found to be silent, or to take no part.
     pub passed_over: Seats,
+    /// The signer whose room the replaced sharings take up, if not the common one. An honest one lacks all these batches.
+    pub sponsor: Option<u8>,
 }
 
 impl Resharing {

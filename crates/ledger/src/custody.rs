@@ -18,6 +18,8 @@ struct Shelf {
     vague: Range<u64>,
     /// The position of the last [`Holding`] in which the member had lost anything.
     bereft: Position,
+    /// When the log last took a re-sharing that the member had [sponsored](Resharing::sponsor).
+    sponsored_ms: u64,
 }
 
 impl Shelf {
@@ -203,9 +205,14 @@ impl Custody {
         let batches = resharing.batches().ok_or(Rejection::Malformed)?;
         let is_live = |since_ms: u64| now_ms <= since_ms.saturating_add(Resharing::LIFE_MS);
         let transcripts = || resharing.loads.iter().map(|load| load.transcripts);
-        if resharing.made_ms > now_ms {
+        let sponsor = resharing.sponsor.map(usize::from);
+        // Signers that had not seen a sponsor's last one could not know how much room it has left.
+        let is_overtaken = |seat: usize| resharing.made_ms < self.shelves[seat].sponsored_ms;
+        if sponsor.is_some_and(|sponsor| by.iter().all(|seat| seat != sponsor)) {
+            return Err(Rejection::Malformed);
+        } else if resharing.made_ms > now_ms {
             return Err(Rejection::Premature);
-        } else if !is_live(resharing.made_ms) {
+        } else if !is_live(resharing.made_ms) || sponsor.is_some_and(is_overtaken) {
             return Err(Rejection::Outdated);
         } else if self.recent.iter().any(|&(taken, ms)| is_live(ms) && transcripts().any(|it| it == taken)) {
             return Err(Rejection::Repeated);
@@ -215,6 +222,7 @@ impl Custody {
             return Err(Rejection::HolderLeftOut);
         }
         self.reshared = at;
+        sponsor.into_iter().for_each(|seat| self.shelves[seat].sponsored_ms = now_ms);
         self.recent.retain(|&(_, ms)| is_live(ms));
         self.recent.extend(transcripts().map(|it| (it, now_ms)));
         self.set_holders(&batches, by);

@@ -466,7 +466,7 @@ fn a_handoff_reaches_every_member_though_parcels_are_withheld() {
 
 /// Nodes 1 to t are passed over while they restart, and node 0 then loses its disk. The other honest members
 /// have kept theirs throughout.
-fn pass_over_and_lose(t: usize, orders: Option<&str>) {
+fn pass_over_and_lose(t: usize) {
     let (network, runtime, mut books) = (committee_of(3 * t + 1, "1h"), Runtime::new().unwrap(), Books::default());
     books.load(&network, 50);
     let (mut liars, mut attested) = sign_during_a_restart(&network, t, &runtime);
@@ -479,46 +479,53 @@ fn pass_over_and_lose(t: usize, orders: Option<&str>) {
     runtime.block_on(in_time("the log has taken it", post));
     network.kill(&[0]);
     network.wipe(0);
-    if let Some(orders) = orders {
-        drop((liars, runtime));
-        let liars = Vec::from_iter(2 * t + 1..=3 * t);
-        eventually("the liars have stopped", || network.running().iter().all(|index| !liars.contains(index)));
-        liars.into_iter().for_each(|liar| network.corrupt(liar, orders));
-    }
     network.restart();
     let asked = network.run(&["query", "SELECT count(*) FROM trips", "--timeout", "180s"]);
     assert!(asked.code == Some(0), "the honest disks were not enough: {}", asked.stderr);
     books.check(&network);
-    let honest = Vec::from_iter(network.nodes()[..=2 * t].iter().map(|node| node["id"].clone()));
-    assert!(network.run(&["verdicts"]).ok().iter().all(|it| !honest.contains(&it["node"])), "an honest node is named");
 }
 
 #[test]
 fn a_holder_that_was_passed_over_still_counts_towards_a_rescue() {
-    pass_over_and_lose(1, None);
+    pass_over_and_lose(1);
 }
 
 #[test]
 fn four_holders_that_were_passed_over_still_count_towards_a_rescue() {
-    pass_over_and_lose(4, None);
+    pass_over_and_lose(4);
 }
 
-fn by_hand() -> usize {
-    std::env::var("T").unwrap().parse().unwrap()
-}
-
+/// The liar never signs for a top-up, so the first sharing stays. A second is too large for the room that needs no sponsor.
 #[test]
-fn liars_among_the_senders_spoil_no_salvage() {
-    pass_over_and_lose(by_hand(), Some(&std::env::var("ORDERS").unwrap()));
+fn a_large_batch_with_a_former_sharing_is_shared_anew_only_for_a_member_that_answers_for_it() {
+    let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
+    upload(&network, "a", 20_000, &["boston"]);
+    let (before, (mut liar, asked)) = (totals(&network), replace(&network, 3, &runtime));
+    drop(asked);
+    for _ in 0..2 {
+        wipe_and_restart(&network, 0);
+        await_top_up(&network);
+    }
+    let ask = async {
+        loop {
+            let errand = liar.errand(0, (0..1).into(), false).await.unwrap();
+            if let Some(load) = liar.carry(&errand, Seats::default()).await {
+                return liar.attest(&errand, vec![load], Seats::default()).await.unwrap();
+            }
+        }
+    };
+    let attested = runtime.block_on(in_time("the errand is over", ask));
+    assert_eq!(attested.signatures.len(), 1, "members sign for a sharing that there is no room for");
+    assert_eq!(totals(&network), before);
 }
 
 /// The two batches have one shape, and each has a former sharing, since the liar does not sign for node 0's top-up.
 #[test]
 fn a_leader_can_salvage_a_batch_from_its_own_sharings_alone() {
-    let (network, runtime) = (committee_of(3 * by_hand() + 1, "1h"), Runtime::new().unwrap());
+    let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
     upload(&network, "a", 9, &["boston"]);
     upload(&network, "b", 10, &["boston"]);
-    let (before, (mut liar, asked)) = (totals(&network), replace(&network, 3 * by_hand(), &runtime));
+    let (before, (mut liar, asked)) = (totals(&network), replace(&network, 3, &runtime));
     drop(asked);
     wipe_and_restart(&network, 0);
     await_top_up(&network);

@@ -103,7 +103,7 @@ impl Misleader {
     pub async fn attest(&self, errand: &Errand, loads: Vec<Load>, passed_over: Seats) -> Option<Attested<Resharing>> {
         let (partition, tenure, committee) = (self.partition, errand.to, self.committee(errand.to)?);
         let made_ms = self.node.replica().current().tip.moment.time_ms;
-        let statement = Resharing { partition, tenure, made_ms, loads, passed_over };
+        let statement = Resharing { partition, tenure, made_ms, loads, passed_over, sponsor: None };
         let replies = self.ask(&committee, (0..committee.n()).collect(), Countersign(statement.clone())).await;
         let signatures = replies.into_iter().filter_map(|(seat, signature)| Some((seat as u8, signature?))).collect();
         self.cosign(Attested { statement, signatures })

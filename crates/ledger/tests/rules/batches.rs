@@ -10,6 +10,10 @@ fn holding(log: &Log, seat: u8, missing: &[u64]) -> Entry {
 }
 
 fn resharing(log: &Log, batch: u64, seats: &[u8], passed_over: &[usize]) -> Entry {
+    sponsored(log, batch, seats, passed_over, None)
+}
+
+fn sponsored(log: &Log, batch: u64, seats: &[u8], passed_over: &[usize], sponsor: Option<u8>) -> Entry {
     let resharing = Resharing {
         partition: FIRST,
         tenure: 0,
@@ -19,6 +23,7 @@ fn resharing(log: &Log, batch: u64, seats: &[u8], passed_over: &[usize]) -> Entr
             transcripts: Digest::of("transcripts", &(batch, log.state.position())),
         }],
         passed_over: passed_over.iter().copied().collect(),
+        sponsor,
     };
     Entry::Resharing(log.attest(FIRST, seats, resharing))
 }
@@ -115,7 +120,7 @@ fn one_entry_takes_many_loads_if_they_are_apart_and_some_batch_gains_a_holder() 
     let convoy = |log: &Log, loads: &[&[u64]]| {
         let load = |batches: &&[u64]| Load { batches: batches.iter().copied().collect(), transcripts: Digest([7; 32]) };
         let (loads, made_ms, passed_over) = (loads.iter().map(load).collect(), log.now.time_ms, Seats::default());
-        let resharing = Resharing { partition: FIRST, tenure: 0, made_ms, loads, passed_over };
+        let resharing = Resharing { partition: FIRST, tenure: 0, made_ms, loads, passed_over, sponsor: None };
         Entry::Resharing(log.attest(FIRST, &[0, 1, 2, 3], resharing))
     };
     assert_eq!(log.apply(&convoy(&log, &[])), Err(Rejection::Malformed));
@@ -223,4 +228,20 @@ fn a_receipt_proves_its_position_against_any_later_state() {
     assert_eq!(receipt.clone().verify(&log.first().history, 2).unwrap().position, positions[2]);
     receipt.record.position = positions[1];
     assert_eq!(receipt.verify(&log.first().history, 2), None);
+}
+
+#[test]
+fn a_sponsor_must_sign_and_its_fellows_must_have_seen_all_that_it_has_sponsored() {
+    let mut log = Log::founded(4, 0);
+    (0..3).for_each(|driver| _ = log.save(driver..driver + 1, &[0, 1, 2]));
+    for absent in [2, 200] {
+        assert_eq!(log.apply(&sponsored(&log, 0, &[0, 1, 3], &[2], Some(absent))), Err(Rejection::Malformed));
+    }
+    let top_up = |log: &Log, batch, sponsor| sponsored(log, batch, &[0, 1, 2, 3], &[], sponsor);
+    let [first, second, common] = [(0, Some(3)), (1, Some(3)), (2, None)].map(|it| top_up(&log, it.0, it.1));
+    log.now.time_ms += 1;
+    log.apply(&first).unwrap();
+    assert_eq!(log.apply(&second), Err(Rejection::Outdated));
+    log.apply(&common).unwrap();
+    log.apply(&top_up(&log, 1, Some(3))).unwrap();
 }

@@ -168,8 +168,14 @@ fn nothing_that_a_committee_signed_before_a_decree_counts_after_it() {
     log.save(0..1, QUORUM);
     let entries = |log: &Log| {
         let loads = vec![Load { batches: (0..1).into(), transcripts: Digest::default() }];
-        let resharing =
-            Resharing { partition: FIRST, tenure: 0, made_ms: log.now.time_ms, loads, passed_over: Seats::default() };
+        let resharing = Resharing {
+            partition: FIRST,
+            tenure: 0,
+            made_ms: log.now.time_ms,
+            loads,
+            passed_over: Seats::default(),
+            sponsor: None,
+        };
         let as_of = log.state.position();
         let holding = Holding { partition: FIRST, tenure: 0, as_of, batches: 1, missing: Ranges::default() };
         [

@@ -118,8 +118,14 @@ impl Walk {
             }
             16..26 => {
                 let load = Load { batches: (batch..it.extent.batches).into(), transcripts: Digest(self.coins.bytes()) };
-                let resharing =
-                    Resharing { partition, tenure, made_ms, loads: vec![load], passed_over: Seats::default() };
+                let resharing = Resharing {
+                    partition,
+                    tenure,
+                    made_ms,
+                    loads: vec![load],
+                    passed_over: Seats::default(),
+                    sponsor: None,
+                };
                 Entry::Resharing(self.attested(&members, resharing))
             }
             26..37 => {

@@ -122,6 +122,8 @@ impl Keeper {
                         rescues_until = Instant::now() + MISTRUST * (1 << failed_transfers.min(4));
                         failed_transfers += 1;
                     }
+                    // A new committee has no former sharings.
+                    Err(Setback::Crowded) => self.seat.give_up("it has been topped up too often").await,
                     Err(_) => {
                         failures += 1;
                         failed.add(&first.batches);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ledgerline_client::errands::{Adopt, Errand, Join};
 use ledgerline_client::saving::Papers;
 use ledgerline_committee::{Committee, Place, PublicKey, Signature, Task};
-use ledgerline_ledger::{Load, Resharing, Snapshot, Statement};
+use ledgerline_ledger::{Load, Ranges, Resharing, Snapshot, Statement};
 use ledgerline_sharing::{Digest, Shares};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -322,6 +322,12 @@ impl Keeper {
         if !names.iter().all(|name| staged.contains(name) && !self.seat.index().borrow().has_load(name)) {
             return None;
         }
+        let is_sponsor = resharing.sponsor.map(usize::from) == Some(self.seat.place);
+        if !self.seat.index().borrow().has_room(resharing.sponsor, &batches)
+            || is_sponsor && !self.would_sponsor(leader, &batches)
+        {
+            return None;
+        }
         let mut doubtful = resharing.passed_over.without(lock(&self.leading).idlers());
         if !doubtful.is_empty() {
             doubtful = doubtful.among(self.presence.of(&self.seat.committee).await);
@@ -334,6 +340,13 @@ impl Keeper {
         }
         desk.with_dock(|dock| dock.pledge(&names, resharing.made_ms))?;
         Some(node.keys().signing.sign(&resharing.digest(node.network())))
+    }
+
+    /// A member spends its room only on what it lacks. While it leads, another's convoy in its name would overtake its own.
+    fn would_sponsor(&self, leader: Place, batches: &Ranges) -> bool {
+        let current = self.seat.node.replica().current();
+        custody_of(&self.seat, &current).is_some_and(|(_, own)| !own.holders_of_any(batches).contains(self.seat.place))
+            && (leader == self.seat.place || self.helm.try_lock().is_ok())
     }
 
     /// Keeps the docks in step with the log, and has the seat discard the loads that have been abandoned.

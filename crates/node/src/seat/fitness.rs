@@ -122,13 +122,20 @@ impl Seat {
 
     /// Gives the seat up if its key is lost.
     pub(super) async fn resign(self: Arc<Self>) {
+        if self.keys.is_none() {
+            self.give_up("the epoch key that it was drawn with is gone").await;
+        }
+    }
+
+    /// Has the log take the seat for vacant.
+    pub(crate) async fn give_up(&self, why: &str) {
         let (node, Tenure { partition, number }) = (&self.node, self.tenure);
         let is_due = |current: &Snapshot| {
             let custody = current.state.partition(partition).ok().and_then(|it| it.custody(number));
             custody.is_some_and(|it| !it.resigned.contains(self.place))
         };
-        while self.keys.is_none() && is_due(&*node.caught_up().await) {
-            tracing::warn!(tenure = ?self.tenure, "the epoch key that a seat was drawn with is gone; resigning it");
+        while is_due(&*node.caught_up().await) {
+            tracing::warn!(tenure = ?self.tenure, why, "resigning a seat");
             let resignation = Resignation { partition, tenure: number };
             _ = node.submit(&Entry::Resignation(Signed::new(node.network(), &node.keys().signing, resignation))).await;
             sleep(PAUSE).await;

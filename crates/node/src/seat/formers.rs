@@ -1,23 +1,21 @@
-//! Which replaced sharings are still worth their room.
+//! Which replaced sharings are still needed, and whose room they take up.
 //!
 //! A re-sharing may pass over an honest holder that is only restarting, and have t liars among its signers. The sharing that
 //! it replaces may then be the only one that t+1 honest members will still have in common after the next lost disk. So a
-//! *former* sharing is *spent* only when one later sharing has been signed by all who may hold it.
+//! *former* sharing is *spent* only when one later sharing has been signed by all who may hold it, and it stays until then.
 //!
-//! Liars can put that off, and have a batch shared anew again and again. So only each batch's oldest former sharing is kept
-//! without limit. Later ones make way once as many rows as the partition has have been replaced after them, and a member that
-//! was passed over has had the time to come back or lose its seat.
+//! Liars can put that off, and have a batch shared anew again and again. So members sign only for what there is room for. Each
+//! batch has room for one former sharing. More are charged to the re-sharing's *sponsor*, a member that says it lacks them, which has
+//! room for as many rows as the partition has. So liars can use up only their own room, and a little that needs no sponsor.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 
 use ledgerline_ledger::Seats;
 use ledgerline_sharing::Digest;
 use ledgerline_store::BatchId;
 
-/// The room for later ones, in rows, however small the partition. It is about 30 MB.
-const LEAST_ROOM: u64 = 20_000;
-/// How long they stay in any case. In that time a link brings a member only so much.
-const LEAST_STAY_MS: u64 = 120_000;
+/// The room that needs no sponsor, in rows, and the least that a sponsor has. It is about 30 MB.
+const COMMON_ROOM: u64 = 20_000;
 
 /// A sharing that another has replaced.
 #[derive(Clone, Copy, Debug)]
@@ -26,49 +24,56 @@ pub(super) struct Former {
     /// All who may hold it.
     pub holders: Seats,
     pub rows: u64,
-    pub replaced_ms: u64,
+    /// That of the re-sharing which replaced it.
+    pub sponsor: Option<u8>,
 }
 
 /// The former sharings of one committee that are not spent.
 #[derive(Debug, Default)]
 pub(super) struct Formers {
-    /// By batch, oldest first.
+    /// By batch. One that came when its batch had none is charged for no rows.
     kept: HashMap<u64, Vec<Former>>,
-    /// Those that were not their batch's oldest when they came, spent since or not, and the sum of their rows.
-    later: VecDeque<Former>,
-    later_rows: u64,
+    /// The sum of their rows, by sponsor.
+    charged: HashMap<Option<u8>, u64>,
 }
 
 impl Formers {
-    /// Notes that a sharing has made way for one with these signers, in a partition of so many rows. Returns what is spent now.
-    pub fn replace(&mut self, former: Former, signers: Seats, rows: u64) -> Vec<BatchId> {
+    /// Notes that a sharing has made way for one with these signers. Returns what is spent now.
+    pub fn replace(&mut self, former: Former, signers: Seats) -> Vec<BatchId> {
         if former.id.name == Digest::default() {
             return Vec::new();
         }
-        let mut kept = self.kept.remove(&former.id.sequence).unwrap_or_default();
-        kept.push(former);
-        let covered = kept.extract_if(.., |it| it.holders.without(signers).is_empty());
-        let mut spent = Vec::from_iter(covered.map(|it| it.id));
-        if kept.len() > 1 && !spent.contains(&former.id) {
-            self.later.push_back(former);
-            self.later_rows += former.rows;
+        let is_covered = |it: &Former| it.holders.without(signers).is_empty();
+        let (mut kept, mut spent) = (self.kept.remove(&former.id.sequence).unwrap_or_default(), Vec::new());
+        for covered in kept.extract_if(.., |it| is_covered(it)) {
+            *self.charged.entry(covered.sponsor).or_default() -= covered.rows;
+            spent.push(covered.id);
+        }
+        if is_covered(&former) {
+            spent.push(former.id);
+        } else {
+            let rows = if kept.is_empty() { 0 } else { former.rows };
+            *self.charged.entry(former.sponsor).or_default() += rows;
+            kept.push(Former { rows, ..former });
         }
         if !kept.is_empty() {
             self.kept.insert(former.id.sequence, kept);
         }
-        while self.later_rows > rows.max(LEAST_ROOM)
-            && let Some(first) = self.later.pop_front_if(|it| it.replaced_ms + LEAST_STAY_MS < former.replaced_ms)
-        {
-            self.later_rows -= first.rows;
-            let Some(kept) = self.kept.get_mut(&first.id.sequence) else { continue };
-            spent.extend(kept.extract_if(1.., |it| it.id == first.id).map(|it| it.id));
-        }
         spent
+    }
+
+    /// Whether a sponsor could keep the sharings of some batches, each with its rows, in a partition of `all` rows.
+    pub fn has_room(&self, sponsor: Option<u8>, batches: impl Iterator<Item = (u64, u64)>, all: u64) -> bool {
+        let rows: u64 = batches.filter(|(batch, _)| self.kept.contains_key(batch)).map(|(_, rows)| rows).sum();
+        let room = sponsor.map_or(COMMON_ROOM, |_| all.max(COMMON_ROOM));
+        rows == 0 || self.charged.get(&sponsor).unwrap_or(&0) + rows <= room
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::iter::once;
+
     use super::*;
 
     fn id(sequence: u64, sharing: u64) -> BatchId {
@@ -76,59 +81,46 @@ mod tests {
     }
 
     /// Replaces one sharing of batch 0 after another, and returns those that are spent each time.
-    fn spent_by(signers: &[&[usize]], rows: u64, pause_ms: u64) -> Vec<Vec<BatchId>> {
+    fn spent_by(signers: &[&[usize]], rows: u64) -> Vec<Vec<BatchId>> {
         let (mut formers, seats) = (Formers::default(), |it: &[usize]| Seats::from_iter(it.iter().copied()));
         let replace = |(sharing, pair): (u64, &[&[usize]])| {
-            formers.replace(
-                Former { id: id(0, sharing), holders: seats(pair[0]), rows, replaced_ms: sharing * pause_ms },
-                seats(pair[1]),
-                rows,
-            )
+            formers.replace(Former { id: id(0, sharing), holders: seats(pair[0]), rows, sponsor: None }, seats(pair[1]))
         };
         (0..).zip(signers.windows(2)).map(replace).collect()
     }
 
     #[test]
     fn a_sharing_is_spent_only_when_all_its_holders_have_the_same_later_one() {
-        let spent = spent_by(&[&[0, 1, 2, 3], &[0, 1, 3], &[0, 2, 3], &[0, 1, 3], &[0, 1, 2, 3]], 10, 0);
+        let spent = spent_by(&[&[0, 1, 2, 3], &[0, 1, 3], &[0, 2, 3], &[0, 1, 3], &[0, 1, 2, 3]], 10);
         assert_eq!(spent, [vec![], vec![], vec![id(0, 1)], vec![id(0, 0), id(0, 2), id(0, 3)]]);
     }
 
-    #[test]
-    fn liars_who_pass_somebody_over_for_ever_neither_fill_the_disk_nor_push_out_the_oldest() {
-        const BATCHES: u64 = 10;
-        let (mut formers, mut spent, all) = (Formers::default(), Vec::new(), Seats::from_iter(0..4));
-        for turn in 0..1000 {
-            let former = Former {
-                id: id(turn % BATCHES, turn),
-                holders: all,
-                rows: LEAST_ROOM,
-                replaced_ms: turn * LEAST_STAY_MS,
-            };
-            spent.extend(formers.replace(former, Seats::from_iter(0..3), BATCHES * LEAST_ROOM));
-        }
-        assert_eq!(spent, Vec::from_iter((BATCHES..1000 - BATCHES).map(|turn| id(turn % BATCHES, turn))));
-    }
-
     /// Seats 3 and 4 lie, and hold on to the first sharing. Only the second has had all the honest, and seat 2 is then passed over.
-    fn loses_the_only_sharing_of_all_the_honest(pause_ms: u64) -> bool {
+    #[test]
+    fn liars_cannot_push_a_sharing_out_while_a_holder_goes_without_a_top_up() {
         let signers: [&[usize]; 5] = [&[0, 1, 3, 4], &[0, 1, 2], &[0, 1, 3], &[0, 1, 4], &[0, 1, 3]];
-        spent_by(&signers, LEAST_ROOM, pause_ms).concat().contains(&id(0, 1))
+        assert!(!spent_by(&signers, COMMON_ROOM).concat().contains(&id(0, 1)), "a holder's only sharing has made way");
     }
 
     #[test]
-    fn liars_cannot_push_a_sharing_out_while_a_holder_restarts() {
-        assert!(!loses_the_only_sharing_of_all_the_honest(LEAST_STAY_MS / 4));
-    }
-
-    mod open_bugs {
-        use super::*;
-
-        /// K4.
-        #[test]
-        #[should_panic(expected = "a holder's only sharing has made way")]
-        fn nor_while_it_goes_without_a_top_up_for_long() {
-            assert!(!loses_the_only_sharing_of_all_the_honest(LEAST_STAY_MS), "a holder's only sharing has made way");
+    fn liars_who_pass_somebody_over_for_ever_neither_fill_the_disk_nor_take_anothers_room() {
+        const BATCHES: u64 = 10;
+        let (mut formers, all, mut taken) = (Formers::default(), BATCHES * COMMON_ROOM, 0);
+        for (turn, sponsor) in (0..1000).zip([None, Some(5), Some(6)].into_iter().cycle()) {
+            let former = Former { id: id(turn % BATCHES, turn), holders: (0..7).collect(), rows: COMMON_ROOM, sponsor };
+            if formers.has_room(sponsor, once((turn % BATCHES, COMMON_ROOM)), all) {
+                assert_eq!(formers.replace(former, (1..7).collect()), []);
+                taken += 1;
+            }
         }
+        assert_eq!(taken, BATCHES + 1 + 2 * BATCHES);
+        let everything = || (0..BATCHES).map(|batch| (batch, COMMON_ROOM));
+        assert!(formers.has_room(Some(0), everything(), all) && !formers.has_room(Some(5), everything().take(1), all));
+
+        for batch in 0..BATCHES {
+            let former = Former { id: id(batch, 1000), holders: (0..7).collect(), rows: COMMON_ROOM, sponsor: Some(0) };
+            formers.replace(former, (0..7).collect());
+        }
+        assert!(formers.kept.is_empty() && formers.charged.values().all(|&rows| rows == 0));
     }
 }

@@ -50,6 +50,10 @@ impl Saved {
         BatchId { sequence: self.number, name: self.sharing }
     }
 
+    fn room(&self) -> u64 {
+        OVERHEAD + self.runs.iter().map(|run| run.1 as u64).sum::<u64>()
+    }
+
     fn leading(&self) -> Taken {
         Taken { first: self.id(), saved_at: self.position }
     }
@@ -129,6 +133,13 @@ impl Index {
         Load::may_cover(batches).then(|| batches.iter().map(saved).collect())?
     }
 
+    /// Whether a [sponsor](Resharing::sponsor) has room for the current sharings of some batches, should they have to be kept.
+    pub fn has_room(&self, sponsor: Option<u8>, batches: &Ranges) -> bool {
+        let known = batches.iter().map_while(|number| self.batches.get(number as usize));
+        let all = self.rows + OVERHEAD * self.batches.len() as u64;
+        self.formers.has_room(sponsor, known.map(|saved| (saved.number, saved.room())), all)
+    }
+
     /// The files among `staged` that the log has taken: its loads, and the first sharings of batches.
     pub(super) fn taken(&self, staged: &[Digest]) -> Vec<Taken> {
         staged.iter().filter_map(|name| self.files.get(name).copied()).collect()
@@ -158,15 +169,13 @@ impl Index {
     }
 
     pub(super) fn reshare(&mut self, at: Position, resharing: &Resharing, signers: Seats) {
-        let room = self.rows + OVERHEAD * self.batches.len() as u64;
         for load in &resharing.loads {
             for (batch, name) in resharing.sharings(load) {
                 let saved = &mut self.batches[batch as usize];
                 // A member may hold what it was too late to sign for. If so it signs now, or is passed over.
                 let holders = saved.signers.iter().chain(resharing.passed_over.iter()).chain(signers.iter()).collect();
-                let rows = OVERHEAD + saved.runs.iter().map(|run| run.1 as u64).sum::<u64>();
-                let former = Former { id: saved.id(), holders, rows, replaced_ms: resharing.made_ms };
-                self.spent.extend(self.formers.replace(former, signers, room).into_iter().map(|id| (at, id)));
+                let former = Former { id: saved.id(), holders, rows: saved.room(), sponsor: resharing.sponsor };
+                self.spent.extend(self.formers.replace(former, signers).into_iter().map(|id| (at, id)));
                 self.replaced.insert(former.id.name);
                 (saved.sharing, saved.signers) = (name, signers);
             }
