@@ -1,5 +1,6 @@
 //! One committee's charge of a partition's batches, and which of its members hold which.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -71,6 +72,8 @@ pub struct Custody {
     /// How many batches the last decree kept, if it was drawn before that. It may have shared those anew in the blocks that were dropped,
     /// and then have only sharings that the log has never named.
     pub decreed_after: u64,
+    /// The members who have [named](crate::Bequest) each heir, by its hash.
+    pub(crate) bequests: BTreeMap<Digest, Seats>,
     /// The batches that it has never had a sharing of. This is exact, for it says what is lost by erasing the others.
     unshared: Ranges,
     shelves: Vec<Shelf>,
@@ -97,9 +100,15 @@ impl Custody {
             drawn_after,
             forebear: None,
             decreed_after: 0,
+            bequests: BTreeMap::new(),
             unshared,
             shelves,
         }
+    }
+
+    /// The same, if it was given so many first batches in blocks that a decree has dropped.
+    pub(crate) fn with_dropped_sharings(self, batches: u64) -> Self {
+        Self { decreed_after: batches, unshared: self.unshared.without(&(0..batches).into()), ..self }
     }
 
     /// The batches that this committee has never had a sharing of.

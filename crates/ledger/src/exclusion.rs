@@ -204,6 +204,14 @@ impl Exclusions {
         self.removals(driver).any(|it| it.erased.is_some_and(|first| first <= tenure) && it.saved.contains(&saved))
     }
 
+    /// Whether another log's exclusions erase all that these do, of the drivers in a range.
+    pub fn erase_no_more_than(&self, other: &Self, range: crate::Span) -> bool {
+        let is_alike =
+            |driver, ours: &Removal| other.removals(driver).any(|it| it.erased.is_some() && it.saved == ours.saved);
+        let mut drivers = self.drivers.iter().filter(|(driver, _)| range.covers(driver));
+        drivers.all(|(driver, removals)| removals.iter().all(|it| it.erased.is_none() || is_alike(driver, it)))
+    }
+
     /// Whether a driver may save no more.
     pub fn is_revoked(&self, driver: &PublicKey) -> bool {
         self.removals(driver).any(|removal| *removal.saved.end() == FOR_GOOD)

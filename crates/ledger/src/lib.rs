@@ -9,6 +9,7 @@
 //! can prove any [`Record`] of it to anybody who has the state.
 
 mod batch;
+mod bequest;
 mod bulletin;
 mod census;
 mod charter;
@@ -49,6 +50,7 @@ mod version;
 mod volumes;
 
 pub use batch::{Batch, Extent, Holding, Load, Resharing, Upload};
+pub use bequest::Bequest;
 pub use bulletin::{Bulletin, CertifiedBulletin, Sitting};
 pub use census::group_cap;
 pub use charter::{Charter, CharterError, CouncilSeat, Network, Parameters};

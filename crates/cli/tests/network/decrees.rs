@@ -184,6 +184,8 @@ enum Meanwhile {
     Nothing,
     TopUp,
     Handoff,
+    /// One in which a driver's trips are erased.
+    ErasingHandoff,
 }
 
 /// The groups decree without the founders, who hold all the trips. Those come back and go on with their own log for a while.
@@ -202,15 +204,21 @@ async fn decree_without_the_holders(meanwhile: Meanwhile) -> (Cooperative, Vec<R
     let newcomer = connect(&network).await;
     let decreed = in_time("it is decreed", newcomer.replica().until(|now| now.state.council().decree().cloned())).await;
     network.signal(Signal::STOP, &OTHERS);
+    if meanwhile == Meanwhile::ErasingHandoff {
+        start(&network, &FOUNDERS);
+        _ = fs::remove_file(network.dir().join("checkpoint"));
+        network.run(&["withdraw", "--driver-id", &rows[0].0, "--timeout", "180s"]).ok();
+        network.kill(&FOUNDERS);
+    }
     match meanwhile {
         Meanwhile::Nothing => {}
         Meanwhile::TopUp => fs::remove_dir_all(network.data(0).join("seats")).unwrap(),
-        Meanwhile::Handoff => fs::remove_dir_all(folders(network.dir()).unwrap()[0].path().join("epoch-keys")).unwrap(),
+        _ => fs::remove_dir_all(folders(network.dir()).unwrap()[0].path().join("epoch-keys")).unwrap(),
     }
     start(&network, &FOUNDERS);
     let client = connect(&network).await;
     let since = Position(if meanwhile == Meanwhile::Nothing { 0 } else { decreed.restart.position.0 + 1 });
-    if meanwhile == Meanwhile::Handoff {
+    if matches!(meanwhile, Meanwhile::Handoff | Meanwhile::ErasingHandoff) {
         let has_erased = |index| !network.data(index).join("seats/partition-0-tenure-0").exists();
         eventually("their first committee has erased its shares", || FOUNDERS.into_iter().all(has_erased));
     }
@@ -390,6 +398,15 @@ async fn an_exhibit_counts_only_under_the_key_that_its_reader_trusts() {
 async fn trips_that_an_unpledged_committee_shared_anew_in_dropped_blocks_still_count() {
     let (network, rows, _) = decree_without_the_holders(Meanwhile::TopUp).await;
     assert_eq!(network.totals(), totals(&rows));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn trips_that_an_unpledged_committee_handed_over_in_dropped_blocks_still_count() {
+    let (network, rows, _) = decree_without_the_holders(Meanwhile::Handoff).await;
+    assert_eq!(network.totals(), totals(&rows));
+    await_no_handoff(&network);
+    let has_orphans = |index| names_in(&network.data(index).join("seats")).iter().any(|it| it.starts_with("orphan"));
+    eventually("no share of the dropped blocks is left", || !FOUNDERS.into_iter().any(has_orphans));
 }
 
 /// Two honest members hold a trip and keep their disks. Both sign for the top-up of a third, and one alone hears that the
@@ -730,8 +747,8 @@ mod open_bugs {
     /// C2.
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "only a committee that the decree dropped holds the trips")]
-    async fn trips_that_an_unpledged_committee_handed_over_in_dropped_blocks_still_count() {
-        let (network, rows, _) = decree_without_the_holders(Meanwhile::Handoff).await;
+    async fn trips_that_were_handed_over_in_dropped_blocks_still_count_though_others_were_withdrawn() {
+        let (network, rows, _) = decree_without_the_holders(Meanwhile::ErasingHandoff).await;
         let ran = network.run(&["query", "SELECT count(*), sum(distance_m) FROM trips", "--timeout", "15s"]);
         assert_eq!(ran.code, Some(0), "only a committee that the decree dropped holds the trips");
         assert_eq!(ran.lines.last().unwrap()["rows"], totals(&rows));

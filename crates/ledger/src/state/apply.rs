@@ -8,10 +8,10 @@ use ledgerline_sharing::Digest;
 use super::State;
 use crate::job::Present;
 use crate::{
-    Abort, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Dated, Entry, Event,
-    Filed, Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network, Node,
-    Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resignation, Resolution,
-    Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
+    Abort, Accusation, Alarm, Attested, Batch, Beacon, Bequest, Cancellation, Chime, Contact, Council, Dated, Entry,
+    Event, Filed, Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network,
+    Node, Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resignation,
+    Resolution, Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
 };
 
 /// What an entry that counted did.
@@ -47,6 +47,7 @@ impl State {
             }
             Entry::Batch(batch) => self.save(network, now, batch),
             Entry::Holding(claim) => self.claim(network, claim),
+            Entry::Bequest(bequest) => self.bequeath(network, bequest),
             Entry::Resignation(resignation) => self.resign(network, resignation),
             Entry::Resharing(resharing) => self.reshare(network, now, resharing),
             Entry::Job(request) => self.ask(network, now, request),
@@ -244,6 +245,11 @@ impl State {
         resignation.verify(network)?;
         let Resignation { partition, tenure } = resignation.statement;
         self.partition_mut(partition)?.custody_mut(tenure)?.resign(&resignation.signer).map(|()| None)
+    }
+
+    fn bequeath(&mut self, network: &Network, bequest: &Signed<Bequest>) -> Result<Filing, Rejection> {
+        bequest.verify(network)?;
+        self.partition_mut(bequest.statement.partition)?.bequeath(&bequest.signer, &bequest.statement).map(|()| None)
     }
 
     fn reshare(&mut self, network: &Network, now: Moment, attested: &Attested<Resharing>) -> Result<Filing, Rejection> {

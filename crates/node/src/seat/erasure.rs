@@ -11,7 +11,7 @@ use std::time::Duration;
 use ledgerline_ledger::{Snapshot, State};
 use ledgerline_store::{Error, Store};
 
-use super::{Seating, Tenure};
+use super::{Seating, Tenure, orphans};
 use crate::{Node, blocking};
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -54,6 +54,7 @@ impl Seating {
 pub(crate) fn is_on_disk(node: &Node) -> bool {
     let mut folders = fs::read_dir(Tenure::folders(node)).into_iter().flatten().flatten();
     folders.any(|folder| folder.file_name().to_str().and_then(Tenure::parse).is_some())
+        || orphans::has_orphans(node.folder())
 }
 
 fn releases(state: &State) -> u64 {
@@ -77,14 +78,14 @@ fn erase(node: &Node, state: &State, estates: &[Tenure]) -> Result<(), Error> {
     let Ok(folders) = fs::read_dir(Tenure::folders(node)) else { return Ok(()) };
     for folder in folders {
         let folder = folder?;
-        if let Some(tenure) =
-            folder.file_name().to_str().and_then(Tenure::parse).filter(|it| is_spent(state, estates, *it))
-        {
+        let name = folder.file_name().into_string().unwrap_or_default();
+        let tenure = Tenure::parse(&name).filter(|it| is_spent(state, estates, *it));
+        if tenure.is_some() || orphans::parse(&name).is_some_and(|it| orphans::oldest(state, it).is_none()) {
             if folder.path().join("shares/key").exists() {
                 Store::erase_folder(folder.path().join("shares"))?;
             }
             fs::remove_dir_all(folder.path())?;
-            tracing::info!(?tenure, "erased the shares of a committee that was released");
+            tracing::info!(name, "erased the shares of a committee that was released");
         }
     }
     Ok(())

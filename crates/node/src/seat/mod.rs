@@ -12,6 +12,7 @@ mod fitness;
 mod formers;
 mod index;
 mod inheritance;
+mod orphans;
 mod papers;
 mod seating;
 mod securing;
@@ -41,6 +42,7 @@ pub use self::contents::{Contents, LOGBOOKS, Shape, TRIPS, Unsealed};
 pub(crate) use self::erasure::is_on_disk;
 pub(crate) use self::fitness::{Ailments, Duty};
 pub use self::index::{Index, Saved, Selection};
+pub(crate) use self::orphans::{has_orphans, set_aside};
 pub use self::seating::Seating;
 use crate::{Node, blocking, lock};
 
@@ -140,6 +142,7 @@ impl Seat {
     ) -> Result<Self, Error> {
         let place = committee.seat_of(&node.id()).expect("the log gave the node this seat");
         let keys = node.keys().behind(&committee.members[place].epoch_key);
+        orphans::take_back(node.folder(), &node.replica().current().state, tenure)?;
         let folder = Tenure::folders(&node).join(tenure.folder_name());
         let (bids, shares) = (Bids::open(folder.join("bids"))?, folder.join("shares"));
         let store = match Store::open(&shares) {

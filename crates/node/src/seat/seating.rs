@@ -100,6 +100,7 @@ impl Seating {
             ended = self.each_held(|seat| self.clone().bequeath(seat)) => ended,
             ended = self.each_held(Seat::forget) => ended,
             ended = self.each_held(Seat::resign) => ended,
+            ended = self.each_held(Seat::name_heirs) => ended,
             never = fitness::disclaim(&self.node) => match never {},
             never = self.mend_keys(&identity) => match never {},
             never = self.open_all() => match never {},
