@@ -28,10 +28,15 @@ committee be cut off, and the rest of the network draw another, which gives a re
 if those had been lost before the draw, in which case they must be able to decree with the old committee's pledges (P49). So they do, and the receipt is lost. It takes more than t faults in each of two committees.
 See the ledger's `open_bugs::a_decree_that_misses_a_committees_draw_keeps_its_batches_or_says_that_it_may_not`.
 
-**What is left** of C2. If the groups go on without a committee that is alive, under a council that is alive too, it may hand its partition over in the dropped blocks and erase its shares.
-The new log does not know the committee that has them, so the batches show as lost. See `open_bugs::trips_that_an_unpledged_committee_handed_over_in_dropped_blocks_still_count`.
-It cannot be prevented, since that committee must erase and cannot know of the decree. It could be mended, which is not built: t+1 of its members name their heir in the new log, which takes that as an outgoing committee and salvages from it.
-The heir must then keep its folder and its book through the decree, tenures must not be given out again, and dropped withdrawals and splits need more.
+**A handoff in the dropped blocks** (C2). If the groups go on without a committee that is alive, under a council that is alive too, it may hand its partition over and erase its shares.
+That cannot be prevented, since it must erase and cannot know of the decree. So it is mended. A node that obeys sets aside its seats on the committees that are dropped, whose tenures will be given out again, and keeps
+its books (`seat/orphans.rs`). A member whose own store is empty names those committees in the new log. On the word of t+1 the log takes one back as outgoing, under a new tenure, and the batches are salvaged from it.
+What is set aside is erased once no committee from before the decree is left. The test is `trips_that_an_unpledged_committee_handed_over_in_dropped_blocks_still_count`, which was an expected failure, and the
+ledger's `a_committee_that_a_decree_dropped_is_taken_back_…`. It costs a new entry, a tally in each custody, and a file `data/heirs`. It trusts the old council's draw.
+
+**What is left** of C2. A member names nobody if the dropped blocks erased withdrawn trips or split the partition. The heir then has zeros for trips that the new log counts, or half of each batch, and an answer from those would be wrong.
+To mend the first, the new log would have to take the dropped withdrawals over. Members also know only the committees of their last state, so after several dropped handoffs t+1 may not name the same.
+See `open_bugs::trips_that_were_handed_over_in_dropped_blocks_still_count_though_others_were_withdrawn`.
 
 **Tests.** In `decrees.rs`: `a_decree_keeps_the_trips_of_a_committee_that_missed_their_block`, `a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_it` and
 `a_node_pledges_only_to_a_signed_decree_that_keeps_all_it_has_and_then_takes_no_more`. The ledger's `snapshots.rs` has the rules for pledges. One of its tests

@@ -195,6 +195,27 @@ fn nothing_that_a_committee_signed_before_a_decree_counts_after_it() {
 }
 
 #[test]
+fn a_committee_that_a_decree_dropped_is_taken_back_once_on_the_word_of_t_plus_one_of_an_older() {
+    let mut log = Log::founded(6, 0);
+    log.save(0..1, QUORUM);
+    let mut heir = log.first().committee.clone();
+    heir.members.reverse();
+    let bequest = Bequest { partition: FIRST, tenure: 0, heir };
+    let name = |log: &Log, seat| Entry::Bequest(Signed::new(&log.network, &log.member(FIRST, seat), bequest.clone()));
+    assert_eq!(log.apply(&name(&log, 0)), Err(Rejection::Malformed));
+    let state = log.state.clone();
+    restart_from(&mut log, state);
+    log.save(1..2, QUORUM);
+
+    log.apply(&name(&log, 0)).unwrap();
+    assert_eq!((log.apply(&name(&log, 0)), log.first().outgoing().count()), (Err(Rejection::Repeated), 0));
+    log.apply(&name(&log, 1)).unwrap();
+    assert_eq!(log.apply(&name(&log, 2)), Err(Rejection::Repeated));
+    let [found] = Vec::from_iter(log.first().outgoing())[..] else { panic!("there is not one outgoing committee") };
+    assert_eq!((&found.committee, found.unshared(), found.holders_of(0).count()), (&bequest.heir, &(1..2).into(), 0));
+}
+
+#[test]
 fn an_outcome_from_before_a_decree_does_not_count_for_other_trips_at_the_same_position() {
     let mut log = Log::founded(6, 0);
     let (before, request) = (log.state.clone(), weighing(&log, 0, None, 0));

@@ -51,12 +51,11 @@ pub(super) fn oldest(state: &State, partition: PartitionId) -> Option<u64> {
 
 /// Sets aside what a node has of the committees that only its `dropped` state knows. No seat is open yet.
 pub(crate) fn set_aside(node: &Folder, dropped: &State, kept: &State) -> io::Result<()> {
-    let (era, mut all): Heirs = files::read(&heirs(node)).unwrap_or_default();
+    let ((era, _), mut all): (Heirs, _) = (files::read(&heirs(node)).unwrap_or_default(), Vec::new());
     // A node that cannot save its snapshot comes from the same state again, and by then the folders may be the new log's.
     if era == kept.era() {
         return Ok(());
     }
-    let noted = all.len();
     for old in
         dropped.partitions().filter(|it| kept.council().restarts().iter().any(|by| by.unpledged.contains(&it.id)))
     {
@@ -72,7 +71,7 @@ pub(crate) fn set_aside(node: &Folder, dropped: &State, kept: &State) -> io::Res
             all.push((old.id, custody.committee.clone()));
         }
     }
-    if all.len() == noted { Ok(()) } else { files::replace_durably(&heirs(node), &wire::encode(&(kept.era(), all))) }
+    if all.is_empty() { Ok(()) } else { files::replace_durably(&heirs(node), &wire::encode(&(kept.era(), all))) }
 }
 
 /// Gives a seat that is about to be opened the folder of its committee's orphan, if there is one.
@@ -103,7 +102,9 @@ impl Seat {
         let read = move || -> Option<Heirs> {
             seat.store.batches(..).ok()?.is_empty().then(|| files::read(&heirs(seat.node.folder())).ok())?
         };
-        for (_, heir) in blocking(read).await.unwrap_or_default().1.into_iter().filter(|it| it.0 == partition) {
+        // Those of an earlier decree are long gone, and their keys may be anybody's.
+        let (_, all) = blocking(read).await.filter(|it| it.0 == current.state.era()).unwrap_or_default();
+        for (_, heir) in all.into_iter().filter(|it| it.0 == partition && it.1 != self.committee) {
             let bequest = Signed::new(node.network(), &node.keys().signing, Bequest { partition, tenure, heir });
             _ = node.submit(&Entry::Bequest(bequest)).await;
         }
