@@ -23,10 +23,11 @@ No bound that is independent of t can keep every sharing and refuse no honest me
 **Tests.** `misleading::a_holder_that_was_passed_over_still_counts_towards_a_rescue`, which was an expected failure, and the same with t liars in a larger committee. Units in
 `seat/formers.rs` and the store's `every_sharing_of_a_batch_stays_through_merges_until_it_is_forgotten`. Three of the store's tests now forget what they replace.
 `liars_cannot_push_a_sharing_out_while_a_holder_goes_without_a_top_up` was an expected failure. The test of the bound held that later sharings make way, and now holds that they are refused.
-For sponsors: `a_large_batch_with_a_former_sharing_is_shared_anew_only_for_a_member_that_answers_for_it`, and the ledger's `a_sponsor_must_sign_…`. No test has a member run out of room and resign.
+For sponsors: `a_large_batch_with_a_former_sharing_is_shared_anew_only_for_a_member_that_answers_for_it`, and the ledger's `a_sponsor_must_sign_…`. In the first, a member also runs out of room and resigns.
 
 **Cost.** While a member is silent, batches that are topped up take twice their room until the next handoff, and liars can make that t+2 times. `Errand`, `Resharing` and a seat's shelf in the state have a new field, and
 `Rummage` is a new call. A member that lacks a lost batch asks its fellows about it every eight seconds.
 
 **Second reader.** Had ten batches salvaged on processes after two top-ups, restarts and two wiped disks. By reading, tried names that a liar chooses, crashes in a split's copy, and old
 disks. It found that the first account of what is left was too kind, and that a reply could be of any length. A rotten former sharing keeps its file from being merged until the Release.
+A reader of the sponsors, who ran no attack, found that re-sharings signed at once could each count on a batch's own room, batch after batch. That now works only once. An honest member that is twice passed over for a whole partition resigns, and its group is charged for the vacancy.

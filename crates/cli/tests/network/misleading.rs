@@ -495,7 +495,8 @@ fn four_holders_that_were_passed_over_still_count_towards_a_rescue() {
     pass_over_and_lose(4);
 }
 
-/// The liar never signs for a top-up, so the first sharing stays. A second is too large for the room that needs no sponsor.
+/// The liar says that it holds each sharing, and signs for no top-up, so none is spent. The first is kept for nothing, the second
+/// is too large for the room that needs no sponsor, and the third for what node 0 has left.
 #[test]
 fn a_large_batch_with_a_former_sharing_is_shared_anew_only_for_a_member_that_answers_for_it() {
     let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
@@ -505,6 +506,8 @@ fn a_large_batch_with_a_former_sharing_is_shared_anew_only_for_a_member_that_ans
     for _ in 0..2 {
         wipe_and_restart(&network, 0);
         await_top_up(&network);
+        let claim = async { while liar.claim(0, Ranges::default()).await.is_err() {} };
+        runtime.block_on(in_time("the liar is a holder again", claim));
     }
     let ask = async {
         loop {
@@ -516,6 +519,9 @@ fn a_large_batch_with_a_former_sharing_is_shared_anew_only_for_a_member_that_ans
     };
     let attested = runtime.block_on(in_time("the errand is over", ask));
     assert_eq!(attested.signatures.len(), 1, "members sign for a sharing that there is no room for");
+
+    wipe_and_restart(&network, 0);
+    eventually("another committee sits", || network.status()["partitions"][0]["tenure"] != 0);
     assert_eq!(totals(&network), before);
 }
 

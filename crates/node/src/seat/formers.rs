@@ -63,10 +63,12 @@ impl Formers {
     }
 
     /// Whether a sponsor could keep the sharings of some batches, each with its rows, in a partition of `all` rows.
+    ///
+    /// Re-sharings that are signed at once may all count on a batch's own room. Whoever is overdrawn by that cannot do it again.
     pub fn has_room(&self, sponsor: Option<u8>, batches: impl Iterator<Item = (u64, u64)>, all: u64) -> bool {
         let rows: u64 = batches.filter(|(batch, _)| self.kept.contains_key(batch)).map(|(_, rows)| rows).sum();
         let room = sponsor.map_or(COMMON_ROOM, |_| all.max(COMMON_ROOM));
-        rows == 0 || self.charged.get(&sponsor).unwrap_or(&0) + rows <= room
+        self.charged.get(&sponsor).unwrap_or(&0) + rows <= room
     }
 }
 
@@ -100,6 +102,18 @@ mod tests {
     fn liars_cannot_push_a_sharing_out_while_a_holder_goes_without_a_top_up() {
         let signers: [&[usize]; 5] = [&[0, 1, 3, 4], &[0, 1, 2], &[0, 1, 3], &[0, 1, 4], &[0, 1, 3]];
         assert!(!spent_by(&signers, COMMON_ROOM).concat().contains(&id(0, 1)), "a holder's only sharing has made way");
+    }
+
+    #[test]
+    fn liars_who_all_count_on_a_batchs_own_room_at_once_cannot_do_so_with_the_next() {
+        let (mut formers, rows) = (Formers::default(), 2 * COMMON_ROOM);
+        assert!(formers.has_room(None, once((0, rows)), 2 * rows));
+        for sharing in 0..2 {
+            let former = Former { id: id(0, sharing), holders: (0..7).collect(), rows, sponsor: None };
+            formers.replace(former, (1..7).collect());
+        }
+        assert!(!formers.has_room(None, once((1, rows)), 2 * rows));
+        assert!(formers.has_room(Some(1), once((1, rows)), 2 * rows));
     }
 
     #[test]

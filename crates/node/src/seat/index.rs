@@ -136,8 +136,9 @@ impl Index {
     /// Whether a [sponsor](Resharing::sponsor) has room for the current sharings of some batches, should they have to be kept.
     pub fn has_room(&self, sponsor: Option<u8>, batches: &Ranges) -> bool {
         let known = batches.iter().map_while(|number| self.batches.get(number as usize));
+        let shared = Vec::from_iter(known.filter(|saved| saved.sharing != Digest::default()));
         let all = self.rows + OVERHEAD * self.batches.len() as u64;
-        self.formers.has_room(sponsor, known.map(|saved| (saved.number, saved.room())), all)
+        shared.is_empty() || self.formers.has_room(sponsor, shared.iter().map(|it| (it.number, it.room())), all)
     }
 
     /// The files among `staged` that the log has taken: its loads, and the first sharings of batches.
