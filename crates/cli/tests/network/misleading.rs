@@ -499,7 +499,7 @@ fn four_holders_that_were_passed_over_still_count_towards_a_rescue() {
 /// is too large for the room that needs no sponsor, and the third for what node 0 has left.
 #[test]
 fn a_large_batch_with_a_former_sharing_is_shared_anew_only_for_a_member_that_answers_for_it() {
-    let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
+    let (network, runtime) = (committee_of(4, "60s"), Runtime::new().unwrap());
     upload(&network, "a", 20_000, &["boston"]);
     let (before, (mut liar, asked)) = (totals(&network), replace(&network, 3, &runtime));
     drop(asked);
