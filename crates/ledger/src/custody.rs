@@ -1,5 +1,6 @@
 //! One committee's charge of a partition's batches, and which of its members hold which.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,6 +19,8 @@ struct Shelf {
     vague: Range<u64>,
     /// The position of the last [`Holding`] in which the member had lost anything.
     bereft: Position,
+    /// When the log last took a re-sharing that the member had [sponsored](Resharing::sponsor).
+    sponsored_ms: u64,
 }
 
 impl Shelf {
@@ -69,6 +72,8 @@ pub struct Custody {
     /// How many batches the last decree kept, if it was drawn before that. It may have shared those anew in the blocks that were dropped,
     /// and then have only sharings that the log has never named.
     pub decreed_after: u64,
+    /// The members who have [named](crate::Bequest) each heir, by its hash.
+    pub(crate) bequests: BTreeMap<Digest, Seats>,
     /// The batches that it has never had a sharing of. This is exact, for it says what is lost by erasing the others.
     unshared: Ranges,
     shelves: Vec<Shelf>,
@@ -95,9 +100,15 @@ impl Custody {
             drawn_after,
             forebear: None,
             decreed_after: 0,
+            bequests: BTreeMap::new(),
             unshared,
             shelves,
         }
+    }
+
+    /// The same, if it was given so many first batches in blocks that a decree has dropped.
+    pub(crate) fn with_dropped_sharings(self, batches: u64) -> Self {
+        Self { decreed_after: batches, unshared: self.unshared.without(&(0..batches).into()), ..self }
     }
 
     /// The batches that this committee has never had a sharing of.
@@ -203,9 +214,14 @@ impl Custody {
         let batches = resharing.batches().ok_or(Rejection::Malformed)?;
         let is_live = |since_ms: u64| now_ms <= since_ms.saturating_add(Resharing::LIFE_MS);
         let transcripts = || resharing.loads.iter().map(|load| load.transcripts);
-        if resharing.made_ms > now_ms {
+        let sponsor = resharing.sponsor.map(usize::from);
+        // Signers that had not seen a sponsor's last one could not know how much room it has left.
+        let is_overtaken = |seat: usize| resharing.made_ms < self.shelves[seat].sponsored_ms;
+        if sponsor.is_some_and(|sponsor| by.iter().all(|seat| seat != sponsor)) {
+            return Err(Rejection::Malformed);
+        } else if resharing.made_ms > now_ms {
             return Err(Rejection::Premature);
-        } else if !is_live(resharing.made_ms) {
+        } else if !is_live(resharing.made_ms) || sponsor.is_some_and(is_overtaken) {
             return Err(Rejection::Outdated);
         } else if self.recent.iter().any(|&(taken, ms)| is_live(ms) && transcripts().any(|it| it == taken)) {
             return Err(Rejection::Repeated);
@@ -215,6 +231,7 @@ impl Custody {
             return Err(Rejection::HolderLeftOut);
         }
         self.reshared = at;
+        sponsor.into_iter().for_each(|seat| self.shelves[seat].sponsored_ms = now_ms);
         self.recent.retain(|&(_, ms)| is_live(ms));
         self.recent.extend(transcripts().map(|it| (it, now_ms)));
         self.set_holders(&batches, by);
