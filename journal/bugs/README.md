@@ -7,6 +7,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 
 - [C19. After clocks that were ahead for over an hour, requests can be refused until that date](C19-requests-from-the-future.md)
 - [C20. A council that is lost while its clocks are ahead cannot be replaced until that date](C20-lost-in-the-future.md)
+- [C22. After the clocks are put back, jobs that have ended take no room](C22-room-by-the-wrong-clock.md)
 - [D7, D11, D12. An odd trip among regular ones, a large upload's average pay, and the city of a city's tenth driver](D11-D12-what-editions-leave.md)
 - [H10. On very narrow links a rescue is carried more than once](H10-rescue-carried-twice.md)
 - [K20, K24. Some jobs cannot outlast their handoffs](K20-K24-jobs-and-handoffs.md)
