@@ -72,6 +72,7 @@ test("testimony and job requests are signed alike", () => {
       question: question as Question,
       version,
       madeMs: 13,
+      seen: 17,
       nonce: u64(14),
       weight: 16,
       declaration: "00",

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use clap::Subcommand;
-use ledgerline_client::{Survey, age, files, gather_pledges, now_ms, survey, wire};
+use ledgerline_client::{STANDSTILL, Survey, age, files, gather_pledges, now_ms, survey, wire};
 use ledgerline_committee::{Committee, SigningKey};
 use ledgerline_council::GroupKey;
 use ledgerline_ledger::{
@@ -21,8 +21,6 @@ use serde_json::json;
 use crate::home::anonymous;
 use crate::{Failure, Home, Options, Output};
 
-/// A log that has grown within this time has not stopped. How much longer to wait is for people to judge.
-const STANDSTILL: Duration = Duration::from_secs(10);
 /// How far a drafter's clock may be ahead of a signer's. A decree from the future would outrank all that follow it.
 const SKEW_MS: u64 = 60_000;
 /// How often the nodes are asked for their pledges before the command gives up.

@@ -3,9 +3,12 @@
 //! A follower that is behind gains on the log, and while it is, it asks every node for more. So if the youngest block that
 //! anybody has stays the same age for a while, that age is this clock's error. Liars who are a follower's only links could
 //! fake it, so no more than a minute is ever put down to the clock.
+//!
+//! A date that is still to come says nothing. Such a block is as old as the time since it arrived.
 
+use std::collections::VecDeque;
 use std::sync::Mutex;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use ledgerline_ledger::Tip;
 
@@ -23,6 +26,9 @@ const MOST_LEAD_MS: u64 = 60_000;
 
 /// There is one clock, whatever the number of replicas.
 static LEAD: Mutex<Lead> = Mutex::new(Lead::NONE);
+/// When the last few blocks first came to any of them. Those from before this clock was put back are among them.
+static ARRIVALS: Mutex<VecDeque<(Tip, Instant)>> = Mutex::new(VecDeque::new());
+const MOST_ARRIVALS: usize = 16;
 
 /// This machine's clock, in Unix time.
 pub fn now_ms() -> u64 {
@@ -31,7 +37,15 @@ pub fn now_ms() -> u64 {
 
 /// How old a block is, by this machine's clock less its known error.
 pub fn age(tip: Tip) -> Duration {
+    if is_ahead(tip) {
+        return lock(&ARRIVALS).iter().find(|it| it.0 == tip).map_or(Duration::ZERO, |it| it.1.elapsed());
+    }
     Duration::from_millis(now_ms().saturating_sub(tip.moment.unix_ms()).saturating_sub(lock(&LEAD).ms))
+}
+
+/// Whether a block's date is still to come.
+pub(crate) fn is_ahead(tip: Tip) -> bool {
+    tip.moment.unix_ms() > now_ms()
 }
 
 /// Whether a block was made within the last few heartbeats.
@@ -41,6 +55,7 @@ pub fn is_fresh(tip: Tip) -> bool {
 
 /// Learns from a block that has just arrived.
 pub(crate) fn note(tip: Tip) {
+    note_arrival(tip);
     let mut lead = lock(&LEAD);
     let before = lead.ms;
     lead.note(now_ms(), tip.moment.unix_ms());
@@ -49,6 +64,14 @@ pub(crate) fn note(tip: Tip) {
             ms = lead.ms,
             "blocks arrive late by a steady amount; this machine is overloaded, or its clock is fast"
         );
+    }
+}
+
+fn note_arrival(tip: Tip) {
+    let mut arrivals = lock(&ARRIVALS);
+    if arrivals.iter().all(|it| it.0 != tip) {
+        arrivals.push_front((tip, Instant::now()));
+        arrivals.truncate(MOST_ARRIVALS);
     }
 }
 

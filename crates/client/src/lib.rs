@@ -26,7 +26,7 @@ pub use client::{Client, recall};
 pub use clock::{age, is_fresh, now_ms};
 pub use follower::{Follower, Gatherer};
 pub use replica::{Applied, BadUpdate, Replica, Step, Verified};
-pub use survey::{Survey, gather_pledges, survey};
+pub use survey::{STANDSTILL, Survey, gather_pledges, survey};
 
 /// Locks state that is consistent between any two statements, so that a panic elsewhere does not spread.
 pub fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

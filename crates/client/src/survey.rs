@@ -8,11 +8,18 @@ use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{CertifiedSnapshot, Decreed, Network, Pledge, Snapshot, State, Statement};
 use ledgerline_net::{Endpoint, Peer};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
 
+use crate::clock::{age, is_ahead, is_fresh};
 use crate::wire::{self, Follow, Summon, Update};
 use crate::{Follower, Replica};
 
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A log that has grown within this time has not stopped. How much longer to wait is for people to judge.
+pub const STANDSTILL: Duration = Duration::from_secs(10);
+/// For how long a log with dates that are still to come is watched, at most, and how often it is asked for.
+const WATCH: Duration = Duration::from_secs(60);
+const GLANCE: Duration = Duration::from_secs(1);
 
 /// The highest certified state that any node showed.
 pub struct Survey {
@@ -27,9 +34,11 @@ pub struct Survey {
 }
 
 /// Asks the `hints`, and all the nodes that their answers name, again and again until none has anything new.
+///
+/// If the last block's date is still to come, only waiting shows whether the log has stopped.
 pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>) -> Survey {
     let follower = Arc::new(Follower::new(Replica::new(network.clone()), endpoint, hints));
-    let mut certified = None::<CertifiedSnapshot>;
+    let (mut certified, began) = (None::<CertifiedSnapshot>, Instant::now());
     // The follower does not check a snapshot that it has no need of.
     let is_genuine = |snapshot: &CertifiedSnapshot| {
         Replica::new(network.clone()).take(Update { snapshot: Some(snapshot.clone()), ..Update::default() }).is_ok()
@@ -53,7 +62,10 @@ pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>)
             }
         }
         let highest = follower.replica().current();
-        if (highest.state.era(), highest.tip.height) == (follow.era, follow.after) || crate::is_fresh(highest.tip) {
+        let has_grown = (highest.state.era(), highest.tip.height) != (follow.era, follow.after);
+        if is_ahead(highest.tip) && age(highest.tip) < STANDSTILL && began.elapsed() < WATCH {
+            sleep(GLANCE).await;
+        } else if !has_grown || is_fresh(highest.tip) {
             return Survey { highest, answered, keepers, certified };
         }
     }

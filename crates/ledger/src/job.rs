@@ -1,6 +1,6 @@
 //! Jobs: their admission, their versions and their outcomes.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -169,7 +169,35 @@ pub struct Finished {
     /// The index of its end in the public history.
     pub record: u64,
     made_ms: u64,
+    seen: Position,
     tenant: Tenant,
+}
+
+impl Finished {
+    /// Whether its request could still be taken for a new one, at some date.
+    fn is_live(&self, unix_ms: u64) -> bool {
+        self.made_ms + REQUEST_LIFE_MS >= unix_ms
+    }
+}
+
+/// The latest date and position of any request that the state has let go of.
+///
+/// None of those may count again when the council's clocks are put back. The date alone would then shut out new ones too, and the
+/// position alone would let one analyst's hasty jobs overtake another's slow request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Forgotten {
+    made_ms: u64,
+    seen: Position,
+}
+
+impl Forgotten {
+    fn add(&mut self, job: &Finished) {
+        *self = Self { made_ms: self.made_ms.max(job.made_ms), seen: self.seen.max(job.seen) };
+    }
+
+    fn may_have(&self, request: &JobRequest) -> bool {
+        request.made_ms <= self.made_ms && request.seen <= self.seen
+    }
 }
 
 /// What a job that is [waiting](Stage::Waiting) waits for.
@@ -187,9 +215,8 @@ pub struct Wait {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Jobs {
     open: Vec<Job>,
-    finished: VecDeque<Finished>,
-    /// The latest date of a request that is no longer among those. It must not count again when the council's clocks are put back.
-    forgotten_ms: u64,
+    finished: Vec<Finished>,
+    forgotten: Forgotten,
     versions: Versions,
     sums: SumsTests,
     accounts: Accounts,
@@ -293,9 +320,11 @@ impl Jobs {
         present: Present,
     ) -> Result<(), Rejection> {
         let (analyst, request) = (request.signer, &request.statement);
+        let is_timely =
+            request.made_ms.abs_diff(present.unix_ms) <= REQUEST_LIFE_MS && request.seen < present.version.position;
         if self.get(&id).is_some() || self.finished(&id).is_some() {
             return Err(Rejection::Repeated);
-        } else if request.made_ms.abs_diff(present.unix_ms) > REQUEST_LIFE_MS || request.made_ms <= self.forgotten_ms {
+        } else if !is_timely || self.forgotten.may_have(request) {
             return Err(Rejection::Expired);
         } else if question_bytes(request) > MAX_QUESTION_BYTES {
             return Err(Rejection::TooLarge);
@@ -312,7 +341,7 @@ impl Jobs {
             return Err(Rejection::TooManyJobs);
         }
         let tenant =
-            Tenant::seek(analyst, vouchers, OPEN_BYTES + question_bytes(request), self.tenants(present.time_ms))?;
+            Tenant::seek(analyst, vouchers, OPEN_BYTES + question_bytes(request), self.tenants(present.unix_ms))?;
         let named = request.version.map(|named| self.version(named).ok_or(Rejection::UnknownVersion(named)));
         let rows = named.transpose()?.unwrap_or(present.version).extent.rows;
         let charge_ms = Accounts::charge_ms(request.weight, rows, present.partitions);
@@ -341,8 +370,8 @@ impl Jobs {
     }
 
     /// The bytes that each job takes up. Those that have finished count for as long as they must be remembered.
-    fn tenants(&self, now_ms: u64) -> impl Iterator<Item = (Tenant, usize)> + Clone {
-        let remembered = self.finished.iter().filter(move |job| job.made_ms + REQUEST_LIFE_MS >= now_ms);
+    fn tenants(&self, unix_ms: u64) -> impl Iterator<Item = (Tenant, usize)> + Clone {
+        let remembered = self.finished.iter().filter(move |job| job.is_live(unix_ms));
         let open = self.open.iter().map(|job| (job.tenant, OPEN_BYTES + question_bytes(&job.request)));
         open.chain(remembered.map(|job| (job.tenant, FINISHED_BYTES)))
     }
@@ -521,19 +550,19 @@ impl Jobs {
             self.sums.end(&id);
             let version = job.stage.version();
             let (version, since) = (version.map(|it| it.position), version.and_then(|it| it.since));
-            self.finished.push_back(Finished {
+            self.finished.push(Finished {
                 id,
                 version,
                 since,
                 record,
                 made_ms: job.request.made_ms,
+                seen: job.request.seen,
                 tenant: job.tenant,
             });
         }
-        while self.finished.len() > RECENT_JOBS && self.finished[0].made_ms + REQUEST_LIFE_MS < now.unix_ms() {
-            self.forgotten_ms = self.forgotten_ms.max(self.finished[0].made_ms);
-            self.finished.pop_front();
-        }
+        // Not from the front alone, where a job with a date far ahead would keep all the later ones.
+        let older = ..self.finished.len().saturating_sub(RECENT_JOBS);
+        self.finished.extract_if(older, |job| !job.is_live(now.unix_ms())).for_each(|job| self.forgotten.add(&job));
         self.fill_places(present);
     }
 }

@@ -17,6 +17,8 @@ pub struct JobRequest {
     pub version: Option<Position>,
     /// When it was made, in Unix time.
     pub made_ms: u64,
+    /// A position that the log had reached by then. It shows that the request is new, where a wrong clock has spoilt the dates.
+    pub seen: Position,
     /// Tells apart requests that are otherwise equal.
     pub nonce: u64,
     /// What it costs for each row, in products. The log cannot plan a question, so it queues and charges the job by this,

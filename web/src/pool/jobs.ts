@@ -78,6 +78,8 @@ export interface JobRequest {
   question: Question;
   version: number | null;
   madeMs: number;
+  /** A position that the log had reached by then. */
+  seen: number;
   nonce: Bytes;
   weight: number;
   declaration: string;
@@ -86,11 +88,12 @@ export interface JobRequest {
 
 /** The page encodes a request itself, so that it never signs what it has not read. */
 export function signRequest(network: string, key: Bytes, asked: JobRequest) {
-  const { question, version, madeMs, nonce, weight, declaration, withoutLost } = asked;
+  const { question, version, madeMs, seen, nonce, weight, declaration, withoutLost } = asked;
   const request = join(
     encode(question),
     option(version, u64),
     u64(madeMs),
+    u64(seen),
     nonce,
     u32(weight),
     unhex(declaration),
@@ -117,10 +120,12 @@ export const explain = (pool: Pool, watch: Watch, question: Question) =>
   });
 
 /** Puts a question in the log, and returns its job once a committee has seen it there. */
-export function ask(pool: Pool, watch: Watch, key: Bytes, asked: Omit<JobRequest, "madeMs" | "nonce">) {
+export async function ask(pool: Pool, watch: Watch, key: Bytes, asked: Omit<JobRequest, "madeMs" | "seen" | "nonce">) {
+  const { position } = await pool.persist(watch, () => pool.bulletin());
   const { job, signed } = signRequest(pool.charter.network, key, {
     ...asked,
     madeMs: Date.now(),
+    seen: position,
     nonce: randomBytes(8),
   });
   return pool.persist(watch, async () => {

@@ -664,22 +664,21 @@ async fn lose_council_in_the_future() -> Cooperative {
     network
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_council_that_is_lost_while_its_clocks_are_ahead_can_be_replaced() {
+    let network = lose_council_in_the_future().await;
+    eventually("the groups have recovered", || {
+        let ran = network.local("recover", "");
+        assert!(!ran.stderr.contains("so it is not lost"), "a block from the future is taken for a sign of life");
+        ran.code == Some(0)
+    });
+    let rows = network.synthesize(20, 1);
+    network.load(&rows).ok();
+    assert_eq!(network.totals(), totals(&rows));
+}
+
 mod open_bugs {
     use super::*;
-
-    /// C20.
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "a block from the future is taken for a sign of life")]
-    async fn a_council_that_is_lost_while_its_clocks_are_ahead_can_be_replaced() {
-        let network = lose_council_in_the_future().await;
-        // Longer than `recover` wants the log to have stood still.
-        sleep(Duration::from_secs(11)).await;
-        eventually("the groups have recovered", || {
-            let ran = network.local("recover", "");
-            assert!(!ran.stderr.contains("so it is not lost"), "a block from the future is taken for a sign of life");
-            ran.code == Some(0)
-        });
-    }
 
     /// C2.
     #[tokio::test(flavor = "multi_thread")]

@@ -85,7 +85,8 @@ async fn a_job_that_is_no_longer_among_the_recent_ones_is_rejoined() {
         loop {
             let (weight, declaration, made_ms) = (weighed.weight, weighed.declaration, now_ms() - 3_590_000);
             let (question, version, nonce, without_lost) = (question.clone(), None, 0, false);
-            let request = JobRequest { question, version, made_ms, nonce, weight, declaration, without_lost };
+            let seen = client.replica().current().state.position();
+            let request = JobRequest { question, version, made_ms, seen, nonce, weight, declaration, without_lost };
             let request = Signed::new(client.network(), &key, request);
             if client.submit(&Entry::Job(request.clone())).await.is_ok() {
                 return request.id(client.network());

@@ -32,6 +32,7 @@ fn request(client: &Client, analyst: &SigningKey, nonce: u64) -> Signed<JobReque
             question,
             version: None,
             made_ms: now_ms(),
+            seen: Position(0),
             nonce,
             weight: 1,
             declaration: Default::default(),

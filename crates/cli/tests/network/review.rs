@@ -200,8 +200,16 @@ async fn a_false_class_is_refused() {
     ];
     for (nonce, (sql, declaration)) in (0..).zip(lies) {
         let (question, made_ms) = (Question::Sql(sql.into()), now_ms());
-        let request =
-            JobRequest { question, version: None, made_ms, nonce, weight: 10_000, declaration, without_lost: false };
+        let request = JobRequest {
+            question,
+            version: None,
+            made_ms,
+            seen: client.replica().current().state.position(),
+            nonce,
+            weight: 10_000,
+            declaration,
+            without_lost: false,
+        };
         let request = Signed::new(client.network(), &home.key("analyst").unwrap(), request);
         let (job, question) = (request.id(client.network()), request.statement.question.clone());
         in_time("the log has the request", client.submit(&Entry::Job(request))).await.unwrap();

@@ -54,6 +54,7 @@ async fn a_job_that_understates_its_weight_is_refused() {
         question: question.clone(),
         version: None,
         made_ms: now_ms(),
+        seen: client.replica().current().state.position(),
         nonce: 0,
         weight: 1,
         declaration: Declaration::of(&Plan::new(&client.network().charter().schema, &question).unwrap()),

@@ -104,7 +104,8 @@ impl Client {
         let Weighed { weight, declaration, .. } = blocking(weighing).await?;
         self.ready().await;
         let nonce = u64::from_le_bytes(Prg::new(&Seed::fresh()).bytes());
-        let request = JobRequest { question, version, made_ms: now_ms(), nonce, weight, declaration, without_lost };
+        let (made_ms, seen) = (now_ms(), self.replica().current().state.position());
+        let request = JobRequest { question, version, made_ms, seen, nonce, weight, declaration, without_lost };
         let request = Signed::new(self.network(), analyst, request);
         let id = request.id(self.network());
         match self.submit(&Entry::Job(request)).await {

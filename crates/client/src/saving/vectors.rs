@@ -119,6 +119,7 @@ fn job(question: Question, version: Option<u64>) -> Value {
         question,
         version: version.map(Position),
         made_ms: 13,
+        seen: Position(17),
         nonce: 14,
         weight: 16,
         declaration: Default::default(),

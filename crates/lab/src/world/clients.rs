@@ -143,7 +143,7 @@ impl Clients {
         });
     }
 
-    /// Has a driver who has receipts, and sends no more, take back all its trips.
+    /// Has a driver who has receipts, and sends nothing meanwhile, take back all its trips.
     pub fn withdraw(&self, driver: usize) {
         let (record, index) = (self.record.clone(), lock(&self.record).withdrawals.len());
         lock(&record).withdrawals.push(Withdrawal { driver, outcome: None });

@@ -105,8 +105,8 @@ fn check_job(record: &Record, index: usize, job: &Job) -> Result<(), Violation> 
     {
         return Err(Violation::WrongVersion { job: index, version, wanted });
     }
-    let is_withdrawn = |driver| record.withdrawn().any(|it| it.0 == driver && it.2 <= version);
-    let saved = record.receipts().filter(|receipt| receipt.2 <= version && !is_withdrawn(receipt.0.driver));
+    let is_withdrawn = |driver, saved| record.withdrawn().any(|it| it.0 == driver && (saved..=version).contains(&it.2));
+    let saved = record.receipts().filter(|receipt| receipt.2 <= version && !is_withdrawn(receipt.0.driver, receipt.2));
     let distinct: HashSet<_> = saved.flat_map(|(it, ..)| it.trips.iter().map(|trip| (it.driver, trip))).collect();
     let wanted = job.query.rows(&Vec::from_iter(distinct.into_iter().map(|(_, trip)| trip)));
     let mut got = if let Answer::Rows(table) = answer { table.rows.clone() } else { Vec::new() };
