@@ -17,4 +17,4 @@ that were behind hasten no deadline by more than a minute. A request that the st
 **Cost.** A tip and the state have a new format. After clocks that were under 30 s ahead, time stands still for that long. Deadlines that fell while they were ahead have fallen. While the log's clock
 is ahead, an outage of the council counts for a minute at most.
 
-**Second reading.** If clocks stay ahead for over an hour, in which 256 jobs end whose analysts' clocks are as far ahead, the state forgets a request from the future. It then refuses all until that date: [C19](C19-requests-from-the-future.md).
+**Second reading.** If clocks stay ahead for over an hour, in which 256 jobs end whose analysts' clocks are as far ahead, the state forgets a request from the future. It then refused all until that date: [C19](C19-requests-from-the-future.md).

@@ -1,12 +1,19 @@
-# C19. After clocks that were ahead for over an hour, requests can be refused until that date
+# C19. After clocks that were ahead for over an hour, requests could be refused until that date
 
-**Status:** open
+**Status:** fixed
 
-**How it shows.** It was found by reading the fix of [C12](C12-clocks-ahead.md). A quorum's clocks are a day ahead for over an hour, in which more than 256 jobs end whose analysts' clocks are as far ahead.
-The clocks are put right, and every request is refused as expired for a day.
+**How it showed.** It was found by reading the fix of [C12](C12-clocks-ahead.md). A quorum's clocks are a day ahead for over an hour, in which more than 256 jobs end whose analysts' clocks are as far ahead.
+The clocks are put right, and every request is refused as expired for a day. One such job also kept all later ones in the state until its date.
 
-**Cause.** A request that the state has forgotten must not count again, so it refuses all that are dated no later than the latest of those. That date is now tomorrow's.
+**Cause.** A request that the state has forgotten must not count again, so it refused all that were dated no later than the latest of those. That date was tomorrow's. And it forgot jobs only in order.
 
-**Fix.** None has been tried.
+**Fix.** A request also names a position that the log had reached, and positions never go back. It is taken for a forgotten one only if neither its date nor its position is later than all of theirs.
+The position alone would not do: an analyst could have jobs forgotten within seconds, by dating them an hour back, and so overtake others' requests on their way. It still can while a forgotten date is in the future,
+if 256 jobs end meanwhile, and the other must then ask again. Any job that is old enough is now forgotten, whatever comes before it.
 
-**Test.** In the ledger's `jobs.rs`: `open_bugs::a_question_is_taken_after_clocks_that_were_ahead_for_hours_of_many_jobs_are_put_back`.
+**Tests.** In the ledger's `jobs.rs`: `a_question_is_taken_after_clocks_that_were_ahead_for_hours_of_many_jobs_are_put_back`, which was an expected failure, and the two after it.
+Each fails with its rule taken out, and the first also if forgotten requests count again.
+
+**Cost.** Requests and the state have a new format, with 8 bytes more for each job. A page needs a bulletin before it asks.
+
+**Second reading.** None yet.

@@ -1,12 +1,14 @@
-# C22. After the clocks are put back, jobs that have ended take no room
+# C22. After the clocks were put back, jobs that had ended took no room
 
-**Status:** open
+**Status:** fixed
 
-**How it shows.** It was found by reading, where the fixes of [C6](C6-H5-state-without-bound.md) and [C12](C12-clocks-ahead.md) meet. After the council's clocks have been over an hour ahead,
-an analyst can ask and cancel without limit, and the state remembers each job for an hour.
+**How it showed.** Two readers found it, where the fixes of [C6](C6-H5-state-without-bound.md) and [C12](C12-clocks-ahead.md) meet. After the council's clocks had been over an hour ahead,
+an analyst could ask and cancel without limit, and the state remembered each job for an hour.
 
-**Cause.** A job takes room until an hour after its request's date. That is compared with the log's own clock, which stays ahead, and not with the block's date.
+**Cause.** A job takes room until an hour after its request's date. That was compared with the log's own clock, which stays ahead, and not with the block's date.
 
-**Fix.** None has been tried.
+**Fix.** It is compared with the date. One function now says both whether a job takes room and whether it must be remembered.
 
-**Test.** In the ledger's `jobs.rs`: `open_bugs::cancelled_jobs_take_up_room_after_the_clocks_are_put_back_too`.
+**Test.** In the ledger's `jobs.rs`: `and_so_they_do_after_the_councils_clocks_have_been_a_day_ahead`. Before the fix, 17,000 such jobs met no refusal.
+
+**Cost.** None.

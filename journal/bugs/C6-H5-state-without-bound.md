@@ -27,3 +27,6 @@ Finished jobs were at first counted by the log's clock, and remembered by the da
 Both now go by the date: `and_so_they_do_after_the_councils_clocks_have_been_a_day_ahead`.
 
 **Second reading.** A liar could have kept a follower listening to it for ever, by claiming pieces in each answer. Pieces now need a snapshot, and earn their sender one minute, once.
+
+**Planted.** Without the rooms, the three tests of room fail, and without the pace, its test. With snapshots sent whole, both tests of pieces fail, and the one in `tail.rs` also if a lent snapshot's blocks are let go.
+The test of pace is not as strict as the one that it replaced: where there are no editions, a version a minute still stays in the state for good at no charge, about 70 kB a day.

@@ -18,3 +18,5 @@ only cost it its seat. A liar can choose that case, and no more can be done abou
 **Cost.** 96 bytes and an Ed25519 signature for each vote. A new channel between members, a new accusation, a new entry, and a set of suspects in the state.
 
 **Second reading.** No way was found to frame a member, and none was named or unseated when put back on old disks. A liar can push its own ballot out of a member's memory with 128 others.
+
+**Planted.** The ledger's two tests of ballots fail if a restart between the votes excuses nothing, and that of innocence also if any two ballots conflict.

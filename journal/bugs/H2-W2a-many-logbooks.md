@@ -19,3 +19,5 @@ compares answers. `network/jobs.rs` closes a driver in parts on real nodes, and 
 and `count(DISTINCT driver_id)` across the cities of a subquery by city, if one driver could fill four chunks.
 
 **Second reader.** Read the parts, the cuts and the bound, and asked for a test of several closing chunks on real nodes, which was added.
+
+**Planted.** `a_task_whose_messages_no_link_carries_is_not_tried_again` fails if a worker takes no notice of the length.

@@ -18,3 +18,5 @@ and `net/tests/links.rs` the measure and the dropping.
 lags by 10 s, and so make a timeout 40 s. Messages carry a time, and there is a new frame and a new message for lags.
 
 **Afterwards** the first case was answered in 57 s, with 1.0 times its bytes. **Second reader.** Read the links and the clock for ways in which liars lengthen it, and found the one under Cost.
+
+**Planted.** If a replaced attempt is not reported, its test in `crowding.rs` fails, and if nothing is retracted, that in `net/tests/links.rs`.

@@ -15,3 +15,5 @@ A frame may take 30 s for each 64 kB, where it had ten minutes in all. The watch
 **Cost.** An upload that its driver has given up can still be saved for an hour, if somebody asks after it.
 
 **Afterwards** the first cases were saved in 85 s and 353 s, with nothing sent twice.
+
+**Planted.** The watchdog's test fails if the time of sending counts.

@@ -12,3 +12,5 @@ and the log's work shared their pool.
 **Test.** `network/jobs.rs`: `the_threads_that_sum_chunks_give_way_to_those_of_the_log`. It shows the mechanism, and not the log's pace, which depends on the machine.
 
 **Cost.** Jobs also give way to the volunteer's other programs, with a third of their share. Only Linux does this.
+
+**Planted.** The test fails if those threads keep the usual priority.

@@ -32,3 +32,5 @@ A dead member still keeps its seat while no node may take it: an empty seat woul
 **Test.** `a_long_term_lets_go_of_its_oldest_blocks_and_a_member_that_missed_them_still_comes_back`.
 
 **Cost.** The archives' sections are shorter, so a term's folder has a new format. A member that skips blocks cannot see whether it led any of them, so only its votes can show that its disk is old.
+
+**Planted.** The test of a failed read fails with reads outside the fuse. K35's fails if the helpers' masks are not compared.

@@ -21,3 +21,5 @@ nodes have left, and that one must go on drawing (P14, P19). For the same reason
 **Cost.** A median sends 1.7 times as much at 22 seats, and handoffs 2.5 times. A full partition takes no trips. The charter is in format 3.
 
 **Second reader.** Found that old petitions cannot lower the bound, and that rows which are withdrawn or given up still count towards it, which stays.
+
+**Planted.** The test of the alarm fails if no draw is ever thin.

@@ -12,3 +12,5 @@
 Uploads that only t+1 honest members hold already had theirs, in `network/hostile.rs`.
 
 **Cost.** Each eight such drivers still add 70 s to the wait.
+
+**Planted.** Both tests fail if the last in line is served first, or may take the room of those before it. The first also fails if an upload is offered again while others wait.

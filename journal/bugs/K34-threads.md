@@ -11,3 +11,5 @@
 **Test.** There: `a_thousand_workers_that_wake_at_once_take_only_so_many_threads`.
 
 **Cost.** A step may wait for a thread.
+
+**Planted.** With a thread for each worker the test sees over 500 at once, and fails.

@@ -16,3 +16,5 @@ A disk that has left runs no code, and t+1 such disks are the same bytes that a 
 **Tests.** `erasure::so_does_every_parcel_of_a_product`, and `wiping::tests`. `erasure::open_bugs` shows what is left of K49, and `open_bugs` in `store/src/tests/folders.rs` of K52.
 
 **Cost.** One public-key encryption for each parcel of a job or a batch, and a pass over all memory that is freed. A vector that grows is always copied.
+
+**Planted.** The first test fails if a product's parcels need no pouch, and the second if nothing is wiped. No test shows that the program has that allocator.

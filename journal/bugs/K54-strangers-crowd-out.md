@@ -15,3 +15,5 @@ A gateway that is full closes the oldest connection of whoever has most, but for
 
 **What is left.** Before its handshake a new client differs in nothing from a stranger, so any bounded room can be washed out from enough addresses (`net/src/seats.rs`, in `open_bugs`).
 Long replies that are never read fill the strangers' room from fewer. The council's ports are its engine's, and nothing has been tried there.
+
+**Planted.** The test in `quota.rs` fails without each address's own part.

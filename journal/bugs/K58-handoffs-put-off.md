@@ -16,3 +16,5 @@ The run on separate machines has not been repeated.
 **Cost.** A muster for each such partition, and the handoff that it used to skip.
 
 **Second reader.** Looked for musters without end, and at splits between epochs, by reading and with epochs of 4 s on processes.
+
+**Planted.** The test fails if no partition is ever overdue.

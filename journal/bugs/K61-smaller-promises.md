@@ -11,3 +11,5 @@ Such a job may be somewhat heavier than it was charged for. The test is `a_job_i
 **Partly fixed: `disk_gb` and `monthly_gb` were no hard caps.** A node at its limit on disk refused uploads, and still took new sharings. It now refuses those too, as one with a full disk does,
 so a committee that cannot replace it has one holder fewer. The log still grows. The test is `a_node_that_nobody_can_replace_takes_no_shares_beyond_its_limit`, in `network/volunteering.rs`.
 Traffic is left as it was, with a test in `open_bugs` there. No node can stop others from sending to it, and one that stopped at its limit could be switched off by any stranger, with its shares.
+
+**Planted.** The test of the limit on disk fails without the check.

@@ -19,3 +19,7 @@
 - K75: several fixes have no test on processes.
 - K76: clients' calls are not fuzzed. Entries now are (`ledger/tests/rules/walk.rs`), and so are the council's links (`council/src/hostile.rs`).
 - K78: the wheel and the container have never been built.
+
+**Planted.** If a waiting offer keeps its parcel open, the member takes 731 MB, and `offers_that_wait_hold_no_more_than_they_have_sent` (K75) fails.
+
+The simulator's `growth` took a withdrawal to cover its driver's later uploads too, and then had only drivers withdraw who sent no more. Its check now counts later uploads, and those drivers come back.

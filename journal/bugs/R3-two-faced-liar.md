@@ -11,3 +11,5 @@
 **Test.** `lab/src/liar/tap.rs`, `a_two_faced_liar_shows_its_second_face_to_some_and_never_to_a_quorum`. `make check-liars-1` has not been run again.
 
 **Cost.** None.
+
+**Planted.** The test fails with the old draw.

@@ -5,9 +5,6 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 
 ## Open
 
-- [C19. After clocks that were ahead for over an hour, requests can be refused until that date](C19-requests-from-the-future.md)
-- [C20. A council that is lost while its clocks are ahead cannot be replaced until that date](C20-lost-in-the-future.md)
-- [C22. After the clocks are put back, jobs that have ended take no room](C22-room-by-the-wrong-clock.md)
 - [D7, D11, D12. An odd trip among regular ones, a large upload's average pay, and the city of a city's tenth driver](D11-D12-what-editions-leave.md)
 - [H10. On very narrow links a rescue is carried more than once](H10-rescue-carried-twice.md)
 - [K46. A quorum of any past council can forge the log for ever](K46-old-councils-forge.md)
@@ -56,7 +53,10 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [C16. A stranger could make a node absent with its old contacts](C16-old-contacts.md)
 - [C17, K16. `verify` believed expelled groups, and councils that had been replaced](C17-K16-verify-believes-decrees.md)
 - [C18. A decree with all its pledges could drop a top-up that a holder had acted on](C18-decree-drops-a-top-up.md)
+- [C19. After clocks that were ahead for over an hour, requests could be refused until that date](C19-requests-from-the-future.md)
+- [C20. A council that was lost while its clocks were ahead could not be replaced until that date](C20-lost-in-the-future.md)
 - [C21. A node that pledged itself to a second decree forgot the first](C21-second-pledge.md)
+- [C22. After the clocks were put back, jobs that had ended took no room](C22-room-by-the-wrong-clock.md)
 - [D1. Answers could be subtracted down to one trip (with D2, D3, D5, D6, D7, D9, D10 and K41 to K45)](D1-editions.md)
 - [D4. The reviewers' brief said that a question published a count, and it published a trip](D4-brief-omits.md)
 - [D8, PB3. A question about sums was admitted on a version that lacked acknowledged trips](D8-PB3-admitted-late.md)
