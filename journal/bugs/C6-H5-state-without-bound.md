@@ -30,3 +30,6 @@ Both now go by the date: `and_so_they_do_after_the_councils_clocks_have_been_a_d
 
 **Second reading.** A liar could have kept a follower listening to it for ever, by claiming pieces in each answer. Pieces now need a snapshot, and earn their sender one minute, once:
 `an_upstream_that_drips_old_blocks_cannot_hold_a_follower_by_claiming_pieces`, in `client/tests/terms.rs`.
+
+**Planted.** Without the rooms, the three tests of room fail, and without the pace, its test. With snapshots sent whole, both tests of pieces fail, and the one in `tail.rs` also if a lent snapshot's blocks are let go.
+The tests of forgotten versions and of the dripping upstream fail without their rules too.

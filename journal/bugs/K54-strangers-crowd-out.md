@@ -17,3 +17,5 @@ At the council's ports each member's address has a ration of handshakes, and all
 **Why no more is possible.** Let a node have room for R handshakes, and let N strangers at as many addresses each do just what a new client on a slow line does, with fresh keys. The node sees N+1 callers
 that differ in nothing, so whatever it does, the client is among those that it serves with a chance of R in N+1. A puzzle, or a first message that needs no room, the strangers send too. The same goes for
 the room for replies, which a slow line and a caller that never reads fill alike. So a new client is delayed for as long as the flood lasts (`net/src/seats.rs`, in `open_bugs`).
+
+**Planted.** The test in `quota.rs` fails without each address's own part, and the one in `porter.rs` without the rations.
