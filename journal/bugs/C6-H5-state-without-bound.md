@@ -10,7 +10,7 @@ Withdrawn vouches, cancelled jobs and an expelled group's nodes also stayed in t
 **Fix.** Each group has room (`ledger/src/room.rs`) for 4,096 keys, of nodes, analysts and withdrawn vouches, and for 4 MB of jobs, open or still remembered. No analyst takes more of
 that than it leaves. A listed key's vouch can always be withdrawn. A revoked node that holds nothing can answer no muster, and is forgotten like any absent one.
 Where there are no editions, versions with new batches are made at one a minute, after a first 1,440; the jobs that wait share the next.
-That still let cancelled jobs add 70 kB a day for good, at no charge. So a version of which nothing was opened is now forgotten, once no open or remembered job has it or names it. One that
+That still let cancelled jobs add 70 kB a day for good, at no charge. So a version of which nothing was opened is now forgotten, edition or not, once there is a later one and no open or remembered job has it or names it. One that
 has given an answer stays, since it must give that again (P33): 49 bytes for a job that the committees have run and its analyst has paid for.
 
 A snapshot of over 1 MB travels in pieces. The council's signature covers their hashes, so a follower checks it before it fetches any. The sender keeps the snapshot, and the blocks after it,

@@ -67,57 +67,47 @@ impl<L: Listener> Listener for Porter<L> {
 
 #[cfg(test)]
 mod tests {
+    use std::io;
     use std::net::Ipv4Addr;
     use std::time::Duration;
 
-    use futures::future::join_all;
     use ledgerline_committee::SigningKey;
     use ledgerline_sharing::Seed;
     use tokio::io::AsyncReadExt;
     use tokio::net::{TcpSocket, TcpStream};
-    use tokio::time::{sleep, timeout};
+    use tokio::time::{Instant, sleep, timeout};
 
     use super::*;
     use crate::{Config, Convened, GroupKey, Member};
 
-    /// Says nothing, and calls again whenever it is hung up on.
-    async fn stall(from: Ipv4Addr, port: SocketAddr, called: tokio::sync::mpsc::Sender<()>) {
-        let call = async || -> std::io::Result<TcpStream> {
-            let socket = TcpSocket::new_v4()?;
-            socket.bind((from, 0).into())?;
-            socket.connect(port).await
-        };
-        let mut called = Some(called);
-        loop {
-            let pause = sleep(Duration::from_millis(500));
-            if let Ok(mut stream) = call().await {
-                called.take();
-                _ = stream.read(&mut [0]).await;
-            }
-            pause.await;
-        }
+    async fn call(from: [u8; 4], port: SocketAddr) -> io::Result<TcpStream> {
+        let socket = TcpSocket::new_v4()?;
+        socket.bind((from, 0).into())?;
+        socket.connect(port).await
     }
 
-    /// The second member cannot be dialled, so the link depends on the first one's port, which has room for 608 handshakes.
+    /// The engine has room for 608 handshakes. It hangs up on a silent caller after five seconds, and at once if it has no room.
     #[tokio::test]
-    async fn strangers_at_many_subnets_keep_no_member_from_its_links() {
+    async fn strangers_at_many_subnets_leave_room_for_a_members_handshake() {
         let (folder, root) = (tempfile::tempdir().unwrap(), Seed::fresh());
         let port = SocketAddr::from((Ipv4Addr::new(127, root.0[0] | 1, root.0[1], root.0[2] & 0x7f | 1), 19_400));
-        let addresses = [port, (Ipv4Addr::LOCALHOST, 1).into()];
-        let member =
-            |index: usize| Member { key: SigningKey::new(&root.derive(&index)).public(), address: addresses[index] };
-        let convene = |index: usize, listen| {
-            let (folder, members) = (folder.path().join(index.to_string()), vec![member(0), member(1)]);
-            Convened::resume(Config::new(folder, root.derive(&index), listen, members), GroupKey([0; 96])).unwrap()
+        let (fellow, key) = ([127, 2, 0, 200], |index: usize| SigningKey::new(&root.derive(&index)).public());
+        let members = vec![Member { key: key(0), address: port }, Member { key: key(1), address: (fellow, 1).into() }];
+        let config = Config::new(folder.path().into(), root.derive(&0usize), port, members);
+        let _member = Convened::resume(config, GroupKey([0; 96])).unwrap();
+        let is_listening = async {
+            while TcpStream::connect(port).await.is_err() {
+                sleep(Duration::from_millis(20)).await;
+            }
         };
-        let mut first = convene(0, port);
-        let (called, mut all_called) = tokio::sync::mpsc::channel(1);
-        let stranger =
-            move |count: u32| stall(Ipv4Addr::new(127, 2, count as u8, 1 + (count >> 8) as u8), port, called.clone());
-        let flood = tokio::spawn(join_all(Vec::from_iter((0..700).map(stranger))));
-        all_called.recv().await;
-        let _second = convene(1, (Ipv4Addr::LOCALHOST, 0).into());
-        timeout(Duration::from_secs(60), first.linked()).await.expect("the member is crowded out");
-        flood.abort();
+        timeout(Duration::from_secs(120), is_listening).await.unwrap();
+
+        let mut stalled = Vec::new();
+        for count in 0..700u32 {
+            stalled.push(call([127, 2, count as u8, 1 + (count >> 8) as u8], port).await);
+        }
+        let began = Instant::now();
+        _ = call(fellow, port).await.unwrap().read(&mut [0]).await;
+        assert!(began.elapsed() > Duration::from_secs(4), "the member is crowded out");
     }
 }

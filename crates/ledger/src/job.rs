@@ -270,7 +270,7 @@ impl Jobs {
     }
 
     /// The version at a position, if one was made there, or on both sides of it with no batch between. An approved job's edition is
-    /// never among them, nor for long another version of which nothing was opened, unless it is an edition.
+    /// never among them, nor for long an older version of which nothing was opened.
     pub fn version(&self, position: Position) -> Option<Version> {
         self.versions.get(position)
     }

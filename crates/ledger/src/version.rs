@@ -73,7 +73,7 @@ pub(crate) struct Versions {
     /// Of those that can be named, the last of each run that have the same batches, by the position of the first. So they grow
     /// with the data, and not with the jobs.
     runs: BTreeMap<Position, Version>,
-    /// The runs that are no editions, and of which nothing has been opened. No answer rests on them, and they cost nobody's budget.
+    /// The runs of which nothing has been opened. No answer rests on them, and they cost nobody's budget.
     idle: BTreeSet<Position>,
     /// Some of those who have contributed since the last version, and count towards the next.
     contributors: BTreeSet<PublicKey>,
@@ -204,7 +204,7 @@ impl Versions {
                 self.runs.last_key_value().filter(|(_, last)| (last.extent, last.since) == (version.extent, since));
             if self.runs.insert(alike.map_or(version.position, |(&first, _)| first), version).is_none() {
                 self.paced_ms = self.paced_ms.max(now_ms).saturating_add(PACE_MS);
-                self.idle.extend((issue == Issue::Version).then_some(version.position));
+                self.idle.insert(version.position);
             }
         }
         (self.contributors, self.has_grown) = Default::default();
