@@ -12,12 +12,13 @@
 - The *lasting* key is handed on as before. It only endorses snapshots, for those who have nothing else: newcomers, pages and `verify`. A snapshot needs its term's signature too.
 - A council signs for the next term's key before it makes its last block. The state keeps those signatures for 288 terms and an eighth, which is 27 hours (`ledger/src/council/succession.rs`).
   A follower whose state is younger than 288 terms jumps only to a snapshot whose key has been signed for from its own on. One whose state is older, by its own clock, is a newcomer.
+- `recover` goes on from the group's own last state, unless no node has come so far.
 - A decree starts the chain anew. Every council of the new era comes after all that a follower of the old one knows.
 
 Having sitting members sign each block with their own keys would have cost another round, and f+1 signatures a block. A second point of the one sharing would have needed no second dealing, but whoever knew the lasting key would have counted as one more liar.
 
 **What cannot be fixed.** Take a follower whose last state is of term T, which may be the founders'. Whoever has the secrets of a quorum of T, or of any later term, can go on from there, with later terms of their own.
-Their messages are distributed exactly as the true network's, and the follower must follow that when all whom it knows are gone. So no check tells the two apart. That takes in every newcomer, and pages, `verify` and `recover`, which start from the charter.
+Their messages are distributed exactly as the true network's, and the follower must follow that when all whom it knows are gone. So no check tells the two apart. That takes in every newcomer, and pages and `verify`, which start from the charter.
 It also takes in whoever has been away for a day, whom 288 councils could mislead with a chain of any length. A longer chain would spare it only the earlier ones, for 16 MB a year on every node.
 
 Members erase their shares after each term, also when they [leave](C10-leaver-keeps-its-share.md), so it takes 2f+1 of one term who lie or whose disks are found.

@@ -98,8 +98,12 @@ impl Command {
 
 /// The highest state that any node can prove, if the log has stopped there, and all committees but the `unpledged` answer.
 pub async fn last_state(home: &Home, unpledged: &BTreeSet<PartitionId>, output: Output) -> Result<Survey, Failure> {
-    let hints = [home.client(&anonymous()).follower().everybody(), files::read_hints(&home.hints())].concat();
-    let found = survey(home.network().clone(), Endpoint::client(&anonymous()), hints).await;
+    let (known, everybody) = {
+        let client = home.client(&anonymous());
+        (client.replica().current(), client.follower().everybody())
+    };
+    let hints = [everybody, files::read_hints(&home.hints())].concat();
+    let found = survey(home.network().clone(), Endpoint::client(&anonymous()), hints, &known).await;
     let Survey { highest, answered, .. } = &found;
     let (nodes, seconds) = (highest.state.roster().nodes().len(), age(highest.tip).as_secs());
     if highest.tip.height == 0 {

@@ -1,9 +1,12 @@
 //! Finding the end of a log that has stopped, by asking every node, and having them pledge that it is the end.
 
 use std::collections::HashSet;
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use ledgerline_committee::PublicKey;
 use ledgerline_ledger::{CertifiedSnapshot, Decreed, Network, Pledge, Snapshot, State, Statement};
 use ledgerline_net::{Endpoint, Peer};
@@ -36,15 +39,21 @@ pub struct Survey {
 /// Asks the `hints`, and all the nodes that their answers name, again and again until none has anything new.
 ///
 /// If the last block's date is still to come, only waiting shows whether the log has stopped.
-pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>) -> Survey {
-    let follower = Arc::new(Follower::new(Replica::new(network.clone()), endpoint, hints));
+///
+/// It goes on from a `known` state, so that no council whose term had ended by then can mislead it, unless no node has come so far.
+pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>, known: &Snapshot) -> Survey {
+    let mut follower = Arc::new(Follower::new(Replica::new(network.clone()), endpoint.clone(), hints.clone()));
+    follower.replica().publish(known.clone().into());
+    if !is_reached(&follower).await {
+        follower = Arc::new(Follower::new(Replica::new(network.clone()), endpoint, hints));
+    }
     let (mut certified, began) = (None::<CertifiedSnapshot>, Instant::now());
     // The follower does not check a snapshot that it has no need of.
     let is_genuine = |snapshot: &CertifiedSnapshot| {
         Replica::new(network.clone()).take(Update { snapshot: Some(snapshot.clone()), ..Update::default() }).is_ok()
     };
+    let mut follow = Follow::AFRESH;
     loop {
-        let follow = Follow::beyond(&follower.replica().current(), true);
         let (mut calls, mut answered, mut keepers) = (JoinSet::new(), HashSet::new(), HashSet::new());
         for peer in follower.everybody() {
             let follower = follower.clone();
@@ -68,7 +77,21 @@ pub async fn survey(network: Arc<Network>, endpoint: Endpoint, hints: Vec<Peer>)
         } else if !has_grown || is_fresh(highest.tip) {
             return Survey { highest, answered, keepers, certified };
         }
+        follow = Follow::beyond(&highest, true);
     }
+}
+
+/// Whether any node shows a follower's own state, or a later one.
+async fn is_reached(follower: &Follower) -> bool {
+    let known = follower.replica().current();
+    let checkpoint = known.encode().checkpoint();
+    let reaches = |update: Update| {
+        update.blocks.iter().any(|certified| certified.block.header.digest() == known.tip.digest)
+            || update.snapshot.as_ref().is_some_and(|snapshot| snapshot.checkpoint() == checkpoint)
+            || (follower.replica().take(update).is_ok() && follower.replica().current().tip != known.tip)
+    };
+    let calls = follower.everybody().into_iter().map(|peer| follower.ask(peer, Follow::AFRESH, PATIENCE));
+    known.tip.height > 0 && FuturesUnordered::from_iter(calls).any(|reply| ready(reply.is_ok_and(reaches))).await
 }
 
 /// Asks every node that has not yet pledged itself to a decree, which a majority of the groups has signed, to do so.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_client::wire::{self, Update};
-use ledgerline_client::{BadUpdate, Follower, Replica, now_ms};
+use ledgerline_client::{BadUpdate, Follower, Replica, now_ms, survey};
 use ledgerline_committee::{EpochKey, PublicKey, SigningKey};
 use ledgerline_council::{Block, CertifiedBlock, Forged, Header, Notary, Opening, Stage};
 use ledgerline_ledger::*;
@@ -208,10 +208,9 @@ fn a_follower_can_jump_however_long_it_was_away_and_the_state_does_not_grow_with
     }
 }
 
-/// Sends one block at a time, each with the hash of a piece of no snapshot.
-struct Dripper(Vec<CertifiedBlock>);
+struct Upstream<F>(F);
 
-impl Host for Dripper {
+impl<F: Fn(wire::Follow) -> Update + Send + Sync + 'static> Host for Upstream<F> {
     fn standing(&self, _: &PublicKey) -> Standing {
         Standing::Node
     }
@@ -222,20 +221,41 @@ impl Host for Dripper {
 
     fn request(self: Arc<Self>, _: PublicKey, request: Bytes) -> BoxFuture<'static, Bytes> {
         let Ok(wire::Request::Follow(follow)) = borsh::from_slice(&request) else { return Box::pin(pending()) };
-        let blocks = self.0.iter().skip(follow.after as usize).take(1).cloned().collect();
-        let update = Update { height: u64::MAX, snapshot: None, pieces: vec![Digest::default()], blocks };
-        Box::pin(ready(wire::encode(&update)))
+        Box::pin(ready(wire::encode(&(self.0)(follow))))
     }
+}
+
+async fn upstream(number: u8, answer: impl Fn(wire::Follow) -> Update + Send + Sync + 'static) -> (Peer, Endpoint) {
+    let endpoint = Endpoint::new(&key(number), ledgerline_net::Config::default(), Arc::new(Upstream(answer)));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let peer = Peer { key: endpoint.key(), address: listener.local_addr().unwrap() };
+    endpoint.listen(listener);
+    (peer, endpoint)
+}
+
+#[tokio::test]
+async fn a_past_council_cannot_choose_the_state_that_a_decree_starts_from() {
+    let first = Branch::founded(HOUR_MS).after_terms(1);
+    let (genuine, forged) = (first.after_terms(1), first.after_terms(3).jump());
+    let (last, earlier) = (genuine.blocks.last().unwrap().clone(), first.jump());
+    let honest = upstream(21, move |_| Update { blocks: vec![last.clone()], ..Update::default() }).await;
+    let (liar, behind) = (upstream(22, move |_| forged.clone()).await, upstream(23, move |_| earlier.clone()).await);
+    let survey = |hints| survey(genuine.network.clone(), Endpoint::client(&key(20)), hints, &genuine.reached);
+    let (found, fallen_back) = tokio::join!(survey(vec![honest.0, liar.0]), survey(vec![behind.0]));
+    assert!(found.highest == genuine.reached);
+    assert!(fallen_back.highest == first.reached, "no node has the later blocks' records");
 }
 
 /// Whoever sends a long snapshot is listened to for a minute, though its blocks are old.
 #[tokio::test]
 async fn an_upstream_that_drips_old_blocks_cannot_hold_a_follower_by_claiming_pieces() {
     let branch = Branch::founded(HOUR_MS).after_terms(4);
-    let liar = Endpoint::new(&key(0), ledgerline_net::Config::default(), Arc::new(Dripper(branch.blocks.clone())));
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let peer = Peer { key: liar.key(), address: listener.local_addr().unwrap() };
-    liar.listen(listener);
+    let all = branch.blocks.clone();
+    let drip = move |follow: wire::Follow| {
+        let blocks = all.iter().skip(follow.after as usize).take(1).cloned().collect();
+        Update { height: u64::MAX, snapshot: None, pieces: vec![Digest::default()], blocks }
+    };
+    let (peer, _liar) = upstream(0, drip).await;
 
     let follower = Follower::new(Replica::new(branch.network.clone()), Endpoint::client(&key(20)), Vec::new());
     let (rounds, mut counted) = tokio::sync::watch::channel(0);
