@@ -11,7 +11,7 @@
 - The *term's* key is made afresh by the dealers, along with the resharing. Votes, blocks and the beacon are under it alone, and the state has it.
 - The *lasting* key is handed on as before. It only endorses snapshots, for those who have nothing else: newcomers, pages and `verify`. A snapshot needs its term's signature too.
 - A council signs for the next term's key before it makes its last block. The state keeps those signatures for 288 terms and an eighth, which is 27 hours (`ledger/src/council/succession.rs`).
-  A follower whose state is younger than 288 terms jumps only to a snapshot whose key has been signed for from its own on. One whose state is older, by its own clock, is a newcomer.
+  A follower whose state is younger than 288 terms jumps only to a snapshot whose key has been signed for from its own on. One whose state is older, by its own clock, is a newcomer, also if the log has stood still for so long.
 - A decree starts the chain anew. Every council of the new era comes after all that a follower of the old one knows.
 
 Having sitting members sign each block with their own keys would have cost another round, and f+1 signatures a block. A second point of the one sharing would have needed no second dealing, but whoever knew the lasting key would have counted as one more liar.
@@ -29,6 +29,9 @@ and a newcomer cannot know which vouches were withdrawn. Nor is asking many node
 **Tests.** `client/tests/terms.rs`. The expected failure had ended a term that no other followed, so that the founders still sat. Under the same name it now goes through whole rotations, and tries each past council.
 What cannot be fixed is in `open_bugs` there. With real members, `council/tests/terms.rs`: the next term's blocks fail under the old key, and a wiped member gets both shares back.
 In `rules/council.rs`, `a_liar_cannot_spoil_the_signature_on_the_next_terms_key`.
+
+**Second reading.** It found no way round the chain, and ran seven councillors with a liar, kills and old disks through six terms. A member with a fast clock would never have signed for the next key,
+so that with f liars the term could not end. It now signs without waiting for a fresh block. That has no test.
 
 **Cost.** A resharing, its records and a repair are twice as large, and a rotation takes a block more. A snapshot takes two pairings to check, and a jump one more for each term. The state has 51 kB more,
 and up to 3 MB if terms are cut short all day. A node checks the blocks before a term's end twice when later ones come with them. The formats of the state, snapshots, exported answers, motions, letters and the share's file change.

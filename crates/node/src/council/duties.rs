@@ -62,8 +62,10 @@ impl Duty {
 
     async fn perform<F: Future<Output = Done>>(self, work: impl FnOnce(Self) -> F) {
         let (node, term) = (&self.node, self.council().issued());
-        // A node that replays an old log must not deal to nominees of long ago.
-        if node.caught_up().await.state.council().issued() != term {
+        // A node that replays an old log must not deal to nominees of long ago. But a closing term has no deadline, so each
+        // that votes must sign for the next, even if its clock is so fast that no block looks fresh.
+        let is_closing = matches!(self.council().rotation(), Rotation::Closing { .. });
+        if !is_closing && node.caught_up().await.state.council().issued() != term {
             return;
         }
         match work(self.clone()).await {
