@@ -21,6 +21,7 @@ try {
   await page.route("**/offer", (route) => (offers.sent++, sleep(DELAY_MS).then(() => route.continue())));
   await join(page, network);
   await pick(page, network.write("years.zip", zip));
+  await page.getByLabel("Save them in parts").check();
   await press(page, "Contribute");
 
   await see(page, /^[1-5],\d{3} trips saved/);

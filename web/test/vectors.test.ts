@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { checkpoint, decode, follow, partitionOf } from "../src/pool/bulletin.ts";
 import { type Question, signRequest } from "../src/pool/jobs.ts";
 import { sworn } from "../src/pool/testimony.ts";
-import { type Terms, draft, portion } from "../src/saving/draft.ts";
+import { MAX_ROWS, type Terms, draft, rowsOf } from "../src/saving/draft.ts";
 import { Driver } from "../src/saving/driver.ts";
 import { paddedRows, setBits } from "../src/saving/row.ts";
 import { Reader, hex, u64, unhex } from "../src/sharing/borsh.ts";
@@ -32,19 +32,26 @@ test("a run is padded to the same length", () => {
 });
 
 test("the same coins give every member the same offer, ciphertext and all", async () => {
-  for (const { members, manifest, offers } of vectors.uploads) {
-    const made = await draft(terms, membersOf(members), driver, trips, filled(0x33));
+  for (const { members, repeats, manifest, offers } of vectors.uploads) {
+    const made = draft(terms, membersOf(members), driver, Array(repeats).fill(trips).flat(), filled(0x33));
     assert.equal(hex(made.manifest), manifest);
-    made.offers.forEach((offer, seat) => assert.equal(hex(digest("offer", offer)), offers[seat]));
+    assert.equal(made.pieces, offers.length);
+    for (const [piece, digests] of offers.entries()) {
+      assert.deepEqual(
+        (await made.deal(piece)).map((offer) => hex(digest("offer", offer))),
+        digests,
+      );
+    }
   }
 });
 
 test("the largest upload fits a gateway's limit, in one city or in hundreds", async () => {
   const cities = Array.from({ length: 512 }, (_, index) => `town-${index}`);
   for (const spread of [1, 512]) {
-    const many = cities.map((_, index) => ({ ...trips[0], city: cities[index % spread] }));
-    const [wide, members] = [{ ...terms, cities, places: 512 }, membersOf(vectors.uploads[0].members)];
-    const { offers } = await draft(wide, members, driver, portion(wide, many), filled(0x33));
+    const many = Array.from({ length: MAX_ROWS }, (_, index) => ({ ...trips[0], city: cities[index % spread] }));
+    const [wide, members] = [{ ...terms, cities, places: 512 }, membersOf(vectors.uploads[1].members)];
+    assert.equal(rowsOf(many), MAX_ROWS);
+    const offers = await draft(wide, members, driver, many, filled(0x33)).deal(0);
     assert.ok(offers.every(({ length }) => length < 2 ** 20));
   }
 });

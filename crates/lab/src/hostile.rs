@@ -67,6 +67,7 @@ impl Hostile<'_> {
             cities: if cheat == Cheat::InventedCity { schema.places() } else { schema.cities().len() } as u32,
             runs: vec![rows as u32],
             tags: Manifest::hash_tags(&tags),
+            has_short_pieces: false,
         };
         let pieces = manifest.pieces(format).take(if let Cheat::Unfinished(_) = cheat { 1 } else { usize::MAX });
         if cheat == Cheat::Oversized {

@@ -1,7 +1,7 @@
 // Sending trips, and showing how that is going.
 
 import { useEffect, useState } from "preact/hooks";
-import { Courier, type Progress, type Receipt } from "../saving/courier.ts";
+import { Courier, PART, type Progress, type Receipt } from "../saving/courier.ts";
 import { paddedRows } from "../saving/row.ts";
 import { tolerated } from "../sharing/dealing.ts";
 import type { Trip } from "../trips/trip.ts";
@@ -19,8 +19,8 @@ const steps = (): Record<Progress["step"], string> => ({
 });
 
 /** How many trips' worth of the work is done. The last part of each upload is filled only by its receipt. */
-function done({ step, saved, moving, held, members }: Progress): number {
-  const part = { recalling: 0, splitting: 0.05, sending: 0.3 + (0.5 * held) / members, confirming: 0.85 }[step];
+function done({ step, saved, moving, sent }: Progress): number {
+  const part = { recalling: 0, splitting: 0.05, sending: 0.1 + 0.75 * sent, confirming: 0.85 }[step];
   return saved + moving * part;
 }
 
@@ -33,12 +33,13 @@ export function Contribute({
 }: Own & { trips: Trip[]; onSending(is: boolean): void }) {
   const [[progress, setProgress], [receipt, setReceipt], work] = [useState<Progress>(), useState<Receipt>(), useWork()];
   const [isKept, setKept] = useState(false);
+  const [inParts, setInParts] = useState(false);
   const [leftOut, setLeftOut] = useState<Trip[]>([]);
   useEffect(() => onSending(work.busy), [work.busy]);
   const send = () =>
     work.start(async (watch) => {
       const courier = new Courier(pool, driverOf(wallet), watch);
-      const got = await courier.contribute(trips, setProgress);
+      const got = await courier.contribute(trips, setProgress, inParts);
       setLeftOut(courier.leftOut);
       setReceipt(got);
       const isNew = (kept: Receipt[]) =>
@@ -66,6 +67,12 @@ export function Contribute({
           seats,
         )}
       </p>
+      {trips.length > PART && (
+        <label class="tick">
+          <input type="checkbox" checked={inParts} disabled={work.busy} onChange={() => setInParts(!inParts)} />
+          {t("Save them in parts of {0}, for a poor connection. Otherwise all are saved, or none.", PART)}
+        </label>
+      )}
       {work.busy && (
         <progress aria-label={t("Sending your trips")} max={trips.length} value={progress && done(progress)} />
       )}

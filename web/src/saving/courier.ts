@@ -9,13 +9,15 @@ import { hex } from "../sharing/borsh.ts";
 import type { Trip } from "../trips/trip.ts";
 import { t } from "../ui/language.ts";
 import { Delivery } from "./delivery.ts";
-import { draft, portion } from "./draft.ts";
+import { MAX_ROWS, draft, rowsOf } from "./draft.ts";
 import { type Driver, type Saved, isGone } from "./driver.ts";
 import { type Sifted, sift } from "./tag.ts";
 
 /** How long the log is watched for an upload before it is pressed again, through another gateway. */
 const WATCH_MS = 8000;
 const POLL_MS = 150;
+/** About 2 MB for 13 members. */
+export const PART = 64;
 
 export interface Receipt {
   network: string;
@@ -38,9 +40,8 @@ export interface Progress {
   /** Trips that the log has, and trips that are on their way. */
   saved: number;
   moving: number;
-  /** Members that hold those on their way, of how many. */
-  held: number;
-  members: number;
+  /** How much of those has gone to the members, from 0 to 1. */
+  sent: number;
 }
 
 /** What members say of a driver's uploads, each from a state that is later than the question. */
@@ -68,21 +69,22 @@ export class Courier {
     private readonly quorum = true,
   ) {}
 
-  /** Saves those of `trips` that the driver has not sent before. It may be stopped and begun again at any moment. */
-  async contribute(trips: Trip[], report: (progress: Progress) => void): Promise<Receipt> {
+  /**
+   * Saves all those of `trips` that the driver has not sent before, or none. It may be stopped and begun again at any moment.
+   * With `inParts`, which only the driver may choose, each `PART` of them is a contribution of its own.
+   */
+  async contribute(trips: Trip[], report: (progress: Progress) => void, inParts = false): Promise<Receipt> {
     const { pool, driver } = this;
     const tagged = new Map(trips.map((trip) => [driver.tag(pool.charter, trip), trip]));
     const sifted = () => sift(driver.saved, [...tagged.keys()]);
     const unsaved = () => sifted().fresh.map((tag) => tagged.get(tag)!);
-    let progress: Progress = { step: "recalling", saved: 0, moving: 0, held: 0, members: 0 };
-    const advance = (change: Partial<Progress>) => report((progress = { ...progress, ...change }));
-    advance({});
+    report({ step: "recalling", saved: 0, moving: 0, sent: 0 });
     await this.recall();
     for (let left = unsaved(); left.length > 0; left = unsaved()) {
       this.watch.signal.throwIfAborted();
-      const next = portion(pool.charter, left);
-      advance({ saved: tagged.size - left.length, moving: next.length });
-      await this.upload(next, advance);
+      const [next, saved] = [inParts ? left.slice(0, PART) : left, tagged.size - left.length];
+      if (rowsOf(next) > MAX_ROWS) throw new Refusal(t("These are too many to save at once. Save them in parts."));
+      await this.upload(next, (step, sent) => report({ step, saved, moving: next.length, sent }));
     }
     this.leftOut = [...sifted().rivals.keys()].map((tag) => tagged.get(tag)!);
     return pool.persist(this.watch, () => this.receipt(sifted()));
@@ -98,24 +100,30 @@ export class Courier {
   }
 
   /** Goes on until the log gives the next sequence number to an upload: this one, or one from another device. */
-  private async upload(trips: Trip[], advance: (change: Partial<Progress>) => void) {
+  private async upload(trips: Trip[], report: (step: Progress["step"], sent: number) => void) {
     const { pool, driver, watch } = this;
     const sequence = driver.uploads.length;
     const isTaken = async (members: Member[]) => (await this.learn(members)).found.count > sequence;
     let delivery: Delivery | undefined;
+    const isFor = (members: Member[]) => JSON.stringify(delivery?.members) === JSON.stringify(members);
     await pool.persist(watch, async () => {
       const { members } = await this.partition();
       if (delivery && (await isTaken(members))) return;
-      if (!delivery || JSON.stringify(delivery.members) !== JSON.stringify(members)) {
-        advance({ step: "splitting", held: 0, members: members.length });
+      if (!delivery || !isFor(members)) {
+        report("splitting", 0);
         // Always the latest list of cities, whichever these trips need, since the manifest says how long it is.
-        delivery = new Delivery(members, await draft(await pool.terms(), members, driver, trips, randomBytes(32)));
+        delivery = new Delivery(members, draft(await pool.terms(), members, driver, trips, randomBytes(32)));
         this.drafted.add(delivery.draft.nonce);
-        advance({ step: "sending" });
       }
-      await delivery.press(pool.gateways, (held) => driver.uploads.length === sequence && advance({ held }));
+      await delivery.press(pool.gateways, async (sent) => {
+        watch.signal.throwIfAborted();
+        // A long upload may outlast its committee, which must then be dealt nothing more.
+        if (!isFor((await this.partition()).members)) throw new Trouble("waiting");
+        if (sent > 0) watch.heldUp();
+        report("sending", sent);
+      });
       watch.heldUp();
-      advance({ step: "confirming" });
+      report("confirming", 1);
       for (const start = Date.now(); !(await isTaken(members)); await sleep(POLL_MS, watch.signal)) {
         if (Date.now() - start > WATCH_MS) throw new Trouble("waiting");
       }

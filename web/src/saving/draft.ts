@@ -1,8 +1,9 @@
-// One upload, dealt and encrypted: crates/client/src/saving/draft.rs. A page's uploads have a single piece.
+// One upload, dealt and encrypted: crates/client/src/saving/draft.rs. It keeps trips and a seed, and deals a piece when
+// a member needs it.
 
 import type { Member } from "../pool/bulletin.ts";
 import type { Charter } from "../pool/charter.ts";
-import { type Bytes, blob, hex, join, list, u32, u64, unhex } from "../sharing/borsh.ts";
+import { type Bytes, blob, hex, join, list, u8, u32, u64, unhex } from "../sharing/borsh.ts";
 import { deal, label } from "../sharing/dealing.ts";
 import { bulkDigest, derive, digest } from "../sharing/digest.ts";
 import type { Vector } from "../sharing/field.ts";
@@ -12,11 +13,10 @@ import type { Trip } from "../trips/trip.ts";
 import type { Driver } from "./driver.ts";
 import { paddedRows, setBits } from "./row.ts";
 
-/** So that an offer, with its tags and its commitment, is within the 1 MiB that a gateway takes. */
-const MAX_ELEMENTS = 120_000;
-/** About 1.3 MB for 13 members: what a poor link can send before the first of them lets its parcel go. */
-const MAX_TRIPS = 64;
-const PIECE = 0;
+/** The elements of a short piece: 256 kB for a member, which a poor link can carry in one call. */
+const PIECE = 1 << 15;
+/** So that the first offer, which has a tag for each row, is within the 1 MiB that a gateway takes. */
+export const MAX_ROWS = 40_960;
 
 export type Terms = Pick<Charter, "network" | "cities" | "places" | "platforms" | "row">;
 
@@ -24,19 +24,16 @@ export interface Draft {
   nonce: string;
   /** Encoded, as an inquiry has it. */
   manifest: Bytes;
-  /** Encoded, by seat. */
-  offers: Bytes[];
+  pieces: number;
+  /** One piece's offers, encoded, by seat. They are the same each time. */
+  deal(piece: number): Promise<Bytes[]>;
 }
 
-/** As many of the first of `trips` as make one upload. */
-export function portion(terms: Terms, trips: Trip[]): Trip[] {
-  let count = MAX_TRIPS;
-  while (count > 1 && elements(terms, byCity(trips.slice(0, count))) > MAX_ELEMENTS) count /= 2;
-  return trips.slice(0, count);
-}
+/** How many rows an upload of `trips` has, padding included. */
+export const rowsOf = (trips: Trip[]) => sum(byCity(trips).map((run) => paddedRows(run.length)));
 
 /** The driver's next upload. `seed` must be fresh, and is all the randomness that it uses. */
-export async function draft(terms: Terms, members: Member[], driver: Driver, trips: Trip[], seed: Bytes) {
+export function draft(terms: Terms, members: Member[], driver: Driver, trips: Trip[], seed: Bytes): Draft {
   const coins = new Prg(seed);
   // The lengths are public, so their order must say nothing of the cities.
   const lots = byCity(trips).map((run) => ({ run, lot: hex(coins.bytes(16)) }));
@@ -45,26 +42,28 @@ export async function draft(terms: Terms, members: Member[], driver: Driver, tri
   const plain = trips.map((trip) => driver.tag(terms, trip));
   const tags = driver.hide(nonce, plain, sum(lengths));
   const place = join(driver.pseudonym, u64(driver.uploads.length), driver.previous);
-  const manifest = join(place, nonce, u32(terms.cities.length), list(lengths.map(u32)), bulkDigest("tags", tags));
+  const shape = join(u32(terms.cities.length), list(lengths.map(u32)), bulkDigest("tags", tags));
+  const hasShortPieces = u8(1);
+  const manifest = join(place, nonce, shape, hasShortPieces);
 
-  const piece = digest("piece of an upload", manifest, u32(PIECE));
   const committee = list(members.map(({ id, epochKey }) => unhex(id + epochKey)));
-  const context = digest("dealing of an upload", unhex(terms.network), committee, driver.pseudonym, piece);
-  const dealer = new Prg(derive(coins.bytes(32), u64(PIECE)));
-  const { commitment, parcels } = await deal(
-    context,
-    members.length,
-    piece[0] % members.length,
-    encode(terms, runs),
-    dealer,
-  );
-  const signature = sign(driver.secret, digest("upload", context, commitment));
+  const [elements, seeds] = [runs.length * (1 + terms.places) + sum(lengths) * terms.row.width, coins.bytes(32)];
+  const dealPiece = async (index: number) => {
+    const piece = digest("piece of an upload", manifest, u32(index));
+    const context = digest("dealing of an upload", unhex(terms.network), committee, driver.pseudonym, piece);
+    const dealer = new Prg(derive(seeds, u64(index)));
+    const values = encode(terms, runs, index * PIECE, Math.min(elements, (index + 1) * PIECE));
+    const { commitment, parcels } = await deal(context, members.length, piece[0] % members.length, values, dealer);
+    const signature = sign(driver.secret, digest("upload", context, commitment));
 
-  const dealing = join(driver.pseudonym, piece, commitment, signature);
-  const head = join(driver.pseudonym, driver.enrolment, manifest, u32(PIECE), blob(tags), dealing);
-  const offer = async ({ epochKey }: Member, seat: number) =>
-    join(head, blob(await encrypt(unhex(epochKey), label(context, seat), parcels[seat], dealer.bytes(32))));
-  return { nonce: hex(nonce), manifest, offers: await Promise.all(members.map(offer)) } satisfies Draft;
+    const dealing = join(driver.pseudonym, piece, commitment, signature);
+    const own = join(u32(index), blob(index === 0 ? tags : new Uint8Array()), dealing);
+    const head = join(driver.pseudonym, driver.enrolment, manifest, own);
+    const offer = async ({ epochKey }: Member, seat: number) =>
+      join(head, blob(await encrypt(unhex(epochKey), label(context, seat), parcels[seat], dealer.bytes(32))));
+    return Promise.all(members.map(offer));
+  };
+  return { nonce: hex(nonce), manifest, pieces: Math.ceil(elements / PIECE), deal: dealPiece };
 }
 
 function byCity(trips: Trip[]): Trip[][] {
@@ -74,22 +73,19 @@ function byCity(trips: Trip[]): Trip[][] {
 
 const sum = (numbers: number[]) => numbers.reduce((a, b) => a + b, 0);
 
-const elements = ({ places, row }: Terms, runs: Trip[][]) =>
-  sum(runs.map((run) => 1 + places + paddedRows(run.length) * row.width));
-
-/** Each run's header, and then each run's rows. */
-function encode(terms: Terms, runs: Trip[][]): Vector {
-  const { cities, places, platforms, row } = terms;
-  const vector = new BigUint64Array(elements(terms, runs));
+/** A stretch of the vector that has each run's header, and then each run's rows. Only the rows that it touches are encoded. */
+function encode({ cities, places, platforms, row }: Terms, runs: Trip[][], from: number, to: number): Vector {
+  const vector = new BigUint64Array(to - from);
   let start = 0;
-  const write = (width: number, bits: number[]) => {
-    for (const bit of bits) vector[start + bit] = 1n;
+  const write = (width: number, bits: () => number[]) => {
+    const ones = start < to && from < start + width ? bits().map((bit) => start + bit) : [];
+    for (const at of ones) if (from <= at && at < to) vector[at - from] = 1n;
     start += width;
   };
-  for (const run of runs) write(1 + places, [0, 1 + cities.indexOf(run[0].city)]);
+  for (const run of runs) write(1 + places, () => [0, 1 + cities.indexOf(run[0].city)]);
   for (const run of runs) {
-    for (const trip of run) write(row.width, setBits(row, platforms, trip));
-    write((paddedRows(run.length) - run.length) * row.width, []);
+    for (const trip of run) write(row.width, () => setBits(row, platforms, trip));
+    write((paddedRows(run.length) - run.length) * row.width, () => []);
   }
   return vector;
 }

@@ -134,6 +134,7 @@ export function journeys(stage: Stage) {
       if (url.endsWith("/offer") && body!.readBigUInt64LE(SEQUENCE_AT) === 1n && ++offers === 2) online = false;
       return online ? route.continue() : route.abort("internetdisconnected");
     });
+    await page.getByLabel("Save them in parts").check();
     await press(page, "Contribute 100 trips");
     await see(page, "The network cannot be reached");
     await see(page, "64 trips saved so far");

@@ -149,7 +149,16 @@ mod tests {
 
     fn filing(previous: Digest) -> Filing {
         let (driver, tags) = (PublicKey([1; 32]), Digest::default());
-        let manifest = Manifest { driver, sequence: 0, previous, nonce: [0; 16], cities: 1, runs: vec![4], tags };
+        let manifest = Manifest {
+            driver,
+            sequence: 0,
+            previous,
+            nonce: [0; 16],
+            cities: 1,
+            runs: vec![4],
+            tags,
+            has_short_pieces: false,
+        };
         let papers = Some(Papers { manifest, tags: Bytes::new(), dealings: Vec::new() });
         Filing { record: 0, position: Position(7), papers }
     }

@@ -58,10 +58,18 @@ impl Draft {
             cities: format.schema().cities().len() as u32,
             runs: lengths.into_iter().map(|rows| u32::try_from(rows).unwrap_or(u32::MAX)).collect(),
             tags: Manifest::hash_tags(&tags),
+            has_short_pieces: false,
         };
         let dealings = manifest.pieces(&format).map(|_| OnceLock::new()).collect();
         let (key, enrolment) = (driver.key.clone(), driver.enrolment);
         Self { manifest, committee, network, format, key, enrolment, runs, tags, seed: coins.seed(), dealings }
+    }
+
+    /// The same as a page would make it.
+    #[cfg(test)]
+    pub fn in_short_pieces(self) -> Self {
+        let manifest = Manifest { has_short_pieces: true, ..self.manifest };
+        Self { dealings: manifest.pieces(&self.format).map(|_| OnceLock::new()).collect(), manifest, ..self }
     }
 
     /// The elements of each piece.

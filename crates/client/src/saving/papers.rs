@@ -23,6 +23,9 @@ pub const DRIVERS_UPLOADS: usize = 1 << 15;
 /// The most elements in one piece.
 pub const PIECE: usize = 1 << 19;
 
+/// The same in an upload from a page, whose gateway takes short calls only, and whose link may be poor.
+const SHORT_PIECE: usize = 1 << 15;
+
 /// The length of a trip's tag, by which its driver knows it again.
 pub const TAG_BYTES: usize = 16;
 
@@ -43,6 +46,8 @@ pub struct Manifest {
     pub runs: Vec<u32>,
     /// The [hash](Self::hash_tags) of the tags.
     pub tags: Digest,
+    /// Whether it is dealt in short pieces, as a page's is.
+    pub has_short_pieces: bool,
 }
 
 impl Manifest {
@@ -73,10 +78,15 @@ impl Manifest {
         self.header_elements(format) + self.rows() * format.trips().upload_width()
     }
 
+    /// How many elements each piece but the last has.
+    pub fn piece_elements(&self) -> usize {
+        if self.has_short_pieces { SHORT_PIECE } else { PIECE }
+    }
+
     /// The elements of each piece.
     pub fn pieces(&self, format: &Format) -> impl ExactSizeIterator<Item = Range<usize>> + use<> {
-        let elements = self.elements(format);
-        (0..elements).step_by(PIECE).map(move |start| start..elements.min(start + PIECE))
+        let (elements, piece) = (self.elements(format), self.piece_elements());
+        (0..elements).step_by(piece).map(move |start| start..elements.min(start + piece))
     }
 
     /// What the dealing of one piece names as its manifest.

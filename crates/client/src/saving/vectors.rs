@@ -65,15 +65,19 @@ fn statement<T: Statement>(statement: &T) -> Digest {
     Digest::of(T::DOMAIN, &(NETWORK, statement))
 }
 
-fn upload(format: &Arc<Format>, driver: &Driver, n: u8) -> Value {
+fn upload(format: &Arc<Format>, driver: &Driver, (n, repeats): (u8, usize)) -> Value {
     let tagged: Vec<_> =
         trips().into_iter().map(|trip| (driver.tag(format.schema(), &trip, &Origin::Columns, 0), trip)).collect();
-    let draft = Draft::new(NETWORK, format.clone(), committee(n), driver, &Vec::from_iter(&tagged), &COINS);
-    let offers = draft.deal(0, draft.pieces().next().unwrap());
+    let repeated = Vec::from_iter(&tagged).repeat(repeats);
+    let draft = Draft::new(NETWORK, format.clone(), committee(n), driver, &repeated, &COINS).in_short_pieces();
+    let offers = |(piece, elements)| {
+        Vec::from_iter(draft.deal(piece, elements).iter().map(|offer| Digest::of("offer", offer).to_string()))
+    };
     json!({
         "members": hex::encode(&encode(&draft.committee)[4..]),
         "manifest": hex::encode(encode(&draft.manifest)),
-        "offers": offers.iter().map(|offer| Digest::of("offer", offer).to_string()).collect::<Vec<_>>(),
+        "repeats": repeats,
+        "offers": Vec::from_iter(draft.pieces().enumerate().map(offers)),
     })
 }
 
@@ -148,7 +152,7 @@ fn the_web_pages_vectors_are_this_clients() {
         "terms": {"network": NETWORK.to_string(), "cities": schema.cities(), "places": schema.places(), "platforms": schema.platforms(), "row": format.row()},
         "padded_rows": (1..=256).map(padded_rows).collect::<Vec<_>>(),
         "rows": trips().into_iter().map(row).collect::<Vec<_>>(),
-        "uploads": ([4, 13].map(|n| upload(&format, &driver, n))),
+        "uploads": ([(4, 1), (13, 1), (4, 60)].map(|size| upload(&format, &driver, size))),
         "bulletin": bulletin(&driver),
         "testimony": statement(&Account("{}".into())).to_string(),
         "jobs": [

@@ -225,7 +225,16 @@ mod tests {
             let (driver, tags, runs) = (PublicKey([1; 32]), Digest::default(), vec![rows as u32]);
             is_over_quota(
                 &Index::default(),
-                &Manifest { driver, sequence: sequence as u64, previous: tags, nonce: [0; 16], cities: 1, runs, tags },
+                &Manifest {
+                    driver,
+                    sequence: sequence as u64,
+                    previous: tags,
+                    nonce: [0; 16],
+                    cities: 1,
+                    runs,
+                    tags,
+                    has_short_pieces: false,
+                },
             )
         };
         assert!(!over(DRIVERS_UPLOADS - 1, DRIVERS_ROWS) && over(DRIVERS_UPLOADS, 1) && over(0, DRIVERS_ROWS + 1));

@@ -15,7 +15,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_client::saving::{Fate, Manifest, PIECE, Papers, Refusal};
+use ledgerline_client::saving::{Fate, Manifest, Papers, Refusal};
 use ledgerline_committee::{PublicKey, Upload};
 use ledgerline_sharing::{Digest, Shares};
 use tokio::time::Instant;
@@ -90,6 +90,8 @@ struct Entry {
     /// How many it has when it is whole, and how many are here.
     elements: usize,
     held: usize,
+    /// Whether it has several pieces.
+    is_long: bool,
     stage: Stage,
     claim: Option<Claim>,
     /// When it stops being offered, or waiting for its next piece.
@@ -132,10 +134,6 @@ impl Entry {
 
     fn whole(&self) -> Option<&Arc<Pooled>> {
         if let Stage::Whole(pooled) = &self.stage { Some(pooled) } else { None }
-    }
-
-    fn is_long(&self) -> bool {
-        self.elements > PIECE
     }
 
     fn room(&self) -> usize {
@@ -187,8 +185,8 @@ impl Pool {
     /// Offers a whole upload to conductors again, because it is still asked after, unless others wait. Says whether it does.
     pub fn revive(&mut self, manifest: &Manifest, now: Instant) -> bool {
         let is_due = |it: &&Entry| it.whole().is_some() && it.until <= now && now + LIFE + AFTERLIFE <= it.kept;
-        let Some(is_long) = self.entry(manifest).filter(is_due).map(Entry::is_long) else { return false };
-        let is_crowded = self.drivers.values().flatten().any(|entry| entry.is_long() == is_long && entry.waits());
+        let Some(is_long) = self.entry(manifest).filter(is_due).map(|it| it.is_long) else { return false };
+        let is_crowded = self.drivers.values().flatten().any(|entry| entry.is_long == is_long && entry.waits());
         self.entry_mut(manifest).filter(|_| !is_crowded).map(|entry| entry.until = now + LIFE).is_some()
     }
 
@@ -200,7 +198,8 @@ impl Pool {
         if let Some(entry) = self.entry_mut(manifest).filter(|entry| entry.pieces() == index && entry.whole().is_none())
         {
             let is_granted = entry.claim.is_some_and(|claim| claim.is_granted);
-            entry.claim = Some(Claim { elements: PIECE.min(elements - entry.held), is_granted, until: now + CLAIM });
+            let elements = manifest.piece_elements().min(elements - entry.held);
+            entry.claim = Some(Claim { elements, is_granted, until: now + CLAIM });
             entry.until = now + LIFE;
             entry.kept = entry.kept.max(entry.until);
             self.share_out(now);
@@ -232,6 +231,7 @@ impl Pool {
                 number: self.arrivals,
                 elements,
                 held: 0,
+                is_long: elements > manifest.piece_elements(),
                 stage: Stage::Waiting,
                 claim: None,
                 until: now + LIFE,
@@ -273,7 +273,7 @@ impl Pool {
     fn share_out(&mut self, now: Instant) -> bool {
         let mut is_news = false;
         for (is_long, room) in [(false, SMALL_ROOM), (true, LARGE_ROOM)] {
-            let mut line = Vec::from_iter(self.drivers.values_mut().flatten().filter(|it| it.is_long() == is_long));
+            let mut line = Vec::from_iter(self.drivers.values_mut().flatten().filter(|it| it.is_long == is_long));
             line.sort_by_key(|entry| entry.number);
             line.iter_mut().for_each(|entry| _ = entry.claim.take_if(|claim| claim.until <= now));
             let mut free = room - line.iter().map(|entry| entry.room()).sum::<usize>();
@@ -391,6 +391,7 @@ fn loser(line: &[&mut Entry], at: usize, now: Instant) -> Option<usize> {
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_client::saving::PIECE;
     use ledgerline_committee::Signature;
     use ledgerline_sharing::dealing::Commitment;
     use ledgerline_sharing::{Field, Fp};
@@ -410,6 +411,7 @@ mod tests {
             cities: 1,
             runs: vec![4],
             tags,
+            has_short_pieces: false,
         };
         let mut manifests = Vec::from_iter((0..count).map(manifest));
         manifests.sort_by_key(|manifest| std::cmp::Reverse(manifest.digest()));
