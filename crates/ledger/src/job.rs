@@ -78,6 +78,8 @@ pub struct Job {
     pub request: JobRequest,
     /// The position of the request.
     pub asked: Position,
+    /// Its index in the public history.
+    pub request_record: u64,
     /// How far it has come.
     pub stage: Stage,
     /// How many of its rounds have a [`Milestone`].
@@ -166,7 +168,9 @@ pub struct Finished {
     pub version: Option<Position>,
     /// That version's [`Version::since`].
     pub since: Option<Position>,
-    /// The index of its end in the public history.
+    /// The index of its request in the public history.
+    pub request_record: u64,
+    /// That of its end.
     pub record: u64,
     made_ms: u64,
     tenant: Tenant,
@@ -202,6 +206,8 @@ pub(crate) struct Present {
     pub version: Version,
     /// The position at which the last exclusion took effect.
     pub excluded: Position,
+    /// How many records the public history has.
+    pub records: u64,
     pub partitions: usize,
     /// The most that any of them holds.
     pub widest: Extent,
@@ -322,6 +328,7 @@ impl Jobs {
             analyst,
             request: request.clone(),
             asked: present.version.position,
+            request_record: present.records,
             stage: Stage::Held,
             milestones: 0,
             progress: Arc::default(),
@@ -525,6 +532,7 @@ impl Jobs {
                 id,
                 version,
                 since,
+                request_record: job.request_record,
                 record,
                 made_ms: job.request.made_ms,
                 tenant: job.tenant,

@@ -1,6 +1,7 @@
 //! Giving [testimony](ledgerline_client::testimony). All that it says is public, so anybody may ask.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_client::saving::{Filing, Recall};
 use ledgerline_client::testimony::{Account, Matter, Testify, Testimony};
@@ -9,14 +10,13 @@ use ledgerline_client::{
 };
 use ledgerline_committee::PublicKey;
 use ledgerline_gateway::Lanes;
-use ledgerline_ledger::{
-    Answer, Event, Finished, JobId, JobRequest, Record, Signed, Snapshot, Stage, Statement, Volumes,
-};
+use ledgerline_ledger::{Answer, Event, JobId, Record, Snapshot, Stage, Statement, Volumes};
 use ledgerline_query::budget::metered;
 use ledgerline_query::{Plan, Question, Refusal, Schema};
 use ledgerline_sharing::Digest;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use crate::intake::Intake;
 use crate::{Node, blocking};
@@ -25,6 +25,8 @@ use crate::{Node, blocking};
 const LISTED: usize = 20;
 /// How far back in the public history one call looks.
 const SEARCHED: usize = 1024;
+/// How long the keepers of an old volume have to hand a record over. A gateway waits a little longer.
+const FETCHING: Duration = Duration::from_secs(8);
 /// With how many others a held question is compared.
 const COMPARED: usize = 32;
 
@@ -109,11 +111,22 @@ fn mentions(question: &Question, text: &str) -> bool {
 async fn questions(node: &Arc<Node>, wanted: impl Fn(&Question) -> bool) -> Option<Value> {
     let _turn = TURN.acquire().await;
     let end = node.replica().current().state.public().count();
-    let describe = |(request, time_ms): (Signed<JobRequest>, u64)| {
-        let (job, analyst) = (request.id(node.network()).to_string(), request.signer.to_string());
-        json!({"job": job, "analyst": analyst, "time_ms": time_ms, "question": request.statement.question})
-    };
-    Some(asked_before(node, end, LISTED, |it| wanted(&it.statement.question)).await.into_iter().map(describe).collect())
+    let mut found = Vec::new();
+    for index in (0..end).rev().take(SEARCHED) {
+        let Some(Record { event, time_ms, .. }) = recent(node, index).await else { break };
+        if let Event::Asked(request) = event
+            && wanted(&request.statement.question)
+        {
+            let (job, analyst) = (request.id(node.network()).to_string(), request.signer.to_string());
+            found.push(
+                json!({"job": job, "analyst": analyst, "time_ms": time_ms, "question": request.statement.question}),
+            );
+        }
+        if found.len() == LISTED {
+            break;
+        }
+    }
+    Some(found.into())
 }
 
 /// The oldest jobs that wait for review.
@@ -158,15 +171,14 @@ async fn job(node: &Arc<Node>, id: JobId) -> Option<Value> {
             }
         });
     }
-    let is_recent = |finished: &&Finished| finished.record / Volumes::RECORDS >= current.state.public().recent().start;
-    let Some(finished) = jobs.finished(&id).filter(is_recent) else { return Some(json!({"stage": "unknown"})) };
-    let turn = TURN.acquire().await;
-    let outcome = match recent(node, finished.record).await?.event {
+    let Some(finished) = jobs.finished(&id) else { return Some(json!({"stage": "unknown"})) };
+    let outcome = match anywhere(node, finished.record).await?.event {
         Event::Answered(outcome) => outcome,
         Event::Aborted { why, .. } => return Some(json!({"stage": "refused", "reason": why.to_string()})),
         _ => return Some(json!({"stage": "refused", "reason": "its analyst cancelled it"})),
     };
-    let (request, _) = asked_before(node, finished.record, 1, |it| it.id(node.network()) == id).await.pop()?;
+    let Event::Asked(request) = anywhere(node, finished.request_record).await?.event else { return None };
+    let turn = TURN.acquire().await;
     let (schema, version) = (current.state.cities().schema(node.network(), outcome.version), outcome.version.0);
     let excluded = excluded(&current.state, outcome.version);
     let finishing = move || (finish(&schema, &request.statement.question, outcome.answer), turn).0;
@@ -206,23 +218,11 @@ async fn recent(node: &Arc<Node>, record: u64) -> Option<Record> {
     }
 }
 
-/// Up to `most` of the requests before record `end` that are `wanted`, latest first, each with its time.
-async fn asked_before(
-    node: &Arc<Node>,
-    end: u64,
-    most: usize,
-    wanted: impl Fn(&Signed<JobRequest>) -> bool,
-) -> Vec<(Signed<JobRequest>, u64)> {
-    let mut found = Vec::new();
-    for index in (0..end).rev().take(SEARCHED) {
-        let Some(record) = recent(node, index).await else { break };
-        match record.event {
-            Event::Asked(request) if wanted(&request) => found.push((request, record.time_ms)),
-            _ => {}
-        }
-        if found.len() == most {
-            break;
-        }
+/// The same in any volume, unless its keepers are slow. A job may wait for a month, so its request may be in an old one.
+async fn anywhere(node: &Arc<Node>, record: u64) -> Option<Record> {
+    let (volume, index) = Volumes::locate(record);
+    match recent(node, record).await {
+        None => timeout(FETCHING, node.follower().records(volume, index, 1)).await.ok()?.pop(),
+        found => found,
     }
-    found
 }

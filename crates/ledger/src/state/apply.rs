@@ -334,6 +334,7 @@ impl State {
         Present {
             version: Version { position: self.next(), extent: self.extent(), since: None },
             excluded: self.exclusions.changed(),
+            records: self.public.count(),
             partitions: self.partitions.len(),
             widest: self.widest(),
             parameters: *network.parameters(),
