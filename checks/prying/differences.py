@@ -3,8 +3,11 @@
 Each brings its own drivers. Where a rule stops it, it goes on by whatever way is left. journal/bugs/D1-editions.md has their story.
 """
 
+import shutil
 from contextlib import suppress
 from itertools import combinations
+
+from checker.network import eventually
 
 from .analyst import Held
 from .direct import AMOUNTS, TOTALS
@@ -98,6 +101,29 @@ def a_newcomer_among_trips_that_are_sent_again(analyst):
     return [less(after, before) for after in analyst.rows(OVERALL)] == [amounts(late)]
 
 
+def behind_lost_trips(analyst, is_all_lost):
+    """The groups give up a partition's batches, and their drivers send the same files again, as their guide tells them to."""
+    network, pool = analyst.network, analyst.pool
+    returning, late = {f"returning-{at}": trips for at, trips in enumerate(pool.crowd(20, 20))}, pool.trip()
+    pool.contribute(returning)
+    [before] = analyst.rows(OVERALL)
+    network.kill(victims := {0, 1, 2})
+    for victim in victims:
+        shutil.rmtree(network.data(victim) / "seats")
+    network.start(victims)
+    assert eventually(lambda: len(network.status()["partitions"][0]["holders"]) == 1)
+    if not is_all_lost:
+        pool.contribute({"newcomer": [late]})
+    for group in range(3):
+        network.lines("group", "--key", network.home / f"keys/group-{group}.key", "exclude", "--lost", "0", network.folder / "petition")
+    pool.contribute(returning | {"newcomer": [late]})
+    return [less(after, before) for after in analyst.ask("query", OVERALL, "--without-lost")["rows"]] == [amounts(late)]
+
+
+def a_newcomer_among_lost_trips_that_are_sent_again(analyst):
+    return behind_lost_trips(analyst, is_all_lost=False)
+
+
 def a_withheld_cell_links_trips(analyst):
     """Eight strangers and two trips make ten drivers only if the two trips are of different drivers."""
     pool, diaries = analyst.pool, [[11, 15, 16], [12, 19], [14]]
@@ -180,6 +206,7 @@ ATTACKS = [
     a_total_less_the_approved_cities,
     a_report_that_is_approved_again,
     a_newcomer_among_trips_that_are_sent_again,
+    a_newcomer_among_lost_trips_that_are_sent_again,
     a_withheld_cell_links_trips,
     an_odd_bonus_among_multiples_of_fifty,
     the_median_driver_moves_when_it_uploads,

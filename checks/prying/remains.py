@@ -1,5 +1,6 @@
 """Attacks that still work under the default rules. docs/privacy.md says why, under "What remains"."""
 
+from .differences import behind_lost_trips
 from .pool import CITY, MAIN_JOB, OTHER_CITY
 
 
@@ -52,4 +53,25 @@ def a_trip_off_the_rate_card(analyst):
     return weighed == [excess * odd.distance_m, excess * odd.duration_s]
 
 
-ATTACKS = [a_large_uploads_average_pay, a_citys_tenth_driver, an_odd_duration_among_whole_minutes, a_trip_off_the_rate_card]
+def a_trip_off_a_rate_card_that_rounds(analyst):
+    """No exact rule holds of the others now, so no test for one sees anything. Their half cents hardly blur the odd trip."""
+    pool, card = analyst.pool, "(4 * base_pay_cents - duration_s - 1000)"
+    usual = [[it._replace(base_pay_cents=250 + (it.duration_s + pool.rng.randrange(4)) // 4) for it in trips] for trips in pool.crowd()]
+    pool.contribute([*usual, [odd := pool.trip(base_pay_cents=9000, duration_s=1777)]])
+    [[excess, weighed]] = analyst.rows(f"SELECT sum({card}), sum({card} * duration_s) FROM trips")
+    return abs(weighed / excess - odd.duration_s) < 2
+
+
+def a_newcomer_after_a_partition_has_lost_everything(analyst):
+    """It has forgotten its drivers too, so those who send their trips again count as new."""
+    return behind_lost_trips(analyst, is_all_lost=True)
+
+
+ATTACKS = [
+    a_large_uploads_average_pay,
+    a_citys_tenth_driver,
+    an_odd_duration_among_whole_minutes,
+    a_trip_off_the_rate_card,
+    a_trip_off_a_rate_card_that_rounds,
+    a_newcomer_after_a_partition_has_lost_everything,
+]

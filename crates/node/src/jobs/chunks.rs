@@ -30,7 +30,7 @@ pub(super) struct Cut {
 
 /// Cuts the runs that a version counts into chunks within `limit`.
 pub(super) fn cut(
-    Selection { batches: version, excluded }: &Selection,
+    Selection { batches: version, excluded, .. }: &Selection,
     is_old: impl Fn(Position, &PublicKey) -> bool,
     limit: ChunkLimit,
 ) -> Vec<Cut> {
@@ -199,7 +199,11 @@ mod tests {
             signers: Default::default(),
             runs: runs.iter().map(|&rows| (PublicKey([0; 32]), rows)).collect(),
         };
-        let version = Selection { batches: lengths.iter().enumerate().map(batch).collect(), excluded: [].into() };
+        let version = Selection {
+            batches: lengths.iter().enumerate().map(batch).collect(),
+            excluded: [].into(),
+            bereft: [].into(),
+        };
         // Each row, as the number of its run in the whole version.
         let flat = lengths.concat();
         let owners: Vec<_> = flat.iter().enumerate().flat_map(|(run, &rows)| vec![run; rows]).collect();

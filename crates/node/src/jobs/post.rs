@@ -129,11 +129,13 @@ impl Post {
             };
             let version = seat.version(self.work.version.position).await;
             let (Version { position, since, .. }, current) = (self.work.version, self.work.node.replica().current());
-            let is_old = move |saved, driver: &PublicKey| {
-                since.is_some_and(|since| saved <= since || current.state.exclusions().has_withdrawn(position, driver))
-            };
             self.uncut.send_replace(Some(Arc::new(move |limit| {
-                let cuts = chunks::cut(&version, &is_old, limit);
+                let may_repeat = |it: &PublicKey| {
+                    version.bereft.contains(it) || current.state.exclusions().has_withdrawn(position, it)
+                };
+                let is_old =
+                    |saved, driver: &PublicKey| since.is_some_and(|since| saved <= since || may_repeat(driver));
+                let cuts = chunks::cut(&version, is_old, limit);
                 Rows { seat: seat.clone(), name: chunks::name(&cuts), cuts: cuts.into_iter().map(Arc::new).collect() }
             })));
         }

@@ -34,6 +34,8 @@ pub struct Selection {
     pub batches: Vec<Saved>,
     /// The uploads in them that it leaves out, each as its batch's number and its driver. Their rows must not be read.
     pub excluded: HashSet<(u64, PublicKey)>,
+    /// The drivers of the batches that are missing, as far as their records are left. Any later trip of theirs may be one of those.
+    pub bereft: HashSet<PublicKey>,
 }
 
 /// Sharings that the log has taken, and that are staged as one file.

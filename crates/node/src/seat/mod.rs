@@ -196,10 +196,11 @@ impl Seat {
         self.inherited(u64::MAX).await;
         let (index, lost, exclusions) = (self.index.borrow(), self.lost(), current.state.exclusions());
         let batches = index.batches.iter().take_while(|saved| saved.position <= position);
-        let batches = Vec::from_iter(batches.filter(|saved| !lost.contains(saved.number)).cloned());
+        let (missing, batches): (Vec<_>, Vec<_>) = batches.cloned().partition(|saved| lost.contains(saved.number));
+        let bereft = missing.iter().flat_map(|saved| saved.runs.iter().map(|run| run.0)).collect();
         let runs = batches.iter().flat_map(|saved| saved.runs.iter().map(move |run| (saved, run.0)));
         let excluded = runs.filter(|(saved, driver)| exclusions.excludes(position, driver, saved.position));
-        Selection { excluded: excluded.map(|(saved, driver)| (saved.number, driver)).collect(), batches }
+        Selection { excluded: excluded.map(|(saved, driver)| (saved.number, driver)).collect(), bereft, batches }
     }
 
     /// The batches that the member groups have given up as lost.
