@@ -8,4 +8,8 @@ The committee checks only that each column is in its range, so $1,300 for one se
 the same in both. So whatever saves it in the first saves it in the second, and P1 and P2 demand the first. Only a third party who saw the trip could tell them apart, and platforms do not sign their exports.
 A narrower range would refuse true trips and leave the liar the rest of it. A trip that is sent again under a false tag, a second later, is one more invented trip.
 
+**The second reader** found the proof sound. It is of trips that could have happened. One like $1,300 for a second could be refused, but the liar would then invent the best trip that passes.
+
+**Test.** `open_bugs::a_trip_that_never_happened_is_refused`, in `query/tests/encoding.rs`, is expected to fail.
+
 **What limits it.** Enrolment, a quota of 262,144 rows a driver, medians, and the groups' exclusion of a driver.

@@ -19,4 +19,4 @@
 - K73: without the sync of a seat's folder, all eight seeds of `blackout` fail. Without that of the epoch keys' folder none does, nor any of 32 of `release-blackout` without that of the records. Other syncs may cover both by now.
 - K75: several fixes have no test on processes.
 - K76: clients' calls are not fuzzed. Entries now are (`ledger/tests/rules/walk.rs`), and so are the council's links (`council/src/hostile.rs`).
-- K78: the wheel and the container have never been built.
+- K78: the container has [never been built](K78-packages.md).

@@ -161,3 +161,15 @@ fn decoding_a_schema_checks_it() {
     assert!(serde_json::from_str::<Schema>(&json.replace("[21,20]", "[21,0]")).is_err());
     assert_eq!(Schema::new(vec!["a".into(), "a".into()], names("p", 1)), Err(SchemaError::Repeated("a".into())));
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// K17.
+    #[test]
+    #[should_panic(expected = "an invented trip passes")]
+    fn a_trip_that_never_happened_is_refused() {
+        let (format, invented) = (format(3), trip("2024-03-03T06:00:00Z", 1, 130_000));
+        assert!(format.encode_trip(&invented).is_err(), "an invented trip passes");
+    }
+}

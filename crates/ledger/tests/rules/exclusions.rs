@@ -385,3 +385,30 @@ fn an_edition_is_not_reprinted_after_a_loss() {
     let (job, _) = ask(&mut log, None, true).unwrap();
     assert_eq!(log.state.jobs().get(&job).unwrap().stage, Stage::Waiting);
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// K56.
+    #[test]
+    #[should_panic(expected = "one driver's withdrawal has ended a version")]
+    fn an_old_version_outlives_a_withdrawal() {
+        let mut log = Log::founded(4, 0);
+        let (saved, old) = (log.save(0..9, ALL), version(&mut log));
+        withdraw(&mut log, 0, saved);
+        log.epoch(0..4);
+        let asked = ask(&mut log, Some(old), false);
+        assert_ne!(asked, Err(Rejection::Barred(Abort::Erased)), "one driver's withdrawal has ended a version");
+    }
+
+    /// K59.
+    #[test]
+    #[should_panic(expected = "an acknowledged upload is left out")]
+    fn a_corrected_file_counts_once_it_is_acknowledged() {
+        let mut log = Log::founded(4, 3);
+        let saved = log.save(0..9, ALL);
+        withdraw(&mut log, 0, saved);
+        let corrected = log.save(0..1, ALL);
+        assert!(!is_excluded(&log, 0, corrected), "an acknowledged upload is left out");
+    }
+}

@@ -48,7 +48,7 @@ impl Sums {
         match UNSUMMED.iter().find(|column| columns.contains(column)) {
             Some(column) => Err(Review::new(
                 format!("it sums {}, in which one trip's can stand out", column.column()),
-                "keep to base_pay_cents, distance_m, duration_s, wait_s and surge_pct",
+                format!("keep to base_pay_cents, distance_m, duration_s, wait_s and surge_pct, as in {NEAREST}"),
             )),
             None => Ok(Self { filter: filter.clone(), columns, has_products }),
         }
