@@ -101,17 +101,22 @@ def a_newcomer_among_trips_that_are_sent_again(analyst):
     return [less(after, before) for after in analyst.rows(OVERALL)] == [amounts(late)]
 
 
+def holders(network):
+    return len(network.status()["partitions"][0]["holders"])
+
+
 def behind_lost_trips(analyst, is_all_lost):
     """The groups give up a partition's batches, and their drivers send the same files again, as their guide tells them to."""
     network, pool = analyst.network, analyst.pool
     returning, late = {f"returning-{at}": trips for at, trips in enumerate(pool.crowd(20, 20))}, pool.trip()
     pool.contribute(returning)
     [before] = analyst.rows(OVERALL)
+    assert eventually(lambda: holders(network) == 4)
     network.kill(victims := {0, 1, 2})
     for victim in victims:
         shutil.rmtree(network.data(victim) / "seats")
     network.start(victims)
-    assert eventually(lambda: len(network.status()["partitions"][0]["holders"]) == 1)
+    assert eventually(lambda: holders(network) == 1)
     if not is_all_lost:
         pool.contribute({"newcomer": [late]})
     for group in range(3):
