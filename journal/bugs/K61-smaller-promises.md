@@ -6,11 +6,13 @@
 uploads had a single one. A manifest can now ask for short pieces, and a page sends a file as one upload of those, going on from each member's last piece when the link drops.
 The tests are the three of "a long file" in `web/test/resending.test.ts`, and a vector of several pieces.
 The cost: the manifest's format, and up to twice the papers for a long upload. One begins again if its page is closed or its committee is handed over, as the command's does, and has at most 40,960 rows.
+One of over 78 trips now waits with the long uploads for room at a member.
 A slow link might then never finish, so the driver can still choose parts. The tests that need several uploads, and the pages' soak, now do.
+The second reader ran it against liars in virtual time. Four who answered late at every piece made three minutes into eleven hours, so a member's grace is now for a whole try: `web/test/delivery.test.ts`.
 
 **Fixed: a page showed no answer whose question was 1,024 records older,** and waited for ever. That is two days' questions, and an approved job may wait a month. A witness searched back from the answer, and only so far.
 The state now has the index of each job's request, and a witness fetches an old one from its volume's keepers. The test is `every_node_gives_a_page_an_answer_whose_question_is_in_an_old_volume`, in `network/volumes.rs`.
-It costs the state 8 bytes a job.
+It costs the state 8 bytes a job. The second reader saw that strangers could have any number of those fetched at once, and it is now two.
 
 **Fixed: a job that waited while a city was added could be refused as too heavy.** Its home weighed it with the version's cities, which its analyst could not know. It now also takes the weight with the cities at the request's position.
 Such a job may be somewhat heavier than it was charged for. The test is `a_job_is_not_refused_as_too_heavy_for_a_city_that_was_added_while_it_waited`, in `network/cities.rs`.

@@ -35,6 +35,8 @@ const FINISHING: u64 = 1 << 27;
 
 /// One caller at a time has a question planned, the history read or an answer finished, so strangers get one core.
 static TURN: Semaphore = Semaphore::const_new(1);
+/// So many records are fetched for strangers at once. It is apart from the turn, which must not wait for other nodes.
+static FETCHES: Semaphore = Semaphore::const_new(2);
 /// One request of each gateway's at a time waits for that, and one of all the callers who are not nodes.
 static CALLERS: Lanes<Option<PublicKey>> = Lanes::new(1, usize::MAX);
 
@@ -220,6 +222,7 @@ async fn recent(node: &Arc<Node>, record: u64) -> Option<Record> {
 
 /// The same in any volume, unless its keepers are slow. A job may wait for a month, so its request may be in an old one.
 async fn anywhere(node: &Arc<Node>, record: u64) -> Option<Record> {
+    let _place = FETCHES.acquire().await;
     let (volume, index) = Volumes::locate(record);
     match recent(node, record).await {
         None => timeout(FETCHING, node.follower().records(volume, index, 1)).await.ok()?.pop(),

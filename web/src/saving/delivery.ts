@@ -2,13 +2,13 @@
 
 import type { Member } from "../pool/bulletin.ts";
 import { type Gateways, json } from "../pool/gateways.ts";
-import { Refusal, Trouble, sleep } from "../pool/trouble.ts";
+import { Refusal, Trouble, backoff, sleep } from "../pool/trouble.ts";
 import type { Bytes } from "../sharing/borsh.ts";
 import { tolerated } from "../sharing/dealing.ts";
 import { t } from "../ui/language.ts";
 import type { Draft } from "./draft.ts";
 
-/** How long the other members are waited for once 2t+1 have answered, besides as long again as those took. */
+/** For how long in all a slow member may hold one try up. If it were for each piece, a liar could stall a long upload. */
 const GRACE_MS = 2000;
 const LONGEST_GRACE_MS = 90_000;
 
@@ -22,6 +22,7 @@ interface Seat {
   id: string;
   index: number;
   taken: number;
+  graceMs: number;
   said?: Fate;
   failure?: unknown;
 }
@@ -29,14 +30,15 @@ interface Seat {
 export class Delivery {
   private readonly seats: Seat[];
   private readonly faults: number;
-  /** It doubles whenever a member is cut short: that one may be needed, and the line slow. */
-  private graceMs = GRACE_MS;
+  /** The most pieces that 2t+1 members have had, and how many tries have not bettered that. The slow ones are then needed. */
+  private best = -1;
+  private vainTries = 0;
 
   constructor(
     readonly members: Member[],
     readonly draft: Draft,
   ) {
-    this.seats = members.map(({ id }, index) => ({ id, index, taken: 0 }));
+    this.seats = members.map(({ id }, index) => ({ id, index, taken: 0, graceMs: 0 }));
     this.faults = tolerated(members.length);
   }
 
@@ -46,7 +48,10 @@ export class Delivery {
    */
   async press(gateways: Gateways, before: (sent: number) => Promise<void>) {
     const { draft, faults, seats } = this;
-    for (const seat of seats) [seat.said, seat.failure] = [{ fate: "held" }, undefined];
+    const reached = seats.map(({ taken }) => taken).sort((a, b) => b - a)[2 * faults];
+    [this.best, this.vainTries] = reached > this.best ? [reached, 0] : [this.best, this.vainTries + 1];
+    const graceMs = backoff(this.vainTries, GRACE_MS, LONGEST_GRACE_MS);
+    for (const seat of seats) Object.assign(seat, { said: { fate: "held" }, failure: undefined, graceMs });
     const those = (...kinds: string[]) => seats.filter(({ said }) => said && kinds.includes(said.fate));
     const call = (seat: Seat, verb: string, body: Bytes) =>
       gateways.call(`members/${seat.id}/${verb}`, body, json<Fate>);
@@ -76,25 +81,21 @@ export class Delivery {
     }
   }
 
-  /** Takes the answers of all but the members that are much slower than a quorum. */
+  /** Waits for all but t of some members, for as long again, and then for each of the rest until its grace is spent. */
   private async gather(asked: Seat[], ask: (seat: Seat) => Promise<Partial<Seat>>) {
-    const [{ seats }, start] = [this, Date.now()];
-    let reachQuorum = () => {};
-    const quorum = new Promise<void>((reach) => (reachQuorum = reach));
-    const count = () => seats.filter(({ said }) => said).length > 2 * this.faults && reachQuorum();
-    asked.forEach((seat) => (seat.said = undefined));
-    let isOver = false;
-    const calls = asked.map(async (seat) => {
-      const news: Partial<Seat> = await ask(seat).catch((failure) => ({ failure }));
-      Object.assign(seat, isOver ? { taken: Math.max(seat.taken, news.taken ?? 0) } : news);
-      count();
-    });
-    count();
-    const inTime = await Promise.race([
-      Promise.all(calls),
-      quorum.then(() => sleep(Date.now() - start + this.graceMs)),
-    ]);
-    isOver = true;
-    if (!inTime) this.graceMs = Math.min(2 * this.graceMs, LONGEST_GRACE_MS);
+    const start = Date.now();
+    let [awaited, due, setDue] = [asked.length - this.faults, Infinity, () => {}];
+    const isDue = new Promise<void>((wake) => (setDue = () => ((due = 2 * Date.now() - start), wake())));
+    if (awaited <= 0) setDue();
+    const hear = async (seat: Seat) => {
+      const call = ask(seat).then(
+        (news) => (--awaited === 0 && setDue(), news),
+        (failure): Partial<Seat> => ({ failure }),
+      );
+      const news = await Promise.race([call, isDue.then(() => sleep(due + seat.graceMs - Date.now()))]);
+      Object.assign(seat, { said: undefined, graceMs: seat.graceMs - Math.max(0, Date.now() - due) }, news);
+      if (!news) call.then(({ taken = 0 }) => (seat.taken = Math.max(seat.taken, taken)));
+    };
+    await Promise.all(asked.map(hear));
   }
 }
