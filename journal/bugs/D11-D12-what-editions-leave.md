@@ -1,6 +1,6 @@
 # D7, D11, D12. An odd trip among regular ones, a large upload's average pay, and the city of a city's tenth driver
 
-**Status:** open. A fix for each was tried, and failed.
+**Status:** no fix is possible, while answers are exact and go on being given. A fix for each was also tried, and failed.
 
 **How they show.** Each takes one analyst and no accomplice.
 - D7. Among durations in whole minutes, two sums give the one that is not. Where pay follows a rate card on all trips but one, the sums of products give that trip's distance, duration and pay. Nothing says whose it is.
@@ -9,18 +9,29 @@
 
 **Cause.** Answers are exact and count every acknowledged trip, and the log shows who uploaded when, and about how much.
 
-**What was tried.** Each rule was put as a gate, which knew the trips, before a real network with the default rules. The attack was then mounted through it. None was worth building into the committees.
+**Why no fix is possible.** The proofs are items 3 to 5 of [what no exact system can hide](../../docs/privacy.md#what-no-exact-system-can-hide), and a second reader found them sound. In short:
+- D7. Trips that keep a rule add nothing to the sums that give the odd one away, so no wait hides it. Only refusing for good does, and one driver's one trip could then end a platform's regressions (P48).
+- D11. Every later total holds the upload, and hiding n trips takes about n² others. Leaving some of them out breaks P3.
+- D12. Between nine drivers and enough, some one pseudonym makes the difference, whatever the rule. Only hiding who uploads would do.
+
+**What was built for D7.** Two more checks in the committees' sums test, on shares. One took the duration modulo 60 for one more column, which ten new drivers or none must have. The other refused a cell whose trips keep no linear rule
+if its new trips keep one once any bucket of drivers is left out, by the determinants of their sums of products. That covers every exact rate card at once. On four nodes with the default rules:
+
+| The trips | What came of it |
+| --- | --- |
+| ordinary ones, and ones that all keep a rate card | answered |
+| one odd duration among whole minutes; one trip off an exact rate card | refused |
+| one trip off a card that rounds to the cent, as real ones do | **read,** its duration to within two seconds |
+| one odd distance among multiples of 100 m | **read** exactly |
+| one trip off the card in the second edition, and none after | the regression was refused in that edition **and in both later ones** |
+
+So it stopped just the two attacks that it was made for, and gave any driver a veto. It also takes a mask for every trip of the pool, in each test. It was not kept.
+
+**What was tried for the others.** Each rule was put as a gate, which knew the trips, before a real network with the default rules.
 
 | | The rule | What came of it |
 | --- | --- | --- |
-| D7 | no sums unless ten drivers or none have a duration that is no multiple of m, for each of eight divisors of 60 | It stopped the attack on whole minutes. The trip off the rate card passed it, and was read exactly. On shares, one such test takes 186 products a trip, where the sum takes 4. |
 | D11 | no sums until no driver has over a tenth of the trips since the last that were shown | After 36,000 other trips, the newcomer's $8.06 was found as $8.16, where the others had $10.04. Any one driver could then hold up every sum, too. |
 | D12 | a secret threshold from 10 to 14, drawn afresh for each edition | The pseudonym was placed after 76 editions instead of 12, and the city was withheld four times in five when it had ten drivers. |
-
-**Why no rule of the kind can work.**
-- D7. An analyst who knows a rule that all other trips of a block keep learns the last trip's departure from it, from any exact sum. The nodes cannot test for every rule. Only never summing, or noise, would do.
-- D11. Any two exact totals around an upload differ by it and by B other trips, which blur the average of n by about a trip's spread times √B / n. Hiding 4,000 trips would take 16 million, and capping a driver's trips breaks P5.
-- D12. A city must be withheld with nine new drivers, and shown with some number N. So at some count one more driver raises the chance of its being shown by 1 / (N − 9) or more, and repeated editions measure that.
-  Hiding who uploaded would do, but pseudonyms in the log are what receipts, quotas and withdrawals rest on.
 
 **Tests.** `checks/tests/open_bugs/test_d11_d12.py`, which are expected to fail.

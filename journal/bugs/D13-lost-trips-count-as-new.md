@@ -13,6 +13,8 @@ their twenty drivers sent the same files again, as their guide tells them to. Th
 
 **Cost.** Those drivers never count towards ten again. The log does not know who they are, so it may make an edition for them in which all is withheld.
 
+**The second reader** checked that all members find the same drivers, through later losses and erasures.
+
 **What is left.** A partition that loses every batch forgets the records, since they may have gone with the shares. A file that is sent again is then, to all that the nodes have, a newcomer's first upload.
 So any rule that lets newcomers there count lets it count too. The one sound rule is that no driver of that range is ever new again, and in a pool of one partition that ends all answers.
 It leaks only if nobody else adds to the cell between the two answers. `a_newcomer_after_a_partition_has_lost_everything`, in `checks/prying/remains.py`, is expected to fail.
