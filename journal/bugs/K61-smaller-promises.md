@@ -7,7 +7,8 @@ uploads had a single one. A manifest can now ask for short pieces, and a page se
 The tests are the three of "a long file" in `web/test/resending.test.ts`, and a vector of several pieces.
 The cost: the manifest's format, and up to twice the papers for a long upload. One begins again if its page is closed or its committee is handed over, as the command's does, and has at most 40,960 rows.
 One of over 78 trips now waits with the long uploads for room at a member.
-A slow link might then never finish, so the driver can still choose parts. The tests that need several uploads, and the pages' soak, now do.
+A link that cannot carry a file within one tenure would then never get a receipt, against P10 and P17, and a driver cannot cut an app's export up. The pages' soak is such a link.
+So the driver can still choose parts, each a contribution of its own. The soak, and the tests that need several uploads, now do.
 The second reader ran it against liars in virtual time. Four who answered late at every piece made three minutes into eleven hours, so a member's grace is now for a whole try: `web/test/delivery.test.ts`.
 
 **Fixed: a page showed no answer whose question was 1,024 records older,** and waited for ever. That is two days' questions, and an approved job may wait a month. A witness searched back from the answer, and only so far.
