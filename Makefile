@@ -91,7 +91,7 @@ two-lies := soak --rounds 6 --committee 7 --nodes 24 --faults two-lies
 councils := soak --rounds 2 --faults councils
 # With a slow crowd, so that the uploads that are aimed at do not wait behind others.
 aimed-decrees := soak --rounds 2 --pace 10 10 4 --faults decree-unseen old-council
-queue := soak --rounds 1 --epoch 20s --pace 10 10 4 --faults queue
+queue := soak --rounds 1 --epoch 20s --faults queue
 narrow := soak --rounds 1 --committee 7 --nodes 9 --mbit 20 --pace 10 10 4 --faults bulk kill-t wipe
 memory := soak --rounds 1 --nodes 4 --pace 10 10 4 --faults wide-question
 storm := soak --rounds 1 --committee 7 --nodes 100 --council 13 --pace 3 10 4 --faults exodus
