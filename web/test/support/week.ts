@@ -1,6 +1,7 @@
 // Made-up trips, as Uber would export them.
 
 import { strToU8, zipSync } from "fflate";
+import { nearsChangeOfClocks } from "../../src/trips/clock.ts";
 
 const TRIPS =
   "city_name,currency_code,product_type_name,request_timestamp_local,begintrip_timestamp_local," +
@@ -15,7 +16,10 @@ export function uberExport(city: string, count: number) {
   const trips = Array.from({ length: count }, (_, index) => {
     const seconds = 613 + ((index * 397) % 1200);
     const cents = seconds - 66 - ((index * 89) % 300);
-    return { local: Date.UTC(2025, 5, 2, 7, 11, 43) + index * 3.2 * HOUR, seconds, cents, cut: Math.round(cents / 3) };
+    const due = Date.UTC(2025, 5, 2, 7, 11, 43) + index * 3.2 * HOUR;
+    // A trip that meets a change of the clocks would be left out, as its length is not known.
+    const local = nearsChangeOfClocks(due / 1000, due / 1000 + seconds) ? due + 2.6 * HOUR : due;
+    return { local, seconds, cents, cut: Math.round(cents / 3) };
   });
   const rows = trips.map(({ local, seconds, cents, cut }) => {
     const times = [0, 240_000, seconds * 1000, 5 * HOUR].map((ms) => new Date(local + ms).toISOString());
