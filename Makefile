@@ -54,7 +54,7 @@ check:
 
 CHECKS := answers-4 answers-13 wide soak-4 soak-13 epochs-4 epochs-13 rot-council plug strand churn cities withdrawals editions history \
 	new-disks old-disks liars-1 liars-2 liars-3 liars-epochs liars-crashes kings full-disks cuts-4 cuts-13 \
-	soak-22 two-lies councils aimed-decrees clocks queue narrow memory storm
+	soak-22 two-lies councils aimed-decrees clocks queue narrow memory large storm power power-epochs
 answers-4 := answers --questions 600
 answers-13 := answers --questions 150 --committee 13
 wide := answers --questions 120 --wide 1
@@ -94,13 +94,16 @@ aimed-decrees := soak --rounds 2 --pace 10 10 4 --faults decree-unseen old-counc
 queue := soak --rounds 1 --epoch 20s --faults queue
 narrow := soak --rounds 1 --committee 7 --nodes 9 --mbit 20 --pace 10 10 4 --faults bulk kill-t wipe
 memory := soak --rounds 1 --nodes 4 --pace 10 10 4 --faults wide-question
+large := soak --rounds 1 --nodes 5 --pace 10 10 4 --faults full-size
 storm := soak --rounds 1 --committee 7 --nodes 100 --council 13 --pace 3 10 4 --faults exodus
 # This needs Debian's libfaketime.
 clocks := soak --rounds 1 --epoch 20s --faults clocks
-# These need root: to mount small disks, and to cut links with `nft` (from the package nftables).
+# These need root: to mount small disks and loop devices, and to cut links with `nft` (from the package nftables).
 cuts-4 := soak --rounds 2 --faults cuts
 cuts-13 := soak --rounds 1 --epoch 60s --committee 13 --faults cuts
 full-disks := soak --rounds 2 --faults fill-t-disks fill-too-many-disks
+power := soak --rounds 2 --faults power-cuts
+power-epochs := soak --rounds 2 --epoch 20s --faults power-cuts
 
 # Not parts of `make check`: the first takes many cores, and the second over an hour.
 narrow-storm := $(storm) --mbit 20

@@ -17,9 +17,9 @@ def innocence(entries, counts):
         return any(node in liars["nodes"] and offence in guilt(node, liars) for liars in strikes)
 
     def guilt(node, liars):
-        """What a lie brings with it counts only if the lie itself was caught too."""
-        is_caught = any(catch["node"] == node and catch["offence"] in liars["offences"] for catch in honest_catches(entries))
-        return liars["offences"] + liars.get("besides", []) * is_caught
+        """What a lie brings with it counts only if that very lie was caught too."""
+        catches = (catch for catch in honest_catches(entries) if catch["node"] == node and catch["when"] > liars["at"])
+        return liars["offences"] + liars.get("besides", []) * any(catch["offence"] in liars["offences"] for catch in catches)
 
     for entry in entries["verdicts"]:
         for verdict in entry["found"]:

@@ -19,7 +19,7 @@ PATIENCE = 180
 GRACE = 20
 
 # Stops the nodes and drops any small disks when its input closes, which also happens if the checker is killed.
-JANITOR = 'read _; "$0" local down "$1"; for data in "$1"/nodes/*/data; do mountpoint "$data" && umount -l "$data"; done'
+JANITOR = 'read _; "$0" local down "$1"; for disk in "$1"/nodes/*/data "$1"/nodes/*; do mountpoint "$disk" && umount -l "$disk"; done'
 
 
 @dataclass

@@ -21,6 +21,7 @@ class Trap(NamedTuple):
 
 TRAPS = {
     "early-receipt": Trap("quorum", ["pull-the-plug"], rounds=3),
+    "unsynced-shares": Trap("durability", ["power-cuts"]),
     "short-version": Trap("versions", ["kill-t"], rounds=2),
     "skipped-proof": Trap("exactness", ["corrupt-wrong-product"]),
     "early-erasure": Trap("durability", ["kill-t"], rounds=15, epoch="20s"),

@@ -229,6 +229,14 @@ def test_a_liar_that_is_named_for_a_side_of_its_lie_while_the_lie_goes_unseen(st
     assert story.broken() == {"innocence"}
 
 
+def test_a_liar_that_is_named_for_a_side_of_its_lie_while_only_an_earlier_lie_was_seen(story, trial):
+    story.entries.append(later := trial["liars"] | {"at": 0.5, "besides": ["wrong-transfer"]})
+    trial["verdicts"]["found"][0]["offence"] = trial["recheck"]["said"]["offence"] = "wrong-transfer"
+    assert story.broken() == set()
+    later["at"] = 2
+    assert story.broken() == {"innocence"}
+
+
 def test_logs_from_which_no_catch_can_be_read(story, trial):
     story.entries.remove(trial["caught"])
     assert story.broken() == {"coverage"}

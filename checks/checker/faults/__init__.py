@@ -5,7 +5,7 @@ To add one, write a function of a `Stage` and list it here. Stay within what doc
 
 from functools import partial
 
-from . import burdens, cities, clocks, councils, crashes, cuts, liars, losses, membership, withdrawals
+from . import burdens, cities, clocks, councils, crashes, cuts, liars, losses, membership, power, withdrawals
 
 
 def named(*strikes):
@@ -31,9 +31,9 @@ BULK = {f"bulk-amid-{kind}": partial(liars.bulk_amid, kind) for kind in ["wrong-
 GROUPS = {"crashes": CRASHES, "losses": LOSSES, "full-disks": FULL_DISKS, "cuts": CUTS, "churn": CHURN}
 GROUPS |= {"liars": LIARS, "crashes-amid-liars": CRASHES_AMID_LIARS, "bulk-amid-liars": BULK, "councils": COUNCILS, "clocks": CLOCKS}
 MENU = {name: strike for group in GROUPS.values() for name, strike in group.items()}
-MENU |= named(losses.pull_the_plug, losses.new_disk, losses.old_disk)
+MENU |= named(losses.pull_the_plug, losses.new_disk, losses.old_disk, power.power_cuts)
 MENU |= named(crashes.strand, liars.flood, cities.add_city, withdrawals.withdraw, withdrawals.withdraw_and_resend)
-MENU |= named(liars.two_lies, membership.exodus, burdens.bulk, burdens.wide_question, burdens.queue)
+MENU |= named(liars.two_lies, membership.exodus, burdens.bulk, burdens.full_size, burdens.wide_question, burdens.queue)
 
 
 def menu(settings):

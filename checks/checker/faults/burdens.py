@@ -7,8 +7,10 @@ from ..inspection import fields
 from ..network import PATIENCE, eventually, seconds
 from ..questions import Query
 from ..stage import Stuck
+from .losses import pull_the_plug
 
 TIPS = Query([["median", "tip_cents"]], [["city", "city"]], group_by="GROUP BY city")
+PAY = Query([["median", "hourly_pay"]], [["city", "city"]], group_by="GROUP BY city")
 QUARTILES = """SELECT city, date_trunc('week', started_at), platform, quantile_disc(hourly_pay, [0.25, 0.5, 0.75]) FROM trips
     WHERE started_at >= '2020-01-01' AND started_at < '2026-01-01' GROUP BY ALL"""
 EPOCHS = 6
@@ -26,6 +28,14 @@ def bulk(stage):
     load(stage, 30_000)
     if not stage.clients.ask(TIPS):
         raise Stuck
+
+
+def full_size(stage):
+    """As many trips as a partition has among 800 nodes. They must be answered for, and outlive a crash and t disks."""
+    load(stage, 730_000)
+    if not stage.clients.ask(PAY):
+        raise Stuck
+    pull_the_plug(stage)
 
 
 def wide_question(stage):

@@ -28,13 +28,15 @@ OFFENCES = {
     "needle": ["wrong-product", "wrong-transfer", "wrong-opening"],
     "last-word": ["wrong-opening"],
     "colluder": ["wrong-opening", "wrong-transfer"],
-    **dict.fromkeys(["usurper", "shirker", *COUNCILLORS], []),
+    "equivocator": ["two-faced"],
+    **dict.fromkeys(["usurper", "shirker", "censor", "bad-proposer", "idler", "stuffer"], []),
     **dict.fromkeys(["forgetful", "braggart", "staller", "dawdler", "mute", "tyrant", "babbler", "loaded-dice"], []),
     **dict.fromkeys(["grudging", "withholder", "forger", "stale-gateway", "false-home", "twin"], []),
 }
 # This one spoils a dealing of made-up values. If its victim's complaint comes late, the others find those values wrong.
-# An equivocator is named only if both its faces get to propose.
-BESIDES = {"bad-parcel": ["wrong-transfer", "wrong-product"], "equivocator": ["two-faced"]}
+BESIDES = {"bad-parcel": ["wrong-transfer", "wrong-product"]}
+# This one leaves evidence only if both its faces get to propose, so it may go unnamed.
+ELUSIVE = {"equivocator"}
 MEDIANS = Query([["median", "hourly_pay"]], [["hour", "hour(started_at)"]], group_by="GROUP BY 1")
 
 
@@ -91,7 +93,7 @@ def watching_verdicts(stage):
 def demand_justice(stage, liars):
     for _ in range(3):
         stage.demand_progress()
-    for kind in filter(OFFENCES.get, liars):
+    for kind in filter(OFFENCES.get, liars.keys() - ELUSIVE):
         stage.demand_named(liars[kind])
     if stage.network.settings.epoch:
         stage.demand_handoffs()
