@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::errands::{Approve, Errand, Join};
+use ledgerline_client::errands::{Approve, Errand, Join, Rummage};
 use ledgerline_client::wire;
 use ledgerline_lab::misleading::{Asked, Impostor, Misleader, Slighter};
 use ledgerline_ledger::{
@@ -15,6 +15,7 @@ use ledgerline_ledger::{
 };
 use ledgerline_net::{Endpoint, Peer};
 use ledgerline_node::Node;
+use ledgerline_sharing::Digest;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -492,6 +493,81 @@ fn a_holder_that_was_passed_over_still_counts_towards_a_rescue() {
 #[test]
 fn four_holders_that_were_passed_over_still_count_towards_a_rescue() {
     pass_over_and_lose(4);
+}
+
+/// The liar says that it holds each sharing, and signs for no top-up, so none is spent. The first is kept for nothing, the second
+/// is too large for the room that needs no sponsor, and the third for what node 0 has left.
+#[test]
+fn a_large_batch_with_a_former_sharing_is_shared_anew_only_for_a_member_that_answers_for_it() {
+    let (network, runtime) = (committee_of(4, "60s"), Runtime::new().unwrap());
+    upload(&network, "a", 20_000, &["boston"]);
+    let (before, (mut liar, asked)) = (totals(&network), replace(&network, 3, &runtime));
+    drop(asked);
+    for _ in 0..2 {
+        wipe_and_restart(&network, 0);
+        await_top_up(&network);
+        let claim = async { while liar.claim(0, Ranges::default()).await.is_err() {} };
+        runtime.block_on(in_time("the liar is a holder again", claim));
+    }
+    let ask = async {
+        loop {
+            let errand = liar.errand(0, (0..1).into(), false).await.unwrap();
+            if let Some(load) = liar.carry(&errand, Seats::default()).await {
+                return liar.attest(&errand, vec![load], Seats::default()).await.unwrap();
+            }
+        }
+    };
+    let attested = runtime.block_on(in_time("the errand is over", ask));
+    assert_eq!(attested.signatures.len(), 1, "members sign for a sharing that there is no room for");
+
+    wipe_and_restart(&network, 0);
+    eventually("another committee sits", || network.status()["partitions"][0]["tenure"] != 0);
+    assert_eq!(totals(&network), before);
+}
+
+/// The two batches have one shape, and each has a former sharing, since the liar does not sign for node 0's top-up.
+#[test]
+fn a_leader_can_salvage_a_batch_from_its_own_sharings_alone() {
+    let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
+    upload(&network, "a", 9, &["boston"]);
+    upload(&network, "b", 10, &["boston"]);
+    let (before, (mut liar, asked)) = (totals(&network), replace(&network, 3, &runtime));
+    drop(asked);
+    wipe_and_restart(&network, 0);
+    await_top_up(&network);
+    let node = liar.node().clone();
+    let fellow = ledgerline_cli::local::folders(network.dir()).unwrap()[1].id().unwrap();
+    let rummage = async {
+        loop {
+            let (follower, call) =
+                (node.follower(), Rummage { partition: PartitionId(0), tenure: 0, batches: (0..2).into() });
+            match wire::call(follower.endpoint(), follower.peer(&fellow).unwrap(), call, DEADLINE).await {
+                Ok(all) if all.len() >= 4 => return all,
+                _ => tokio::time::sleep(Duration::from_millis(100)).await,
+            }
+        }
+    };
+    let all = runtime.block_on(in_time("a fellow has former sharings", rummage));
+    let of = |batch| Vec::from_iter(all.iter().filter(|it| it.0 == batch).map(|it| it.1));
+    let (a, b) = (of(0), of(1));
+    let salvage = async {
+        let errand = liar.errand(0, (0..2).into(), true).await.unwrap();
+        let wrong = [vec![b[0], a[0]], vec![b[1], a[1]], vec![a[0], a[1]], vec![a[0], Digest::default()], vec![a[0]]];
+        for sharings in wrong {
+            assert!(!liar.begin(&Errand { sharings, ..errand.clone() }).await, "another batch's sharing is sent");
+        }
+        // Only one of each is the first, which stays.
+        for sharings in [[a[0], b[1]], [a[1], b[0]], [a[0], b[0]], [a[1], b[1]]].into_iter().cycle() {
+            let errand = Errand { sharings: sharings.into(), ..liar.errand(0, (0..2).into(), true).await.unwrap() };
+            let Some(load) = liar.carry(&errand, Seats::default()).await else { continue };
+            let attested = liar.attest(&errand, vec![load], Seats::default()).await.unwrap();
+            if liar.submit(attested).await.is_ok() {
+                return;
+            }
+        }
+    };
+    runtime.block_on(in_time("the log has taken a salvage", salvage));
+    assert_eq!(totals(&network), before, "the answer has changed");
 }
 
 mod open_bugs {
