@@ -110,7 +110,7 @@ narrow-storm := $(storm) --mbit 20
 hour := soak --minutes 60 --rounds 1 --nodes 200 --committee 13 --council 31 --epoch 2m --pace 4 4 inf --faults crashes losses cuts churn \
 	pull-the-plug $(addprefix corrupt-,wrong-product bad-parcel staller) $(addprefix crash-amid-,wrong-transfer two-faced)
 
-# Five bugs, planted in real nodes, must each be caught under the right name.
+# Six bugs, planted in real nodes, must each be caught under the right name. One needs root, to cut the power.
 check-planted:
 	checks/planted/build
 	checks/planted/simulate $(TARGET)/planted

@@ -106,6 +106,10 @@ These were each read by somebody who had not made the change:
 | --- | --- | --- |
 | **Placing liars** counts incoming committees, and without epochs first waits up to 30 s for the draw that replaces the named. | Yes, twice: it put t+1 liars in one committee, by a draw just before the strike and by one just after. The shirkers' failure was fixed in the system first, and passed unchanged. | Yes. The liars, demands and limits are the same, and crashes are placed as harshly as before. |
 | A **`bad-parcel`** liar may also be named for a wrong transfer or product. | Yes. It deals made-up values before it spoils a parcel. When its victim was a liar too, the others went on and found the values wrong. | Yes: that passes only if an honest node caught its parcel as well. |
+| That catch must come **after the strike began**. | Yes: one from an earlier strike would do. | Stricter. |
+| An **`equivocator`** may be named as two-faced. | Yes. That was meant already, but counted only after a catch that could not come, so a true verdict broke **innocence**. | Yes. It may be named for nothing else, and not before it lies. |
+| The part **`queue`** had its crowd slowed after it failed. | No. | It was not, so the first form is back. |
+| The pages' soak has [other times for four trips](bugs/Q5-pages-soak-cannot-end.md). | Yes. | Yes. No assertion or limit changed. |
 | **`pull-the-plug`** goes on when holders are short beforehand. | In part. The planted early receipt kept them short, so the run failed before it could show why. | Yes. The violation stays, and more demands follow. |
 | The reference allows for **makeweights**. | No: the promise narrowed, for privacy. | It excuses a little more than the rule can withhold, but only in cells with too few drivers clear of the question's constants. |
 | The tests of liars, laggards and lots share their set-up; those of the log name its volumes; the rehearsal cuts chunks as nodes do; the planted short version has moved with its code. | No: the code moved. | Yes. No assertion, limit or seed changed. |

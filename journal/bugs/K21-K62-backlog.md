@@ -8,6 +8,7 @@
 and the log's work shared their pool.
 
 **Fix.** Chunks are summed on eight threads of their own, which give way to all others, and no worker can take the threads that the log needs (`node/src/threads.rs`). The Makefile has the soak's old load again.
+A second reader compared its `--pace 4 4 inf` with the old `--pause 4`: the clients, their rests, the faults and the limits are the same.
 
 **Test.** `network/jobs.rs`: `the_threads_that_sum_chunks_give_way_to_those_of_the_log`. It shows the mechanism, and not the log's pace, which depends on the machine.
 

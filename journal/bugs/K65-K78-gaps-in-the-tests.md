@@ -7,13 +7,13 @@
 - K65: 35 slow tests were ignored and in no make target. They are now `make check-slow`. Their first run found R2 again, and Q3.
 - K67: the ordeal has the default rules, and `make check-cases` gives up lost batches under them, amid kills.
 - K68: the checkers now have wrong clocks, decrees with nodes away, two kinds of liar at once, committees of 22, links of 20 Mbit/s, a storm of 100 nodes, a bound on memory, and a handoff in every epoch.
-  `docs/reliability.md` says which of those were seen to catch a bug. Large data and real power loss are still unchecked.
+  `docs/reliability.md` says which of those were seen to catch a bug. `power-cuts` drops unsynced writes, and catches a store that never syncs. `full-size` has a partition's 730,000 trips.
 - K74: the test of a restarted member retried until a baton came in time. It now restarts the member once, after the others have summed the round, and that member must be handed every chunk.
   That is looser in one point: a baton that always came after the member's 3 s of patience would pass.
 
 **Open.**
 
-- K66: no one commit has passed all of `make check`, the hour and the planted bugs.
+- K66: no one commit has passed all of `make check`, the hour and the planted bugs. `docs/reliability.md` has each part's last run, and `open_bugs/test_k66.py` reads that table.
 - K72: the forecast of the council's capture is held to 1.3 times its simulation again, which now runs ten times as long. Those of lost quorums and partitions are 1.29 and 3.11 times theirs, and are held
   to 1.35 and 3.2, in place of 2 and 4. The first bounds were 1.1 and 1.6: `races::open_bugs::the_harm_of_steady_churn_is_not_overstated`. The model has not been changed for it.
 - K73: without the sync of a seat's folder, all eight seeds of `blackout` fail. Without that of the epoch keys' folder none does, nor any of 32 of `release-blackout` without that of the records. Other syncs may cover both by now.
