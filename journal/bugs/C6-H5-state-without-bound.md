@@ -33,3 +33,5 @@ Both now go by the date: `and_so_they_do_after_the_councils_clocks_have_been_a_d
 
 **Planted.** Without the rooms, the three tests of room fail, and without the pace, its test. With snapshots sent whole, both tests of pieces fail, and the one in `tail.rs` also if a lent snapshot's blocks are let go.
 The tests of forgotten versions and of the dripping upstream fail without their rules too.
+
+**The first case again.** On four nodes, 17 analysts of one group offered 4,352 held questions of 16 kB. The log took 238, the state stayed under 4 MB, and `status` and an upload then worked.
