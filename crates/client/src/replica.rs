@@ -87,6 +87,10 @@ impl Beacon for CouncilBeacon {
     fn value(&self, round: u64, proof: &[u8]) -> Option<Digest> {
         self.0.beacon(round, proof)
     }
+
+    fn endorsed(&self, key: [u8; 96], digest: &Digest, endorsement: &[u8; 48]) -> bool {
+        GroupKey(key).endorsed(digest, endorsement)
+    }
 }
 
 /// The state after the last block that is known to be final. It has many readers, and must have one writer at a time.

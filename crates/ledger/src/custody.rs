@@ -1,13 +1,14 @@
 //! One committee's charge of a partition's batches, and which of its members hold which.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey};
 use ledgerline_sharing::Digest;
 
-use crate::{Accumulator, Forebear, Holding, PartitionId, Position, Ranges, Rejection, Resharing, Seats, Statement};
+use crate::{
+    Accumulator, Forebear, Holding, Origin, PartitionId, Position, Ranges, Rejection, Resharing, Seats, Statement,
+};
 
 /// What the log knows of one seat's disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -72,8 +73,8 @@ pub struct Custody {
     /// How many batches the last decree kept, if it was drawn before that. It may have shared those anew in the blocks that were dropped,
     /// and then have only sharings that the log has never named.
     pub decreed_after: u64,
-    /// The members who have [named](crate::Bequest) each heir, by its hash.
-    pub(crate) bequests: BTreeMap<Digest, Seats>,
+    /// What it was drawn as, if that was in those blocks. It is then an *heir*, and may have only a part of the partition's range.
+    pub origin: Option<Origin>,
     /// The batches that it has never had a sharing of. This is exact, for it says what is lost by erasing the others.
     unshared: Ranges,
     shelves: Vec<Shelf>,
@@ -100,15 +101,15 @@ impl Custody {
             drawn_after,
             forebear: None,
             decreed_after: 0,
-            bequests: BTreeMap::new(),
+            origin: None,
             unshared,
             shelves,
         }
     }
 
-    /// The same, if it was given so many first batches in blocks that a decree has dropped.
-    pub(crate) fn with_dropped_sharings(self, batches: u64) -> Self {
-        Self { decreed_after: batches, unshared: self.unshared.without(&(0..batches).into()), ..self }
+    /// Those of so many batches that it has had a sharing of, or may have had in blocks that a decree dropped.
+    pub(crate) fn may_have_had(&self, batches: u64) -> Ranges {
+        Ranges::from(0..batches).without(&self.unshared.without(&(0..self.decreed_after).into()))
     }
 
     /// The batches that this committee has never had a sharing of.

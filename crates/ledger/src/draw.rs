@@ -12,6 +12,9 @@ use crate::Node;
 pub trait Beacon {
     /// The value of `round`, if `proof` is genuine.
     fn value(&self, round: u64, proof: &[u8]) -> Option<Digest>;
+
+    /// Whether the council with some key has endorsed a digest.
+    fn endorsed(&self, key: [u8; 96], digest: &Digest, endorsement: &[u8; 48]) -> bool;
 }
 
 /// The beacon's value for one round. It proves itself, so anybody may post it.

@@ -78,7 +78,7 @@ impl Item {
         };
         let signatures = match entry {
             Entry::Node { .. } => 2 + Reached::SIGNERS,
-            Entry::Draw(_) | Entry::Verdict(Accusation::Proved(_)) => HEAVY,
+            Entry::Draw(_) | Entry::Bequest(_) | Entry::Verdict(Accusation::Proved(_)) => HEAVY,
             Entry::Verdict(Accusation::Sworn { jurors, .. }) => jurors.len(),
             Entry::Batch(batch) => batch.signatures.len(),
             Entry::Resharing(Attested { signatures, .. })
@@ -151,8 +151,8 @@ pub enum Entry {
     Resignation(Signed<Resignation>),
     /// A council member has voted twice, though perhaps for an old disk. It is not named, but makes way.
     Unseat(Arc<TwoBallots>),
-    /// A member names a committee that a decree has dropped.
-    Bequest(Signed<Bequest>),
+    /// A committee that a decree has dropped shows a page of its deed.
+    Bequest(Box<Bequest>),
 }
 
 impl From<TwoBallots> for Entry {

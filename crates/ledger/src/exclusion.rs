@@ -204,12 +204,10 @@ impl Exclusions {
         self.removals(driver).any(|it| it.erased.is_some_and(|first| first <= tenure) && it.saved.contains(&saved))
     }
 
-    /// Whether another log's exclusions erase all that these do, of the drivers in a range.
-    pub fn erase_no_more_than(&self, other: &Self, range: crate::Span) -> bool {
-        let is_alike =
-            |driver, ours: &Removal| other.removals(driver).any(|it| it.erased.is_some() && it.saved == ours.saved);
-        let mut drivers = self.drivers.iter().filter(|(driver, _)| range.covers(driver));
-        drivers.all(|(driver, removals)| removals.iter().all(|it| it.erased.is_none() || is_alike(driver, it)))
+    /// The uploads that are erased, by their drivers and positions, each with the first tenure that is given zeros.
+    pub(crate) fn erasures(&self) -> impl Iterator<Item = (PublicKey, &RangeInclusive<Position>, u64)> {
+        let all = self.drivers.iter().flat_map(|(&driver, removals)| removals.iter().map(move |it| (driver, it)));
+        all.filter_map(|(driver, removal)| Some((driver, &removal.saved, removal.erased?)))
     }
 
     /// Whether a driver may save no more.
@@ -266,6 +264,25 @@ impl Exclusions {
         self.pending.insert(driver);
         let removal = Removal { ground, saved, effective: None, replaced: None, erased: None };
         self.drivers.entry(driver).or_default().push(removal);
+    }
+
+    /// Has uploads that were erased in dropped blocks be so here too, from some tenure on. That cannot wait for others.
+    pub(crate) fn take_over(&mut self, at: Position, driver: PublicKey, saved: RangeInclusive<Position>, tenure: u64) {
+        let (removals, ground) = (self.drivers.entry(driver).or_default(), Ground::Withdrawn);
+        let has_them = |it: &Removal| it.saved.contains(saved.start()) && it.saved.contains(saved.end());
+        let known = removals.iter().position(|it| it.ground == ground && has_them(it));
+        if known.is_none() {
+            removals.push(Removal { ground, saved, effective: None, replaced: None, erased: None });
+        }
+        let last = removals.len() - 1;
+        let removal = &mut removals[known.unwrap_or(last)];
+        removal.erased.get_or_insert(tenure);
+        let effective = *removal.effective.get_or_insert(at);
+        self.need_erased.add(&(removal.saved.start().0..effective.0).into());
+        self.changed = self.changed.max(effective);
+        if removals.iter().all(|it| it.effective.is_some()) {
+            self.pending.remove(&driver);
+        }
     }
 
     /// Lost batches wait for no others, since no job can run meanwhile. The versions from `first_saved` on may hold them.

@@ -50,7 +50,7 @@ impl Statement for Handover {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Succession {
     /// The last committee's tenure.
-    drawn: u64,
+    pub drawn: u64,
     pub incoming: Option<Custody>,
     /// How many batches there were when that was drawn.
     bulk: u64,
@@ -147,7 +147,7 @@ impl Partition {
             }
             Stride::Release(tenure) => {
                 let old = self.outgoing().find(|custody| custody.tenure == tenure)?;
-                Some((&self.sitting, Ranges::from(0..self.extent.batches).without(old.unshared())))
+                Some((&self.sitting, old.may_have_had(self.extent.batches)))
             }
         }
     }
@@ -168,8 +168,7 @@ impl Partition {
         let drawn = Custody::new(succession.next_tenure(), committee, self.history.clone(), &self.lost);
         succession.bulk = self.extent.batches;
         let passed = succession.incoming.replace(drawn);
-        let has_shares =
-            |custody: &Custody| *custody.unshared() != Ranges::from(0..self.extent.batches).without(&self.lost);
+        let has_shares = |custody: &Custody| !custody.may_have_had(self.extent.batches).without(&self.lost).is_empty();
         succession.outgoing.extend(passed.filter(has_shares).map(|custody| (custody, false)));
     }
 

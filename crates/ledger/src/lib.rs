@@ -9,7 +9,6 @@
 //! can prove any [`Record`] of it to anybody who has the state.
 
 mod batch;
-mod bequest;
 mod bulletin;
 mod census;
 mod charter;
@@ -17,6 +16,7 @@ mod cities;
 mod clock;
 mod council;
 mod custody;
+mod deed;
 mod draw;
 mod entry;
 mod exclusion;
@@ -50,7 +50,6 @@ mod version;
 mod volumes;
 
 pub use batch::{Batch, Extent, Holding, Load, Resharing, Upload};
-pub use bequest::Bequest;
 pub use bulletin::{Bulletin, CertifiedBulletin, Sitting};
 pub use census::group_cap;
 pub use charter::{Charter, CharterError, CouncilSeat, Network, Parameters};
@@ -60,6 +59,7 @@ pub use council::{
     Rotation, Speech, Term,
 };
 pub use custody::{Custody, Resignation};
+pub use deed::{Bequest, Deed, Origin};
 pub use draw::{Beacon, Reveal, draw, partition_count, refill};
 pub use entry::{Entry, Item, Moment, Position, Rejection};
 pub use exclusion::{Excluded, Exclusion, Exclusions, Ground, Target, Withdrawal};

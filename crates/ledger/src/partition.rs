@@ -144,6 +144,11 @@ impl Partition {
         self.custodies().find(|custody| custody.tenure == tenure)
     }
 
+    /// The drivers whose rows one of those has.
+    pub fn range_of(&self, custody: &Custody) -> Span {
+        custody.origin.map_or(self.range, |origin| origin.range)
+    }
+
     /// The history as it was when the oldest of those was drawn. A committee is seated only once it has read that much, so
     /// nobody else need keep it.
     pub fn archived(&self) -> &Accumulator {

@@ -51,8 +51,8 @@ impl Snapshot {
     /// The snapshot as it travels, still without anybody's word for it.
     pub fn encode(&self) -> CertifiedSnapshot {
         let bytes = borsh::to_vec(self).expect("a vector accepts every write");
-        let bulletin = Bulletin::of(self).digest();
-        CertifiedSnapshot { height: self.tip.height, bytes, bulletin, endorsement: None, decreed: None }
+        let (bulletin, deeds) = (Bulletin::of(self).digest(), self.state.deeds_root());
+        CertifiedSnapshot { height: self.tip.height, bytes, bulletin, deeds, endorsement: None, decreed: None }
     }
 }
 
@@ -61,7 +61,7 @@ impl Snapshot {
 pub struct Checkpoint {
     /// The snapshot's block.
     pub height: u64,
-    /// The hash of its [`Bulletin`]'s hash and of its bytes' hash, so that either can be checked without the other.
+    /// The hash of its [`Bulletin`]'s hash and of [the rest's](CertifiedSnapshot::state), so that either can be checked without the other.
     pub snapshot: Digest,
 }
 
@@ -93,6 +93,8 @@ pub struct CertifiedSnapshot {
     pub bytes: Vec<u8>,
     /// The hash of its [`Bulletin`].
     pub bulletin: Digest,
+    /// The hash of its committees' [deeds](crate::Deed).
+    pub deeds: Digest,
     /// The council's signature on its [`Checkpoint`]. There is none on the state that a decree starts from.
     pub endorsement: Option<[u8; 48]>,
     /// Where the council's key is from, if not from the charter.
@@ -142,7 +144,7 @@ impl CertifiedSnapshot {
     }
 
     fn checkpoint_of(&self, pieces: &[Digest]) -> Checkpoint {
-        Checkpoint::new(self.height, self.bulletin, gather(pieces))
+        Checkpoint::new(self.height, self.bulletin, Self::join(self.deeds, gather(pieces)))
     }
 
     /// The era that it claims to be of.
@@ -150,9 +152,17 @@ impl CertifiedSnapshot {
         self.decreed.as_ref().map_or(Era::default(), |decreed| decreed.decree.restart.era)
     }
 
-    /// The hash of its bytes.
+    /// The hash of its deeds' hash and of its bytes'.
     pub fn state(&self) -> Digest {
+        Self::join(self.deeds, self.gathered())
+    }
+
+    pub(crate) fn gathered(&self) -> Digest {
         gather(&self.pieces())
+    }
+
+    pub(crate) fn join(deeds: Digest, bytes: Digest) -> Digest {
+        Digest::of("deeds and state", &(deeds, bytes))
     }
 
     /// The hashes of its pieces.

@@ -30,6 +30,16 @@ impl Span {
         u64::from_be_bytes([a, b, c, d, e, f, g, h])
     }
 
+    /// Whether all of another lies in it.
+    pub fn includes(&self, other: Self) -> bool {
+        self.first <= other.first && other.last <= self.last
+    }
+
+    /// Where the rest of it begins, after a part.
+    pub fn after(&self, part: Self) -> Option<u64> {
+        (part.last < self.last).then(|| part.last + 1)
+    }
+
     pub(crate) fn contains(&self, place: u64) -> bool {
         (self.first..=self.last).contains(&place)
     }

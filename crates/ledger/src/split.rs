@@ -55,6 +55,8 @@ impl Growth {
 }
 
 /// Those of the `count` widest partitions that are in no handoff and could run a job. The rest wait for another epoch.
+///
+/// So does a committee from before a decree, which may have none of the sharings that the log takes it to hold.
 pub(crate) fn ripe(partitions: &[Arc<Partition>], roster: &Roster, count: usize) -> Vec<usize> {
     let mut widest = Vec::from_iter(0..partitions.len());
     widest.sort_by_key(|&index| Reverse(partitions[index].range.width()));
@@ -62,7 +64,9 @@ pub(crate) fn ripe(partitions: &[Arc<Partition>], roster: &Roster, count: usize)
     widest.retain(|&index| {
         let partition = &partitions[index];
         let working = partition.holders().among(roster.serving(&partition.committee));
-        partition.custodies().count() == 1 && working.count() >= partition.committee.quorum()
+        partition.custodies().count() == 1
+            && partition.decreed_after().is_none()
+            && working.count() >= partition.committee.quorum()
     });
     widest
 }

@@ -26,7 +26,7 @@ use crate::harness::{Cooperative, eventually, in_time};
 use crate::log::connect;
 use crate::trips::{Row, UNGUARDED, totals};
 
-const FOUNDERS: [usize; 4] = [0, 1, 2, 3];
+pub const FOUNDERS: [usize; 4] = [0, 1, 2, 3];
 const OTHERS: [usize; 4] = [4, 5, 6, 7];
 
 /// The founders are the council, and the others the committee.
@@ -46,13 +46,13 @@ fn together() -> Cooperative {
 }
 
 /// Starts nodes, and does not wait for a log that may stand still.
-fn start(network: &Cooperative, indices: &[usize]) {
+pub fn start(network: &Cooperative, indices: &[usize]) {
     let folders = folders(network.dir()).unwrap();
     indices.iter().for_each(|&index| drop(spawn(env!("CARGO_BIN_EXE_ledgerline").as_ref(), &folders[index]).unwrap()));
     eventually("they run", || indices.iter().all(|&index| folders[index].is_locked()));
 }
 
-fn recover(network: &Cooperative, options: &str) {
+pub fn recover(network: &Cooperative, options: &str) {
     eventually("the groups have recovered", || network.local("recover", options).code == Some(0));
 }
 
@@ -63,14 +63,14 @@ fn lose_council(network: &Cooperative) {
     _ = fs::remove_file(network.dir().join("checkpoint"));
 }
 
-/// Copies the committee's blocks and books, and returns what puts the copies back, as disks that only pretend to sync might.
-fn back_up_logs(network: &Cooperative) -> impl FnOnce() {
-    let paths = OTHERS.map(|index| (network.data(index).join("log"), network.dir().join(format!("log-{index}"))));
-    network.signal(Signal::STOP, &OTHERS);
+/// Copies some nodes' blocks and books, and returns what puts the copies back, as disks that only pretend to sync might.
+pub fn back_up_logs(network: &Cooperative, indices: [usize; 4]) -> impl FnOnce() + use<> {
+    let paths = indices.map(|index| (network.data(index).join("log"), network.dir().join(format!("log-{index}"))));
+    network.signal(Signal::STOP, &indices);
     for (log, copy) in &paths {
         eventually("a log is copied", || Command::new("cp").arg("-aT").args([log, copy]).status().unwrap().success());
     }
-    network.signal(Signal::CONT, &OTHERS);
+    network.signal(Signal::CONT, &indices);
     move || paths.iter().for_each(|(log, copy)| fs::remove_dir_all(log).and_then(|()| fs::rename(copy, log)).unwrap())
 }
 
@@ -81,7 +81,7 @@ async fn call<C: Call>(network: &Cooperative, client: &Client, index: usize, cal
 }
 
 /// Waits until some nodes have each come beyond a height.
-async fn pass(network: &Cooperative, client: &Client, indices: &[usize], height: u64) {
+pub async fn pass(network: &Cooperative, client: &Client, indices: &[usize], height: u64) {
     for &index in indices {
         let has_passed = async || call(network, client, index, Probe).await.is_some_and(|it| it.tip.height > height);
         in_time("the log grows", async {
@@ -172,7 +172,7 @@ async fn a_decree_keeps_the_trips_of_a_committee_that_missed_their_block() {
 }
 
 /// Waits until all four members hold every batch, with a re-sharing at some position or later. Returns the height.
-async fn all_hold(client: &Client, reshared: Position) -> u64 {
+pub async fn all_hold(client: &Client, reshared: Position) -> u64 {
     in_time("the client catches up", client.catch_up()).await;
     let holds = |now: &Snapshot| now.state.partitions().any(|it| it.holders().count() == 4 && it.reshared >= reshared);
     in_time("all four hold the trips", client.replica().until(|now| holds(now).then_some(now.tip.height))).await
@@ -273,7 +273,7 @@ async fn a_batch_that_a_decree_dropped_does_not_stand_in_for_the_next_of_its_num
     network.load(&early).ok();
     let client = connect(&network).await;
     pass(&network, &client, &OTHERS, all_hold(&client, Position(0)).await).await;
-    let put_back = back_up_logs(&network);
+    let put_back = back_up_logs(&network, OTHERS);
     network.load(&dropped).ok();
     assert_eq!(network.totals(), totals(early.iter().chain(&dropped)));
 
@@ -300,7 +300,7 @@ async fn a_milestone_from_before_a_decree_does_not_count_for_another_version() {
     all_hold(&stranger, Position(0)).await;
     let follow = Follow::beyond(&stranger.replica().current(), false);
     pass(&network, &stranger, &OTHERS, follow.after).await;
-    let put_back = back_up_logs(&network);
+    let put_back = back_up_logs(&network, OTHERS);
 
     let job = network.run(&["query", QUESTION, "--detach"]).ok()[0]["job"].as_str().unwrap().to_owned();
     let result = || network.run(&["result", &job, "--timeout", "180s"]).ok().pop().unwrap();
@@ -405,8 +405,23 @@ async fn trips_that_an_unpledged_committee_handed_over_in_dropped_blocks_still_c
     let (network, rows, _) = decree_without_the_holders(Meanwhile::Handoff).await;
     assert_eq!(network.totals(), totals(&rows));
     await_no_handoff(&network);
-    let has_orphans = |index| names_in(&network.data(index).join("seats")).iter().any(|it| it.starts_with("orphan"));
+    let has_orphans = |index| names_in(&network.data(index).join("seats")).iter().any(|it| it.ends_with("tenure-1"));
     eventually("no share of the dropped blocks is left", || !FOUNDERS.into_iter().any(has_orphans));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn trips_that_were_handed_over_in_dropped_blocks_still_count_though_others_were_withdrawn() {
+    let (network, rows, _) = decree_without_the_holders(Meanwhile::ErasingHandoff).await;
+    let (client, others) = (connect(&network).await, || rows.iter().filter(|row| row.0 != rows[0].0));
+    // A job that is admitted before this is refused, as at any erasure.
+    let has_it = |now: &Arc<Snapshot>| now.state.exclusions().of(now.state.position()).pop();
+    in_time("the log has taken the withdrawal over", client.replica().until(has_it)).await;
+    let answer = answer(&network);
+    let reasons =
+        Vec::from_iter(answer["excluded"].as_array().unwrap().iter().map(|it| it["reason"].as_str().unwrap()));
+    assert_eq!((&answer["rows"], reasons), (&totals(others()), vec!["withdrawn", "decree"]));
+    network.load(&rows).ok();
+    assert_eq!(network.totals(), totals(&rows));
 }
 
 /// Two honest members hold a trip and keep their disks. Both sign for the top-up of a third, and one alone hears that the
@@ -449,7 +464,7 @@ fn a_top_up_that_a_fully_pledged_decree_drops_costs_no_holder() {
 }
 
 /// Runs some nodes here instead, and has them refuse some requests for as long as the flag that is returned is set.
-fn lag(
+pub fn lag(
     network: &Cooperative,
     runtime: &Runtime,
     indices: &[usize],
@@ -738,18 +753,4 @@ async fn a_council_that_is_lost_while_its_clocks_are_ahead_can_be_replaced() {
     let rows = network.synthesize(20, 1);
     network.load(&rows).ok();
     assert_eq!(network.totals(), totals(&rows));
-}
-
-mod open_bugs {
-    use super::*;
-
-    /// C2.
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "only a committee that the decree dropped holds the trips")]
-    async fn trips_that_were_handed_over_in_dropped_blocks_still_count_though_others_were_withdrawn() {
-        let (network, rows, _) = decree_without_the_holders(Meanwhile::ErasingHandoff).await;
-        let ran = network.run(&["query", "SELECT count(*), sum(distance_m) FROM trips", "--timeout", "15s"]);
-        assert_eq!(ran.code, Some(0), "only a committee that the decree dropped holds the trips");
-        assert_eq!(ran.lines.last().unwrap()["rows"], totals(&rows));
-    }
 }

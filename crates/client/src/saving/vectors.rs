@@ -105,8 +105,14 @@ fn bulletin(driver: &Driver) -> Value {
         cities: vec!["tulsa".into()],
     };
     let (height, endorsement) = (11, [0x44; 48]);
-    let snapshot =
-        CertifiedSnapshot { height, bytes: vec![12], bulletin: bulletin.digest(), endorsement: None, decreed: None };
+    let snapshot = CertifiedSnapshot {
+        height,
+        bytes: vec![12],
+        bulletin: bulletin.digest(),
+        deeds: Digest::default(),
+        endorsement: None,
+        decreed: None,
+    };
     json!({
         "certified": hex::encode(encode(&CertifiedBulletin { height, state: snapshot.state(), endorsement, bulletin })),
         "trail": hex::encode(encode(&trails[1])),

@@ -37,10 +37,14 @@ impl Restart {
     /// More positions than dropped blocks can have given out.
     const GAP: u64 = 1_000_000_000;
 
+    /// More than they can have in a millisecond. A browser's numbers hold the product until the year 2255.
+    const PACE: u64 = 1000;
+
     /// The position from which the log goes on. Those that it dropped are not given out again, since people have them on receipts, and
-    /// name versions by them.
+    /// name versions by them. It goes by the era too, since a rival may have gone on from the same block.
     pub fn resumed(&self) -> Position {
-        Position(self.position.0.saturating_add(Self::GAP + Self::GAP / 2) / Self::GAP * Self::GAP)
+        let beyond = self.position.0.saturating_add(Self::GAP + Self::GAP / 2) / Self::GAP * Self::GAP;
+        Position(beyond.max(self.era.0.saturating_mul(Self::PACE)))
     }
 
     /// Whether only dropped blocks can have given out a position.
@@ -184,7 +188,7 @@ impl Decreed {
         let (digest, now) = (self.decree.digest(network), snapshot.tip.moment);
         snapshot.tip.digest = digest;
         let after = LastBlock { height: snapshot.tip.height, time_ms: now.unix_ms(), digest };
-        snapshot.state.resume(restart.resumed());
+        snapshot.state.resume(network, restart);
         let term = Term { number, members: members.clone(), after, position: snapshot.state.position(), unfit: 0 };
         // The signatures stay out of the state, since two majorities for one decree must give the same.
         let mut council = Council {

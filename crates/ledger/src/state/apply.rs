@@ -8,10 +8,10 @@ use ledgerline_sharing::Digest;
 use super::State;
 use crate::job::Present;
 use crate::{
-    Abort, Accusation, Alarm, Attested, Batch, Beacon, Bequest, Cancellation, Chime, Contact, Council, Dated, Entry,
-    Event, Filed, Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network,
-    Node, Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resignation,
-    Resolution, Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
+    Abort, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Dated, Entry, Event,
+    Filed, Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network, Node,
+    Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resignation, Resolution,
+    Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
 };
 
 /// What an entry that counted did.
@@ -47,7 +47,7 @@ impl State {
             }
             Entry::Batch(batch) => self.save(network, now, batch),
             Entry::Holding(claim) => self.claim(network, claim),
-            Entry::Bequest(bequest) => self.bequeath(network, bequest),
+            Entry::Bequest(bequest) => self.bequeath(network, beacon, now, bequest).map(|()| None),
             Entry::Resignation(resignation) => self.resign(network, resignation),
             Entry::Resharing(resharing) => self.reshare(network, now, resharing),
             Entry::Job(request) => self.ask(network, now, request),
@@ -98,15 +98,6 @@ impl State {
             None => self.council.advanced(network, self, now.time_ms),
         };
         council.into_iter().for_each(|council| self.install(council, now.time_ms));
-    }
-
-    /// Goes on after a decree.
-    pub(crate) fn resume(&mut self, position: Position) {
-        self.position = position;
-        for partition in self.partitions.iter_mut().map(Arc::make_mut) {
-            let batches = partition.extent.batches;
-            partition.custodies_mut().for_each(|custody| custody.decreed_after = batches);
-        }
     }
 
     /// Takes note of a block's digest, for those who will jump over it.
@@ -245,11 +236,6 @@ impl State {
         resignation.verify(network)?;
         let Resignation { partition, tenure } = resignation.statement;
         self.partition_mut(partition)?.custody_mut(tenure)?.resign(&resignation.signer).map(|()| None)
-    }
-
-    fn bequeath(&mut self, network: &Network, bequest: &Signed<Bequest>) -> Result<Filing, Rejection> {
-        bequest.verify(network)?;
-        self.partition_mut(bequest.statement.partition)?.bequeath(&bequest.signer, &bequest.statement).map(|()| None)
     }
 
     fn reshare(&mut self, network: &Network, now: Moment, attested: &Attested<Resharing>) -> Result<Filing, Rejection> {

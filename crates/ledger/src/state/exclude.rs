@@ -53,7 +53,7 @@ impl State {
         drivers.filter(|driver| !self.exclusions.excludes(at, driver, at)).map(contributor).collect()
     }
 
-    fn recount_contributors(&mut self, network: &Network) {
+    pub(super) fn recount_contributors(&mut self, network: &Network) {
         let (at, exclusions) = (self.next(), &self.exclusions);
         if exclusions.changed() == at {
             Arc::make_mut(&mut self.jobs).recount_contributors(|driver| counts(network, exclusions, at, driver));
@@ -76,7 +76,7 @@ impl State {
         self.stop_barred_jobs();
     }
 
-    fn stop_barred_jobs(&mut self) {
+    pub(super) fn stop_barred_jobs(&mut self) {
         let next = self.next();
         Arc::make_mut(&mut self.jobs).stop(|job| {
             let version = job.stage.version().map(|version| version.position).or(job.request.version).unwrap_or(next);

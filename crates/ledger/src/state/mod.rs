@@ -2,6 +2,7 @@
 
 mod apply;
 mod exclude;
+mod heirs;
 mod holding;
 mod mustering;
 
@@ -12,6 +13,7 @@ use ledgerline_committee::PublicKey;
 use ledgerline_sharing::Digest;
 
 pub use self::apply::Accepted;
+use self::heirs::Search;
 use crate::clock::Clock;
 use crate::landmarks::Landmarks;
 use crate::muster::Musters;
@@ -35,6 +37,7 @@ pub struct State {
     cities: Arc<Cities>,
     council: Arc<Council>,
     partitions: Vec<Arc<Partition>>,
+    searches: Arc<Vec<Search>>,
     growth: Growth,
     jobs: Arc<Jobs>,
     exclusions: Arc<Exclusions>,

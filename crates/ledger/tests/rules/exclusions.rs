@@ -8,7 +8,7 @@ use crate::schedule::{abort_all, open, reach};
 const ALL: &[u8] = &[0, 1, 2, 3];
 const DAY_MS: u64 = 86_400_000;
 
-fn driver(index: u32) -> PublicKey {
+pub fn driver(index: u32) -> PublicKey {
     key("driver", index).public()
 }
 
@@ -28,7 +28,7 @@ fn withdrawal(log: &Log, signer: u32, enrolled: u32, from: Position) -> Entry {
     Entry::Exclusion(Exclusion::ByDriver(Signed::new(&log.network, &key("driver", signer), withdrawal)))
 }
 
-fn withdraw(log: &mut Log, driver: u32, from: Position) -> Position {
+pub fn withdraw(log: &mut Log, driver: u32, from: Position) -> Position {
     log.apply(&withdrawal(log, driver, driver, from)).unwrap()
 }
 
@@ -37,7 +37,7 @@ fn exclude(log: &mut Log, target: Target, groups: u32) -> Result<Position, Rejec
     log.apply(&(0..groups).fold(Resolved::new(target), sign).into())
 }
 
-fn ask(log: &mut Log, version: Option<Position>, without_lost: bool) -> Result<(JobId, Position), Rejection> {
+pub fn ask(log: &mut Log, version: Option<Position>, without_lost: bool) -> Result<(JobId, Position), Rejection> {
     let request = JobRequest { without_lost, ..weighing(log, 0, version, 1).statement };
     let request = Signed::new(&log.network, &key("analyst", 0), request);
     log.apply(&Entry::Job(request.clone())).map(|position| (request.id(&log.network), position))
@@ -48,14 +48,14 @@ fn answer(log: &mut Log, job: JobId) {
 }
 
 /// The version of a job that is asked and answered now.
-fn version(log: &mut Log) -> Position {
+pub fn version(log: &mut Log) -> Position {
     let (job, version) = ask(log, None, false).unwrap();
     answer(log, job);
     version
 }
 
 /// Whether a version made now would leave out an upload.
-fn is_excluded(log: &Log, index: u32, saved: Position) -> bool {
+pub fn is_excluded(log: &Log, index: u32, saved: Position) -> bool {
     log.state.exclusions().excludes(log.state.position(), &driver(index), saved)
 }
 

@@ -46,6 +46,10 @@ impl Beacon for Plain {
     fn value(&self, round: u64, proof: &[u8]) -> Option<Digest> {
         (proof == round.to_le_bytes()).then(|| Digest::of("beacon", &round))
     }
+
+    fn endorsed(&self, key: [u8; 96], digest: &Digest, endorsement: &[u8; 48]) -> bool {
+        crate::snapshots::sign(key, digest) == *endorsement
+    }
 }
 
 pub fn reveal(round: u64) -> Entry {

@@ -5,6 +5,7 @@ mod council;
 mod exclusions;
 mod fixture;
 mod handoffs;
+mod heirs;
 mod holds;
 mod jobs;
 mod membership;

@@ -8,27 +8,27 @@ use crate::resolutions::resolve;
 const QUORUM: &[u8] = &[0, 1, 2];
 const ALL: &[u8] = &[0, 1, 2, 3];
 
-fn tip(time_ms: u64) -> Tip {
+pub fn tip(time_ms: u64) -> Tip {
     Tip { height: 9, moment: Moment::default().next(9, time_ms), ..Tip::default() }
 }
 
 /// Stands in for a threshold signature.
-fn sign(key: [u8; 96], digest: &Digest) -> [u8; 48] {
+pub fn sign(key: [u8; 96], digest: &Digest) -> [u8; 48] {
     std::array::from_fn(|index| key[0] ^ digest.0[index % 32])
 }
 
-fn endorsed(log: &Log, snapshot: &Snapshot, key: [u8; 96], decreed: Option<&Decreed>) -> CertifiedSnapshot {
+pub fn endorsed(log: &Log, snapshot: &Snapshot, key: [u8; 96], decreed: Option<&Decreed>) -> CertifiedSnapshot {
     let certified = snapshot.encode();
     let endorsement = Some(sign(key, &certified.checkpoint().digest(&log.network)));
     CertifiedSnapshot { endorsement, decreed: decreed.cloned(), ..certified }
 }
 
-fn verify(log: &Log, certified: &CertifiedSnapshot, known: &Snapshot) -> Result<Snapshot, SnapshotError> {
+pub fn verify(log: &Log, certified: &CertifiedSnapshot, known: &Snapshot) -> Result<Snapshot, SnapshotError> {
     certified.verify(&log.network, known, |key, digest, endorsement| sign(key, digest) == *endorsement)
 }
 
 /// Seats nodes 2 to 5 under the key of ones.
-fn draft(from: &Snapshot) -> Decree {
+pub fn draft(from: &Snapshot) -> Decree {
     let seat = |index| Councillor { id: key("node", index).public(), address: ([127, 0, 0, 1], 9).into() };
     let (ended, position) = (from.state.era(), from.state.position());
     let restart = Restart { era: Era(ended.0 + 10), ended, position, unpledged: [].into() };
@@ -38,7 +38,7 @@ fn draft(from: &Snapshot) -> Decree {
 }
 
 /// With the pledges of the first partition's members in some seats.
-fn signed(log: &Log, decree: Decree, signers: &[(&str, u32)], seats: &[u8]) -> Decreed {
+pub fn signed(log: &Log, decree: Decree, signers: &[(&str, u32)], seats: &[u8]) -> Decreed {
     let sign = |&(kind, index)| (key(kind, index).public(), key(kind, index).sign(&decree.digest(&log.network)));
     let members = seats.iter().map(|&seat| log.member(FIRST, seat));
     let pledges = members.map(|member| (member.public(), member.sign(&Pledge(&decree).digest(&log.network)))).collect();
@@ -58,7 +58,7 @@ pub fn restart_from(log: &mut Log, state: State) {
     log.network = log.network.in_era(log.state.era());
 }
 
-const MAJORITY: [(&str, u32); 3] = [("group", 0), ("group", 1), ("group", 2)];
+pub const MAJORITY: [(&str, u32); 3] = [("group", 0), ("group", 1), ("group", 2)];
 
 #[test]
 fn a_snapshot_is_believed_only_with_the_councils_word() {
@@ -192,27 +192,6 @@ fn nothing_that_a_committee_signed_before_a_decree_counts_after_it() {
         assert_eq!(log.apply(old), Err(Rejection::BadSignature));
         log.apply(&new).unwrap();
     }
-}
-
-#[test]
-fn a_committee_that_a_decree_dropped_is_taken_back_once_on_the_word_of_t_plus_one_of_an_older() {
-    let mut log = Log::founded(6, 0);
-    log.save(0..1, QUORUM);
-    let mut heir = log.first().committee.clone();
-    heir.members.reverse();
-    let bequest = Bequest { partition: FIRST, tenure: 0, heir };
-    let name = |log: &Log, seat| Entry::Bequest(Signed::new(&log.network, &log.member(FIRST, seat), bequest.clone()));
-    assert_eq!(log.apply(&name(&log, 0)), Err(Rejection::Malformed));
-    let state = log.state.clone();
-    restart_from(&mut log, state);
-    log.save(1..2, QUORUM);
-
-    log.apply(&name(&log, 0)).unwrap();
-    assert_eq!((log.apply(&name(&log, 0)), log.first().outgoing().count()), (Err(Rejection::Repeated), 0));
-    log.apply(&name(&log, 1)).unwrap();
-    assert_eq!(log.apply(&name(&log, 2)), Err(Rejection::Repeated));
-    let [found] = Vec::from_iter(log.first().outgoing())[..] else { panic!("there is not one outgoing committee") };
-    assert_eq!((&found.committee, found.unshared(), found.holders_of(0).count()), (&bequest.heir, &(1..2).into(), 0));
 }
 
 #[test]

@@ -1,12 +1,12 @@
 //! Choosing what the next errands carry, from whom, and how.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::future::join_all;
 use ledgerline_client::errands::Errand;
 use ledgerline_ledger::{Custody, Load, Ranges, Resharing, Seats, Snapshot};
-use ledgerline_sharing::{Prg, Seed};
+use ledgerline_sharing::{Digest, Prg, Seed};
 
 use super::cargo::{LOAD, fewest_senders};
 use super::{Keeper, custody_of};
@@ -18,6 +18,23 @@ pub struct Route {
     pub errands: Vec<Errand>,
     pub senders: Seats,
     pub receivers: Seats,
+    /// If that source has only the first part of the partition's range, those that have the [rest](super::jigsaw), in order.
+    pub onward: Vec<Leg>,
+}
+
+/// Some members of one committee, and the sharing that they have of each of some batches.
+pub struct Leg {
+    pub from: u64,
+    pub senders: Seats,
+    pub sharings: BTreeMap<u64, Digest>,
+}
+
+impl Leg {
+    /// The errand that gets their part of another's batches.
+    pub fn continues(&self, errand: &Errand) -> Errand {
+        let sharings = errand.batches.iter().filter_map(|batch| self.sharings.get(&batch).copied()).collect();
+        Errand { from: self.from, sharings, ..errand.clone() }
+    }
 }
 
 impl Keeper {
@@ -72,7 +89,7 @@ impl Keeper {
 
         let errand = |batches| self.errand(source, own, batches, rescue);
         let errands = self.pack(stretches, (source, senders), rescue).into_iter().map(errand).collect();
-        Some(Route { errands, senders, receivers })
+        Some(Route { errands, senders, receivers, onward: Vec::new() })
     }
 
     /// A new errand from one committee to this member's.

@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use ledgerline_client::errands::{Errand, Rummage};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Custody, Load, Ranges, Resharing, Seats, Snapshot};
+use ledgerline_ledger::{Custody, Load, Partition, Ranges, Resharing, Seats, Snapshot};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
 use super::cargo::{LOAD, fewest_senders};
-use super::route::Route;
+use super::route::{Leg, Route};
 use super::{Keeper, READYING, custody_of};
 use crate::blocking;
 
@@ -41,12 +41,11 @@ impl Keeper {
         (receivers.count() >= own.committee.quorum()).then_some(())?;
         let batches = window(wanted, coins.below(wanted.count().max(1)));
         let found = join_all(partition.custodies().map(async |it| (it, self.holders(it, &batches).await))).await;
-        let choices =
-            Vec::from_iter(found.iter().flat_map(|(source, all)| all.values().map(move |it| (source, all, it))));
-        let &(source, all, &senders) = choices.get(coins.below(choices.len().max(1) as u64) as usize)?;
+        let mut onward = choose(partition, &found, &mut coins)?;
+        let Leg { from, senders, sharings: mut theirs } = onward.remove(0);
+        theirs.retain(|batch, _| onward.iter().all(|leg| leg.sharings.contains_key(batch)));
+        let source = partition.custody(from)?;
 
-        // The honest among these senders are the same for each, so the rescues all succeed if one does.
-        let theirs = BTreeMap::from_iter(all.iter().filter(|it| *it.1 == senders).map(|it| *it.0));
         let (index, mut errands, mut elements) = (self.seat.index(), Vec::<Errand>::new(), 0);
         for (batch, name) in theirs {
             let size = self.seat.shape(index.borrow().batches.get(batch as usize)?).stored_len();
@@ -61,7 +60,7 @@ impl Keeper {
             elements += size;
         }
         errands.truncate(Resharing::MAX_LOADS);
-        Some(Route { errands, senders, receivers })
+        Some(Route { errands, senders, receivers, onward })
     }
 
     /// The sharings of some batches that enough of a committee's members say they have, and those members.
@@ -81,6 +80,23 @@ impl Keeper {
         holders.retain(|_, seats| seats.count() >= fewest_senders(&source.committee, true));
         holders
     }
+}
+
+/// Senders whose ranges make up the partition's, and who have some batch in common. But for heirs, one committee has it all.
+fn choose(partition: &Partition, found: &[(&Custody, BTreeMap<Sharing, Seats>)], coins: &mut Prg) -> Option<Vec<Leg>> {
+    let (mut legs, mut next, mut common) = (Vec::new(), Some(partition.range.first), None);
+    while let Some(first) = next {
+        let sources = found.iter().filter(|it| partition.range_of(it.0).first == first);
+        let choices =
+            sources.flat_map(|(source, all)| all.iter().map(move |(it, senders)| (source, all, it.0, *senders)));
+        let choices = Vec::from_iter(choices.filter(|it| common.is_none_or(|batch| batch == it.2)));
+        let &(source, all, batch, senders) = choices.get(coins.below(choices.len().max(1) as u64) as usize)?;
+        // The honest among these senders are the same for each, so the rescues all succeed if one does.
+        let sharings = all.iter().filter(|it| *it.1 == senders).map(|it| *it.0).collect();
+        legs.push(Leg { from: source.tenure, senders, sharings });
+        (next, common) = (partition.range.after(partition.range_of(source)), Some(batch));
+    }
+    Some(legs)
 }
 
 /// As many of some batches as a load may cover, from the one at some index on, and then from the first.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ledgerline_client::errands::{Adopt, Errand, Join};
 use ledgerline_client::saving::Papers;
 use ledgerline_committee::{Committee, Place, PublicKey, Signature, Task};
-use ledgerline_ledger::{Load, Ranges, Resharing, Snapshot, Statement};
+use ledgerline_ledger::{Load, Ranges, Resharing, Snapshot, Span, Statement};
 use ledgerline_sharing::{Digest, Shares};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout};
 use super::allowance::Allowance;
 use super::cargo::{Cargo, Carry};
 use super::dock::Dock;
+use super::jigsaw::Jigsaw;
 use super::lead::Plea;
 use super::{Keeper, READYING, custody_of};
 use crate::seat::{Bid, Saved};
@@ -78,6 +79,8 @@ struct Arrival {
     elements: Shares,
     /// Of the parts adopted.
     names: Vec<Digest>,
+    /// If the senders have only a part of the range.
+    jigsaw: Option<Jigsaw>,
 }
 
 impl Serving {
@@ -155,12 +158,21 @@ impl Keeper {
         }
     }
 
-    /// `None` unless this seat knows all of an errand's batches, and they may travel together.
+    /// `None` unless this seat knows all of an errand's batches, and they may travel together. They have the senders' drivers only.
     pub(super) fn cargo(&self, errand: &Errand) -> Option<(Vec<Saved>, Cargo)> {
-        let batches = self.seat.index().borrow().load(&errand.batches)?;
+        let (mut batches, range) = (self.seat.index().borrow().load(&errand.batches)?, self.senders_range(errand)?);
+        if range != self.seat.range {
+            batches.iter_mut().for_each(|saved| *saved = saved.within(range));
+        }
         let cargo = Cargo::new(batches.iter().map(|saved| self.seat.shape(saved)).collect(), errand.rescue)?;
         let is_sound = errand.sharings.is_empty() || errand.rescue && errand.sharings.len() == batches.len();
         (is_sound && usize::from(errand.lane) < Errand::LANES).then_some((batches, cargo))
+    }
+
+    fn senders_range(&self, errand: &Errand) -> Option<Span> {
+        let current = self.seat.node.replica().current();
+        let (partition, _) = custody_of(&self.seat, &current)?;
+        Some(partition.range_of(partition.custody(errand.from)?))
     }
 
     /// A member that lacks the batches takes its place too, so that the roll call need not wait for it.
@@ -216,19 +228,24 @@ impl Keeper {
     ) -> Option<()> {
         self.serving.await_dock(carry.leader).await;
         let mut berth = self.serving.berth(carry.leader, &errand)?.lock().await;
-        let earlier = berth.take().and_then(|earlier| {
-            earlier.running.end();
-            Some(earlier.arrival).filter(|arrival| earlier.errand == errand && arrival.names.len() == part)
-        });
-        let is_allowed = || lock(&self.serving.desks[carry.leader].allowance).admits(&errand.batches, Instant::now());
+        let (earlier, range) = (berth.take().inspect(|earlier| earlier.running.end()), self.senders_range(&errand)?);
         let arrival = match earlier {
-            Some(arrival) => arrival,
-            None if part == 0 && is_allowed() => {
+            Some(earlier) if earlier.errand == errand && earlier.arrival.names.len() == part => earlier.arrival,
+            earlier if part == 0 => {
+                let mut jigsaw = earlier.and_then(|it| it.arrival.jigsaw?.go_on(&errand, range));
+                if jigsaw.is_none() {
+                    lock(&self.serving.desks[carry.leader].allowance)
+                        .admits(&errand.batches, Instant::now())
+                        .then_some(())?;
+                    if range != self.seat.range {
+                        jigsaw = Some(Jigsaw::new(&self.seat, &errand, range)?);
+                    }
+                }
                 let (papers, elements) =
                     (self.send_for_papers(batches.clone()).await?, Shares::zeros(cargo.elements()));
-                Arrival { batches, cargo, papers, elements, names: Vec::new() }
+                Arrival { batches, cargo, papers, elements, names: Vec::new(), jigsaw }
             }
-            None => return None,
+            _ => return None,
         };
         let (running, joined) = (self.tasks.stand_by(task, self.seat.place, carry), self.clock.now());
         *berth = Some(Receiving { errand, arrival, part, running, result: None, joined });
@@ -260,14 +277,18 @@ impl Keeper {
             }
         };
         lock(&self.rivals).credit(&caller, self.clock.now());
-        let Arrival { batches, cargo, papers, elements, names } = &mut open.arrival;
-        if names.is_empty() {
+        let Arrival { batches, cargo, papers, elements, names, jigsaw } = &mut open.arrival;
+        if names.is_empty() && jigsaw.as_ref().is_none_or(Jigsaw::is_empty) {
             lock(&self.serving.desks[leader].allowance).charge(&errand.batches, Instant::now());
         }
         cargo.paste(part, &shares, elements)?;
         names.push(name);
         if names.len() < cargo.parts() {
             return Some(());
+        }
+        if let Some(jigsaw) = jigsaw {
+            let Some(whole) = jigsaw.add(&self.seat, &take(elements), names) else { return Some(()) };
+            (*batches, *elements, *names) = whole;
         }
         // The worker stays, for the sake of members that lag.
         let papers = papers.join_next().await?.ok()??;

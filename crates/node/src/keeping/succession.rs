@@ -184,7 +184,10 @@ impl Keeper {
         let holds = holds && (handover.stride == Stride::Seat || !self.awaits_top_up(signers, &batches));
         match handover.stride {
             Stride::Seat if holds => self.await_lasting_draw().await,
-            Stride::Release(_) if holds => self.await_read_back(&batches).await?,
+            Stride::Release(_) if holds => {
+                self.seat.await_deed().await;
+                self.await_read_back(&batches).await?;
+            }
             _ => {}
         }
         // The old committee and the council let go of the records on this word, and shares are of no use without them.

@@ -147,9 +147,6 @@ pub(super) fn obey(log: &Log, replica: &Replica) -> io::Result<()> {
         return Ok(());
     };
     tracing::warn!(position = %kept, had = %before.state.position(), "the member groups have restarted the log");
-    if before.state.position() > kept {
-        crate::seat::set_aside(&log.folder, &before.state, &current.state)?;
-    }
     // The books may be ahead of the blocks. Until the disk takes the new snapshot, they are cut again at each start.
     log.histories.cut(kept)
 }

@@ -116,7 +116,14 @@ mod tests {
 
     fn long_snapshot(height: u64) -> CertifiedSnapshot {
         let bytes = vec![height as u8; CertifiedSnapshot::PIECE_BYTES + 1];
-        CertifiedSnapshot { height, bytes, bulletin: Digest::default(), endorsement: None, decreed: None }
+        CertifiedSnapshot {
+            height,
+            bytes,
+            bulletin: Digest::default(),
+            deeds: Digest::default(),
+            endorsement: None,
+            decreed: None,
+        }
     }
 
     #[test]

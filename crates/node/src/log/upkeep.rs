@@ -72,7 +72,7 @@ fn gaps(node: &Node) -> Vec<(Title, u64)> {
     let (current, histories) = (node.replica().current(), &node.log.histories);
     let kept = Title::kept_by(&node.id(), node.network(), &current.state);
     kept.iter().for_each(|&title| histories.prepare(title, &current.state));
-    if is_fresh(current.tip) && !crate::seat::has_orphans(node.folder()) {
+    if is_fresh(current.tip) && !crate::seat::has_orphans(node, &current.state) {
         histories.keep_only(&kept, &current.state);
     }
     kept.into_iter().filter_map(|title| Some((title, histories.next_missing(title, &current.state)?))).collect()

@@ -11,7 +11,7 @@ use std::time::Duration;
 use ledgerline_ledger::{Snapshot, State};
 use ledgerline_store::{Error, Store};
 
-use super::{Seating, Tenure, orphans};
+use super::{Seating, Tenure};
 use crate::{Node, blocking};
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -39,7 +39,9 @@ impl Seating {
                 tokio::time::sleep(RETRY).await;
                 continue;
             }
-            let summary = |state: &State| (state.muster(), self.tenures(state, |_, _| true), releases(state));
+            let summary = |state: &State| {
+                (state.muster(), self.tenures(state, |_, _| true), releases(state), state.seeks_heirs())
+            };
             let before = summary(&current.state);
             let changed = |now: &Arc<Snapshot>| (summary(&now.state) != before).then_some(());
             tokio::select! {
@@ -52,9 +54,7 @@ impl Seating {
 
 /// Whether a node has anything of any seat.
 pub(crate) fn is_on_disk(node: &Node) -> bool {
-    let mut folders = fs::read_dir(Tenure::folders(node)).into_iter().flatten().flatten();
-    folders.any(|folder| folder.file_name().to_str().and_then(Tenure::parse).is_some())
-        || orphans::has_orphans(node.folder())
+    Tenure::on_disk(node).next().is_some()
 }
 
 fn releases(state: &State) -> u64 {
@@ -62,12 +62,13 @@ fn releases(state: &State) -> u64 {
 }
 
 pub(super) fn is_released(state: &State, tenure: Tenure) -> bool {
-    state.partition(tenure.partition).is_ok_and(|partition| partition.is_released(tenure.number))
+    state.has_ended(tenure.partition, tenure.number)
 }
 
 /// The store of a partition that has split outlasts its tenure, for as long as it is among the `estates`.
+/// So does one that a decree has dropped, while the log may yet take it back.
 fn is_spent(state: &State, estates: &[Tenure], tenure: Tenure) -> bool {
-    is_released(state, tenure) && !estates.contains(&tenure)
+    is_released(state, tenure) && !estates.contains(&tenure) && !state.is_orphan(tenure.partition, tenure.number)
 }
 
 fn erase(node: &Node, state: &State, estates: &[Tenure]) -> Result<(), Error> {
@@ -78,14 +79,14 @@ fn erase(node: &Node, state: &State, estates: &[Tenure]) -> Result<(), Error> {
     let Ok(folders) = fs::read_dir(Tenure::folders(node)) else { return Ok(()) };
     for folder in folders {
         let folder = folder?;
-        let name = folder.file_name().into_string().unwrap_or_default();
-        let tenure = Tenure::parse(&name).filter(|it| is_spent(state, estates, *it));
-        if tenure.is_some() || orphans::parse(&name).is_some_and(|it| orphans::oldest(state, it).is_none()) {
+        if let Some(tenure) =
+            folder.file_name().to_str().and_then(Tenure::parse).filter(|it| is_spent(state, estates, *it))
+        {
             if folder.path().join("shares/key").exists() {
                 Store::erase_folder(folder.path().join("shares"))?;
             }
             fs::remove_dir_all(folder.path())?;
-            tracing::info!(name, "erased the shares of a committee that was released");
+            tracing::info!(?tenure, "erased the shares of a committee that was released");
         }
     }
     Ok(())

@@ -50,6 +50,12 @@ impl Saved {
         BatchId { sequence: self.number, name: self.sharing }
     }
 
+    /// What it has of the drivers in a range.
+    #[must_use]
+    pub fn within(&self, range: Span) -> Self {
+        Self { runs: self.runs.iter().copied().filter(|run| range.covers(&run.0)).collect(), ..*self }
+    }
+
     fn room(&self) -> u64 {
         OVERHEAD + self.runs.iter().map(|run| run.1 as u64).sum::<u64>()
     }

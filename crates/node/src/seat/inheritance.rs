@@ -48,9 +48,34 @@ impl Seating {
         heir.inherited.send_replace(u64::MAX);
         heir.estate.send_replace(None);
         if heir.forebear.is_some() {
+            heir.await_deed().await;
             heir.secure(heir.opened_at).await;
         }
         self.bequeathed.notify_one();
+    }
+
+    /// Makes up for a split in dropped blocks that this member missed, or did not finish, while its fellows erased the whole.
+    pub(super) async fn complete(self: Arc<Self>, half: Arc<Seat>) {
+        let (mut seats, mut done) = (self.seats.subscribe(), Vec::new());
+        let is_whole =
+            |it: &Seat| it.committee == half.committee && it.range != half.range && it.range.includes(half.range);
+        while half.origin.is_some() {
+            let is_next = |it: &&Arc<Seat>| is_whole(it) && !done.contains(&it.tenure);
+            let next = seats.borrow_and_update().values().flatten().find(is_next).cloned();
+            let Some(whole) = next else {
+                _ = seats.changed().await;
+                continue;
+            };
+            half.reach(&self.node.replica().current()).await;
+            let (seat, store) = (half.clone(), whole.store.clone());
+            match blocking(move || seat.inherit_all(&store)).await {
+                Ok(()) | Err(Error::Erased) => done.push(whole.tenure),
+                Err(error) => {
+                    tracing::warn!(tenure = ?half.tenure, %error, "cannot yet divide a store");
+                    sleep(RETRY).await;
+                }
+            }
+        }
     }
 
     /// The tenures that ended in a split, and whose stores some seat has yet to copy from, or may have to go back to.
@@ -86,7 +111,7 @@ impl Seating {
         }
         let (node, format, committee, range) =
             (self.node.clone(), heir.format.clone(), heir.committee.clone(), heir.range);
-        let seat = Arc::new(blocking(move || Seat::open(node, format, tenure, committee, range, None)).await?);
+        let seat = Arc::new(blocking(move || Seat::open(node, format, tenure, committee, range, None, None)).await?);
         self.seats.send_modify(|seats| _ = seats.insert(tenure, Some(seat.clone())));
         Ok(Some(seat.store.clone()))
     }
@@ -116,6 +141,15 @@ impl Seat {
     /// The old seat stopped following the log at the split, and may have left its last sharings staged. This blocks.
     fn wind_up(&self, estate: &Store) -> Result<(), Error> {
         commit_taken(&self.index, estate, &estate.staged()?)
+    }
+
+    /// Copies this half of every batch. This blocks.
+    fn inherit_all(&self, estate: &Store) -> Result<(), Error> {
+        let (mut next, batches) = (0, self.index.borrow().batches.len() as u64);
+        while next < batches {
+            next = self.inherit(estate, next..batches.min(next + WINDOW))?;
+        }
+        Ok(())
     }
 
     /// Copies this half of the first few of some batches, and returns the number of the next. This blocks.

@@ -7,12 +7,12 @@
 mod bids;
 mod commit;
 mod contents;
+mod deeds;
 mod erasure;
 mod fitness;
 mod formers;
 mod index;
 mod inheritance;
-mod orphans;
 mod papers;
 mod seating;
 mod securing;
@@ -27,7 +27,7 @@ use ledgerline_client::saving::Papers;
 use ledgerline_client::wire;
 use ledgerline_committee::{Committee, Keys, Place};
 use ledgerline_ledger::{
-    Custody, Event, Forebear, History, Partition, PartitionId, Position, Ranges, Record, Seats, Snapshot, Span,
+    Custody, Event, Forebear, History, Origin, Partition, PartitionId, Position, Ranges, Record, Seats, Snapshot, Span,
 };
 use ledgerline_query::Format;
 use ledgerline_sharing::{Digest, Field, Fp, Shares};
@@ -39,10 +39,10 @@ pub use self::bids::Bid;
 use self::bids::Bids;
 use self::commit::commit_taken;
 pub use self::contents::{Contents, LOGBOOKS, Shape, TRIPS, Unsealed};
+pub(crate) use self::deeds::has_orphans;
 pub(crate) use self::erasure::is_on_disk;
 pub(crate) use self::fitness::{Ailments, Duty};
 pub use self::index::{Index, Saved, Selection};
-pub(crate) use self::orphans::{has_orphans, set_aside};
 pub use self::seating::Seating;
 use crate::{Node, blocking, lock};
 
@@ -83,6 +83,12 @@ impl Tenure {
         node.folder().data().join("seats")
     }
 
+    /// Those that a node has a folder for.
+    fn on_disk(node: &Node) -> impl Iterator<Item = Self> {
+        let folders = std::fs::read_dir(Self::folders(node)).into_iter().flatten().flatten();
+        folders.filter_map(|folder| Self::parse(folder.file_name().to_str()?))
+    }
+
     fn folder_name(self) -> String {
         format!("partition-{}-tenure-{}", self.partition, self.number)
     }
@@ -105,6 +111,8 @@ pub struct Seat {
     pub range: Span,
     /// Where its first rows are from, if it came of a split.
     pub forebear: Option<Forebear>,
+    /// What it was drawn as, if it is an heir. It then has that seat's folder.
+    origin: Option<Origin>,
     /// The node's place in it.
     pub place: Place,
     /// The secrets that it was drawn with. Without them it receives nothing, and only sends what it has.
@@ -127,6 +135,8 @@ pub struct Seat {
     pub(crate) opened_at: Position,
     /// The last position that it has [secured](Self::secure) since.
     secured: watch::Sender<Position>,
+    /// Whether its folder has its committee's [deed](deeds).
+    has_deed: watch::Sender<bool>,
     recent: papers::Recent,
     doubts: Notify,
 }
@@ -139,11 +149,11 @@ impl Seat {
         committee: Committee,
         range: Span,
         forebear: Option<Forebear>,
+        origin: Option<Origin>,
     ) -> Result<Self, Error> {
         let place = committee.seat_of(&node.id()).expect("the log gave the node this seat");
         let keys = node.keys().behind(&committee.members[place].epoch_key);
-        orphans::take_back(node.folder(), &node.replica().current().state, tenure)?;
-        let folder = Tenure::folders(&node).join(tenure.folder_name());
+        let folder = Tenure::folders(&node).join(origin.map_or(tenure, Tenure::from).folder_name());
         let (bids, shares) = (Bids::open(folder.join("bids"))?, folder.join("shares"));
         let store = match Store::open(&shares) {
             Err(Error::KeyLost) => Store::erase_folder(&shares).and_then(|()| Store::open(&shares)),
@@ -152,7 +162,7 @@ impl Seat {
         let forgotten = node.replica().current().state.partition(tenure.partition).map_or(0, |it| it.forgotten.count());
         let index = watch::Sender::new(Index::after(forgotten));
         let settled = watch::Sender::new(Read { batches: forgotten, resharings: 0 });
-        let (settling, inherited, estate, secured, recent, doubts) = Default::default();
+        let (settling, inherited, estate, secured, has_deed, recent, doubts) = Default::default();
         let opened_at = node.replica().current().state.position();
         Ok(Self {
             node,
@@ -160,6 +170,7 @@ impl Seat {
             committee,
             range,
             forebear,
+            origin,
             place,
             keys,
             format,
@@ -172,6 +183,7 @@ impl Seat {
             estate,
             opened_at,
             secured,
+            has_deed,
             recent,
             doubts,
         })
@@ -307,12 +319,27 @@ impl Seat {
         let current = self.node.replica().current();
         let stays = |saved: &Saved, driver| !current.state.exclusions().is_erased(tenure, &driver, saved.position);
         let runs = batches.iter().flat_map(|saved| saved.runs.iter().map(move |run| (run.1, stays(saved, run.0))));
+        let is_zero =
+            |saved: &Saved, driver| current.state.exclusions().is_erased(self.tenure.number, &driver, saved.position);
+        // An earlier committee would take them for the trips, and a decree could drop the draw that says otherwise.
+        if let Some(saved) = batches.iter().find(|it| it.runs.iter().any(|run| stays(it, run.0) && is_zero(it, run.0)))
+        {
+            return Err(Error::Missing(saved.id()));
+        }
         let (runs, mut elements) = (Vec::from_iter(runs), self.elements(batches)?);
         if runs.iter().any(|&(_, stays)| !stays) {
             let marked = elements.iter_mut().zip(Shape::new(&self.format, []).mark(&runs));
             marked.filter(|(_, stays)| !stays).for_each(|(element, _)| *element = Fp::ZERO);
         }
         Ok(elements)
+    }
+
+    /// Puts the elements that some batches have in a range, and their keys, in their places among those of the `whole`.
+    pub(crate) fn scatter(&self, batches: &[Saved], range: Span, elements: &[Fp], whole: &mut [Fp]) {
+        let runs =
+            Vec::from_iter(batches.iter().flat_map(|it| it.runs.iter()).map(|run| (run.1, range.covers(&run.0))));
+        let places = whole.iter_mut().zip(Shape::new(&self.format, []).mark(&runs)).filter(|it| it.1);
+        places.zip(elements).for_each(|((place, _), &element)| *place = element);
     }
 
     /// Has the store scrubbed soon, because a read has failed.

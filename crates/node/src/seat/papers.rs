@@ -1,6 +1,6 @@
 //! The papers of saved uploads. They are public and the log has their hashes, so one holder is enough to restore them.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -118,11 +118,15 @@ impl Seat {
                 endpoint.while_moving(&member, PATIENCE, wire::call(endpoint, peer, call, Duration::MAX)).await?.ok()?
             });
         }
+        // Heirs may each have only some.
+        let mut found = HashMap::<_, _>::from_iter(listed.iter().flatten().map(|&digest| (digest, None)));
         while let Some(reply) = calls.join_next().await {
-            let Ok(Some(mut papers)) = reply else { continue };
-            papers.iter_mut().for_each(|batch| batch.retain(|papers| self.range.covers(&papers.manifest.driver)));
-            if papers.iter().map(|batch| Vec::from_iter(batch.iter().map(Papers::digest))).eq(listed.iter().cloned()) {
-                return Some(papers);
+            let Ok(Some(all)) = reply else { continue };
+            for papers in all.into_iter().flatten() {
+                found.entry(papers.digest()).and_modify(|slot| *slot = Some(papers));
+            }
+            if found.values().all(Option::is_some) {
+                return listed.iter().map(|batch| batch.iter().map(|it| found[it].clone()).collect()).collect();
             }
         }
         None
@@ -138,12 +142,22 @@ impl Seating {
     pub(crate) async fn serve_papers(&self, caller: PublicKey, call: FetchPapers) -> Option<Vec<Vec<Papers>>> {
         self.node.follower().peer(&caller)?;
         let seats = self.seats.borrow().values().flatten().cloned().collect::<Vec<_>>();
-        let read = move |seat: Arc<Seat>| {
+        let read = move |seat: &Seat| {
             let batches =
                 seat.index.borrow().load(&call.batches).filter(|_| seat.tenure.partition == call.partition)?;
             let rows: usize = batches.iter().map(|saved| seat.shape(saved).rows).sum();
             (batches.len() == 1 || rows <= MAX_ROWS).then(|| seat.papers(&batches).ok())?
         };
-        blocking(move || seats.into_iter().find_map(read)).await
+        let (heirs, seats): (Vec<_>, Vec<_>) = seats.into_iter().partition(|seat| seat.origin.is_some());
+        let of_heirs = move |read: &dyn Fn(&Seat) -> Option<Vec<Vec<Papers>>>| {
+            heirs.iter().filter_map(|seat| read(seat)).reduce(|mut all, more| {
+                for (all, mut more) in all.iter_mut().zip(more) {
+                    more.retain(|it| all.iter().all(|known| known.manifest != it.manifest));
+                    all.extend(more);
+                }
+                all
+            })
+        };
+        blocking(move || seats.iter().find_map(|seat| read(seat)).or_else(|| of_heirs(&read))).await
     }
 }

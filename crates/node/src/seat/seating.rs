@@ -15,7 +15,7 @@ use tokio::sync::{Notify, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::erasure::is_released;
-use super::{Duty, Seat, Tenure, fitness};
+use super::{Duty, Seat, Tenure, deeds, fitness};
 use crate::{Node, NodeError, blocking, keyring};
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -100,7 +100,9 @@ impl Seating {
             ended = self.each_held(|seat| self.clone().bequeath(seat)) => ended,
             ended = self.each_held(Seat::forget) => ended,
             ended = self.each_held(Seat::resign) => ended,
-            ended = self.each_held(Seat::name_heirs) => ended,
+            ended = self.each_held(Seat::keep_deed) => ended,
+            ended = self.each_held(|seat| self.clone().complete(seat)) => ended,
+            never = deeds::show(&self.node) => match never {},
             never = fitness::disclaim(&self.node) => match never {},
             never = self.mend_keys(&identity) => match never {},
             never = self.open_all() => match never {},
@@ -132,20 +134,23 @@ impl Seating {
             let closed = |current: &Arc<Snapshot>| {
                 let is_closed = |tenure: &Tenure| self.seats.borrow().get(tenure).is_none_or(Option::is_none);
                 let seats = current.state.custodies_of(self.node.id());
-                let seats =
-                    seats.map(|(partition, custody, _)| (Tenure::of(partition, custody), partition.range, custody));
+                let seats = seats.map(|(partition, custody, _)| {
+                    (Tenure::of(partition, custody), partition.range_of(custody), custody)
+                });
                 let closed: Vec<_> = seats.filter(|it| is_closed(&it.0)).map(|it| (it.0, it.1, it.2.clone())).collect();
                 (!closed.is_empty()).then_some(closed)
             };
             let mut failed = false;
-            for (tenure, range, Custody { committee, forebear, .. }) in self.node.replica().until(closed).await {
+            for (tenure, range, Custody { committee, forebear, origin, .. }) in self.node.replica().until(closed).await
+            {
                 let _opening = self.changing.lock().await;
                 if is_released(&self.node.replica().current().state, tenure) {
                     self.seats.send_modify(|_| ());
                     continue;
                 }
                 let (node, format) = (self.node.clone(), format.clone());
-                let opened = blocking(move || Seat::open(node, format, tenure, committee, range, forebear)).await;
+                let opened =
+                    blocking(move || Seat::open(node, format, tenure, committee, range, forebear, origin)).await;
                 let seat = opened.inspect_err(|error| tracing::warn!(?tenure, %error, "cannot open a seat")).ok();
                 self.node.ailments.note(Duty::Open(tenure), seat.is_some());
                 failed |= seat.is_none();

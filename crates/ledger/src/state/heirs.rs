@@ -1,0 +1,160 @@
+//! Finding again the committees that a decree has dropped.
+//!
+//! A committee that a decree went on without may have handed its partition over in the dropped blocks, and erased its shares. Whoever
+//! got them, after any number of handoffs and splits, shows its [deed](crate::Deed). The log takes that *heir* back as an outgoing
+//! committee, with the withdrawals that it has zeros for, and its sharings are salvaged.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_sharing::Digest;
+
+use super::State;
+use crate::{
+    Beacon, Bequest, Custody, Deed, Moment, Network, Partition, PartitionId, Position, Rejection, Restart, Statement,
+};
+
+/// What the state keeps of a decree that did without some committees. It lasts while any from before it is left.
+///
+/// It is for every partition, since one of those may have been alone in securing another's draw.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Search {
+    restart: Restart,
+    /// The key of the council that it replaced.
+    key: [u8; 96],
+    /// Each partition's last tenure that it kept.
+    drawn: Vec<u64>,
+    /// The pages that have been shown.
+    shown: BTreeSet<Digest>,
+}
+
+impl Search {
+    fn has_dropped(&self, partition: PartitionId, tenure: u64) -> bool {
+        tenure < self.restart.resumed().0 && self.drawn.get(partition.0 as usize).is_none_or(|&kept| tenure > kept)
+    }
+
+    /// The key of the council whose blocks it dropped: the one that it replaced, or that of a rival which it outranks.
+    fn key_of(&self, network: &Network, state: &State, bequest: &Bequest) -> Option<[u8; 96]> {
+        match &bequest.decree {
+            Some((rival, signatures)) if rival.restart.era > self.restart.ended => {
+                let is_signed = || rival.is_signed(network, state.roster().groups(), signatures);
+                (rival.restart.era < self.restart.era && is_signed()).then_some(rival.key)
+            }
+            _ => Some(self.key),
+        }
+    }
+}
+
+impl Partition {
+    /// How many batches the last decree kept, if any committee from before it is left.
+    pub fn decreed_after(&self) -> Option<u64> {
+        self.custodies().map(|it| it.decreed_after).max().filter(|&batches| batches > 0)
+    }
+
+    fn take_back(&mut self, deed: &Deed) {
+        let mut heir =
+            Custody::new(self.succession.next_tenure(), deed.committee.clone(), self.history.clone(), &self.lost);
+        (heir.origin, heir.decreed_after) = (Some(deed.origin), self.decreed_after().unwrap_or_default());
+        self.succession.outgoing.push((heir, false));
+    }
+}
+
+impl State {
+    /// Goes on after a decree. Neither a position nor a tenure that it dropped is given out again.
+    pub(crate) fn resume(&mut self, network: &Network, restart: &Restart) {
+        let mut searches = Vec::from_iter(self.searches().cloned());
+        if !restart.unpledged.is_empty() {
+            searches.push(Search {
+                restart: restart.clone(),
+                key: self.council.key(network),
+                drawn: self.partitions().map(|it| it.succession.drawn).collect(),
+                shown: BTreeSet::new(),
+            });
+        }
+        (self.position, self.searches) = (restart.resumed(), searches.into());
+        for partition in self.partitions.iter_mut().map(Arc::make_mut) {
+            let batches = partition.extent.batches;
+            partition.custodies_mut().for_each(|custody| custody.decreed_after = batches);
+            partition.succession.drawn = restart.resumed().0;
+        }
+    }
+
+    fn searches(&self) -> impl Iterator<Item = &Search> {
+        self.searches.iter().filter(|_| self.partitions().any(|it| it.decreed_after().is_some()))
+    }
+
+    /// Whether the log may yet take back a committee that a decree has dropped.
+    pub fn seeks_heirs(&self) -> bool {
+        self.searches().next().is_some()
+    }
+
+    /// Whether a decree has dropped a committee whose shares may yet be needed.
+    pub fn is_orphan(&self, partition: PartitionId, tenure: u64) -> bool {
+        self.searches().any(|search| search.has_dropped(partition, tenure))
+    }
+
+    /// Whether a tenure has ended or was dropped, for good. A state that is merely behind never says so of one that has not.
+    pub fn has_ended(&self, partition: PartitionId, tenure: u64) -> bool {
+        let is_dropped = |_| self.council.restarts().last().is_some_and(|restart| tenure < restart.resumed().0);
+        self.partition(partition).map_or_else(is_dropped, |it| it.is_released(tenure))
+    }
+
+    /// The old council's key counts for this alone, and only while the log knows of too few holders.
+    pub(super) fn bequeath(
+        &mut self,
+        network: &Network,
+        beacon: &impl Beacon,
+        now: Moment,
+        bequest: &Bequest,
+    ) -> Result<(), Rejection> {
+        let (deed @ &Deed { origin, .. }, page) = (&bequest.deed, bequest.deed.digest());
+        let partition = self.partitions().find(|it| it.range.includes(origin.range)).ok_or(Rejection::Outdated)?;
+        let seeks_it =
+            |it: &Search| partition.decreed_after().is_some() && it.has_dropped(origin.partition, origin.tenure);
+        let index = self.searches.iter().position(seeks_it).ok_or(Rejection::Outdated)?;
+        let search = &self.searches[index];
+        if search.shown.contains(&page) {
+            return Err(Rejection::Repeated);
+        } else if deed.previous.is_some_and(|previous| !search.shown.contains(&previous)) {
+            return Err(Rejection::Premature);
+        } else if partition.in_doubt(&self.roster).is_empty() {
+            return Err(Rejection::NotLost);
+        }
+        let signed = bequest.checkpoint().zip(search.key_of(network, self, bequest));
+        signed
+            .filter(|(checkpoint, key)| beacon.endorsed(*key, &checkpoint.digest(network), &bequest.endorsement))
+            .ok_or(Rejection::BadSignature)?;
+
+        let (id, kept) = (partition.id, search.restart.position);
+        Arc::make_mut(&mut self.searches)[index].shown.insert(page);
+        self.take_over_erasures(network, id, deed, kept)?;
+        if deed.is_last {
+            let exclusions = self.exclusions.clone();
+            let partition = self.partition_mut(id)?;
+            partition.take_back(deed);
+            // No committee is given zeros that were not fixed at its draw.
+            if exclusions.erasures().any(|it| it.2 > partition.latest().tenure && partition.covers(&it.0)) {
+                partition.appoint(partition.latest().committee.clone(), now);
+            }
+        }
+        Ok(())
+    }
+
+    fn take_over_erasures(
+        &mut self,
+        network: &Network,
+        partition: PartitionId,
+        deed: &Deed,
+        kept: Position,
+    ) -> Result<(), Rejection> {
+        let (at, tenure) = (self.next(), self.partition(partition)?.succession.drawn + 1);
+        for (driver, saved) in deed.erased.iter().filter(|it| *it.1.start() <= kept) {
+            let saved = *saved.start()..=kept.min(*saved.end());
+            Arc::make_mut(&mut self.exclusions).take_over(at, *driver, saved, tenure);
+        }
+        self.recount_contributors(network);
+        self.stop_barred_jobs();
+        Ok(())
+    }
+}

@@ -1,0 +1,179 @@
+//! Committees that a decree has dropped, and that may have the only shares.
+
+use ledgerline_ledger::*;
+
+use crate::exclusions::{ask, driver, is_excluded, version, withdraw};
+use crate::fixture::*;
+use crate::snapshots::{MAJORITY, draft, endorsed, signed, tip, verify};
+
+const ALL: &[u8] = &[0, 1, 2, 3];
+
+fn snapshot(state: &State) -> Snapshot {
+    Snapshot { tip: tip(1), state: state.clone() }
+}
+
+/// Goes on from a state without its first partition's committee, at some second, and under a key of that number.
+fn restart(log: &mut Log, from: &State, second: u8) -> Decreed {
+    let (from, mut decree) = (snapshot(from), draft(&snapshot(from)));
+    (decree.restart.era, decree.restart.unpledged) =
+        (Era(1_800_000_000_000 + u64::from(second) * 1000), [FIRST].into());
+    (decree.acceptors, decree.key) = (from.state.acceptors(&decree.restart.unpledged), [second; 96]);
+    let decreed = signed(log, decree, &MAJORITY, &[]);
+    log.state = verify(log, &CertifiedSnapshot::decreed(from.encode(), decreed.clone()), &from).unwrap().state;
+    log.network = log.network.in_era(log.state.era());
+    decreed
+}
+
+/// The pages of a sitting committee's deed, as some council has endorsed them.
+fn deed(log: &Log, partition: PartitionId, key: u8, decreed: Option<&Decreed>) -> Vec<Entry> {
+    let certified = endorsed(log, &snapshot(&log.state), [key; 96], decreed);
+    let pages = Bequest::of(&certified, partition, log.state.partition(partition).unwrap().tenure).unwrap();
+    pages.into_iter().map(|page| Entry::Bequest(page.into())).collect()
+}
+
+fn own_up_to_empty_disks(log: &mut Log) {
+    for seat in 0..4 {
+        let (tenure, as_of, batches) = (log.first().tenure, log.state.position(), log.first().extent.batches);
+        let claim = Holding { partition: FIRST, tenure, as_of, batches, missing: (0..batches).into() };
+        log.apply(&Entry::Holding(Signed::new(&log.network, &log.member(FIRST, seat), claim))).unwrap();
+    }
+}
+
+fn with_a_batch() -> (Log, State) {
+    let mut log = Log::founded(4, 0);
+    log.save(0..9, ALL);
+    let kept = log.state.clone();
+    (log, kept)
+}
+
+#[test]
+fn a_dropped_committee_is_taken_back_once_by_the_old_councils_word_and_only_if_holders_are_too_few() {
+    let (mut log, kept) = with_a_batch();
+    let of_kept = deed(&log, FIRST, 0, None);
+    log.epochs([0..6, 0..6]);
+    let (genuine, forged, heir) = (deed(&log, FIRST, 0, None), deed(&log, FIRST, 9, None), log.first().clone());
+    assert_eq!(log.apply(&genuine[0]), Err(Rejection::Outdated));
+    restart(&mut log, &kept, 1);
+    assert_eq!(log.apply(&genuine[0]), Err(Rejection::NotLost));
+
+    own_up_to_empty_disks(&mut log);
+    let Entry::Bequest(mut altered) = genuine[0].clone() else { unreachable!() };
+    altered.deed.committee.members.reverse();
+    assert_eq!(log.apply(&Entry::Bequest(altered)), Err(Rejection::BadSignature));
+    assert_eq!(
+        [log.apply(&forged[0]), log.apply(&of_kept[0])],
+        [Rejection::BadSignature, Rejection::Outdated].map(Err)
+    );
+    log.apply(&genuine[0]).unwrap();
+    assert_eq!(log.apply(&genuine[0]), Err(Rejection::Repeated));
+    let [found] = Vec::from_iter(log.first().outgoing())[..] else { panic!("there is not one outgoing committee") };
+    assert_eq!((&found.committee, found.origin.map(|it| it.tenure)), (&heir.committee, Some(heir.tenure)));
+    assert_eq!(log.first().demands(Stride::Release(found.tenure), log.state.roster()).unwrap().1, (0..1).into());
+}
+
+#[test]
+fn the_old_key_counts_for_nothing_after_a_pledged_decree_or_once_the_partition_is_in_new_hands() {
+    let (mut log, kept) = with_a_batch();
+    log.epochs([0..4]);
+    let dropped = deed(&log, FIRST, 0, None);
+    crate::snapshots::restart_from(&mut log, kept.clone());
+    own_up_to_empty_disks(&mut log);
+    assert_eq!((log.apply(&dropped[0]), log.state.is_orphan(FIRST, 1)), (Err(Rejection::Outdated), false));
+
+    restart(&mut log, &kept, 1);
+    assert!(log.state.is_orphan(FIRST, 1) && log.state.is_orphan(PartitionId(1), 1) && !log.state.is_orphan(FIRST, 0));
+    log.epochs([0..4]);
+    own_up_to_empty_disks(&mut log);
+    assert_eq!((log.apply(&dropped[0]), log.state.is_orphan(FIRST, 1)), (Err(Rejection::Outdated), false));
+    assert!(log.state.has_ended(FIRST, 1) && log.state.has_ended(PartitionId(1), 1));
+}
+
+#[test]
+fn heirs_are_taken_back_from_a_rival_decrees_log_and_after_a_second_decree() {
+    let (mut log, kept) = with_a_batch();
+    log.epochs([0..4]);
+    let oldest = deed(&log, FIRST, 0, None);
+    let mut rival = restart(&mut log, &kept, 1);
+    log.epochs([0..4]);
+    let of_rival = deed(&log, FIRST, 1, Some(&rival));
+    rival.decree.key = [9; 96];
+    let forged = deed(&log, FIRST, 9, Some(&rival));
+
+    restart(&mut log, &kept, 2);
+    let second = log.state.clone();
+    restart(&mut log, &second, 3);
+    own_up_to_empty_disks(&mut log);
+    assert_eq!(log.apply(&forged[0]), Err(Rejection::BadSignature));
+    log.apply(&oldest[0]).and_then(|_| log.apply(&of_rival[0])).unwrap();
+    assert_eq!(log.first().outgoing().count(), 2);
+}
+
+#[test]
+fn the_halves_of_a_dropped_split_are_heirs_of_the_whole() {
+    let (mut log, kept) = with_a_batch();
+    assert_eq!(log.epochs([0..9, 0..9, 0..9]), [1, 1, 2]);
+    let halves = [FIRST, PartitionId(1)].map(|half| deed(&log, half, 0, None));
+    restart(&mut log, &kept, 1);
+    own_up_to_empty_disks(&mut log);
+    halves.iter().for_each(|half| _ = log.apply(&half[0]).unwrap());
+    let (lower, upper) = log.first().range.halves();
+    assert_eq!(Vec::from_iter(log.first().outgoing().map(|it| log.first().range_of(it))), [lower, upper]);
+}
+
+#[test]
+fn all_that_an_heir_has_zeros_for_is_withdrawn_before_it_is_taken_back_and_no_earlier_committee_gets_those() {
+    let (mut log, drivers) = (Log::founded(4, 0), Deed::MOST_ERASED as u32 + 1);
+    let saved = Vec::from_iter((0..=drivers).map(|index| log.save(index..index + 1, ALL)));
+    let (earlier, kept) = (version(&mut log), log.state.clone());
+    (0..drivers).for_each(|index| _ = withdraw(&mut log, index, saved[index as usize]));
+    log.epochs([0..4]);
+    let pages = deed(&log, FIRST, 0, None);
+
+    restart(&mut log, &kept, 1);
+    own_up_to_empty_disks(&mut log);
+    assert_eq!((pages.len(), log.apply(&pages[1])), (2, Err(Rejection::Premature)));
+    log.apply(&pages[0]).unwrap();
+    assert_eq!(log.first().custodies().count(), 1);
+    log.apply(&pages[1]).unwrap();
+    assert!((0..=drivers).all(|index| is_excluded(&log, index, saved[index as usize]) == (index < drivers)));
+    assert_eq!(ask(&mut log, Some(earlier), false), Err(Rejection::Barred(Abort::Erased)));
+    let has_zeros = |it: &Custody| log.state.exclusions().is_erased(it.tenure, &driver(0), saved[0]);
+    assert!(!has_zeros(log.first()) && has_zeros(log.first().incoming().unwrap()));
+    assert!(!is_excluded(&log, 0, log.state.position()), "what the driver sends again does not count");
+}
+
+/// It may have been filled in the dropped blocks, and its source have erased its own.
+#[test]
+fn a_committee_that_was_incoming_at_a_decree_is_not_let_go_for_having_nothing() {
+    let (mut log, _) = with_a_batch();
+    log.epoch(0..8);
+    let (kept, incoming) = (log.state.clone(), log.first().incoming().unwrap().clone());
+    restart(&mut log, &kept, 1);
+    log.wait(EPOCH_MS);
+    log.chime().unwrap();
+    log.muster_of(0..8, &[incoming.committee.members[0].id]);
+    assert_ne!(log.first().incoming().unwrap().tenure, incoming.tenure);
+    let demanded = log.first().demands(Stride::Release(incoming.tenure), log.state.roster()).map(|it| it.1);
+    assert_eq!(demanded, Some((0..1).into()));
+}
+
+#[test]
+fn a_partition_does_not_split_while_its_committee_is_older_than_a_decree() {
+    let (mut log, _) = with_a_batch();
+    assert_eq!(log.epochs([0..9, 0..9]), [1, 1]);
+    let kept = log.state.clone();
+    restart(&mut log, &kept, 1);
+    assert_eq!(log.epochs([0..9, 0..9]), [1, 2]);
+}
+
+#[test]
+fn two_rival_decrees_from_one_block_give_out_different_positions() {
+    let (mut log, kept) = with_a_batch();
+    restart(&mut log, &kept, 10);
+    log.save(9..10, ALL);
+    let dropped = version(&mut log);
+    restart(&mut log, &kept, 11);
+    log.save(10..19, ALL);
+    assert!(version(&mut log) > dropped);
+    assert_eq!(ask(&mut log, Some(dropped), false), Err(Rejection::UnknownVersion(dropped)));
+}

@@ -1,0 +1,52 @@
+//! Putting batches together from heirs that each have a part of the range, since blocks that a decree dropped had split it.
+//!
+//! The leader takes them in the order of their ranges, by one salvage after another in the same lane. Every row has its own seal,
+//! and every part comes with a sharing of the same key. So the rows of all, with the key of the last, are a sharing of the whole.
+
+use std::mem::take;
+
+use ledgerline_client::errands::Errand;
+use ledgerline_ledger::{Ranges, Span};
+use ledgerline_sharing::{Digest, Fp, Shares};
+
+use super::cargo::Cargo;
+use crate::seat::{Saved, Seat};
+
+/// What a receiver has so far.
+pub struct Jigsaw {
+    numbers: Ranges,
+    batches: Vec<Saved>,
+    elements: Shares,
+    /// Of the parts adopted.
+    names: Vec<Digest>,
+    /// The range that is on its way, or has just come.
+    range: Span,
+    /// Where the next must begin, once that has come.
+    next: Option<u64>,
+}
+
+impl Jigsaw {
+    /// `None` unless the range is the first, and the whole batches could have travelled together.
+    pub fn new(seat: &Seat, errand: &Errand, range: Span) -> Option<Self> {
+        let batches = seat.index().borrow().load(&errand.batches).filter(|_| range.first == seat.range.first)?;
+        let elements = Shares::zeros(Cargo::new(batches.iter().map(|it| seat.shape(it)).collect(), false)?.elements());
+        Some(Self { numbers: errand.batches.clone(), batches, elements, names: Vec::new(), range, next: None })
+    }
+
+    /// `None` unless an errand brings the next range of the same batches.
+    pub fn go_on(self, errand: &Errand, range: Span) -> Option<Self> {
+        (self.next == Some(range.first) && self.numbers == errand.batches).then_some(Self { range, next: None, ..self })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.names.is_empty()
+    }
+
+    /// Takes the range that has come. After the last, it returns the whole batches, their elements and all the parts' names.
+    pub fn add(&mut self, seat: &Seat, elements: &[Fp], names: &[Digest]) -> Option<(Vec<Saved>, Shares, Vec<Digest>)> {
+        seat.scatter(&self.batches, self.range, elements, &mut self.elements);
+        self.names.extend(names);
+        self.next = seat.range.after(self.range);
+        self.next.is_none().then(|| (take(&mut self.batches), take(&mut self.elements), take(&mut self.names)))
+    }
+}

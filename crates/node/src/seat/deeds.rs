@@ -1,0 +1,86 @@
+//! Keeping a committee's [deed](ledgerline_ledger::Deed) beside its shares, and showing it if a decree drops that committee.
+//!
+//! Such a folder is an *orphan*, and may have the only shares of a partition that did not pledge. It stays while the log seeks
+//! heirs, and is opened again if the log takes its committee back.
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_client::{files, wire};
+use ledgerline_ledger::{Bequest, Entry, Origin, State};
+use tokio::time::sleep;
+
+use super::{Seat, Tenure};
+use crate::{Node, blocking};
+
+const PAUSE: Duration = Duration::from_secs(1);
+
+impl From<Origin> for Tenure {
+    fn from(origin: Origin) -> Self {
+        Self { partition: origin.partition, number: origin.tenure }
+    }
+}
+
+fn path(node: &Node, tenure: Tenure) -> PathBuf {
+    Tenure::folders(node).join(tenure.folder_name()).join("deed")
+}
+
+fn read(node: &Node, tenure: Tenure) -> Option<Vec<Bequest>> {
+    files::read(&path(node, tenure)).ok()
+}
+
+fn orphans(node: &Node, state: &State) -> impl Iterator<Item = Tenure> {
+    Tenure::on_disk(node).filter(|it| state.is_orphan(it.partition, it.number))
+}
+
+/// Whether a node has any. It must then keep the books too, for the committee before may have been the last that had them.
+pub(crate) fn has_orphans(node: &Node, state: &State) -> bool {
+    state.seeks_heirs() && orphans(node, state).next().is_some()
+}
+
+/// Puts the orphans' deeds in the log, whenever it would take them.
+pub(super) async fn show(node: &Arc<Node>) -> Infallible {
+    loop {
+        let current = node.replica().until(|now| now.state.seeks_heirs().then(|| now.clone())).await;
+        let own = node.clone();
+        let pages = move || Vec::from_iter(orphans(&own, &current.state).filter_map(|it| read(&own, it)).flatten());
+        for entry in blocking(pages).await.into_iter().map(|page| Entry::Bequest(page.into())) {
+            if node.replica().rehearse(&entry).is_ok() && node.submit(&entry).await.is_ok() {
+                tracing::warn!("showed the deed of a committee that a decree has dropped");
+            }
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+impl Seat {
+    /// Writes the deed from the first certified snapshot that has it.
+    pub(super) async fn keep_deed(self: Arc<Self>) {
+        let mut saved = self.node.log.secured.subscribe();
+        while self.origin.is_none() {
+            let seat = self.clone();
+            if blocking(move || seat.write_deed()).await.is_some() {
+                break;
+            }
+            _ = saved.changed().await;
+        }
+        self.has_deed.send_replace(true);
+    }
+
+    /// This blocks.
+    fn write_deed(&self) -> Option<()> {
+        let (node, tenure) = (&self.node, self.tenure);
+        if read(node, tenure).is_none() {
+            let pages = Bequest::of(&*node.log.certified()?, tenure.partition, tenure.number)?;
+            files::replace_durably(&path(node, tenure), &wire::encode(&pages)).ok()?;
+        }
+        Some(())
+    }
+
+    /// Waits until this member could show the deed. Until then nothing may be erased on its word.
+    pub(crate) async fn await_deed(&self) {
+        _ = self.has_deed.subscribe().wait_for(|&has| has).await;
+    }
+}
