@@ -1,6 +1,6 @@
 //! Jobs: their admission, their versions and their outcomes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -180,10 +180,10 @@ impl Finished {
     }
 }
 
-/// The latest date and position of any request that the state has let go of.
+/// The latest date and position of any of one analyst's requests that the state has let go of.
 ///
 /// None of those may count again when the council's clocks are put back. The date alone would then shut out new ones too, and the
-/// position alone would let one analyst's hasty jobs overtake another's slow request.
+/// position alone would let its hasty jobs overtake a slow request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Forgotten {
     made_ms: u64,
@@ -216,7 +216,8 @@ pub struct Wait {
 pub struct Jobs {
     open: Vec<Job>,
     finished: Vec<Finished>,
-    forgotten: Forgotten,
+    /// By analyst, so that none can make another's request expire.
+    forgotten: BTreeMap<PublicKey, Forgotten>,
     versions: Versions,
     sums: SumsTests,
     accounts: Accounts,
@@ -324,7 +325,7 @@ impl Jobs {
             request.made_ms.abs_diff(present.unix_ms) <= REQUEST_LIFE_MS && request.seen < present.version.position;
         if self.get(&id).is_some() || self.finished(&id).is_some() {
             return Err(Rejection::Repeated);
-        } else if !is_timely || self.forgotten.may_have(request) {
+        } else if !is_timely || self.forgotten.get(&analyst).is_some_and(|it| it.may_have(request)) {
             return Err(Rejection::Expired);
         } else if question_bytes(request) > MAX_QUESTION_BYTES {
             return Err(Rejection::TooLarge);
@@ -562,7 +563,9 @@ impl Jobs {
         }
         // Not from the front alone, where a job with a date far ahead would keep all the later ones.
         let older = ..self.finished.len().saturating_sub(RECENT_JOBS);
-        self.finished.extract_if(older, |job| !job.is_live(now.unix_ms())).for_each(|job| self.forgotten.add(&job));
+        for job in self.finished.extract_if(older, |job| !job.is_live(now.unix_ms())) {
+            self.forgotten.entry(job.tenant.analyst).or_default().add(&job);
+        }
         self.fill_places(present);
     }
 }
