@@ -41,8 +41,8 @@ pub enum Message {
     Signed(BatchSignature),
     /// From one worker to another, with shares that leave their committee.
     Pouch(Pouch),
-    /// A state of a later era, for a node that may still follow the council that was replaced.
-    Decreed(CertifiedSnapshot),
+    /// The sender is in this era, and the receiver may still follow the council that was replaced. No frame need hold the state.
+    Decreed(Era),
     /// The sender's convoy for this partition and tenure has come to nothing, so nobody need wait for it.
     GaveUp(PartitionId, u64),
     /// The sender's links to more than t of a committee lag by so many milliseconds, so it may be late.

@@ -57,8 +57,8 @@ impl Parts {
         self.tasks.bench().hear(&from);
         match message {
             Message::Post(entry) => self.relay.pass(self.standing(&from), entry).await,
-            Message::Decreed(snapshot) if self.standing(&from) == Standing::Node => {
-                log::hear_decree(self.node.clone(), snapshot).await;
+            Message::Decreed(era) if self.standing(&from) == Standing::Node => {
+                log::hear_decree(self.node.clone(), from, era).await;
             }
             Message::Lagging(ms) if self.standing(&from) == Standing::Node => self.tasks.lags.hear(from, ms),
             Message::Hello | Message::Pouch(_) | Message::Decreed(_) | Message::Lagging(_) => {}

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_client::wire::{self, Health, Message, Probe, Secured, Summon, Update};
+use ledgerline_client::wire::{self, Follow, Health, Message, Probe, Secured, Summon, Update};
 use ledgerline_client::{Replica, files, is_fresh, now_ms};
-use ledgerline_committee::Signature;
+use ledgerline_committee::{PublicKey, Signature};
 use ledgerline_ledger::{CertifiedSnapshot, Decree, Era, Pledge, Position, Restart, State, Statement};
 use ledgerline_net::Peer;
 use tokio::task::JoinSet;
@@ -23,6 +23,8 @@ use crate::{Node, blocking, lock};
 
 /// How often the nodes that are not known to have the decree are asked.
 const PROCLAIMING: Duration = Duration::from_secs(2);
+/// For the first reply of a node that proclaims one. That may have a piece's worth of state, and as much of blocks.
+const FETCHING: Duration = Duration::from_secs(60);
 
 /// Pledges this node to a decree, unless that drops something that it has, or it has pledged itself to a later one.
 /// Its earlier pledges stand, since whoever has them can still put those decrees in force.
@@ -112,11 +114,14 @@ impl Log {
     }
 }
 
-/// Takes a decree that another node proclaims.
-pub async fn hear_decree(node: Arc<Node>, snapshot: CertifiedSnapshot) {
-    if snapshot.era() > node.replica().current().state.era() {
-        _ = blocking(move || node.log.take(node.replica(), Update { snapshot: Some(snapshot), ..Update::default() }))
-            .await;
+/// Fetches a decree that another node proclaims.
+pub async fn hear_decree(node: Arc<Node>, herald: PublicKey, era: Era) {
+    let follow = Follow::beyond(&node.replica().current(), true);
+    if let Some(peer) = node.follower.peer(&herald).filter(|_| era > follow.era)
+        && let Ok(update) = node.follower.ask(peer, follow, FETCHING).await
+    {
+        let snapshot = update.snapshot.filter(|it| it.era() > follow.era);
+        _ = blocking(move || node.log.take(node.replica(), Update { snapshot, ..Update::default() })).await;
     }
 }
 
@@ -172,10 +177,10 @@ pub async fn proclaim(node: &Arc<Node>) -> Infallible {
             calls.spawn(async move { (peer.key, wire::call(&endpoint, peer, call, PROCLAIMING).await) });
         }
         for (other, reply) in calls.join_all().await {
-            match (reply, node.log.certified()) {
-                (Ok(true), _) => _ = told.insert(other),
-                (Ok(false), Some(snapshot)) => node.send(&other, &Message::Decreed((*snapshot).clone())),
-                _ => {}
+            match reply {
+                Ok(true) => _ = told.insert(other),
+                Ok(false) => node.send(&other, &Message::Decreed(era)),
+                Err(_) => {}
             }
         }
         sleep(PROCLAIMING).await;
