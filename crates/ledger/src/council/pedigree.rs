@@ -2,7 +2,7 @@
 //!
 //! The groups' signatures do not: those who once were a majority can sign after they have been expelled, and leave that out. But an
 //! honest node pledges itself only to a decree of the groups that it knows to be members. So the reader goes by pledges, from 2t+1 of
-//! each committee that a council which it trusts has named.
+//! most of the committees that a council which it trusts has named. One would not do, since it may have been captured after its release.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +18,7 @@ use crate::{CertifiedBulletin, Network, Statement};
 pub struct Pedigree {
     /// The earlier decrees that had a basis, oldest first.
     earlier: Vec<Warrant>,
-    /// An earlier council's word on who sat. There is none if those cannot all pledge.
+    /// An earlier council's word on who sat. There is none unless most of those can pledge.
     basis: Option<CertifiedBulletin>,
 }
 
@@ -29,10 +29,10 @@ struct Warrant {
     pledges: BTreeMap<PublicKey, Signature>,
 }
 
-/// Whether a bulletin has committees, and something holds of each.
-fn is_true_of_all(basis: &CertifiedBulletin, holds: impl Fn(&Committee) -> bool) -> bool {
-    let partitions = &basis.bulletin.partitions;
-    !partitions.is_empty() && partitions.iter().take(Decree::COMMITTEES).all(|sitting| holds(&sitting.committee))
+/// Whether something holds of more than half of a bulletin's first committees.
+fn is_true_of_most(basis: &CertifiedBulletin, holds: impl Fn(&Committee) -> bool) -> bool {
+    let first = basis.bulletin.partitions.iter().take(Decree::COMMITTEES);
+    2 * first.clone().filter(|sitting| holds(&sitting.committee)).count() > first.len()
 }
 
 impl Warrant {
@@ -40,13 +40,13 @@ impl Warrant {
         let digest = Pledge(&self.decree).digest(network);
         let has_pledged = |id: &PublicKey| self.pledges.get(id).is_some_and(|pledge| id.signed(&digest, pledge));
         let count = |committee: &Committee| committee.members.iter().filter(|member| has_pledged(&member.id)).count();
-        is_true_of_all(&self.basis, |committee| count(committee) >= committee.quorum())
+        is_true_of_most(&self.basis, |committee| count(committee) >= committee.quorum())
     }
 }
 
 impl Pedigree {
     /// That of a decree which follows the `last`, if any, and the `endorsed` bulletin, if the council has made one since. The decree
-    /// then needs the pledges of that bulletin's committees, so it has a basis only if each `will_pledge`.
+    /// then needs the pledges of most of that bulletin's committees, so it has a basis only if they `will_pledge`.
     pub fn new(
         last: Option<&Decreed>,
         endorsed: Option<CertifiedBulletin>,
@@ -54,7 +54,7 @@ impl Pedigree {
     ) -> Self {
         let earlier = last.map_or(Vec::new(), Decreed::warrants);
         let basis = endorsed.or_else(|| Some(earlier.last()?.basis.clone()));
-        Self { earlier, basis: basis.filter(|basis| is_true_of_all(basis, will_pledge)) }
+        Self { earlier, basis: basis.filter(|basis| is_true_of_most(basis, will_pledge)) }
     }
 
     /// What the decree says of it.

@@ -275,6 +275,25 @@ fn a_key_descends_from_a_trusted_one_only_by_the_pledges_of_committees_that_a_tr
 }
 
 #[test]
+fn the_key_of_a_decree_that_does_without_one_committee_of_three_descends_from_the_charters() {
+    let log = Log::founded(12, 0);
+    let from = Snapshot { tip: tip(1), state: log.state.clone() };
+    assert_eq!(from.state.partitions().len(), 3);
+    let basis = CertifiedBulletin::of(&endorsed(&log, &from, [0; 96], None));
+    let pedigree = Pedigree::new(None, basis, |committee| *committee != log.first().committee);
+    let mut decree = Decree { pedigree: pedigree.digest(), ..draft(&from) };
+    decree.restart.unpledged.insert(FIRST);
+    let (mut decreed, mut descends) = (Decreed { pedigree, ..signed(&log, decree, &MAJORITY, &[]) }, Vec::new());
+    for partition in [1, 2].map(PartitionId) {
+        let digest = Pledge(&decreed.decree).digest(&log.network);
+        let members = QUORUM.iter().map(|&seat| log.member(partition, seat));
+        decreed.pledges.extend(members.map(|member| (member.public(), member.sign(&digest))));
+        descends.push(decreed.descends_from(&log.network, [0; 96], |key, digest, it| sign(key, digest) == *it));
+    }
+    assert_eq!(descends, [false, true]);
+}
+
+#[test]
 fn a_relay_cannot_strip_a_decree_of_its_pedigree() {
     let log = Log::founded(6, 0);
     let last = Snapshot { tip: tip(1), state: log.state.clone() };
