@@ -49,7 +49,9 @@ fn tenures(network: &Cooperative) -> Vec<u64> {
 /// Every answer is exact, and in the end nothing is left of the dropped blocks.
 fn all_count(network: &Cooperative, rows: &[Row]) {
     assert_eq!(network.totals(), totals(rows));
-    eventually("no share from before the decree is left", || tenures(network).iter().all(|&it| it > u32::MAX.into()));
+    eventually("no share from before the decree is left", || {
+        tenures(network).iter().all(|&it| it > u64::from(u32::MAX))
+    });
 }
 
 #[tokio::test(flavor = "multi_thread")]

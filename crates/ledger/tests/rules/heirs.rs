@@ -74,7 +74,7 @@ fn a_dropped_committee_is_taken_back_once_by_the_old_councils_word_and_only_if_h
 #[test]
 fn the_old_key_counts_for_nothing_after_a_pledged_decree_or_once_the_partition_is_in_new_hands() {
     let (mut log, kept) = with_a_batch();
-    log.epochs([0..4]);
+    log.epochs(Some(0..4));
     let dropped = deed(&log, FIRST, 0, None);
     crate::snapshots::restart_from(&mut log, kept.clone());
     own_up_to_empty_disks(&mut log);
@@ -82,7 +82,7 @@ fn the_old_key_counts_for_nothing_after_a_pledged_decree_or_once_the_partition_i
 
     restart(&mut log, &kept, 1);
     assert!(log.state.is_orphan(FIRST, 1) && log.state.is_orphan(PartitionId(1), 1) && !log.state.is_orphan(FIRST, 0));
-    log.epochs([0..4]);
+    log.epochs(Some(0..4));
     own_up_to_empty_disks(&mut log);
     assert_eq!((log.apply(&dropped[0]), log.state.is_orphan(FIRST, 1)), (Err(Rejection::Outdated), false));
     assert!(log.state.has_ended(FIRST, 1) && log.state.has_ended(PartitionId(1), 1));
@@ -91,10 +91,10 @@ fn the_old_key_counts_for_nothing_after_a_pledged_decree_or_once_the_partition_i
 #[test]
 fn heirs_are_taken_back_from_a_rival_decrees_log_and_after_a_second_decree() {
     let (mut log, kept) = with_a_batch();
-    log.epochs([0..4]);
+    log.epochs(Some(0..4));
     let oldest = deed(&log, FIRST, 0, None);
     let mut rival = restart(&mut log, &kept, 1);
-    log.epochs([0..4]);
+    log.epochs(Some(0..4));
     let of_rival = deed(&log, FIRST, 1, Some(&rival));
     rival.decree.key = [9; 96];
     let forged = deed(&log, FIRST, 9, Some(&rival));
@@ -126,7 +126,7 @@ fn all_that_an_heir_has_zeros_for_is_withdrawn_before_it_is_taken_back_and_no_ea
     let saved = Vec::from_iter((0..=drivers).map(|index| log.save(index..index + 1, ALL)));
     let (earlier, kept) = (version(&mut log), log.state.clone());
     (0..drivers).for_each(|index| _ = withdraw(&mut log, index, saved[index as usize]));
-    log.epochs([0..4]);
+    log.epochs(Some(0..4));
     let pages = deed(&log, FIRST, 0, None);
 
     restart(&mut log, &kept, 1);

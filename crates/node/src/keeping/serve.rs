@@ -228,11 +228,15 @@ impl Keeper {
     ) -> Option<()> {
         self.serving.await_dock(carry.leader).await;
         let mut berth = self.serving.berth(carry.leader, &errand)?.lock().await;
-        let (earlier, range) = (berth.take().inspect(|earlier| earlier.running.end()), self.senders_range(&errand)?);
+        let range = self.senders_range(&errand)?;
+        let earlier = berth.take().map(|earlier| {
+            earlier.running.end();
+            (earlier.errand, earlier.arrival)
+        });
         let arrival = match earlier {
-            Some(earlier) if earlier.errand == errand && earlier.arrival.names.len() == part => earlier.arrival,
+            Some((same, arrival)) if same == errand && arrival.names.len() == part => arrival,
             earlier if part == 0 => {
-                let mut jigsaw = earlier.and_then(|it| it.arrival.jigsaw?.go_on(&errand, range));
+                let mut jigsaw = earlier.and_then(|(_, arrival)| arrival.jigsaw?.go_on(&errand, range));
                 if jigsaw.is_none() {
                     lock(&self.serving.desks[carry.leader].allowance)
                         .admits(&errand.batches, Instant::now())
