@@ -1,6 +1,6 @@
 # C1, C2, C3, K1. A decree dropped acknowledged trips, stranded a committee, and left two logs
 
-**Status:** partly fixed
+**Status:** fixed, but for a rest of C1 where no fix is possible
 
 **How it showed.** 1,003 trips had receipts, and after a decree `count(*)` gave 1,000 with nothing excluded (C1). Holders that were a few empty blocks beyond a decree
 never followed it, and the documented cure deleted their shares (C2). An old council that came back went on beside the new, and gave receipts (C3).
@@ -20,7 +20,7 @@ nobody was told to, and a node beyond the decree's start could not go back.
 - A decree asks only the committees that it knows of. So a committee takes its seat only once 2t+1 of some sitting one have its draw on disk, and no decree starts from before the first draw.
 - A decree that was signed and given up could be shown to a node that was behind, which then took no more blocks. A decree now names the committees that it needs. A node that hears from
   2t+1 of one that they are beyond it takes its pledge back, since t+1 honest members will never give theirs. Nobody pledges to a decree that is over a week old.
-- Positions go on from the next billion, so a version that was dropped is refused, and never taken for another.
+- Positions go on from [far beyond](C23-rival-decrees-share-positions.md), so a version that was dropped is refused, and never taken for another.
 - A node that cannot write its snapshot starts after a decree all the same, and vouches for nothing until it can.
 
 **What cannot be prevented** of C1. If no committee in the whole network has a quorum, a new one sits without that word, or nothing could be rescued. Let t+1 honest members of the only
@@ -28,15 +28,28 @@ committee be cut off, and the rest of the network draw another, which gives a re
 if those had been lost before the draw, in which case they must be able to decree with the old committee's pledges (P49). So they do, and the receipt is lost. It takes more than t faults in each of two committees.
 See the ledger's `open_bugs::a_decree_that_misses_a_committees_draw_keeps_its_batches_or_says_that_it_may_not`.
 
-**A handoff in the dropped blocks** (C2). If the groups go on without a committee that is alive, under a council that is alive too, it may hand its partition over and erase its shares.
-That cannot be prevented, since it must erase and cannot know of the decree. So it is mended. A node that obeys sets aside its seats on the committees that are dropped, whose tenures will be given out again, and keeps
-its books (`seat/orphans.rs`). A member whose own store is empty names those committees in the new log. On the word of t+1 the log takes one back as outgoing, under a new tenure, and the batches are salvaged from it.
-What is set aside is erased once no committee from before the decree is left. The test is `trips_that_an_unpledged_committee_handed_over_in_dropped_blocks_still_count`, which was an expected failure, and the
-ledger's `a_committee_that_a_decree_dropped_is_taken_back_…`. It costs a new entry, a tally in each custody, and a file `data/heirs`. It trusts the old council's draw.
+A second reader tried to refute this, and could not. The new committee could withhold its receipts, but then none would be given after a rescue. A decree could need half of the roster too, but P49 promises one
+with the committees alone. The receipt could be restored when its holders come back, but versions that were made meanwhile lack it. The statement was too narrow, though. Seat waits only for a grace period, so a committee that is
+so slow counts as having no quorum. And the word of any one committee suffices, so a decree that does without that one can drop another partition's draw, which its answers do not list.
 
-**What is left** of C2. A member names nobody if the dropped blocks erased withdrawn trips or split the partition. The heir then has zeros for trips that the new log counts, or half of each batch, and an answer from those would be wrong.
-To mend the first, the new log would have to take the dropped withdrawals over. Members also know only the committees of their last state, so after several dropped handoffs t+1 may not name the same.
-See `open_bugs::trips_that_were_handed_over_in_dropped_blocks_still_count_though_others_were_withdrawn`.
+**A handoff in the dropped blocks** (C2). If the groups go on without a committee that is alive, under a council that is alive too, it may hand its partition over and erase its shares.
+That cannot be prevented, since it must erase and cannot know of the decree. So it is mended.
+
+At first t+1 of its members named their heir. That lost the trips if the dropped blocks had split the partition or erased withdrawn trips, or if the givers were gone or had last seen different heirs. Its second reader found two more ways.
+A committee that was incoming at the decree's start, and filled afterwards, was let go at the next draw for having nothing. And a committee could be topped up from a later one, with zeros that the new log knew nothing of.
+
+Now the holders speak for themselves. Every checkpoint covers each committee's *deed*: its members, its range, and the uploads that it has zeros for. A member writes its own into its seat's folder, and until then signs for no Release
+and erases no store that has split. After a decree that does without a committee, the log takes back any dropped one that shows its deed, while it knows of too few holders (`state/heirs.rs`).
+- Tenures jump as positions do, so no folder need be set aside. Those of dropped committees stay until none from before the decree is left.
+- The log takes the deed's withdrawals over, and appoints its latest committee anew, so each still has zeros for just what was erased at its draw. No member sends its zeros to an earlier committee.
+- A leader salvages a batch from several heirs whose ranges make up the partition's (`keeping/jigsaw.rs`). A member that missed the split copies its half from the whole.
+- A committee from before a decree is taken to have had every batch, and does not split.
+
+The tests are in `network/heirs.rs` and `rules/heirs.rs`, with `decrees::trips_that_an_unpledged_committee_handed_over_in_dropped_blocks_still_count` and `…_though_others_were_withdrawn`. That was an expected failure which also
+wanted the withdrawn trips. Nobody has those, so it now wants the others, the withdrawal listed, and the driver's trips counted when they are sent again.
+
+It costs a hash more in each snapshot, a synced file for each seat, and a wait for the next checkpoint before Release, which has nearly always come. A withdrawal that is taken over does not wait for nine others.
+It trusts the old council's key, and that no dropped committee has since been captured, for as long as the log seeks heirs. After a decree that every committee has pledged itself to, it trusts neither.
 
 **Tests.** In `decrees.rs`: `a_decree_keeps_the_trips_of_a_committee_that_missed_their_block`, `a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_it` and
 `a_node_pledges_only_to_a_signed_decree_that_keeps_all_it_has_and_then_takes_no_more`. The ledger's `snapshots.rs` has the rules for pledges. One of its tests

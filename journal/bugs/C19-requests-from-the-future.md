@@ -8,12 +8,11 @@ The clocks are put right, and every request is refused as expired for a day. One
 **Cause.** A request that the state has forgotten must not count again, so it refused all that were dated no later than the latest of those. That date was tomorrow's. And it forgot jobs only in order.
 
 **Fix.** A request also names a position that the log had reached, and positions never go back. It is taken for a forgotten one only if neither its date nor its position is later than all of theirs.
-The position alone would not do: an analyst could have jobs forgotten within seconds, by dating them an hour back, and so overtake others' requests on their way. It still can while a forgotten date is in the future,
-if 256 jobs end meanwhile, and the other must then ask again. Any job that is old enough is now forgotten, whatever comes before it.
+That is kept for each analyst. Otherwise one could have its jobs forgotten within seconds, by dating them an hour back, and so overtake others' requests on their way. Any job that is old enough is now forgotten, whatever comes before it.
 
-**Tests.** In the ledger's `jobs.rs`: `a_question_is_taken_after_clocks_that_were_ahead_for_hours_of_many_jobs_are_put_back`, which was an expected failure, and the two after it.
+**Tests.** In the ledger's `jobs.rs`: `a_question_is_taken_after_clocks_that_were_ahead_for_hours_of_many_jobs_are_put_back`, which was an expected failure, and the three after it.
 Each fails with its rule taken out, and the first also if forgotten requests count again.
 
-**Cost.** Requests and the state have a new format, with 8 bytes more for each job. A page needs a bulletin before it asks.
+**Cost.** Requests and the state have a new format, with 8 bytes more for each job and 48 for each analyst. A page needs a bulletin before it asks.
 
-**Second reading.** None yet.
+**Second reading.** It tried replays at both dates, positions from dropped blocks and from the future, and ran the pages' and the package's tests. The first fix had one mark for all analysts, which it mended.

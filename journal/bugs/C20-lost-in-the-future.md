@@ -14,4 +14,4 @@ A decree makes its block from the future, so no clock in it is wrong. No test ha
 
 **Cost.** Each step of such a recovery takes ten seconds more. A drafter whose clock is slow waits a minute to hear that a live council is not lost.
 
-**Second reading.** None yet.
+**Second reading.** It read for a live council that is taken for lost, by a slow clock, a restart or a block that is sent again. Every block that arrives starts the wait anew, and it found none.

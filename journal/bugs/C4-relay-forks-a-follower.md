@@ -1,6 +1,6 @@
 # C4. One relay, with no key, could fork a node or a client for good
 
-**Status:** partly fixed
+**Status:** fixed, but for short branches, where no fix is possible in a bounded state
 
 **How it showed.** A relay sent the empty stand-in in place of a term's last block. The node took it, dropped that block's entries and never saw the term end.
 Followers also went on with the blocks of another branch, at the right height.
@@ -11,9 +11,10 @@ Followers also went on with the blocks of another branch, at the right height.
 node's own seat. A genuine block that does not is refused, and logged as an error: "there are two logs". No certificate is good for, or leads through, a stand-in.
 The state keeps *landmarks*: the digests of four blocks for each power of two in their age. A follower refuses a snapshot that has another block at any of its own.
 
-**What is left.** It sees its branch only if that is at least a third as long as the jump. A shorter one it leaves for the snapshot's without a word. To see every one, somebody must keep a digest
-of every block for ever, about 1 GB a year, and a follower could jump only with that node's help: a state of bounded size cannot tell all its ancestors from other blocks. It takes a
-council with more than f faults to make two branches at all. See `open_bugs::a_replica_does_not_jump_from_a_short_branch_to_a_far_snapshot_of_another`.
+**What is left.** It sees its branch only if that is at least a third as long as the jump. A shorter one it leaves for the snapshot's without a word. Suppose that it saw every one. Let a council make two blocks at each of H heights,
+and go on with either. Whoever has one of the two and jumps to the end learns whether it was chosen, and so all H choices can be read from what the network still has then. That takes H bits, and as many nearly for a good guess. So
+somebody must keep something of every block for ever, about 1 GB a year as digests, and no follower could jump without that node's help. More landmarks only change the third.
+It takes a council with more than f faults to make two branches at all, and the follower keeps nothing of its own: its books are checked against the new state, and it computes only on sharings that those name. See `open_bugs::a_replica_does_not_jump_from_a_short_branch_to_a_far_snapshot_of_another`.
 
 **Tests.** `a_relay_cannot_pass_the_stand_in_off_as_a_terms_last_block`, `a_replica_does_not_go_on_with_the_blocks_of_another_branch` and
 `a_replica_does_not_jump_to_a_snapshot_of_another_branch` in `client/tests/blocks.rs`;

@@ -12,6 +12,8 @@
 and the other f+1 honest members make a quorum. That is two logs with no more than f faults. Nor can the key be had again: any copy from which 2f members could restore it would let them sign alone. So somebody
 outside the council must say that it is lost, and that is a decree. It loses nothing that was acknowledged. The forecast for needing one is 1% a year, and a larger council makes it rarer.
 
+A second reader could not refute this. The committees could take the groups' place, since their pledges keep what was acknowledged. But that is still a decree, and a stall of the council would then be enough for any nodes to replace it.
+
 **Test.** `decrees::a_member_that_is_wiped_with_the_council_gets_the_log_from_its_fellows_and_pledges`. `open_bugs` in `council/tests/council.rs` shows the stop.
 
 **Cost.** The hints are written again at each handoff.
