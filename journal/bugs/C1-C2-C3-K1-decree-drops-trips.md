@@ -43,7 +43,7 @@ and erases no store that has split. After a decree that does without a committee
 - Tenures jump as positions do, so no folder need be set aside. Those of dropped committees stay until none from before the decree is left.
 - The log takes the deed's withdrawals over, and appoints its latest committee anew, so each still has zeros for just what was erased at its draw. No member sends its zeros to an earlier committee.
 - A leader salvages a batch from several heirs whose ranges make up the partition's (`keeping/jigsaw.rs`). A member that missed the split copies its half from the whole.
-- A committee from before a decree is taken to have had every batch, and does not split.
+- A committee from before a decree is taken to have had every batch, and does not split. An analyst waits for its salvage as for a rescue, where it gave up after ten seconds.
 
 The tests are in `network/heirs.rs` and `rules/heirs.rs`, with `decrees::trips_that_an_unpledged_committee_handed_over_in_dropped_blocks_still_count` and `…_though_others_were_withdrawn`. That was an expected failure which also
 wanted the withdrawn trips. Nobody has those, so it now wants the others, the withdrawal listed, and the driver's trips counted when they are sent again.

@@ -8,13 +8,15 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use ledgerline_cli::local::folders;
 use ledgerline_client::Client;
-use ledgerline_client::wire::Request;
+use ledgerline_client::errands::{Errand, Join};
+use ledgerline_client::wire::{self, Request};
 use ledgerline_ledger::{Position, Snapshot};
+use ledgerline_net::Endpoint;
 use tokio::runtime::Runtime;
 
 use crate::decrees::{FOUNDERS, all_hold, back_up_logs, lag, pass, recover, start};
-use crate::handoffs::names_in;
-use crate::harness::{Cooperative, eventually, in_time};
+use crate::handoffs::{await_no_handoff, names_in};
+use crate::harness::{Cooperative, DEADLINE, eventually, in_time};
 use crate::log::connect;
 use crate::trips::{Row, UNGUARDED, totals};
 
@@ -108,9 +110,78 @@ fn a_member_that_missed_a_split_in_dropped_blocks_still_counts_as_a_holder() {
     drop(runtime);
     eventually("all have stopped", || network.running().is_empty());
 
-    let others = all.iter().map(|it| it.data().join("seats")).filter(|seats| seats != divided);
-    others.for_each(|seats| _ = fs::remove_dir_all(seats));
+    // Copies, since this process may still have the stores locked.
+    let halves = network.dir().join("halves");
+    assert!(Command::new("cp").arg("-aT").args([divided, &halves]).status().unwrap().success());
+    all.iter().for_each(|it| _ = fs::remove_dir_all(it.data().join("seats")));
+    fs::rename(halves, divided).unwrap();
     fs::create_dir(behind).and_then(|()| fs::rename(copy, behind.join(&estate))).unwrap();
     decree_from_long_ago(&network, put_back);
     all_count(&network, &rows);
+}
+
+/// Has the last founder resign, and so the same four be drawn again.
+fn lose_a_key(network: &Cooperative) {
+    network.kill(&[3]);
+    fs::remove_dir_all(folders(network.dir()).unwrap()[3].path().join("epoch-keys")).unwrap();
+    start(network, &[3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_committee_is_released_until_the_next_has_its_deed() {
+    let (network, client, _, _) = found("--grace 1h").await;
+    let deeds = FOUNDERS.map(|index| network.data(index).join("seats/partition-0-tenure-1/deed"));
+    deeds.iter().for_each(|deed| fs::create_dir_all(deed.join("obstacle")).unwrap());
+    lose_a_key(&network);
+    let is_full = |now: &Snapshot| now.state.partitions().any(|it| it.tenure == 1 && it.holders().count() == 4);
+    let height = in_time("the next sits", client.replica().until(|now| is_full(now).then_some(now.tip.height))).await;
+    let later = client.replica().until(|now| (now.tip.height > height + 10).then(|| now.clone()));
+    assert!(in_time("the log grows", later).await.state.partitions().all(|it| !it.is_released(0)));
+
+    deeds.iter().for_each(|deed| fs::remove_dir_all(deed).unwrap());
+    network.load(&network.synthesize(5, 2)).ok();
+    await_no_handoff(&network);
+}
+
+/// A decree could drop the later committee's draw, and with it all that says which trips are zeros.
+#[test]
+fn no_member_sends_its_zeros_to_an_earlier_committee() {
+    let runtime = Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let (network, client, rows, _) = runtime.block_on(found("--grace 1h"));
+    network.run(&["withdraw", "--driver-id", &rows[0].0, "--timeout", "180s"]).ok();
+    lag(&network, &runtime, &[0, 1], |_, request| matches!(request, Request::Approve(_)));
+    lose_a_key(&network);
+    let is_full = |now: &Arc<Snapshot>| {
+        let partition = now.state.partitions().next()?;
+        (partition.incoming()?.holders().count() == 4).then(|| partition.clone())
+    };
+    let partition = runtime.block_on(in_time("the next committee has all", client.replica().until(is_full)));
+    let (all, from) = (folders(network.dir()).unwrap(), partition.incoming().unwrap().tenure);
+    let (leader, sender) = (Endpoint::client(&all[0].keys().unwrap().signing), all[2].id().unwrap());
+    let sends = async |to, batch: u64| {
+        let errand = Errand {
+            partition: partition.id,
+            from,
+            to,
+            previous: Position(0),
+            batches: (batch..batch + 1).into(),
+            sharings: Vec::new(),
+            rescue: false,
+            is_hopeful: false,
+            lane: 0,
+            nonce: 0,
+        };
+        let (peer, join) = (client.follower().peer(&sender).unwrap(), Join { errand, part: 0, sending: true });
+        wire::call(&leader, peer, join, DEADLINE).await.is_ok_and(|sends| sends)
+    };
+    let sends_all = async {
+        let mut all = true;
+        for batch in 0..partition.extent.batches {
+            while !sends(from, batch).await {}
+            all &= sends(partition.tenure, batch).await;
+        }
+        all
+    };
+    assert!(!runtime.block_on(in_time("it sends to its own committee", sends_all)));
 }

@@ -106,8 +106,11 @@ impl Client {
 
     /// Waits until some trips have been out of reach for so long that a job should be refused. A shorter outage only delays it.
     pub async fn outage(&self) -> Holdup {
+        // After a decree, members may have sharings that the log has never named.
+        let is_known = |id| self.replica().current().state.partition(id).is_ok_and(|it| it.decreed_after().is_none());
+        let patience = async |id| if is_known(id) { sleep(OUTAGE).await } else { self.fruitless(id).await };
         tokio::select! {
-            stranded = self.lasting(|_| sleep(OUTAGE), |it| it.t() + 1) => stranded,
+            stranded = self.lasting(patience, |it| it.t() + 1) => stranded,
             stranded = self.lasting(|id| self.fruitless(id), Committee::quorum) => stranded,
         }
     }

@@ -18,6 +18,7 @@ fn restart(log: &mut Log, from: &State, second: u8) -> Decreed {
     (decree.restart.era, decree.restart.unpledged) =
         (Era(1_800_000_000_000 + u64::from(second) * 1000), [FIRST].into());
     (decree.acceptors, decree.key) = (from.state.acceptors(&decree.restart.unpledged), [second; 96]);
+    decree.term = from.state.council().issued() + 1;
     let decreed = signed(log, decree, &MAJORITY, &[]);
     log.state = verify(log, &CertifiedSnapshot::decreed(from.encode(), decreed.clone()), &from).unwrap().state;
     log.network = log.network.in_era(log.state.era());

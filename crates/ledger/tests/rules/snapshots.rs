@@ -276,7 +276,7 @@ fn a_key_descends_from_a_trusted_one_only_by_the_pledges_of_committees_that_a_tr
 
 #[test]
 fn the_key_of_a_decree_that_does_without_one_committee_of_three_descends_from_the_charters() {
-    let log = Log::founded(12, 0);
+    let log = Log::founded(16, 0);
     let from = Snapshot { tip: tip(1), state: log.state.clone() };
     assert_eq!(from.state.partitions().len(), 3);
     let basis = CertifiedBulletin::of(&endorsed(&log, &from, [0; 96], None));
