@@ -1,10 +1,7 @@
 //! The groups decree from a state that is long out of date, and do without its committee. Whoever has the trips by then keeps them.
 
 use std::fs;
-use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 
 use ledgerline_cli::local::folders;
 use ledgerline_client::Client;
@@ -77,45 +74,35 @@ async fn trips_that_were_split_between_two_committees_in_dropped_blocks_still_co
     all_count(&network, &rows);
 }
 
-/// Just two members are left. One has erased the whole, and the other has nothing else.
-#[test]
-fn a_member_that_missed_a_split_in_dropped_blocks_still_counts_as_a_holder() {
-    static MAY_ERASE: AtomicBool = AtomicBool::new(false);
-    // Nodes are started in the first, which outlasts the other and the nodes in it.
-    let (lasting, runtime) = (Runtime::new().unwrap(), Runtime::new().unwrap());
-    let _context = lasting.enter();
-    let (network, client, rows, put_back) = lasting.block_on(found("--grace 4s --epoch 8s"));
+/// Just two members are left with the upper half. One has erased the whole, and the other has nothing else.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_missed_a_split_in_dropped_blocks_still_counts_as_a_holder() {
+    let (network, client, rows, put_back) = found("--grace 4s --epoch 8s").await;
     network.local("add", "7 --no-council").ok();
-    lag(&network, &runtime, &Vec::from_iter(0..11), |state, request| {
-        let is_barred = matches!(request, Request::Join(_) | Request::Approve(_));
-        state.partitions().len() > 1 && (is_barred || matches!(request, Request::Secured(_)) && !MAY_ERASE.load(SeqCst))
-    });
-    let has_split = |now: &Arc<Snapshot>| {
-        now.state.partitions().find_map(|it| Some((it.forebear?, it.holders(), it.committee.clone())))
-    };
-    let (whole, holders, committee) = lasting.block_on(in_time("it has split", client.replica().until(has_split)));
-    let (all, estate) = (folders(network.dir()).unwrap(), format!("partition-0-tenure-{}", whole.tenure));
-    let seats = Vec::from_iter(holders.iter().map(|seat| {
-        all.iter().find(|it| it.id().unwrap() == committee.members[seat].id).unwrap().data().join("seats")
-    }));
-    let (divided, behind, copy) = (&seats[0], &seats[1], network.dir().join("estate"));
-    let has_divided =
-        || names_in(behind).iter().any(|it| it.starts_with("partition-1-") && behind.join(it).join("deed").exists());
-    eventually("the whole is at rest", has_divided);
-    eventually("it is copied", || {
-        Command::new("cp").arg("-aT").args([&behind.join(&estate), &copy]).status().unwrap().success()
-    });
-    MAY_ERASE.store(true, SeqCst);
-    eventually("the store of the whole is erased", || !divided.join(&estate).exists());
-    drop(runtime);
-    eventually("all have stopped", || network.running().is_empty());
+    let (all, upper) = (folders(network.dir()).unwrap(), |tenure: u64| format!("seats/partition-1-tenure-{tenure}"));
+    // Without the upper half's deeds, neither the whole nor that half is erased.
+    for (node, tenure) in all.iter().flat_map(|node| (1..40).map(move |tenure| (node, tenure))) {
+        fs::create_dir_all(node.data().join(upper(tenure)).join("deed/obstacle")).unwrap();
+    }
+    let has_split =
+        |now: &Arc<Snapshot>| now.state.partitions().nth(1)?.custodies().find(|it| it.forebear.is_some()).cloned();
+    let half = in_time("it has split", client.replica().until(has_split)).await;
+    let (estate, upper) = (format!("seats/partition-0-tenure-{}", half.forebear.unwrap().tenure), upper(half.tenure));
+    let data = |seat: usize| all.iter().find(|it| it.id().unwrap() == half.committee.members[seat].id).unwrap().data();
+    let holders = Vec::from_iter(half.holders().iter().map(data));
+    let (divided, behind) = (&holders[0], &holders[1]);
+    fs::remove_dir_all(divided.join(&upper).join("deed")).unwrap();
+    eventually("one has erased the whole", || !divided.join(&estate).exists());
+    let is_handed_over = |now: &Arc<Snapshot>| now.state.partitions().next()?.is_released(half.tenure).then_some(());
+    in_time("the lower half has gone on", client.replica().until(is_handed_over)).await;
+    eventually("the other has divided it", || behind.join(&upper).join("shares").exists());
 
-    // Copies, since this process may still have the stores locked.
-    let halves = network.dir().join("halves");
-    assert!(Command::new("cp").arg("-aT").args([divided, &halves]).status().unwrap().success());
-    all.iter().for_each(|it| _ = fs::remove_dir_all(it.data().join("seats")));
-    fs::rename(halves, divided).unwrap();
-    fs::create_dir(behind).and_then(|()| fs::rename(copy, behind.join(&estate))).unwrap();
+    network.kill(&network.running());
+    let spared = [divided.join(&upper), behind.join(&estate)];
+    for seats in all.iter().map(|it| it.data().join("seats")) {
+        let names = names_in(&seats).into_iter().filter(|it| it.starts_with("partition-1-") || estate.ends_with(it));
+        names.map(|it| seats.join(it)).filter(|it| !spared.contains(it)).for_each(|it| fs::remove_dir_all(it).unwrap());
+    }
     decree_from_long_ago(&network, put_back);
     all_count(&network, &rows);
 }
@@ -129,7 +116,7 @@ fn lose_a_key(network: &Cooperative) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_committee_is_released_until_the_next_has_its_deed() {
-    let (network, client, _, _) = found("--grace 1h").await;
+    let (network, client, _, _) = found("").await;
     let deeds = FOUNDERS.map(|index| network.data(index).join("seats/partition-0-tenure-1/deed"));
     deeds.iter().for_each(|deed| fs::create_dir_all(deed.join("obstacle")).unwrap());
     lose_a_key(&network);
@@ -148,7 +135,7 @@ async fn no_committee_is_released_until_the_next_has_its_deed() {
 fn no_member_sends_its_zeros_to_an_earlier_committee() {
     let runtime = Runtime::new().unwrap();
     let _context = runtime.enter();
-    let (network, client, rows, _) = runtime.block_on(found("--grace 1h"));
+    let (network, client, rows, _) = runtime.block_on(found(""));
     network.run(&["withdraw", "--driver-id", &rows[0].0, "--timeout", "180s"]).ok();
     lag(&network, &runtime, &[0, 1], |_, request| matches!(request, Request::Approve(_)));
     lose_a_key(&network);
