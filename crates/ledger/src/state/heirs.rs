@@ -25,6 +25,8 @@ pub(super) struct Search {
     key: [u8; 96],
     /// Each partition's last tenure that it kept.
     drawn: Vec<u64>,
+    /// And how many of its batches. An heir's later ones are others, though a half may have no papers to show that.
+    batches: Vec<u64>,
     /// The pages that have been shown.
     shown: BTreeSet<Digest>,
 }
@@ -52,10 +54,10 @@ impl Partition {
         self.custodies().map(|it| it.decreed_after).max().filter(|&batches| batches > 0)
     }
 
-    fn take_back(&mut self, deed: &Deed) {
+    fn take_back(&mut self, deed: &Deed, batches: Option<u64>) {
         let mut heir =
             Custody::new(self.succession.next_tenure(), deed.committee.clone(), self.history.clone(), &self.lost);
-        (heir.origin, heir.decreed_after) = (Some(deed.origin), self.decreed_after().unwrap_or_default());
+        (heir.origin, heir.decreed_after) = (Some(deed.origin), batches.or(self.decreed_after()).unwrap_or_default());
         self.succession.outgoing.push((heir, false));
     }
 }
@@ -69,13 +71,17 @@ impl State {
                 restart: restart.clone(),
                 key: self.council.key(network),
                 drawn: self.partitions().map(|it| it.succession.drawn).collect(),
+                batches: self.partitions().map(|it| it.extent.batches).collect(),
                 shown: BTreeSet::new(),
             });
         }
         (self.position, self.searches) = (restart.resumed(), searches.into());
         for partition in self.partitions.iter_mut().map(Arc::make_mut) {
             let batches = partition.extent.batches;
-            partition.custodies_mut().for_each(|custody| custody.decreed_after = batches);
+            partition
+                .custodies_mut()
+                .filter(|it| it.origin.is_none())
+                .for_each(|custody| custody.decreed_after = batches);
             partition.succession.drawn = restart.resumed().0;
         }
     }
@@ -127,12 +133,13 @@ impl State {
             .ok_or(Rejection::BadSignature)?;
 
         let (id, kept) = (partition.id, search.restart.position);
+        let batches = search.batches.get(id.0 as usize).copied();
         Arc::make_mut(&mut self.searches)[index].shown.insert(page);
         self.take_over_erasures(network, id, deed, kept)?;
         if deed.is_last {
             let exclusions = self.exclusions.clone();
             let partition = self.partition_mut(id)?;
-            partition.take_back(deed);
+            partition.take_back(deed, batches);
             // No committee is given zeros that were not fixed at its draw.
             if exclusions.erasures().any(|it| it.2 > partition.latest().tenure && partition.covers(&it.0)) {
                 partition.appoint(partition.latest().committee.clone(), now);

@@ -101,12 +101,13 @@ fn heirs_are_taken_back_from_a_rival_decrees_log_and_after_a_second_decree() {
     let forged = deed(&log, FIRST, 9, Some(&rival));
 
     restart(&mut log, &kept, 2);
+    log.save(9..10, ALL);
     let second = log.state.clone();
     restart(&mut log, &second, 3);
     own_up_to_empty_disks(&mut log);
     assert_eq!(log.apply(&forged[0]), Err(Rejection::BadSignature));
     log.apply(&oldest[0]).and_then(|_| log.apply(&of_rival[0])).unwrap();
-    assert_eq!(log.first().outgoing().count(), 2);
+    assert_eq!(Vec::from_iter(log.first().outgoing().map(|heir| heir.decreed_after)), [1, 1]);
 }
 
 #[test]
