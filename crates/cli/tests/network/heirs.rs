@@ -137,7 +137,9 @@ fn no_member_sends_its_zeros_to_an_earlier_committee() {
     let _context = runtime.enter();
     let (network, client, rows, _) = runtime.block_on(found(""));
     network.run(&["withdraw", "--driver-id", &rows[0].0, "--timeout", "180s"]).ok();
-    lag(&network, &runtime, &[0, 1], |_, request| matches!(request, Request::Approve(_)));
+    // The nodes in this one must stop before the network is taken down.
+    let hosting = Runtime::new().unwrap();
+    lag(&network, &hosting, &[0, 1], |_, request| matches!(request, Request::Approve(_)));
     lose_a_key(&network);
     let is_full = |now: &Arc<Snapshot>| {
         let partition = now.state.partitions().next()?;
