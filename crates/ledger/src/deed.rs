@@ -56,6 +56,7 @@ pub struct Bequest {
     height: u64,
     bulletin: Digest,
     pieces: Digest,
+    /// Under the lasting key.
     pub(crate) endorsement: [u8; 48],
     /// What seated that council, with the groups' signatures. A log that a rival decree began does not know its key.
     pub(crate) decree: Option<(Decree, BTreeMap<PublicKey, Signature>)>,
@@ -64,7 +65,7 @@ pub struct Bequest {
 impl Bequest {
     /// The pages of one committee's deed, if a verified snapshot has that committee and an endorsement.
     pub fn of(certified: &CertifiedSnapshot, partition: PartitionId, tenure: u64) -> Option<Vec<Self>> {
-        let endorsement = certified.endorsement?;
+        let [endorsement, _] = certified.endorsement?;
         let all = borsh::from_slice::<Snapshot>(&certified.bytes).ok()?.state.deeds();
         let (tree, pieces) = (tree_of(&all), certified.gathered());
         let is_wanted = |(_, it): &(u64, Deed)| (it.origin.partition, it.origin.tenure) == (partition, tenure);

@@ -48,8 +48,13 @@ impl Beacon for Plain {
     }
 
     fn endorsed(&self, key: [u8; 96], digest: &Digest, endorsement: &[u8; 48]) -> bool {
-        crate::snapshots::sign(key, digest) == *endorsement
+        sign(key, digest) == *endorsement
     }
+}
+
+/// Stands in for a threshold signature.
+pub fn sign(key: [u8; 96], digest: &Digest) -> [u8; 48] {
+    std::array::from_fn(|index| key[0] ^ digest.0[index % 32])
 }
 
 pub fn reveal(round: u64) -> Entry {

@@ -12,14 +12,9 @@ pub fn tip(time_ms: u64) -> Tip {
     Tip { height: 9, moment: Moment::default().next(9, time_ms), ..Tip::default() }
 }
 
-/// Stands in for a threshold signature.
-pub fn sign(key: [u8; 96], digest: &Digest) -> [u8; 48] {
-    std::array::from_fn(|index| key[0] ^ digest.0[index % 32])
-}
-
 pub fn endorsed(log: &Log, snapshot: &Snapshot, key: [u8; 96], decreed: Option<&Decreed>) -> CertifiedSnapshot {
     let certified = snapshot.encode();
-    let endorsement = Some(sign(key, &certified.checkpoint().digest(&log.network)));
+    let endorsement = Some([sign(key, &certified.checkpoint().digest(&log.network)); 2]);
     CertifiedSnapshot { endorsement, decreed: decreed.cloned(), ..certified }
 }
 
