@@ -179,3 +179,30 @@ fn two_rival_decrees_from_one_block_give_out_different_positions() {
     assert!(version(&mut log) > dropped);
     assert_eq!(ask(&mut log, Some(dropped), false), Err(Rejection::UnknownVersion(dropped)));
 }
+
+mod open_bugs {
+    use super::*;
+
+    /// K46. The founders have kept the lasting key.
+    #[test]
+    #[should_panic(expected = "a past council has named the heir")]
+    fn a_council_whose_term_had_ended_before_a_decrees_start_cannot_forge_a_deed() {
+        let (mut log, _) = with_a_batch();
+        log.tick(0);
+        log.tick(EPOCH_MS / 2);
+        log.answer_roll(0..4);
+        log.tick(1);
+        log.all_ready(&[0, 1, 2, 3]);
+        log.tick(1);
+        let last = LastBlock { height: 7, time_ms: log.now.time_ms, digest: Default::default() };
+        log.state.end_block(&log.network, log.now, Some(last));
+        assert_eq!(log.state.council().term_key(&log.network), [1; 96]);
+
+        let kept = log.state.clone();
+        log.epochs([0..6, 0..6]);
+        let forged = deed(&log, FIRST, 0, None);
+        restart(&mut log, &kept, 2);
+        own_up_to_empty_disks(&mut log);
+        assert!(log.apply(&forged[0]).is_err(), "a past council has named the heir");
+    }
+}
