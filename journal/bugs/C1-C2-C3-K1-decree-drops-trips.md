@@ -45,7 +45,7 @@ and erases no store that has split. After a decree that does without a committee
 - A leader salvages a batch from several heirs whose ranges make up the partition's (`keeping/jigsaw.rs`). A member that missed the split copies its half from the whole.
 - A committee from before a decree is taken to have had every batch, and does not split. An analyst waits for its salvage as for a rescue, where it gave up after ten seconds.
 
-The tests are in `network/heirs.rs` and `rules/heirs.rs`, with `decrees::trips_that_an_unpledged_committee_handed_over_in_dropped_blocks_still_count` and `…_though_others_were_withdrawn`. That was an expected failure which also
+Each of these rules has a test that fails with it taken out, but for the analyst's wait. They are in `network/heirs.rs` and `rules/heirs.rs`, with `decrees::trips_that_an_unpledged_committee_handed_over_in_dropped_blocks_still_count` and `…_though_others_were_withdrawn`. That was an expected failure which also
 wanted the withdrawn trips. Nobody has those, so it now wants the others, the withdrawal listed, and the driver's trips counted when they are sent again.
 
 It costs a hash more in each snapshot, a synced file for each seat, and a wait for the next checkpoint before Release, which has nearly always come. A withdrawal that is taken over does not wait for nine others.

@@ -13,3 +13,5 @@ has made a thousand entries for each millisecond between their drafts.
 **Test.** The ledger's `heirs::two_rival_decrees_from_one_block_give_out_different_positions`. `web/test/bulletins.test.ts` now tests which bulletin a page goes by.
 
 **Cost.** After a decree, positions have sixteen digits.
+
+**Second reading.** It read the fix, and found that the first handoff after a decree now carries on with up to t vacancies, as one that was begun anew does. That is harmless.

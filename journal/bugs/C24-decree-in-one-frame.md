@@ -12,3 +12,5 @@ A node that heard the old council's blocks would then have stayed with it. A sma
 **Tests.** `decrees::a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_it` needs the message. No test has a state of that length, for the memory that eight such nodes would take.
 
 **Cost.** One more round trip. The message has a new format.
+
+**Second reading.** It read the fix, and found nothing.

@@ -112,12 +112,14 @@ impl Deref for Partition {
 
 impl Partition {
     /// Number `index` of `count` partitions with equal ranges.
-    pub(crate) fn new(index: usize, count: usize, committee: Committee) -> Self {
+    pub(crate) fn new(index: usize, count: usize, committee: Committee, now: Moment) -> Self {
+        let mut succession = Succession::default();
+        succession.seated_ms = now.time_ms;
         Self {
             id: PartitionId(index as u32),
             range: Span::part(index, count),
             sitting: Custody::new(0, committee, Accumulator::default(), &Ranges::default()),
-            succession: Succession::default(),
+            succession,
             handoffs: 0,
             extent: Extent::default(),
             lower: Extent::default(),

@@ -143,7 +143,8 @@ impl Plan {
             return;
         } else if self.founded > 0 {
             let committees = draw(&self.candidates, size, self.founded, self.cap, seed).into_iter().enumerate();
-            return partitions.extend(committees.map(|(index, it)| Partition::new(index, self.founded, it).into()));
+            return partitions
+                .extend(committees.map(|(index, it)| Partition::new(index, self.founded, it, now).into()));
         }
         if self.renews {
             vacated.clear();

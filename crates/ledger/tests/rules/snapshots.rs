@@ -312,6 +312,18 @@ fn a_snapshot_is_due_soon_after_a_change_and_seldom_without_one() {
 }
 
 #[test]
+fn a_snapshot_is_due_as_soon_as_the_first_committees_are_drawn() {
+    let mut log = Log::empty(4, 0);
+    (0..4).for_each(|index| _ = log.apply(&log.join(index, 0)).unwrap());
+    let previous = tip(log.now.time_ms);
+    log.now.time_ms += 1;
+    let is_due = |log: &Log| Snapshot { tip: tip(log.now.time_ms), state: log.state.clone() }.is_due(previous);
+    assert!(!is_due(&log));
+    log.apply(&reveal(3)).unwrap();
+    assert!(is_due(&log));
+}
+
+#[test]
 fn a_snapshot_is_due_as_soon_as_a_committee_has_taken_its_seat() {
     let mut log = Log::founded(6, 0);
     log.wait(EPOCH_MS);
