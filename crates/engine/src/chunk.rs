@@ -61,6 +61,23 @@ impl Summed {
         Self { sums: Shares::zeros(sums), left: Left { subtotals, ..Left::default() } }
     }
 
+    /// All that it consists of, and how many of those the first round worked out.
+    pub fn vectors(&self) -> (usize, Vec<&Shares>) {
+        let Left { derived, kept, subtotals } = &self.left;
+        (
+            derived.len(),
+            [&self.sums, subtotals].into_iter().chain(derived.iter().map(Arc::as_ref)).chain(kept).collect(),
+        )
+    }
+
+    /// Puts those together again.
+    pub fn from_vectors(derived: usize, vectors: Vec<Shares>) -> Self {
+        let mut vectors = vectors.into_iter();
+        let [sums, subtotals] = [(); 2].map(|()| vectors.next().unwrap_or_default());
+        let derived = vectors.by_ref().take(derived).map(Arc::new).collect();
+        Self { sums, left: Left { derived, kept: vectors.collect(), subtotals } }
+    }
+
     /// In a piece, its part of its driver's sums. Otherwise there are none.
     pub fn subtotals(&self) -> &Shares {
         &self.left.subtotals

@@ -9,8 +9,8 @@ use ledgerline_sharing::Digest;
 
 use crate::{
     Abort, Accusation, Alarm, Approval, Attested, Batch, Cancellation, Chime, Contact, Dated, Endorsed, Exclusion,
-    Handover, Holding, JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId, Reached, Resharing,
-    Resignation, Resolved, Reveal, Signed, Target, Vouch,
+    Handover, Holding, Inability, JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId, Reached,
+    Resharing, Resignation, Resolved, Reveal, Signed, Target, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -151,6 +151,8 @@ pub enum Entry {
     Resignation(Signed<Resignation>),
     /// A council member has voted twice, though perhaps for an old disk. It is not named, but makes way.
     Unseat(Arc<TwoBallots>),
+    /// A member gives up a running job.
+    Inability(Signed<Inability>),
 }
 
 impl From<TwoBallots> for Entry {

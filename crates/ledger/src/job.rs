@@ -1,6 +1,6 @@
 //! Jobs: their admission, their versions and their outcomes.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,8 +11,8 @@ use crate::room::Tenant;
 use crate::sums::{SumsTests, Testing};
 use crate::version::{Contributor, Issue, Queue, Versions};
 use crate::{
-    Abort, Accounts, Approval, Declaration, Extent, JobId, JobRequest, Lane, Milestone, Moment, Opening, Parameters,
-    PartitionId, Position, Rejection, Signed, Version,
+    Abort, Accounts, Approval, Declaration, Extent, Inability, JobId, JobRequest, Lane, Milestone, Moment, Opening,
+    Parameters, PartitionId, Position, Rejection, Seats, Signed, Version,
 };
 
 /// How far a request's time may be from the log's. A job is remembered for as long, and so cannot be replayed.
@@ -97,6 +97,8 @@ pub struct Job {
     pub(crate) testing: Testing,
     /// Why it must stop, once the log has any round that is being opened. It then only waits for [`crate::Entry::Abort`].
     pub(crate) aborted: Option<Abort>,
+    /// For a partition, a tenure and those of its committee who have given the job up.
+    pub(crate) unable: BTreeMap<PartitionId, (u64, Seats)>,
     pub(crate) charge_ms: u64,
     pub(crate) tenant: Tenant,
 }
@@ -149,7 +151,8 @@ impl Job {
             Stage::Waiting => Abort::NoNewTrips,
             Stage::Queued(_) | Stage::Running { .. } => Abort::Overdue,
         };
-        self.stopped().or(self.deadline_ms.filter(|&deadline| now.time_ms >= deadline).map(|_| late))
+        self.stopped()
+            .or(self.deadline_ms.filter(|&deadline| now.time_ms >= deadline).map(|_| self.aborted.unwrap_or(late)))
     }
 }
 
@@ -332,6 +335,7 @@ impl Jobs {
             approvals: BTreeSet::new(),
             testing: Testing::Needless,
             aborted: None,
+            unable: BTreeMap::new(),
             charge_ms,
             tenant,
         });
@@ -462,6 +466,26 @@ impl Jobs {
         }
         job.openings = opening.round.saturating_add(1);
         job.deadline_ms = job.deadline_ms.max(Some(now.time_ms + OPENING_MS));
+        Ok(())
+    }
+
+    /// Notes that a member of a sitting committee has given a job up, and stops the job once more than `t` of them have.
+    pub(crate) fn give_up(&mut self, word: Inability, seat: usize, t: usize, now: Moment) -> Result<(), Rejection> {
+        self.running(&word.job)?;
+        let subject = self.tested_by(&word.job).unwrap_or(word.job);
+        let mut all = self.open.iter_mut().chain(self.sums.running_mut());
+        let job = all.find(|job| job.id == word.job).ok_or(Rejection::NotRunning)?;
+        let known = job.unable.get(&word.partition).filter(|known| known.0 == word.tenure);
+        let seats = known.map_or(Seats::default(), |known| known.1);
+        if seats.contains(seat) {
+            return Err(Rejection::Repeated);
+        }
+        job.unable.insert(word.partition, (word.tenure, seats.with(seat)));
+        if seats.count() == t {
+            // A round that is being opened may never get to the log now.
+            job.deadline_ms = job.deadline_ms.min(Some(now.time_ms + OPENING_MS));
+            self.stop(|job| [word.job, subject].contains(&job.id).then_some(Abort::GivenUp(word.hindrance)));
+        }
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_query::Question;
 use ledgerline_sharing::Digest;
 
-use crate::{Declaration, Network, Position, Signed, Statement};
+use crate::{Declaration, Network, PartitionId, Position, Signed, Statement};
 
 /// What an analyst signs.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -88,6 +88,36 @@ impl Statement for Cancellation {
     const DOMAIN: &'static str = "cancellation";
 }
 
+/// A member's word that it takes no more part in a running job. Once t+1 of a committee have said so, too few are left to go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Inability {
+    /// The job, or its sums test.
+    pub job: JobId,
+    /// On whose committee the member sits.
+    pub partition: PartitionId,
+    /// Which of its committees that is.
+    pub tenure: u64,
+    /// Why.
+    pub hindrance: Hindrance,
+}
+
+impl Statement for Inability {
+    const DOMAIN: &'static str = "inability";
+    const IS_OF_AN_ERA: bool = true;
+}
+
+/// Why a member cannot do a job. These are the words of the last of the t+1, and only help the analyst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub enum Hindrance {
+    #[error("it takes more memory than they have; ask for less")]
+    Memory,
+    #[error("its messages are longer than their links carry; ask for less")]
+    Messages,
+    #[error("it made them fail, which is a bug")]
+    Bug,
+}
+
 /// Why the log itself refuses a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
@@ -106,6 +136,8 @@ pub enum Abort {
     Unapproved,
     #[error("it waited for a month, and too few drivers contributed for a new version to be made")]
     NoNewTrips,
+    #[error("too many members of a committee have given it up: {0}")]
+    GivenUp(Hindrance),
 }
 
 /// What became of a job.

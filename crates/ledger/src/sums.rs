@@ -55,7 +55,8 @@ impl SumsTests {
         (job.testing, job.deadline_ms) = (Testing::Begun, Some(present.time_ms + LONGEST_TEST_MS));
         let (id, home) = (JobId(Digest::of("sums test", &job.id)), self.begun % present.partitions as u64);
         let stage = Stage::Running { version, home: PartitionId(home as u32) };
-        self.running = Some((job.id, Job { id, stage, is_test: true, ..job.clone() }));
+        let widest = present.widest.each(version.extent, u64::min);
+        self.running = Some((job.id, Job { id, stage, is_test: true, widest, ..job.clone() }));
         self.turns.insert(job.analyst, self.begun);
         self.begun += 1;
     }

@@ -15,9 +15,10 @@ use serde::{Deserialize, Serialize};
 use crate::{Node, NodeError, blocking, lock};
 
 /// The part of a limit at which the node steps aside.
-const NEARLY: f64 = 0.8;
+pub(crate) const NEARLY: f64 = 0.8;
 const PAUSE: Duration = Duration::from_secs(5);
 const GIGABYTE: f64 = 1e9;
+const USUAL_MEMORY_GB: f64 = 4.0;
 
 /// The `[limits]` of `config.toml`. One that is left out does not apply.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,6 +30,8 @@ pub struct Limits {
     pub upload_mbit_s: Option<NonZero<u64>>,
     /// What it sends and receives in a calendar month (UTC), likewise.
     pub monthly_gb: Option<f64>,
+    /// Its memory, near which it gives up jobs. This one applies if it is left out, and is then 4.
+    pub memory_gb: Option<f64>,
 }
 
 /// What the node has used of the things that are limited.
@@ -58,6 +61,10 @@ impl Month {
 impl Limits {
     pub(crate) fn upload_bytes_a_second(&self) -> Option<NonZero<u64>> {
         NonZero::new(self.upload_mbit_s?.get().saturating_mul(125_000))
+    }
+
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        (self.memory_gb.unwrap_or(USUAL_MEMORY_GB) * GIGABYTE) as u64
     }
 
     /// The room that the limit leaves on the disk.

@@ -4,6 +4,11 @@
 //! unmaps each large vector, which costs a page fault for every 4 kB. With other allocators this module does nothing.
 #![cfg_attr(all(target_os = "linux", target_env = "gnu"), expect(unsafe_code, reason = "two calls into libc"))]
 
+use std::fs;
+use std::path::Path;
+
+use crate::limits::NEARLY;
+
 /// Has all threads share one heap, and reuse it. Call it before there are other threads.
 pub fn share_one_heap() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
@@ -21,5 +26,53 @@ pub(crate) fn give_back() {
     // SAFETY: it takes an integer, locks the allocator itself, and touches only memory that is free.
     unsafe {
         libc::malloc_trim(0);
+    }
+}
+
+/// What the system lets this process have, if it is in a control group that has a limit.
+pub(crate) fn allowed() -> Option<u64> {
+    allowed_in(Path::new("/sys/fs/cgroup"), &fs::read_to_string("/proc/self/cgroup").ok()?)
+}
+
+fn allowed_in(root: &Path, groups: &str) -> Option<u64> {
+    let limit = |line: &str| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+        let (root, name) = match controllers {
+            "" => (root.to_owned(), "memory.max"),
+            "memory" => (root.join("memory"), "memory.limit_in_bytes"),
+            _ => return None,
+        };
+        let of = |group: &Path| fs::read_to_string(root.join(group).join(name)).ok()?.trim().parse().ok();
+        Path::new(group).ancestors().filter_map(of).min()
+    };
+    groups.lines().filter_map(limit).min()
+}
+
+/// Whether the process is near a limit, or near all that the machine has left for it. Only Linux says.
+pub(crate) fn is_short(limit: u64) -> bool {
+    let bytes = |file, name| {
+        let text = fs::read_to_string(file).ok()?;
+        let kilobytes = text.lines().find_map(|line| line.strip_prefix(name))?.trim().strip_suffix(" kB")?;
+        kilobytes.parse::<u64>().ok().map(|kilobytes| kilobytes << 10)
+    };
+    let Some(own) = bytes("/proc/self/status", "RssAnon:") else { return false };
+    let most = bytes("/proc/meminfo", "MemAvailable:").map_or(limit, |left| limit.min(own + left));
+    own as f64 > NEARLY * most as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_limit_is_the_least_of_any_control_group_that_the_process_is_in() {
+        let root = tempfile::tempdir().unwrap();
+        for (file, limit) in [("a/memory.max", "70"), ("a/b/memory.max", "max"), ("memory/memory.limit_in_bytes", "50")]
+        {
+            fs::create_dir_all(root.path().join(file).parent().unwrap()).unwrap();
+            fs::write(root.path().join(file), format!("{limit}\n")).unwrap();
+        }
+        let found = ["0::/a/b\n", "4:memory:/unseen\n3:cpu:/a\n0::/", "0::/c"].map(|it| allowed_in(root.path(), it));
+        assert_eq!(found, [Some(70), Some(50), None]);
     }
 }

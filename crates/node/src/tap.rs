@@ -34,6 +34,11 @@ pub trait Tap: Send + Sync {
     /// The node is taking up a place in a task.
     fn joined(&self, _task: &Arc<Task>, _place: Place, _keys: &Arc<Keys>) {}
 
+    /// How long a worker's message may be, given what a link carries.
+    fn longest(&self, bytes: usize) -> usize {
+        bytes
+    }
+
     /// Whether a message is sent.
     fn lets_out(&self, _to: &PublicKey, _message: &Message) -> bool {
         true

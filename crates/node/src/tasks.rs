@@ -87,10 +87,16 @@ impl Delivery {
 
 /// What a worker tells its owner. See [`Event`].
 pub(crate) enum Report<O> {
-    Done { name: Digest, conductor: Place, output: O },
+    Done {
+        name: Digest,
+        conductor: Place,
+        output: O,
+    },
     Lacking,
     Inconclusive,
     Excused,
+    /// An honest conductor's attempt has messages that no link carries, and so will the next one's.
+    TooLong,
 }
 
 /// When a member begins to conduct.
@@ -224,7 +230,7 @@ impl Tasks {
             floor: self.floor.clone(),
             conduct: self.conduct.clone(),
             timeout,
-            longest: ledgerline_net::Config::default().node.frame - WRAPPING,
+            longest: self.node.tap.longest(ledgerline_net::Config::default().node.frame - WRAPPING),
         };
         lock(&self.routes).insert(address, route.clone());
 
@@ -246,6 +252,7 @@ impl Tasks {
                 roll,
                 timeout,
                 is_bulky,
+                too_long: 0,
                 origin: clock.now(),
                 clock,
             };
@@ -367,6 +374,8 @@ struct Driver<P: Program> {
     /// On a machine that is not busy.
     timeout: Duration,
     is_bulky: bool,
+    /// Of how many conductors an attempt was.
+    too_long: usize,
     clock: Clock,
     origin: Instant,
 }
@@ -459,7 +468,11 @@ impl<P: Program> Driver<P> {
                 Event::Send(to, envelope) => tasks.send(&self.task, &to, envelope),
                 Event::Replaced(attempt) => tasks.node.follower().endpoint().retract(&attempt.0),
                 Event::TooLong(length) => {
-                    tracing::error!(length, "an attempt is given up, since no link carries its messages")
+                    tracing::error!(length, "an attempt is given up, since no link carries its messages");
+                    self.too_long += 1;
+                    if self.too_long > self.task.committee.t() {
+                        _ = self.reporter.try_send(Report::TooLong);
+                    }
                 }
                 Event::Verdict(verdict) => tasks.court.accuse(verdict.into()),
                 Event::Done { name, conductor, output } => {

@@ -9,9 +9,9 @@ use super::State;
 use crate::job::Present;
 use crate::{
     Abort, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Dated, Entry, Event,
-    Filed, Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network, Node,
-    Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resignation, Resolution,
-    Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
+    Filed, Handover, History, Holding, Inability, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named,
+    Network, Node, Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing,
+    Resignation, Resolution, Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
 };
 
 /// What an entry that counted did.
@@ -60,6 +60,7 @@ impl State {
             Entry::Opening(opening) => self.begin_opening(network, now, opening),
             Entry::Milestone(milestone) => self.reach(network, milestone),
             Entry::Cancel(cancellation) => self.cancel(network, now, cancellation),
+            Entry::Inability(inability) => self.give_up(network, now, inability),
             Entry::Abort(job) => self.abort(network, now, *job),
             Entry::Resolution(resolved) => self.resolve(network, resolved),
             Entry::Exclusion(exclusion) => self.exclude(network, now, exclusion).map(|()| None),
@@ -297,6 +298,17 @@ impl State {
         }
         let version = Arc::make_mut(&mut self.jobs).withdraw(&job, signed.signer)?;
         Ok(self.close(network, now, job, Event::Cancelled { job, version, opened: self.jobs.opened(&job) }))
+    }
+
+    fn give_up(&mut self, network: &Network, now: Moment, signed: &Signed<Inability>) -> Result<Filing, Rejection> {
+        let partition = self.partition(signed.statement.partition)?;
+        if signed.statement.tenure != partition.tenure {
+            return Err(Rejection::Outdated);
+        }
+        let seat = partition.committee.seat_of(&signed.signer).ok_or(Rejection::NotAMember)?;
+        let t = partition.committee.t();
+        signed.verify(network)?;
+        Arc::make_mut(&mut self.jobs).give_up(signed.statement, seat, t, now).map(|()| None)
     }
 
     fn abort(&mut self, network: &Network, now: Moment, job: JobId) -> Result<Filing, Rejection> {

@@ -293,6 +293,17 @@ fn a_test_that_hangs_or_whose_job_is_cancelled_makes_way() {
 }
 
 #[test]
+fn a_test_is_bounded_by_its_partitions_size_and_its_job_is_refused_if_it_is_given_up() {
+    let mut log = founded();
+    let job = log.ask(0, Sums);
+    let (test, version) = log.test().unwrap();
+    assert!(test.widest == version.extent && test.widest.rows > 0);
+    (0..2).for_each(|seat| crate::schedule::give_up(&mut log, test.id, seat).unwrap());
+    assert_eq!(crate::schedule::abort_all(&mut log), [(job, Abort::GivenUp(Hindrance::Memory))]);
+    assert!(log.test().is_none());
+}
+
+#[test]
 fn without_reviewers_or_without_a_gap_there_are_no_editions_and_no_tests() {
     for (reviewers, gap) in [(0, 3), (2, 0)] {
         let mut charter = charter(4, gap);

@@ -217,6 +217,47 @@ fn neither_a_revocation_nor_a_deadline_keeps_what_is_being_opened_out_of_the_log
     assert!(matches!(&log.filed.last().unwrap().record.event, Event::Aborted { opened, .. } if *opened == [7]));
 }
 
+pub fn give_up(log: &mut Log, job: JobId, seat: u8) -> Result<(), Rejection> {
+    let word = Inability { job, partition: FIRST, tenure: log.first().tenure, hindrance: Hindrance::Memory };
+    log.apply(&Entry::Inability(Signed::new(&log.network, &log.member(FIRST, seat), word))).map(drop)
+}
+
+#[test]
+fn a_job_is_refused_once_more_than_t_members_of_a_committee_have_given_it_up_and_not_before() {
+    let mut log = with_two_analysts();
+    let [job, next, light] = [HEAVY, HEAVY, 1].map(|weight| ask(&mut log, 0, weight).unwrap());
+    assert_eq!([0, 0].map(|seat| give_up(&mut log, job, seat)), [Ok(()), Err(Rejection::Repeated)]);
+    assert_eq!([next, light].map(|job| give_up(&mut log, job, 1)), [Err(Rejection::NotRunning), Ok(())]);
+    let word = Inability { job, partition: FIRST, tenure: 0, hindrance: Hindrance::Bug };
+    let [stranger, member] = [key("node", 9), log.member(FIRST, 1)].map(|key| Signed::new(&log.network, &key, word));
+    let forged = Signed { signer: member.signer, ..stranger.clone() };
+    let early = Signed::new(&log.network, &log.member(FIRST, 1), Inability { tenure: 1, ..word });
+    assert_eq!(
+        [stranger, forged, early].map(|word| log.apply(&Entry::Inability(word)).unwrap_err()),
+        [Rejection::NotAMember, Rejection::BadSignature, Rejection::Outdated]
+    );
+    assert_eq!((abort_all(&mut log), running(&log)), (vec![], vec![job, light]));
+
+    give_up(&mut log, job, 3).unwrap();
+    assert_eq!(abort_all(&mut log), [(job, Abort::GivenUp(Hindrance::Memory))]);
+    assert_eq!(running(&log), [next, light]);
+}
+
+#[test]
+fn a_job_that_is_given_up_while_it_is_being_opened_waits_an_hour_for_what_came_out() {
+    let mut log = with_two_analysts();
+    let [answered, refused] = [(); 2].map(|()| ask(&mut log, 0, 1).unwrap());
+    for job in [answered, refused] {
+        open(&mut log, job, 0).unwrap();
+        (0..4).for_each(|seat| give_up(&mut log, job, seat).unwrap());
+    }
+    log.now.time_ms += HOUR_MS - 1;
+    assert_eq!(abort_all(&mut log), []);
+    log.apply(&Entry::Outcome(log.attest(FIRST, &[0, 1], outcome(&log, answered)))).unwrap();
+    log.now.time_ms += 1;
+    assert_eq!(abort_all(&mut log), [(refused, Abort::GivenUp(Hindrance::Memory))]);
+}
+
 mod open_bugs {
     use super::*;
 

@@ -106,7 +106,8 @@ pub(super) async fn share(post: &Post, leg: &Leg, sums: &Sums) {
         sums.batons.find(|baton| baton.is_whole).await;
         tracing::info!(job = ?post.work.id.0, round = leg.number, "a baton stands for all chunks");
     };
-    tokio::join!(sums.batons.fill(receive(post, leg, post.tenure, &post.committee), Pace::Behind, || ()), note);
+    let running = receive(post, leg, post.tenure, &post.committee);
+    tokio::join!(sums.batons.fill(&post.work, running, Pace::Behind, || ()), note);
 }
 
 fn give(post: &Post, leg: &Leg, sums: Sums, to: u64, receivers: &Committee) -> Running<()> {
@@ -120,9 +121,6 @@ fn give(post: &Post, leg: &Leg, sums: Sums, to: u64, receivers: &Committee) -> R
 fn receive(post: &Post, leg: &Leg, from: u64, senders: &Committee) -> Running<Baton> {
     let duty = Duty::Baton { partition: post.partition, from, to: post.tenure };
     let task = post.work.task(leg, duty, &post.committee, Some(senders));
-    post.work.tasks.stand_by(
-        task,
-        post.place,
-        ReceiveBaton { len: leg.round.sums(), most_room: leg.round.subtotals(usize::MAX) },
-    )
+    let (len, most_room) = (leg.round.sums(), leg.round.subtotals(usize::MAX));
+    post.work.tasks.stand_by(task, post.place, ReceiveBaton { len, most_room, attic: post.work.attic.clone() })
 }

@@ -9,6 +9,7 @@ use ledgerline_ledger::{Position, Ranges, Snapshot};
 use ledgerline_sharing::Digest;
 use ledgerline_store::{BatchId, Error};
 
+use super::attic::{Attic, Stowed};
 use super::excuses::Excuses;
 use super::pieces::Pieces;
 use super::scattered::Scattered;
@@ -90,8 +91,9 @@ pub(super) struct SumChunk {
     pub round: Arc<Round>,
     pub cut: Arc<Cut>,
     pub pieces: Pieces,
-    pub before: Arc<Slot<Summed>>,
+    pub before: Arc<Slot<Stowed<Summed>>>,
     pub excuses: Arc<Excuses>,
+    pub attic: Arc<Attic>,
 }
 
 impl SumChunk {
@@ -135,7 +137,7 @@ impl SumChunk {
 }
 
 impl Program for SumChunk {
-    type Output = Summed;
+    type Output = Stowed<Summed>;
 
     fn holdings(&self) -> Vec<Input> {
         let pieces = self.pieces.offers();
@@ -160,7 +162,7 @@ impl Program for SumChunk {
         true
     }
 
-    async fn run(&self, cx: &mut Context) -> Result<Summed, Halt> {
+    async fn run(&self, cx: &mut Context) -> Result<Self::Output, Halt> {
         let (batches, ids) = self.held().ok_or(Halt::Abstained)?;
         let inputs = cx.inputs().to_vec();
         if inputs.first() != Some(&batches) {
@@ -170,7 +172,7 @@ impl Program for SumChunk {
         let subtotals = pieces.and_then(|inputs| self.pieces.chosen(inputs, len)).ok_or(Halt::Abstained)?;
         let before = match &inputs[self.needed()..] {
             [] => None,
-            [before] => Some(self.before.chosen(self.needed(), before).ok_or(Halt::Abstained)?),
+            [before] => Some(self.before.fetch(self.needed(), before).ok_or(Halt::Abstained)?),
             _ => return Err(Halt::Abstained),
         };
         let (members, resumes) = (cx.members().len(), before.is_some());
@@ -180,7 +182,7 @@ impl Program for SumChunk {
             self.seat.doubt();
         });
         let chunk = chunk.map_err(|_| Halt::Abstained)?.being(self.cut.portion, subtotals);
-        self.round.sum_chunk(cx, &chunk).await
+        Ok(self.attic.stow(self.round.sum_chunk(cx, &chunk).await?))
     }
 }
 

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::REPEAT;
+use super::attic::Stowed;
 use super::cover::ReceiveTotal;
 use super::slot::Slot;
 use super::tree::Tree;
@@ -30,7 +31,7 @@ pub(super) struct Collector {
 
 impl Collector {
     /// Sets about it, and returns where each partition's total will be.
-    pub fn start(self, partitions: Vec<PartitionId>, tasks: &mut JoinSet<()>) -> Vec<Arc<Slot<Shares>>> {
+    pub fn start(self, partitions: Vec<PartitionId>, tasks: &mut JoinSet<()>) -> Vec<Arc<Slot<Stowed<Shares>>>> {
         let collector = Arc::new(self);
         let start = |partition| {
             let (collector, total) = (collector.clone(), Slot::new());
@@ -41,25 +42,26 @@ impl Collector {
     }
 
     /// Takes a partition's total from whichever committee it has.
-    async fn collect(self: Arc<Self>, partition: PartitionId, total: Arc<Slot<Shares>>) {
+    async fn collect(self: Arc<Self>, partition: PartitionId, total: Arc<Slot<Stowed<Shares>>>) {
         let from = |senders| self.collect_from(partition, senders, &total);
         self.work.whenever(|current| Work::committee(current, partition), from).await;
     }
 
-    async fn collect_from(&self, partition: PartitionId, senders: Committee, total: &Slot<Shares>) {
+    async fn collect_from(&self, partition: PartitionId, senders: Committee, total: &Slot<Stowed<Shares>>) {
         let task =
             self.work.task(&self.leg, Duty::Transfer(partition, self.tree.digest()), &self.committee, Some(&senders));
-        let program = ReceiveTotal { len: self.leg.round.sums(), children: self.tree.children(partition).len() };
+        let (len, children) = (self.leg.round.sums(), self.tree.children(partition).len());
+        let program = ReceiveTotal { len, children, attic: self.work.attic.clone() };
         let running = self.work.tasks.stand_by(task, self.place, program);
         if total.is_empty() {
             running.conduct_at(self.pace);
         }
         let again = || self.send(&senders, 0..senders.n(), Order { again: true, ..self.order.clone() });
-        tokio::join!(total.fill(running, self.pace, again), self.keep_ordering(&senders, total));
+        tokio::join!(total.fill(&self.work, running, self.pace, again), self.keep_ordering(&senders, total));
     }
 
     /// Tells t+1 members at a time, so that each hears from an honest one at once, and from this one before long.
-    async fn keep_ordering(&self, senders: &Committee, total: &Slot<Shares>) {
+    async fn keep_ordering(&self, senders: &Committee, total: &Slot<Stowed<Shares>>) {
         if self.order.after.is_none() && self.order.round == self.work.last_logged() {
             // Partitions see the log's last round for themselves.
             sleep(REPEAT).await;

@@ -11,6 +11,7 @@ use ledgerline_committee::{Context, Halt, Input, Program, one_of_each, transfer}
 use ledgerline_engine::Summed;
 use ledgerline_sharing::{Digest, Shares};
 
+use super::attic::{Attic, Stowed};
 use super::slot::Slot;
 
 /// What an input stands for. A plan lists them in this order.
@@ -130,16 +131,16 @@ pub(super) struct Baton {
     cut: Digest,
     pub reach: usize,
     pub is_whole: bool,
-    sums: Shares,
+    sums: Stowed<Shares>,
     /// If it ends inside a long driver, the total of what those of the driver's pieces that it reaches have left. Then zeros.
-    pub subtotals: Shares,
+    pub subtotals: Stowed<Shares>,
 }
 
 /// What a member has summed, or been passed, of its partition in one round.
 #[derive(Clone)]
 pub(super) struct Sums {
     pub cut: Digest,
-    pub chunks: Arc<[Arc<Slot<Summed>>]>,
+    pub chunks: Arc<[Arc<Slot<Stowed<Summed>>>]>,
     pub batons: Arc<Slot<Baton>>,
     /// For each chunk, the first of its long driver's pieces, or else itself.
     pub firsts: Arc<[usize]>,
@@ -196,7 +197,7 @@ pub(super) struct SendSums {
     pub len: usize,
     pub sums: Sums,
     /// The totals to add, or `None` for a baton.
-    pub children: Option<Vec<Arc<Slot<Shares>>>>,
+    pub children: Option<Vec<Arc<Slot<Stowed<Shares>>>>>,
     /// Asked at each attempt, since a task stays open for as long as the member hears nothing from the log.
     pub trusts_receivers: Arc<dyn Fn() -> bool + Send + Sync>,
 }
@@ -216,19 +217,19 @@ impl SendSums {
                 Term::Baton(reach) => {
                     let is_named = |(name, baton): &(Digest, Arc<Baton>)| (*name, baton.reach) == (input.name, reach);
                     let (_, baton) = self.sums.usable_batons().find(is_named)?;
-                    sums = sums + &baton.sums;
+                    sums = sums + &*baton.sums.fetch()?;
                     if reach > first {
-                        subtotals = subtotals + &baton.subtotals.clone().resized(room);
+                        subtotals = subtotals + &Shares::clone(&*baton.subtotals.fetch()?).resized(room);
                     }
                 }
                 Term::Chunk(index) => {
-                    let chunk = chunks.get(index)?.chosen(input.slot, input)?;
+                    let chunk = chunks.get(index)?.fetch(input.slot, input)?;
                     sums = sums + &chunk.sums;
                     if index >= first {
                         subtotals = subtotals + &chunk.subtotals().clone().resized(room);
                     }
                 }
-                Term::Child(index) => sums = sums + &*self.children.as_ref()?.get(index)?.chosen(input.slot, input)?,
+                Term::Child(index) => sums = sums + &*self.children.as_ref()?.get(index)?.fetch(input.slot, input)?,
             }
         }
         Some(Shares::concat([sums, subtotals]))
@@ -258,17 +259,18 @@ impl Program for SendSums {
 pub(super) struct ReceiveTotal {
     pub len: usize,
     pub children: usize,
+    pub attic: Arc<Attic>,
 }
 
 impl Program for ReceiveTotal {
-    type Output = Shares;
+    type Output = Stowed<Shares>;
 
     fn choose(&self, offers: &[&[Input]], quorum: usize) -> Option<Vec<Input>> {
         Cover::choose(offers, quorum, Wanted::Total(self.children))
     }
 
-    async fn run(&self, cx: &mut Context) -> Result<Shares, Halt> {
-        transfer(cx, self.len, None).await
+    async fn run(&self, cx: &mut Context) -> Result<Self::Output, Halt> {
+        Ok(self.attic.stow(transfer(cx, self.len, None).await?))
     }
 }
 
@@ -277,6 +279,7 @@ pub(super) struct ReceiveBaton {
     pub len: usize,
     /// The most subtotals that a driver could have.
     pub most_room: usize,
+    pub attic: Arc<Attic>,
 }
 
 impl Program for ReceiveBaton {
@@ -290,7 +293,7 @@ impl Program for ReceiveBaton {
         let Cover { chunks, reach, room, .. } = Cover::read(cx.inputs(), Wanted::Baton).ok_or(Halt::Abstained)?;
         let (cut, room) = (cx.inputs()[0].name, room.filter(|&room| room <= self.most_room).ok_or(Halt::Abstained)?);
         let all = transfer(cx, self.len + room, None).await?;
-        let (sums, subtotals) = (all[..self.len].into(), all[self.len..].into());
+        let [sums, subtotals] = [&all[..self.len], &all[self.len..]].map(|part| self.attic.stow(part.into()));
         Ok(Baton { cut, reach, is_whole: reach == chunks, sums, subtotals })
     }
 }
@@ -346,16 +349,17 @@ mod tests {
     fn member(own: std::ops::Range<usize>, givers: &[&Sums]) -> Sums {
         let (chunks, firsts) = (PORTIONS.map(|_| Slot::new()).into(), firsts(PORTIONS.into_iter()));
         let sums = Sums { cut: Digest::default(), chunks, batons: Slot::new(), firsts, room: 3 };
+        let attic = Attic::of(0);
         for at in own {
             let left = matches!(PORTIONS[at], Portion::Piece { .. }).then(|| left_by(at..at + 1));
-            sums.chunks[at].keep(Digest::of("chunk", &at), 0, Summed::piece(1, left.unwrap_or_default()));
+            sums.chunks[at].keep(Digest::of("chunk", &at), 0, attic.stow(Summed::piece(1, left.unwrap_or_default())));
         }
         for (place, &giver) in givers.iter().enumerate() {
             let sender = SendSums { len: 1, sums: giver.clone(), children: None, trusts_receivers: Arc::new(|| true) };
             let inputs = Cover::choose(&[&sender.holdings()], 1, Wanted::Baton).unwrap();
             let (reach, all) = (Cover::read(&inputs, Wanted::Baton).unwrap().reach, sender.total(&inputs).unwrap());
-            let (cut, subtotals) = (giver.cut, all[1..].into());
-            let baton = super::Baton { cut, reach, is_whole: false, sums: all[..1].into(), subtotals };
+            let (cut, subtotals) = (giver.cut, attic.stow(all[1..].into()));
+            let baton = super::Baton { cut, reach, is_whole: false, sums: attic.stow(all[..1].into()), subtotals };
             sums.batons.keep(Digest::of("baton", &place), place, baton);
         }
         sums
@@ -373,7 +377,7 @@ mod tests {
             }
             assert!(!plans.is_empty(), "a piece must be summed again");
             for plan in plans {
-                assert_eq!(Shares::sum(&pieces.chosen(&plan, expected.len()).unwrap())[..], expected[..]);
+                assert_eq!(pieces.chosen(&plan, expected.len()).flatten().unwrap()[..], expected[..]);
                 assert!(pieces.chosen(&plan[1..], expected.len()).is_none());
             }
         }

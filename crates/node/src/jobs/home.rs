@@ -19,6 +19,7 @@ use ledgerline_sharing::{Digest, Shares};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use super::attic::Stowed;
 use super::ballot::Ballot;
 use super::collector::Collector;
 use super::masks::Supply;
@@ -180,7 +181,7 @@ impl Home {
                 masks.clear();
                 tracing::info!(job = ?work.id.0, round, is_new, ?summed, concluded = ?(began.elapsed() - summed), "a round is over");
             };
-            tokio::join!(conclusion.fill(running, pace, || program.remake_inputs()), over)
+            tokio::join!(conclusion.fill(work, running, pace, || program.remake_inputs()), over)
         };
         tokio::join!(conclude, supervise(&mut tasks));
     }
@@ -226,7 +227,7 @@ impl Home {
 struct Conclude {
     work: Arc<Work>,
     leg: Arc<Leg>,
-    totals: Vec<Arc<Slot<Shares>>>,
+    totals: Vec<Arc<Slot<Stowed<Shares>>>>,
     previous: Option<Arc<Slot<Conclusion>>>,
     shelf: Arc<Shelf>,
 }
@@ -274,7 +275,7 @@ impl Program for Conclude {
         let (round, slot, nothing) = (&self.leg.round, self.totals.len(), Shares::default());
         let mut sum = Shares::zeros(round.sums());
         for (slot, total) in self.totals.iter().enumerate() {
-            sum = sum + &*total.chosen(slot, &inputs[slot]).ok_or(Halt::Abstained)?;
+            sum = sum + &*total.fetch(slot, &inputs[slot]).ok_or(Halt::Abstained)?;
         }
         let previous =
             self.previous.as_ref().map(|it| it.chosen(slot, &inputs[slot]).ok_or(Halt::Abstained)).transpose()?;

@@ -3,10 +3,11 @@
 //! A job is a sequence of rounds. In each, every partition [sums its chunks](partition) and sends the total up a
 //! [tree](tree) to the job's [home](home), which opens what the round publishes and orders the next.
 //!
-//! Nothing here is written to disk but [what a node has begun](wariness), and nothing is agreed beyond what the log says. Every task of a job stays open until
+//! Nothing here outlives the process but [what a node has begun](wariness) or [been short of memory in](pressure), and nothing is agreed beyond what the log says. Every task of a job stays open until
 //! the job ends, and each member keeps at a task until it has a result of its own. What was opened goes in the log, and
 //! what was summed is passed to each new committee as a [baton](baton). Where that is lost too, it is worked out again.
 
+mod attic;
 mod ballot;
 mod baton;
 mod chunks;
@@ -18,6 +19,7 @@ mod masks;
 mod partition;
 mod pieces;
 mod post;
+mod pressure;
 mod pulse;
 mod scattered;
 mod shelf;
@@ -28,7 +30,7 @@ mod tree;
 mod wariness;
 mod work;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -37,24 +39,28 @@ use futures::FutureExt;
 use ledgerline_client::rounds::{News, Order, Vote, Watch};
 use ledgerline_client::wire::{Inventory, Stocked};
 use ledgerline_committee::PublicKey;
-use ledgerline_ledger::{Custody, JobId, Partition, PartitionId, Snapshot};
-use tokio::sync::mpsc;
+use ledgerline_ledger::{Custody, Entry, Hindrance, Inability, JobId, Partition, PartitionId, Signed, Snapshot};
+use tokio::sync::{Notify, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::attic::Attic;
 use self::ballot::Ballot;
 use self::post::Post;
+use self::pressure::Suspects;
 use self::stock::Stocks;
 use self::tree::has_rows;
 use self::wariness::Wariness;
 use self::work::Work;
 use crate::seat::Seating;
 use crate::tasks::{Pace, Tasks};
-use crate::{Node, NodeError, lock};
+use crate::{Node, NodeError, lock, memory};
 
 /// How often something that may have been lost is said again.
 const REPEAT: Duration = Duration::from_secs(2);
 const ORDERS: usize = 64;
+/// Results may take one part in so many of the node's memory.
+const FOR_RESULTS: u64 = 8;
 
 /// The node's part in all running jobs.
 pub(crate) struct Jobs {
@@ -62,6 +68,12 @@ pub(crate) struct Jobs {
     tasks: Arc<Tasks>,
     seating: Arc<Seating>,
     stocks: Stocks,
+    /// How many bytes the node may have.
+    memory: u64,
+    attic: Arc<Attic>,
+    /// Told when the node has a part in some job, and when it gives one up.
+    begun: Notify,
+    given_up: Arc<Notify>,
     works: Mutex<BTreeMap<JobId, Arc<Work>>>,
     roles: Mutex<BTreeMap<RoleKey, Role>>,
 }
@@ -73,6 +85,8 @@ type RoleKey = (JobId, Part, PartitionId, u64);
 enum Part {
     Home,
     Partition,
+    /// Telling the log that it has given the job up.
+    Unable(Hindrance),
 }
 
 struct Role {
@@ -83,12 +97,16 @@ struct Role {
 enum Mailbox {
     Home(Arc<Ballot>),
     Partition(Arc<Post>, mpsc::Sender<Order>),
+    None,
 }
 
 impl Jobs {
     pub fn new(node: Arc<Node>, tasks: Arc<Tasks>, seating: Arc<Seating>) -> Arc<Self> {
-        let (stocks, works, roles) = Default::default();
-        Arc::new(Self { node, tasks, seating, stocks, works, roles })
+        let (stocks, begun, given_up, works, roles) = Default::default();
+        let memory = node.config.limits.memory_bytes().min(memory::allowed().unwrap_or(u64::MAX));
+        let owner = node.clone();
+        let attic = Attic::new(memory / FOR_RESULTS, node.folder.data(), move || owner.free_bytes().unwrap_or(0));
+        Arc::new(Self { node, tasks, seating, stocks, memory, attic, begun, given_up, works, roles })
     }
 
     /// Takes up and lays down roles as the log begins and finishes jobs.
@@ -96,17 +114,21 @@ impl Jobs {
         let (mut states, mut playing) = (self.node.replica().watch(), JoinSet::new());
         let mut current = self.node.caught_up().await;
         let mut wariness = Wariness::recall(self.node.folder.data().join("jobs")).await;
+        let suspects = Suspects::recall(self.node.folder.data().join("suspects")).await;
+        let fatal = suspects.jobs();
+        playing.spawn(pressure::watch(self.clone(), suspects));
         playing.spawn(pulse::keep(self.node.clone(), self.tasks.clone()));
         // The first jobs may be far along by now.
         let mut pace = Pace::Behind;
         loop {
-            self.cast(&current, (pace, &wariness), &mut playing);
+            self.cast(&current, (pace, &wariness), &fatal, &mut playing);
             let has_seat = current.state.custodies_of(self.node.id()).next().is_some();
             let under_way = current.state.jobs().under_way().filter(|_| has_seat);
             wariness.note(under_way.map(|(job, ..)| (job.id, job.milestones as usize)).collect()).await;
             tokio::select! {
                 _ = states.changed() => (current, pace) = (states.borrow_and_update().clone(), Pace::InTurn),
                 () = wariness.a_pause_ends() => {}
+                () = self.given_up.notified() => {}
                 Some(Err(error)) = playing.join_next() => if error.is_panic() {
                     return Err(NodeError::Panicked);
                 },
@@ -151,17 +173,30 @@ impl Jobs {
         News { thousandths: lock(&self.works).get(&id).map_or(0, |work| work.gauge.thousandths()) }
     }
 
-    fn cast(&self, current: &Snapshot, (pace, wariness): (Pace, &Wariness), playing: &mut JoinSet<()>) {
+    fn cast(
+        &self,
+        current: &Snapshot,
+        (pace, wariness): (Pace, &Wariness),
+        fatal: &BTreeSet<JobId>,
+        playing: &mut JoinSet<()>,
+    ) {
         let mut roles = lock(&self.roles);
         let (mut old, mut works) = (std::mem::take(&mut *roles), BTreeMap::new());
         for (job, version, home) in current.state.jobs().under_way() {
             let known = lock(&self.works).get(&job.id).cloned();
             let work = known.unwrap_or_else(|| Work::new(self, job, version, home));
+            if fatal.contains(&job.id) {
+                work.give_up(Hindrance::Memory);
+            }
             for (partition, custody, _) in current.state.custodies_of(self.node.id()) {
                 let is_home = partition.id == home && custody.tenure == partition.tenure;
                 let parts = [is_home.then_some(Part::Home), has_rows(partition, version).then_some(Part::Partition)];
                 for part in parts.into_iter().flatten() {
+                    let part = work.hindrance().map_or(part, Part::Unable);
                     let key = (job.id, part, partition.id, custody.tenure);
+                    if roles.contains_key(&key) {
+                        continue;
+                    }
                     // A committee that waits for its release can only pass on what it already has.
                     let may_begin = partition.receives(custody.tenure);
                     let from = wariness.stays_out(&(job.id, job.milestones as usize));
@@ -174,6 +209,9 @@ impl Jobs {
         }
         old.into_values().for_each(|role| role.playing.abort());
         *lock(&self.works) = works;
+        if !roles.is_empty() {
+            self.begun.notify_one();
+        }
     }
 
     fn take_up(
@@ -189,26 +227,37 @@ impl Jobs {
                 let stock = self.stocks.of(&custody.committee);
                 let ballot = Arc::new(Ballot::new(work.node.clone(), work.id, custody.committee.clone()));
                 let playing =
-                    playing.spawn(contained(work.id, from, home::play(work.clone(), ballot.clone(), stock, pace)));
+                    playing.spawn(contained(work.clone(), from, home::play(work.clone(), ballot.clone(), stock, pace)));
                 Role { mailbox: Mailbox::Home(ballot), playing }
             }
             Part::Partition => {
                 let (post, (orders, inbox)) = (Post::new(work.clone(), partition, custody), mpsc::channel(ORDERS));
                 let playing =
-                    playing.spawn(contained(work.id, from, post.clone().play(self.seating.clone(), inbox, pace)));
+                    playing.spawn(contained(work.clone(), from, post.clone().play(self.seating.clone(), inbox, pace)));
                 Role { mailbox: Mailbox::Partition(post, orders), playing }
+            }
+            Part::Unable(hindrance) => {
+                let inability = Inability { job: work.id, partition: partition.id, tenure: custody.tenure, hindrance };
+                Role { mailbox: Mailbox::None, playing: playing.spawn(declare(work.node.clone(), inability)) }
             }
         }
     }
 }
 
-/// Plays a role, but not before a time. A panic ends only the role, since the job would cause it again after any restart.
-async fn contained(job: JobId, from: Option<Instant>, role: impl Future<Output = ()>) {
+/// Plays a role, but not before a time. A panic ends only the node's part in the job, which would cause it again after any restart.
+async fn contained(work: Arc<Work>, from: Option<Instant>, role: impl Future<Output = ()>) {
     if let Some(from) = from {
-        tracing::warn!(%job, "the node has died in this job more than once, and stays out of it for a while");
+        tracing::warn!(job = %work.id, "the node has died in this job more than once, and stays out of it for a while");
         sleep_until(from).await;
     }
     if AssertUnwindSafe(role).catch_unwind().await.is_err() {
-        tracing::error!(%job, "the node has failed in this job, and takes no more part in it");
+        work.give_up(Hindrance::Bug);
     }
+}
+
+/// Tells the log that the node has given a job up, once the committee sits.
+async fn declare(node: Arc<Node>, inability: Inability) {
+    let tenure = |current: &Snapshot| current.state.partition(inability.partition).map(|it| it.tenure);
+    node.replica().until(|current| (tenure(current) == Ok(inability.tenure)).then_some(())).await;
+    _ = node.submit(&Entry::Inability(Signed::new(node.network(), &node.keys().signing, inability))).await;
 }

@@ -30,8 +30,8 @@ impl Pieces {
         own.chain(carried).collect()
     }
 
-    /// This member's shares of what must be added up, each `len` long, if it has what was chosen for every piece.
-    pub fn chosen(&self, inputs: &[Input], len: usize) -> Option<Vec<Shares>> {
+    /// This member's shares of the pieces' `len` subtotals, added up if there are any, if it has what was chosen for every piece. It may block.
+    pub fn chosen(&self, inputs: &[Input], len: usize) -> Option<Option<Shares>> {
         let (batons, mut own, mut named) = (self.sums.batons_among(self.range.start), Vec::new(), Vec::new());
         for (piece, slot) in self.sums.chunks[self.range.clone()].iter().zip(1..) {
             let input = inputs.get(slot - 1).filter(|input| input.slot == slot)?;
@@ -42,8 +42,15 @@ impl Pieces {
         }
         let furthest = named.into_iter().max_by_key(|baton| baton.reach);
         let reached = furthest.map_or(0, |baton| self.within(baton.reach));
-        let rest = own.iter().filter(|(slot, _)| *slot > reached).map(|(_, piece)| piece.subtotals().clone());
-        Some(furthest.map(|baton| baton.subtotals.clone().resized(len)).into_iter().chain(rest).collect())
+        let mut total = match furthest {
+            Some(baton) => Some(Shares::clone(&*baton.subtotals.fetch()?).resized(len)),
+            None => None,
+        };
+        for (_, piece) in own.iter().filter(|(slot, _)| *slot > reached) {
+            let piece = piece.fetch()?;
+            total = Some(total.map_or_else(|| piece.subtotals().clone(), |total| total + piece.subtotals()));
+        }
+        Some(total)
     }
 
     /// How many of the pieces a baton reaches that ended among them, or among their closing chunks.

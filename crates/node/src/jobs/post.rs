@@ -11,6 +11,7 @@ use ledgerline_sharing::Digest;
 use tokio::sync::watch;
 
 use super::REPEAT;
+use super::attic::Stowed;
 use super::chunks::{self, Cut};
 use super::cover::{Baton, Sums};
 use super::excuses::Excuses;
@@ -41,7 +42,7 @@ pub(super) struct Post {
     results: Mutex<BTreeMap<(u32, Digest), Results>>,
 }
 
-type Results = Arc<[Arc<Slot<Summed>>]>;
+type Results = Arc<[Arc<Slot<Stowed<Summed>>>]>;
 
 /// The partition's rows in the job's version, once the committee sits.
 type Uncut = dyn Fn(ChunkLimit) -> Rows + Send + Sync;

@@ -5,10 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_committee::{Input, Place};
+use ledgerline_ledger::Hindrance;
 use ledgerline_sharing::Digest;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
+use super::attic::{Stow, Stowed};
+use super::work::Work;
 use crate::tasks::{Pace, Report, Running};
 
 /// How many of each conductor's results are kept, beside the task's first. A liar's push out only its own.
@@ -101,7 +104,7 @@ impl<O> Slot<O> {
 
     /// Keeps what a worker makes, for ever. `pace` is that at which it goes for its first result.
     /// Calls `lacking` when its own inputs should be made again.
-    pub async fn fill(&self, mut running: Running<O>, pace: Pace, mut lacking: impl FnMut()) {
+    pub async fn fill(&self, work: &Work, mut running: Running<O>, pace: Pace, mut lacking: impl FnMut()) {
         let mut backoff = Backoff::default();
         loop {
             tokio::select! {
@@ -110,11 +113,19 @@ impl<O> Slot<O> {
                 report = running.next() => match report {
                     Report::Done { name, conductor, output } => self.keep(name, conductor, output),
                     Report::Excused => _ = self.excused.send_replace(true),
+                    Report::TooLong => work.give_up(Hindrance::Messages),
                     Report::Lacking | Report::Inconclusive if backoff.is_due() => lacking(),
                     Report::Lacking | Report::Inconclusive => {}
                 },
             }
         }
+    }
+}
+
+impl<T: Stow> Slot<Stowed<T>> {
+    /// Fetches the [chosen](Self::chosen) sharing. It may block.
+    pub fn fetch(&self, slot: usize, input: &Input) -> Option<Arc<T>> {
+        self.chosen(slot, input)?.fetch()
     }
 }
 
@@ -142,6 +153,9 @@ impl Backoff {
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_sharing::{Fp, Shares};
+
+    use super::super::attic::Attic;
     use super::*;
 
     #[test]
@@ -151,16 +165,12 @@ mod tests {
         assert_eq!(Vec::from_iter(slot.offers(0).iter().map(|input| input.name.0[0])), [0, 5, 98, 99]);
     }
 
-    mod open_bugs {
-        use super::*;
-
-        /// K22. The bound on what a job keeps counts one result of each chunk.
-        #[test]
-        #[should_panic(expected = "times what was counted")]
-        fn chunks_that_are_summed_again_take_no_more_memory() {
-            let slot = Slot::new();
-            (0..100).for_each(|name| slot.keep(Digest([name; 32]), usize::from(name % 13), ()));
-            assert!(slot.results().len() <= 2, "{} times what was counted", slot.results().len());
-        }
+    #[test]
+    fn chunks_that_are_summed_again_take_no_more_memory() {
+        let (slot, attic, once) = (Slot::new(), Attic::of(8000), |name| Shares::constant(Fp::new(name), 1000));
+        (0..100).for_each(|name| slot.keep(Digest([name; 32]), usize::from(name % 13), attic.stow(once(name.into()))));
+        assert!(attic.in_memory() <= 8000, "{} times what was counted", attic.in_memory() / 8000);
+        assert_eq!(slot.offers(0).len(), 27);
+        assert!(slot.offers(0).iter().all(|it| slot.fetch(0, it).unwrap()[..] == once(it.name.0[0].into())[..]));
     }
 }

@@ -15,6 +15,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::attic::Stowed;
 use super::baton;
 use super::chunks::{Cut, SumChunk};
 use super::collector::Collector;
@@ -53,7 +54,7 @@ impl Summing {
         let chunk = |(index, (cut, before)): (_, (Arc<Cut>, _))| {
             let pieces = Pieces { sums: sums.clone(), range: cut.portion.pieces(index) };
             let (seat, round, excuses) = (rows.seat.clone(), leg.round.clone(), post.excuses.clone());
-            SumChunk { seat, round, cut, pieces, before, excuses }
+            SumChunk { seat, round, cut, pieces, before, excuses, attic: post.work.attic.clone() }
         };
         let before = post.results_before(rows, leg.number);
         let chunks = rows.cuts.iter().cloned().zip(before.iter().cloned()).enumerate().map(chunk).collect();
@@ -98,13 +99,13 @@ impl Summing {
             let task =
                 work.task(&self.leg, Duty::Chunk { partition: *partition, tenure: *tenure, index }, committee, None);
             let (running, front) = (work.tasks.stand_by(task, *place, chunk.clone()), self.front.clone());
-            let complain = complain.clone();
+            let (complain, work) = (complain.clone(), work.clone());
             tasks.spawn(async move {
                 let advance = async {
                     slot.first().await;
                     front.send_modify(|front| *front = index.max(*front));
                 };
-                tokio::join!(slot.fill(running, Pace::InTurn, || _ = complain.try_send(index)), advance);
+                tokio::join!(slot.fill(&work, running, Pace::InTurn, || _ = complain.try_send(index)), advance);
             });
         }
         lacking
@@ -188,7 +189,7 @@ impl Summing {
     }
 
     /// Makes all that goes into the total again, when asked to.
-    async fn repeat(&self, again: &Notify, children: &[Arc<Slot<Shares>>]) {
+    async fn repeat(&self, again: &Notify, children: &[Arc<Slot<Stowed<Shares>>>]) {
         let mut backoff = Backoff::default();
         loop {
             again.notified().await;
@@ -242,7 +243,7 @@ impl Summing {
     }
 
     /// Offers the total to whichever committee is above.
-    async fn send(&self, tree: &Tree, children: &[Arc<Slot<Shares>>]) {
+    async fn send(&self, tree: &Tree, children: &[Arc<Slot<Stowed<Shares>>>]) {
         let Post { work, committee, place, partition, .. } = &*self.post;
         join_all(children.iter().map(|child| child.first())).await;
         let offer = |above| async move {

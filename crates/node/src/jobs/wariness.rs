@@ -1,5 +1,5 @@
-//! A job stays in the log until it ends. So one that has a node killed, as for its memory, would do that again at every start, to
-//! every node, and the log could never take its cancellation.
+//! A job stays in the log until it ends. So one that has a node killed [with no warning](super::pressure) would do that again at every
+//! start, to every node, and the log could never take its cancellation.
 //!
 //! A node cannot tell why it was killed. It counts on disk how often it has taken up the same round of a job, and from the third
 //! time on it first stays out of that job for a while, which doubles.
@@ -110,19 +110,5 @@ mod tests {
     #[tokio::test]
     async fn a_death_while_a_node_stays_out_of_a_job_is_not_that_jobs_doing() {
         assert_eq!(pauses(&[(0, false); 6]).await, [0, 0, 2, 2, 2, 2]);
-    }
-
-    mod open_bugs {
-        use super::*;
-
-        /// E2. A node that is killed for its memory leaves no sign of that.
-        #[tokio::test]
-        #[should_panic(expected = "the job may end it again")]
-        async fn no_job_ends_a_node_twice() {
-            let (folder, stage) = (tempfile::tempdir().unwrap(), (JobId(Digest::default()), 0));
-            Wariness::recall(folder.path().join("jobs")).await.note(vec![stage]).await;
-            let restarted = Wariness::recall(folder.path().join("jobs")).await;
-            assert!(restarted.stays_out(&stage).is_some(), "the job may end it again");
-        }
     }
 }

@@ -2,18 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use ledgerline_committee::{Committee, Task};
 use ledgerline_engine::{Job, Progress, Round, Terms};
-use ledgerline_ledger::{self as ledger, Extent, JobId, JobRequest, PartitionId, Position, Snapshot, Version};
+use ledgerline_ledger::{
+    self as ledger, Extent, Hindrance, JobId, JobRequest, PartitionId, Position, Snapshot, Version,
+};
 use ledgerline_query::{Format, Plan, Refusal};
 use ledgerline_sharing::Digest;
-use tokio::sync::OnceCell;
+use tokio::sync::{Notify, OnceCell};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::Jobs;
+use super::attic::Attic;
 use super::tree::Tree;
 use crate::tasks::Tasks;
 use crate::{Node, blocking, lock};
@@ -21,6 +24,7 @@ use crate::{Node, blocking, lock};
 pub(super) struct Work {
     pub node: Arc<Node>,
     pub tasks: Arc<Tasks>,
+    pub attic: Arc<Attic>,
     pub format: Arc<Format>,
     pub id: JobId,
     pub request: JobRequest,
@@ -34,6 +38,9 @@ pub(super) struct Work {
     /// When this node saw it begin.
     pub began: Instant,
     pub gauge: Gauge,
+    /// Why the node has given it up, and whom to tell when it does.
+    hindrance: OnceLock<Hindrance>,
+    given_up: Arc<Notify>,
     plan: OnceCell<Result<Job, Refusal>>,
     legs: Mutex<BTreeMap<u32, Arc<OnceCell<Arc<Leg>>>>>,
 }
@@ -66,6 +73,7 @@ impl Work {
         Arc::new(Self {
             node,
             tasks,
+            attic: jobs.attic.clone(),
             format,
             id,
             request,
@@ -76,9 +84,23 @@ impl Work {
             widest: job.widest,
             began: Instant::now(),
             gauge,
+            hindrance: OnceLock::new(),
+            given_up: jobs.given_up.clone(),
             plan,
             legs,
         })
+    }
+
+    /// Has the node lay down all its roles in the job, and tell the log.
+    pub fn give_up(&self, hindrance: Hindrance) {
+        if self.hindrance.set(hindrance).is_ok() {
+            tracing::error!(job = %self.id, ?hindrance, "the node cannot do this job, and takes no more part in it");
+            self.given_up.notify_one();
+        }
+    }
+
+    pub fn hindrance(&self) -> Option<Hindrance> {
+        self.hindrance.get().copied()
     }
 
     /// Plans the question. Every member comes to the same plan, or the same refusal.

@@ -1,0 +1,56 @@
+//! A job that a node has no room for is given up, and never ends the node.
+
+use ledgerline_cli::local::folders;
+use ledgerline_node::{Config, Limits};
+
+use crate::harness::{Cooperative, eventually};
+use crate::jobs::{Quantiles, loaded, logged};
+use crate::trips::totals;
+
+const GIVES_UP: &str = "the node cannot do this job, and takes no more part in it";
+/// Room for a count, and not for one chunk of many quantiles.
+const LITTLE: Option<f64> = Some(0.1);
+
+fn restart_with(network: &Cooperative, index: usize, memory_gb: Option<f64>) {
+    let folder = folders(network.dir()).unwrap().swap_remove(index);
+    network.kill(&[index]);
+    folder
+        .configure(&Config { limits: Limits { memory_gb, ..Limits::default() }, ..folder.config().unwrap() })
+        .unwrap();
+    network.local("start", &index.to_string()).ok();
+}
+
+#[test]
+fn a_job_that_too_many_members_lack_the_memory_for_is_refused_with_the_reason_and_the_next_runs() {
+    let (network, rows) = loaded("--nodes 4", 3_000);
+    (0..2).for_each(|index| restart_with(&network, index, LITTLE));
+    network.run(&["query", &Quantiles(24).sql(), "--timeout", "600s"]).fails(3, "it takes more memory than they have");
+    assert_eq!(network.running().len(), 4);
+    assert_eq!(network.totals(), totals(&rows));
+}
+
+#[test]
+fn no_job_ends_a_node_twice() {
+    let ((network, rows), question) = (loaded("--nodes 7 --council 7 --grace 10m", 2_000), Quantiles(8));
+    let members = network.members(0);
+    restart_with(&network, members[0], LITTLE);
+    // The job needs it, and so is still open when it is back.
+    network.kill(&members[1..2]);
+    let job = question.begin(&network);
+    let said = |message| logged(&network, [members[0]], message).len();
+    eventually("it is short of memory", || said(GIVES_UP) == 1);
+    restart_with(&network, members[0], None);
+    let rounds = said("summing a round");
+    eventually("it stays out of the job", || said(GIVES_UP) == 2);
+    network.restart();
+    question.check(&network, &job, &rows);
+    assert_eq!(said("summing a round"), rounds);
+}
+
+#[test]
+fn a_job_whose_messages_no_link_carries_is_refused_with_the_reason_and_the_next_runs() {
+    let (network, rows) = loaded("--nodes 4", 500);
+    (0..4).for_each(|index| network.corrupt(index, "needle --every 18446744073709551615 --longest 100000"));
+    network.run(&["query", &Quantiles(8).sql(), "--timeout", "600s"]).fails(3, "longer than their links carry");
+    assert_eq!(network.totals(), totals(&rows));
+}

@@ -1,0 +1,233 @@
+//! Where results are put by until a later task takes them: in memory while the node has room, and beyond that on disk.
+//!
+//! Any conductor can have every task of a job done again, and nothing tells a liar's result from one that a fellow needs. So a
+//! member may have to keep many times what was planned. On disk each result is under a key of its own, which is only in memory, in
+//! a file that has no name. So it still ends with the process.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, Weak};
+
+use ledgerline_engine::Summed;
+use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
+
+use crate::lock;
+
+/// One for all of a node's jobs.
+pub(super) struct Attic {
+    /// How many bytes may be in memory.
+    room: u64,
+    in_memory: AtomicU64,
+    on_disk: AtomicU64,
+    folder: PathBuf,
+    free_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
+    /// While anything is in it.
+    file: Mutex<Weak<Spill>>,
+}
+
+struct Spill {
+    file: File,
+    end: AtomicU64,
+}
+
+/// A result that is nothing but vectors of shares.
+pub(super) trait Stow: Sized {
+    /// The vectors, and a number that tells which is which.
+    fn vectors(&self) -> (usize, Vec<&Shares>);
+    fn from_vectors(shape: usize, vectors: Vec<Shares>) -> Self;
+}
+
+impl Stow for Shares {
+    fn vectors(&self) -> (usize, Vec<&Shares>) {
+        (0, vec![self])
+    }
+
+    fn from_vectors(_: usize, mut vectors: Vec<Shares>) -> Self {
+        vectors.swap_remove(0)
+    }
+}
+
+impl Stow for Summed {
+    fn vectors(&self) -> (usize, Vec<&Shares>) {
+        self.vectors()
+    }
+
+    fn from_vectors(shape: usize, vectors: Vec<Shares>) -> Self {
+        Self::from_vectors(shape, vectors)
+    }
+}
+
+/// Its room is free again once it is dropped.
+pub(super) struct Stowed<T> {
+    attic: Arc<Attic>,
+    bytes: u64,
+    whereabouts: Whereabouts<T>,
+}
+
+enum Whereabouts<T> {
+    Memory(Arc<T>),
+    Disk(Box<Written>),
+}
+
+struct Written {
+    spill: Arc<Spill>,
+    start: u64,
+    key: Seed,
+    /// Shares that have rotted would get this node named.
+    digest: Digest,
+    shape: usize,
+    lengths: Vec<usize>,
+}
+
+impl Attic {
+    pub fn new(room: u64, folder: PathBuf, free_bytes: impl Fn() -> u64 + Send + Sync + 'static) -> Arc<Self> {
+        let (in_memory, on_disk, file) = Default::default();
+        Arc::new(Self { room, in_memory, on_disk, folder, free_bytes: Box::new(free_bytes), file })
+    }
+
+    /// It may block. What the disk does not take stays in memory all the same, for which the node has [another limit](super::pressure).
+    pub fn stow<T: Stow>(self: &Arc<Self>, result: T) -> Stowed<T> {
+        let bytes = result.vectors().1.iter().map(|vector| size_of_val(&vector[..]) as u64).sum();
+        let is_full = self.in_memory.load(Relaxed) + bytes > self.room;
+        // Half of what is free is left for trips.
+        let written = (is_full && 2 * (self.on_disk.load(Relaxed) + bytes) <= (self.free_bytes)())
+            .then(|| self.write(&result, bytes).inspect_err(|error| tracing::warn!(%error, "cannot put sums on disk")));
+        let (count, whereabouts) = match written {
+            Some(Ok(written)) => (&self.on_disk, Whereabouts::Disk(written.into())),
+            _ => (&self.in_memory, Whereabouts::Memory(result.into())),
+        };
+        count.fetch_add(bytes, Relaxed);
+        Stowed { attic: self.clone(), bytes, whereabouts }
+    }
+
+    fn write(&self, result: &impl Stow, bytes: u64) -> io::Result<Written> {
+        let ((shape, vectors), key, spill) = (result.vectors(), Seed::fresh(), self.spill()?);
+        let mut sealed = Vec::from_iter(vectors.iter().map(|vector| Fp::as_bytes(vector))).concat();
+        Prg::new(&key).xor(&mut sealed);
+        let start = spill.end.fetch_add(bytes.next_multiple_of(BLOCK), Relaxed);
+        spill.file.write_all_at(&sealed, start)?;
+        let (digest, lengths) = (Digest::default().keyed(&sealed), vectors.iter().map(|it| it.len()).collect());
+        Ok(Written { spill, start, key, digest, shape, lengths })
+    }
+
+    fn spill(&self) -> io::Result<Arc<Spill>> {
+        let mut known = lock(&self.file);
+        if let Some(spill) = known.upgrade() {
+            return Ok(spill);
+        }
+        tracing::info!(room = self.room, "sums go to disk");
+        let spill = Arc::new(Spill { file: tempfile::tempfile_in(&self.folder)?, end: AtomicU64::default() });
+        *known = Arc::downgrade(&spill);
+        Ok(spill)
+    }
+}
+
+/// A disk takes back only whole blocks.
+const BLOCK: u64 = 4096;
+
+impl<T: Stow> Stowed<T> {
+    /// It may block. `None` if the disk has lost it.
+    pub fn fetch(&self) -> Option<Arc<T>> {
+        let written = match &self.whereabouts {
+            Whereabouts::Memory(result) => return Some(result.clone()),
+            Whereabouts::Disk(written) => written,
+        };
+        let mut sealed = vec![0; self.bytes as usize];
+        let is_read = written.spill.file.read_exact_at(&mut sealed, written.start).is_ok();
+        if !is_read || Digest::default().keyed(&sealed) != written.digest {
+            tracing::warn!("the disk has lost some sums");
+            return None;
+        }
+        Prg::new(&written.key).xor(&mut sealed);
+        let mut rest = &sealed[..];
+        let vector = |len: &usize| Fp::from_bytes(rest.split_off(..len * size_of::<Fp>())?).map(Shares::from);
+        Some(T::from_vectors(written.shape, written.lengths.iter().map(vector).collect::<Option<_>>()?).into())
+    }
+}
+
+impl<T> Drop for Stowed<T> {
+    fn drop(&mut self) {
+        match &self.whereabouts {
+            Whereabouts::Memory(_) => _ = self.attic.in_memory.fetch_sub(self.bytes, Relaxed),
+            Whereabouts::Disk(written) => {
+                written.spill.give_back(written.start, self.bytes.next_multiple_of(BLOCK));
+                self.attic.on_disk.fetch_sub(self.bytes, Relaxed);
+            }
+        }
+    }
+}
+
+impl Spill {
+    /// Elsewhere the disk has it back only with the whole file.
+    #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+    fn give_back(&self, start: u64, len: u64) {
+        #[cfg(target_os = "linux")]
+        {
+            use rustix::fs::{FallocateFlags, fallocate};
+            _ = fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, start, len);
+        }
+    }
+}
+
+#[cfg(test)]
+impl Attic {
+    /// With so much room in memory, and plenty on disk.
+    pub fn of(room: u64) -> Arc<Self> {
+        Self::new(room, std::env::temp_dir(), || u64::MAX)
+    }
+
+    pub fn in_memory(&self) -> u64 {
+        self.in_memory.load(Relaxed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn shares(seed: u8, len: usize) -> Shares {
+        Prg::new(&Seed([seed; 32])).elements(len).into()
+    }
+
+    fn file(attic: &Attic) -> Arc<Spill> {
+        lock(&attic.file).upgrade().unwrap()
+    }
+
+    #[test]
+    fn every_result_comes_back_as_it_was_whichever_others_are_dropped() {
+        let attic = Attic::of(10_000);
+        let vectors = |at: usize| Vec::from_iter((0..2 + at % 5).map(|nth| shares((at + nth) as u8, at * nth * 7)));
+        let mut all = Vec::from_iter((0..60).map(|at| (at, attic.stow(Summed::from_vectors(at % 5 / 2, vectors(at))))));
+        all.retain(|(at, _)| at % 3 != 0);
+        assert!(attic.in_memory() <= 10_000);
+        for (at, stowed) in &all {
+            let (summed, expected) = (stowed.fetch().unwrap(), vectors(*at));
+            let (shape, found) = summed.vectors();
+            assert!(shape == at % 5 / 2 && found.iter().map(|it| &it[..]).eq(expected.iter().map(|it| &it[..])));
+        }
+        drop(all);
+        assert_eq!((attic.in_memory(), attic.on_disk.load(Relaxed), lock(&attic.file).strong_count()), (0, 0, 0));
+    }
+
+    #[test]
+    fn the_disk_sees_no_share_and_cannot_change_one() {
+        let attic = Attic::of(0);
+        let [one, other] = [(); 2].map(|()| attic.stow(Shares::zeros(512)));
+        let mut seen = [0; 2 * BLOCK as usize];
+        file(&attic).file.read_exact_at(&mut seen, 0).unwrap();
+        assert_eq!(std::collections::BTreeSet::from_iter(seen.chunks(8)).len(), 1024);
+        file(&attic).file.write_all_at(&[seen[8] ^ 1], 8).unwrap();
+        assert!(one.fetch().is_none() && other.fetch().is_some());
+    }
+
+    #[test]
+    fn half_of_the_free_disk_is_left_and_nothing_is_lost_for_that() {
+        let attic = Attic::new(0, std::env::temp_dir(), || 16_000);
+        let all = [1, 2, 3].map(|seed| attic.stow(shares(seed, 500)));
+        assert_eq!((attic.on_disk.load(Relaxed), attic.in_memory()), (8000, 4000));
+        assert!(all.iter().zip(1..).all(|(stowed, seed)| stowed.fetch().unwrap()[..] == shares(seed, 500)[..]));
+    }
+}
