@@ -120,7 +120,7 @@ pub enum Message {
 
 impl Message {
     /// The bytes of its note and its parcel, if it is one.
-    pub(crate) fn note_len(&self) -> usize {
+    pub fn note_len(&self) -> usize {
         let Self::Step { word, .. } = self else { return 0 };
         let Word::Note { note, parcel } = &**word else { return 0 };
         note.body.len() + parcel.as_ref().map_or(0, Bytes::len)
