@@ -1,6 +1,6 @@
 # E2, W1. One job in the log stopped every node at every start
 
-**Status:** partly fixed: a job that has a node killed for its memory can still do so more than once
+**Status:** fixed
 
 - **How it showed.** The question of [E1](E1-deep-question.md), signed as a harmless one, killed every node, and again after each restart. The log
   could not run, so nothing could cancel it.
@@ -15,3 +15,14 @@
 - **Second reader.** Found that a first pause of 30 s would soon hold a job up when nodes are killed again and again by chance. It is now 2 s.
   A run under faults then found that deaths during a pause counted too, so a loop of seven chance crashes froze all jobs for a minute more. They no longer do
   (`a_death_while_a_node_stays_out_of_a_job_is_not_that_jobs_doing`), and the longest pause is a minute where it was an hour.
+
+## Memory, and jobs that nobody can do
+
+- **Cause.** A node that is killed for its memory leaves no sign of that, so it took the job up again. And a job that too many members could not do, for a panic or for
+  messages over 64 MB, held its lane until its deadline.
+- **Fix.** A node looks at its memory 40 times a second while it has jobs (`jobs/pressure.rs`). At 80% of its limit it writes down what it is running, and gives up the heaviest job. If it dies before
+  it has room again, it gives up all of those at its next start. A member that gives a job up says so in the log, which refuses the job once t+1 of a sitting committee have: too few are then left, and one of them is honest.
+- **Test.** `network/memory.rs`, whose `no_job_ends_a_node_twice` replaces the expected failure, and three in `rules/schedule.rs` and `rules/holds.rs`.
+- **Cost.** A new entry, `Inability`, and a new reason for refusal. `memory_gb` in `config.toml`. A light job that ran beside the culprit when t+1 nodes died is refused with it.
+  One honest member that gives a job up counts among the t, so with t liars it has the job refused. Only Linux tells a node its memory.
+  A kill that comes with no warning, as when other programs fill a container that the node shares, is not the job's doing, and only leads to the pauses above.

@@ -10,7 +10,7 @@
 **Fix.** A driver with more slots than a chunk has room for is cut into pieces, and closed by several chunks, each for some of the slots. What cannot be cut is bounded
 where the job is planned, whatever anybody has uploaded: sorting one driver's sums by city, and counting distinct drivers across cities over a subquery that is by city.
 A message that is too long is logged as an error. Each conductor then has only that one attempt (`a_task_whose_messages_no_link_carries_is_not_tried_again`, in `lab/tests/crowding.rs`),
-and the job waits to be cancelled, or for its deadline.
+and once t+1 have had theirs the job is [given up, and refused with the reason](E2-W1-poison-job.md#memory-and-jobs-that-nobody-can-do).
 
 **Test.** `lab/tests/jobs/general.rs`: `a_driver_who_uploads_weekly_makes_no_attempt_too_large` counts the products of each attempt, and `closing_a_driver_in_parts_changes_no_answer_whichever_rounds_forget`
 compares answers. `network/jobs.rs` closes a driver in parts on real nodes, and `net/tests/too_long.rs` reads the log. They and `engine/src/tests.rs`, `sizes`, replace the expected failure, which counted runs: a piece may still have as many of those as there are cities.

@@ -31,7 +31,7 @@ const MAX_GATES: usize = 4096;
 const MAX_IN_ONE_PIECE: usize = 1 << 22;
 /// How many times its limit of runs a chunk may have, where one driver's cannot be parted.
 const MOST_OVERFILL: usize = 4;
-/// What a job may leave with a member until it ends. Five jobs run at once, and a node has 4 GB.
+/// What a job may leave with a member until it ends, if no chunk is summed twice. What its memory has no room for goes to its disk.
 const MAX_KEPT_MB: usize = 512;
 /// A transfer names each chunk, among 16,384 inputs at most. Some room is left for those that were summed again.
 const MAX_CHUNKS: usize = 15_000;

@@ -99,6 +99,8 @@ pub struct Job {
     pub(crate) aborted: Option<Abort>,
     /// For a partition, a tenure and those of its committee who have given the job up.
     pub(crate) unable: BTreeMap<PartitionId, (u64, Seats)>,
+    /// When it began to run.
+    pub(crate) began_ms: u64,
     pub(crate) charge_ms: u64,
     pub(crate) tenant: Tenant,
 }
@@ -336,6 +338,7 @@ impl Jobs {
             testing: Testing::Needless,
             aborted: None,
             unable: BTreeMap::new(),
+            began_ms: 0,
             charge_ms,
             tenant,
         });
@@ -396,8 +399,13 @@ impl Jobs {
     }
 
     /// What the waiting jobs can be given now, if anything.
-    pub(crate) fn issue(&self, present: Present) -> Option<Issue> {
+    fn issue(&self, present: Present) -> Option<Issue> {
         self.versions.issue(self.queue(), present.excluded, &present.parameters, present.time_ms)
+    }
+
+    /// Whether time alone has made a version due, or freed a place.
+    pub(crate) fn is_due(&self, present: Present) -> bool {
+        self.issue(present).is_some() || self.accounts.next(&self.open, present.time_ms).is_some()
     }
 
     /// Makes a version, if one may be made, and admits its jobs in the same breath. So it has all that came before them.
@@ -433,10 +441,12 @@ impl Jobs {
     /// Begins the next sums test, and queued jobs while their lanes have room. Partitions take turns to be home.
     fn fill_places(&mut self, present: Present) {
         self.sums.begin(&mut self.open, present);
-        while let Some((index, turn)) = self.accounts.next_turn(&self.open) {
+        while let Some(index) = self.accounts.next(&self.open, present.time_ms) {
+            let turn = self.accounts.take_turn(&self.open[index]);
             let (job, home) = (&mut self.open[index], PartitionId((turn % present.partitions as u64) as u32));
             let version = job.stage.version().expect("a queued job is admitted");
             (job.stage, job.widest) = (Stage::Running { version, home }, present.widest.each(version.extent, u64::min));
+            job.began_ms = present.time_ms;
             job.deadline_ms = Some(present.time_ms.saturating_add(LEAST_RUN_MS + 2 * job.charge_ms));
         }
     }

@@ -12,6 +12,8 @@ use crate::{Job, Rejection, Stage};
 const DAY_MS: u64 = 86_400_000;
 /// An analyst's job gives way to its cheaper ones that are asked within so many times the difference of their charges.
 const GIVING_WAY: u64 = 16;
+/// On few rows a job's time is that of its rounds, which its charge leaves out.
+const LEAST_TURN_MS: u64 = 5_000;
 
 /// Jobs of about one weight. Each lane has places of its own, so that no job waits for a far heavier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -37,6 +39,12 @@ impl Lane {
     /// How many of its jobs run at once. With two, the partitions have work while one job's home concludes a round.
     pub fn places(self) -> usize {
         if self == Self::Heavy { 1 } else { 2 }
+    }
+
+    /// How many more may run, that have outlasted their charges. Quantiles of one weight can take four times the rounds, or far more
+    /// for their logbooks, and two such would hold up all the others. Heavy jobs are too large to run side by side.
+    pub fn spare_places(self) -> usize {
+        if self == Self::Middle { 2 } else { 0 }
     }
 }
 
@@ -86,17 +94,25 @@ impl Accounts {
     }
 
     /// Picks a queued job whose lane has a free place: one of the analyst who has gone longest without a turn there.
-    /// Its cheaper ones go first, though not for ever. Returns its index, and how many jobs began before it.
-    pub(crate) fn next_turn(&mut self, open: &[Job]) -> Option<(usize, u64)> {
+    /// Its cheaper ones go first, though not for ever. Returns its index.
+    pub(crate) fn next(&self, open: &[Job], now_ms: u64) -> Option<usize> {
         let running = Vec::from_iter(open.iter().filter(|job| matches!(job.stage, Stage::Running { .. })));
-        let has_room = |lane: Lane| running.iter().filter(|job| job.lane() == lane).count() < lane.places();
+        let has_room = |lane: Lane| {
+            let own = || running.iter().filter(|job| job.lane() == lane);
+            let late = own().filter(|job| now_ms >= job.began_ms + job.charge_ms.max(LEAST_TURN_MS)).count();
+            own().count() < lane.places() + late.min(lane.spare_places())
+        };
         let is_queued =
             |job: &Job| matches!(job.stage, Stage::Queued(_)) && job.aborted.is_none() && !job.awaits_test();
         let ready = open.iter().enumerate().filter(|(_, job)| is_queued(job) && has_room(job.lane()));
         let due_ms = |job: &Job| job.request.made_ms + GIVING_WAY * job.charge_ms;
-        let (index, job) = ready.min_by_key(|(_, job)| (self.turns.get(&(job.analyst, job.lane())), due_ms(job)))?;
+        ready.min_by_key(|(_, job)| (self.turns.get(&(job.analyst, job.lane())), due_ms(job))).map(|(index, _)| index)
+    }
+
+    /// Notes that a job begins, and returns how many began before it.
+    pub(crate) fn take_turn(&mut self, job: &Job) -> u64 {
         self.turns.insert((job.analyst, job.lane()), self.begun);
         self.begun += 1;
-        Some((index, self.begun - 1))
+        self.begun - 1
     }
 }

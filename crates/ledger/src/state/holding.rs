@@ -27,11 +27,11 @@ impl State {
         Ok(self.publish(Event::Approved(approval.clone())))
     }
 
-    /// Makes an edition whose time has come. That is no entry's doing, so it has the last entry's position.
+    /// Makes an edition whose time has come, and begins the jobs whose turn has. That is no entry's doing, so it has the last entry's position.
     pub(super) fn make_edition(&mut self, network: &Network, now: Moment) {
         let mut present = self.present(network, now);
         present.version.position = self.position;
-        if self.jobs.issue(present).is_some() {
+        if self.jobs.is_due(present) {
             Arc::make_mut(&mut self.jobs).admit_waiting(present);
             self.changed_ms = now.time_ms;
         }

@@ -47,6 +47,39 @@ fn analysts_take_turns_in_a_lane() {
     }
 }
 
+/// Q1. Neither a job's rounds nor its drivers' logbooks are known from its weight, and a handoff may hold it up.
+#[test]
+fn two_jobs_that_outlast_their_charges_do_not_hold_up_their_lane() {
+    let mut log = with_two_analysts();
+    let jobs = [0, 1, 0, 1, 0, 1].map(|analyst| ask(&mut log, analyst, 10).unwrap());
+    let after = |log: &mut Log, ms| {
+        log.now.time_ms += ms;
+        log.end_block_of(0);
+        running(log)
+    };
+    assert_eq!(after(&mut log, 4_999), jobs[..2]);
+    assert_eq!(after(&mut log, 1), jobs[..4]);
+    assert_eq!(after(&mut log, 60_000), jobs[..4], "there is no end to the jobs that run at once");
+    for job in &jobs[..2] {
+        cancel(&mut log, u32::from(*job == jobs[1]), *job).unwrap();
+    }
+    assert_eq!(running(&log), jobs[2..]);
+}
+
+#[test]
+fn a_job_keeps_its_place_for_as_long_as_it_is_charged() {
+    let mut log = with_two_analysts();
+    (0..400).for_each(|batch| _ = log.save(16 * batch..16 * (batch + 1), &[0, 1, 2]));
+    let charge_ms = 96 * log.state.extent().rows / 128;
+    assert!(charge_ms > 10_000);
+    let jobs = [(); 3].map(|()| ask(&mut log, 0, 96).unwrap());
+    for (ms, count) in [(charge_ms - 1, 2), (1, 3)] {
+        log.now.time_ms += ms;
+        log.end_block_of(0);
+        assert_eq!(running(&log), jobs[..count]);
+    }
+}
+
 #[test]
 fn an_analysts_cheaper_job_goes_first_but_not_for_ever() {
     let mut log = with_two_analysts();
