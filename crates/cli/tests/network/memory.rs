@@ -51,6 +51,8 @@ fn no_job_ends_a_node_twice() {
 fn a_job_whose_messages_no_link_carries_is_refused_with_the_reason_and_the_next_runs() {
     let (network, rows) = loaded("--nodes 4", 500);
     (0..4).for_each(|index| network.corrupt(index, "needle --every 18446744073709551615 --longest 100000"));
-    network.run(&["query", &Quantiles(8).sql(), "--timeout", "600s"]).fails(3, "longer than their links carry");
+    // The divisions are done to a chunk. What fails while a round is being opened is refused only after an hour.
+    let sql = "SELECT sum(distance_m // duration_s) FROM trips";
+    network.run(&["query", sql, "--timeout", "600s"]).fails(3, "longer than their links carry");
     assert_eq!(network.totals(), totals(&rows));
 }
