@@ -12,6 +12,6 @@ That is up to 27 times the bound with 13 members, for each job and each seat. An
 **Fix.** All of a node's chunks, totals and batons share an eighth of its memory. The rest go to a file without a name, each under a key that is only in memory, and with a hash, so that a bad disk gets nobody named
 (`jobs/attic.rs`). Nothing is dropped, so no argument about liars changes. Whatever else grows meets the limit of [E2](E2-W1-poison-job.md).
 
-**Test.** `chunks_that_are_summed_again_take_no_more_memory` in `jobs/slot.rs` was the expected failure. It now counts bytes in memory, and reads all 27 results back. The tests of `jobs/cover.rs` keep every sum on disk.
+**Test.** `chunks_that_are_summed_again_take_no_more_memory` in `jobs/slot.rs` was the expected failure. It now counts bytes in memory, and reads all 27 results back. The tests of `jobs/cover.rs` keep every sum on disk, and so does one on processes in `network/memory.rs`.
 
 **Cost.** Liars can now take disk instead: a gigabyte each for the widest job, and never over half of what is free. If the disk has no room, sums stay in memory, and the job may be given up.

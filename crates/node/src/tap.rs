@@ -39,6 +39,11 @@ pub trait Tap: Send + Sync {
         bytes
     }
 
+    /// How many bytes of jobs' results stay in memory, given the usual.
+    fn room(&self, bytes: u64) -> u64 {
+        bytes
+    }
+
     /// Whether a message is sent.
     fn lets_out(&self, _to: &PublicKey, _message: &Message) -> bool {
         true

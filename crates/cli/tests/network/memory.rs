@@ -11,6 +11,9 @@ const GIVES_UP: &str = "the node cannot do this job, and takes no more part in i
 /// Room for a count, and not for one chunk of many quantiles.
 const LITTLE: Option<f64> = Some(0.1);
 
+/// A liar whose first lie never comes.
+const HONEST: &str = "needle --every 18446744073709551615";
+
 fn restart_with(network: &Cooperative, index: usize, memory_gb: Option<f64>) {
     let folder = folders(network.dir()).unwrap().swap_remove(index);
     network.kill(&[index]);
@@ -27,6 +30,21 @@ fn a_job_that_too_many_members_lack_the_memory_for_is_refused_with_the_reason_an
     network.run(&["query", &Quantiles(24).sql(), "--timeout", "600s"]).fails(3, "it takes more memory than they have");
     assert_eq!(network.running().len(), 4);
     assert_eq!(network.totals(), totals(&rows));
+}
+
+#[test]
+fn sums_that_are_all_on_disk_give_the_same_answer_though_a_member_must_have_them_again() {
+    let ((network, rows), question) = (loaded("--nodes 7 --council 7 --grace 10m", 2_000), Quantiles(4));
+    let members = network.members(0);
+    let start = |index| network.corrupt(index, &format!("{HONEST} --room 0"));
+    members.iter().copied().for_each(start);
+    let job = question.begin(&network);
+    eventually("a round is over", || !logged(&network, members.clone(), "a round is over").is_empty());
+    start(members[0]);
+    network.kill(&members[1..2]);
+    question.check(&network, &job, &rows);
+    assert!(members[2..].iter().all(|&index| !logged(&network, [index], "sums go to disk").is_empty()));
+    assert!(network.run(&["verdicts"]).ok().is_empty());
 }
 
 #[test]
@@ -50,7 +68,7 @@ fn no_job_ends_a_node_twice() {
 #[test]
 fn a_job_whose_messages_no_link_carries_is_refused_with_the_reason_and_the_next_runs() {
     let (network, rows) = loaded("--nodes 4", 500);
-    (0..4).for_each(|index| network.corrupt(index, "needle --every 18446744073709551615 --longest 100000"));
+    (0..4).for_each(|index| network.corrupt(index, &format!("{HONEST} --longest 100000")));
     // The divisions are done to a chunk. What fails while a round is being opened is refused only after an hour.
     let sql = "SELECT sum(distance_m // duration_s) FROM trips";
     network.run(&["query", sql, "--timeout", "600s"]).fails(3, "longer than their links carry");

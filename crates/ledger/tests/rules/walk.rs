@@ -168,8 +168,13 @@ impl Walk {
             2 | 3 => return Some(Entry::Approval(self.signed(&group, Approval(job.id)))),
             _ => state.jobs().under_way().last()?,
         };
+        let (partition, tenure) = (home, state.partition(home).ok()?.tenure);
         let (home, job, round) = (self.keys(&state.partition(home).ok()?.committee), running.id, running.milestones);
-        Some(match self.below(3) {
+        Some(match self.below(4) {
+            3 => {
+                let member = &home[self.below(home.len())];
+                Entry::Inability(self.signed(member, Inability { job, partition, tenure, hindrance: Hindrance::Bug }))
+            }
             0 => Entry::Opening(self.attested(&home, Opening { job, round })),
             1 => Entry::Milestone(self.attested(&home, Milestone { job, round, progress: vec![1; 8] })),
             _ => Entry::Outcome(

@@ -104,8 +104,8 @@ impl Jobs {
     pub fn new(node: Arc<Node>, tasks: Arc<Tasks>, seating: Arc<Seating>) -> Arc<Self> {
         let (stocks, begun, given_up, works, roles) = Default::default();
         let memory = node.config.limits.memory_bytes().min(memory::allowed().unwrap_or(u64::MAX));
-        let owner = node.clone();
-        let attic = Attic::new(memory / FOR_RESULTS, node.folder.data(), move || owner.free_bytes().unwrap_or(0));
+        let (owner, room) = (node.clone(), node.tap.room(memory / FOR_RESULTS));
+        let attic = Attic::new(room, node.folder.data(), move || owner.free_bytes().unwrap_or(0));
         Arc::new(Self { node, tasks, seating, stocks, memory, attic, begun, given_up, works, roles })
     }
 
