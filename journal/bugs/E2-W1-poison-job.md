@@ -25,4 +25,7 @@
 - **Test.** `network/memory.rs`, whose `no_job_ends_a_node_twice` replaces the expected failure, and three in `rules/schedule.rs` and `rules/holds.rs`.
 - **Cost.** A new entry, `Inability`, and a new reason for refusal. `memory_gb` in `config.toml`. A light job that ran beside the culprit when t+1 nodes died is refused with it.
   One honest member that gives a job up counts among the t, so with t liars it has the job refused. Only Linux tells a node its memory.
+  The heaviest job need not be the one that takes the memory, and is then refused 8 s before it.
   A kill that comes with no warning, as when other programs fill a container that the node shares, is not the job's doing, and only leads to the pauses above.
+- **Second reader.** On nodes of 0.6 GB, one driver's upload of 100,000 trips had a count refused. What uploads explain is now left out. They found no way for t liars alone to have a job refused.
+  The tests on processes then showed that a job which its home gave up while opening a round held its lane for an hour. That wait protected nothing, since too few were left to post the round, and it is gone.

@@ -20,6 +20,6 @@ compares all products with the plan's, stays. `network/effects.rs`: `a_second_pa
 and so are those after it. Such a round is held to the bound of [H1](H1-kept-sums.md) again, with its real chunks, and the home refuses the job there if it does not fit. What was opened until then is in the log.
 The tests are `quantiles_that_lie_far_apart_get_smaller_chunks_or_a_refusal_and_the_main_job_neither` in the engine, and `medians_that_lie_far_apart_are_found_exactly_in_rounds_that_are_cut_anew` in `network/effects.rs`.
 A new cut repeats the earlier rounds' comparisons, and is not in the job's weight.
-On four nodes, the median of a product by 256 cities and 24 hours, in 24 octaves, took 2,418 MB a node before and 826 MB after, and about twice as long on busy cores. The refusal has not been run on nodes.
+On four nodes, the median of a product by 256 cities and 24 hours, in 24 octaves, took 2,418 MB a node before and 826 MB after, and about twice as long on busy cores. The refusal has since been run on four nodes: 512 cities, 24 hours and 110,592 trips were admitted, and refused with the reason after eleven rounds, at under 1 GB a node. The next job ran.
 
 **Second reader.** Found medians over 37 octaves exact, and that the refusal could wait for ever for a milestone that is too long for the log. That was mended.

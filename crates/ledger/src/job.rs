@@ -517,7 +517,7 @@ impl Jobs {
 
     /// Notes that a member of a sitting committee has given a job up, and stops the job once more than `t` of them have.
     pub(crate) fn give_up(&mut self, word: Inability, seat: usize, t: usize, now: Moment) -> Result<(), Rejection> {
-        self.running(&word.job)?;
+        let (_, home) = self.running(&word.job)?;
         let subject = self.tested_by(&word.job).unwrap_or(word.job);
         let mut all = self.open.iter_mut().chain(self.sums.running_mut());
         let job = all.find(|job| job.id == word.job).ok_or(Rejection::NotRunning)?;
@@ -528,7 +528,8 @@ impl Jobs {
         }
         job.unable.insert(word.partition, (word.tenure, seats.with(seat)));
         if seats.count() == t {
-            // A round that is being opened may never get to the log now.
+            // A round that is being opened may never get to the log now. It surely will not if the home is too few.
+            job.openings = if word.partition == home { 0 } else { job.openings };
             job.deadline_ms = job.deadline_ms.min(Some(now.time_ms + OPENING_MS));
             self.stop(|job| [word.job, subject].contains(&job.id).then_some(Abort::GivenUp(word.hindrance)));
         }

@@ -48,8 +48,8 @@ fn allowed_in(root: &Path, groups: &str) -> Option<u64> {
     groups.lines().filter_map(limit).min()
 }
 
-/// Whether the process is near a limit, or near all that the machine has left for it. Only Linux says.
-pub(crate) fn is_short(limit: u64) -> bool {
+/// Whether the process, but for so many bytes, is near a limit or near all that the machine has left for it. Only Linux says.
+pub(crate) fn is_short(limit: u64, but_for: u64) -> bool {
     let bytes = |file, name| {
         let text = fs::read_to_string(file).ok()?;
         let kilobytes = text.lines().find_map(|line| line.strip_prefix(name))?.trim().strip_suffix(" kB")?;
@@ -57,7 +57,7 @@ pub(crate) fn is_short(limit: u64) -> bool {
     };
     let Some(own) = bytes("/proc/self/status", "RssAnon:") else { return false };
     let most = bytes("/proc/meminfo", "MemAvailable:").map_or(limit, |left| limit.min(own + left));
-    own as f64 > NEARLY * most as f64
+    own.saturating_sub(but_for) as f64 > NEARLY * most as f64
 }
 
 #[cfg(test)]

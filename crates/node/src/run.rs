@@ -116,7 +116,7 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     tasks.spawn(parts.tasks.clone().warn());
     tasks.spawn(parts.tasks.clone().tidy());
     tasks.spawn(parts.tasks.court.clone().reopen());
-    tasks.spawn(parts.jobs.clone().run());
+    tasks.spawn(parts.jobs.clone().run(parts.intake.clone()));
     tasks.spawn(parts.jobs.clone().stock());
     tasks.spawn(parts.intake.clone().run(parts.tasks.clone()));
     tasks.spawn(parts.keeping.clone().run(seating.clone()));

@@ -9,7 +9,7 @@ use crate::trips::totals;
 
 const GIVES_UP: &str = "the node cannot do this job, and takes no more part in it";
 /// Room for a count, and not for one chunk of many quantiles.
-const LITTLE: Option<f64> = Some(0.1);
+const LITTLE: Option<f64> = Some(0.07);
 
 /// A liar whose first lie never comes.
 const HONEST: &str = "needle --every 18446744073709551615";
@@ -69,8 +69,9 @@ fn no_job_ends_a_node_twice() {
 fn a_job_whose_messages_no_link_carries_is_refused_with_the_reason_and_the_next_runs() {
     let (network, rows) = loaded("--nodes 4", 500);
     (0..4).for_each(|index| network.corrupt(index, &format!("{HONEST} --longest 100000")));
-    // The divisions are done to a chunk. What fails while a round is being opened is refused only after an hour.
-    let sql = "SELECT sum(distance_m // duration_s) FROM trips";
-    network.run(&["query", sql, "--timeout", "600s"]).fails(3, "longer than their links carry");
+    // The first fails in a chunk, and the second as its home opens a round.
+    for sql in ["SELECT sum(distance_m // duration_s) FROM trips", &Quantiles(8).sql()] {
+        network.run(&["query", sql, "--timeout", "600s"]).fails(3, "longer than their links carry");
+    }
     assert_eq!(network.totals(), totals(&rows));
 }

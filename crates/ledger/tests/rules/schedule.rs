@@ -277,16 +277,20 @@ fn a_job_is_refused_once_more_than_t_members_of_a_committee_have_given_it_up_and
 }
 
 #[test]
-fn a_job_that_is_given_up_while_it_is_being_opened_waits_an_hour_for_what_came_out() {
-    let mut log = with_two_analysts();
-    let [answered, refused] = [(); 2].map(|()| ask(&mut log, 0, 1).unwrap());
-    for job in [answered, refused] {
-        open(&mut log, job, 0).unwrap();
-        (0..4).for_each(|seat| give_up(&mut log, job, seat).unwrap());
+fn a_job_that_is_given_up_while_it_is_being_opened_waits_for_what_came_out_unless_its_home_cannot_post_that() {
+    let mut log = Log::founded(14, 0);
+    let jobs = [1, 1, 10].map(|weight| ask(&mut log, 0, weight).unwrap());
+    let [at_home, answered, refused] = jobs;
+    let homes = Vec::from_iter(log.state.jobs().under_way().map(|(.., home)| home));
+    assert!(homes[0] == FIRST && homes[1] != FIRST && homes[2] != FIRST);
+    for (job, &home) in jobs.into_iter().zip(&homes) {
+        log.apply(&Entry::Opening(log.attest(home, &[0, 1], Opening { job, round: 0 }))).unwrap();
+        (0..2).for_each(|seat| give_up(&mut log, job, seat).unwrap());
     }
+    assert_eq!(abort_all(&mut log), [(at_home, Abort::GivenUp(Hindrance::Memory))]);
     log.now.time_ms += HOUR_MS - 1;
     assert_eq!(abort_all(&mut log), []);
-    log.apply(&Entry::Outcome(log.attest(FIRST, &[0, 1], outcome(&log, answered)))).unwrap();
+    log.apply(&Entry::Outcome(log.attest(homes[1], &[0, 1], outcome(&log, answered)))).unwrap();
     log.now.time_ms += 1;
     assert_eq!(abort_all(&mut log), [(refused, Abort::GivenUp(Hindrance::Memory))]);
 }

@@ -51,6 +51,12 @@ impl Intake {
         self.seating.each(open).await
     }
 
+    /// How many bytes of uploads wait for a batch.
+    pub fn pooled_bytes(&self) -> u64 {
+        let desks = Vec::from_iter(lock(&self.desks).values().filter_map(Weak::upgrade));
+        desks.iter().map(|desk| desk.pool.borrow().bytes() as u64).sum()
+    }
+
     /// Whether a caller has shown its enrolment.
     pub fn knows(&self, caller: &PublicKey) -> bool {
         lock(&self.guests).contains(caller)

@@ -320,6 +320,11 @@ impl Pool {
         true
     }
 
+    /// The bytes of all the shares that it holds, or has room set aside for.
+    pub fn bytes(&self) -> usize {
+        self.drivers.values().flatten().map(Entry::room).sum::<usize>() * size_of::<ledgerline_sharing::Fp>()
+    }
+
     /// Every whole upload.
     pub fn whole(&self) -> impl Iterator<Item = &Arc<Pooled>> {
         self.drivers.values().flatten().filter_map(Entry::whole)

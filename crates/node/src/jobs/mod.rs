@@ -52,6 +52,7 @@ use self::stock::Stocks;
 use self::tree::has_rows;
 use self::wariness::Wariness;
 use self::work::Work;
+use crate::intake::Intake;
 use crate::seat::Seating;
 use crate::tasks::{Pace, Tasks};
 use crate::{Node, NodeError, lock, memory};
@@ -110,13 +111,13 @@ impl Jobs {
     }
 
     /// Takes up and lays down roles as the log begins and finishes jobs.
-    pub async fn run(self: Arc<Self>) -> Result<(), NodeError> {
+    pub async fn run(self: Arc<Self>, intake: Arc<Intake>) -> Result<(), NodeError> {
         let (mut states, mut playing) = (self.node.replica().watch(), JoinSet::new());
         let mut current = self.node.caught_up().await;
         let mut wariness = Wariness::recall(self.node.folder.data().join("jobs")).await;
         let suspects = Suspects::recall(self.node.folder.data().join("suspects")).await;
         let fatal = suspects.jobs();
-        playing.spawn(pressure::watch(self.clone(), suspects));
+        playing.spawn(pressure::watch(self.clone(), intake, suspects));
         playing.spawn(pulse::keep(self.node.clone(), self.tasks.clone()));
         // The first jobs may be far along by now.
         let mut pace = Pace::Behind;

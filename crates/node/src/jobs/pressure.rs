@@ -3,7 +3,7 @@
 //! What a job takes is bounded where it is planned, but for a node of 4 GB, and by a count that may be wrong. So the node also
 //! looks. One step may outrun that, and so it first writes down what it is running: if it dies then, it does not take those up again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use ledgerline_ledger::{Hindrance, JobId};
 use tokio::time::{Instant, sleep};
 
 use super::Jobs;
+use crate::intake::Intake;
 use crate::{blocking, lock, memory};
 
 const LOOK: Duration = Duration::from_millis(25);
@@ -45,29 +46,57 @@ impl Suspects {
     }
 }
 
-/// Gives up the heaviest job for as long as the node is short of memory.
-pub(super) async fn watch(jobs: Arc<Jobs>, mut suspects: Suspects) {
+/// The memory that uploads explain. No job is given up for that, or a driver could have any job refused.
+#[derive(Default)]
+struct Uploads(VecDeque<(Instant, u64)>);
+
+impl Uploads {
+    /// An upload is copied as its pieces are joined, and its batch's attempt outlasts its time in the pool.
+    fn explain(&mut self, pooled: u64, now: Instant) -> u64 {
+        self.0.retain(|&(at, bytes)| bytes > pooled && now < at + SETTLING);
+        self.0.push_back((now, pooled));
+        2 * self.0[0].1
+    }
+}
+
+/// Gives up the heaviest job for as long as jobs leave the node short of memory.
+pub(super) async fn watch(jobs: Arc<Jobs>, intake: Arc<Intake>, mut suspects: Suspects) {
     // Simulated nodes share a process.
     if ledgerline_net::simulator::installed().is_some() {
         return;
     }
-    let mut next = Instant::now();
+    let (mut next, mut uploads) = (Instant::now(), Uploads::default());
     loop {
         let works = || Vec::from_iter(lock(&jobs.works).values().cloned());
         if works().is_empty() {
             jobs.begun.notified().await;
         }
-        let is_short = memory::is_short(jobs.memory);
+        let is_short = memory::is_short(jobs.memory, 0);
         let is_suspect = |given_up| is_short || given_up == Some(Hindrance::Memory);
         suspects.note(works().iter().filter(|it| is_suspect(it.hindrance())).map(|it| it.id).collect()).await;
+        let pooled = uploads.explain(intake.pooled_bytes(), Instant::now());
+        let is_for_jobs = || memory::is_short(jobs.memory, pooled);
         let heaviest = works().into_iter().filter(|it| it.hindrance().is_none()).max_by_key(|it| it.request.weight);
-        if let Some(work) = heaviest.filter(|_| is_short && Instant::now() >= next) {
+        if let Some(work) = heaviest.filter(|_| is_short && Instant::now() >= next && is_for_jobs()) {
             blocking(memory::give_back).await;
-            if memory::is_short(jobs.memory) {
+            if is_for_jobs() {
                 work.give_up(Hindrance::Memory);
                 next = Instant::now() + SETTLING;
             }
         }
         sleep(LOOK).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_upload_explains_twice_its_size_until_some_time_after_it_has_left_the_pool() {
+        let (mut uploads, start) = (Uploads::default(), Instant::now());
+        let looks = [(0, 10), (1, 300), (2, 40), (8, 0), (9, 0), (10, 0)];
+        let explained = looks.map(|(second, pooled)| uploads.explain(pooled, start + Duration::from_secs(second)));
+        assert_eq!(explained, [20, 600, 600, 600, 80, 0]);
     }
 }
