@@ -28,4 +28,5 @@
   The heaviest job need not be the one that takes the memory, and is then refused 8 s before it.
   A kill that comes with no warning, as when other programs fill a container that the node shares, is not the job's doing, and only leads to the pauses above.
 - **Second reader.** On nodes of 0.6 GB, one driver's upload of 100,000 trips had a count refused. What uploads explain is now left out. They found no way for t liars alone to have a job refused.
-  The tests on processes then showed that a job which its home gave up while opening a round held its lane for an hour. That wait protected nothing, since too few were left to post the round, and it is gone.
+  The tests on processes then showed that a job which its home gave up while opening a round held its lane for an hour. Too few are then left to open it, so the wait is now 30 s, in which they can post what they already have.
+  With an honest member out of the job, t liars could keep a round that they have seen from the log, as they can when one is down.

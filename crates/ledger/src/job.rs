@@ -35,6 +35,8 @@ const LEAST_RUN_MS: u64 = 4 * 3_600_000;
 
 /// How long a home has to post what it opens, however near the job's deadline is.
 const OPENING_MS: u64 = 3_600_000;
+/// The same for one that is too few to open any more, and can only post what it already has.
+const POSTING_MS: u64 = 30_000;
 
 /// How long a job waits for review and for a version, together, before the log refuses it.
 const LONGEST_HOLD_MS: u64 = 30 * 86_400_000;
@@ -528,9 +530,9 @@ impl Jobs {
         }
         job.unable.insert(word.partition, (word.tenure, seats.with(seat)));
         if seats.count() == t {
-            // A round that is being opened may never get to the log now. It surely will not if the home is too few.
-            job.openings = if word.partition == home { 0 } else { job.openings };
-            job.deadline_ms = job.deadline_ms.min(Some(now.time_ms + OPENING_MS));
+            // A round that is being opened may never get to the log now.
+            let wait_ms = if word.partition == home { POSTING_MS } else { OPENING_MS };
+            job.deadline_ms = job.deadline_ms.min(Some(now.time_ms + wait_ms));
             self.stop(|job| [word.job, subject].contains(&job.id).then_some(Abort::GivenUp(word.hindrance)));
         }
         Ok(())

@@ -277,7 +277,7 @@ fn a_job_is_refused_once_more_than_t_members_of_a_committee_have_given_it_up_and
 }
 
 #[test]
-fn a_job_that_is_given_up_while_it_is_being_opened_waits_for_what_came_out_unless_its_home_cannot_post_that() {
+fn a_job_that_is_given_up_while_it_is_being_opened_waits_for_what_came_out_but_only_briefly_if_its_home_gave_it_up() {
     let mut log = Log::founded(14, 0);
     let jobs = [1, 1, 10].map(|weight| ask(&mut log, 0, weight).unwrap());
     let [at_home, answered, refused] = jobs;
@@ -287,8 +287,11 @@ fn a_job_that_is_given_up_while_it_is_being_opened_waits_for_what_came_out_unles
         log.apply(&Entry::Opening(log.attest(home, &[0, 1], Opening { job, round: 0 }))).unwrap();
         (0..2).for_each(|seat| give_up(&mut log, job, seat).unwrap());
     }
+    log.now.time_ms += 29_999;
+    assert_eq!(abort_all(&mut log), []);
+    log.now.time_ms += 1;
     assert_eq!(abort_all(&mut log), [(at_home, Abort::GivenUp(Hindrance::Memory))]);
-    log.now.time_ms += HOUR_MS - 1;
+    log.now.time_ms += HOUR_MS - 30_001;
     assert_eq!(abort_all(&mut log), []);
     log.apply(&Entry::Outcome(log.attest(homes[1], &[0, 1], outcome(&log, answered)))).unwrap();
     log.now.time_ms += 1;
