@@ -17,6 +17,8 @@ It replaces an expected failure of that name, which looked only at the cut. The 
 
 **Cost.** A baton's plan has one more input, and the baton one driver's subtotals if the partition has a long driver. The longer wait changes nothing with epochs of eight minutes or more.
 
-**Still open.** No baton has what a chunk leaves for the next round, so after a handoff that is worked out again, for every round. The job is slow, and not stuck. The test is in that file's `open_bugs`.
+**Still open.** No baton has what a chunk leaves for the next round, so after a handoff that is worked out again, for every round. The job is slow, and not stuck: every chunk that ends is in the next baton. Only a chunk that outlasts a whole tenure would never end, and a tenure under a long job lasts a handoff and up to a minute, or the epoch.
+No run has shown that, and the job's deadline would end it. The test is in that file's `open_bugs`.
 
-**Second reader.** Tried plans that mix batons and pieces on paper, and had two long drivers closed by city through nine handoffs on processes. No liar was run.
+**Second reader.** Tried plans that mix batons and pieces on paper, and had two long drivers closed by city through nine handoffs on processes. No liar was run then.
+Two long drivers have since been closed through handoffs with a liar that starts attempts without end, and with one that changes values and was named. Both answers were DuckDB's.

@@ -1,6 +1,6 @@
 # Q1. With every node up, a job can wait in a queue for longer than P17 allows
 
-**Status:** partly fixed: the editions are, and the queues are not
+**Status:** partly fixed: the editions are, and so is one cause of queues. For overload no fix is possible
 
 **How it showed.** In four runs of the ordeal, no census and median came within 180 s of the last fault. No answer was wrong.
 
@@ -10,7 +10,14 @@ counted towards making an edition, and not towards a cell's ten.
 
 **Fix.** A driver whose withdrawal or revocation has taken effect brings no edition nearer, even if it uploaded before that. Its upload still ends the reprints. So a cell of all trips has its ten new drivers.
 That costs one byte of the state and ten more keys, and a pool in which only such drivers upload gets no new edition. The ledger's test is `drivers_who_have_withdrawn_bring_no_edition_nearer_and_their_trips_end_the_reprints`.
-Nothing has been tried for the queues. On six cores the run with 13 ended clean, with no wait over 52 s, so those three were overload.
-With the later fixes, on a busier machine, it failed on six cores too: handoffs took some three times as long, and the queue grew to 18. That was not traced.
 
-**Test.** For the queues, `open_bugs` in the ledger's `schedule.rs` shows that nothing bounds the wait. `docs/reliability.md` lists the runs.
+**The queues.** With 13 members, seed 8 passed once on six cores and then failed twice. The last run was traced. Nothing hung, and over a core was idle. But the middle lane's two places were held for 43 to 54 s each, by medians over drivers that met a handoff
+and by quantiles that took twelve rounds, so that a median of 7 s waited 79 s to begin. Its client had asked again by then. A weight cannot foresee rounds, logbooks or handoffs.
+Now up to two jobs of that lane that have run for longer than their charge, and for 5 s, no longer count against its places. The same seed then passed, with no demand over 111 s. That is one run, and its faults fall differently each time.
+
+**Cost.** Up to seven jobs run at once where five did, so a slow one may be slower. The state has when each job began.
+
+**Why the rest cannot be fixed.** P17 gives every job 180 s. Twenty jobs of 10 s are 200 s of work in any order, and one job can have more bytes than its links carry in 180 s. The main job must be admitted, and asking within the budget must not be refused (P17, P44).
+`make check-queue` is the first case: its crowd asks heavy questions faster than three cores answer them, and waits grew steadily past 180 s. `make check-narrow` was the second: its quantile in 128 cells got through eleven rounds at 20 Mbit/s. Such jobs do end.
+
+**Tests.** `two_jobs_that_outlast_their_charges_do_not_hold_up_their_lane` and `a_job_keeps_its_place_for_as_long_as_it_is_charged`, in `rules/schedule.rs`, failed before. `open_bugs` there, and in the engine's `sizes`, show the two cases that are left.

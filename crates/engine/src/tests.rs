@@ -278,6 +278,19 @@ mod sizes {
     mod open_bugs {
         use super::*;
 
+        /// Q1. P17 gives a job 180 s whatever its size, and this one is alone, on the slowest links that the guide allows.
+        #[test]
+        #[should_panic(expected = "its bytes alone take")]
+        fn a_job_that_is_admitted_can_end_within_three_minutes() {
+            let job =
+                admit("SELECT city, median(1000 * base_pay_cents // (distance_m + 1)) FROM trips GROUP BY city", 32)
+                    .unwrap();
+            job.fits(FULL.0, FULL.1).unwrap();
+            let pool = crate::Pool { logbooks: 55 * FULL.1, partitions: 55, committee: 13, cores: 1600 };
+            let seconds = job.estimate(pool).bytes / (55.0 * 13.0) / 2.5e6;
+            assert!(seconds <= 180.0, "its bytes alone take {seconds} s");
+        }
+
         /// H1. What a member keeps grows with the partition, so some upload tips any bound on it.
         #[test]
         #[should_panic(expected = "refused for one driver's rows")]
