@@ -1,0 +1,176 @@
+//! The groups decree from a state that is long out of date, and do without its committee. Whoever has the trips by then keeps them.
+
+use std::fs;
+use std::sync::Arc;
+
+use ledgerline_cli::local::folders;
+use ledgerline_client::Client;
+use ledgerline_client::errands::{Errand, Join};
+use ledgerline_client::wire::{self, Request};
+use ledgerline_ledger::{Position, Snapshot};
+use ledgerline_net::Endpoint;
+use tokio::runtime::Runtime;
+
+use crate::decrees::{FOUNDERS, all_hold, back_up_logs, lag, pass, recover, start};
+use crate::handoffs::{await_no_handoff, names_in};
+use crate::harness::{Cooperative, DEADLINE, eventually, in_time};
+use crate::log::connect;
+use crate::trips::{Row, UNGUARDED, totals};
+
+/// Saves some trips with the founders. Returns what puts their logs back to how they are then.
+async fn found(options: &str) -> (Cooperative, Client, Vec<Row>, impl FnOnce() + use<>) {
+    let network = Cooperative::up(&format!("{UNGUARDED} --committee 4 --nodes 4 --council 4 {options}"));
+    let rows = network.synthesize(200, 1);
+    network.load(&rows).ok();
+    let client = connect(&network).await;
+    pass(&network, &client, &FOUNDERS, all_hold(&client, Position(0)).await).await;
+    let put_back = back_up_logs(&network, FOUNDERS);
+    (network, client, rows, put_back)
+}
+
+/// The council is lost, and the groups reach only the founders, who have forgotten all since. Then the others come back.
+fn decree_from_long_ago(network: &Cooperative, put_back: impl FnOnce()) {
+    network.kill(&network.running());
+    put_back();
+    FOUNDERS.into_iter().for_each(|index| _ = fs::remove_dir_all(network.data(index).join("council")));
+    _ = fs::remove_file(network.dir().join("checkpoint"));
+    start(network, &FOUNDERS);
+    recover(network, "--unpledged 0");
+    start(network, &Vec::from_iter(FOUNDERS.len()..network.nodes().len()));
+}
+
+/// The tenure of each seat that any node has a folder for.
+fn tenures(network: &Cooperative) -> Vec<u64> {
+    let seats = folders(network.dir()).unwrap().into_iter().flat_map(|it| names_in(&it.data().join("seats")));
+    seats.map(|name| name.rsplit('-').next().unwrap().parse().unwrap()).collect()
+}
+
+/// Every answer is exact, and in the end nothing is left of the dropped blocks.
+fn all_count(network: &Cooperative, rows: &[Row]) {
+    assert_eq!(network.totals(), totals(rows));
+    eventually("no share from before the decree is left", || {
+        tenures(network).iter().all(|&it| it > u64::from(u32::MAX))
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn trips_that_were_handed_on_twice_in_dropped_blocks_still_count_though_no_giver_knows_to_whom() {
+    let (network, _, rows, put_back) = found("").await;
+    network.local("add", "5 --no-council").ok();
+    network.local("leave", "0 1 2 3 --shares-only --timeout 180s").ok();
+    network.local("leave", &format!("{} --timeout 180s", network.members(0)[0])).ok();
+    decree_from_long_ago(&network, put_back);
+    all_count(&network, &rows);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn trips_that_were_split_between_two_committees_in_dropped_blocks_still_count() {
+    let (network, client, rows, put_back) = found("--grace 4s --epoch 8s").await;
+    network.local("add", "7 --no-council").ok();
+    let has_split = |now: &Arc<Snapshot>| now.state.partitions().nth(1).map(|upper| upper.tenure);
+    let first = in_time("it has split", client.replica().until(has_split)).await;
+    eventually("each half has been handed over", || tenures(&network).iter().all(|&it| it > first));
+    decree_from_long_ago(&network, put_back);
+    all_count(&network, &rows);
+}
+
+/// Just two members are left with the upper half. One has erased the whole, and the other has nothing else.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_missed_a_split_in_dropped_blocks_still_counts_as_a_holder() {
+    let (network, client, rows, put_back) = found("--grace 4s --epoch 8s").await;
+    network.local("add", "7 --no-council").ok();
+    let (all, upper) = (folders(network.dir()).unwrap(), |tenure: u64| format!("seats/partition-1-tenure-{tenure}"));
+    // Without the upper half's deeds, neither the whole nor that half is erased.
+    for (node, tenure) in all.iter().flat_map(|node| (1..40).map(move |tenure| (node, tenure))) {
+        fs::create_dir_all(node.data().join(upper(tenure)).join("deed/obstacle")).unwrap();
+    }
+    let has_split =
+        |now: &Arc<Snapshot>| now.state.partitions().nth(1)?.custodies().find(|it| it.forebear.is_some()).cloned();
+    let half = in_time("it has split", client.replica().until(has_split)).await;
+    let (estate, upper) = (format!("seats/partition-0-tenure-{}", half.forebear.unwrap().tenure), upper(half.tenure));
+    let data = |seat: usize| all.iter().find(|it| it.id().unwrap() == half.committee.members[seat].id).unwrap().data();
+    let holders = Vec::from_iter(half.holders().iter().map(data));
+    let (divided, behind) = (&holders[0], &holders[1]);
+    fs::remove_dir_all(divided.join(&upper).join("deed")).unwrap();
+    eventually("one has erased the whole", || !divided.join(&estate).exists());
+    let is_handed_over = |now: &Arc<Snapshot>| now.state.partitions().next()?.is_released(half.tenure).then_some(());
+    in_time("the lower half has gone on", client.replica().until(is_handed_over)).await;
+    eventually("the other has divided it", || behind.join(&upper).join("shares").exists());
+
+    network.kill(&network.running());
+    let spared = [divided.join(&upper), behind.join(&estate)];
+    for seats in all.iter().map(|it| it.data().join("seats")) {
+        let names = names_in(&seats).into_iter().filter(|it| it.starts_with("partition-1-") || estate.ends_with(it));
+        names.map(|it| seats.join(it)).filter(|it| !spared.contains(it)).for_each(|it| fs::remove_dir_all(it).unwrap());
+    }
+    decree_from_long_ago(&network, put_back);
+    all_count(&network, &rows);
+}
+
+/// Has the last founder resign, and so the same four be drawn again.
+fn lose_a_key(network: &Cooperative) {
+    network.kill(&[3]);
+    fs::remove_dir_all(folders(network.dir()).unwrap()[3].path().join("epoch-keys")).unwrap();
+    start(network, &[3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_committee_is_released_until_the_next_has_its_deed() {
+    let (network, client, _, _) = found("").await;
+    let deeds = FOUNDERS.map(|index| network.data(index).join("seats/partition-0-tenure-1/deed"));
+    deeds.iter().for_each(|deed| fs::create_dir_all(deed.join("obstacle")).unwrap());
+    lose_a_key(&network);
+    let is_full = |now: &Snapshot| now.state.partitions().any(|it| it.tenure == 1 && it.holders().count() == 4);
+    let height = in_time("the next sits", client.replica().until(|now| is_full(now).then_some(now.tip.height))).await;
+    let later = client.replica().until(|now| (now.tip.height > height + 10).then(|| now.clone()));
+    assert!(in_time("the log grows", later).await.state.partitions().all(|it| !it.is_released(0)));
+
+    deeds.iter().for_each(|deed| fs::remove_dir_all(deed).unwrap());
+    network.load(&network.synthesize(5, 2)).ok();
+    await_no_handoff(&network);
+}
+
+/// A decree could drop the later committee's draw, and with it all that says which trips are zeros.
+#[test]
+fn no_member_sends_its_zeros_to_an_earlier_committee() {
+    let runtime = Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let (network, client, rows, _) = runtime.block_on(found(""));
+    network.run(&["withdraw", "--driver-id", &rows[0].0, "--timeout", "180s"]).ok();
+    // The nodes in this one must stop before the network is taken down.
+    let hosting = Runtime::new().unwrap();
+    lag(&network, &hosting, &[0, 1], |_, request| matches!(request, Request::Approve(_)));
+    lose_a_key(&network);
+    let is_full = |now: &Arc<Snapshot>| {
+        let partition = now.state.partitions().next()?;
+        (partition.incoming()?.holders().count() == 4).then(|| partition.clone())
+    };
+    let partition = runtime.block_on(in_time("the next committee has all", client.replica().until(is_full)));
+    let (all, from) = (folders(network.dir()).unwrap(), partition.incoming().unwrap().tenure);
+    let (leader, sender) = (Endpoint::client(&all[0].keys().unwrap().signing), all[2].id().unwrap());
+    let sends = async |to, batch: u64| {
+        let errand = Errand {
+            partition: partition.id,
+            from,
+            to,
+            previous: Position(0),
+            batches: (batch..batch + 1).into(),
+            sharings: Vec::new(),
+            rescue: false,
+            is_hopeful: false,
+            lane: 0,
+            nonce: 0,
+        };
+        let (peer, join) = (client.follower().peer(&sender).unwrap(), Join { errand, part: 0, sending: true });
+        wire::call(&leader, peer, join, DEADLINE).await.is_ok_and(|sends| sends)
+    };
+    let sends_all = async {
+        let mut all = true;
+        for batch in 0..partition.extent.batches {
+            while !sends(from, batch).await {}
+            all &= sends(partition.tenure, batch).await;
+        }
+        all
+    };
+    assert!(!runtime.block_on(in_time("it sends to its own committee", sends_all)));
+}
