@@ -21,6 +21,11 @@ pub(crate) struct Tenant {
 }
 
 impl Tenant {
+    /// Whose turns a job takes, and in which order they count. A group can vouch for thousands of analysts.
+    pub fn takers(self) -> [PublicKey; 2] {
+        [self.group, self.analyst]
+    }
+
     /// Finds the group that has most room for an analyst's job, given the bytes that all jobs take `now`.
     ///
     /// No analyst gets more of a group's room than it leaves to the others, so that one cannot shut out its fellows.

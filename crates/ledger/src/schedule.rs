@@ -53,7 +53,7 @@ impl Lane {
 pub struct Accounts {
     /// When each one's budget will be whole again.
     booked_ms: BTreeMap<PublicKey, u64>,
-    /// The number of each one's last job to begin in each lane.
+    /// The number of each one's, and each member group's, last job to begin in each lane.
     turns: BTreeMap<(PublicKey, Lane), u64>,
     /// How many jobs have begun.
     begun: u64,
@@ -93,7 +93,7 @@ impl Accounts {
         self.booked_ms.entry(analyst).and_modify(|booked| *booked = booked.saturating_sub(charge_ms));
     }
 
-    /// Picks a queued job whose lane has a free place: one of the analyst who has gone longest without a turn there.
+    /// Picks a queued job whose lane has a free place: of the group, and then the analyst, that has gone longest without a turn there.
     /// Its cheaper ones go first, though not for ever. Returns its index.
     pub(crate) fn next(&self, open: &[Job], now_ms: u64) -> Option<usize> {
         let running = Vec::from_iter(open.iter().filter(|job| matches!(job.stage, Stage::Running { .. })));
@@ -106,12 +106,13 @@ impl Accounts {
             |job: &Job| matches!(job.stage, Stage::Queued(_)) && job.aborted.is_none() && !job.awaits_test();
         let ready = open.iter().enumerate().filter(|(_, job)| is_queued(job) && has_room(job.lane()));
         let due_ms = |job: &Job| job.request.made_ms + GIVING_WAY * job.charge_ms;
-        ready.min_by_key(|(_, job)| (self.turns.get(&(job.analyst, job.lane())), due_ms(job))).map(|(index, _)| index)
+        let last_turns = |job: &Job| job.tenant.takers().map(|taker| self.turns.get(&(taker, job.lane())));
+        ready.min_by_key(|(_, job)| (last_turns(job), due_ms(job))).map(|(index, _)| index)
     }
 
     /// Notes that a job begins, and returns how many began before it.
     pub(crate) fn take_turn(&mut self, job: &Job) -> u64 {
-        self.turns.insert((job.analyst, job.lane()), self.begun);
+        self.turns.extend(job.tenant.takers().map(|taker| ((taker, job.lane()), self.begun)));
         self.begun += 1;
         self.begun - 1
     }

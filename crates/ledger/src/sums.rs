@@ -26,7 +26,7 @@ pub(crate) enum Testing {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SumsTests {
-    /// The number of each analyst's last test.
+    /// The number of each analyst's, and each member group's, last test.
     turns: BTreeMap<PublicKey, u64>,
     begun: u64,
     /// The job that is being tested, and what the committees run in its place.
@@ -50,14 +50,16 @@ impl SumsTests {
     /// Begins the next test, unless one is running.
     pub fn begin(&mut self, open: &mut [Job], present: Present) {
         let due = open.iter_mut().filter(|job| job.testing == Testing::Due && job.aborted.is_none());
-        let next = due.min_by_key(|job| self.turns.get(&job.analyst).copied()).filter(|_| self.running.is_none());
+        let next = due
+            .min_by_key(|job| job.tenant.takers().map(|taker| self.turns.get(&taker).copied()))
+            .filter(|_| self.running.is_none());
         let Some((version, job)) = next.and_then(|job| Some((job.stage.version()?, job))) else { return };
         (job.testing, job.deadline_ms) = (Testing::Begun, Some(present.time_ms + LONGEST_TEST_MS));
         let (id, home) = (JobId(Digest::of("sums test", &job.id)), self.begun % present.partitions as u64);
         let stage = Stage::Running { version, home: PartitionId(home as u32) };
         let widest = present.widest.each(version.extent, u64::min);
         self.running = Some((job.id, Job { id, stage, is_test: true, widest, ..job.clone() }));
-        self.turns.insert(job.analyst, self.begun);
+        self.turns.extend(job.tenant.takers().map(|taker| (taker, self.begun)));
         self.begun += 1;
     }
 

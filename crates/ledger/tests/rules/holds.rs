@@ -277,6 +277,23 @@ fn analysts_take_turns_at_the_test_and_rates_wait_for_none() {
 }
 
 #[test]
+fn a_group_has_one_turn_at_the_test_however_many_analysts_it_vouches_for() {
+    let mut log = founded();
+    let honest = [(); 2].map(|()| log.ask(0, Sums));
+    let mut crowd = |analyst| {
+        log.apply(&Entry::Analyst(log.vouch(1, key("analyst", analyst).public(), Role::Analyst))).unwrap();
+        log.ask(analyst, Sums)
+    };
+    let crowd = Vec::from_iter((2..6).map(&mut crowd));
+    for next in [honest[0], crowd[0], honest[1], crowd[1]] {
+        let (test, _) = log.test().unwrap();
+        assert_eq!(test.asked, log.state.jobs().get(&next).unwrap().asked);
+        (0..2).for_each(|seat| crate::schedule::give_up(&mut log, test.id, seat).unwrap());
+        crate::schedule::abort_all(&mut log);
+    }
+}
+
+#[test]
 fn a_test_that_hangs_or_whose_job_is_cancelled_makes_way() {
     let mut log = founded();
     let [hung, cancelled, last] = [(); 3].map(|()| log.ask(0, Sums));

@@ -47,6 +47,21 @@ fn analysts_take_turns_in_a_lane() {
     }
 }
 
+#[test]
+fn a_group_has_one_turn_however_many_analysts_it_vouches_for() {
+    let mut log = with_two_analysts();
+    let honest = [(); 3].map(|()| ask(&mut log, 0, HEAVY).unwrap());
+    let mut crowd = |analyst| {
+        log.apply(&Entry::Analyst(log.vouch(1, key("analyst", analyst).public(), Role::Analyst))).unwrap();
+        ask(&mut log, analyst, HEAVY).unwrap()
+    };
+    let crowd = Vec::from_iter((2..20).map(&mut crowd));
+    for next in [honest[0], crowd[0], honest[1], crowd[1], honest[2], crowd[2], crowd[3]] {
+        assert_eq!(running(&log), [next]);
+        log.apply(&Entry::Outcome(log.attest(FIRST, &[0, 1], outcome(&log, next)))).unwrap();
+    }
+}
+
 /// Q1. Neither a job's rounds nor its drivers' logbooks are known from its weight, and a handoff may hold it up.
 #[test]
 fn two_jobs_that_outlast_their_charges_do_not_hold_up_their_lane() {
