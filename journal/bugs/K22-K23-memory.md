@@ -15,3 +15,6 @@ That is up to 27 times the bound with 13 members, for each job and each seat. An
 **Test.** `chunks_that_are_summed_again_take_no_more_memory` in `jobs/slot.rs` was the expected failure. It now counts bytes in memory, and reads all 27 results back. The tests of `jobs/cover.rs` keep every sum on disk, and so does one on processes in `network/memory.rs`.
 
 **Cost.** Liars can now take disk instead: a gigabyte each for the widest job, and never over half of what is free. If the disk has no room, sums stay in memory, and the job may be given up.
+
+**Second reader.** Found no fault in the keys or the hashes. A result that the disk has lost is still offered, so that member abstains and counts among the t.
+With every sum on disk, a soak with kills, handoffs and two liars had no violation in 36 jobs.

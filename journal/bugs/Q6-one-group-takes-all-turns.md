@@ -11,3 +11,5 @@
 **Test.** `a_group_has_one_turn_however_many_analysts_it_vouches_for` in `rules/schedule.rs`, and its like for the sums test in `rules/holds.rs`.
 
 **Cost.** Each of a large group's analysts waits longer than one of a small group. The state has a number for each group and lane.
+
+**Second reader.** A hostile group can vouch for an honest analyst, whose job may then be filed under that group, behind its crowd. Asking again cures it.
