@@ -9,8 +9,8 @@ use ledgerline_sharing::Digest;
 
 use crate::{
     Abort, Accusation, Alarm, Approval, Attested, Batch, Bequest, Cancellation, Chime, Contact, Dated, Endorsed,
-    Exclusion, Handover, Holding, JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId, Reached,
-    Resharing, Resignation, Resolved, Reveal, Signed, Speech, Target, Vouch,
+    Exclusion, Handover, Holding, Inability, JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId,
+    Reached, Resharing, Resignation, Resolved, Reveal, Signed, Speech, Target, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -154,6 +154,8 @@ pub enum Entry {
     Unseat(Arc<TwoBallots>),
     /// A committee that a decree has dropped shows a page of its deed.
     Bequest(Box<Bequest>),
+    /// A member gives up a running job.
+    Inability(Signed<Inability>),
 }
 
 impl From<TwoBallots> for Entry {

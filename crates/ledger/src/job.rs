@@ -11,8 +11,8 @@ use crate::room::Tenant;
 use crate::sums::{SumsTests, Testing};
 use crate::version::{Contributor, Issue, Queue, Versions};
 use crate::{
-    Abort, Accounts, Approval, Declaration, Extent, JobId, JobRequest, Lane, Milestone, Moment, Opening, Parameters,
-    PartitionId, Position, Rejection, Signed, Version,
+    Abort, Accounts, Approval, Declaration, Extent, Inability, JobId, JobRequest, Lane, Milestone, Moment, Opening,
+    Parameters, PartitionId, Position, Rejection, Seats, Signed, Version,
 };
 
 /// How far a request's time may be from the log's. A job is remembered for as long, and so cannot be replayed.
@@ -35,6 +35,8 @@ const LEAST_RUN_MS: u64 = 4 * 3_600_000;
 
 /// How long a home has to post what it opens, however near the job's deadline is.
 const OPENING_MS: u64 = 3_600_000;
+/// The same for one that is too few to open any more, and can only post what it already has.
+const POSTING_MS: u64 = 30_000;
 
 /// How long a job waits for review and for a version, together, before the log refuses it.
 const LONGEST_HOLD_MS: u64 = 30 * 86_400_000;
@@ -99,6 +101,10 @@ pub struct Job {
     pub(crate) testing: Testing,
     /// Why it must stop, once the log has any round that is being opened. It then only waits for [`crate::Entry::Abort`].
     pub(crate) aborted: Option<Abort>,
+    /// For a partition, a tenure and those of its committee who have given the job up.
+    pub(crate) unable: BTreeMap<PartitionId, (u64, Seats)>,
+    /// When it began to run.
+    pub(crate) began_ms: u64,
     pub(crate) charge_ms: u64,
     pub(crate) tenant: Tenant,
 }
@@ -151,7 +157,8 @@ impl Job {
             Stage::Waiting => Abort::NoNewTrips,
             Stage::Queued(_) | Stage::Running { .. } => Abort::Overdue,
         };
-        self.stopped().or(self.deadline_ms.filter(|&deadline| now.time_ms >= deadline).map(|_| late))
+        self.stopped()
+            .or(self.deadline_ms.filter(|&deadline| now.time_ms >= deadline).map(|_| self.aborted.unwrap_or(late)))
     }
 }
 
@@ -369,6 +376,8 @@ impl Jobs {
             approvals: BTreeSet::new(),
             testing: Testing::Needless,
             aborted: None,
+            unable: BTreeMap::new(),
+            began_ms: 0,
             charge_ms,
             tenant,
         });
@@ -429,8 +438,13 @@ impl Jobs {
     }
 
     /// What the waiting jobs can be given now, if anything.
-    pub(crate) fn issue(&self, present: Present) -> Option<Issue> {
+    fn issue(&self, present: Present) -> Option<Issue> {
         self.versions.issue(self.queue(), present.excluded, &present.parameters, present.time_ms)
+    }
+
+    /// Whether time alone has made a version due, or freed a place.
+    pub(crate) fn is_due(&self, present: Present) -> bool {
+        self.issue(present).is_some() || self.accounts.next(&self.open, present.time_ms).is_some()
     }
 
     /// Makes a version, if one may be made, and admits its jobs in the same breath. So it has all that came before them.
@@ -468,10 +482,12 @@ impl Jobs {
     /// Begins the next sums test, and queued jobs while their lanes have room. Partitions take turns to be home.
     fn fill_places(&mut self, present: Present) {
         self.sums.begin(&mut self.open, present);
-        while let Some((index, turn)) = self.accounts.next_turn(&self.open) {
+        while let Some(index) = self.accounts.next(&self.open, present.time_ms) {
+            let turn = self.accounts.take_turn(&self.open[index]);
             let (job, home) = (&mut self.open[index], PartitionId((turn % present.partitions as u64) as u32));
             let version = job.stage.version().expect("a queued job is admitted");
             (job.stage, job.widest) = (Stage::Running { version, home }, present.widest.each(version.extent, u64::min));
+            job.began_ms = present.time_ms;
             job.deadline_ms = Some(present.time_ms.saturating_add(LEAST_RUN_MS + 2 * job.charge_ms));
         }
     }
@@ -501,6 +517,27 @@ impl Jobs {
         }
         job.openings = opening.round.saturating_add(1);
         job.deadline_ms = job.deadline_ms.max(Some(now.time_ms + OPENING_MS));
+        Ok(())
+    }
+
+    /// Notes that a member of a sitting committee has given a job up, and stops the job once more than `t` of them have.
+    pub(crate) fn give_up(&mut self, word: Inability, seat: usize, t: usize, now: Moment) -> Result<(), Rejection> {
+        let (_, home) = self.running(&word.job)?;
+        let subject = self.tested_by(&word.job).unwrap_or(word.job);
+        let mut all = self.open.iter_mut().chain(self.sums.running_mut());
+        let job = all.find(|job| job.id == word.job).ok_or(Rejection::NotRunning)?;
+        let known = job.unable.get(&word.partition).filter(|known| known.0 == word.tenure);
+        let seats = known.map_or(Seats::default(), |known| known.1);
+        if seats.contains(seat) {
+            return Err(Rejection::Repeated);
+        }
+        job.unable.insert(word.partition, (word.tenure, seats.with(seat)));
+        if seats.count() == t {
+            // A round that is being opened may never get to the log now.
+            let wait_ms = if word.partition == home { POSTING_MS } else { OPENING_MS };
+            job.deadline_ms = job.deadline_ms.min(Some(now.time_ms + wait_ms));
+            self.stop(|job| [word.job, subject].contains(&job.id).then_some(Abort::GivenUp(word.hindrance)));
+        }
         Ok(())
     }
 
