@@ -495,8 +495,8 @@ fn four_holders_that_were_passed_over_still_count_towards_a_rescue() {
     pass_over_and_lose(4);
 }
 
-/// The liar says that it holds each sharing, and signs for no top-up, so none is spent. The first is kept for nothing, the second
-/// is too large for the room that needs no sponsor, and the third for what node 0 has left.
+/// The liar says that it holds each sharing, and signs for no top-up, so none is spent. The first is kept for nothing, and the second
+/// in node 0's room. A third is too large for the room that needs no sponsor, and for what node 0 has left.
 #[test]
 fn a_large_batch_with_a_former_sharing_is_shared_anew_only_for_a_member_that_answers_for_it() {
     let (network, runtime) = (committee_of(4, "60s"), Runtime::new().unwrap());
@@ -522,6 +522,63 @@ fn a_large_batch_with_a_former_sharing_is_shared_anew_only_for_a_member_that_ans
 
     wipe_and_restart(&network, 0);
     eventually("another committee sits", || network.status()["partitions"][0]["tenure"] != 0);
+    assert_eq!(totals(&network), before);
+}
+
+/// Has batches 0 and 1 shared anew, both signed for at once and passing over a silent member, until nobody signs.
+async fn use_up_the_common_room(liar: &mut Misleader, silent: Seats) {
+    loop {
+        let mut staged = Vec::new();
+        while let batch @ ..2 = staged.len() as u64 {
+            let errand = liar.errand(0, (batch..batch + 1).into(), false).await.unwrap();
+            staged.extend(liar.carry(&errand, Seats::default()).await.map(|load| (errand, load)));
+        }
+        let mut signed = Vec::new();
+        for (errand, load) in staged {
+            signed.push(liar.attest(&errand, vec![load], silent).await.unwrap());
+        }
+        if signed.iter().all(|attested| attested.signatures.len() == 1) {
+            return;
+        }
+        for attested in signed {
+            _ = liar.submit(attested).await;
+        }
+    }
+}
+
+/// Whenever an errand begins, the liar gives everybody one of its small batches first. Its accomplice is silent.
+#[test]
+fn liars_who_have_used_up_the_common_room_keep_no_empty_disk_from_being_topped_up() {
+    const BATCHES: u64 = 42;
+    let (network, runtime, mut books) = (committee_of(7, "1h"), Runtime::new().unwrap(), Books::default());
+    ["a", "b"].into_iter().for_each(|driver| upload(&network, driver, 3_500, &["boston"]));
+    (2..BATCHES).for_each(|_| books.load(&network, 1));
+    await_full_strength(&network);
+    let (before, (called, mut calls)) = (totals(&network), tokio::sync::mpsc::unbounded_channel());
+    network.kill(&[5, 6]);
+    let folder = ledgerline_cli::local::folders(network.dir()).unwrap().remove(6);
+    let (mut liar, _) = Impostor::start_telling(folder, &runtime, called);
+    runtime.block_on(in_time("nobody signs any more", use_up_the_common_room(&mut liar, seats_of(&network, &[5]))));
+    let (claim, silent) =
+        (async { while liar.claim(0, (2..BATCHES).into()).await.is_err() {} }, seats_of(&network, &[5]));
+    runtime.block_on(in_time("the liar lacks the small batches", claim));
+
+    while calls.try_recv().is_ok() {}
+    let gifts = Arc::new(AtomicUsize::default());
+    let (given, mut left) = (gifts.clone(), Ranges::from(2..BATCHES));
+    runtime.spawn(async move {
+        while let Some((errand, _hold)) = calls.recv().await {
+            if let Some(batch) = errand.batches.iter().find(|&it| left.contains(it))
+                && liar.donate(0, batch, silent).await.is_some()
+            {
+                left.remove(batch..batch + 1);
+                given.fetch_add(1, Relaxed);
+            }
+        }
+    });
+    wipe_and_restart(&network, 0);
+    await_top_up(&network);
+    eprintln!("the liar came first {gifts:?} times");
     assert_eq!(totals(&network), before);
 }
 

@@ -29,7 +29,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 pub use self::delayer::Delayer;
-pub use self::impostor::{Asked, Impostor};
+pub use self::impostor::{Asked, Called, Impostor};
 pub use self::laggard::Laggard;
 pub use self::slighter::Slighter;
 pub use self::squatter::Squatter;
@@ -49,6 +49,8 @@ pub struct Misleader {
     /// What its node is sent in tasks.
     heard: mpsc::Receiver<Envelope>,
     coins: Prg,
+    /// Whom its re-sharings name.
+    pub sponsor: Option<u8>,
 }
 
 /// A part for which fellows have taken their places.
@@ -62,7 +64,7 @@ struct Part {
 
 impl Misleader {
     pub(crate) fn new(node: Arc<Node>, partition: PartitionId, heard: mpsc::Receiver<Envelope>) -> Self {
-        Self { node, partition, heard, coins: Prg::new(&Seed::fresh()) }
+        Self { node, partition, heard, coins: Prg::new(&Seed::fresh()), sponsor: None }
     }
 
     /// An errand from the sitting committee to that of a tenure, in the lane that its node is least likely to want.
@@ -103,7 +105,7 @@ impl Misleader {
     pub async fn attest(&self, errand: &Errand, loads: Vec<Load>, passed_over: Seats) -> Option<Attested<Resharing>> {
         let (partition, tenure, committee) = (self.partition, errand.to, self.committee(errand.to)?);
         let made_ms = self.node.replica().current().tip.moment.time_ms;
-        let statement = Resharing { partition, tenure, made_ms, loads, passed_over, sponsor: None };
+        let statement = Resharing { partition, tenure, made_ms, loads, passed_over, sponsor: self.sponsor };
         let replies = self.ask(&committee, (0..committee.n()).collect(), Countersign(statement.clone())).await;
         let signatures = replies.into_iter().filter_map(|(seat, signature)| Some((seat as u8, signature?))).collect();
         self.cosign(Attested { statement, signatures })

@@ -41,6 +41,14 @@ impl Misleader {
         self.submit(self.attest(&errand, vec![load], Seats::default()).await?).await.ok()
     }
 
+    /// The same for all, in its own name. It has said before that it lacks the batch.
+    pub async fn donate(&mut self, to: u64, batch: u64, passed_over: Seats) -> Option<()> {
+        self.sponsor = Some(self.committee(to)?.seat_of(&self.node.id())? as u8);
+        let errand = self.errand(to, (batch..batch + 1).into(), true).await?;
+        let load = self.carry(&errand, Seats::default()).await?;
+        self.post(&Entry::Resharing(self.attest(&errand, vec![load], passed_over).await?)).await.ok()
+    }
+
     /// Keeps the floor for a long while, and then takes one batch to the log. It calls for more in the same moment.
     pub async fn hog(&mut self, to: u64, batch: u64) -> Option<()> {
         let (errand, began) = (self.errand(to, (batch..batch + 1).into(), true).await?, Instant::now());
@@ -80,6 +88,8 @@ impl Misleader {
         self.partition = partition.id;
         let errand = self.errand(custody.tenure, batches, rescue).await?;
         let left_out = self.pick(&[Seats::default(), anybody])?;
+        self.sponsor =
+            Some(self.below(2 * custody.committee.n()) as u8).filter(|&it| it <= custody.committee.n() as u8);
         let load = match self.below(6) {
             0 => self.stutter(&errand, 0).await?.0,
             1 => self.scramble(&errand).await?,
