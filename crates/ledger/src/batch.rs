@@ -142,7 +142,8 @@ pub struct Resharing {
     pub loads: Vec<Load>,
     /// Holders that each signer has itself found to be silent, or to take no part.
     pub passed_over: Seats,
-    /// The signer whose room the replaced sharings take up, if not the common one. An honest one lacks all these batches.
+    /// The signer whose room the replaced sharings take up, if not the common one. The re-sharing then counts only for the
+    /// batches that this lacks when the log takes it. So nobody else can spend that room, and the signature is all the consent it needs.
     pub sponsor: Option<u8>,
 }
 

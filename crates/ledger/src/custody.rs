@@ -19,8 +19,8 @@ struct Shelf {
     vague: Range<u64>,
     /// The position of the last [`Holding`] in which the member had lost anything.
     bereft: Position,
-    /// When the log last took a re-sharing that the member had [sponsored](Resharing::sponsor).
-    sponsored_ms: u64,
+    /// Its time.
+    bereft_ms: u64,
 }
 
 impl Shelf {
@@ -129,6 +129,14 @@ impl Custody {
         Some(lacked)
     }
 
+    /// Those of a re-sharing's batches that it counts for, given its [sponsor](Resharing::sponsor).
+    pub fn sponsored(&self, sponsor: Option<u8>, batches: &Ranges) -> Ranges {
+        match sponsor {
+            Some(seat) => batches.without(&batches.without(&self.lacked(seat.into()).unwrap_or_default())),
+            None => batches.clone(),
+        }
+    }
+
     /// The seats that hold every batch.
     pub fn holders(&self) -> Seats {
         self.seats_where(Ranges::is_empty)
@@ -180,7 +188,13 @@ impl Custody {
     }
 
     /// Takes a member's word on its own disk. The caller has checked that the log has the batches that it speaks of.
-    pub(crate) fn claim(&mut self, at: Position, member: &PublicKey, claim: &Holding) -> Result<(), Rejection> {
+    pub(crate) fn claim(
+        &mut self,
+        at: Position,
+        now_ms: u64,
+        member: &PublicKey,
+        claim: &Holding,
+    ) -> Result<(), Rejection> {
         let seat = self.committee.seat_of(member).ok_or(Rejection::NotAMember)?;
         let (lacked, shelf) = (self.lacked(seat).unwrap_or_default(), &mut self.shelves[seat]);
         if !claim.missing.is_tidy_below(claim.batches) {
@@ -192,7 +206,7 @@ impl Custody {
         }
         shelf.claimed = at;
         if !claim.missing.without(&lacked).is_empty() {
-            shelf.bereft = at;
+            (shelf.bereft, shelf.bereft_ms) = (at, now_ms);
         }
         shelf.missing.remove(0..claim.batches);
         shelf.vague.start = shelf.vague.start.max(claim.batches);
@@ -204,24 +218,25 @@ impl Custody {
     }
 
     /// Puts new sharings in place of the old, if one gains a holder, and none loses any but those that the signers pass over.
+    /// Returns the batches that it has done so for.
     pub(crate) fn reshare(
         &mut self,
         at: Position,
         now_ms: u64,
         resharing: &Resharing,
         by: Seats,
-    ) -> Result<(), Rejection> {
-        let batches = resharing.batches().ok_or(Rejection::Malformed)?;
+    ) -> Result<Ranges, Rejection> {
+        let batches = self.sponsored(resharing.sponsor, &resharing.batches().ok_or(Rejection::Malformed)?);
         let is_live = |since_ms: u64| now_ms <= since_ms.saturating_add(Resharing::LIFE_MS);
         let transcripts = || resharing.loads.iter().map(|load| load.transcripts);
         let sponsor = resharing.sponsor.map(usize::from);
-        // Signers that had not seen a sponsor's last one could not know how much room it has left.
-        let is_overtaken = |seat: usize| resharing.made_ms < self.shelves[seat].sponsored_ms;
+        // Signers weighed the sponsor's room against what it lacked then.
+        let lacks_more = |seat: usize| resharing.made_ms < self.shelves[seat].bereft_ms;
         if sponsor.is_some_and(|sponsor| by.iter().all(|seat| seat != sponsor)) {
             return Err(Rejection::Malformed);
         } else if resharing.made_ms > now_ms {
             return Err(Rejection::Premature);
-        } else if !is_live(resharing.made_ms) || sponsor.is_some_and(is_overtaken) {
+        } else if !is_live(resharing.made_ms) || sponsor.is_some_and(lacks_more) {
             return Err(Rejection::Outdated);
         } else if self.recent.iter().any(|&(taken, ms)| is_live(ms) && transcripts().any(|it| it == taken)) {
             return Err(Rejection::Repeated);
@@ -231,11 +246,10 @@ impl Custody {
             return Err(Rejection::HolderLeftOut);
         }
         self.reshared = at;
-        sponsor.into_iter().for_each(|seat| self.shelves[seat].sponsored_ms = now_ms);
         self.recent.retain(|&(_, ms)| is_live(ms));
         self.recent.extend(transcripts().map(|it| (it, now_ms)));
         self.set_holders(&batches, by);
-        Ok(())
+        Ok(batches)
     }
 
     /// Nobody lacks a batch that has been given up.

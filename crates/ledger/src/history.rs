@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::Digest;
 
 use crate::{
-    Abort, Accumulator, Accusation, Approval, Batch, JobId, JobRequest, Outcome, PartitionId, Position, Resharing,
-    Seats, Signed,
+    Abort, Accumulator, Accusation, Approval, Batch, JobId, JobRequest, Outcome, PartitionId, Position, Ranges,
+    Resharing, Seats, Signed,
 };
 
 /// Names a list of [`Record`]s.
@@ -36,7 +36,7 @@ impl fmt::Display for History {
 #[allow(missing_docs)]
 pub enum Event {
     Saved { batch: Batch, signers: Seats },
-    Reshared { resharing: Resharing, signers: Seats },
+    Reshared { resharing: Resharing, signers: Seats, taken: Ranges },
     Asked(Signed<JobRequest>),
     Answered(Outcome),
     Named(Accusation),

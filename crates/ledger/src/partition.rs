@@ -187,21 +187,27 @@ impl Partition {
         Ok(())
     }
 
-    pub(crate) fn claim(&mut self, at: Position, member: &PublicKey, claim: &Holding) -> Result<(), Rejection> {
+    pub(crate) fn claim(
+        &mut self,
+        at: Position,
+        now: Moment,
+        member: &PublicKey,
+        claim: &Holding,
+    ) -> Result<(), Rejection> {
         if claim.as_of >= at || claim.batches > self.extent.batches {
             return Err(Rejection::Premature);
         }
-        self.custody_mut(claim.tenure)?.claim(at, member, claim)
+        self.custody_mut(claim.tenure)?.claim(at, now.time_ms, member, claim)
     }
 
-    /// Returns the signers.
+    /// Returns the signers, and the batches that it counts for.
     pub(crate) fn reshare(
         &mut self,
         network: &Network,
         at: Position,
         now: Moment,
         attested: &Attested<Resharing>,
-    ) -> Result<Seats, Rejection> {
+    ) -> Result<(Seats, Ranges), Rejection> {
         let (tenure, batches) = (attested.statement.tenure, attested.statement.batches().ok_or(Rejection::Malformed)?);
         if !batches.is_tidy_below(self.extent.batches) {
             return Err(Rejection::Premature);
@@ -212,13 +218,13 @@ impl Partition {
         let advances = self.would_advance(tenure, &batches);
         let custody = self.custody_mut(tenure)?;
         let signers = attested.verify(network, &custody.committee, custody.committee.quorum())?;
-        custody.reshare(at, now.time_ms, &attested.statement, signers)?;
+        let taken = custody.reshare(at, now.time_ms, &attested.statement, signers)?;
         if stocks {
             self.succession.stocked_ms = now.time_ms;
         }
         if advances {
             self.succession.advanced_ms = now.time_ms;
         }
-        Ok(signers)
+        Ok((signers, taken))
     }
 }

@@ -563,20 +563,23 @@ fn liars_who_have_used_up_the_common_room_keep_no_empty_disk_from_being_topped_u
         (async { while liar.claim(0, (2..BATCHES).into()).await.is_err() {} }, seats_of(&network, &[5]));
     runtime.block_on(in_time("the liar lacks the small batches", claim));
 
-    while calls.try_recv().is_ok() {}
+    wipe_and_restart(&network, 0);
     let gifts = Arc::new(AtomicUsize::default());
-    let (given, mut left) = (gifts.clone(), Ranges::from(2..BATCHES));
+    let given = gifts.clone();
     runtime.spawn(async move {
-        while let Some((errand, _hold)) = calls.recv().await {
-            if let Some(batch) = errand.batches.iter().find(|&it| left.contains(it))
-                && liar.donate(0, batch, silent).await.is_some()
-            {
-                left.remove(batch..batch + 1);
-                given.fetch_add(1, Relaxed);
-            }
+        loop {
+            let batch = 2 + given.load(Relaxed) as u64;
+            let errand = liar.errand(0, (batch..batch + 1).into(), true).await.unwrap();
+            let Some(load) = liar.carry(&errand, Seats::default()).await else { continue };
+            let _hold = loop {
+                let (theirs, hold) = calls.recv().await.unwrap();
+                if theirs.batches.contains(batch) {
+                    break hold;
+                }
+            };
+            given.fetch_add(liar.donate(&errand, load, silent).await.map_or(0, |()| 1), Relaxed);
         }
     });
-    wipe_and_restart(&network, 0);
     await_top_up(&network);
     eprintln!("the liar came first {gifts:?} times");
     assert_eq!(totals(&network), before);

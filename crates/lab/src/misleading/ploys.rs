@@ -41,12 +41,10 @@ impl Misleader {
         self.submit(self.attest(&errand, vec![load], Seats::default()).await?).await.ok()
     }
 
-    /// The same for all, in its own name. It has said before that it lacks the batch.
-    pub async fn donate(&mut self, to: u64, batch: u64, passed_over: Seats) -> Option<()> {
-        self.sponsor = Some(self.committee(to)?.seat_of(&self.node.id())? as u8);
-        let errand = self.errand(to, (batch..batch + 1).into(), true).await?;
-        let load = self.carry(&errand, Seats::default()).await?;
-        self.post(&Entry::Resharing(self.attest(&errand, vec![load], passed_over).await?)).await.ok()
+    /// Takes a load to the log in its own name. It has said before that it lacks the batches.
+    pub async fn donate(&mut self, errand: &Errand, load: Load, passed_over: Seats) -> Option<()> {
+        self.sponsor = Some(self.committee(errand.to)?.seat_of(&self.node.id())? as u8);
+        self.post(&Entry::Resharing(self.attest(errand, vec![load], passed_over).await?)).await.ok()
     }
 
     /// Keeps the floor for a long while, and then takes one batch to the log. It calls for more in the same moment.
@@ -108,7 +106,7 @@ impl Misleader {
         kept.truncate(3);
         kept.insert(0, (errand, attested.clone()));
         (self.below(3) > 0).then_some(())?;
-        self.submit(attested).await.ok()
+        self.submit(attested).await.ok().inspect(|()| tracing::info!("the log has taken a misleader's re-sharing"))
     }
 
     /// Calls for parts, results and their adoption in any order. Returns the load that its fellows have if they obey.

@@ -46,7 +46,7 @@ impl State {
                     .inspect(|_| self.erase_withdrawn(network, now, &before))
             }
             Entry::Batch(batch) => self.save(network, now, batch),
-            Entry::Holding(claim) => self.claim(network, claim),
+            Entry::Holding(claim) => self.claim(network, now, claim),
             Entry::Bequest(bequest) => self.bequeath(network, bequest),
             Entry::Resignation(resignation) => self.resign(network, resignation),
             Entry::Resharing(resharing) => self.reshare(network, now, resharing),
@@ -234,10 +234,10 @@ impl State {
         Ok(Some((History::Partition(batch.partition), Event::Saved { batch: batch.clone(), signers })))
     }
 
-    fn claim(&mut self, network: &Network, claim: &Signed<Holding>) -> Result<Filing, Rejection> {
+    fn claim(&mut self, network: &Network, now: Moment, claim: &Signed<Holding>) -> Result<Filing, Rejection> {
         claim.verify(network)?;
         let at = self.next();
-        self.partition_mut(claim.statement.partition)?.claim(at, &claim.signer, &claim.statement)?;
+        self.partition_mut(claim.statement.partition)?.claim(at, now, &claim.signer, &claim.statement)?;
         Ok(None)
     }
 
@@ -254,8 +254,11 @@ impl State {
 
     fn reshare(&mut self, network: &Network, now: Moment, attested: &Attested<Resharing>) -> Result<Filing, Rejection> {
         let (resharing, at) = (attested.statement.clone(), self.next());
-        let signers = self.partition_mut(resharing.partition)?.reshare(network, at, now, attested)?;
-        Ok(Some((History::Custody(resharing.partition, resharing.tenure), Event::Reshared { resharing, signers })))
+        let (signers, taken) = self.partition_mut(resharing.partition)?.reshare(network, at, now, attested)?;
+        Ok(Some((
+            History::Custody(resharing.partition, resharing.tenure),
+            Event::Reshared { resharing, signers, taken },
+        )))
     }
 
     fn ask(&mut self, network: &Network, now: Moment, request: &Signed<JobRequest>) -> Result<Filing, Rejection> {

@@ -231,17 +231,45 @@ fn a_receipt_proves_its_position_against_any_later_state() {
 }
 
 #[test]
-fn a_sponsor_must_sign_and_its_fellows_must_have_seen_all_that_it_has_sponsored() {
+fn a_sponsor_must_sign_and_its_fellows_must_have_seen_all_that_it_has_lost() {
     let mut log = Log::founded(4, 0);
     (0..3).for_each(|driver| _ = log.save(driver..driver + 1, &[0, 1, 2]));
     for absent in [2, 200] {
         assert_eq!(log.apply(&sponsored(&log, 0, &[0, 1, 3], &[2], Some(absent))), Err(Rejection::Malformed));
     }
     let top_up = |log: &Log, batch, sponsor| sponsored(log, batch, &[0, 1, 2, 3], &[], sponsor);
-    let [first, second, common] = [(0, Some(3)), (1, Some(3)), (2, None)].map(|it| top_up(&log, it.0, it.1));
+    let mut drivers = 3..;
+    let [first, again, second, third, common] = [(0, Some(3)), (0, Some(3)), (1, Some(3)), (0, Some(3)), (2, None)]
+        .map(|(batch, sponsor)| {
+            // Only to give each its own transcripts.
+            let driver = drivers.next().unwrap();
+            log.save(driver..driver + 1, &[0, 1, 2, 3]);
+            top_up(&log, batch, sponsor)
+        });
     log.now.time_ms += 1;
     log.apply(&first).unwrap();
-    assert_eq!(log.apply(&second), Err(Rejection::Outdated));
+    assert_eq!(log.apply(&again), Err(Rejection::NoNewHolder));
+    log.apply(&second).unwrap();
+    log.apply(&holding(&log, 3, &[0, 2])).unwrap();
+    assert_eq!(log.apply(&third), Err(Rejection::Outdated));
     log.apply(&common).unwrap();
-    log.apply(&top_up(&log, 1, Some(3))).unwrap();
+    log.apply(&top_up(&log, 0, Some(3))).unwrap();
+}
+
+/// Or else liars could spend an honest member's room, and with one small batch void all that it has carried.
+#[test]
+fn a_sponsored_re_sharing_counts_only_for_what_its_sponsor_lacks_by_then() {
+    let mut log = Log::founded(4, 0);
+    (0..3).for_each(|driver| _ = log.save(driver..driver + 1, &[0, 1, 2]));
+    log.apply(&holding(&log, 2, &[0, 1, 2])).unwrap();
+    let loads = vec![Load { batches: (0..3).into(), transcripts: Digest::default() }];
+    let (made_ms, passed_over) = (log.now.time_ms, Seats::default());
+    let convoy = Resharing { partition: FIRST, tenure: 0, made_ms, loads, passed_over, sponsor: Some(3) };
+    let convoy = Entry::Resharing(log.attest(FIRST, &[0, 1, 3], convoy));
+    log.apply(&sponsored(&log, 1, &[0, 1, 2, 3], &[], Some(3))).unwrap();
+    log.apply(&convoy).unwrap();
+    assert_eq!([0, 1, 2].map(|batch| log.first().holders_of(batch).count()), [3, 4, 3]);
+
+    log.apply(&holding(&log, 2, &[0, 1, 2])).unwrap();
+    assert_eq!(log.apply(&sponsored(&log, 0, &[0, 1, 2, 3], &[], Some(3))), Err(Rejection::NoNewHolder));
 }

@@ -86,7 +86,7 @@ impl Keeper {
     /// Leads errands whenever the log says that this member lacks batches.
     pub(super) async fn catch_up(&self) {
         let (mut failures, mut failed, mut settled) = (0, Ranges::default(), 0);
-        let (mut failed_transfers, mut rescues_until) = (0, Instant::now());
+        let (mut failed_transfers, mut rescues_until, me) = (0, Instant::now(), self.seat.place);
         loop {
             if self.wants(&self.seat.node.replica().current(), u64::MAX).is_none() {
                 lock(&self.rivals).forgive();
@@ -112,7 +112,7 @@ impl Keeper {
                 if first.batches.meets(&failed) {
                     failed = Ranges::default();
                 }
-                match self.lead(&route, Seats::default().with(self.seat.place), failures).await {
+                match self.lead(&route, Seats::default().with(me), Some(me as u8), failures).await {
                     Ok(()) if !first.rescue => (failures, failed_transfers) = (0, 0),
                     Ok(()) | Err(Setback::Overtaken) => failures = 0,
                     // Slowness is more often a crowd than liars, and a rescue would add to it. So it gets a second try.
@@ -123,7 +123,10 @@ impl Keeper {
                         failed_transfers += 1;
                     }
                     // A new committee has no former sharings.
-                    Err(Setback::Crowded) => self.seat.give_up("it has been topped up too often").await,
+                    Err(Setback::Crowded) => {
+                        self.seat.give_up("it has been topped up too often").await;
+                        failures += 1;
+                    }
                     Err(_) => {
                         failures += 1;
                         failed.add(&first.batches);
@@ -164,13 +167,15 @@ impl Keeper {
             self.serving.await_dock(self.seat.place).await;
             let current = self.seat.node.caught_up().await;
             self.seat.reach(&current).await;
-            let unmet = plea.unmet(&index.borrow());
+            let Some((_, own)) = custody_of(&self.seat, &current) else { return };
+            let unmet = own.sponsored(Some(leader as u8), &plea.unmet(&index.borrow()));
             // The plea may have come of a salvage, and then it takes one to answer it.
             for _ in 0..2 {
                 if !unmet.is_empty()
                     && !plea.passed_over.without(lock(&self.leading).idlers()).is_empty()
                     && let Some(route) = self.route(&current, &unmet, &Ranges::default(), true).await
-                    && let Err(Setback::Senders) = self.lead(&route, route.receivers.without(plea.passed_over), 0).await
+                    && let Err(Setback::Senders) =
+                        self.lead(&route, route.receivers.without(plea.passed_over), Some(leader as u8), 0).await
                 {
                     continue;
                 }
@@ -194,7 +199,9 @@ impl Keeper {
                 && !lock(&self.rivals).have_advanced_since(since)
                 && let Some(route) = self.route(&current, &lacked, &Ranges::default(), false).await
             {
-                _ = self.lead(&route, route.receivers, 0).await;
+                let needy = Vec::from_iter(route.receivers.without(holders).iter().map(|seat| seat as u8));
+                let by_turns = needy.get(current.state.position().0 as usize % needy.len().max(1)).copied();
+                _ = self.lead(&route, route.receivers, by_turns.filter(|_| !self.has_room(None, &lacked)), 0).await;
                 sleep(FORGIVENESS).await;
             }
         }
@@ -271,7 +278,7 @@ impl Keeper {
     }
 
     /// Leads a convoy for as long as any of the `needy` lacks any of its batches.
-    async fn lead(&self, route: &Route, needy: Seats, failures: u32) -> Result<(), Setback> {
+    async fn lead(&self, route: &Route, needy: Seats, sponsor: Option<u8>, failures: u32) -> Result<(), Setback> {
         let (Errand { partition, from, to, rescue, .. }, mut batches) = (route.errands[0].clone(), Ranges::default());
         route.errands.iter().for_each(|errand| batches.add(&errand.batches));
         let is_needless = |current: &Snapshot| {
@@ -280,7 +287,7 @@ impl Keeper {
         let run = async {
             let _helm = self.helm.lock().await;
             self.serving.await_dock(self.seat.place).await;
-            Convoy::new(self, route, ATTEMPTS * (1 + failures.min(7))).run().await.inspect_err(|setback| {
+            Convoy::new(self, route, sponsor, ATTEMPTS * (1 + failures.min(7))).run().await.inspect_err(|setback| {
                 tracing::warn!(%partition, from, to, rescue, %setback, "an errand came to nothing");
                 self.seat.node.tell_fellows(&self.seat.committee, &Message::GaveUp(partition, to));
             })

@@ -322,12 +322,7 @@ impl Keeper {
         if !names.iter().all(|name| staged.contains(name) && !self.seat.index().borrow().has_load(name)) {
             return None;
         }
-        let is_sponsor = resharing.sponsor.map(usize::from) == Some(self.seat.place);
-        if !self.seat.index().borrow().has_room(resharing.sponsor, &batches)
-            || is_sponsor && !self.would_sponsor(leader, &batches)
-        {
-            return None;
-        }
+        self.has_room(resharing.sponsor, &batches).then_some(())?;
         let mut doubtful = resharing.passed_over.without(lock(&self.leading).idlers());
         if !doubtful.is_empty() {
             doubtful = doubtful.among(self.presence.of(&self.seat.committee).await);
@@ -342,11 +337,13 @@ impl Keeper {
         Some(node.keys().signing.sign(&resharing.digest(node.network())))
     }
 
-    /// A member spends its room only on what it lacks. While it leads, another's convoy in its name would overtake its own.
-    fn would_sponsor(&self, leader: Place, batches: &Ranges) -> bool {
-        let current = self.seat.node.replica().current();
-        custody_of(&self.seat, &current).is_some_and(|(_, own)| !own.holders_of_any(batches).contains(self.seat.place))
-            && (leader == self.seat.place || self.helm.try_lock().is_ok())
+    /// Whether a sponsor could keep the sharings that it would have replaced, of some batches.
+    pub(super) fn has_room(&self, sponsor: Option<u8>, batches: &Ranges) -> bool {
+        let index = self.seat.index();
+        // In this order, or a batch that has just been charged could still count as lacked.
+        let (index, current) = (index.borrow(), self.seat.node.replica().current());
+        custody_of(&self.seat, &current)
+            .is_some_and(|(_, own)| index.has_room(sponsor, &own.sponsored(sponsor, batches)))
     }
 
     /// Keeps the docks in step with the log, and has the seat discard the loads that have been abandoned.

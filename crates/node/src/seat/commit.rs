@@ -73,7 +73,7 @@ mod tests {
         fn read(&self, resharings: &[&Resharing]) -> Vec<u64> {
             for resharing in resharings {
                 let (at, signers) = (Position(resharing.made_ms + 1), Seats::from_iter(0..4));
-                self.index.send_modify(|index| index.reshare(at, resharing, signers));
+                self.index.send_modify(|index| index.reshare(at, resharing, signers, &resharing.loads[0].batches));
             }
             commit_taken(&self.index, &self.store, &self.store.staged().unwrap()).unwrap();
             forget_spent(&self.index, &self.store, Position(u64::MAX));
@@ -89,6 +89,19 @@ mod tests {
             member.stage(&signed);
             assert_eq!(member.read(&[&signed, &missed]), rest);
         }
+    }
+
+    #[test]
+    fn a_load_that_counts_only_in_part_replaces_nothing_else_and_leaves_nothing_behind() {
+        let (member, earlier, later) = (Member::new(), resharing(0, 0..3), resharing(1, 0..3));
+        member.stage(&earlier);
+        member.read(&[&earlier]);
+        member.stage(&later);
+        member.index.send_modify(|index| index.reshare(Position(2), &later, Seats::from_iter(0..4), &(1..2).into()));
+        assert_eq!(member.read(&[]), [0, 1, 2]);
+        let name = |of: &Resharing, batch| of.loads[0].sharing(of.partition, of.tenure, batch);
+        let held = Vec::from_iter(member.store.batches(..).unwrap().into_iter().map(|held| held.id.name));
+        assert_eq!(held, [name(&earlier, 0), name(&later, 1), name(&earlier, 2)]);
     }
 
     #[test]

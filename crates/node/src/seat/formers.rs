@@ -5,8 +5,9 @@
 //! *former* sharing is *spent* only when one later sharing has been signed by all who may hold it, and it stays until then.
 //!
 //! Liars can put that off, and have a batch shared anew again and again. So members sign only for what there is room for. Each
-//! batch has room for one former sharing. More are charged to the re-sharing's *sponsor*, a member that says it lacks them, which has
-//! room for as many rows as the partition has. So liars can use up only their own room, and a little that needs no sponsor.
+//! batch has room for one former sharing. More are charged to the re-sharing's *sponsor*, a member that lacks them by its own word or
+//! because it was passed over, and has room for as many rows as the partition has. So liars can use up only their own room, and
+//! a little that needs no sponsor.
 
 use std::collections::HashMap;
 

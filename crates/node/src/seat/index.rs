@@ -164,14 +164,18 @@ impl Index {
                 self.batches.push(saved);
                 self.head = batch.head();
             }
-            Event::Reshared { resharing, signers } => self.reshare(record.position, resharing, *signers),
+            Event::Reshared { resharing, signers, taken } => self.reshare(record.position, resharing, *signers, taken),
             _ => {}
         }
     }
 
-    pub(super) fn reshare(&mut self, at: Position, resharing: &Resharing, signers: Seats) {
+    pub(super) fn reshare(&mut self, at: Position, resharing: &Resharing, signers: Seats, taken: &Ranges) {
         for load in &resharing.loads {
             for (batch, name) in resharing.sharings(load) {
+                if !taken.contains(batch) {
+                    self.spent.push_back((at, BatchId { sequence: batch, name }));
+                    continue;
+                }
                 let saved = &mut self.batches[batch as usize];
                 // A member may hold what it was too late to sign for. If so it signs now, or is passed over.
                 let holders = saved.signers.iter().chain(resharing.passed_over.iter()).chain(signers.iter()).collect();
@@ -180,8 +184,10 @@ impl Index {
                 self.replaced.insert(former.id.name);
                 (saved.sharing, saved.signers) = (name, signers);
             }
-            let first = load.batches.iter().next().map(|number| &self.batches[number as usize]);
-            self.files.extend(first.map(|first| (first.sharing, first.leading())));
+            let file = |(sequence, name)| {
+                (name, Taken { first: BatchId { sequence, name }, saved_at: self.batches[sequence as usize].position })
+            };
+            self.files.extend(resharing.sharings(load).next().map(file));
         }
     }
 }

@@ -391,9 +391,7 @@ impl Seat {
         let signed = |tenure, signers: &Seats| tenure == self.tenure.number && signers.contains(self.place);
         let batches = match event {
             Event::Saved { batch, signers } if signed(batch.tenure, signers) => (batch.number..batch.number + 1).into(),
-            Event::Reshared { resharing, signers } if signed(resharing.tenure, signers) => {
-                resharing.batches().unwrap_or_default()
-            }
+            Event::Reshared { resharing, signers, taken } if signed(resharing.tenure, signers) => taken.clone(),
             _ => Ranges::default(),
         };
         let is_held = |range: &Range<u64>| {
