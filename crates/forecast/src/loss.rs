@@ -23,14 +23,15 @@ pub struct Loss {
 
 impl Loss {
     pub(crate) fn of(scenario: &Scenario, cost: &Cost) -> Self {
-        let (mut in_a_handoff, mut in_a_storm) = (0.0, 0.0);
+        let (mut in_a_race, mut in_a_storm) = (0.0, 0.0);
         // A committee with more colluders counts as captured.
         for (colluders, chance) in (0..=scenario.t()).zip(seats_by_the_end_of_an_epoch(scenario)) {
             let race = Race::for_the_last_batch(scenario, cost, scenario.committee - colluders);
-            in_a_handoff += chance * race.in_a_handoff();
+            // A handoff that is started over has a fresh committee, and so has just the one vacancy behind it.
+            in_a_race += chance * (race.in_a_handoff() + restarts(scenario, cost) * race.with_vacancies(1));
             in_a_storm += chance * race.in_a_storm(scenario.honest_nodes());
         }
-        let from_churn = ever(in_a_handoff, handoffs_a_year(scenario));
+        let from_churn = ever(in_a_race, races_a_year(scenario, cost));
         let in_a_storm = ever(in_a_storm, scenario.partitions().into());
         Self {
             from_churn,
@@ -65,7 +66,7 @@ impl Quorum {
         let calm = ever(stalls(0), HOURS_A_YEAR / term);
         let stormy = expect(&hypergeometric(scenario.nodes.into(), scenario.storm.into(), seats), stalls);
         Self {
-            lost_to_churn: race.in_a_handoff() * handoffs_a_year(scenario) / starts(scenario, cost),
+            lost_to_churn: race.in_a_handoff() * races_a_year(scenario, cost),
             lost_in_a_storm: in_a_storm * partitions,
             any_in_a_storm: ever(in_a_storm, partitions),
             council_lost: calm + (1.0 - calm) * ever(stormy, scenario.storms_a_year),
@@ -79,19 +80,29 @@ fn exposure(scenario: &Scenario, cost: &Cost) -> f64 {
     scenario.churn * (1.5 * scenario.grace.as_secs_f64() + cost.repair_seconds) / 3600.0
 }
 
-/// A repair begins with one vacancy, or with those of a handoff that carried on, which are at most t.
-fn vacancies(scenario: &Scenario, members: u32, exposure: f64) -> Odds {
+/// The vacancies of a handoff that carries on, which are at most t.
+fn late_vacancies(scenario: &Scenario, members: u32, exposure: f64) -> Odds {
     let mut odds = vec![0.0; scenario.t() as usize + 1];
     for (late, chance) in (0..).zip(leavers(members, exposure * (1.0 - scenario.undecided()))) {
-        odds[late.clamp(1, scenario.t()) as usize] += chance;
+        odds[late.min(scenario.t()) as usize] += chance;
     }
     odds
 }
 
-/// How many handoffs are begun in one race for the seat, whose risk covers them all. It is over after t+1 in any case.
-fn starts(scenario: &Scenario, cost: &Cost) -> f64 {
-    let restarts = at_least(&leavers(scenario.committee, exposure(scenario, cost) * scenario.undecided()), 1);
-    (0..=scenario.t()).map(|times| restarts.powf(times.into())).sum()
+/// How often a handoff is started over before one carries on, or the race for the seat is lost.
+fn restarts(scenario: &Scenario, cost: &Cost) -> f64 {
+    let chance = at_least(&leavers(scenario.committee, exposure(scenario, cost) * scenario.undecided()), 1);
+    (2 * scenario.t() + 1..scenario.committee).fold(0.0, |with_one_fewer, holders| {
+        let costs_a_holder = f64::from(holders) / f64::from(scenario.committee);
+        chance * (1.0 + costs_a_holder * with_one_fewer) / (1.0 - chance * (1.0 - costs_a_holder))
+    })
+}
+
+/// How many races for the seat are run in a year. Each takes in the departures that start its handoff over, those that it
+/// carries on without, and one to begin the next if there were none of those.
+fn races_a_year(scenario: &Scenario, cost: &Cost) -> f64 {
+    let late = late_vacancies(scenario, scenario.committee, exposure(scenario, cost));
+    handoffs_a_year(scenario) / (restarts(scenario, cost) + expect(&late, |gone| gone.max(1).into()))
 }
 
 fn handoffs_a_year(scenario: &Scenario) -> f64 {
@@ -103,7 +114,7 @@ struct Race<'a> {
     scenario: &'a Scenario,
     /// Those who count, and may leave.
     members: u32,
-    /// How many of them are gone when a repair begins.
+    /// How many of them the last handoff has carried on without. If none, a repair begins with the next to leave.
     vacancies: Odds,
     /// The chance of falling short, by the number of holders at the start.
     risk: Vec<f64>,
@@ -115,7 +126,7 @@ impl<'a> Race<'a> {
     fn for_the_last_batch(scenario: &'a Scenario, cost: &Cost, members: u32) -> Self {
         let (exposure, t) = (exposure(scenario, cost), scenario.t());
         let risk = (0..=members).map(|holders| at_least(&leavers(holders, exposure), holders.saturating_sub(t)));
-        Self { scenario, members, vacancies: vacancies(scenario, members, exposure), risk: risk.collect() }
+        Self { scenario, members, vacancies: late_vacancies(scenario, members, exposure), risk: risk.collect() }
     }
 
     /// Jobs need 2t+1 of the sitting committee until a handoff is finished. Its survivors sit in the incoming committee too,
@@ -135,17 +146,21 @@ impl<'a> Race<'a> {
             // A restart that costs no holder leaves the race where it was.
             risk.push((too_late + restarts * later) / (1.0 - restarts * thinned[0]));
         }
-        Self { scenario, members, vacancies: vacancies(scenario, members, exposure), risk }
+        Self { scenario, members, vacancies: late_vacancies(scenario, members, exposure), risk }
     }
 
     /// An epoch's own handoff is counted as a repair too. It starts with more holders, and is one once it has lost them.
     fn in_a_handoff(&self) -> f64 {
-        expect(&self.vacancies, |gone| self.risk[(self.members - gone) as usize])
+        expect(&self.vacancies, |gone| self.with_vacancies(gone.max(1)))
+    }
+
+    fn with_vacancies(&self, gone: u32) -> f64 {
+        self.risk[(self.members - gone) as usize]
     }
 
     /// The storm picks its victims from `exposed` nodes.
     fn in_a_storm(&self, exposed: u32) -> f64 {
         let victims = hypergeometric(exposed.into(), self.scenario.storm.into(), self.members);
-        expect(&victims, |gone| if gone == 0 { 0.0 } else { self.risk[(self.members - gone) as usize] })
+        expect(&victims, |gone| if gone == 0 { 0.0 } else { self.with_vacancies(gone) })
     }
 }

@@ -94,16 +94,12 @@ fn steady(scenario: &Scenario, years: f64) -> (f64, f64) {
     (short / years, lost / years)
 }
 
-fn assert_repairs_fall_short_as_forecast(most_for_quorums: f64, most_for_losses: f64) {
-    let scenario = Scenario { trips: 22_176_312, ..SLOW };
-    let (forecast, (short, lost)) = (scenario.forecast().unwrap(), steady(&scenario, 200.0));
-    assert_ratio("no quorum, a year", forecast.quorum.lost_to_churn, short, 0.9, most_for_quorums);
-    assert_ratio("lost, a year", -(-forecast.loss.from_churn).ln_1p(), lost, 0.9, most_for_losses);
-}
-
 #[test]
 fn repairs_fall_short_about_as_often_as_forecast_and_no_more() {
-    assert_repairs_fall_short_as_forecast(1.35, 3.2);
+    let scenario = Scenario { trips: 22_176_312, ..SLOW };
+    let (forecast, (short, lost)) = (scenario.forecast().unwrap(), steady(&scenario, 200.0));
+    assert_ratio("no quorum, a year", forecast.quorum.lost_to_churn, short, 0.9, 1.1);
+    assert_ratio("lost, a year", -(-forecast.loss.from_churn).ln_1p(), lost, 0.9, 1.6);
 }
 
 #[test]
@@ -139,13 +135,4 @@ fn every_departure_costs_a_handoff() {
     };
     let seen = (0..RUNS).map(epoch).sum::<f64>() * 6.0 / RUNS as f64;
     assert_ratio("handoffs a day", scenario.forecast().unwrap().cost.handoffs_a_day, seen, 0.98, 1.02);
-}
-
-mod open_bugs {
-    /// K72.
-    #[test]
-    #[should_panic(expected = "no quorum, a year: forecast")]
-    fn the_harm_of_steady_churn_is_not_overstated() {
-        super::assert_repairs_fall_short_as_forecast(1.1, 1.6);
-    }
 }
