@@ -118,3 +118,18 @@ pub(crate) fn mend(path: &Path, seed: &Seed) -> io::Result<()> {
     file.write_all(text.as_bytes()).and_then(|()| file.set_len(text.len() as u64)).and_then(|()| file.sync_all())?;
     File::open(folder)?.sync_all()
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_epoch_key_and_the_whole_way_to_it_are_on_disk_before_anybody_is_told_of_it() {
+        let scratch = tempfile::tempdir().unwrap();
+        let node = scratch.path().canonicalize().unwrap();
+        let synced = crate::synced::by(|| {
+            Keyring::open(SigningKey::new(&Seed([1; 32])), node.join("keys")).unwrap().for_muster(7).unwrap();
+        });
+        assert!([node.join("keys/7"), node.join("keys"), node].iter().all(|it| synced.contains(it)), "{synced:?}");
+    }
+}

@@ -58,6 +58,8 @@ pub struct Machine {
     pub is_paused: bool,
     /// Bytes that it has received, and not yet paid for in work.
     pub undigested: u32,
+    /// How many others it shares its processor with.
+    pub crowding: u32,
     runtime: Option<Rc<Runtime>>,
     alarm: Option<Duration>,
     busy_until: Duration,
@@ -216,8 +218,8 @@ impl Simulator for Seam {
         sleep_until(with(|kernel| {
             let (cost, me) = (kernel.up_to(WORK), kernel.me());
             let machine = &mut kernel.machines[me];
-            machine.busy_until =
-                machine.busy_until.max(now()) + cost + WORK_A_BYTE * std::mem::take(&mut machine.undigested);
+            let cost = cost + WORK_A_BYTE * std::mem::take(&mut machine.undigested);
+            machine.busy_until = machine.busy_until.max(now()) + cost * (1 + machine.crowding);
             machine.busy_until
         }))
     }

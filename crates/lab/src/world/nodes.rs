@@ -140,6 +140,20 @@ impl Nodes {
         node.backup = node.at_rest.clone().unwrap_or_else(|| Image::of(&node.path)).entry("data").clone();
     }
 
+    /// Kills a node, and changes a byte in about one of so many of its files of data and of epoch keys.
+    pub fn rot(&mut self, index: usize, one_in: u64) {
+        self.kill(index);
+        let image = self.all[index].at_rest.as_mut().expect("it was just killed");
+        kernel::with(|kernel| ["data", "epoch-keys"].map(|name| image.entry(name).rot(one_in, &mut kernel.coins)));
+    }
+
+    /// Kills a node, and leaves it only its name.
+    pub fn renew(&mut self, index: usize) {
+        self.kill(index);
+        let image = self.all[index].at_rest.as_mut().expect("it was just killed");
+        ["data", "epoch-keys"].into_iter().for_each(|name| *image.entry(name) = Image::default());
+    }
+
     /// Kills a node, and gives it the data of its last backup, or none if it has had none.
     pub fn restore(&mut self, index: usize) {
         self.kill(index);

@@ -1,20 +1,23 @@
 //! The tap on every simulated node. It seats the council's stand-in, and counts what the node does. A liar's own tap is within.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use ledgerline_client::errands::Approve;
 use ledgerline_client::lock;
-use ledgerline_client::wire::Message;
+use ledgerline_client::wire::{Message, Request};
 use ledgerline_committee::message::{self, Envelope};
-use ledgerline_committee::{Conduct, Keys, Place, PublicKey, Task};
+use ledgerline_committee::{Conduct, Keys, Place, PublicKey, Signature, Task};
 use ledgerline_council::Blocks;
-use ledgerline_ledger::{Entry, Stride};
+use ledgerline_ledger::{Entry, Handover, History, Stride};
 use ledgerline_net::BoxFuture;
 use ledgerline_node::{Engine, Node, Tap};
 use ledgerline_sharing::Digest;
 
 use super::council::Council;
+use super::kernel;
 
 /// What the nodes have done.
 #[derive(Default)]
@@ -37,6 +40,24 @@ pub struct Watcher {
     pub inner: Arc<dyn Tap>,
     pub council: Arc<Council>,
     pub sightings: Arc<Mutex<Sightings>>,
+}
+
+impl Watcher {
+    /// Others let go of a partition's records on a member's word for a handover. A power cut would seldom show that the member
+    /// had not synced its own, since its next snapshot does.
+    async fn check_records(self: Arc<Self>, handover: Handover, reply: BoxFuture<'static, Bytes>) -> Bytes {
+        let path = PathBuf::from(format!("data/log/history-{}", History::Partition(handover.partition)));
+        let length = kernel::with(|kernel| kernel.machines[self.machine].disk.as_ref()?.length(&path));
+        let reply = reply.await;
+        let is_secured = |bytes| {
+            kernel::with(|kernel| kernel.machines[self.machine].disk.iter().all(|disk| disk.has_secured(&path, bytes)))
+        };
+        if matches!(borsh::from_slice(&reply), Ok(Some::<Signature>(_))) && !length.is_none_or(is_secured) {
+            let failure = format!("node {} has signed for a handover, and its records are not on disk", self.machine);
+            lock(&self.sightings).failures.push(failure);
+        }
+        reply
+    }
 }
 
 impl Tap for Watcher {
@@ -63,7 +84,11 @@ impl Tap for Watcher {
 
     fn reply(self: Arc<Self>, request: Bytes, reply: BoxFuture<'static, Bytes>) -> BoxFuture<'static, Bytes> {
         lock(&self.sightings).messages += 1;
-        self.inner.clone().reply(request, reply)
+        let reply = self.inner.clone().reply(request.clone(), reply);
+        match borsh::from_slice(&request) {
+            Ok(Request::Approve(Approve(handover))) if self.is_honest => Box::pin(self.check_records(handover, reply)),
+            _ => reply,
+        }
     }
 
     fn conduct(&self) -> Arc<dyn Conduct> {
