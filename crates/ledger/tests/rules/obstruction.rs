@@ -251,6 +251,18 @@ fn a_draw_among_far_fewer_nodes_than_usual_is_shown_until_all_are_drawn_again() 
 mod open_bugs {
     use super::*;
 
+    /// K36. Seven groups bring most of the nodes, and fall silent. The other thirteen could fill a committee. No fix is possible.
+    #[test]
+    #[should_panic(expected = "groups with half of a committee have stopped the draws")]
+    fn draws_go_on_without_groups_that_have_raised_the_turnout() {
+        let mut log = Log::grouped(52, |index| if index < SYBILS { index % 13 } else { 13 + index % 7 });
+        log.epoch_of((0..52).chain(SYBILS..SYBILS + 140));
+        log.hand_over_the_drawn(&ALL);
+        let epoch = log.state.epoch();
+        log.epoch_of(0..52);
+        assert!(log.state.epoch() > epoch, "groups with half of a committee have stopped the draws");
+    }
+
     /// K51.
     #[test]
     #[should_panic(expected = "half the nodes are silenced without an alarm")]
