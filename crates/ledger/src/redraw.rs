@@ -198,7 +198,7 @@ impl Plan {
 
 /// Those who could be drawn and, if they cannot fill a committee, up to t who have been named. Fresh shares with a known
 /// liar among the holders are better than stale ones with the same liar.
-fn candidates(roster: &Roster, size: usize, cap: usize) -> Vec<Node> {
+pub(crate) fn candidates(roster: &Roster, size: usize, cap: usize) -> Vec<Node> {
     let mut candidates: Vec<_> = roster.candidates().copied().collect();
     for named in roster.willing().filter(|node| !roster.is_candidate(&node.id)).take(size / 3) {
         if !Census::of(&candidates).fills(size, cap) {

@@ -1,12 +1,13 @@
 //! When a muster opens and closes, which depends on the roster, the partitions and the council alike.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_committee::PublicKey;
 
 use super::State;
 use crate::census::Census;
-use crate::redraw::{Plan, depleted};
+use crate::redraw::{Plan, candidates, depleted};
 use crate::turnout::Quorum;
 use crate::{Chime, Draw, Moment, Network, Node, Partition, Rotation, Turnout, group_cap};
 
@@ -93,12 +94,19 @@ impl State {
     }
 
     fn needs_repair(&self, network: &Network, now: Moment) -> bool {
-        let stays = |id: &PublicKey| self.roster.is_candidate(id);
-        let is_urgent = |it: &Arc<Partition>| {
-            it.is_overdue() || (it.is_stuck(network, now) && it.is_wasting_away(&self.roster, stays))
+        let (size, cap) = (network.parameters().committee_size as usize, self.committee_cap(network));
+        let calls_for_one = |stays: &dyn Fn(&PublicKey) -> bool| {
+            let is_urgent = |it: &Arc<Partition>| {
+                it.is_overdue() || (it.is_stuck(network, now) && it.is_wasting_away(&self.roster, stays))
+            };
+            self.partitions.iter().any(is_urgent) || !depleted(&self.partitions, false, stays).is_empty()
         };
-        (self.partitions.iter().any(is_urgent) || !depleted(&self.partitions, false, stays).is_empty())
-            && self.could_draw(network)
+        // The draw may have to make do with nodes that have been named. Their seats are then not vacant, but others may be.
+        calls_for_one(&|id| self.roster.is_candidate(id)) && {
+            let drawable = candidates(&self.roster, size, cap);
+            let ids = BTreeSet::from_iter(drawable.iter().map(|node| node.id));
+            Census::of(&drawable).fills(size, cap) && calls_for_one(&|id| ids.contains(id))
+        }
     }
 
     fn could_draw(&self, network: &Network) -> bool {
