@@ -9,8 +9,8 @@ use ledgerline_sharing::Digest;
 
 use crate::{
     Abort, Accusation, Alarm, Approval, Attested, Batch, Bequest, Cancellation, Chime, Contact, Dated, Endorsed,
-    Exclusion, Handover, Holding, JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId, Reached,
-    Resharing, Resignation, Resolved, Reveal, Signed, Target, Vouch,
+    Exclusion, Handover, Headway, Holding, JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId,
+    Reached, Resharing, Resignation, Resolved, Reveal, Signed, Target, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -153,6 +153,8 @@ pub enum Entry {
     Unseat(Arc<TwoBallots>),
     /// A member names a committee that a decree has dropped.
     Bequest(Signed<Bequest>),
+    /// A member is getting batches, if slowly.
+    Headway(Signed<Headway>),
 }
 
 impl From<TwoBallots> for Entry {

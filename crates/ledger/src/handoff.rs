@@ -46,6 +46,23 @@ impl Statement for Handover {
     const IS_OF_AN_ERA: bool = true;
 }
 
+/// A member's word that an errand is on its way to it over slow links. The log sees nothing of one until it has ended, which may
+/// take longer than a handoff may stand still. So the word of 2t+1 of the last committee counts as an advance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Headway {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The member's committee.
+    pub tenure: u64,
+    /// The time of the handoff's last advance, so that the word counts once.
+    pub since_ms: u64,
+}
+
+impl Statement for Headway {
+    const DOMAIN: &'static str = "headway";
+    const IS_OF_AN_ERA: bool = true;
+}
+
 /// A partition's committees other than the sitting one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Succession {
@@ -67,7 +84,9 @@ pub(crate) struct Succession {
     /// When the last committee was drawn.
     drawn_ms: u64,
     /// When that last came nearer to having everything, or took its seat.
-    pub advanced_ms: u64,
+    advanced_ms: u64,
+    /// Its members who have told of [`Headway`] since.
+    hopeful: Seats,
     /// How many stuck handoffs have been drawn again since a renewal last found the partition at rest.
     pub redraws: u32,
 }
@@ -83,6 +102,10 @@ impl Succession {
     pub fn next_tenure(&mut self) -> u64 {
         self.drawn += 1;
         self.drawn
+    }
+
+    pub fn advance(&mut self, now: Moment) {
+        (self.advanced_ms, self.hopeful) = (now.time_ms, Seats::default());
     }
 }
 
@@ -118,6 +141,28 @@ impl Partition {
             now.time_ms.saturating_sub(since) >= ms.saturating_mul(1 << MOST_DOUBLINGS.min(*redraws))
         };
         self.custodies().count() > 1 && (has_passed(*advanced_ms, standstill) || has_passed(*drawn_ms, whole))
+    }
+
+    /// What a member could now say. That is not before a third of the least standstill has passed.
+    pub fn headway(&self, member: &PublicKey, now: Moment) -> Option<Headway> {
+        let (latest, Succession { advanced_ms: since_ms, hopeful, .. }) = (self.latest(), &self.succession);
+        let is_due = self.custodies().count() > 1 && now.time_ms.saturating_sub(*since_ms) >= LEAST_STANDSTILL_MS / 3;
+        (is_due && !hopeful.contains(latest.committee.seat_of(member)?)).then_some(Headway {
+            partition: self.id,
+            tenure: latest.tenure,
+            since_ms: *since_ms,
+        })
+    }
+
+    pub(crate) fn note_headway(&mut self, member: &PublicKey, said: Headway, now: Moment) -> Result<(), Rejection> {
+        let committee = &self.latest().committee;
+        let (seat, quorum) = (committee.seat_of(member).ok_or(Rejection::NotAMember)?, committee.quorum());
+        self.headway(member, now).filter(|due| *due == said).ok_or(Rejection::Outdated)?;
+        self.succession.hopeful = self.succession.hopeful.with(seat);
+        if self.succession.hopeful.count() == quorum {
+            self.succession.advance(now);
+        }
+        Ok(())
     }
 
     /// Whether these batches would bring the last committee nearer to the end of its handoff.
@@ -164,7 +209,8 @@ impl Partition {
     /// Draw.
     pub(crate) fn appoint(&mut self, committee: Committee, now: Moment) {
         let succession = &mut self.succession;
-        (succession.drawn_ms, succession.advanced_ms) = (now.time_ms, now.time_ms);
+        succession.drawn_ms = now.time_ms;
+        succession.advance(now);
         let drawn = Custody::new(succession.next_tenure(), committee, self.history.clone(), &self.lost);
         succession.bulk = self.extent.batches;
         let passed = succession.incoming.replace(drawn);
@@ -197,8 +243,8 @@ impl Partition {
             self.handoffs += released.filter(|&(_, sat)| sat).count() as u64;
         } else if let Some(incoming) = succession.incoming.take() {
             succession.outgoing.push((std::mem::replace(&mut self.sitting, incoming), true));
-            (succession.seated_ms, succession.stocked_ms, succession.advanced_ms) =
-                (now.time_ms, now.time_ms, now.time_ms);
+            (succession.seated_ms, succession.stocked_ms) = (now.time_ms, now.time_ms);
+            succession.advance(now);
         }
         Ok(())
     }

@@ -63,7 +63,7 @@ pub use custody::{Custody, Resignation};
 pub use draw::{Beacon, Reveal, draw, partition_count, refill};
 pub use entry::{Entry, Item, Moment, Position, Rejection};
 pub use exclusion::{Excluded, Exclusion, Exclusions, Ground, Target, Withdrawal};
-pub use handoff::{Handover, Stride};
+pub use handoff::{Handover, Headway, Stride};
 pub use history::{Event, Filed, History, Proved, Record};
 pub use job::{Finished, Job, Jobs, Stage, Wait};
 pub use loss::Outage;

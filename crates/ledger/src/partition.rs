@@ -223,7 +223,7 @@ impl Partition {
             self.succession.stocked_ms = now.time_ms;
         }
         if advances {
-            self.succession.advanced_ms = now.time_ms;
+            self.succession.advance(now);
         }
         Ok((signers, taken))
     }

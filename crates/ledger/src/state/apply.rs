@@ -9,9 +9,9 @@ use super::State;
 use crate::job::Present;
 use crate::{
     Abort, Accusation, Alarm, Attested, Batch, Beacon, Bequest, Cancellation, Chime, Contact, Council, Dated, Entry,
-    Event, Filed, Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network,
-    Node, Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resignation,
-    Resolution, Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
+    Event, Filed, Handover, Headway, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named,
+    Network, Node, Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing,
+    Resignation, Resolution, Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
 };
 
 /// What an entry that counted did.
@@ -49,6 +49,7 @@ impl State {
             Entry::Holding(claim) => self.claim(network, now, claim),
             Entry::Bequest(bequest) => self.bequeath(network, bequest),
             Entry::Resignation(resignation) => self.resign(network, resignation),
+            Entry::Headway(headway) => self.note_headway(network, now, headway),
             Entry::Resharing(resharing) => self.reshare(network, now, resharing),
             Entry::Job(request) => self.ask(network, now, request),
             Entry::Outcome(outcome) => self.answer(network, now, outcome),
@@ -239,6 +240,11 @@ impl State {
         let at = self.next();
         self.partition_mut(claim.statement.partition)?.claim(at, now, &claim.signer, &claim.statement)?;
         Ok(None)
+    }
+
+    fn note_headway(&mut self, network: &Network, now: Moment, said: &Signed<Headway>) -> Result<Filing, Rejection> {
+        said.verify(network)?;
+        self.partition_mut(said.statement.partition)?.note_headway(&said.signer, said.statement, now).map(|()| None)
     }
 
     fn resign(&mut self, network: &Network, resignation: &Signed<Resignation>) -> Result<Filing, Rejection> {

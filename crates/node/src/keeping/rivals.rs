@@ -104,11 +104,12 @@ impl Rivals {
         (self.debts, self.defaulters) = Default::default();
     }
 
-    /// Whether to cut a convoy short that began at some moment, for a fellow who has called since. It is charged the `loss`.
-    pub fn give_way(&mut self, began: Instant, loss: Duration) -> bool {
+    /// Whether to cut a convoy short that began at some moment, for a fellow who has called since and `outranks` this member.
+    /// It is charged the `loss`.
+    pub fn give_way(&mut self, began: Instant, loss: Duration, outranks: impl Fn(&PublicKey) -> bool) -> bool {
         let counts = |leader| !self.bench.wastes_turns(&self.committee, leader) && !self.defaulters.contains(leader);
-        let callers =
-            Vec::from_iter(self.leaders.iter().filter(|(leader, rival)| rival.heard > began && counts(leader)));
+        let callers = self.leaders.iter().filter(|(leader, rival)| rival.heard > began && counts(leader));
+        let callers = Vec::from_iter(callers.filter(|(leader, _)| outranks(leader)));
         callers.iter().for_each(|(leader, _)| *self.debts.entry(**leader).or_default() += loss);
         !callers.is_empty()
     }
@@ -174,7 +175,7 @@ mod tests {
             let (mut rivals, began) = (rivals(), Instant::now());
             assert_eq!(wait(&mut rivals, 0, &[1, 2], parts_arrive), first);
             assert_eq!(wait(&mut rivals, 1, &[1, 2], parts_arrive), Duration::ZERO);
-            assert!(!rivals.give_way(began, SECOND));
+            assert!(!rivals.give_way(began, SECOND, |_| true));
         }
     }
 
@@ -190,6 +191,18 @@ mod tests {
             };
             assert_eq!((0..100).take_while(is_awaited).count(), convoys);
         }
+    }
+
+    #[test]
+    fn a_liar_who_calls_whenever_a_member_begins_is_soon_given_way_to_no_more() {
+        let (mut rivals, began, liar) = (rivals(), Instant::now(), PublicKey([1; 32]));
+        let gives_way = |_: &u32| {
+            rivals.settle(0);
+            rivals.hear(liar, Position(0), began + SECOND);
+            rivals.dismiss(&liar);
+            rivals.give_way(began, 10 * SECOND, |_| true)
+        };
+        assert_eq!((0..100).take_while(gives_way).count(), 4);
     }
 
     #[test]

@@ -94,6 +94,11 @@ impl Serving {
         _ = self.desks[leader].dock.subscribe().wait_for(|dock| !dock.is_pledged()).await;
     }
 
+    /// Whether this member has its place in any errand as a receiver.
+    pub fn is_receiving(&self) -> bool {
+        self.desks.iter().flat_map(|desk| &desk.berths).any(|berth| berth.try_lock().map_or(true, |it| it.is_some()))
+    }
+
     /// Whether a leader could repeat an errand, and still have its next one soon.
     pub fn can_spare(&self, leader: Place) -> bool {
         lock(&self.desks[leader].allowance).can_spare(Instant::now())

@@ -71,6 +71,23 @@ impl Keeper {
         allowed.then_some(Alarm { muster: state.muster() + 1 })
     }
 
+    /// Keeps the log from taking a slow handoff for one that stands still, and beginning it again.
+    pub(super) async fn tell_of_headway(&self) {
+        let node = &self.seat.node;
+        let due = |current: &Arc<Snapshot>| {
+            let headway = custody_of(&self.seat, current)?.0.headway(&node.id(), current.tip.moment)?;
+            (headway.tenure == self.seat.tenure.number).then_some(headway)
+        };
+        loop {
+            let (headway, parts) = (node.replica().until(due).await, lock(&self.rivals).parts);
+            sleep(TURN).await;
+            let has_had_a_part = lock(&self.rivals).parts > parts;
+            if has_had_a_part || self.serving.is_receiving() && !self.tasks.lags.own().is_zero() {
+                _ = node.submit(&Entry::Headway(Signed::new(node.network(), &node.keys().signing, headway))).await;
+            }
+        }
+    }
+
     /// Takes each step that this member's committee is ready for, unless a member earlier in turn does.
     pub(super) async fn hand_over(&self) {
         let (node, committee) = (&self.seat.node, &self.seat.committee);
