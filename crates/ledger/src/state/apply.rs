@@ -9,9 +9,9 @@ use super::State;
 use crate::job::Present;
 use crate::{
     Abort, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Dated, Entry, Event,
-    Filed, Handover, Headway, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network, Node,
-    Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resignation, Resolution,
-    Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
+    Filed, Handover, Headway, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named,
+    Network, Node, Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing,
+    Resignation, Resolution, Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
 };
 
 /// What an entry that counted did.

@@ -11,15 +11,14 @@ use ledgerline_committee::{Committee, Place, PublicKey, Signature, Task};
 use ledgerline_ledger::{Load, Ranges, Resharing, Snapshot, Span, Statement};
 use ledgerline_sharing::{Digest, Shares};
 use tokio::sync::watch;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::allowance::Allowance;
 use super::cargo::{Cargo, Carry};
 use super::dock::Dock;
 use super::jigsaw::Jigsaw;
 use super::lead::Plea;
-use super::{Keeper, READYING, custody_of};
+use super::{Keeper, custody_of};
 use crate::seat::{Bid, Saved};
 use crate::tasks::{Report, Running};
 use crate::{blocking, lock};
@@ -74,8 +73,6 @@ pub struct Receiving {
 struct Arrival {
     batches: Vec<Saved>,
     cargo: Cargo,
-    /// They come beside the parts. A member that joined only once it had them would on narrow links be left out.
-    papers: JoinSet<Option<Vec<Vec<Papers>>>>,
     elements: Shares,
     /// Of the parts adopted.
     names: Vec<Digest>,
@@ -250,25 +247,14 @@ impl Keeper {
                         jigsaw = Some(Jigsaw::new(&self.seat, &errand, range)?);
                     }
                 }
-                let (papers, elements) =
-                    (self.send_for_papers(batches.clone()).await?, Shares::zeros(cargo.elements()));
-                Arrival { batches, cargo, papers, elements, names: Vec::new(), jigsaw }
+                let elements = Shares::zeros(cargo.elements());
+                Arrival { batches, cargo, elements, names: Vec::new(), jigsaw }
             }
             _ => return None,
         };
         let (running, joined) = (self.tasks.stand_by(task, self.seat.place, carry), self.clock.now());
         *berth = Some(Receiving { errand, arrival, part, running, result: None, joined });
         Some(())
-    }
-
-    /// Begins to fetch some batches' papers. `None` if it is soon plain that nobody has them.
-    async fn send_for_papers(&self, batches: Vec<Saved>) -> Option<JoinSet<Option<Vec<Vec<Papers>>>>> {
-        let (seat, mut fetching) = (self.seat.clone(), JoinSet::new());
-        fetching.spawn(async move { seat.fetch_all_papers(&batches).await });
-        if let Ok(fetched) = timeout(READYING / 2, fetching.join_next()).await {
-            fetching.spawn(std::future::ready(Some(fetched?.ok()??)));
-        }
-        Some(fetching)
     }
 
     /// Waits for the result that the leader names, and keeps it. With the last part it stages the batches.
@@ -286,7 +272,7 @@ impl Keeper {
             }
         };
         lock(&self.rivals).credit(&caller, self.clock.now());
-        let Arrival { batches, cargo, papers, elements, names, jigsaw } = &mut open.arrival;
+        let Arrival { batches, cargo, elements, names, jigsaw } = &mut open.arrival;
         if names.is_empty() && jigsaw.as_ref().is_none_or(Jigsaw::is_empty) {
             lock(&self.serving.desks[leader].allowance).charge(&errand.batches, Instant::now());
         }
@@ -299,8 +285,8 @@ impl Keeper {
             let Some(whole) = jigsaw.add(&self.seat, &take(elements), names) else { return Some(()) };
             (*batches, *elements, *names) = whole;
         }
-        // The worker stays, for the sake of members that lag.
-        let papers = papers.join_next().await?.ok()??;
+        // The papers come last, so that a leader who gives way has cost nothing. The worker stays, for members that lag.
+        let papers = self.seat.fetch_all_papers(batches).await?;
         let (keeper, batches, elements) = (self.clone(), take(batches), take(elements));
         let load = load(&errand, names);
         blocking(move || keeper.stage(leader, load, batches, &papers, &elements)).await
