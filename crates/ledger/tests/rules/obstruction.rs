@@ -255,12 +255,13 @@ mod open_bugs {
     #[test]
     #[should_panic(expected = "groups with half of a committee have stopped the draws")]
     fn draws_go_on_without_groups_that_have_raised_the_turnout() {
-        let mut log = Log::grouped(52, |index| if index < SYBILS { index % 13 } else { 13 + index % 7 });
-        log.epoch_of((0..52).chain(SYBILS..SYBILS + 140));
-        log.hand_over_the_drawn(&ALL);
+        let mut log = Log::grouped(34, |index| if index < 13 { index } else { 13 + index % 7 });
         let epoch = log.state.epoch();
-        log.epoch_of(0..52);
-        assert!(log.state.epoch() > epoch, "groups with half of a committee have stopped the draws");
+        log.epoch_of(0..34);
+        assert_eq!(log.state.epoch(), epoch + 1);
+        log.hand_all_over_with(&ALL);
+        log.epoch_of(0..13);
+        assert!(log.state.epoch() > epoch + 1, "groups with half of a committee have stopped the draws");
     }
 
     /// K51.
