@@ -246,7 +246,7 @@ impl Keeper {
         let mut is_overtaken = false;
         while !is_overtaken
             && self.clock.now() < began + ABANDONED
-            && lock(&self.rivals).defer(own.reshared, pause, self.clock.now())
+            && lock(&self.rivals).defer(own.reshared, pause, self.clock.now(), !self.tasks.lags.own().is_zero())
         {
             is_overtaken = self.unless(|it| self.is_past(it, own.reshared), self.clock.sleep(pause)).await.is_none();
         }

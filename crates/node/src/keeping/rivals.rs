@@ -125,14 +125,17 @@ impl Rivals {
     }
 
     /// Whether to leave the successor of `previous` to others for a further `pause`, which is charged to them.
-    pub fn defer(&mut self, previous: Position, pause: Duration, now: Instant) -> bool {
+    ///
+    /// While `links_lag`, a leader that misses a probe is most likely behind its own errand's bytes.
+    pub fn defer(&mut self, previous: Position, pause: Duration, now: Instant, links_lag: bool) -> bool {
         let (Self { committee, bench, leaders, debts, defaulters, .. }, mut deferred) = (self, false);
         for (leader, rival) in leaders.iter_mut().filter(|(_, rival)| rival.previous >= previous) {
             if !rival.is_marked && (rival.idled >= COURTESY || rival.waited >= ABANDONED) {
                 bench.mark_conductor(*leader, COURTESY.as_secs_f32());
                 rival.is_marked = true;
             }
-            let is_live = !rival.has_given_up && now < rival.heard + COURTESY + pause && bench.is_expected(leader);
+            let is_there = links_lag || bench.is_expected(leader);
+            let is_live = is_there && !rival.has_given_up && now < rival.heard + COURTESY + pause;
             if is_live && !bench.wastes_turns(committee, leader) && !defaulters.contains(leader) {
                 *debts.entry(*leader).or_default() += pause;
                 (rival.waited, rival.idled, deferred) = (rival.waited + pause, rival.idled + pause, true);
@@ -164,7 +167,7 @@ mod tests {
                 rivals.hear(leader, Position(previous), now);
                 parts_arrive.then(|| rivals.credit(&leader, now));
             }
-            rivals.defer(Position(previous), SECOND, now)
+            rivals.defer(Position(previous), SECOND, now, false)
         };
         SECOND * (0..3600).take_while(|&second| defers(second)).count() as u32
     }
@@ -185,7 +188,7 @@ mod tests {
             let (mut rivals, now) = (rivals(), Instant::now());
             let is_awaited = |&convoy: &u64| {
                 rivals.hear(PublicKey([1; 32]), Position(convoy), now);
-                let deferred = rivals.defer(Position(convoy), 10 * SECOND, now);
+                let deferred = rivals.defer(Position(convoy), 10 * SECOND, now, false);
                 rivals.settle(gained);
                 deferred
             };

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::mem::take;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use ledgerline_client::errands::{Adopt, Errand, Join};
@@ -10,15 +10,16 @@ use ledgerline_client::saving::Papers;
 use ledgerline_committee::{Committee, Place, PublicKey, Signature, Task};
 use ledgerline_ledger::{Load, Ranges, Resharing, Snapshot, Span, Statement};
 use ledgerline_sharing::{Digest, Shares};
-use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::sync::{OnceCell, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
 
 use super::allowance::Allowance;
 use super::cargo::{Cargo, Carry};
 use super::dock::Dock;
 use super::jigsaw::Jigsaw;
 use super::lead::Plea;
-use super::{Keeper, custody_of};
+use super::{Keeper, READYING, custody_of};
 use crate::seat::{Bid, Saved};
 use crate::tasks::{Report, Running};
 use crate::{blocking, lock};
@@ -34,7 +35,11 @@ pub struct Serving {
     sending: Mutex<HashMap<(u64, Place, u8), Arc<Lane>>>,
     /// By the leader's seat.
     desks: Vec<Desk>,
+    /// Of the errands that it receives, by their batches. Leaders who call for the same ones have them fetched once.
+    papers: Mutex<Vec<(Ranges, Weak<Fetched>)>>,
 }
+
+type Fetched = OnceCell<Vec<Vec<Papers>>>;
 
 /// It stays locked while its batches are read, so a leader has one copy of them in memory however often it asks.
 type Lane = tokio::sync::Mutex<Option<Sending>>;
@@ -73,6 +78,8 @@ pub struct Receiving {
 struct Arrival {
     batches: Vec<Saved>,
     cargo: Cargo,
+    /// They come beside the parts. A member that joined only once it had them would on narrow links be left out.
+    papers: JoinSet<Option<Arc<Fetched>>>,
     elements: Shares,
     /// Of the parts adopted.
     names: Vec<Digest>,
@@ -82,7 +89,8 @@ struct Arrival {
 
 impl Serving {
     pub fn new(committee: &Committee) -> Self {
-        Self { sending: Mutex::default(), desks: committee.members.iter().map(|_| Desk::default()).collect() }
+        let desks = committee.members.iter().map(|_| Desk::default()).collect();
+        Self { sending: Mutex::default(), desks, papers: Mutex::default() }
     }
 
     pub fn berth(&self, leader: Place, errand: &Errand) -> Option<&Berth> {
@@ -92,6 +100,16 @@ impl Serving {
     /// Waits until nothing that this member has signed for a leader can still reach the log.
     pub async fn await_dock(&self, leader: Place) {
         _ = self.desks[leader].dock.subscribe().wait_for(|dock| !dock.is_pledged()).await;
+    }
+
+    fn papers(&self, batches: &Ranges) -> Arc<Fetched> {
+        let mut all = lock(&self.papers);
+        all.retain(|(_, papers)| papers.strong_count() > 0);
+        all.iter().find(|known| known.0 == *batches).and_then(|known| known.1.upgrade()).unwrap_or_else(|| {
+            let papers = Arc::default();
+            all.push((batches.clone(), Arc::downgrade(&papers)));
+            papers
+        })
     }
 
     /// Whether this member has its place in any errand as a receiver.
@@ -247,14 +265,29 @@ impl Keeper {
                         jigsaw = Some(Jigsaw::new(&self.seat, &errand, range)?);
                     }
                 }
-                let elements = Shares::zeros(cargo.elements());
-                Arrival { batches, cargo, elements, names: Vec::new(), jigsaw }
+                let (papers, elements) =
+                    (self.send_for_papers(batches.clone()).await?, Shares::zeros(cargo.elements()));
+                Arrival { batches, cargo, papers, elements, names: Vec::new(), jigsaw }
             }
             _ => return None,
         };
         let (running, joined) = (self.tasks.stand_by(task, self.seat.place, carry), self.clock.now());
         *berth = Some(Receiving { errand, arrival, part, running, result: None, joined });
         Some(())
+    }
+
+    /// Begins to fetch some batches' papers. `None` if it is soon plain that nobody has them.
+    async fn send_for_papers(&self, batches: Vec<Saved>) -> Option<JoinSet<Option<Arc<Fetched>>>> {
+        let (seat, mut fetching) = (self.seat.clone(), JoinSet::new());
+        let papers = self.serving.papers(&batches.iter().map(|saved| saved.number).collect());
+        fetching.spawn(async move {
+            papers.get_or_try_init(async || seat.fetch_all_papers(&batches).await.ok_or(())).await.ok()?;
+            Some(papers)
+        });
+        if let Ok(fetched) = timeout(READYING / 2, fetching.join_next()).await {
+            fetching.spawn(std::future::ready(Some(fetched?.ok()??)));
+        }
+        Some(fetching)
     }
 
     /// Waits for the result that the leader names, and keeps it. With the last part it stages the batches.
@@ -272,7 +305,7 @@ impl Keeper {
             }
         };
         lock(&self.rivals).credit(&caller, self.clock.now());
-        let Arrival { batches, cargo, elements, names, jigsaw } = &mut open.arrival;
+        let Arrival { batches, cargo, papers, elements, names, jigsaw } = &mut open.arrival;
         if names.is_empty() && jigsaw.as_ref().is_none_or(Jigsaw::is_empty) {
             lock(&self.serving.desks[leader].allowance).charge(&errand.batches, Instant::now());
         }
@@ -285,11 +318,11 @@ impl Keeper {
             let Some(whole) = jigsaw.add(&self.seat, &take(elements), names) else { return Some(()) };
             (*batches, *elements, *names) = whole;
         }
-        // The papers come last, so that a leader who gives way has cost nothing. The worker stays, for members that lag.
-        let papers = self.seat.fetch_all_papers(batches).await?;
+        // The worker stays, for the sake of members that lag.
+        let papers = papers.join_next().await?.ok()??;
         let (keeper, batches, elements) = (self.clone(), take(batches), take(elements));
         let load = load(&errand, names);
-        blocking(move || keeper.stage(leader, load, batches, &papers, &elements)).await
+        blocking(move || keeper.stage(leader, load, batches, papers.get()?, &elements)).await
     }
 
     /// Writes a load to disk, in place of those that it pushes out of its leader's dock. This blocks.
