@@ -8,12 +8,12 @@ use ledgerline_sharing::{Digest, Prg};
 
 use crate::Node;
 
-/// Checks the council's threshold beacon, whose cryptography this crate does not name.
+/// Checks the council's threshold signatures, whose cryptography this crate does not name.
 pub trait Beacon {
     /// The value of `round`, if `proof` is genuine.
     fn value(&self, round: u64, proof: &[u8]) -> Option<Digest>;
 
-    /// Whether the council with some key has endorsed a digest.
+    /// Whether a quorum that has held `key` has signed `digest`.
     fn endorsed(&self, key: [u8; 96], digest: &Digest, endorsement: &[u8; 48]) -> bool;
 }
 

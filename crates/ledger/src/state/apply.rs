@@ -8,8 +8,8 @@ use ledgerline_sharing::Digest;
 use super::State;
 use crate::job::Present;
 use crate::{
-    Abort, Accusation, Alarm, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Dated, Entry, Event,
-    Filed, Handover, Headway, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named,
+    Abort, Accusation, Alarm, Answer, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Dated, Entry,
+    Event, Filed, Handover, Headway, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named,
     Network, Node, Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing,
     Resignation, Resolution, Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
 };
@@ -57,7 +57,7 @@ impl State {
             Entry::Chime(chime) => self.strike(network, now, *chime),
             Entry::Alarm(alarm) => self.raise(network, now, alarm),
             Entry::Handover(handover) => self.hand_over(network, now, handover),
-            Entry::Council(motion) => self.hear(network, motion),
+            Entry::Council(motion) => self.hear(network, beacon, motion),
             Entry::Unseat(both) => Arc::make_mut(&mut self.council).suspect(network, &self.roster, both).map(|()| None),
             Entry::Opening(opening) => self.begin_opening(network, now, opening),
             Entry::Milestone(milestone) => self.reach(network, milestone),
@@ -110,9 +110,9 @@ impl State {
         (self.council, self.changed_ms) = (Arc::new(council), now_ms);
     }
 
-    fn hear(&mut self, network: &Network, motion: &Signed<Motion>) -> Result<Filing, Rejection> {
+    fn hear(&mut self, network: &Network, beacon: &impl Beacon, motion: &Signed<Motion>) -> Result<Filing, Rejection> {
         self.roster.node(&motion.signer).ok_or(Rejection::NotAMember)?;
-        Arc::make_mut(&mut self.council).hear(network, motion).map(|()| None)
+        Arc::make_mut(&mut self.council).hear(network, beacon, motion).map(|()| None)
     }
 
     fn resolve(&mut self, network: &Network, resolved: &Resolved) -> Result<Filing, Rejection> {
@@ -276,13 +276,18 @@ impl State {
             return Err(Rejection::NotRunning);
         } else if let Some(job) = self.jobs.tested_by(&outcome.job) {
             return Ok(self.conclude_test(network, now, job, outcome));
+        } else if let Answer::Published(_) = outcome.answer {
+            Arc::make_mut(&mut self.jobs).keep(outcome.version);
         }
         Ok(self.close(network, now, outcome.job, Event::Answered(outcome.clone())))
     }
 
     fn begin_opening(&mut self, network: &Network, now: Moment, it: &Attested<Opening>) -> Result<Filing, Rejection> {
-        self.check_at_home(network, &it.statement.job, it)?;
-        Arc::make_mut(&mut self.jobs).begin_opening(it.statement, now).map(|()| None)
+        let version = self.check_at_home(network, &it.statement.job, it)?;
+        let jobs = Arc::make_mut(&mut self.jobs);
+        jobs.begin_opening(it.statement, now)?;
+        jobs.keep(version);
+        Ok(None)
     }
 
     fn reach(&mut self, network: &Network, attested: &Attested<Milestone>) -> Result<Filing, Rejection> {
