@@ -20,7 +20,7 @@ struct Shelf {
     vague: Range<u64>,
     /// The position of the last [`Holding`] in which the member had lost anything.
     bereft: Position,
-    /// Its time.
+    /// When it last lost anything, by its own word or because it was passed over.
     bereft_ms: u64,
 }
 
@@ -247,6 +247,7 @@ impl Custody {
             return Err(Rejection::HolderLeftOut);
         }
         self.reshared = at;
+        self.holders_of_any(&batches).without(by).iter().for_each(|seat| self.shelves[seat].bereft_ms = now_ms);
         self.recent.retain(|&(_, ms)| is_live(ms));
         self.recent.extend(transcripts().map(|it| (it, now_ms)));
         self.set_holders(&batches, by);

@@ -525,66 +525,6 @@ fn a_large_batch_with_a_former_sharing_is_shared_anew_only_for_a_member_that_ans
     assert_eq!(totals(&network), before);
 }
 
-/// Has batches 0 and 1 shared anew, both signed for at once and passing over a silent member, until nobody signs.
-async fn use_up_the_common_room(liar: &mut Misleader, silent: Seats) {
-    loop {
-        let mut staged = Vec::new();
-        while let batch @ ..2 = staged.len() as u64 {
-            let errand = liar.errand(0, (batch..batch + 1).into(), false).await.unwrap();
-            staged.extend(liar.carry(&errand, Seats::default()).await.map(|load| (errand, load)));
-        }
-        let mut signed = Vec::new();
-        for (errand, load) in staged {
-            signed.push(liar.attest(&errand, vec![load], silent).await.unwrap());
-        }
-        if signed.iter().all(|attested| attested.signatures.len() == 1) {
-            return;
-        }
-        for attested in signed {
-            _ = liar.submit(attested).await;
-        }
-    }
-}
-
-/// Whenever an errand begins, the liar gives everybody one of its small batches first. Its accomplice is silent.
-#[test]
-fn liars_who_have_used_up_the_common_room_keep_no_empty_disk_from_being_topped_up() {
-    const BATCHES: u64 = 42;
-    let (network, runtime, mut books) = (committee_of(7, "1h"), Runtime::new().unwrap(), Books::default());
-    ["a", "b"].into_iter().for_each(|driver| upload(&network, driver, 3_500, &["boston"]));
-    (2..BATCHES).for_each(|_| books.load(&network, 1));
-    await_full_strength(&network);
-    let (before, (called, mut calls)) = (totals(&network), tokio::sync::mpsc::unbounded_channel());
-    network.kill(&[5, 6]);
-    let folder = ledgerline_cli::local::folders(network.dir()).unwrap().remove(6);
-    let (mut liar, _) = Impostor::start_telling(folder, &runtime, called);
-    runtime.block_on(in_time("nobody signs any more", use_up_the_common_room(&mut liar, seats_of(&network, &[5]))));
-    let (claim, silent) =
-        (async { while liar.claim(0, (2..BATCHES).into()).await.is_err() {} }, seats_of(&network, &[5]));
-    runtime.block_on(in_time("the liar lacks the small batches", claim));
-
-    wipe_and_restart(&network, 0);
-    let gifts = Arc::new(AtomicUsize::default());
-    let given = gifts.clone();
-    runtime.spawn(async move {
-        loop {
-            let batch = 2 + given.load(Relaxed) as u64;
-            let errand = liar.errand(0, (batch..batch + 1).into(), true).await.unwrap();
-            let Some(load) = liar.carry(&errand, Seats::default()).await else { continue };
-            let _hold = loop {
-                let (theirs, hold) = calls.recv().await.unwrap();
-                if theirs.batches.contains(batch) {
-                    break hold;
-                }
-            };
-            given.fetch_add(liar.donate(&errand, load, silent).await.map_or(0, |()| 1), Relaxed);
-        }
-    });
-    await_top_up(&network);
-    eprintln!("the liar came first {gifts:?} times");
-    assert_eq!(totals(&network), before);
-}
-
 /// The two batches have one shape, and each has a former sharing, since the liar does not sign for node 0's top-up.
 #[test]
 fn a_leader_can_salvage_a_batch_from_its_own_sharings_alone() {

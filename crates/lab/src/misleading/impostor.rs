@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use ledgerline_client::errands::{Countersign, Errand};
+use ledgerline_client::errands::Countersign;
 use ledgerline_client::wire::{self, Message, Request};
 use ledgerline_committee::message::Envelope;
 use ledgerline_committee::{PublicKey, Signature};
@@ -18,32 +18,19 @@ use super::{Misleader, UNHEARD, run_here};
 /// What a fellow wants signed. It waits for its answer until the sender is dropped.
 pub type Asked = (Resharing, oneshot::Sender<()>);
 
-/// The same, for an errand that a fellow begins.
-pub type Called = (Errand, oneshot::Sender<()>);
-
 /// Follows the log, sits on the council and answers probes. It takes part in no task, claims to receive all that it is
 /// offered, and signs for none of it.
 pub struct Impostor {
     node: OnceLock<Arc<Node>>,
     heard: mpsc::Sender<Envelope>,
     asked: mpsc::UnboundedSender<Asked>,
-    called: mpsc::UnboundedSender<Called>,
 }
 
 impl Impostor {
     /// Runs a stopped node of the first partition as one, until the runtime is dropped.
     pub fn start(folder: Folder, runtime: &Runtime) -> (Misleader, mpsc::UnboundedReceiver<Asked>) {
-        Self::start_telling(folder, runtime, mpsc::unbounded_channel().0)
-    }
-
-    /// The same, and it tells of each errand that it is `called` to.
-    pub fn start_telling(
-        folder: Folder,
-        runtime: &Runtime,
-        called: mpsc::UnboundedSender<Called>,
-    ) -> (Misleader, mpsc::UnboundedReceiver<Asked>) {
         let ((ear, heard), (asker, asked)) = (mpsc::channel(UNHEARD), mpsc::unbounded_channel());
-        let impostor = Arc::new(Self { node: OnceLock::new(), heard: ear, asked: asker, called });
+        let impostor = Arc::new(Self { node: OnceLock::new(), heard: ear, asked: asker });
         run_here(folder, impostor.clone(), &impostor.node, runtime);
         (Misleader::new(impostor.node.wait().clone(), PartitionId(0), heard), asked)
     }
@@ -71,14 +58,7 @@ impl Tap for Impostor {
     fn reply(self: Arc<Self>, request: Bytes, reply: BoxFuture<'static, Bytes>) -> BoxFuture<'static, Bytes> {
         Box::pin(async move {
             match borsh::from_slice(&request) {
-                Ok(Request::Join(join)) => {
-                    if join.part == 0 && !join.sending {
-                        let (hold, released) = oneshot::channel();
-                        _ = self.called.send((join.errand, hold));
-                        _ = released.await;
-                    }
-                    wire::encode(&!join.sending)
-                }
+                Ok(Request::Join(join)) => wire::encode(&!join.sending),
                 Ok(Request::Adopt(_)) => wire::encode(&true),
                 Ok(Request::Approve(_)) => wire::encode(&None::<Signature>),
                 Ok(Request::Countersign(Countersign(resharing))) => {

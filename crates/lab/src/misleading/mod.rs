@@ -29,7 +29,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 pub use self::delayer::Delayer;
-pub use self::impostor::{Asked, Called, Impostor};
+pub use self::impostor::{Asked, Impostor};
 pub use self::laggard::Laggard;
 pub use self::slighter::Slighter;
 pub use self::squatter::Squatter;
@@ -50,7 +50,7 @@ pub struct Misleader {
     heard: mpsc::Receiver<Envelope>,
     coins: Prg,
     /// Whom its re-sharings name.
-    pub sponsor: Option<u8>,
+    sponsor: Option<u8>,
 }
 
 /// A part for which fellows have taken their places.

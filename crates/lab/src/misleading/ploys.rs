@@ -41,12 +41,6 @@ impl Misleader {
         self.submit(self.attest(&errand, vec![load], Seats::default()).await?).await.ok()
     }
 
-    /// Takes a load to the log in its own name. It has said before that it lacks the batches.
-    pub async fn donate(&mut self, errand: &Errand, load: Load, passed_over: Seats) -> Option<()> {
-        self.sponsor = Some(self.committee(errand.to)?.seat_of(&self.node.id())? as u8);
-        self.post(&Entry::Resharing(self.attest(errand, vec![load], passed_over).await?)).await.ok()
-    }
-
     /// Keeps the floor for a long while, and then takes one batch to the log. It calls for more in the same moment.
     pub async fn hog(&mut self, to: u64, batch: u64) -> Option<()> {
         let (errand, began) = (self.errand(to, (batch..batch + 1).into(), true).await?, Instant::now());

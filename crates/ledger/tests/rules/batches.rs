@@ -253,6 +253,11 @@ fn a_sponsor_must_sign_and_its_fellows_must_have_seen_all_that_it_has_lost() {
     log.apply(&holding(&log, 3, &[0, 2])).unwrap();
     assert_eq!(log.apply(&third), Err(Rejection::Outdated));
     log.apply(&common).unwrap();
+    let late = top_up(&log, 0, Some(3));
+    log.now.time_ms += 1;
+    log.apply(&holding(&log, 2, &[1])).unwrap();
+    log.apply(&sponsored(&log, 1, &[0, 1, 2], &[3], Some(2))).unwrap();
+    assert_eq!(log.apply(&late), Err(Rejection::Outdated));
     log.apply(&top_up(&log, 0, Some(3))).unwrap();
 }
 
