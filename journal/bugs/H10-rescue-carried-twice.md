@@ -1,12 +1,24 @@
 # H10. On very narrow links a rescue is carried more than once
 
-**Status:** open
+**Status:** partly fixed
 
-**How it showed.** In the simulator at 250 kbit/s, a rescue of 19 MB that should take four minutes had not ended after ten on three seeds of nine, with up to 91 MB. At 500 kbit/s all six ended, one with 2.3 times the bytes.
+**How it showed.** In the simulator at 250 kbit/s, a rescue of 18 MB that should take four minutes had not ended after ten on three seeds of nine, with up to 91 MB.
 
-**Cause.** Where it was traced, two leaders began at the same moment, before either's call had arrived, and both carried everything. A load that then takes over four minutes looks to the log like a handoff that stands still,
-so it is drawn afresh and begins again. Each redraw doubles that time, so it should end, but no run was watched for so long.
+**Cause.** There were three. Two leaders began at the same moment, or took each other for absent, and both carried everything. One part could take longer than the four minutes after which the log draws a handoff again.
+And for each leader that called, every receiver fetched the batches' papers anew, from several fellows at once.
 
-**What was tried.** Fetching the papers beside the parts, and telling a partition of a lag before any task has begun. Both stay, and neither mended this. One of two leaders who have the same batches should give way in the middle of a part.
+**Fix.** A leader calls all its fellows, also those who missed a probe, and gives way before it conducts if one that outranks it has called meanwhile. That is charged to the other like any wait, so a liar gains it four times.
+While links lag, a leader that misses a probe is still waited for. The word of 2t+1 members that an errand is on its way, a new entry, counts as an advance of the handoff. The papers are fetched once for all leaders.
 
-**Test.** `lab/tests/world.rs`, in `open_bugs`. The bound on a rescue's bytes is there, and no longer in the tests of [H4](H4-narrow-rescue.md), which had met it by the luck of their seed.
+**Afterwards** all nine seeds ended, in 207 to 401 s and with 23 to 38 MB, of which the idle network sends about 1 MB a minute.
+
+**What is left.** One of the nine took over twice the bytes. It had one convoy, whose one part took twice the usual time. The likely cause is that a timeout runs out before the links are known to lag, and the attempt is made again.
+Fetching the papers only after the last part was tried, and undone: with no traffic to warn them the clocks were slower still to learn of the lag, and four of the first nine seeds failed.
+
+**Tests.** In `lab/tests/world.rs`, `a_rescue_ends_on_narrow_lines` has its bound on the bytes back, and `an_analyst_waits_for_a_slow_rescue_and_blames_no_liars` demands the end again. The bound at 250 kbit/s is still an expected failure.
+The ledger has `a_quorums_word_of_headway_puts_a_redraw_off_but_not_for_ever`.
+
+**Cost.** A new entry, and a field in the state. Liars who lead parts and never sign can now keep a handoff that needs them from being drawn again until it has crawled for two epochs and half an hour. Before, that took them a batch every four minutes.
+An errand waits a fifth of a second longer for a member that hangs.
+
+**Second reader.** Tried replays of that entry, and two leaders who both give way, by reading, and ran top-ups under a `misleader`.

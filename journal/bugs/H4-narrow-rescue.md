@@ -16,4 +16,4 @@ A receiver fetches the papers beside the parts, and no longer before it joins. O
 
 **Afterwards** the first case's rescue ended in 163 s, with 1.1 times its bytes, and the job was not cancelled.
 
-**Planted.** With the old two minutes, the analyst of the slow rescue gives up after 159 s, which its test does not allow. As that rescue does not end (H10), the test now also demands that the job is still open.
+**Planted.** With the old two minutes, the analyst of the slow rescue gives up after 159 s, which its test does not allow.

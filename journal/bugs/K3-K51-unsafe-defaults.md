@@ -23,3 +23,6 @@ nodes have left, and that one must go on drawing (P14, P19). For the same reason
 **Second reader.** Found that old petitions cannot lower the bound, and that rows which are withdrawn or given up still count towards it, which stays.
 
 **Planted.** The test of the alarm fails if no draw is ever thin.
+
+**A second reader of K51's proof** could not refute it for the gain. For the alarm it proves less: one that remembered the best turnout for longer would catch an eighth an epoch. But any memory that ends is outlasted by slower silencing,
+and one that does not keeps the alarm on for good in a network that has shrunk.

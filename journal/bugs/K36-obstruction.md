@@ -15,3 +15,6 @@ See also [L4](L4-K36-stuck-handoff.md), [C14](C14-one-group-stops-draws.md) and 
 
 **What cannot be fixed.** Groups whose caps add up to half a committee can stop draws by falling silent. The log is then the very same as if those nodes were honest and had been silenced by the
 rest, and a draw among the rest would give them every partition. So any rule that draws in the one case is captured in the other. Such groups have over t seats, and can stop jobs anyway.
+
+A second reader tried a rule that draws anyway after some epochs. Whoever can silence the others for that long would win the draw, so the proof stands. Groups with t seats between them cannot raise the turnout beyond the rest.
+`obstruction::open_bugs::draws_go_on_without_groups_that_have_raised_the_turnout` shows seven groups of twenty doing it to committees of 13.

@@ -17,4 +17,7 @@ A disk that has left runs no code, and t+1 such disks are the same bytes that a 
 
 **Cost.** One public-key encryption for each parcel of a job or a batch, and a pass over all memory that is freed. A vector that grows is always copied.
 
-**Planted.** The first test fails if a product's parcels need no pouch, and the second if nothing is wiped. No test shows that the program has that allocator.
+**Planted.** The first test fails if a product's parcels need no pouch, and the second if nothing is wiped. `the_program_wipes_what_it_frees` in `cli/src/main.rs` reads freed memory back through `/proc`.
+
+**A second reader of the proof** tried to keep the store's key with other nodes, who would erase it at the Release and hand it back after a power cut. That does make vanished disks useless, so the key *can* lie elsewhere. But the data would then
+be lost with those nodes, though t+1 honest holders had kept their disks, and P2 promises it with no other condition. With that premise the proof stands: whatever t+1 disks are enough for a rescue is enough for a thief.

@@ -10,13 +10,14 @@
   `docs/reliability.md` says which of those were seen to catch a bug. `power-cuts` drops unsynced writes, and catches a store that never syncs. `full-size` has a partition's 730,000 trips.
 - K74: the test of a restarted member retried until a baton came in time. It now restarts the member once, after the others have summed the round, and that member must be handed every chunk.
   That is looser in one point: a baton that always came after the member's 3 s of patience would pass.
+- K72: the forecast counted a whole race, with the vacancies of a handoff that has carried on, for every departure. But a handoff that is started over has just one vacancy behind it, and those that carry on take in several departures.
+  Lost quorums and partitions are now 1.10 and 1.48 times their simulation, where they were 1.29 and 3.11, so the first bounds of 1.1 and 1.6 hold again. The usual figures barely move.
+- K73: a simulated power cut missed two syncs, since later ones covered for them. A test in `keyring.rs` now sees which files are synced, and fails without that of the epoch keys' folder.
+  The simulator checks a member's records at the moment when it signs for a handover.
 
 **Open.**
 
 - K66: no one commit has passed all of `make check`, the hour and the planted bugs. `docs/reliability.md` has each part's last run, and `open_bugs/test_k66.py` reads that table.
-- K72: the forecast of the council's capture is held to 1.3 times its simulation again, which now runs ten times as long. Those of lost quorums and partitions are 1.29 and 3.11 times theirs, and are held
-  to 1.35 and 3.2, in place of 2 and 4. The first bounds were 1.1 and 1.6: `races::open_bugs::the_harm_of_steady_churn_is_not_overstated`. The model has not been changed for it.
-- K73: without the sync of a seat's folder, all eight seeds of `blackout` fail. Without that of the epoch keys' folder none does, nor any of 32 of `release-blackout` without that of the records. Other syncs may cover both by now.
 - K75: several fixes have no test on processes.
 - K76: clients' calls are not fuzzed. Entries now are (`ledger/tests/rules/walk.rs`), and so are the council's links (`council/src/hostile.rs`).
 - K78: the container has [never been built](K78-packages.md).
