@@ -1,6 +1,6 @@
 # K46. A quorum of any past council could forge the log for ever
 
-**Status:** fixed for a follower that has seen that council's term end, and has not been away for a day since. No fix protects one from the council of the last state that it has, or from a later one.
+**Status:** fixed for a follower that has seen that council's term end, and has not been away for a day since. No fix protects one from the council of the last state that it has, or from a later one. Open for deeds.
 
 **How it showed.** By reading, and in a test. 2f+1 members of one term who kept their shares could sign any block or snapshot. A recent checkpoint was no defence: they could sign the next block.
 
@@ -12,15 +12,19 @@
 - The *lasting* key is handed on as before. It only endorses snapshots, for those who have nothing else: newcomers, pages and `verify`. A snapshot needs its term's signature too.
 - A council signs for the next term's key before it makes its last block. The state keeps those signatures for 288 terms and an eighth, which is 27 hours (`ledger/src/council/succession.rs`).
   A follower whose state is younger than 288 terms jumps only to a snapshot whose key has been signed for from its own on. One whose state is older, by its own clock, is a newcomer, also if the log has stood still for so long.
+- `recover` goes on from the group's own last state, unless no node has come so far.
 - A decree starts the chain anew. Every council of the new era comes after all that a follower of the old one knows.
 
 Having sitting members sign each block with their own keys would have cost another round, and f+1 signatures a block. A second point of the one sharing would have needed no second dealing, but whoever knew the lasting key would have counted as one more liar.
 
 **What cannot be fixed.** Take a follower whose last state is of term T, which may be the founders'. Whoever has the secrets of a quorum of T, or of any later term, can go on from there, with later terms of their own.
-Their messages are distributed exactly as the true network's, and the follower must follow that when all whom it knows are gone. So no check tells the two apart. That takes in every newcomer, and pages, `verify` and `recover`, which start from the charter.
+Their messages are distributed exactly as the true network's, and the follower must follow that when all whom it knows are gone. So no check tells the two apart. That takes in every newcomer, and pages and `verify`, which start from the charter.
 It also takes in whoever has been away for a day, whom 288 councils could mislead with a chain of any length. A longer chain would spare it only the earlier ones, for 16 MB a year on every node.
 
 Members erase their shares after each term, also when they [leave](C10-leaver-keeps-its-share.md), so it takes 2f+1 of one term who lie or whose disks are found.
+
+**What is left.** A [dropped committee's deed](C1-C2-C3-K1-decree-drops-trips.md) counts by the lasting key alone (`open_bugs` in `rules/heirs.rs`). The council of the decree's start could forge one in any design, and earlier ones need not be able to.
+A deed would have to bear its term's signature and the successions back to that start. Its holder does not know beforehand where that will be, so it would keep them all, and the log would check a pairing for each.
 
 **Second reading of that proof.** The forgers lack the groups' keys, which the proof had passed over. But a signature of the groups on a state is only a later charter, and the councils since can forge from there.
 To stop that the groups would have to sign every five minutes, with keys that are meant to be offline, and no client could start without them (P17, P18). The word of nodes of many groups is no help, since a quorum's disks hold such nodes' keys,
@@ -32,6 +36,7 @@ In `rules/council.rs`, `a_liar_cannot_spoil_the_signature_on_the_next_terms_key`
 
 **Second reading.** It found no way round the chain, and ran seven councillors with a liar, kills and old disks through six terms. A member with a fast clock would never have signed for the next key,
 so that with f liars the term could not end. It now signs without waiting for a fresh block. That has no test.
+The bulletin in a decree's pedigree is checked by the lasting key alone, so a past council can spoil it, for readers whom it could mislead anyway.
 
 **Cost.** A resharing, its records and a repair are twice as large, and a rotation takes a block more. A snapshot takes two pairings to check, and a jump one more for each term. The state has 51 kB more,
 and up to 3 MB if terms are cut short all day. A node checks the blocks before a term's end twice when later ones come with them. The formats of the state, snapshots, exported answers, motions, letters and the share's file change.
