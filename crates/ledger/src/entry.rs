@@ -9,8 +9,8 @@ use ledgerline_sharing::Digest;
 
 use crate::{
     Abort, Accusation, Alarm, Approval, Attested, Batch, Bequest, Cancellation, Chime, Contact, Dated, Endorsed,
-    Exclusion, Handover, Headway, Holding, JobId, JobRequest, Milestone, Motion, Opening, Outcome, PartitionId,
-    Reached, Resharing, Resignation, Resolved, Reveal, Signed, Speech, Target, Vouch,
+    Exclusion, Handover, Headway, Holding, Inability, JobId, JobRequest, Milestone, Motion, Opening, Outcome,
+    PartitionId, Reached, Resharing, Resignation, Resolved, Reveal, Signed, Speech, Target, Vouch,
 };
 
 /// The one number that orders everything: the first entry that counts has position 1, the next 2, and so on.
@@ -156,6 +156,8 @@ pub enum Entry {
     Bequest(Box<Bequest>),
     /// A member is getting batches, if slowly.
     Headway(Signed<Headway>),
+    /// A member gives up a running job.
+    Inability(Signed<Inability>),
 }
 
 impl From<TwoBallots> for Entry {
