@@ -28,6 +28,11 @@ pub trait Conduct: Send + Sync {
 
     /// The member has finished a step, in which it got these vectors from the speakers.
     fn heard(&self, _at: Moment, _vectors: &[Shares]) {}
+
+    /// Whether the member lets a false account of its piece pass.
+    fn connives(&self) -> bool {
+        false
+    }
 }
 
 /// Follows the protocol.

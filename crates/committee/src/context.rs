@@ -10,7 +10,7 @@ use std::task::Poll;
 use borsh::BorshSerialize;
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
-use crate::exchange::{Reply, Round, Setting, Slot, Speech};
+use crate::exchange::{Objection, Reply, Round, Setting, Slot, Speech};
 use crate::note::Purpose;
 use crate::workings::Unproved;
 use crate::{Input, Moment, Place, Task};
@@ -73,6 +73,10 @@ impl Context {
     /// Public randomness that depends on the plan and on everything dealt so far. Whoever spoke last can try many
     /// values of it, so a check that uses it must fail only with a probability of the order of 1/p².
     pub fn challenge(&mut self) -> Prg {
+        Prg::new(&self.challenge_seed())
+    }
+
+    pub(crate) fn challenge_seed(&mut self) -> Seed {
         self.challenges += 1;
         self.oracle(&("program", self.view, self.challenges))
     }
@@ -93,6 +97,10 @@ impl Context {
         self.setting.id
     }
 
+    pub(crate) fn view(&self) -> Digest {
+        self.view
+    }
+
     /// The name of the result, if the program ends here.
     pub(crate) fn name(&self) -> Digest {
         self.setting.plan.name_result(self.view)
@@ -111,10 +119,10 @@ impl Context {
         self.setting.plan.senders(self.task())
     }
 
-    pub(crate) fn oracle(&self, subject: &impl BorshSerialize) -> Prg {
+    pub(crate) fn oracle(&self, subject: &impl BorshSerialize) -> Seed {
         let mut seed = Seed::from(Digest::of("challenge", subject));
         self.setting.conduct.challenged(&mut seed);
-        Prg::new(&seed)
+        seed
     }
 
     /// Passes what this member is about to utter through its [`Conduct`](crate::Conduct).
@@ -137,12 +145,14 @@ impl Context {
         (self.take_step(round, pieces.map_or(Speech::Silence, Speech::Pieces)).await.vectors, step)
     }
 
-    /// A step that ends when either end has shown a piece that was scattered in the step `disputed`. Its receiver passes it.
-    ///
-    /// The view has the piece's hash, so nobody can tell it two ways, and it calls for no new endorsement.
-    pub(crate) async fn disclose(&mut self, disputed: usize, ends: [Place; 2], got: Option<Vec<Fp>>) -> Shares {
-        let round = Round { disputed: Some(disputed), ..Round::new(Purpose::Disclosure, &ends, 0) };
-        self.take_step(round, got.map_or(Speech::Silence, Speech::Showing)).await.vectors.remove(0)
+    pub(crate) fn connives(&self) -> bool {
+        self.setting.conduct.connives()
+    }
+
+    /// Has the attempt, which holds the notes, name a sender.
+    pub(crate) fn object(&self, objection: Objection) -> Halt {
+        self.slot.lock().expect("nothing panics while it holds the slot").objection = Some(objection);
+        Halt::Spoilt
     }
 
     /// A step in which each speaker says some elements in public.

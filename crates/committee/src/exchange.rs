@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ledgerline_sharing::{Digest, Fp, Shares};
 
 use crate::note::Purpose;
-use crate::{Conduct, Keys, Place, Plan, Task};
+use crate::{Conduct, Keys, Place, Plan, Task, Terms};
 
 /// What stays fixed through an attempt.
 pub(crate) struct Setting {
@@ -25,13 +25,13 @@ pub(crate) struct Round {
     pub len: usize,
     /// Whether the senders listen too, because they need the challenge that follows.
     pub overheard: bool,
-    /// The step whose piece is to be shown, if this is a hearing. The speakers are then its sender and its receiver.
-    pub disputed: Option<usize>,
+    /// The hash of any [`Terms`]. They include the view so far, and stand for it.
+    pub terms: Option<Digest>,
 }
 
 impl Round {
     pub fn new(purpose: Purpose, speakers: &[Place], len: usize) -> Self {
-        Self { purpose, speakers: speakers.to_vec(), len, overheard: false, disputed: None }
+        Self { purpose, speakers: speakers.to_vec(), len, overheard: false, terms: None }
     }
 }
 
@@ -42,8 +42,6 @@ pub(crate) enum Speech {
     Dealing(Shares),
     /// One for each of the crew.
     Pieces(Arc<[Shares]>),
-    /// The disputed piece, as this member got it.
-    Showing(Vec<Fp>),
 }
 
 pub(crate) struct Reply {
@@ -52,8 +50,17 @@ pub(crate) struct Reply {
     pub vectors: Vec<Shares>,
 }
 
+/// A piece that belies what its sender has said of it in the last step.
+pub(crate) struct Objection {
+    pub terms: Terms,
+    pub batch: usize,
+    pub sender: Place,
+    pub piece: Shares,
+}
+
 #[derive(Default)]
 pub(crate) struct Slot {
     pub request: Option<(Round, Speech)>,
     pub reply: Option<Reply>,
+    pub objection: Option<Objection>,
 }

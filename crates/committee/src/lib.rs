@@ -20,6 +20,7 @@ mod choice;
 mod conduct;
 mod context;
 mod exchange;
+mod fold;
 pub mod gadget;
 mod handover;
 mod keys;
@@ -37,6 +38,7 @@ pub use ballot::{Ballot, Choice, SignedBallot, TwoBallots};
 pub use choice::{one_of_each, one_of_each_and_extra};
 pub use conduct::{Conduct, Honest, Moment};
 pub use context::{Context, Halt};
+pub use fold::{Recipe, Terms};
 pub use keys::{EpochKey, EpochSecret, EpochSignature, Keys, PublicKey, Signature, SigningKey};
 pub use parties::{Committee, Member};
 pub use protocol::{

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use ledgerline_sharing::{Digest, Seed};
 
 use crate::note::{Mailbox, Note, Protest, Signed, Waybill};
-use crate::{EpochSecret, EpochSignature, Input, Place, Plan, Task, Ticket, Verdict};
+use crate::{EpochSecret, Input, Place, Plan, Task, Ticket, Verdict};
 
 /// A message and its address.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -55,7 +55,7 @@ pub struct Pouch {
 impl Pouch {
     /// Whether an envelope must travel in one, because it has a parcel. One more than the liars' t spells what was dealt.
     pub fn is_needed(envelope: &Envelope) -> bool {
-        let has_parcel = |word: &Word| matches!(word, Word::Note { parcel: Some(_), .. } | Word::Shown(_));
+        let has_parcel = |word: &Word| matches!(word, Word::Note { parcel: Some(_), .. });
         matches!(&envelope.message, Message::Step { word, .. } if has_parcel(word))
     }
 
@@ -154,34 +154,4 @@ pub enum Word {
     Rejected(Protest),
     /// "Somebody's view differs from mine, and these headers made mine."
     Differs(Vec<Signed>),
-    /// From a member to the sender of a piece, which may have left: "An inquest needs to see it."
-    Summons(Summons),
-    /// The parcel with a disputed piece, from either end or through a witness.
-    Shown(Bytes),
-}
-
-/// A member's word that the two ends of a piece differ on it, so that one of them is a liar, who knows it.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct Summons {
-    /// Whom the piece was for.
-    pub receiver: Place,
-    /// The step that waits for it.
-    pub hearing: usize,
-    /// By the member's epoch key: those who have taken a released committee's seats must not be shown a piece.
-    pub signature: EpochSignature,
-}
-
-impl Summons {
-    /// Asks for the piece with this [label](ledgerline_sharing::dealing::label).
-    pub fn new(label: &Digest, receiver: Place, hearing: usize, key: &EpochSecret) -> Self {
-        Self { receiver, hearing, signature: key.sign(&Self::digest(label)) }
-    }
-
-    pub(crate) fn is_genuine(&self, task: &Task, member: Place, label: &Digest) -> bool {
-        task.member(member).is_some_and(|member| member.epoch_key.signed(&Self::digest(label), &self.signature))
-    }
-
-    fn digest(label: &Digest) -> Digest {
-        Digest::of("summons", label)
-    }
 }

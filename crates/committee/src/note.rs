@@ -39,14 +39,10 @@ pub enum Purpose {
     Sums,
     /// The crew state those sums, since the result is to be public.
     PublicSums,
-    /// Both ends of each piece deal what it adds to a check. No step is for this alone.
+    /// Both ends of each piece deal its pad, summed with their others. No step is for this alone.
+    Pads,
+    /// Senders state what each piece adds to a check.
     Accounts,
-    /// Either end shows a piece, since they differ on it. Its commitment vouches for it, so this step has no notes.
-    Disclosure,
-    /// Members open how far each account of the pieces is from the others.
-    Discrepancies,
-    /// Members say whom they have found guilty.
-    Finding,
 }
 
 impl Purpose {
@@ -62,7 +58,7 @@ impl Purpose {
 
     /// Whether notes hold shares, of which any 2t+1 that agree will do.
     pub fn opens(self) -> bool {
-        matches!(self, Self::ProofCheck | Self::Differences | Self::Values | Self::Discrepancies | Self::Finding)
+        matches!(self, Self::ProofCheck | Self::Differences | Self::Values)
     }
 }
 

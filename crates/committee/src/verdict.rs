@@ -7,11 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ledgerline_sharing::dealing::{self, ParcelError};
 use ledgerline_sharing::polynomial::{Point, interpolate};
-use ledgerline_sharing::{Digest, Fp, Seed};
+use ledgerline_sharing::{Digest, Ext, Fp, Seed};
 
+use crate::fold::{Fold, MOST_WEIGHTS};
 use crate::note::{Excerpt, Header, Note, Purpose, Rejection, Shape, Signed, Waybill};
 use crate::protocol::judge;
-use crate::{EpochSecret, Place, Plan, PublicKey, Task};
+use crate::{EpochSecret, Place, Plan, PublicKey, Task, Terms};
 
 /// What a node can be named for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -93,7 +94,7 @@ pub enum Evidence {
         /// The culprit's.
         off: Excerpt,
     },
-    /// The opening of a proof's end or of a transfer's differences, which the culprit fails; or an inquest's finding.
+    /// The opening of a proof's end or of a transfer's differences, with any balances, which the culprit fails.
     FailedCheck {
         /// The shares of 2t+1 members.
         notes: Vec<Note>,
@@ -120,6 +121,21 @@ pub enum Evidence {
         /// The secret of the member's [mailbox](crate::note::Mailbox) for that parcel.
         secret: Seed,
     },
+    /// A sender's accounts, and a piece of its own that belies them.
+    FalseAccount {
+        /// What the view of the accounts is the hash of.
+        terms: Terms,
+        /// The sender's note with the accounts.
+        accounts: Note,
+        /// Which of the terms' batches the piece is of.
+        batch: usize,
+        /// The sender's commitment to that batch's pieces.
+        note: Note,
+        /// Whose piece it is.
+        member: Place,
+        /// The parcel that holds it.
+        parcel: Bytes,
+    },
 }
 
 impl Evidence {
@@ -129,6 +145,7 @@ impl Evidence {
             Self::BadParcel { note, .. } | Self::FalseComplaint { note, .. } | Self::BadHandover { note, .. } => {
                 note.commitment().map_or(0, |commitment| commitment.len as usize)
             }
+            Self::FalseAccount { terms, batch, .. } => terms.recipes.get(*batch).map_or(0, |it| it.len.max(it.bulk())),
             Self::TwoVersions(_) | Self::WrongOpening { .. } | Self::FailedCheck { .. } | Self::BadNote { .. } => 0,
         }
     }
@@ -140,7 +157,9 @@ impl Evidence {
     pub(crate) fn spoils_attempt(&self, task: &Task, plan: &Plan, culprit: Place) -> bool {
         let is_needed = || plan.crew(task).contains(&culprit) || plan.senders(task).contains(&culprit);
         match self {
-            Self::TwoVersions(_) | Self::BadParcel { .. } | Self::BadHandover { .. } => is_needed(),
+            Self::TwoVersions(_) | Self::BadParcel { .. } | Self::BadHandover { .. } | Self::FalseAccount { .. } => {
+                is_needed()
+            }
             Self::BadNote { shape, .. } => !shape.purpose.opens() && is_needed(),
             Self::FalseComplaint { .. } | Self::WrongOpening { .. } | Self::FailedCheck { .. } => false,
         }
@@ -180,6 +199,12 @@ impl Verdict {
             }
             Evidence::BadHandover { note, waybill, ciphertext, secret } => {
                 trial.bad_handover(note, waybill, ciphertext, secret)
+            }
+            Evidence::FalseAccount { terms, accounts, batch, note, member, parcel } => {
+                let stated = trial.stated(terms, accounts, *batch, *member)?;
+                let offence =
+                    if self.task.computes(self.culprit) { Offence::WrongProduct } else { Offence::WrongTransfer };
+                (stated != trial.account(terms, *batch, note, *member, parcel)?).then_some(offence)
             }
         };
         Some((self.task.member(self.culprit)?.id, offence?))
@@ -237,6 +262,29 @@ impl Trial<'_> {
         self.unpack(note, waybill.member, &parcel)?.is_err().then_some(Offence::BadParcel)
     }
 
+    /// What the culprit has said, under these terms, of one batch's piece for `member`.
+    fn stated(&self, terms: &Terms, accounts: &Note, batch: usize, member: Place) -> Option<Ext> {
+        let crew = self.task.committee.quorum();
+        let shape = Shape { before: terms.digest(), purpose: Purpose::Accounts, len: 2 * crew * terms.recipes.len() };
+        let is_signed = accounts.header().view == shape.view()
+            && self.culprit_signed(&accounts.signed)
+            && accounts.is_genuine(self.task);
+        let stated = Fp::from_bytes(&accounts.body).filter(|stated| is_signed && stated.len() == shape.len)?;
+        Some(Ext::from_pairs(&stated).chunks(crew).nth(batch)?[self.plan.rank(self.task, member)?])
+    }
+
+    /// What it should have said, if it has committed to this parcel in that batch.
+    fn account(&self, terms: &Terms, batch: usize, note: &Note, member: Place, parcel: &[u8]) -> Option<Ext> {
+        let recipe = terms.recipes.get(batch).filter(|it| it.len <= LONGEST_DEALING && it.bulk() <= MOST_WEIGHTS)?;
+        let is_signed =
+            note.header().step == recipe.scattered && self.culprit_signed(&note.signed) && note.is_genuine(self.task);
+        let t = self.task.committee.t();
+        let len = self.plan.piece_len(self.task, member, recipe.len.div_ceil(t + 1));
+        let piece =
+            note.commitment().filter(|_| is_signed)?.piece(&note.header().context(), member, len, parcel).ok()?;
+        Some(Fold::new(t, recipe).account(self.plan.rank(self.task, member)?, &[piece], terms.by_pad))
+    }
+
     fn wrong_opening(&self, block: usize, agreeing: &[Excerpt], off: &Excerpt) -> Option<Offence> {
         let header = &off.signed.header;
         if !self.culprit_signed(&off.signed) || !self.task.computes(self.culprit) {
@@ -251,11 +299,8 @@ impl Trial<'_> {
         let header = notes.first().filter(|_| self.culprit_signed(took_part))?.header();
         let elements = |note: &Note| Fp::from_bytes(&note.body).filter(|_| note.is_genuine(self.task));
         let base = self.agreement(header, notes.iter().map(|note| (*note.header(), elements(note))))?;
-        let offence = match header.purpose {
-            Purpose::Differences => Offence::WrongTransfer,
-            Purpose::Finding if self.task.senders.is_some() => Offence::WrongTransfer,
-            _ => Offence::WrongProduct,
-        };
+        let offence =
+            if header.purpose == Purpose::Differences { Offence::WrongTransfer } else { Offence::WrongProduct };
         judge(header.purpose, self.task, self.plan, &base)?.culprits.contains(&self.culprit).then_some(offence)
     }
 

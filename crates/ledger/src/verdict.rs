@@ -145,7 +145,8 @@ impl State {
             | Evidence::BadParcel { .. }
             | Evidence::FalseComplaint { .. }
             | Evidence::BadNote { .. }
-            | Evidence::BadHandover { .. } => true,
+            | Evidence::BadHandover { .. }
+            | Evidence::FalseAccount { .. } => true,
             Evidence::WrongOpening { .. } | Evidence::FailedCheck { .. } => {
                 self.witnesses.0.contains_key(&Witnesses::name(&verdict.task.committee))
             }

@@ -103,6 +103,11 @@ impl Packing {
     }
 }
 
+/// What hides an account of a piece from all but its two ends. It is hashed from the piece's salt, or from its seed.
+pub fn pad(piece: &[Fp]) -> Ext {
+    Prg::new(&Digest::of("pad of a piece", &piece[piece.len() - SEED..]).into()).ext()
+}
+
 /// How many elements are sent to the receiver of some rank, or to somebody who has none, if a slice has so many.
 pub fn piece_len(t: usize, slice: usize, rank: Option<usize>) -> usize {
     match rank {

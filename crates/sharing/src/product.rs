@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
+use crate::outline::Draw;
 use crate::sumcheck::Claimed;
 use crate::vector::{self, CACHED, ExtVec, spread};
-use crate::{Ext, Field, Fp, Prg};
+use crate::{Ext, Field, Fp, Outline, Prg};
 
 /// Which rows are summed together. This is public.
 #[derive(Clone, Copy, Debug)]
@@ -105,7 +106,14 @@ impl<'a> Product<'a> {
 
     /// The number of outputs.
     pub fn outputs(&self) -> usize {
-        self.pairs().count() * self.outputs_a_pair()
+        self.outline().outputs()
+    }
+
+    /// How they are laid out.
+    pub fn outline(&self) -> Outline {
+        let Term { left, right, .. } = &self.terms[0];
+        let each = if let Runs::Weighted(_, weights) = self.runs { weights.len() } else { self.run_count() };
+        Outline { left: left.len(), right: right.len(), symmetric: self.symmetric, each }
     }
 
     /// The product of the columns as they are. On shares of degree t, that gives shares of degree 2t.
@@ -118,7 +126,7 @@ impl<'a> Product<'a> {
 
     /// For each pair of columns, each run's sum.
     fn sum_runs(&self) -> Vec<Fp> {
-        let runs = self.run_count();
+        let (outline, runs) = (self.outline(), self.run_count());
         let mut outputs = vec![Fp::ZERO; self.pairs().count() * runs];
         for Term { left, right, spread: lengths } in &self.terms {
             if let Some(lengths) = lengths {
@@ -135,7 +143,7 @@ impl<'a> Product<'a> {
                     let mut sums = outputs[run..].iter_mut().step_by(runs);
                     let mut add = |dots: &[Fp]| dots.iter().zip(&mut sums).for_each(|(&dot, sum)| *sum += dot);
                     for (i, left) in left.iter().map(|column| &column[block.clone()]).enumerate() {
-                        let (threes, rest) = right[self.first_partner(i)..].as_chunks::<3>();
+                        let (threes, rest) = right[outline.first_partner(i)..].as_chunks::<3>();
                         threes.iter().for_each(|three| add(&vector::dots(left, three.map(|it| &it[block.clone()]))));
                         rest.iter().for_each(|right| add(&[vector::dot(left, &right[block.clone()])]));
                     }
@@ -148,34 +156,19 @@ impl<'a> Product<'a> {
     /// Folds the whole product into one inner product, which is added to `claimed`. It equals the outputs' sum under the
     /// weights returned. Outputs fixed before `challenge` was known, and wrong, pass with probability at most 3/p².
     pub fn fold(&self, challenge: &mut Prg, claimed: &mut Claimed) -> ExtVec {
-        // The first weight of each side may be one, because a run's weight multiplies everything.
-        let mut side = |len| (0..len).map(|k| if k == 0 { Ext::ONE } else { challenge.ext() }).collect::<Vec<_>>();
-        let (by_left, by_right) = (side(self.terms[0].left.len()), side(self.terms[0].right.len()));
-        let by_run = ExtVec::random(self.outputs_a_pair(), challenge);
+        let draw = self.outline().draw(challenge);
+        let Draw { by_left, by_right, by_run } = &draw;
 
         if let Runs::Weighted(_, weights) = self.runs {
             let by_sum = Vec::from_iter((0..weights.len()).map(|sum| by_run.at(sum)));
             let by_run = ExtVec::combine(&by_sum, &Vec::from_iter(weights.iter().map(Vec::as_slice)));
-            self.fold_left(&by_left, &by_run, &mut claimed.left);
+            self.fold_left(by_left, &by_run, &mut claimed.left);
         } else {
-            self.fold_left(&by_left, &by_run, &mut claimed.left);
+            self.fold_left(by_left, by_run, &mut claimed.left);
         }
         claimed.right.reserve(self.folded_len());
-        self.terms.iter().for_each(|term| weigh(&by_right, &term.right, &mut claimed.right));
-
-        if self.pairs().count() == 1 {
-            return by_run;
-        }
-        let by_pair = self.pairs().map(|(i, j)| {
-            by_left[i] * by_right[j] + if self.symmetric && i < j { by_left[j] * by_right[i] } else { Ext::ZERO }
-        });
-        if by_run.len() == 1 {
-            return by_pair.map(|weight| weight * by_run.at(0)).collect();
-        }
-        let mut weights = ExtVec::default();
-        weights.reserve(self.outputs());
-        by_pair.for_each(|weight| weights.append_combined(&[weight, weight * Ext::X], &[&by_run.re, &by_run.im]));
-        weights
+        self.terms.iter().for_each(|term| weigh(by_right, &term.right, &mut claimed.right));
+        self.outline().by_output(draw)
     }
 
     /// Appends each term's weighted sum of its left columns, with each row times its run's weight.
@@ -220,10 +213,6 @@ impl<'a> Product<'a> {
         }
     }
 
-    fn outputs_a_pair(&self) -> usize {
-        if let Runs::Weighted(_, weights) = self.runs { weights.len() } else { self.run_count() }
-    }
-
     fn ranges(&self) -> impl Iterator<Item = Range<usize>> {
         (0..self.run_count()).scan(0, |end, run| {
             let start = *end;
@@ -237,13 +226,7 @@ impl<'a> Product<'a> {
     }
 
     fn pairs(&self) -> impl Iterator<Item = (usize, usize)> {
-        let Term { left, right, .. } = &self.terms[0];
-        (0..left.len()).flat_map(move |i| (self.first_partner(i)..right.len()).map(move |j| (i, j)))
-    }
-
-    /// The first right column that a left one meets.
-    fn first_partner(&self, left: usize) -> usize {
-        if self.symmetric && left < self.terms[0].right.len() { left } else { 0 }
+        self.outline().pairs()
     }
 }
 

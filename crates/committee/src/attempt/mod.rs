@@ -3,7 +3,6 @@
 //! A step ends when every speaker has been heard, or, in an opening, when 2t+1 shares agree. Only notes that were signed
 //! under this member's own view count. Finished steps are kept, to check latecomers and to help those who fell behind.
 
-mod hearing;
 mod opening;
 mod step;
 mod witness;
@@ -14,11 +13,11 @@ use std::sync::{Arc, Mutex};
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
-use ledgerline_sharing::dealing::{Dealing, ParcelError, longest_parcel};
+use ledgerline_sharing::dealing::{Dealing, ParcelError, label, longest_parcel};
 use ledgerline_sharing::{Digest, Fp, Prg, Seed, Shares};
 
 use self::step::Step;
-use crate::exchange::{Reply, Round, Setting, Slot, Speech};
+use crate::exchange::{Objection, Reply, Round, Setting, Slot, Speech};
 use crate::message::{Message, Word};
 use crate::note::{Header, Note, Purpose, Signed, dealing_context};
 use crate::{Context, Evidence, Halt, Moment, Place, Program, Task, Verdict};
@@ -99,8 +98,6 @@ impl<O: Send> Attempt<O> {
             Word::Handover { note, waybill, ciphertext } => self.take_handover(step, from, note, waybill, ciphertext),
             Word::Rejected(protest) => self.hear_rejection(step, protest),
             Word::Differs(headers) => self.compare_view(step, from, &headers),
-            Word::Summons(summons) => self.hear_summons(step, from, summons),
-            Word::Shown(parcel) => self.take_exhibit(step, from, parcel),
         }
         while self.is_running() && self.finish_step() {
             self.resume();
@@ -119,17 +116,27 @@ impl<O: Send> Attempt<O> {
         self.effects.progress = true;
         if let Poll::Ready(ending) = program.as_mut().poll(&mut std::task::Context::from_waker(Waker::noop())) {
             (self.program, self.effects.ending) = (None, Some(ending));
-            return;
+            return self.raise_objection();
         }
         let request = self.slot.lock().expect("nothing panics while it holds the slot").request.take();
         let (round, speech) = request.expect("a program waits for nothing but its context");
         let listens = round.overheard || self.setting.task.computes(self.setting.me);
         self.steps.push(Step::new(round, self.view));
-        self.summon();
         self.speak(speech);
         if !listens {
             self.halt(Halt::Dismissed);
         }
+    }
+
+    /// Names a sender, if that is why the program has ended.
+    fn raise_objection(&mut self) {
+        let objection = self.slot.lock().expect("nothing panics while it holds the slot").objection.take();
+        let Some(Objection { terms, batch, sender, piece }) = objection else { return };
+        let note = |step: usize| self.steps[step].notes[&sender].clone();
+        let (accounts, note, member) =
+            (note(self.steps.len() - 1), note(terms.recipes[batch].scattered), self.setting.me);
+        let parcel = [&label(&note.header().context(), member).0, Fp::as_bytes(&piece)].concat().into();
+        self.accuse(sender, Evidence::FalseAccount { terms, accounts, batch, note, member, parcel });
     }
 
     fn speak(&mut self, speech: Speech) {
@@ -140,7 +147,6 @@ impl<O: Send> Attempt<O> {
                 (borsh::to_vec(&commitment).expect("a vector accepts every write").into(), parcels)
             }
             (None, Speech::Elements(elements)) => (Bytes::copy_from_slice(Fp::as_bytes(&elements)), Vec::new()),
-            (None, Speech::Showing(piece)) => return self.show_piece(&piece),
             (None, _) => return,
         };
         let Round { purpose, overheard, .. } = self.steps[step].round;
@@ -162,7 +168,7 @@ impl<O: Send> Attempt<O> {
         let Setting { id, task, plan, me, .. } = &*self.setting;
         let (context, n) = (dealing_context(id, step, *me), task.committee.n());
         match speech {
-            Speech::Silence | Speech::Elements(_) | Speech::Showing(_) => None,
+            Speech::Silence | Speech::Elements(_) => None,
             Speech::Dealing(values) => {
                 let mut coins = Prg::new(&self.secret.derive(&("dealing", step)));
                 Some(Dealing::new(&context, n, *me, values, &mut coins))
@@ -216,7 +222,7 @@ impl<O: Send> Attempt<O> {
     /// this member's view and of the step's shape.
     fn record(&mut self, step: usize, note: &Note) -> bool {
         let (header, here, n) = (note.header(), &self.steps[step], self.setting.task.committee.n());
-        let may_speak = here.round.speakers.contains(&header.speaker) && here.round.disputed.is_none();
+        let may_speak = here.round.speakers.contains(&header.speaker);
         if header.attempt != self.setting.id || header.step != step || !may_speak {
             return false;
         }

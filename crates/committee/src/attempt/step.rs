@@ -2,14 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use ledgerline_sharing::{Digest, Shares};
 
 use super::opening::Tally;
 use super::witness::Witnessed;
 use crate::Place;
 use crate::exchange::{Round, Speech};
-use crate::message::Summons;
 use crate::note::{Note, Shape};
 
 pub(super) struct Step {
@@ -31,17 +29,11 @@ pub(super) struct Step {
     pub shown: bool,
     /// Those who have shown it theirs.
     pub compared: BTreeSet<Place>,
-    /// Each member's first summons for one of this member's pieces, unless it was forged.
-    pub summonses: BTreeMap<Place, Option<Summons>>,
-    /// In a hearing, the parcel that was shown.
-    pub exhibit: Option<Bytes>,
-    /// Those who have offered one.
-    pub exhibitors: BTreeSet<Place>,
 }
 
 impl Step {
     pub fn new(round: Round, before: Digest) -> Self {
-        let shape = Shape { before, purpose: round.purpose, len: round.len };
+        let shape = Shape { before: round.terms.unwrap_or(before), purpose: round.purpose, len: round.len };
         Self {
             round,
             shape,
@@ -54,9 +46,6 @@ impl Step {
             witnessed: Witnessed::default(),
             shown: false,
             compared: BTreeSet::new(),
-            summonses: BTreeMap::new(),
-            exhibit: None,
-            exhibitors: BTreeSet::new(),
         }
     }
 
@@ -71,7 +60,7 @@ impl Step {
 
     /// Whether the step cannot end without `speaker`.
     pub fn needs(&self, speaker: Place) -> bool {
-        !self.round.purpose.opens() && self.round.disputed.is_none() && self.missing().contains(&speaker)
+        !self.round.purpose.opens() && self.missing().contains(&speaker)
     }
 
     /// The vectors that end this step: every speaker's, or in an opening those of 2t+1 who agree.

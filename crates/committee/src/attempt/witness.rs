@@ -14,7 +14,7 @@ use super::Attempt;
 use super::step::Step;
 use crate::exchange::Round;
 use crate::message::Word;
-use crate::note::{Mailbox, Note, Protest, Waybill};
+use crate::note::{Mailbox, Note, Protest, Waybill, dealing_context};
 use crate::{EpochKey, EpochSecret, Evidence, Place};
 
 /// The complaints about one step.
@@ -63,7 +63,6 @@ impl<O: Send> Attempt<O> {
             for witness in self.witnesses().into_iter().take(asked) {
                 self.send(witness, index, Word::Missing(missing.clone(), mailboxes.clone()));
             }
-            self.summon();
         }
         for (step, member, dealer) in self.debts() {
             self.press(step, member, dealer);
@@ -162,7 +161,7 @@ impl<O: Send> Attempt<O> {
         let step = &mut self.steps[index];
         let Some(case) = step.witnessed.cases.get_mut(&(member, speaker)) else { return };
         let note = step.notes.get(&speaker).map(|note| Word::Note { note: note.clone(), parcel: None });
-        match (case.clone(), note.or_else(|| step.exhibit.clone().map(Word::Shown))) {
+        match (case.clone(), note) {
             (Case::Wanted, Some(word)) => {
                 *case = Case::Served;
                 self.send(member, index, word);
@@ -254,11 +253,15 @@ impl<O: Send> Attempt<O> {
         }
     }
 
-    pub(super) fn parcel(&mut self, step: usize, member: Place) -> Option<Bytes> {
+    fn parcel(&mut self, step: usize, member: Place) -> Option<Bytes> {
         if let Some(dealt) = self.steps[step].dealt.take() {
             self.steps[step].witnessed.parcels = self.dealing(step, &dealt).map(|dealing| dealing.parcels);
         }
         self.steps[step].witnessed.parcels.as_ref()?.get(member).cloned()
+    }
+
+    fn label(&self, step: usize, dealer: Place, member: Place) -> Digest {
+        dealing::label(&dealing_context(&self.setting.id, step, dealer), member)
     }
 
     fn randomness(&self, step: usize, member: Place, mailbox: Mailbox) -> Seed {

@@ -8,8 +8,8 @@
 //! ATLAS hides what a king sees under random sharings that were made beforehand. Here each sender hides its own pieces, so
 //! nothing is made beforehand, and they stay hidden whatever anybody else sends or has been told.
 //!
-//! Nothing is checked here. The caller compares a random linear function of the result with that of the senders' points,
-//! and holds an [inquest](super::inquest) if they differ.
+//! Nothing is checked here. The caller draws a random linear function of the result, and takes everybody's
+//! [accounts](super::accounts) of it.
 
 use std::sync::Arc;
 
@@ -55,6 +55,6 @@ impl Context {
         let sums = if sums.deals() { self.deal(round, sum).await? } else { self.state(round, sum).await? };
 
         let values = if self.task().computes(self.place()) { packing.unpack(&sums) } else { Shares::default() };
-        Ok((values, Reshared { packing, senders: senders.to_vec(), weights, scattered, sent, got, sums }))
+        Ok((values, Reshared { senders: senders.to_vec(), weights, scattered, sent, got, sums }))
     }
 }

@@ -1,6 +1,6 @@
 //! The protocols that everything else is made of.
 
-mod inquest;
+mod accounts;
 mod kings;
 mod multiply;
 mod proof;
@@ -32,8 +32,7 @@ pub(crate) fn judge(
 ) -> Option<Judgement> {
     match purpose {
         Purpose::ProofCheck => proof::judge(&plan.crew(task), shares),
-        Purpose::Differences => transfer::judge(task, &plan.senders(task), shares),
-        Purpose::Finding => inquest::judge(plan, shares),
+        Purpose::Differences => transfer::judge(task, plan, shares),
         _ => None,
     }
 }

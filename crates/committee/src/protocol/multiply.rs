@@ -2,12 +2,13 @@
 //! of degree 2t, and deal the results; everybody interpolates the dealings. Long batches go [through kings](super::kings).
 
 use ledgerline_sharing::polynomial::{Point, lagrange};
-use ledgerline_sharing::{Ext, Field, Fp, Product, Shares};
+use ledgerline_sharing::{Ext, Field, Fp, Prg, Product, Shares};
 
 use super::WORTH_KINGS;
 use crate::exchange::Round;
+use crate::fold::{Fold, MOST_WEIGHTS, Recipe};
 use crate::note::Purpose;
-use crate::workings::{Batch, Fold};
+use crate::workings::Batch;
 use crate::{Context, Halt};
 
 impl Context {
@@ -15,9 +16,10 @@ impl Context {
     ///
     /// They can be used at once. They are proved before the next opening, or else before the attempt gives its result.
     pub async fn multiply(&mut self, products: &[Product<'_>]) -> Result<Vec<Shares>, Halt> {
-        match outputs(products) {
-            ..WORTH_KINGS => self.multiply_by_dealing(products).await,
-            _ => self.multiply_through_kings(products).await,
+        let bulk: usize = products.iter().map(|product| product.outline().bulk()).sum();
+        match outputs(products) >= WORTH_KINGS && bulk <= MOST_WEIGHTS {
+            true => self.multiply_through_kings(products).await,
+            false => self.multiply_by_dealing(products).await,
         }
     }
 
@@ -45,14 +47,19 @@ impl Context {
     async fn reshare_products(&mut self, products: &[Product<'_>], sums: Purpose) -> Result<Shares, Halt> {
         let own = self.rank().map(|_| Shares::from(evaluate(products)));
         let (results, reshared) = self.reshare(&self.crew(), outputs(products), own.clone(), sums, false).await?;
-        let mut challenge = self.challenge();
+        let recipe = Recipe {
+            scattered: reshared.scattered,
+            len: results.len(),
+            challenge: self.challenge_seed(),
+            products: products.iter().map(Product::outline).collect(),
+        };
+        let (t, mut challenge) = (self.task().committee.t(), Prg::new(&recipe.challenge));
         let unproved = self.unproved.get_or_insert_default();
         let weights = products.iter().map(|product| product.fold(&mut challenge, &mut unproved.claimed));
-        let batch = Batch { reshared, fold: Fold::Weights(weights.collect()) };
+        let fold = Fold::of_products(t, weights.collect());
         let so_far = unproved.through_kings.get_or_insert_default();
-        so_far.results += batch.of(&results);
-        so_far.own += own.map_or(Ext::ZERO, |own| batch.of(&own));
-        so_far.batches.push(batch);
+        so_far.own += own.map_or(Ext::ZERO, |own| fold.of(&own));
+        so_far.batches.push(Batch { reshared, recipe, fold });
         Ok(results)
     }
 

@@ -12,10 +12,9 @@ use std::borrow::Cow;
 
 use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::sumcheck::{Claimed, RADIX, blinded_claim, folded_claim};
-use ledgerline_sharing::{Ext, Field, Fp};
+use ledgerline_sharing::{Ext, Field, Fp, Prg};
 
-use super::Judgement;
-use super::inquest::Accounts;
+use super::{Judgement, accounts};
 use crate::exchange::Round;
 use crate::note::Purpose;
 use crate::workings::{Dealer, Pads, Unproved};
@@ -56,28 +55,21 @@ impl Context {
     /// This happens anyway before anything is opened. Doing it sooner frees the memory that the products take until then.
     pub async fn prove(&mut self) -> Result<(), Halt> {
         let Some(kings) = self.unproved.as_mut().and_then(|unproved| unproved.through_kings.take()) else {
-            return self.prove_and_open(None).await.map(drop);
+            return self.prove_and_open(Vec::new()).await;
         };
-        // What went through kings was never dealt, so each of the crew deals its fold now, with its accounts, and proves that.
-        let (batches, crew) = (&kings.batches, self.crew().len());
-        let mine = self.rank().map(|_| {
-            let fold = self.uttered(Purpose::Products, Ext::to_pairs([kings.own]));
-            [fold, self.account_of_sent(batches), self.account_of_got(batches)].concat()
-        });
-        let dealt = self.deal_products(2 * (1 + 2 * crew), mine).await?;
-        let accounts = Accounts::new(batches, &dealt, dealt.iter().map(|dealt| &dealt[2 * (1 + crew)..]));
-        self.unproved.get_or_insert_default().claim(accounts.points.iter().copied());
-        match self.prove_and_open(Some(accounts.gap(kings.results))).await? {
-            Some(Ext::ZERO) => Ok(()),
-            _ => Err(self.inquire(&accounts).await),
-        }
+        // What went through kings was never dealt, so each of the crew deals its fold now, with its pads, and proves that.
+        let fold = |_| self.uttered(Purpose::Products, Ext::to_pairs([kings.own]));
+        let mine = self.rank().map(fold).map(|fold| [fold, self.pads(&kings.batches)].concat());
+        let dealt = self.deal_products(accounts::DEALT, mine).await?;
+        self.unproved.get_or_insert_default().claim(dealt.iter().map(|dealt| Ext::from_pairs(&dealt[..2])[0]));
+        let balances = self.balances(&kings.batches, &Vec::from_iter(dealt.iter().map(AsRef::as_ref))).await?;
+        drop(kings);
+        self.prove_and_open(balances).await
     }
 
-    /// Proves the claims, and opens with their ends the `gap` between what was proved and what came from kings.
-    async fn prove_and_open(&mut self, gap: Option<Ext>) -> Result<Option<Ext>, Halt> {
-        let Some(Unproved { mut claimed, mut dealers, mut own_pads, .. }) = self.unproved.take() else {
-            return Ok(None);
-        };
+    /// Proves the claims, and opens with their ends the crew's `balances`, if anything came from kings.
+    async fn prove_and_open(&mut self, balances: Vec<Ext>) -> Result<(), Halt> {
+        let Some(Unproved { mut claimed, mut dealers, mut own_pads, .. }) = self.unproved.take() else { return Ok(()) };
         let crew = self.crew();
         while claimed.terms() > SOLO {
             let mine = own_pads.as_mut().map(|pads| self.uttered(Purpose::Folding, pads.hide(&claimed.statement())));
@@ -98,8 +90,7 @@ impl Context {
 
         let ends = crew.into_iter().zip(dealers).zip(proofs);
         let ends = ends.flat_map(|((place, dealer), proof)| self.follow(start, place, &claimed, dealer, &proof));
-        let opened = self.reveal(Purpose::ProofCheck, Ext::to_pairs(ends.chain(gap))).await?;
-        Ok(gap.and(Ext::from_pairs(&opened).pop()))
+        self.reveal(Purpose::ProofCheck, Ext::to_pairs(ends.chain(balances))).await.map(drop)
     }
 
     fn solo_proof(&self, start: [u8; 32], claimed: &Claimed, mut pads: Pads, blinds: [Ext; 2]) -> Vec<Fp> {
@@ -131,20 +122,17 @@ impl Context {
     }
 
     fn solo_challenge(&self, start: [u8; 32], dealer: Place, stated: &[Fp]) -> Ext {
-        self.oracle(&("solo proof", start, dealer, stated)).ext()
+        Prg::new(&self.oracle(&("solo proof", start, dealer, stated))).ext()
     }
 }
 
-/// A dealer is honest if its claim is the product of *its own* shares of the two blinded values.
+/// A dealer is honest if its claim is the product of *its own* shares of the two blinded values, and any balance is zero.
 pub(super) fn judge(crew: &[Place], shares: &[(Place, impl AsRef<[Fp]>)]) -> Option<Judgement> {
     let secrets = Ext::from_pairs(&interpolate(shares, Point::SECRET));
-    // A gap may follow.
-    if !(3 * crew.len()..=3 * crew.len() + 1).contains(&secrets.len()) {
-        return None;
-    }
+    let unbalanced = accounts::unbalanced(crew.to_vec(), secrets.get(3 * crew.len()..)?)?;
     let fails = |&(index, dealer): &(usize, Place)| {
         let its_own = Ext::from_pairs(&interpolate(shares, Point::seat(dealer)));
-        its_own[3 * index] * its_own[3 * index + 1] != secrets[3 * index + 2]
+        its_own[3 * index] * its_own[3 * index + 1] != secrets[3 * index + 2] || unbalanced.contains(&dealer)
     };
     let culprits: Vec<_> = crew.iter().copied().enumerate().filter(fails).map(|failed| failed.1).collect();
     Some(Judgement { spoilt: !culprits.is_empty(), culprits })

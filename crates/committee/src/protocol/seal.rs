@@ -103,7 +103,7 @@ pub async fn rescue(
     let dealings = cx.deal(Round::new(Purpose::Shares, &senders, len), mine).await?;
     if senders.len() > cx.task().source().quorum() {
         let fingerprint = Fingerprint::new(len, &mut cx.challenge());
-        compare(cx, &Vec::from_iter(dealings.iter().map(|shares| fingerprint.of(shares))), None).await?;
+        compare(cx, &Vec::from_iter(dealings.iter().map(|shares| fingerprint.of(shares))), Vec::new()).await?;
     }
     let seats = Vec::from_iter(seats(cx.task(), &senders));
     find_sealed(cx, shapes, &seats, &dealings, needed).await

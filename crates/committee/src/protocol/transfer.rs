@@ -8,12 +8,12 @@ use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::vector::Fingerprint;
 use ledgerline_sharing::{Ext, Field, Fp, Shares, decode};
 
-use super::inquest::Accounts;
-use super::{Judgement, WORTH_KINGS};
+use super::{Judgement, WORTH_KINGS, accounts};
 use crate::exchange::Round;
+use crate::fold::{Fold, Recipe};
 use crate::note::Purpose;
-use crate::workings::{Batch, Fold};
-use crate::{Context, Halt, Place, Task};
+use crate::workings::Batch;
+use crate::{Context, Halt, Place, Plan, Task};
 
 /// Gives the committee fresh shares of the `len` elements that the senders hold. A sender passes its own shares.
 pub async fn transfer(cx: &mut Context, len: usize, held: Option<&[Fp]>) -> Result<Shares, Halt> {
@@ -40,7 +40,7 @@ pub async fn transfer_by_dealing(cx: &mut Context, len: usize, held: Option<&[Fp
 
     let prints = dealings.iter().map(|shares| fingerprint.of(shares));
     let prints = Vec::from_iter(prints.chain(dealt.iter().flat_map(|print| Ext::from_pairs(print))));
-    if !compare(cx, &prints, None).await?.0 {
+    if !compare(cx, &prints, Vec::new()).await? {
         return Err(Halt::Inconclusive);
     }
     Ok(interpolate(&Vec::from_iter(seats(cx.task(), dealers).zip(dealings)), Point::SECRET).into())
@@ -58,45 +58,38 @@ pub(super) async fn through_kings(cx: &mut Context, len: usize, held: Option<&[F
     let held = holding(cx, len, held)?.map(|held| Shares::from(cx.uttered(Purpose::Shares, held.to_vec())));
     let first = &senders[..=cx.task().source().t()];
     let own = held.as_ref().filter(|_| first.contains(&cx.place())).cloned();
-    // The senders stay to hear the sums fixed, since the challenge must come after that.
+    // The senders stay to hear the sums fixed, and then the pads, since a challenge must come after each.
     let (shares, reshared) = cx.reshare(first, len, own, Purpose::Sums, true).await?;
 
-    let (mut challenge, slice) = (cx.challenge(), reshared.packing.slice());
-    let fingerprints = (0..=cx.task().committee.t()).map(|_| Fingerprint::new(slice, &mut challenge));
-    let batches = [Batch { fold: Fold::Fingerprints(fingerprints.collect()), reshared }];
-    let mine = match held {
-        Some(held) => {
-            let print = cx.uttered(Purpose::Fingerprints, Ext::to_pairs([batches[0].of(&held)]));
-            Some([print, cx.account_of_sent(&batches)].concat())
-        }
-        None => cx.rank().map(|_| cx.account_of_got(&batches)),
+    let recipe = Recipe { scattered: reshared.scattered, len, challenge: cx.challenge_seed(), products: Vec::new() };
+    let batches = [Batch { fold: Fold::new(cx.task().committee.t(), &recipe), recipe, reshared }];
+    let print = match held {
+        Some(held) => Some(cx.uttered(Purpose::Fingerprints, Ext::to_pairs([batches[0].fold.of(&held)]))),
+        None => cx.rank().map(|_| Ext::to_pairs([Ext::ZERO])),
     };
-    let (speakers, longest) = ([&senders[..], &crew].concat(), 2 * first.len().max(1 + crew.len()));
-    let mine = mine.map(|account| Shares::from(account).resized(longest).into_vec());
-    let dealt = cx.deal(Round::new(Purpose::Fingerprints, &speakers, longest), mine).await?;
+    let mine = print.map(|print| [print, cx.pads(&batches)].concat());
+    let round = Round::new(Purpose::Fingerprints, &[&senders[..], &crew].concat(), accounts::DEALT);
+    let dealt = cx.deal(Round { overheard: true, ..round }, mine).await?;
     let (of_senders, of_crew) = dealt.split_at(senders.len());
-    let accounts = Accounts::new(&batches, of_senders, of_crew.iter().map(Shares::as_ref));
+    let of_parties = Vec::from_iter(of_senders[..first.len()].iter().chain(of_crew).map(Shares::as_ref));
+    let balances = cx.balances(&batches, &of_parties).await?;
 
     let prints = Vec::from_iter(of_senders.iter().map(|dealt| Ext::from_pairs(&dealt[..2])[0]));
-    let (agree, gap) = compare(cx, &prints, Some(accounts.gap(batches[0].of(&shares)))).await?;
-    match gap {
-        Some(Ext::ZERO) if agree || senders == first => Ok(shares),
-        Some(Ext::ZERO) => Err(Halt::Inconclusive),
-        _ => Err(cx.inquire(&accounts).await),
-    }
+    let agree = compare(cx, &prints, balances).await?;
+    if agree || senders == first { Ok(shares) } else { Err(Halt::Inconclusive) }
 }
 
 /// Returns whether 2t+1 senders' fingerprints agree. If so those who differ are named, which ends the attempt if one of the
-/// first t+1 does. Opens with that any `gap` between their secret and the result's fingerprint.
-pub(super) async fn compare(cx: &mut Context, prints: &[Ext], gap: Option<Ext>) -> Result<(bool, Option<Ext>), Halt> {
+/// first t+1 does. Opens with that the `balances` of those and of the crew, if anything came from kings.
+pub(super) async fn compare(cx: &mut Context, prints: &[Ext], balances: Vec<Ext>) -> Result<bool, Halt> {
     let points = Vec::from_iter(seats(cx.task(), &cx.senders()).zip(prints.iter().map(|&it| Ext::to_pairs([it]))));
     let (first, others) = points.split_at(cx.task().source().t() + 1);
     let difference =
         |(seat, print): &(usize, Vec<Fp>)| Shares::from(&print[..]) - &interpolate(first, Point::seat(*seat));
-    let differences = Shares::concat(others.iter().map(difference).chain([Ext::to_pairs(gap).into()]));
+    let differences = Shares::concat(others.iter().map(difference).chain([Ext::to_pairs(balances).into()]));
     cx.prove().await?;
     let opened = Ext::from_pairs(&cx.reveal(Purpose::Differences, differences.into_vec()).await?);
-    Ok((dissenters(cx.task(), &cx.senders(), &opened).is_some(), gap.and(opened.last().copied())))
+    Ok(dissenters(cx.task(), &cx.senders(), &opened[..others.len()]).is_some())
 }
 
 /// The senders, if they are enough.
@@ -118,20 +111,20 @@ pub(super) fn seats(task: &Task, senders: &[Place]) -> impl Iterator<Item = usiz
     senders.iter().filter_map(|&sender| task.sender_seat(sender))
 }
 
-/// Judges the opening of the differences. Unless 2t+1 senders agree, nothing can be said.
-pub(super) fn judge(task: &Task, senders: &[Place], shares: &[(Place, impl AsRef<[Fp]>)]) -> Option<Judgement> {
-    let culprits = dissenters(task, senders, &Ext::from_pairs(&interpolate(shares, Point::SECRET)))?;
-    Some(Judgement { spoilt: senders[..=task.source().t()].iter().any(|first| culprits.contains(first)), culprits })
+/// Judges the opening of the differences, and of any balances. Unless 2t+1 senders agree, the differences say nothing.
+pub(super) fn judge(task: &Task, plan: &Plan, shares: &[(Place, impl AsRef<[Fp]>)]) -> Option<Judgement> {
+    let (senders, opened) = (plan.senders(task), Ext::from_pairs(&interpolate(shares, Point::SECRET)));
+    let (first, others) = senders.split_at_checked(task.source().t() + 1)?;
+    let (differences, balances) = opened.split_at_checked(others.len())?;
+    let mut culprits = accounts::unbalanced(accounts::parties(first, &plan.crew(task)), balances)?;
+    culprits.extend(dissenters(task, &senders, differences).unwrap_or_default());
+    Some(Judgement { spoilt: culprits.iter().any(|culprit| !others.contains(culprit)), culprits })
 }
 
 /// The differences, with zero for the first t+1 senders, are the senders' errors plus a polynomial of degree t.
 fn dissenters(task: &Task, senders: &[Place], opened: &[Ext]) -> Option<Vec<Place>> {
     let t = task.source().t();
     let differences = [&vec![Ext::ZERO; t + 1], opened].concat();
-    // A gap may follow.
-    if !(senders.len()..=senders.len() + 1).contains(&differences.len()) {
-        return None;
-    }
     let decoded = decode(&Vec::from_iter(seats(task, senders).zip(differences)), t)?;
     Some(decoded.off.iter().map(|seat| task.committee.n() + seat).collect())
 }

@@ -408,10 +408,7 @@ impl<P: Program> Worker<P> {
             for place in setting.plan.everybody().filter(|&place| is_news && place != setting.me) {
                 self.send(place, Message::Verdict(Box::new(verdict.clone())));
             }
-            // The fewest senders may be unable to do without a liar, however often it is named.
-            let needs_more = conductor == self.me && self.program.is_thrifty() && !self.task.computes(verdict.culprit);
             self.learn(self.me, verdict);
-            self.events.extend(needs_more.then_some(Event::Inconclusive));
         }
         match effects.ending {
             Some(Ok((name, output))) => {
@@ -443,8 +440,8 @@ impl<P: Program> Worker<P> {
         let spoils = verdict.evidence.spoils_attempt(&self.task, &verdict.plan, verdict.culprit);
         let is_spoilt = |run: &Run<_>| spoils && run.attempt.is_running() && run.attempt.setting.plan == verdict.plan;
         let run = self.following.get(&conductor).and_then(|following| following.run.as_ref());
-        let matters = from == self.me || run.is_some_and(is_spoilt) || !self.is_barred(verdict.culprit);
-        if !matters || self.slanderers.contains(&from) {
+        let is_telling = from == self.me || run.is_some_and(is_spoilt);
+        if (!is_telling && self.is_barred(verdict.culprit)) || self.slanderers.contains(&from) {
             return;
         }
         if verdict.check().is_none() {
@@ -453,6 +450,10 @@ impl<P: Program> Worker<P> {
         }
         if self.host.bench.name(culprit.id) {
             self.events.push_back(Event::Verdict(Box::new(verdict.clone())));
+        }
+        // The fewest senders may be unable to do without a liar, however often it is named.
+        if is_telling && conductor == self.me && self.program.is_thrifty() && !self.task.computes(verdict.culprit) {
+            self.events.push_back(Event::Inconclusive);
         }
         let run = self.following.get_mut(&conductor).and_then(|following| following.run.as_mut());
         if let Some(run) = run.filter(|run| is_spoilt(run)) {

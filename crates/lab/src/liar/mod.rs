@@ -45,7 +45,7 @@ pub enum Attack {
     Tyrant,
     /// Sends damaged and misplaced copies of everything that it says and hears.
     Babbler,
-    /// Lies only to a king or as one, and says nothing more once it has given its share of the check.
+    /// Lies only to a king or as one, and in half of its attempts gives false accounts too.
     Deserter,
     /// Signs notes that are too long, or hold no field elements.
     Scribbler,
@@ -107,7 +107,7 @@ impl Conduct for Liar {
             Attack::WrongProduct => at.purpose == Purpose::Products || is_for_kings,
             Attack::WrongProof => matches!(at.purpose, Purpose::Folding | Purpose::Proof),
             Attack::WrongTransfer => matches!(at.purpose, Purpose::Shares | Purpose::Fingerprints) || is_for_kings,
-            Attack::Deserter => is_for_kings,
+            Attack::Deserter => is_for_kings || (at.purpose == Purpose::Accounts && at.attempt.0[0].is_multiple_of(2)),
             Attack::WrongOpening => at.purpose.opens(),
             Attack::LoadedDice => matches!(at.purpose, Purpose::Randoms | Purpose::Seeds),
             _ => false,
@@ -115,6 +115,8 @@ impl Conduct for Liar {
         let Some(mut coins) = self.chance(at).filter(|_| applies && !values.is_empty()) else { return };
         if self.attack == Attack::LoadedDice {
             values.fill(Fp::new(0));
+        } else if at.purpose == Purpose::Accounts {
+            values.iter_mut().for_each(|value| *value += coins.elements(1)[0]);
         } else {
             values[coins.below(values.len() as u64) as usize] += Fp::new(1 + coins.below(Fp::MODULUS - 1));
         }

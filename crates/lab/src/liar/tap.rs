@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Message, Word};
-use ledgerline_committee::note::{Header, Mailbox, Note, Protest, Purpose, Waybill};
+use ledgerline_committee::note::{Header, Mailbox, Note, Protest, Waybill};
 use ledgerline_committee::{Input, Keys, Moment, Place, Plan, Task, Ticket};
 use ledgerline_sharing::{Digest, Fp, Prg, dealing};
 
@@ -87,12 +87,6 @@ impl LyingTap {
 
     fn rewrite(&mut self, to: Place, word: Word) -> Option<Word> {
         match (self.liar.attack, word) {
-            (Attack::Deserter, Word::Shown(_)) => None,
-            (Attack::Deserter, Word::Note { note, .. })
-                if matches!(note.header().purpose, Purpose::Discrepancies | Purpose::Finding) =>
-            {
-                None
-            }
             (_, Word::Note { note, parcel }) if note.header().speaker == self.me => self.own_note(to, note, parcel),
             // These would hand over the version that the honest worker inside made, and give the game away.
             (

@@ -25,8 +25,6 @@ struct Seen {
     rejected: BTreeMap<(Digest, Place), Duration>,
     /// By attempt and dealer: who rejected a handover.
     rejecters: BTreeMap<(Digest, Place), BTreeSet<Place>>,
-    /// By attempt: who sent a verdict.
-    accusers: BTreeMap<Digest, BTreeSet<Place>>,
     /// By attempt, step and member: when it first told the conductor that it lacked a third member's parcel.
     complaints: BTreeMap<(Digest, usize, Place), Duration>,
     /// Likewise, whose parcels a conductor has demanded.
@@ -46,9 +44,6 @@ impl Seen {
     fn watch(&mut self, task: &Task, now: Duration, envelope: &Envelope) {
         match &envelope.message {
             Message::Plan(plan) => _ = self.plans.entry(plan.attempt(task)).or_insert((plan.clone(), now)),
-            Message::Verdict(verdict) => {
-                self.accusers.entry(verdict.plan.attempt(task)).or_default().insert(envelope.from);
-            }
             Message::Step { attempt, step, word } => {
                 let conductor = self.plans.get(attempt).map(|(plan, _)| plan.conductor);
                 match &**word {
@@ -115,7 +110,7 @@ impl Conduct for Observer {
         let seen = &mut *self.0.seen();
         seen.finished.entry(at).or_default().insert(self.1);
         let standing = seen.standing.entry((at.attempt, self.1)).or_default();
-        if !at.purpose.opens() && at.purpose != Purpose::Disclosure {
+        if !at.purpose.opens() {
             standing.is_endorsed = at.purpose == Purpose::Endorsement;
         }
         match at.purpose {
@@ -186,15 +181,12 @@ impl Audit {
                 // The slice of any king but the first may end in padding, which nothing reads.
                 let is_read = lie.at.purpose == Purpose::Pieces
                     || plan.rank(task, liar).is_some_and(|rank| !(1..=task.committee.t()).contains(&rank));
-                let is_alone = all.iter().all(|(by, other)| *by == liar || other.at.attempt != attempt);
-                let took_part = seen.finished.get(&lie.at).into_iter().flatten().filter(|&&it| task.computes(it));
-                // Once the check is open, only a verdict or the want of 2t+1 honest members may end the attempt.
-                let is_due = is_read
-                    && (finished_later(Purpose::ProofCheck) || finished_later(Purpose::Differences))
-                    && took_part.count() >= task.committee.quorum()
-                    && seen.accusers.get(&attempt).is_none_or(|accusers| !accusers.iter().any(is_honest))
-                    && undisturbed(*planned_at);
-                is_due || (finished_later(Purpose::Finding) && (is_read || is_alone))
+                is_read && (finished_later(Purpose::ProofCheck) || finished_later(Purpose::Differences))
+            }
+            // A receiver stops at the first false account.
+            Attack::Deserter => {
+                let is_alone = all.iter().all(|(by, other)| *by == liar || other.at != lie.at);
+                is_alone && went_on.iter().any(|(by, _)| plan.rank(task, **by).is_some())
             }
             Attack::WrongProduct | Attack::WrongProof => finished_later(Purpose::ProofCheck),
             Attack::WrongTransfer => {

@@ -1,6 +1,5 @@
-//! A transfer through kings: every way through its inquest ends at a liar, though the senders have left by then.
+//! A transfer through kings: every lie ends at a liar, though the senders have left before anything is opened.
 
-use ledgerline_committee::message::{Envelope, Message, Pouch, Summons, Word};
 use ledgerline_committee::note::Purpose;
 use ledgerline_committee::{Offence, Place, transfer_through_kings};
 use ledgerline_lab::liar::{redeal, repledge};
@@ -8,9 +7,9 @@ use ledgerline_lab::sim::Cast;
 use ledgerline_sharing::packing::{self, Packing};
 use ledgerline_sharing::polynomial::{Point, lagrange};
 use ledgerline_sharing::vector::Fingerprint;
-use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg, dealing};
+use ledgerline_sharing::{Digest, Ext, Field, Fp, Prg};
 
-use crate::schemer::{End, Known, Lie, add, end, err, lie, scheme, spread_by_masker};
+use crate::schemer::{End, Known, Lie, add, assert_frames_nobody, end, err, lie, scheme, spread_by_masker};
 use crate::stage::{SEED, Stage, usual_roll};
 
 const N: usize = 7;
@@ -53,11 +52,16 @@ fn print(known: &Known, error: &[Fp]) -> Ext {
     error.chunks(SLICE).map(|slice| Fingerprint::new(SLICE, &mut challenge).of_start(slice)).sum()
 }
 
-/// Adds the fingerprint of an error to one entry of an account. A sender's has a piece for each rank, and that of one of the
-/// crew a piece from each sender.
+/// Adds the fingerprint of an error to a sender's account of its piece for one rank.
 fn shift(entry: usize, error: &[Fp]) -> Lie {
     let error = error.to_vec();
     lie(Purpose::Accounts, 0, move |known, account| add(&mut account[2 * entry..], print(known, &error)))
+}
+
+/// Adds it to the pads, which are all that a receiver says of its pieces.
+fn pad(error: &[Fp]) -> Lie {
+    let error = error.to_vec();
+    lie(Purpose::Pads, 0, move |known, pads| add(pads, print(known, &error)))
 }
 
 /// Adds the fingerprint of an error in the first element to that of a sender's shares.
@@ -108,20 +112,18 @@ fn errors_in_two_slices_do_not_cancel() {
     assert_eq!(stage.named(), liars.map(|it| (it, Offence::WrongTransfer)));
 }
 
-/// The gap is zero. The other senders' fingerprints are not on its polynomial.
+/// Its balance is zero. The other senders' fingerprints are not on its polynomial.
 #[test]
 fn a_wrong_piece_cannot_be_made_up_for_in_the_senders_fingerprint() {
     let lies = vec![err(Purpose::Pieces, 0), misprint(Fp::ONE)];
-    let stage = assert_named(vec![(sender(1), lies)], sender(1), End::Check);
-    assert!(stage.wire.opened(Purpose::Differences)[0].ends_with(&[Fp::ZERO; 2]), "the liar has closed the gap");
+    assert_named(vec![(sender(1), lies)], sender(1), End::Check);
 }
 
 #[test]
 fn a_sender_cannot_make_up_for_a_kings_wrong_sum() {
     let make_up = misprint(lagrange_weight(2).inverse().unwrap());
     let liars = vec![(ranked(0), vec![err(Purpose::Sums, 0)]), (sender(2), vec![make_up])];
-    let stage = assert_named(liars, sender(2), End::Check);
-    assert!(stage.wire.opened(Purpose::Differences)[0].ends_with(&[Fp::ZERO; 2]), "the liars have closed the gap");
+    assert_eq!(survive(transferring(), liars).named(), [ranked(0), sender(2)].map(|it| (it, Offence::WrongTransfer)));
 }
 
 #[test]
@@ -134,27 +136,20 @@ fn a_sender_that_hides_its_lie_in_any_piece_does_not_frame_the_receiver() {
 
 #[test]
 fn a_king_or_masker_that_hides_its_lie_in_any_piece_does_not_frame_the_absent_sender() {
-    for index in 0..KINGS {
-        for (rank, error) in [(0, vec![Fp::ONE]), (4, spread_by_masker(4, LEN).to_vec())] {
-            let lies = vec![err(Purpose::Sums, 0), shift(index, &error)];
-            assert_named(vec![(ranked(rank), lies)], ranked(rank), End::Dispute);
-        }
+    for (rank, error) in [(0, vec![Fp::ONE]), (4, spread_by_masker(4, LEN).to_vec())] {
+        assert_named(vec![(ranked(rank), vec![err(Purpose::Sums, 0), pad(&error)])], ranked(rank), End::Accounts);
     }
 }
 
-/// A king's false piece bears out its account. A masker's false seed makes the sender's look wrong.
 #[test]
 fn showing_another_piece_or_seed_than_was_sent_does_not_frame_its_sender() {
-    for (rank, error) in [(0, vec![Fp::ONE]), (3, spread_by_masker(3, LEN).to_vec())] {
-        let lies = vec![err(Purpose::Sums, 0), shift(2, &error), err(Purpose::Disclosure, 0)];
-        assert_named(vec![(ranked(rank), lies)], ranked(rank), End::Dispute);
-    }
+    assert_frames_nobody(&assert_named(vec![(sender(1), vec![shift(3, &[Fp::ONE])])], sender(1), End::Dispute));
 }
 
 /// A sender that agrees on the false piece has the error on its own hands, and can only pass it to an honest member.
 #[test]
 fn a_lie_hidden_in_a_piece_between_a_sender_and_a_king_names_one_of_them() {
-    let king = || (ranked(0), vec![err(Purpose::Sums, 0), shift(1, &[Fp::ONE])]);
+    let king = || (ranked(0), vec![err(Purpose::Sums, 0)]);
     assert_named(vec![king(), (sender(1), vec![shift(0, &[Fp::ONE])])], sender(1), End::Accounts);
     for honest in [1, 4] {
         let lies = vec![shift(0, &[Fp::ONE]), shift(honest, &[-Fp::ONE])];
@@ -162,7 +157,7 @@ fn a_lie_hidden_in_a_piece_between_a_sender_and_a_king_names_one_of_them() {
     }
 }
 
-/// Nothing reads it, so it must not count towards the gap, or be held against anybody when another's lie does.
+/// Nothing reads it, so it must not count towards a balance, or be held against anybody when another's lie does.
 #[test]
 fn a_lie_in_the_padding_spoils_nothing_and_frames_nobody() {
     let padder = || (ranked(2), vec![lie(Purpose::Sums, 0, |_, sum| sum[SLICE - 1] += Fp::ONE)]);
@@ -173,10 +168,7 @@ fn a_lie_in_the_padding_spoils_nothing_and_frames_nobody() {
 
 #[test]
 fn an_inquest_shows_the_disputed_piece_and_no_other() {
-    let lies = vec![err(Purpose::Sums, 0), shift(1, &[Fp::ONE])];
-    let stage = assert_named(vec![(ranked(0), lies)], ranked(0), End::Dispute);
-    let shows = |it: &Envelope| matches!(&it.message, Message::Step { word, .. } if matches!(**word, Word::Shown(_)));
-    assert!(stage.wire.sent().into_iter().filter(shows).all(|it| Pouch::is_needed(&it)), "it is shown in the clear");
+    let stage = assert_named(vec![(sender(1), vec![shift(0, &[Fp::ONE])])], sender(1), End::Dispute);
     let plan = &stage.wire.plans()[0];
     let (senders, crew) = (plan.senders(&stage.sim.cast.task), plan.crew(&stage.sim.cast.task));
     for (from, to) in (0..KINGS).flat_map(|from| (0..CREW).map(move |to| (from, to))) {
@@ -242,41 +234,19 @@ fn the_maskers_cannot_test_a_guess_at_a_kings_piece_for_want_of_its_salt() {
     assert!(seen.windows(2).all(|pair| pair[0] != pair[1]), "a salt is known from another piece");
 }
 
-/// The sender has left by then, and is summoned.
+/// No piece is needed.
 #[test]
 fn a_king_that_will_not_show_the_disputed_piece_loses_its_place_in_the_crew() {
     let (mut stage, liar) = (transferring(), ranked(2));
     stage.fall_silent_after(liar, Purpose::Differences);
     let error = [vec![Fp::ZERO; 2 * SLICE], vec![Fp::ONE]].concat();
-    let stage = survive(stage, vec![(liar, vec![err(Purpose::Sums, 0), shift(0, &error)])]);
+    let stage = survive(stage, vec![(liar, vec![err(Purpose::Sums, 0), pad(&error)])]);
     let mut plans = stage.wire.plans().into_iter().filter(|plan| plan.conductor == ranked(0));
     assert!(!plans.nth(1).unwrap().crew(&stage.sim.cast.task).contains(&liar));
     assert_eq!(stage.named(), [(liar, Offence::WrongTransfer)]);
 }
 
-/// With their own t pieces, one more tells liars of the sender's shares. They may have taken every seat since a Release.
-#[test]
-fn a_sender_shows_a_piece_only_to_t_plus_1_who_ask_for_it_with_their_epoch_keys() {
-    let is_shown = |summoners: &[(usize, usize, usize)]| {
-        let (mut stage, cast) = (transferring(), cast());
-        let plan = stage.begin();
-        let (note, parcels) = stage.wire.speech(&plan, 0, sender(0));
-        for &(from, key, receiver) in summoners {
-            let label = dealing::label(&note.header().context(), receiver);
-            let summons = Summons::new(&label, receiver, 9, &cast.keys[key].epoch);
-            stage.say(from, sender(0), note.header(), Word::Summons(summons));
-        }
-        stage.wire.exposed(ranked(0), &parcels[&ranked(0)][size_of::<Digest>()..])
-    };
-    let (king, other) = (ranked(0), ranked(1));
-    assert!(is_shown(&[(1, 1, king), (2, 2, king), (3, 3, king)]));
-    assert!(!is_shown(&[(1, 1, king), (2, 2, king), (2, 2, king)]), "for t members");
-    assert!(!is_shown(&[(1, 1, king), (2, 2, king), (3, 2, king), (4, 1, king)]), "without epoch keys");
-    assert!(!is_shown(&[(3, 3, other), (1, 1, king), (2, 2, king)]), "for a dispute about another piece");
-    assert!(!is_shown(&[(1, 1, king), (2, 2, king), (N, N, king), (N + 1, N + 1, king)]), "for senders");
-}
-
-/// At most: one inquest names all who have not hidden their lies.
+/// At most: one check names all who have not hidden their lies.
 #[test]
 fn t_senders_and_t_of_the_crew_who_always_lie_cost_an_attempt_each() {
     let mut stage = transferring();

@@ -92,7 +92,7 @@ fn a_member_checks_one_list_of_headers_from_a_sender_about_a_step() {
     let [_, signer, victim, liar] = usual_roll(&cast)[..] else { unreachable!() };
     let mut stage = Stage::multiplying(&cast);
     let plan = stage.begin();
-    let rival = Header { purpose: Purpose::Finding, ..*stage.wire.speech(&plan, 0, signer).0.header() };
+    let rival = Header { purpose: Purpose::Accounts, ..*stage.wire.speech(&plan, 0, signer).0.header() };
     let (forged, genuine) = (rival.sign(&stage.key(liar)), rival.sign(&stage.key(signer)));
     let mut show = |from, headers| {
         stage.say(from, victim, &rival, Word::Differs(headers));

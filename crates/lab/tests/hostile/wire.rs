@@ -2,12 +2,12 @@
 //! `UPDATE_SNAPSHOT=1 cargo test -p ledgerline-lab --test hostile wire`.
 
 use bytes::Bytes;
-use ledgerline_committee::message::{Envelope, Message, Summons, Word};
+use ledgerline_committee::message::{Envelope, Message, Word};
 use ledgerline_committee::note::{Header, Note, Protest, Purpose, Shape, Waybill};
-use ledgerline_committee::{Evidence, Input, Plan, Task, Ticket, Upload, Verdict};
+use ledgerline_committee::{Evidence, Input, Plan, Recipe, Task, Terms, Ticket, Upload, Verdict};
 use ledgerline_lab::sim::Cast;
 use ledgerline_sharing::dealing::Dealing;
-use ledgerline_sharing::{Digest, Fp, Prg, Seed};
+use ledgerline_sharing::{Digest, Ext, Fp, Outline, Prg, Seed};
 
 const SNAPSHOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/hostile/wire.snapshot");
 const SEED: Seed = Seed([1; 32]);
@@ -55,20 +55,24 @@ fn words_and_evidence(cast: &Cast) -> Vec<(&'static str, Vec<u8>)> {
     let opening = Evidence::WrongOpening { block: 0, agreeing: vec![excerpt()], off: excerpt() };
     let shape = Shape { before: Digest([0xbb; 32]), purpose: Purpose::Values, len: 2 };
     let handover = Evidence::BadHandover { note: note(), waybill, ciphertext: parcel(), secret: SEED };
+    let products = vec![Outline { left: 3, right: 2, symmetric: true, each: 1 }];
+    let recipes = vec![Recipe { scattered: 4, len: 5, challenge: SEED, products }];
+    let terms = Terms { before: shape.before, by_pad: Ext::from_pairs(&VALUES[..2])[0], recipes };
+    let account =
+        Evidence::FalseAccount { terms, accounts: note(), batch: 0, note: note(), member: 2, parcel: parcel() };
     vec![
         ("word: note", encoded(&Word::Note { note: note(), parcel: Some(parcel()) })),
         ("word: missing", encoded(&Word::Missing(vec![0, 3], vec![mailbox]))),
         ("word: handover", encoded(&Word::Handover { note: note(), waybill, ciphertext: parcel() })),
         ("word: rejected", encoded(&Word::Rejected(Protest::new(waybill, &cast.keys[2])))),
         ("word: differs", encoded(&Word::Differs(vec![note().signed]))),
-        ("word: summons", encoded(&Word::Summons(Summons::new(&waybill.label(), 2, 9, &cast.keys[3].epoch)))),
-        ("word: shown", encoded(&Word::Shown(parcel()))),
         ("evidence: bad parcel", encoded(&Evidence::BadParcel { note: note(), member: 2, parcel: parcel() })),
         ("evidence: false complaint", encoded(&complaint)),
         ("evidence: wrong opening", encoded(&opening)),
         ("evidence: failed check", encoded(&Evidence::FailedCheck { notes: vec![note()], took_part: note().signed })),
         ("evidence: bad note", encoded(&Evidence::BadNote { shape, block: 0, excerpt: excerpt() })),
         ("evidence: bad handover", encoded(&handover)),
+        ("evidence: false account", encoded(&account)),
     ]
 }
 

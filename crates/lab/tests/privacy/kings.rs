@@ -1,18 +1,15 @@
-//! Products through kings, and the inquest.
+//! Products through kings, and their accounts.
 //!
 //! The corrupt are kings when they come first in the crew, and it is a king whose pieces depend on the data.
-
-use std::cell::Cell;
 
 use ledgerline_committee::note::Purpose;
 use ledgerline_lab::sim::Step;
 use ledgerline_sharing::packing::SEED;
-use ledgerline_sharing::vector::ExtVec;
 use ledgerline_sharing::{Field, Fp, Product, Shares};
 
 use crate::elements;
 use crate::likeness::Leak;
-use crate::scene::{ADD_ONE, Scene, Seated, Twist, ZERO, first_challenge};
+use crate::scene::{ADD_ONE, Scene, Seated, Twist, ZERO};
 
 /// Multiplies the input's two halves. Nothing is opened, so any two inputs will do.
 const BATCH: Step<Shares, ()> = |input, cx| {
@@ -53,55 +50,43 @@ fn maskers_learn_nothing_with_kings_or_without() {
     }
 }
 
-/// Whether the corrupt learn anything from a lie, the inquest that names them after so many openings, and the retry.
-fn after_an_inquest(run: Step<Shares, ()>, lie: &[(Purpose, Twist)], openings: usize) -> Result<(), Leak> {
+/// Whether the corrupt learn anything from a lie, the verdict that shows so many pieces, and the retry.
+fn after_an_inquest(run: Step<Shares, ()>, lie: &[(Purpose, Twist)], shown: usize) -> Result<(), Leak> {
     let (scene, inputs) = (Scene { lie, ends_in_a_verdict: true, ..Scene::new(4, run) }, factors(1));
-    let rehearsal = scene.once(&inputs[1]);
-    assert_eq!(rehearsal.opened(Purpose::Finding).len(), 1);
-    assert_eq!(rehearsal.opened(Purpose::Discrepancies).len(), openings);
+    assert_eq!(scene.once(&inputs[1]).pieces_shown(), shown);
     scene.compare(&inputs)
 }
 
 /// The error meets a secret in the second batch.
 #[test]
 fn a_wrong_sum_teaches_its_king_nothing() {
-    assert_eq!(after_an_inquest(LAYERS, &[(Purpose::Sums, ADD_ONE)], 1), Ok(()));
+    assert_eq!(after_an_inquest(LAYERS, &[(Purpose::Sums, ADD_ONE)], 0), Ok(()));
 }
 
 #[test]
 fn a_wrong_piece_teaches_nothing_though_all_accounts_are_compared() {
-    assert_eq!(after_an_inquest(LAYERS, &[(Purpose::Pieces, ADD_ONE)], 1), Ok(()));
+    assert_eq!(after_an_inquest(LAYERS, &[(Purpose::Pieces, ADD_ONE)], 0), Ok(()));
 }
 
-/// The first king errs, says that its error came in a piece from the next of the crew, and has to show that.
-const COVER_UP: &[(Purpose, Twist)] = &[
-    (Purpose::Sums, ADD_ONE),
-    (Purpose::Accounts, |account| {
-        thread_local!(static IS_RECEIVER: Cell<bool> = const { Cell::new(false) });
-        // It accounts for what it sent, and then for what it got.
-        if IS_RECEIVER.replace(!IS_RECEIVER.get()) {
-            let weight = ExtVec::random(1, &mut first_challenge()).at(0);
-            (account[2], account[3]) = (account[2] + weight.re, account[3] + weight.im);
-        }
-    }),
-];
+/// The second king errs, and gives a false account of its piece for the first, who shows that.
+const COVER_UP: &[(Purpose, Twist)] = &[(Purpose::Pieces, ADD_ONE), (Purpose::Accounts, ADD_ONE)];
 
 #[test]
 fn showing_a_piece_shows_nothing() {
-    assert_eq!(after_an_inquest(BATCH, COVER_UP, 2), Ok(()));
+    assert_eq!(covering_up(4, &[1]), Ok(()));
 }
 
 fn covering_up(n: usize, corrupt: &'static [usize]) -> Result<(), Leak> {
-    let scene = Scene { members: Seated::At(corrupt), liar: Some(0), ..Scene::new(n, BATCH) };
+    let scene = Scene { members: Seated::At(corrupt), liar: Some(1), ..Scene::new(n, BATCH) };
     let scene = Scene { lie: COVER_UP, ends_in_a_verdict: true, ..scene };
-    assert_eq!(scene.once(&factors(1)[1]).opened(Purpose::Discrepancies).len(), 2);
+    assert_eq!(scene.once(&factors(1)[1]).pieces_shown(), 1);
     scene.compare(&factors(1))
 }
 
 #[test]
 #[ignore = "takes a minute"]
 fn showing_a_piece_shows_nothing_to_its_king_and_a_masker() {
-    assert_eq!(covering_up(7, &[0, 4]), Ok(()));
+    assert_eq!(covering_up(7, &[1, 4]), Ok(()));
 }
 
 /// It is all that maskers lack.
@@ -122,6 +107,12 @@ pub const ONE_STREAM: Twist = |seeds| seeds.copy_within(3 * SEED..4 * SEED, 4 * 
 #[test]
 fn pieces_without_streams_are_a_leak() {
     assert_eq!(with(4, &[0], ZERO), Err(Leak::Equation(1)));
+}
+
+/// An account of a king's piece is then an equation in what the maskers lack.
+#[test]
+fn accounts_without_pads_are_a_leak() {
+    assert_eq!(with(4, &[2], |seeds| seeds[..2 * SEED].fill(Fp::ZERO)), Err(Leak::Equation(1)));
 }
 
 #[test]

@@ -4,14 +4,13 @@
 
 use ledgerline_committee::note::Purpose;
 use ledgerline_committee::{rescue_through_kings, transfer_through_kings};
-use ledgerline_sharing::vector::Fingerprint;
 use ledgerline_sharing::{Field, Fp};
 
 use crate::elements;
 use crate::handoff::tables;
 use crate::kings::ONE_STREAM;
 use crate::likeness::{Leak, Lens};
-use crate::scene::{ADD_ONE, Scene, Seated, Twist, ZERO, first_challenge};
+use crate::scene::{ADD_ONE, Scene, Seated, Twist, ZERO};
 
 /// Every king has a slice with an element in it.
 fn secrets() -> [Vec<Fp>; 2] {
@@ -57,21 +56,20 @@ fn a_transfer_without_a_stream_for_each_masker_is_a_leak() {
     }
 }
 
-/// Whether the corrupt learn anything from a lie by whoever is at some position, the inquest with so many openings, and
+/// Whether the corrupt learn anything from a lie by whoever is at some position, the verdict that shows so many pieces, and
 /// the retry.
-fn after_an_inquest(scene: Scene, liar: usize, lie: &[(Purpose, Twist)], openings: usize) -> Result<(), Leak> {
+fn after_an_inquest(scene: Scene, liar: usize, lie: &[(Purpose, Twist)], shown: usize) -> Result<(), Leak> {
     let scene = Scene { lie, liar: Some(liar), ends_in_a_verdict: true, ..scene };
-    let rehearsal = scene.once(&secrets()[1]);
-    assert_eq!(rehearsal.opened(Purpose::Finding).len(), 1);
-    assert_eq!(rehearsal.opened(Purpose::Discrepancies).len(), openings);
+    assert_eq!(scene.once(&secrets()[1]).pieces_shown(), shown);
     scene.compare(&secrets())
 }
 
 /// The first of the corrupt receivers lies, or else the first sender.
 fn assert_errors_teach_nothing(n: usize, corrupt: &'static [usize]) {
     let scene = transferring(n, corrupt);
-    assert_eq!(after_an_inquest(scene, corrupt[0], &[(Purpose::Sums, ADD_ONE)], 1), Ok(()));
-    assert_eq!(after_an_inquest(scene, n, &[(Purpose::Pieces, ADD_ONE)], 1), Ok(()));
+    assert_eq!(after_an_inquest(scene, corrupt[0], &[(Purpose::Sums, ADD_ONE)], 0), Ok(()));
+    assert_eq!(after_an_inquest(scene, n, &[(Purpose::Pieces, ADD_ONE)], 0), Ok(()));
+    assert_eq!(after_an_inquest(scene, n, &[(Purpose::Accounts, ADD_ONE)], 1), Ok(()));
 }
 
 #[test]
@@ -80,18 +78,9 @@ fn a_wrong_piece_or_sum_in_a_transfer_teaches_a_king_or_a_masker_nothing() {
     assert_errors_teach_nothing(4, &[2]);
 }
 
-/// The first king errs, and blames the last of the first t+1 senders, who is the honest one.
-const COVER_UP: &[(Purpose, Twist)] = &[
-    (Purpose::Sums, ADD_ONE),
-    (Purpose::Accounts, |account| {
-        let weight = Fingerprint::new(3usize.div_ceil(account.len() / 2), &mut first_challenge()).of_start(&[Fp::ONE]);
-        let [.., re, im] = account else { unreachable!() };
-        (*re, *im) = (*re + weight.re, *im + weight.im);
-    }),
-];
-
+/// The first king shows its piece from the last of the first t+1 senders, who is the one that is not corrupt.
 fn after_a_dispute(n: usize, corrupt: &'static [usize]) -> Result<(), Leak> {
-    after_an_inquest(transferring(n, corrupt), 0, COVER_UP, 2)
+    after_an_inquest(transferring(n, corrupt), n + n / 3, &[(Purpose::Accounts, ADD_ONE)], 1)
 }
 
 #[test]
@@ -142,7 +131,6 @@ fn a_rescue_shows_nothing_to_a_king_and_a_masker_of_seven() {
 #[test]
 fn a_wrong_sum_in_a_rescue_teaches_its_king_nothing() {
     let scene = Scene { lie: &[(Purpose::Sums, ADD_ONE)], ends_in_a_verdict: true, ..rescuing(4, &[0]) };
-    assert_eq!(scene.once(&tables()[0]).opened(Purpose::Finding).len(), 1);
     assert_eq!(scene.compare(&tables()), Ok(()));
 }
 

@@ -26,11 +26,6 @@ pub type Twist = fn(&mut [Fp]);
 pub const ADD_ONE: Twist = |values| values[0] += Fp::ONE;
 pub const ZERO: Twist = |values| values.fill(Fp::ZERO);
 
-/// A run's first challenge.
-pub fn first_challenge() -> Prg {
-    Prg::new(&SEED.derive(&Some(0usize)))
-}
-
 /// Where on the first plan's roll the corrupt of a committee are.
 #[derive(Clone, Copy)]
 pub enum Seated {

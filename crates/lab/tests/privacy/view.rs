@@ -13,7 +13,7 @@ use ledgerline_committee::note::{Mailbox, Note, Purpose};
 use ledgerline_committee::{EpochSecret, Evidence, Place, Plan, Task};
 use ledgerline_lab::sim::Cast;
 use ledgerline_sharing::dealing::{self, Commitment};
-use ledgerline_sharing::packing::Packing;
+use ledgerline_sharing::packing::{self, Packing};
 use ledgerline_sharing::polynomial::{Point, Polynomial, interpolate};
 use ledgerline_sharing::vector::Fingerprint;
 use ledgerline_sharing::{Digest, Ext, Fp, Prg, Seed, Shares};
@@ -99,11 +99,12 @@ pub struct Wiretap {
     pub plans: Vec<(Digest, Plan)>,
     /// By the attempt's number, the step and the speaker.
     spoken: BTreeMap<(usize, usize, Place), Spoken>,
+    shown: BTreeSet<Bytes>,
 }
 
 impl Wiretap {
     pub fn new(cast: Cast, corrupt: Vec<Place>) -> Self {
-        Self { cast, corrupt, plans: Vec::new(), spoken: BTreeMap::new() }
+        Self { cast, corrupt, plans: Vec::new(), spoken: BTreeMap::new(), shown: BTreeSet::new() }
     }
 
     /// No arm here is a wildcard, so a new kind of message cannot go unread.
@@ -119,7 +120,10 @@ impl Wiretap {
             | Message::Abstention(_)
             | Message::LeftOut { .. } => {}
             Message::Verdict(verdict) => match &verdict.evidence {
-                Evidence::BadParcel { note, parcel, .. } | Evidence::FalseComplaint { note, parcel, .. } => {
+                Evidence::BadParcel { note, parcel, .. }
+                | Evidence::FalseComplaint { note, parcel, .. }
+                | Evidence::FalseAccount { note, parcel, .. } => {
+                    self.shown.extend(note.header().purpose.scatters().then(|| parcel.clone()));
                     self.record(note, Some(parcel.clone()), true);
                 }
                 Evidence::BadHandover { note, waybill, ciphertext, secret } => {
@@ -140,13 +144,7 @@ impl Wiretap {
                     let parcel = keys.find_map(|key| key.decrypt(&waybill.label(), ciphertext));
                     self.record(note, parcel.map(Bytes::from), true);
                 }
-                Word::Shown(parcel) => {
-                    let is_promised =
-                        |note: &Note| note.commitment().is_some_and(|it| it.hashes.contains(&dealing::hash(parcel)));
-                    let note = self.spoken.values().map(|spoken| spoken.note.clone()).find(is_promised);
-                    self.record(&note.expect("only true pieces are shown in a scene"), Some(parcel.clone()), true);
-                }
-                Word::Missing(..) | Word::Demand(..) | Word::Rejected(_) | Word::Differs(_) | Word::Summons(_) => {}
+                Word::Missing(..) | Word::Demand(..) | Word::Rejected(_) | Word::Differs(_) => {}
             },
         }
     }
@@ -193,10 +191,15 @@ impl Wiretap {
             view.extend(purpose, dealt.seen_by(&exposed, &kit.map_or(0..0, |kit| kit + used..kit + PADS)));
         }
         // These are linear in the shares, but a narrow one would not show there.
-        [Purpose::ProofCheck, Purpose::Differences, Purpose::Values, Purpose::Discrepancies]
+        [Purpose::ProofCheck, Purpose::Differences, Purpose::Values]
             .into_iter()
             .for_each(|purpose| view.extend(purpose, self.opened(purpose).concat()));
         view
+    }
+
+    /// How many pieces have been shown in verdicts.
+    pub fn pieces_shown(&self) -> usize {
+        self.shown.len()
     }
 
     /// What was opened in each step of one kind.
@@ -234,14 +237,14 @@ impl Spoken {
         Fp::from_bytes(&self.note.body).expect("a note holds a commitment or elements")
     }
 
-    /// A masker's piece is a seed, and is read as its stream. A king's salt is left out, like the hash that it is for.
+    /// A masker's piece is a seed, and is read as its stream. A king's salt is left out, but for the pad that comes of it.
     fn exposed_pieces(&self, task: &Task, plan: &Plan) -> Vec<Fp> {
         let (commitment, context) = (self.note.commitment().expect("it scatters"), self.note.header().context());
         let (t, slice) = (task.committee.t(), commitment.len as usize);
         let packing = Packing::new(t, (t + 1) * slice);
         let read = |(&seat, parcel): (_, &(Bytes, bool))| {
             let piece = commitment.piece(&context, seat, plan.piece_len(task, seat, slice), &parcel.0).unwrap();
-            Some(packing.sum(plan.rank(task, seat)?, &[piece]))
+            Some([&packing.sum(plan.rank(task, seat)?, &[&piece])[..], &Ext::to_pairs([packing::pad(&piece)])].concat())
         };
         Shares::concat(self.parcels.iter().filter(|(_, parcel)| parcel.1).filter_map(read)).into_vec()
     }

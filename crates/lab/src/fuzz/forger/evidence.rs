@@ -1,8 +1,8 @@
 //! Forged verdicts.
 
-use ledgerline_committee::note::{Excerpt, Header, Mailbox, Note, Shape, Signed};
-use ledgerline_committee::{Evidence, Place, Task, Verdict};
-use ledgerline_sharing::{Digest, Seed};
+use ledgerline_committee::note::{Excerpt, Header, Mailbox, Note, Purpose, Shape, Signed};
+use ledgerline_committee::{Evidence, Place, Recipe, Task, Terms, Verdict};
+use ledgerline_sharing::{Digest, Ext, Field, Outline, Seed};
 
 use super::Forger;
 
@@ -36,7 +36,7 @@ impl Forger {
             .collect();
         notes.sort_by_key(|note| note.header().speaker);
         notes.dedup_by_key(|note| note.header().speaker);
-        let evidence = match self.dice.below(7) {
+        let evidence = match self.dice.below(8) {
             0 => Evidence::TwoVersions([note.signed; 2]),
             1 => Evidence::BadParcel { note, member, parcel },
             2 => Evidence::FalseComplaint {
@@ -58,6 +58,14 @@ impl Forger {
             5 => {
                 let (waybill, ciphertext) = self.waybill(&note, member, &parcel);
                 Evidence::BadHandover { note, waybill, ciphertext, secret: Seed([0; 32]) }
+            }
+            6 => {
+                let (t, slice) = (self.cast.task.committee.t(), note.commitment().map_or(0, |it| it.len as usize));
+                let (Header { step, view, .. }, len) = (*note.header(), slice.saturating_mul(t + 1));
+                let products = vec![Outline { left: 1, right: 1, symmetric: false, each: len }; self.dice.below(3)];
+                let recipes = vec![Recipe { scattered: step, len, challenge: Seed([0; 32]), products }];
+                let terms = Terms { before: view, by_pad: Ext::ONE, recipes };
+                Evidence::FalseAccount { terms, accounts: note.clone(), batch: 0, note, member, parcel }
             }
             _ => Evidence::FailedCheck { notes, took_part: note.signed },
         };
@@ -114,6 +122,23 @@ impl Forger {
                 let secret = Mailbox::secret(&waybill.label(), &self.keys(waybill.member).epoch);
                 Evidence::BadHandover { note, waybill, ciphertext, secret }
             }
+            Evidence::FalseAccount { mut terms, accounts, batch, note, member, parcel } => {
+                terms.recipes.iter_mut().for_each(|recipe| self.disturb(recipe));
+                let len = 2 * self.cast.task.committee.quorum() * terms.recipes.len();
+                let view = Shape { before: terms.digest(), purpose: Purpose::Accounts, len }.view();
+                let (header, body) = (Header { view, ..moved(accounts.signed) }, self.garbled(&vec![0; 8 * len], 0));
+                let accounts = Note::new(header, body, self.key(culprit));
+                let (batch, member) = (self.dice.near(batch), self.dice.near(member));
+                Evidence::FalseAccount { terms, accounts, batch, note, member, parcel }
+            }
+        }
+    }
+
+    fn disturb(&mut self, recipe: &mut Recipe) {
+        let mut odd = |size: usize| if self.dice.one_in(8) { self.dice.edge() } else { self.dice.near(size) };
+        recipe.len = odd(recipe.len);
+        for Outline { left, right, symmetric, each } in &mut recipe.products {
+            (*left, *right, *each, *symmetric) = (odd(*left), odd(*right), odd(*each), odd(0) != 0);
         }
     }
 

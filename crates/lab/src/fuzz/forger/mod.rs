@@ -3,7 +3,7 @@
 mod evidence;
 
 use bytes::Bytes;
-use ledgerline_committee::message::{Envelope, Message, Summons, Word};
+use ledgerline_committee::message::{Envelope, Message, Word};
 use ledgerline_committee::note::{Header, Mailbox, Note, Protest, Purpose, Signed, Waybill};
 use ledgerline_committee::{Input, Keys, Place, Plan, SigningKey, Ticket, Verdict};
 use ledgerline_sharing::dealing::{self, Dealing};
@@ -92,7 +92,7 @@ impl Forger {
 
     fn word(&mut self, from: Place, model: Note, parcel: Option<Bytes>) -> Option<Word> {
         let (member, speaker) = (self.place(), model.header().speaker);
-        Some(match self.dice.below(10) {
+        Some(match self.dice.below(8) {
             0 => Word::Note { note: model, parcel },
             1 | 2 => {
                 let (note, parcel) = self.note(&model, from, member);
@@ -112,11 +112,6 @@ impl Forger {
                 Word::Handover { note, waybill, ciphertext }
             }
             6 => Word::Rejected(self.protest(&model)),
-            7 => {
-                let (label, hearing) = (dealing::label(&model.header().context(), member), self.dice.below(12));
-                Word::Summons(Summons::new(&label, member, hearing, &self.keys(from).epoch))
-            }
-            8 => Word::Shown(self.garbled(&parcel.unwrap_or_default(), 32)),
             _ => Word::Differs(vec![
                 model.signed,
                 self.signed(*model.header(), from),
@@ -227,7 +222,7 @@ impl Forger {
 
     fn purpose(&mut self) -> Purpose {
         let has_kings = self.notes.iter().any(|(note, _)| note.header().purpose.scatters());
-        let kinds = 1 + if has_kings { Purpose::Finding } else { Purpose::Values } as usize;
+        let kinds = 1 + if has_kings { Purpose::Accounts } else { Purpose::Values } as usize;
         let kind = self.dice.below(kinds + 2);
         borsh::from_slice(&[kind as u8]).ok().filter(|_| kind < kinds).unwrap_or(Purpose::Values)
     }
