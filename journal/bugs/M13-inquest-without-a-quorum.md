@@ -1,16 +1,22 @@
 # M13. An inquest stops if its plan cannot do without the liars
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** While fixing [M10](M10-unnamed-lies.md). A lying conductor lists only 2t+1 members, lies as a king, gives its share of the gap, and says no more. It can do the same
 by sending some members its next plan early. Honest members have seen that somebody lied, and name nobody. The work goes on under another conductor.
 
 **Cause.** An inquest is made of openings, which need 2t+1 shares that agree. Fewer could be t liars' and t honest members'.
 
-**What was tried.** Dealing the accounts first, which cured every plan with 2t+1 honest members. Opening the discrepancies with the gap would catch only a liar that does not hide its lie in a piece.
-A finding by t+1 would let liars frame a member with one key more than they may hold.
+**Fix.** There is no inquest any more. It was needed because the two ends of a piece could differ on it in secret. Now the sender states its account of each piece in public, under a pad
+that is hashed from the piece, and the receiver checks that before it endorses. A false one is evidence by itself, since the view commits to all that a judge needs to draw the fold again. Then each member has one
+balance, and those are opened in place of the gap. So one honest member that sees anything amiss can name the liar alone. Hearings, summonses and findings are gone, and with them a lie that could not be named: a piece that neither end showed.
 
-**A plan.** Let one opening be the whole evidence. Each sender also deals a pad that is hashed from the piece, and members open *sent* plus a challenge times the pad. Either end can
-then prove the other wrong with the piece alone, if the view commits to the fold in a form that a judge can expand. That makes each check about ten times as long.
+Going on in a slower form after a stalled inquest would have left the first lie unnamed. Members outside the plan could not have finished one, since they were dealt nothing.
 
-**Test.** `attacks/unnamed.rs`, in `open_bugs`.
+**Tests.** In `attacks/unnamed.rs`, the former expected failure, and `one_honest_member_that_sees_a_check_fail_names_the_liar_alone`. The random trials now demand a name whenever any honest member has
+finished a check, whatever the plan, the conductor and the weather. Against framing, `showing_another_piece_…` in `kings.rs` and `transfers.rs`. Against leaks, `tests/privacy`, with `accounts_without_pads_are_a_leak`.
+
+The tests of inquests keep their names, and tell the nearest lie that can still be told. Two went with their mechanism: who may summon a piece, and passing a shown piece on.
+That of two ends who keep a piece back expected no name, and now expects the receiver's.
+
+**Cost.** One more step in each proof after kings, and in each transfer through them. The senders of a transfer hear one more step. The wire has a new kind of evidence, and has lost two words and two purposes.
