@@ -9,7 +9,7 @@ use ledgerline_sharing::dealing::{self, ParcelError};
 use ledgerline_sharing::polynomial::{Point, interpolate};
 use ledgerline_sharing::{Digest, Ext, Fp, Seed};
 
-use crate::fold::{Fold, MOST_WEIGHTS};
+use crate::fold::{MOST_WEIGHTS, Recipe};
 use crate::note::{Excerpt, Header, Note, Purpose, Rejection, Shape, Signed, Waybill};
 use crate::protocol::judge;
 use crate::{EpochSecret, Place, Plan, PublicKey, Task, Terms};
@@ -145,7 +145,7 @@ impl Evidence {
             Self::BadParcel { note, .. } | Self::FalseComplaint { note, .. } | Self::BadHandover { note, .. } => {
                 note.commitment().map_or(0, |commitment| commitment.len as usize)
             }
-            Self::FalseAccount { terms, batch, .. } => terms.recipes.get(*batch).map_or(0, |it| it.len.max(it.bulk())),
+            Self::FalseAccount { terms, batch, .. } => terms.recipes.get(*batch).map_or(0, Recipe::bulk),
             Self::TwoVersions(_) | Self::WrongOpening { .. } | Self::FailedCheck { .. } | Self::BadNote { .. } => 0,
         }
     }
@@ -275,14 +275,14 @@ impl Trial<'_> {
 
     /// What it should have said, if it has committed to this parcel in that batch.
     fn account(&self, terms: &Terms, batch: usize, note: &Note, member: Place, parcel: &[u8]) -> Option<Ext> {
-        let recipe = terms.recipes.get(batch).filter(|it| it.len <= LONGEST_DEALING && it.bulk() <= MOST_WEIGHTS)?;
+        let recipe = terms.recipes.get(batch).filter(|it| it.bulk() <= MOST_WEIGHTS)?;
         let is_signed =
             note.header().step == recipe.scattered && self.culprit_signed(&note.signed) && note.is_genuine(self.task);
         let t = self.task.committee.t();
         let len = self.plan.piece_len(self.task, member, recipe.len.div_ceil(t + 1));
         let piece =
             note.commitment().filter(|_| is_signed)?.piece(&note.header().context(), member, len, parcel).ok()?;
-        Some(Fold::new(t, recipe).account(self.plan.rank(self.task, member)?, &[piece], terms.by_pad))
+        Some(recipe.account(t, self.plan.rank(self.task, member)?, &piece, terms.by_pad))
     }
 
     fn wrong_opening(&self, block: usize, agreeing: &[Excerpt], off: &Excerpt) -> Option<Offence> {

@@ -1,9 +1,12 @@
 //! The weights that fold a [product](crate::Product)'s outputs. They follow from its outline and a challenge, so a stranger can draw them too.
 
+use std::iter::{from_fn, once, repeat};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::prg::Stretch;
 use crate::vector::ExtVec;
-use crate::{Ext, Field, Prg};
+use crate::{Ext, Field, Fp, Prg, Seed};
 
 /// How a product's outputs are laid out.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -39,9 +42,27 @@ impl Outline {
         pairs.saturating_mul(self.each.max(1))
     }
 
-    /// The weight of each output, as [`Product::fold`](crate::Product::fold) gives it.
-    pub fn weights(&self, challenge: &mut Prg) -> ExtVec {
-        self.by_output(self.draw(challenge))
+    /// Folds some products' outputs under the weights that [`Product::fold`](crate::Product::fold) draws for one after another. It
+    /// holds only a block of those.
+    pub fn fold_all(products: &[Self], seed: &Seed, mut outputs: impl Iterator<Item = Fp>) -> Ext {
+        let mut challenge = Prg::new(seed);
+        products.iter().map(|product| product.fold(seed, &mut challenge, &mut outputs)).sum()
+    }
+
+    fn fold(&self, seed: &Seed, challenge: &mut Prg, outputs: &mut impl Iterator<Item = Fp>) -> Ext {
+        let [left, right] = [self.left, self.right].map(|len| challenge.set_aside(seed, 2 * len.saturating_sub(1)));
+        let [re, im] = [self.each; 2].map(|len| challenge.set_aside(seed, len));
+        let mut fold = Ext::ZERO;
+        for (i, by_left) in side(&left).take(self.left).enumerate() {
+            let mirror = self.symmetric.then(|| side(&right).nth(i)).flatten().unwrap_or(Ext::ZERO);
+            let partners = side(&right).take(self.right).zip(side(&left).chain(repeat(Ext::ZERO))).enumerate();
+            for (j, (by_right, as_left)) in partners.skip(self.first_partner(i)) {
+                let by_run = re.iter().zip(im.iter()).map(|(re, im)| Ext { re, im });
+                let runs: Ext = by_run.zip(&mut *outputs).map(|(weight, output)| weight * output).sum();
+                fold += runs * (by_left * by_right + if i < j { as_left * mirror } else { Ext::ZERO });
+            }
+        }
+        fold
     }
 
     pub(crate) fn draw(&self, challenge: &mut Prg) -> Draw {
@@ -56,8 +77,7 @@ impl Outline {
             return by_run;
         }
         let by_pair = self.pairs().map(|(i, j)| {
-            let is_mirrored = self.symmetric && i < j && j < self.left;
-            by_left[i] * by_right[j] + if is_mirrored { by_left[j] * by_right[i] } else { Ext::ZERO }
+            by_left[i] * by_right[j] + if self.symmetric && i < j { by_left[j] * by_right[i] } else { Ext::ZERO }
         });
         if by_run.len() == 1 {
             return by_pair.map(|weight| weight * by_run.at(0)).collect();
@@ -76,4 +96,10 @@ impl Outline {
     pub(crate) fn first_partner(&self, left: usize) -> usize {
         if self.symmetric && left < self.right { left } else { 0 }
     }
+}
+
+/// The weights of one side's columns.
+fn side(drawn: &Stretch) -> impl Iterator<Item = Ext> {
+    let mut elements = drawn.iter();
+    once(Ext::ONE).chain(from_fn(move || Some(Ext { re: elements.next()?, im: elements.next()? })))
 }

@@ -94,13 +94,29 @@ impl Packing {
         }
     }
 
+    /// What one piece adds to each element of the unpacked vector in turn. A seed's stream is never held whole.
+    pub fn spread<'a>(&'a self, rank: usize, piece: &'a [Fp]) -> impl Iterator<Item = Fp> {
+        let slice = move |(king, mix): (usize, &'a Vec<Fp>)| -> Box<dyn Iterator<Item = Fp> + 'a> {
+            match rank.checked_sub(self.kings()) {
+                None if king == rank => Box::new(piece[..self.slice()].iter().copied()),
+                None => Box::new(std::iter::repeat_n(Fp::ZERO, self.slice())),
+                Some(masker) => Box::new(streaming(piece).stream(self.slice()).map(move |it| it * -mix[masker])),
+            }
+        };
+        self.mixes.iter().enumerate().flat_map(slice).take(self.len)
+    }
+
     fn kings(&self) -> usize {
         self.mixes.len()
     }
 
     fn stream(&self, seed: &[Fp]) -> Shares {
-        Prg::new(&Digest::of("masker's stream", seed).into()).elements(self.slice()).into()
+        streaming(seed).elements(self.slice()).into()
     }
+}
+
+fn streaming(seed: &[Fp]) -> Prg {
+    Prg::new(&Digest::of("masker's stream", seed).into())
 }
 
 /// What hides an account of a piece from all but its two ends. It is hashed from the piece's salt, or from its seed.

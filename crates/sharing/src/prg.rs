@@ -1,6 +1,6 @@
 //! AES-256 in counter mode, as the source of every seeded share, challenge and local coin.
 
-use aes::cipher::{KeyIvInit, StreamCipher};
+use aes::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Digest, Ext, Fp};
@@ -86,9 +86,44 @@ impl Prg {
         })
     }
 
+    /// The same elements, a block at a time.
+    pub(crate) fn stream(mut self, count: usize) -> impl Iterator<Item = Fp> {
+        (0..count).step_by(BLOCK).flat_map(move |start| self.elements(BLOCK.min(count - start)))
+    }
+
+    /// Passes over some elements of the stream of `seed`, which can then be read again and again.
+    pub(crate) fn set_aside<'a>(&mut self, seed: &'a Seed, count: usize) -> Stretch<'a> {
+        let (head, more) = (self.elements(count.min(BLOCK)), count.saturating_sub(BLOCK));
+        let stretch = Stretch { head, seed, resumes_at: self.0.current_pos(), more };
+        (0..more).step_by(BLOCK).for_each(|start| drop(self.elements(BLOCK.min(more - start))));
+        stretch
+    }
+
     /// A uniform element of the extension.
     pub fn ext(&mut self) -> Ext {
         Ext { re: self.element(), im: self.element() }
+    }
+}
+
+/// How many elements of a long stream are held at once.
+const BLOCK: usize = 1024;
+
+/// Some elements of a stream, of which only the first block is held.
+pub(crate) struct Stretch<'a> {
+    head: Vec<Fp>,
+    seed: &'a Seed,
+    resumes_at: u64,
+    more: usize,
+}
+
+impl Stretch<'_> {
+    pub fn iter(&self) -> impl Iterator<Item = Fp> {
+        let rest = (self.more > 0).then(|| {
+            let mut rest = Prg::new(self.seed);
+            rest.0.seek(self.resumes_at);
+            Box::new(rest.stream(self.more))
+        });
+        self.head.iter().copied().chain(rest.into_iter().flatten())
     }
 }
 

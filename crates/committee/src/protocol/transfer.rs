@@ -10,17 +10,17 @@ use ledgerline_sharing::{Ext, Field, Fp, Shares, decode};
 
 use super::{Judgement, WORTH_KINGS, accounts};
 use crate::exchange::Round;
-use crate::fold::{Fold, Recipe};
+use crate::fold::{Fold, MOST_WEIGHTS, Recipe};
 use crate::note::Purpose;
 use crate::workings::Batch;
 use crate::{Context, Halt, Place, Plan, Task};
 
 /// Gives the committee fresh shares of the `len` elements that the senders hold. A sender passes its own shares.
 pub async fn transfer(cx: &mut Context, len: usize, held: Option<&[Fp]>) -> Result<Shares, Halt> {
-    if len < WORTH_KINGS {
-        transfer_by_dealing(cx, len, held).await
-    } else {
+    if (WORTH_KINGS..=MOST_WEIGHTS).contains(&len) {
         transfer_through_kings(cx, len, held).await
+    } else {
+        transfer_by_dealing(cx, len, held).await
     }
 }
 
@@ -62,7 +62,7 @@ pub(super) async fn through_kings(cx: &mut Context, len: usize, held: Option<&[F
     let (shares, reshared) = cx.reshare(first, len, own, Purpose::Sums, true).await?;
 
     let recipe = Recipe { scattered: reshared.scattered, len, challenge: cx.challenge_seed(), products: Vec::new() };
-    let batches = [Batch { fold: Fold::new(cx.task().committee.t(), &recipe), recipe, reshared }];
+    let batches = [Batch { fold: Fold::of_transfer(cx.task().committee.t(), &recipe), recipe, reshared }];
     let print = match held {
         Some(held) => Some(cx.uttered(Purpose::Fingerprints, Ext::to_pairs([batches[0].fold.of(&held)]))),
         None => cx.rank().map(|_| Ext::to_pairs([Ext::ZERO])),

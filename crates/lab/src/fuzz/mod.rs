@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Message, Word};
-use ledgerline_committee::{Offence, SigningKey, Upload};
+use ledgerline_committee::{Offence, Place, SigningKey, Upload, Verdict};
 use ledgerline_sharing::dealing::{self, Commitment, Dealing};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
@@ -29,6 +29,8 @@ use crate::trial::{Trial, Workload};
 pub struct Recording {
     /// Who sent it.
     pub cast: Cast,
+    /// Who lied.
+    pub liar: Place,
     /// What they sent, in order.
     pub envelopes: Vec<Envelope>,
 }
@@ -36,21 +38,31 @@ pub struct Recording {
 /// Runs with liars in them, which between them have every kind of word and of evidence.
 pub static RECORDINGS: LazyLock<Vec<Recording>> = LazyLock::new(|| {
     let (products, transfer) = (Workload::Products { rows: 2 }, Workload::Transfer { len: 2 });
-    let attacks =
-        [Attack::WrongProduct, Attack::WrongOpening, Attack::BadParcel, Attack::TwoFaced, Attack::FalseAccuser];
-    let scenes = attacks.map(|attack| (products, 1, attack)).into_iter().chain([(transfer, 5, Attack::WrongTransfer)]);
-    let record = |trial: Trial| {
+    let attacks = [
+        Attack::WrongProduct,
+        Attack::WrongOpening,
+        Attack::BadParcel,
+        Attack::TwoFaced,
+        Attack::FalseAccuser,
+        Attack::Garbler,
+        Attack::Scribbler,
+    ];
+    let others = [(transfer, 5, Attack::WrongTransfer), (Workload::Kings { rows: 2 }, 1, Attack::Deserter)];
+    let scenes = attacks.map(|attack| (products, 1, attack)).into_iter().chain(others);
+    let record = |liar, trial: Trial| {
         let (mut running, envelopes) = (trial.start(), Rc::new(RefCell::new(Vec::new())));
         let recorder = envelopes.clone();
         running.sim.watch(move |_, envelope| recorder.borrow_mut().push(envelope.clone()));
         running.sim.finish(&running.honest, Duration::from_secs(600));
-        Recording { cast: running.sim.cast.clone(), envelopes: envelopes.take() }
+        Recording { cast: running.sim.cast.clone(), liar, envelopes: envelopes.take() }
     };
     let trial = |seed, (workload, place, attack)| Trial {
         liars: [(place, (attack, 1))].into(),
         ..Trial::calm(seed, 4, workload)
     };
-    scenes.flat_map(|scene| (0..2).map(move |seed| record(trial(seed, scene)))).collect()
+    // A deserter's accounts are false in only half of its attempts.
+    let seeds = |attack| 0..if attack == Attack::Deserter { 12 } else { 2 };
+    scenes.flat_map(|scene| seeds(scene.2).map(move |seed| record(scene.1, trial(seed, scene)))).collect()
 });
 
 /// Decodes a message, and whatever a member would decode or check within it. Returns whether it is a message.
@@ -72,10 +84,28 @@ pub fn envelope(bytes: &[u8]) -> bool {
 /// Checks a verdict from somebody who made up a whole committee, and so can sign anything in it.
 pub fn verdict(choices: &[u8]) -> Option<Offence> {
     let mut dice = Dice::new(choices);
-    let Recording { cast, envelopes } = &RECORDINGS[dice.below(RECORDINGS.len())];
+    let Recording { cast, envelopes, .. } = &RECORDINGS[dice.below(RECORDINGS.len())];
     let mut forger = Forger::new(cast.clone(), (0..cast.task.places()).collect(), dice);
     envelopes.iter().for_each(|envelope| forger.observe(envelope));
     Some(forger.verdict()?.check()?.1)
+}
+
+/// Checks a verdict from a liar that has only its own keys, and has seen every message. It must name no other node.
+pub fn framing(choices: &[u8]) -> Option<Offence> {
+    let mut dice = Dice::new(choices);
+    let Recording { cast, liar, envelopes } = &RECORDINGS[dice.below(RECORDINGS.len())];
+    let seen = envelopes.len() * (1 + dice.below(32)) / 32;
+    let mut forger = Forger::new(cast.clone(), vec![*liar], dice);
+    envelopes[..seen].iter().for_each(|envelope| forger.observe(envelope));
+    let mut upheld = None;
+    for verdict in [forger.verdict(), forger.model_verdict()].into_iter().flatten() {
+        for culprit in 0..cast.task.places() {
+            let Some((node, offence)) = (Verdict { culprit, ..verdict.clone() }).check() else { continue };
+            assert!(node == cast.keys[*liar].signing.public(), "an honest node is framed for {offence}");
+            upheld = Some(offence);
+        }
+    }
+    upheld
 }
 
 /// How many elements the dealings of [`upload`] are expected to have.

@@ -62,7 +62,7 @@ fn mutate(target: fn(&[u8]) -> bool, corpus: &[Bytes], rounds: usize) -> usize {
 fn the_corpus_has_every_kind_of_word_and_of_evidence() {
     let kinds = BTreeSet::from_iter(corpus().into_keys().map(|key| key.0));
     let count = |tag| kinds.iter().filter(|kind| kind[0] == tag).count();
-    assert_eq!((count(b's'), count(b'v')), (6, 5), "{kinds:?}");
+    assert_eq!((count(b's'), count(b'v')), (6, 8), "{kinds:?}");
 }
 
 #[test]
@@ -99,6 +99,13 @@ fn verdicts_from_a_made_up_committee_are_judged_in_bounded_memory() {
         offence
     };
     let upheld: BTreeSet<_> = (0..10_000).filter_map(judge).collect();
+    assert_eq!(upheld.len(), 7, "forgeries reach the end of every kind of check: {upheld:?}");
+}
+
+#[test]
+fn no_verdict_that_a_liar_forges_with_its_own_keys_names_another() {
+    let upheld: BTreeSet<_> =
+        (0..10_000).filter_map(|seed| fuzz::framing(&coins("framing", seed).bytes::<128>())).collect();
     assert_eq!(upheld.len(), 7, "forgeries reach the end of every kind of check: {upheld:?}");
 }
 

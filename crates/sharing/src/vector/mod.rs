@@ -215,6 +215,11 @@ impl Fingerprint {
         vector.chunks(Self::BLOCK).zip(&self.between).map(|(block, &weight)| self.within.dot(block) * weight).sum()
     }
 
+    /// The weight of each element in turn.
+    pub fn weights(&self) -> impl Iterator<Item = Ext> {
+        self.between.iter().flat_map(move |&weight| (0..self.within.len()).map(move |at| self.within.at(at) * weight))
+    }
+
     /// Applies the map to the next `len` elements of a stream, a block at a time.
     pub(crate) fn of_next(&self, len: usize, stream: &mut Prg) -> Ext {
         let blocks = (0..len).step_by(Self::BLOCK).map(|start| stream.elements(Self::BLOCK.min(len - start)));

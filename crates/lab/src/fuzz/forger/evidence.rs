@@ -21,7 +21,8 @@ impl Forger {
         Some(Verdict { task, plan, culprit, evidence })
     }
 
-    fn model_verdict(&mut self) -> Option<Verdict> {
+    /// A real verdict, or one that is put together from real notes as they are.
+    pub fn model_verdict(&mut self) -> Option<Verdict> {
         if let Some(real) = self.dice.recent(&self.verdicts).filter(|_| !self.dice.one_in(4)) {
             return Some(real);
         }
