@@ -14,6 +14,7 @@ pub(crate) struct Setting {
     pub plan: Plan,
     pub me: Place,
     pub keys: Arc<Keys>,
+    pub takes_keyless_senders: bool,
     pub conduct: Arc<dyn Conduct>,
 }
 

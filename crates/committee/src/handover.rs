@@ -49,16 +49,16 @@ pub struct Waybill {
     pub mailbox: Mailbox,
     /// The [hash](dealing::hash) of the ciphertext.
     pub ciphertext: Digest,
-    /// The dealer's signature on the above.
+    /// The signature of the dealing's key on the above.
     pub signature: Signature,
 }
 
 impl Waybill {
     /// Signs for a ciphertext.
-    pub fn new(dealing: Header, member: Place, mailbox: Mailbox, ciphertext: &[u8], key: &SigningKey) -> Self {
+    pub fn new(dealing: Header, member: Place, mailbox: Mailbox, ciphertext: &[u8], keys: &Keys) -> Self {
         let unsigned =
             Self { dealing, member, mailbox, ciphertext: dealing::hash(ciphertext), signature: Signature([0; 64]) };
-        Self { signature: key.sign(&unsigned.digest("waybill")), ..unsigned }
+        Self { signature: keys.epoch.sign_as(|_| unsigned.digest("waybill")).1, ..unsigned }
     }
 
     /// What the parcel is encrypted under.
@@ -71,8 +71,9 @@ impl Waybill {
         Rejection { waybill: self, signature: key.sign(&self.digest("rejection")) }
     }
 
-    pub(crate) fn is_genuine(&self, task: &Task) -> bool {
-        signed_by(task, self.dealing.speaker, &self.digest("waybill"), &self.signature)
+    /// Whether the dealer signed it, given that the dealing's header is genuine.
+    pub(crate) fn is_genuine(&self) -> bool {
+        self.dealing.key.signed(&self.digest("waybill"), &self.signature)
     }
 
     /// Whether the mailbox is one that its member gave for this parcel. An honest member has only one.
@@ -97,7 +98,7 @@ pub struct Rejection {
 impl Rejection {
     pub(crate) fn is_genuine(&self, task: &Task) -> bool {
         let Self { waybill, signature } = self;
-        waybill.is_genuine(task)
+        waybill.is_genuine()
             && waybill.is_addressed(task)
             && signed_by(task, waybill.member, &waybill.digest("rejection"), signature)
     }

@@ -90,9 +90,9 @@ impl FromStr for PublicKey {
 /// The secrets that a member brings to its seat.
 #[derive(Clone)]
 pub struct Keys {
-    /// Signs its notes.
+    /// Names it, and vouches for its epoch key.
     pub signing: SigningKey,
-    /// Opens the parcels that reach it through others.
+    /// Opens its parcels, and signs its notes.
     pub epoch: EpochSecret,
 }
 
@@ -136,8 +136,12 @@ impl EpochKey {
 
     /// Whether its secret signed `digest`.
     pub fn signed(&self, digest: &Digest, EpochSignature { key, signature }: &EpochSignature) -> bool {
+        self.signs_as(key) && key.signed(digest, signature)
+    }
+
+    /// Whether `key` is this one, as a point of Ed25519's curve.
+    pub(crate) fn signs_as(&self, key: &PublicKey) -> bool {
         VerifyingKey::from_bytes(&key.0).is_ok_and(|key| key.to_montgomery().0 == self.0)
-            && key.signed(digest, signature)
     }
 }
 
@@ -154,13 +158,19 @@ impl EpochSecret {
 
     /// Signs with the scalar that decrypts, as XEdDSA does.
     pub fn sign(&self, digest: &Digest) -> EpochSignature {
+        let (key, signature) = self.sign_as(|_| *digest);
+        EpochSignature { key, signature }
+    }
+
+    /// The same, for a digest that covers the key as a point of Ed25519's curve.
+    pub(crate) fn sign_as(&self, digest: impl FnOnce(PublicKey) -> Digest) -> (PublicKey, Signature) {
         let (scalar, mut bytes) = (self.scalar(), Zeroizing::new([0; 64]));
         bytes[..32].copy_from_slice(&scalar.0);
         bytes[32..].copy_from_slice(&scalar.derive(&"nonces of an epoch key").0);
         let secret = ExpandedSecretKey::from_bytes(&bytes);
         let key = VerifyingKey::from(&secret);
-        let signature = Signature(raw_sign::<Sha512>(&secret, &digest.0, &key).to_bytes());
-        EpochSignature { key: PublicKey(key.to_bytes()), signature }
+        let public = PublicKey(key.to_bytes());
+        (public, Signature(raw_sign::<Sha512>(&secret, &digest(public).0, &key).to_bytes()))
     }
 
     /// Decrypts what was encrypted to this key in `context`.

@@ -6,7 +6,7 @@ use ledgerline_sharing::dealing::Commitment;
 use ledgerline_sharing::{Digest, Fp};
 
 pub use crate::handover::{Mailbox, Protest, Rejection, Waybill};
-use crate::{Place, Signature, SigningKey, Task};
+use crate::{Keys, Place, PublicKey, Signature, Task};
 
 /// What a step is for. It is signed, so that a stranger to the attempt can judge evidence from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -125,6 +125,8 @@ pub struct Header {
     pub step: usize,
     /// Who signs.
     pub speaker: Place,
+    /// What it signs with: its epoch key, so that whoever takes its seat after a Release cannot speak for it.
+    pub key: PublicKey,
     /// What the step is for.
     pub purpose: Purpose,
     /// The hash of all that the speaker saw before this step, and of the step's [`Shape`].
@@ -134,9 +136,10 @@ pub struct Header {
 }
 
 impl Header {
-    /// Signs this header.
-    pub fn sign(self, key: &SigningKey) -> Signed {
-        Signed { header: self, signature: key.sign(&self.digest()) }
+    /// Signs this header, whose own `key` is replaced.
+    pub fn sign(self, keys: &Keys) -> Signed {
+        let (key, signature) = keys.epoch.sign_as(|key| Self { key, ..self }.digest());
+        Signed { header: Self { key, ..self }, signature, warrant: keys.signing.sign(&warranting(&key)) }
     }
 
     /// The context of the dealing in this note.
@@ -158,15 +161,33 @@ pub(crate) fn dealing_context(attempt: &Digest, step: usize, dealer: Place) -> D
 pub struct Signed {
     /// What is signed.
     pub header: Header,
-    /// The speaker's signature, if it is genuine.
+    /// By the header's key, if it is genuine.
     pub signature: Signature,
+    /// The speaker's own signature on that key. Without it, a made-up task could pair a node with a key of the liars'.
+    pub warrant: Signature,
 }
 
 impl Signed {
-    /// Whether the speaker signed it.
+    /// Whether the speaker signed it. A sender may have used another key, for [some tasks](crate::Program::takes_keyless_senders).
     pub fn is_genuine(&self, task: &Task) -> bool {
-        signed_by(task, self.header.speaker, &self.header.digest(), &self.signature)
+        let Header { speaker, key, .. } = &self.header;
+        (!task.computes(*speaker) || self.has_epoch_key(task))
+            && signed_by(task, *speaker, &warranting(key), &self.warrant)
+            && self.is_signed()
     }
+
+    pub(crate) fn has_epoch_key(&self, task: &Task) -> bool {
+        task.member(self.header.speaker).is_some_and(|member| member.epoch_key.signs_as(&self.header.key))
+    }
+
+    /// Whether it bears its key's signature, whoever's that is.
+    pub(crate) fn is_signed(&self) -> bool {
+        self.header.key.signed(&self.header.digest(), &self.signature)
+    }
+}
+
+fn warranting(key: &PublicKey) -> Digest {
+    Digest::of("key of notes", key)
 }
 
 pub(crate) fn signed_by(task: &Task, place: Place, digest: &Digest, signature: &Signature) -> bool {
@@ -186,9 +207,9 @@ impl Note {
     /// Bodies are hashed in blocks of this many bytes, so that evidence can quote one block of a long body.
     pub(crate) const BLOCK: usize = 16 << 10;
 
-    /// Signs `body` under `header`, whose own `body` is replaced.
-    pub fn new(header: Header, body: Bytes, key: &SigningKey) -> Self {
-        Self { signed: Header { body: root(&block_hashes(&body)), ..header }.sign(key), body }
+    /// Signs `body` under `header`, whose own `body` and `key` are replaced.
+    pub fn new(header: Header, body: Bytes, keys: &Keys) -> Self {
+        Self { signed: Header { body: root(&block_hashes(&body)), ..header }.sign(keys), body }
     }
 
     /// Its header.
@@ -198,7 +219,12 @@ impl Note {
 
     /// Whether the speaker signed this body.
     pub fn is_genuine(&self, task: &Task) -> bool {
-        self.signed.is_genuine(task) && self.header().body == root(&block_hashes(&self.body))
+        self.signed.is_genuine(task) && self.is_whole()
+    }
+
+    /// Whether this is the body that its header is for.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.header().body == root(&block_hashes(&self.body))
     }
 
     /// The commitment in a dealing's note.

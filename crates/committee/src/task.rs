@@ -102,6 +102,12 @@ pub trait Program: Send + Sync + 'static {
         source.quorum()
     }
 
+    /// Whether a sender that has lost its epoch key may sign with another. So may whoever takes its seat after a Release, so the
+    /// result must be of no use by then.
+    fn takes_keyless_senders(&self) -> bool {
+        false
+    }
+
     /// Whether to call on no more senders than that, though one liar among them then makes the attempt inconclusive.
     fn is_thrifty(&self) -> bool {
         false

@@ -253,7 +253,7 @@ impl Trial<'_> {
         let is_signed_for = self.culprit_signed(&note.signed)
             && waybill.dealing == *note.header()
             && waybill.ciphertext == dealing::hash(ciphertext)
-            && waybill.is_genuine(self.task);
+            && waybill.is_genuine();
         if !is_signed_for || !waybill.is_addressed(self.task) {
             return is_signed_for.then_some(Offence::BadParcel);
         }

@@ -168,6 +168,8 @@ impl Resharing {
 /// The batches that one errand has shared anew.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Load {
+    /// The senders' committee.
+    pub from: u64,
     /// Which batches.
     pub batches: Ranges,
     /// The hash of the transcripts that made the sharing.

@@ -207,6 +207,9 @@ impl Partition {
             return Err(Rejection::Premature);
         } else if !self.receives(tenure) {
             return Err(Rejection::Outdated);
+        } else if attested.statement.loads.iter().any(|load| self.custody(load.from).is_none()) {
+            // Its seats may have been taken since, and the signers may not have heard of its Release.
+            return Err(Rejection::Outdated);
         }
         let stocks = tenure == self.tenure && batches.meets(self.unshared());
         let advances = self.would_advance(tenure, &batches);

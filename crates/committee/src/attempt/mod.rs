@@ -151,8 +151,9 @@ impl<O: Send> Attempt<O> {
         };
         let Round { purpose, overheard, .. } = self.steps[step].round;
         let view = self.steps[step].view;
-        let header = Header { attempt: setting.id, step, speaker: setting.me, purpose, view, body: view };
-        let note = Note::new(header, body, &setting.keys.signing);
+        let key = setting.keys.signing.public();
+        let header = Header { attempt: setting.id, step, speaker: setting.me, key, purpose, view, body: view };
+        let note = Note::new(header, body, &setting.keys);
         // A slip in a program must not get its member named.
         if self.steps[step].shape.flaw(setting.task.committee.n(), &note).is_some() {
             return self.halt(Halt::Abstained);
@@ -230,13 +231,13 @@ impl<O: Send> Attempt<O> {
         match here.notes.get(&header.speaker) {
             Some(first) if first.signed == note.signed && first.body == note.body => {}
             // A signer can make many signatures on one header. They are all one version.
-            Some(first) if first.header() == header && note.is_genuine(&self.setting.task) => {}
+            Some(first) if first.header() == header && self.is_genuine(note) => {}
             Some(_) => {
                 self.compare(&note.signed);
                 return false;
             }
             None if note.body.len() != shape.body_size(n) && !agrees => return false,
-            None if !note.is_genuine(&self.setting.task) => return false,
+            None if !self.is_genuine(note) => return false,
             None => {
                 if let Some(block) = agrees.then(|| shape.flaw(n, note)).flatten() {
                     self.setting.conduct.examining(header);
@@ -250,6 +251,19 @@ impl<O: Send> Attempt<O> {
             self.show_view(step);
         }
         agrees
+    }
+
+    /// Whether a note's speaker signed it, with a key that counts. A sender must keep to the key of its first note, which is in the view.
+    /// Else whoever took its seat could lie about what it had sent, and have that shown as evidence.
+    fn is_genuine(&self, note: &Note) -> bool {
+        let (Setting { task, takes_keyless_senders, .. }, signed) = (&*self.setting, &note.signed);
+        let Header { step, speaker, key, .. } = signed.header;
+        let is_vouched_for = match self.steps[..step].iter().find_map(|earlier| earlier.notes.get(&speaker)) {
+            Some(first) if (first.header().key, first.signed.warrant) == (key, signed.warrant) => signed.is_signed(),
+            Some(first) => (task.computes(speaker) || first.header().key == key) && signed.is_genuine(task),
+            None => (*takes_keyless_senders || signed.has_epoch_key(task)) && signed.is_genuine(task),
+        };
+        is_vouched_for && note.is_whole()
     }
 
     /// Shows everybody the headers behind this member's view, so that whoever holds a rival one can name its signer.

@@ -76,7 +76,7 @@ impl Step {
     /// The view after this step. What an opening gives is fixed by the view before it, whoever was heard.
     pub fn next_view(&self) -> Digest {
         let counted = self.notes.values().filter(|_| !self.round.purpose.opens());
-        let bodies: Vec<_> = counted.map(|note| (note.header().speaker, note.header().body)).collect();
+        let bodies: Vec<_> = counted.map(|note| note.header()).map(|it| (it.speaker, it.key, it.body)).collect();
         Digest::of("view", &(self.view, bodies))
     }
 }

@@ -183,7 +183,7 @@ impl<O: Send> Attempt<O> {
             && let Some(parcel) = self.parcel(index, member)
             && let Some(ciphertext) = mailbox.key.encrypt(&label, &parcel, &self.randomness(index, member, mailbox))
         {
-            let waybill = Waybill::new(*note.header(), member, mailbox, &ciphertext, &setting.keys.signing);
+            let waybill = Waybill::new(*note.header(), member, mailbox, &ciphertext, &setting.keys);
             self.send(witness, index, Word::Handover { note, waybill, ciphertext: ciphertext.into() });
         }
     }
@@ -195,7 +195,7 @@ impl<O: Send> Attempt<O> {
         let signed_for = || {
             waybill.dealing == *note.header()
                 && waybill.ciphertext == dealing::hash(&ciphertext)
-                && waybill.is_genuine(&setting.task)
+                && waybill.is_genuine()
         };
         let Round { purpose, len, .. } = self.steps[index].round;
         let fits = purpose.deals() && ciphertext.len() <= dealing::longest_parcel(len) + EpochKey::OVERHEAD;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use ledgerline_committee::message::Envelope;
 use ledgerline_committee::note::Note;
-use ledgerline_committee::{Place, SigningKey};
+use ledgerline_committee::{Keys, Place};
 use ledgerline_sharing::dealing::{self, Dealing};
 use ledgerline_sharing::polynomial::{Point, Polynomial};
 use ledgerline_sharing::{Ext, Field, Fp, Prg, Seed};
@@ -11,16 +11,16 @@ use ledgerline_sharing::{Ext, Field, Fp, Prg, Seed};
 /// Where a parcel's kind is, after its label and salt.
 const KIND: usize = 64;
 
-/// A dealing of random values for the same step as `note`, signed by `key`.
-pub fn redeal(note: &Note, key: &SigningKey, coins: &mut Prg) -> Option<(Note, Vec<Bytes>)> {
+/// A dealing of random values for the same step as `note`, signed by `keys`.
+pub fn redeal(note: &Note, keys: &Keys, coins: &mut Prg) -> Option<(Note, Vec<Bytes>)> {
     let old = note.commitment()?;
     let values = coins.elements(old.len as usize);
     let Dealing { commitment, parcels } = Dealing::new(&note.header().context(), old.hashes.len(), 0, &values, coins);
-    Some((Note::new(*note.header(), borsh::to_vec(&commitment).ok()?.into(), key), parcels))
+    Some((Note::new(*note.header(), borsh::to_vec(&commitment).ok()?.into(), keys), parcels))
 }
 
 /// Alters one member's parcel, and commits to the result so that every other member's check still passes.
-pub fn spoil_parcel(note: &Note, parcels: &mut [Bytes], victim: Place, key: &SigningKey) -> Option<Note> {
+pub fn spoil_parcel(note: &Note, parcels: &mut [Bytes], victim: Place, keys: &Keys) -> Option<Note> {
     let mut commitment = note.commitment()?;
     let mut spoilt = parcels[victim].to_vec();
     spoilt[KIND + 1] ^= 1;
@@ -39,15 +39,15 @@ pub fn spoil_parcel(note: &Note, parcels: &mut [Bytes], victim: Place, key: &Sig
     let coefficients = commitment.check.len();
     commitment.check = Polynomial::through(&others.map(check).collect::<Option<Vec<_>>>()?).coefficients().to_vec();
     commitment.check.resize(coefficients, Ext::ZERO);
-    Some(Note::new(*note.header(), borsh::to_vec(&commitment).ok()?.into(), key))
+    Some(Note::new(*note.header(), borsh::to_vec(&commitment).ok()?.into(), keys))
 }
 
 /// Commits to another parcel for one seat of a scattering, with these bytes after its label.
-pub fn repledge(note: &Note, seat: Place, bytes: &[u8], key: &SigningKey) -> Option<(Note, Bytes)> {
+pub fn repledge(note: &Note, seat: Place, bytes: &[u8], keys: &Keys) -> Option<(Note, Bytes)> {
     let (mut commitment, parcel) =
         (note.commitment()?, [&dealing::label(&note.header().context(), seat).0, bytes].concat());
     commitment.hashes[seat] = dealing::hash(&parcel);
-    Some((Note::new(*note.header(), borsh::to_vec(&commitment).ok()?.into(), key), parcel.into()))
+    Some((Note::new(*note.header(), borsh::to_vec(&commitment).ok()?.into(), keys), parcel.into()))
 }
 
 /// A copy of a message with a few bytes changed, if it still decodes.

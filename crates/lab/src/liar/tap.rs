@@ -41,7 +41,7 @@ impl LyingTap {
 
     /// What `to` gets in place of one of the liar's own notes.
     fn own_note(&mut self, to: Place, note: Note, parcel: Option<Bytes>) -> Option<Word> {
-        let (at, key) = (moment(note.header()), &self.keys.signing);
+        let (at, key) = (moment(note.header()), &self.keys);
         let Some(mut coins) = self.liar.chance(at) else { return Some(Word::Note { note, parcel }) };
         let victim = self.liar.victim(at, self.me, self.task.committee.n());
         let slighted = slights(self.liar.attack, at.attempt, self.task.committee.n(), victim, to);
@@ -96,8 +96,7 @@ impl LyingTap {
             (Attack::Garbler, Word::Handover { note, waybill, .. }) if note.header().speaker == self.me => {
                 self.liar.confess(moment(note.header()));
                 let ciphertext = Bytes::copy_from_slice(&self.coins.bytes::<80>());
-                let waybill =
-                    Waybill::new(waybill.dealing, waybill.member, waybill.mailbox, &ciphertext, &self.keys.signing);
+                let waybill = Waybill::new(waybill.dealing, waybill.member, waybill.mailbox, &ciphertext, &self.keys);
                 Some(Word::Handover { note, waybill, ciphertext })
             }
             (_, word) => Some(word),

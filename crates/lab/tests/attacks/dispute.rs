@@ -69,7 +69,7 @@ impl Dispute {
 /// A signed handover of `len` bytes that decrypt to nothing.
 pub fn rubbish(cast: &Cast, note: Note, member: Place, len: usize) -> Word {
     let ciphertext = Bytes::from(vec![7; len]);
-    let (mailbox, key) = (cast.mailbox(note.header(), member), &cast.keys[note.header().speaker].signing);
+    let (mailbox, key) = (cast.mailbox(note.header(), member), &cast.keys[note.header().speaker]);
     Word::Handover { waybill: Waybill::new(*note.header(), member, mailbox, &ciphertext, key), note, ciphertext }
 }
 

@@ -1,15 +1,16 @@
 //! Rule 8, as far as it lies within a committee: what is stolen later adds nothing to what was stolen before.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use ledgerline_committee::message::{Message, Pouch, Word};
-use ledgerline_committee::note::{Protest, Purpose};
+use ledgerline_committee::note::{Mailbox, Note, Protest, Purpose, Waybill};
 use ledgerline_committee::{EpochSecret, Keys, SigningKey, Upload, transfer, transfer_through_kings};
-use ledgerline_lab::sim::{Cast, calmly};
+use ledgerline_lab::sim::{Cast, Script, Step, TIMEOUT, calmly};
 use ledgerline_sharing::polynomial::{Point, interpolate};
-use ledgerline_sharing::{Digest, Prg, Seed, dealing};
+use ledgerline_sharing::{Digest, Prg, Seed, Shares, dealing};
 
-use crate::stage::{SECRET, SEED, Stage};
+use crate::stage::{SECRET, SEED, Stage, usual_roll};
 
 /// The committee sends to itself, which is where keeping the old shares would go unnoticed.
 #[test]
@@ -97,11 +98,83 @@ fn whoever_takes_a_seat_once_its_epoch_key_is_erased_cannot_have_its_parcel_publ
     let Some((_, Word::Handover { waybill, .. })) = stage.wire.words().pop() else { panic!("no handover") };
 
     let published = [liar, taken].map(|owner| {
-        let keys = Keys { signing: stage.key(taken), epoch: cast.keys[owner].epoch.clone() };
+        let keys = Keys { signing: stage.key(taken).signing.clone(), epoch: cast.keys[owner].epoch.clone() };
         stage.say(liar, sender, note.header(), Word::Rejected(Protest::new(waybill, &keys)));
         stage.wire.exposed(taken, &parcels[&taken])
     });
     assert_eq!(published, [false, true], "whether the parcel was published without its epoch key, and with it");
+}
+
+/// What somebody has who takes a seat after its Release.
+fn taken(keys: &Keys) -> Arc<Keys> {
+    Keys { signing: keys.signing.clone(), epoch: EpochSecret::new(&SEED.derive(&"erased")) }.into()
+}
+
+/// Two of four seats have been taken after their Release, and no quorum is left without them.
+#[test]
+fn whoever_takes_a_seat_once_its_epoch_key_is_erased_has_no_say_in_a_product() {
+    let mut cast = Cast::new(4, &SEED);
+    cast.keys[2..].iter_mut().for_each(|keys| *keys = taken(keys));
+    let mut stage = Stage::new(&cast, &[SECRET], |held, cx| Box::pin(cx.times(held, held)));
+    assert!(!stage.finishes_despite(&[]), "seats without their epoch keys still speak");
+}
+
+/// They could else give a job's home any total. A rescue may need a sender that has only lost its key.
+#[test]
+fn senders_without_their_epoch_keys_are_heard_only_where_the_program_takes_them() {
+    for rescuing in [false, true] {
+        let mut cast = Cast::with_senders(4, 4, &SEED);
+        cast.keys[4..].iter_mut().for_each(|keys| *keys = taken(keys));
+        let shares = cast.share(&[SECRET], &mut Prg::new(&SEED));
+        let run: Step<Shares, Shares> = |held, cx| Box::pin(transfer_through_kings(cx, 1, Some(held)));
+        let mut stage = Stage::of(&cast, move |place| Script { rescuing, ..Script::new(shares[place].clone(), run) });
+        assert_eq!(stage.sim.finish(&cast.members(), TIMEOUT * 100), rescuing);
+    }
+}
+
+/// Its true pieces are on their way by then. A false account would have each receiver publish one.
+#[test]
+fn whoever_takes_a_senders_seat_amid_a_transfer_cannot_have_its_pieces_published() {
+    let is_published = |is_taken: bool| {
+        let cast = Cast::with_senders(4, 4, &SEED);
+        let shares = cast.share(&[SECRET], &mut Prg::new(&SEED));
+        let run: Step<Shares, Shares> = |held, cx| Box::pin(transfer_through_kings(cx, 1, Some(held)));
+        let script = move |place: usize| Script { rescuing: true, ..Script::new(shares[place].clone(), run) };
+        let (mut stage, [king, _, _, _, sender, ..]) = (Stage::of(&cast, script), &usual_roll(&cast)[..]) else {
+            unreachable!()
+        };
+        let keys = if is_taken { taken(&cast.keys[*sender]) } else { stage.key(*sender) };
+        stage.rewrite(*sender, move |_, word| match word {
+            Word::Note { note, parcel } if note.header().purpose == Purpose::Accounts => {
+                Some(Word::Note { note: Note::new(*note.header(), vec![0; note.body.len()].into(), &keys), parcel })
+            }
+            word => Some(word),
+        });
+        let plan = stage.begin();
+        stage.wire.exposed(*king, &stage.wire.speech(&plan, 0, *sender).1[king])
+    };
+    assert_eq!([true, false].map(is_published), [false, true], "without its epoch key, and with it");
+}
+
+/// A member answers a bad handover by publishing its mailbox's secret, which would open the good one that a lying witness has kept.
+#[test]
+fn whoever_takes_a_dealers_seat_cannot_have_a_mailbox_opened() {
+    let is_opened = |is_taken: bool| {
+        let cast = Cast::new(4, &SEED);
+        let (mut stage, [_, witness, dealer, member]) = (Stage::multiplying(&cast), &usual_roll(&cast)[..]) else {
+            unreachable!()
+        };
+        let victim = *member;
+        stage.rewrite(*dealer, move |to, word| (to != victim).then_some(word));
+        let plan = stage.begin();
+        let note = stage.wire.speech(&plan, 0, *dealer).0;
+        let keys = if is_taken { taken(&cast.keys[*dealer]) } else { stage.key(*dealer) };
+        let (about, ciphertext) = (*note.header(), vec![7; 80]);
+        let waybill = Waybill::new(about, victim, cast.mailbox(&about, victim), &ciphertext, &keys);
+        stage.say(*witness, victim, &about, Word::Handover { note, waybill, ciphertext: ciphertext.into() });
+        stage.wire.exposed(victim, &Mailbox::secret(&waybill.label(), &cast.keys[victim].epoch).0)
+    };
+    assert_eq!([true, false].map(is_opened), [false, true], "without its epoch key, and with it");
 }
 
 /// These read the process's own memory, as a thief would.
@@ -110,7 +183,7 @@ mod memory {
     use std::fs::File;
     use std::os::unix::fs::FileExt;
 
-    use ledgerline_sharing::{Fp, Shares};
+    use ledgerline_sharing::Fp;
 
     use super::*;
 
@@ -157,21 +230,5 @@ mod memory {
         if is_x86_feature_detected!("aes") {
             is_wiped("a stream's key", Prg::new(&seed), &seed.0[..16]);
         }
-    }
-}
-
-mod open_bugs {
-    use super::*;
-
-    /// K49. Two of four seats have been taken after their Release, and no quorum is left without them.
-    #[test]
-    #[should_panic(expected = "seats without their epoch keys still speak")]
-    fn whoever_takes_a_seat_once_its_epoch_key_is_erased_has_no_say_in_a_product() {
-        let mut cast = Cast::new(4, &SEED);
-        for taken in &mut cast.keys[2..] {
-            *taken = Keys { signing: taken.signing.clone(), epoch: EpochSecret::new(&SEED.derive(&"erased")) }.into();
-        }
-        let mut stage = Stage::new(&cast, &[SECRET], |held, cx| Box::pin(cx.times(held, held)));
-        assert!(!stage.finishes_despite(&[]), "seats without their epoch keys still speak");
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_committee::message::{Envelope, Message};
 use ledgerline_committee::note::{Header, Purpose};
-use ledgerline_committee::{Evidence, Input, Place, SigningKey, Task, Ticket, Verdict, transfer};
+use ledgerline_committee::{Evidence, Input, Keys, Place, Task, Ticket, Verdict, transfer};
 use ledgerline_lab::liar::to_all;
 use ledgerline_lab::sim::{Cast, Tap};
 use ledgerline_sharing::Digest;
@@ -15,7 +15,7 @@ use crate::stage::{SECRET, SEED, Stage, usual_roll};
 struct Saboteur {
     task: Arc<Task>,
     me: Place,
-    key: SigningKey,
+    key: Arc<Keys>,
 }
 
 impl Tap for Saboteur {
@@ -32,7 +32,9 @@ impl Tap for Saboteur {
             }
             Message::Plan(plan) => {
                 let (attempt, speaker, view) = (plan.attempt(&self.task), self.me, Digest::default());
-                let header = |body| Header { attempt, step: 1 << 20, speaker, purpose: Purpose::Values, view, body };
+                let key = self.key.signing.public();
+                let header =
+                    |body| Header { attempt, step: 1 << 20, speaker, key, purpose: Purpose::Values, view, body };
                 let evidence = Evidence::TwoVersions([0, 1].map(|byte| header(Digest([byte; 32])).sign(&self.key)));
                 let verdict = Verdict { task: Task::clone(&self.task), plan: plan.clone(), culprit: self.me, evidence };
                 to_all(&self.task, self.me, &Message::Verdict(verdict.into()))

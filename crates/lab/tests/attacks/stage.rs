@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Message, Word};
 use ledgerline_committee::note::{Header, Note, Purpose};
-use ledgerline_committee::{Conduct, Moment, Offence, Place, Plan, Program, SigningKey, Ticket};
+use ledgerline_committee::{Conduct, Keys, Moment, Offence, Place, Plan, Program, Ticket};
 use ledgerline_lab::sim::{Cast, Script, Sim, Step, TIMEOUT, Tap};
 use ledgerline_sharing::{Fp, Prg, Seed, Shares};
 
@@ -49,8 +49,8 @@ impl<P: Program> Stage<P> {
         Self { wire: Wire::attach(&mut sim), sim }
     }
 
-    pub fn key(&self, place: Place) -> SigningKey {
-        self.sim.cast.keys[place].signing.clone()
+    pub fn key(&self, place: Place) -> Arc<Keys> {
+        self.sim.cast.keys[place].clone()
     }
 
     /// Changes or drops what `place` says within attempts. It passes on no verdicts.

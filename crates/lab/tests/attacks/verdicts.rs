@@ -73,7 +73,7 @@ impl Forger {
             let verdict = Verdict { task: task.clone(), plan: self.plan.clone(), culprit, evidence: evidence.clone() };
             let Some((node, offence)) = verdict.check() else { continue };
             let is_real = self.stage.sim.cast.keys.iter().any(|keys| keys.signing.public() == node);
-            assert!(!is_real || node == self.stage.key(self.liar).public(), "framed for {offence} with {what}");
+            assert!(!is_real || node == self.stage.key(self.liar).signing.public(), "framed for {offence} with {what}");
         }
     }
 
@@ -159,12 +159,12 @@ fn a_false_complaint_cannot_be_forged() {
     };
     let waybill = |parcel: &[u8]| addressed(victim, parcel);
     let (good, bad) = (parcels[victim].clone(), parcels[victim].slice(1..));
-    let rejection = waybill(&bad).reject(&forger.stage.key(victim));
+    let rejection = waybill(&bad).reject(&forger.stage.key(victim).signing);
     for (what, rejection, parcel) in [
         ("a parcel that was not sent", rejection, good.clone()),
         ("the unusable parcel itself", rejection, bad),
-        ("another's mailbox", addressed(forger.liar, &good).reject(&forger.stage.key(victim)), good.clone()),
-        ("a forged rejection", waybill(&good).reject(&key), good),
+        ("another's mailbox", addressed(forger.liar, &good).reject(&forger.stage.key(victim).signing), good.clone()),
+        ("a forged rejection", waybill(&good).reject(&key.signing), good),
     ] {
         let (note, randomness) = (note.clone(), randomness.clone());
         forger.fails(what, &Evidence::FalseComplaint { note, rejection, parcel, randomness });
@@ -182,7 +182,7 @@ fn a_bad_handover_cannot_be_forged() {
         panic!("no handover")
     };
     let (secret, rubbish) = (Mailbox::secret(&waybill.label(), &cast.keys[liar].epoch), Bytes::from(vec![7; 80]));
-    let signed = Waybill::new(about, liar, waybill.mailbox, &rubbish, &cast.keys[liar].signing);
+    let signed = Waybill::new(about, liar, waybill.mailbox, &rubbish, &cast.keys[liar]);
     let (mailbox, member) = (cast.mailbox(&about, dealer), dealer);
     let mut commitment = note.commitment().unwrap();
     commitment.check[0] += Ext::ONE;
@@ -262,8 +262,22 @@ fn a_made_up_committee_convicts_nobody() {
     let like = forger.note(victim, Purpose::ProofCheck);
     let testify = |speaker: Place| {
         let header = Header { attempt: forger.plan.attempt(&task), speaker, ..*like.header() };
-        Note::new(header, shifted(&like).body, &puppets.keys[speaker].signing)
+        Note::new(header, shifted(&like).body, &puppets.keys[speaker])
     };
     let notes = (0..4).filter(|&seat| seat != victim).map(testify).collect();
     forger.fails_in(&task, "a made-up committee", &Evidence::FailedCheck { notes, took_part: like.signed });
+}
+
+/// The task is the liar's to make up, with the victim's name beside a key of its own.
+#[test]
+fn a_made_up_epoch_key_convicts_nobody() {
+    let forger = Forger::new();
+    let (victim, mut task) = (forger.honest[0], Task::clone(&forger.stage.sim.cast.task));
+    task.committee.members[victim].epoch_key = task.committee.members[forger.liar].epoch_key;
+    let like = forger.note(victim, Purpose::Products).signed;
+    let header = |step| Header { attempt: forger.plan.attempt(&task), body: Digest([step; 32]), ..like.header };
+    let versions = [0, 1].map(|version| header(version).sign(&forger.stage.key(forger.liar)));
+    forger.fails_in(&task, "the liar's warrant", &Evidence::TwoVersions(versions));
+    let warranted = versions.map(|version| Signed { warrant: like.warrant, ..version });
+    forger.fails_in(&task, "the warrant of another key", &Evidence::TwoVersions(warranted));
 }

@@ -65,7 +65,7 @@ fn a_witness_cannot_reject_a_parcel_in_its_members_name() {
         |dispute, _, waybill, _| {
             // Even with the member's epoch key, so that it is the other signature that fails.
             let epoch = dispute.stage.sim.cast.keys[dispute.victim].epoch.clone();
-            let keys = Keys { signing: dispute.stage.key(dispute.liar), epoch };
+            let keys = Keys { signing: dispute.stage.key(dispute.liar).signing.clone(), epoch };
             (dispute.conductor, Word::Rejected(Protest::new(waybill, &keys)))
         },
     );
@@ -84,7 +84,10 @@ fn a_witness_cannot_draw_a_rejection_by_damaging_the_ciphertext() {
 #[test]
 fn a_member_that_has_lost_its_epoch_key_rejects_nothing() {
     let lose_key = |dispute: &mut Dispute| {
-        let keys = Keys { signing: dispute.stage.key(dispute.victim), epoch: EpochSecret::new(&Seed([1; 32])) };
+        let keys = Keys {
+            signing: dispute.stage.key(dispute.victim).signing.clone(),
+            epoch: EpochSecret::new(&Seed([1; 32])),
+        };
         dispute.stage.sim.cast.keys[dispute.victim] = Arc::new(keys);
     };
     meddle(lose_key, |dispute, note, waybill, ciphertext| {

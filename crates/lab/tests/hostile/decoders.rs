@@ -117,10 +117,18 @@ fn a_verdict_about_a_committee_past_the_largest_is_dismissed() {
         let roll = (0..n).map(|place| (place, Ticket([0; 16]))).collect();
         let plan = Plan { conductor: 0, serial: 0, roll, inputs: Vec::new() };
         let (attempt, view) = (plan.attempt(&task), Digest::default());
-        let header = Header { attempt, step: 0, speaker: 0, purpose: Purpose::Products, view, body: view };
+        let header = Header {
+            attempt,
+            step: 0,
+            speaker: 0,
+            key: task.committee.members[0].id,
+            purpose: Purpose::Products,
+            view,
+            body: view,
+        };
         let parcel = Bytes::from([&dealing::label(&header.context(), member).0[..], &[0; 65]].concat());
         let commitment = Commitment { len: 1, hashes: vec![dealing::hash(&parcel); n], check: vec![Ext::X; n / 3 + 1] };
-        let note = Note::new(header, borsh::to_vec(&commitment).unwrap().into(), &keys[0].signing);
+        let note = Note::new(header, borsh::to_vec(&commitment).unwrap().into(), &keys[0]);
         let evidence = Evidence::BadParcel { note, member, parcel };
         let verdict = Verdict { task: Task::clone(&task), plan, culprit: 0, evidence };
         assert_eq!(verdict.check().map(|named| named.1), offence);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Message, Word};
 use ledgerline_committee::note::{Header, Note, Purpose, Waybill};
-use ledgerline_committee::{Event, Evidence, Honest, Input, Place, Plan, SigningKey, Task, Ticket, Verdict};
+use ledgerline_committee::{Event, Evidence, Honest, Input, Keys, Place, Plan, Task, Ticket, Verdict};
 use ledgerline_lab::fuzz::{Dice, Forger};
 use ledgerline_lab::liar::Attack;
 use ledgerline_lab::sim::TIMEOUT;
@@ -38,7 +38,7 @@ impl Flood {
 
     /// Delivers a message in its wire form. Returns what the victim sends because of it.
     fn send(&mut self, message: &Message) -> Vec<Envelope> {
-        let (now, task, sender) = (self.0.sim.now(), self.0.sim.cast.task.id(), self.key().public());
+        let (now, task, sender) = (self.0.sim.now(), self.0.sim.cast.task.id(), self.key().signing.public());
         let bytes = Envelope { task, from: FLOODER, to: VICTIM, message: message.clone() }.encode();
         let worker = self.0.sim.worker_mut(VICTIM).unwrap();
         worker.receive(now, &sender, Envelope::decode(&bytes).unwrap());
@@ -79,8 +79,8 @@ impl Flood {
         Note::new(Header { speaker: FLOODER, ..*note.header() }, note.body, &self.key())
     }
 
-    fn key(&self) -> SigningKey {
-        self.0.sim.cast.keys[FLOODER].signing.clone()
+    fn key(&self) -> Keys {
+        Keys::clone(&self.0.sim.cast.keys[FLOODER])
     }
 
     fn backlog(&self) -> usize {
@@ -188,7 +188,7 @@ fn a_seed_is_not_expanded_past_the_length_that_its_step_calls_for() {
 }
 
 /// A dealing like `note` whose commitment promises the victim a parcel with rubbish on the end.
-fn bloated(note: &Note, key: &SigningKey) -> (Note, Bytes) {
+fn bloated(note: &Note, key: &Keys) -> (Note, Bytes) {
     let parcel = [&dealing::label(&note.header().context(), VICTIM).0[..], &vec![1; 4 * MB]].concat();
     let mut commitment = note.commitment().unwrap();
     commitment.hashes[VICTIM] = dealing::hash(&parcel);
@@ -233,7 +233,15 @@ fn a_plan_with_more_inputs_than_anybody_may_offer_is_not_joined() {
 fn groundless_verdict(flood: &mut Flood, len: usize) -> Verdict {
     let (task, plan) = (Task::clone(&flood.0.sim.cast.task), flood.plan(0));
     let (attempt, view) = (plan.attempt(&task), Digest::default());
-    let header = Header { attempt, step: 0, speaker: FLOODER, purpose: Purpose::Products, view, body: view };
+    let header = Header {
+        attempt,
+        step: 0,
+        speaker: FLOODER,
+        key: flood.key().signing.public(),
+        purpose: Purpose::Products,
+        view,
+        body: view,
+    };
     let dealing = Dealing::new(&header.context(), N, FLOODER, &vec![Fp::ZERO; len], &mut coins("dealing", 0));
     let note = Note::new(header, borsh::to_vec(&dealing.commitment).unwrap().into(), &flood.key());
     let evidence = Evidence::BadParcel { note, member: VICTIM, parcel: dealing.parcels[VICTIM].clone() };

@@ -42,14 +42,22 @@ fn messages(cast: &Cast) -> Vec<(&'static str, Vec<u8>)> {
 
 fn note(cast: &Cast) -> Note {
     let (attempt, view) = (Digest([0xaa; 32]), Digest([0xbb; 32]));
-    let header = Header { attempt, step: 5, speaker: 1, purpose: Purpose::Values, view, body: view };
-    Note::new(header, Bytes::copy_from_slice(Fp::as_bytes(&VALUES)), &cast.keys[1].signing)
+    let header = Header {
+        attempt,
+        step: 5,
+        speaker: 1,
+        key: cast.task.committee.members[1].id,
+        purpose: Purpose::Values,
+        view,
+        body: view,
+    };
+    Note::new(header, Bytes::copy_from_slice(Fp::as_bytes(&VALUES)), &cast.keys[1])
 }
 
 fn words_and_evidence(cast: &Cast) -> Vec<(&'static str, Vec<u8>)> {
     let (note, parcel) = (|| note(cast), || Bytes::from_static(b"\xcc\xcc"));
     let mailbox = cast.mailbox(note().header(), 2);
-    let waybill = Waybill::new(*note().header(), 2, mailbox, &parcel(), &cast.keys[1].signing);
+    let waybill = Waybill::new(*note().header(), 2, mailbox, &parcel(), &cast.keys[1]);
     let (rejection, excerpt) = (waybill.reject(&cast.keys[2].signing), || note().excerpt(0));
     let complaint = Evidence::FalseComplaint { note: note(), rejection, parcel: parcel(), randomness: SEED };
     let opening = Evidence::WrongOpening { block: 0, agreeing: vec![excerpt()], off: excerpt() };

@@ -15,6 +15,7 @@ fn resharing(log: &Log, batch: u64, seats: &[u8], passed_over: &[usize]) -> Entr
         tenure: 0,
         made_ms: log.now.time_ms,
         loads: vec![Load {
+            from: 0,
             batches: (batch..batch + 1).into(),
             transcripts: Digest::of("transcripts", &(batch, log.state.position())),
         }],
@@ -113,7 +114,11 @@ fn one_entry_takes_many_loads_if_they_are_apart_and_some_batch_gains_a_holder() 
     let mut log = Log::founded(4, 0);
     (0..4).for_each(|driver| _ = log.save(driver..driver + 1, &[0, 1, 2, 3][..3 + driver as usize / 3]));
     let convoy = |log: &Log, loads: &[&[u64]]| {
-        let load = |batches: &&[u64]| Load { batches: batches.iter().copied().collect(), transcripts: Digest([7; 32]) };
+        let load = |batches: &&[u64]| Load {
+            from: 0,
+            batches: batches.iter().copied().collect(),
+            transcripts: Digest([7; 32]),
+        };
         let (loads, made_ms, passed_over) = (loads.iter().map(load).collect(), log.now.time_ms, Seats::default());
         let resharing = Resharing { partition: FIRST, tenure: 0, made_ms, loads, passed_over };
         Entry::Resharing(log.attest(FIRST, &[0, 1, 2, 3], resharing))

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ledgerline_committee::{EpochKey, PublicKey, SigningKey};
+use ledgerline_committee::{EpochSecret, PublicKey, SigningKey};
 use ledgerline_ledger::*;
 use ledgerline_query::Schema;
 use ledgerline_sharing::Digest;
@@ -111,7 +111,7 @@ impl Log {
         let muster = self.state.muster();
         let contact = Contact {
             address: ([127, 0, 0, 1], serial as u16).into(),
-            epoch_key: EpochKey([muster as u8; 32]),
+            epoch_key: epoch_secret(muster).public(),
             muster,
             leaving: false,
             serial,
@@ -183,4 +183,9 @@ impl Log {
     pub fn save(&mut self, drivers: Range<u32>, seats: &[u8]) -> Position {
         self.apply(&Entry::Batch(self.date(FIRST, seats, self.batch(drivers)))).unwrap()
     }
+}
+
+/// All nodes have the same.
+pub fn epoch_secret(muster: u64) -> EpochSecret {
+    EpochSecret::new(&Digest::of("epoch key", &muster).into())
 }

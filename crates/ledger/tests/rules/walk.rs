@@ -117,7 +117,11 @@ impl Walk {
                 Entry::Holding(self.signed(member, holding))
             }
             16..26 => {
-                let load = Load { batches: (batch..it.extent.batches).into(), transcripts: Digest(self.coins.bytes()) };
+                let load = Load {
+                    from: it.tenure,
+                    batches: (batch..it.extent.batches).into(),
+                    transcripts: Digest(self.coins.bytes()),
+                };
                 let resharing =
                     Resharing { partition, tenure, made_ms, loads: vec![load], passed_over: Seats::default() };
                 Entry::Resharing(self.attested(&members, resharing))

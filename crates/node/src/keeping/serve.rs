@@ -114,7 +114,7 @@ impl Desk {
 
 /// What an errand has brought, once its parts have these names.
 pub fn load(errand: &Errand, names: &[Digest]) -> Load {
-    Load { batches: errand.batches.clone(), transcripts: Digest::of("parts of an errand", &names) }
+    Load { from: errand.from, batches: errand.batches.clone(), transcripts: Digest::of("parts of an errand", &names) }
 }
 
 /// An errand's committees, receivers first, while the log can still take its result.

@@ -89,7 +89,7 @@ impl Forger {
                 note.signed.header.attempt = attempt;
                 let (note, forged) = self.note(&note, note.header().speaker, culprit);
                 let parcel = forged.unwrap_or(parcel);
-                let rejection = self.waybill(&note, culprit, &parcel).0.reject(self.key(culprit));
+                let rejection = self.waybill(&note, culprit, &parcel).0.reject(&self.keys(culprit).signing);
                 Evidence::FalseComplaint { note, rejection, parcel, randomness: Seed([0; 32]) }
             }
             Evidence::WrongOpening { block, agreeing, off } => {
@@ -128,7 +128,7 @@ impl Forger {
                 let len = 2 * self.cast.task.committee.quorum() * terms.recipes.len();
                 let view = Shape { before: terms.digest(), purpose: Purpose::Accounts, len }.view();
                 let (header, body) = (Header { view, ..moved(accounts.signed) }, self.garbled(&vec![0; 8 * len], 0));
-                let accounts = Note::new(header, body, self.key(culprit));
+                let accounts = Note::new(header, body, self.keys(culprit));
                 let (batch, member) = (self.dice.near(batch), self.dice.near(member));
                 Evidence::FalseAccount { terms, accounts, batch, note, member, parcel }
             }
@@ -152,7 +152,7 @@ impl Forger {
             let mut body = note.body.to_vec();
             body.resize(elements.map_or(body.len(), |elements| 8 * elements), 0);
             let body = if self.dice.one_in(4) { self.garbled(&body, 0) } else { body.into() };
-            Note::new(header, body, self.key(header.speaker))
+            Note::new(header, body, self.keys(header.speaker))
         };
         notes.map(resign).collect()
     }

@@ -5,7 +5,7 @@ mod evidence;
 use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Message, Word};
 use ledgerline_committee::note::{Header, Mailbox, Note, Protest, Purpose, Signed, Waybill};
-use ledgerline_committee::{Input, Keys, Place, Plan, SigningKey, Ticket, Verdict};
+use ledgerline_committee::{Input, Keys, Place, Plan, Ticket, Verdict};
 use ledgerline_sharing::dealing::{self, Dealing};
 use ledgerline_sharing::{Digest, Prg, Seed};
 
@@ -143,7 +143,7 @@ impl Forger {
             body = borsh::to_vec(&commitment).expect("a vector accepts every write");
         }
         let body = self.garbled(&body, 0);
-        (Note::new(header, body, self.key(header.speaker)), parcel)
+        (Note::new(header, body, self.keys(header.speaker)), parcel)
     }
 
     fn plan(&mut self, conductor: Place) -> Plan {
@@ -178,14 +178,14 @@ impl Forger {
         let view = if self.dice.one_in(8) { Digest(self.coins.bytes()) } else { like.view };
         let header =
             Header { step: self.dice.near(like.step), speaker: self.dice.near(speaker), purpose, view, ..like };
-        header.sign(self.key(header.speaker))
+        header.sign(self.keys(header.speaker))
     }
 
     fn waybill(&mut self, note: &Note, member: Place, parcel: &[u8]) -> (Waybill, Bytes) {
         let (label, mailbox) = (dealing::label(&note.header().context(), member), self.mailbox(note.header(), member));
         let ciphertext = mailbox.key.encrypt(&label, parcel, &Seed([0; 32]));
         let ciphertext = self.garbled(&ciphertext.unwrap_or_default(), 0);
-        (Waybill::new(*note.header(), member, mailbox, &ciphertext, self.key(note.header().speaker)), ciphertext)
+        (Waybill::new(*note.header(), member, mailbox, &ciphertext, self.keys(note.header().speaker)), ciphertext)
     }
 
     /// Mailboxes are public, so any member's may have been seen.
@@ -227,11 +227,7 @@ impl Forger {
         borsh::from_slice(&[kind as u8]).ok().filter(|_| kind < kinds).unwrap_or(Purpose::Values)
     }
 
-    /// The place's key if it is ours, and else a wrong one.
-    fn key(&self, place: Place) -> &SigningKey {
-        &self.keys(place).signing
-    }
-
+    /// The place's keys if it is ours, and else wrong ones.
     fn keys(&self, place: Place) -> &Keys {
         &self.cast.keys[if self.ours.contains(&place) { place } else { self.ours[0] }]
     }
