@@ -494,25 +494,20 @@ fn four_holders_that_were_passed_over_still_count_towards_a_rescue() {
     pass_over_and_lose(4);
 }
 
-mod open_bugs {
-    use super::*;
-
-    /// K28. Each gives the leader a new worker, which will deal for its next few plans.
-    #[test]
-    #[should_panic(expected = "a part is begun as often as its leader likes")]
-    fn a_leader_cannot_have_one_part_begun_again_and_again() {
-        let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
-        upload(&network, "a", 10, &["boston"]);
-        let (mut liar, _) = replace(&network, 3, &runtime);
-        let begin = async {
-            let errand = liar.errand(0, (0..1).into(), false).await.unwrap();
-            for _ in 0..200 {
-                while !liar.begin(&errand).await {
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                }
-            }
-        };
-        let has_ended = runtime.block_on(async { tokio::time::timeout(DEADLINE, begin).await.is_ok() });
-        assert!(!has_ended, "a part is begun as often as its leader likes");
-    }
+/// Each gives the leader a new worker, which will deal for its next few plans. Sixty would take it over half an hour.
+#[test]
+fn a_leader_cannot_have_one_part_begun_again_and_again() {
+    let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
+    upload(&network, "a", 10, &["boston"]);
+    let (mut liar, _) = replace(&network, 3, &runtime);
+    runtime.block_on(in_time("the fellows answer", async {
+        let (errand, mut begun) = (liar.errand(0, (0..1).into(), false).await.unwrap(), 0);
+        while !liar.begin(&errand).await {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        for _ in 0..200 {
+            begun += u32::from(liar.begin(&errand).await);
+        }
+        assert!(begun < 60, "a part is begun as often as its leader likes: {begun} times");
+    }));
 }

@@ -18,6 +18,7 @@ use super::allowance::Allowance;
 use super::cargo::{Cargo, Carry};
 use super::dock::Dock;
 use super::lead::Plea;
+use super::starts::Starts;
 use super::{Keeper, READYING, custody_of};
 use crate::seat::{Bid, Saved};
 use crate::tasks::{Report, Running};
@@ -32,6 +33,8 @@ const EXPIRY_PERIOD_MS: u64 = 30_000;
 pub struct Serving {
     /// By the receivers' tenure, the leader's seat and the lane.
     sending: Mutex<HashMap<(u64, Place, u8), Arc<Lane>>>,
+    /// By the receivers' tenure, the leader's seat, and whether this member sends.
+    starts: Mutex<HashMap<(u64, Place, bool), Starts>>,
     /// By the leader's seat.
     desks: Vec<Desk>,
 }
@@ -82,7 +85,8 @@ struct Arrival {
 
 impl Serving {
     pub fn new(committee: &Committee) -> Self {
-        Self { sending: Mutex::default(), desks: committee.members.iter().map(|_| Desk::default()).collect() }
+        let desks = committee.members.iter().map(|_| Desk::default()).collect();
+        Self { sending: Mutex::default(), starts: Mutex::default(), desks }
     }
 
     pub fn berth(&self, leader: Place, errand: &Errand) -> Option<&Berth> {
@@ -139,6 +143,8 @@ impl Keeper {
         let (receivers, senders) = committees(&errand, &current)?;
         let ((batches, cargo), part) = (self.cargo(&errand)?, part as usize);
         let seat = receivers.seat_of(&leader).filter(|_| part < cargo.parts())?;
+        let (key, now_ms) = ((errand.to, seat, sending), current.tip.moment.time_ms);
+        lock(&self.serving.starts).entry(key).or_default().admit(&errand, part as u32, now_ms).then_some(())?;
         if !sending && seat != self.seat.place {
             lock(&self.rivals).hear(leader, errand.previous, self.clock.now());
         }
@@ -367,6 +373,8 @@ impl Keeper {
             let is_taken =
                 |lane: &Lane| lane.try_lock().is_ok_and(|it| it.iter().any(|it| is_live(&it.errand, it.joined)));
             lock(&self.serving.sending).retain(|_, lane| Arc::strong_count(lane) > 1 || is_taken(lane));
+            let receives = |to| current.state.partitions().any(|it| it.receives(to));
+            lock(&self.serving.starts).retain(|key, _| receives(key.0));
             let berths = self.serving.desks.iter().flat_map(|desk| &desk.berths);
             for mut berth in berths.filter_map(|berth| berth.try_lock().ok()) {
                 berth.take_if(|it| !is_live(&it.errand, it.joined));
