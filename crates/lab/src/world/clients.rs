@@ -177,6 +177,10 @@ impl Clients {
         Driver::new(&self.secrets.derive(&number), |pseudonym| Enrolment::new(network, &self.enrolment, pseudonym))
     }
 
+    pub fn analyst_key(&self) -> SigningKey {
+        self.analyst.key.clone()
+    }
+
     /// How many of the contributions with receipts are of the drivers in a range.
     pub fn saved_in(&self, range: Span) -> usize {
         lock(&self.record).receipts().filter(|it| range.covers(&self.driver(it.0.driver).pseudonym())).count()

@@ -43,6 +43,7 @@ pub struct Nodes {
 
 pub struct Volunteer {
     pub id: PublicKey,
+    pub key: SigningKey,
     pub lies: Option<Kind>,
     /// The tap on its present process, if it lies.
     pub rogue: Option<Arc<Rogue>>,
@@ -73,6 +74,7 @@ impl Nodes {
             let (path, lies) = (folder.path().to_owned(), scenario.liars.get(&index).copied());
             all.push(Volunteer {
                 id,
+                key: folder.keys()?.signing.clone(),
                 lies,
                 rogue: None,
                 at_rest: Some(Image::of(&path)),

@@ -15,6 +15,7 @@ use ledgerline_node::{Engine, Node, Tap};
 use ledgerline_sharing::Digest;
 
 use super::council::Council;
+use super::heckler::Models;
 
 /// What the nodes have done.
 #[derive(Default)]
@@ -27,6 +28,7 @@ pub struct Sightings {
     pub caught: BTreeMap<usize, BTreeSet<PublicKey>>,
     /// Of the re-sharings and Releases that honest nodes have posted.
     pub fewest_signers: Option<usize>,
+    pub calls: Models,
     /// Why nodes have stopped by themselves.
     pub failures: Vec<String>,
 }
@@ -63,6 +65,7 @@ impl Tap for Watcher {
 
     fn reply(self: Arc<Self>, request: Bytes, reply: BoxFuture<'static, Bytes>) -> BoxFuture<'static, Bytes> {
         lock(&self.sightings).messages += 1;
+        lock(&self.sightings).calls.note(&request);
         self.inner.clone().reply(request, reply)
     }
 
