@@ -41,13 +41,24 @@ pub struct Context {
     /// Whether the crew has signed everything in the view that its speakers could have told two ways.
     endorsed: bool,
     challenges: u64,
+    pub(crate) has_keyless_sender: bool,
     pub(crate) coins: Prg,
     pub(crate) unproved: Option<Unproved>,
 }
 
 impl Context {
     pub(crate) fn new(setting: Arc<Setting>, slot: Arc<Mutex<Slot>>, coins: Prg) -> Self {
-        Self { view: setting.id, setting, slot, step: 0, endorsed: false, challenges: 0, coins, unproved: None }
+        Self {
+            view: setting.id,
+            setting,
+            slot,
+            step: 0,
+            endorsed: false,
+            challenges: 0,
+            has_keyless_sender: false,
+            coins,
+            unproved: None,
+        }
     }
 
     /// The task.
@@ -182,6 +193,7 @@ impl Context {
         slot().request = Some((round, speech));
         let reply = poll_fn(|_| slot().reply.take().map_or(Poll::Pending, Poll::Ready)).await;
         (self.view, self.step) = (reply.view, self.step + 1);
+        self.has_keyless_sender |= reply.is_keyless;
         reply
     }
 }

@@ -49,6 +49,8 @@ pub(crate) struct Reply {
     pub view: Digest,
     /// What each speaker dealt to this member or said, in order; or the one vector that was opened.
     pub vectors: Vec<Shares>,
+    /// Whether a sender has dealt its shares without its epoch key.
+    pub is_keyless: bool,
 }
 
 /// A piece that belies what its sender has said of it in the last step.

@@ -168,7 +168,7 @@ pub struct Signed {
 }
 
 impl Signed {
-    /// Whether the speaker signed it. A sender may have used another key, for [some tasks](crate::Program::takes_keyless_senders).
+    /// Whether the speaker signed it. A sender may have used another key, in [a rescue](crate::Program::fewest_holders).
     pub fn is_genuine(&self, task: &Task) -> bool {
         let Header { speaker, key, .. } = &self.header;
         (!task.computes(*speaker) || self.has_epoch_key(task))

@@ -98,14 +98,11 @@ pub trait Program: Send + Sync + 'static {
     }
 
     /// The fewest holders of the inputs that an attempt needs. Only a rescue can do with fewer than 2t+1.
+    ///
+    /// A rescue also takes senders that have lost their epoch keys. So may whoever has taken a seat after its Release take part, and the
+    /// result must be of no use by then.
     fn fewest_holders(&self, source: &Committee) -> usize {
         source.quorum()
-    }
-
-    /// Whether a sender that has lost its epoch key may sign with another. So may whoever takes its seat after a Release, so the
-    /// result must be of no use by then.
-    fn takes_keyless_senders(&self) -> bool {
-        false
     }
 
     /// Whether to call on no more senders than that, though one liar among them then makes the attempt inconclusive.

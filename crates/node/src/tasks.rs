@@ -214,8 +214,9 @@ impl Tasks {
             ((task.id(), place), Arc::new(Route { task: task.clone(), inbox, room, lost: Mutex::default() }));
         let (tasks, running) =
             (self.clone(), Running { reports, again, news: Arc::default(), aftermath, roll: Arc::default() });
+        let is_rescue = program.fewest_holders(task.source()) < task.source().quorum();
         // Without the key, the committee has been released, and whoever asked for this is about to find out.
-        let Some(keys) = self.keys_for(&task, place) else { return running };
+        let Some(keys) = self.keys_for(&task, place, is_rescue) else { return running };
         let (timeout, is_bulky) = (TIMEOUT * program.leisure(), program.is_bulky());
         let host = Host {
             keys,
@@ -258,14 +259,14 @@ impl Tasks {
         running
     }
 
-    /// A sender gets no parcels. So one that has lost its epoch key can do with any, until its committee is released.
-    fn keys_for(&self, task: &Task, place: Place) -> Option<Arc<Keys>> {
+    /// A sender gets no parcels. So one that has lost its epoch key can do with any in a rescue, until its committee is released.
+    fn keys_for(&self, task: &Task, place: Place, is_rescue: bool) -> Option<Arc<Keys>> {
         let (me, keyring) = (task.member(place)?, self.node.keys());
         keyring.behind(&me.epoch_key).or_else(|| {
             let current = self.node.replica().current();
             let is_seated = current.state.custodies_of(me.id).any(|it| it.1.committee == *task.source());
             let any = || Keys { signing: keyring.signing.clone(), epoch: EpochSecret::new(&Seed::fresh()) };
-            (is_seated && !task.computes(place)).then(|| any().into())
+            (is_rescue && is_seated && !task.computes(place)).then(|| any().into())
         })
     }
 

@@ -146,8 +146,12 @@ async fn every_cheat_is_refused_with_its_reason_while_honest_drivers_are_saved()
 fn a_conductor_that_has_invalid_uploads_tested_without_end_keeps_nobody_from_saving() {
     let network = Cooperative::up(&format!("--nodes 4 --committee 4 --grace 1h {UNGUARDED}"));
     let (runtime, honest, few) = (Runtime::new().unwrap(), network.synthesize(50, 1), trips(&network, 5));
-    network.kill(&[3]);
-    let liar = Squatter::start(folders(network.dir()).unwrap().remove(3), &runtime);
+    // Any other member that came first in the first batch's turns would begin at once after each result.
+    let first = runtime.block_on(async { Squatter::first_in_turn(&Gateway::new(&network).await.client) });
+    let mut folders = folders(network.dir()).unwrap();
+    let node = folders.iter().position(|folder| folder.id().unwrap() == first).unwrap();
+    network.kill(&[node]);
+    let liar = Squatter::start(folders.remove(node), &runtime);
     let siege = async {
         let gateway = Gateway::new(&network).await;
         let squat = async || {
@@ -159,6 +163,7 @@ fn a_conductor_that_has_invalid_uploads_tested_without_end_keeps_nobody_from_sav
             attempts
         };
         while squat().await < 3 {}
+        assert!(liar.is_first_in_turn());
         let mut load = network.begin("load", &honest);
         while load.try_wait().unwrap().is_none() {
             squat().await;

@@ -570,7 +570,7 @@ fn a_leader_can_salvage_a_batch_from_its_own_sharings_alone() {
     assert_eq!(totals(&network), before, "the answer has changed");
 }
 
-/// Each gives the leader a new worker, which will deal for its next few plans. Sixty would take it over half an hour.
+/// Each gives the leader a new worker, which will deal for its next few plans. Sixty would take it a quarter of an hour.
 #[test]
 fn a_leader_cannot_have_one_part_begun_again_and_again() {
     let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());

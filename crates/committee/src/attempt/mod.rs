@@ -307,8 +307,10 @@ impl<O: Send> Attempt<O> {
             vectors = vec![self.conclude_opening(index, vectors)];
         }
         self.view = self.steps[index].next_view();
+        let mut notes = self.steps[index].notes.values();
+        let is_keyless = purpose == Purpose::Shares && !notes.all(|note| note.signed.has_epoch_key(&self.setting.task));
         self.slot.lock().expect("nothing panics while it holds the slot").reply =
-            Some(Reply { view: self.view, vectors });
+            Some(Reply { view: self.view, vectors, is_keyless });
         true
     }
 

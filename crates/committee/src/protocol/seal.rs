@@ -101,7 +101,8 @@ pub async fn rescue(
     }
     let mine = holding(cx, len, held)?.map(|held| cx.uttered(Purpose::Shares, held.to_vec()));
     let dealings = cx.deal(Round::new(Purpose::Shares, &senders, len), mine).await?;
-    if senders.len() > cx.task().source().quorum() {
+    // Whoever has taken a released seat has no shares, and would learn the fingerprint of the true ones from how far its own is off.
+    if senders.len() > cx.task().source().quorum() && !cx.has_keyless_sender {
         let fingerprint = Fingerprint::new(len, &mut cx.challenge());
         compare(cx, &Vec::from_iter(dealings.iter().map(|shares| fingerprint.of(shares))), Vec::new()).await?;
     }

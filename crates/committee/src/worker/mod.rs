@@ -360,7 +360,9 @@ impl<P: Program> Worker<P> {
         }
         let timeout = patience(self.host.timeout, plan.serial.min(following.joined));
         let Host { keys, conduct, .. } = self.host.clone();
-        let (id, takes_keyless_senders) = (plan.attempt(&self.task), self.program.takes_keyless_senders());
+        let source = self.task.source();
+        let (id, takes_keyless_senders) =
+            (plan.attempt(&self.task), self.program.fewest_holders(source) < source.quorum());
         let setting = Setting { id, task: self.task.clone(), plan, me: self.me, keys, takes_keyless_senders, conduct };
         let attempt = Attempt::start(setting, self.program.clone(), self.coins.seed());
         following.joined = following.joined.saturating_add(1);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, Mutex, OnceLock};
 
-use ledgerline_client::{lock, wire};
+use ledgerline_client::{Client, lock, wire};
 use ledgerline_committee::message::{Envelope, Message};
 use ledgerline_committee::{Input, Keys, Place, Plan, PublicKey, Task, Ticket};
 use ledgerline_node::{Folder, Node, Tap};
@@ -30,6 +30,7 @@ struct Plot {
     invalid: HashSet<Digest>,
     present: BTreeMap<Place, (Ticket, Vec<Input>)>,
     plans: u32,
+    was_first: bool,
 }
 
 impl Squatter {
@@ -38,6 +39,20 @@ impl Squatter {
         let squatter = Arc::<Self>::default();
         run_here(folder, squatter.clone(), &squatter.node, runtime);
         squatter
+    }
+
+    /// The member whose turn comes first when the first partition saves its next batch.
+    pub fn first_in_turn(client: &Client) -> PublicKey {
+        let current = client.replica().current();
+        let partition = current.state.partitions().next().expect("committees have been drawn");
+        let work = Digest::of("saving a batch", &(partition.id, partition.extent.batches, partition.head));
+        let task = Task { network: client.network().id(), work, committee: partition.committee.clone(), senders: None };
+        task.committee.members[first_seat(&task)].id
+    }
+
+    /// Whether it was that member, in the task of its latest attempt.
+    pub fn is_first_in_turn(&self) -> bool {
+        lock(&self.plot).was_first
     }
 
     /// Learns the name of an invalid upload, and calls the roll. Returns how many attempts it has started so far.
@@ -57,6 +72,10 @@ impl Squatter {
             }
         }
     }
+}
+
+fn first_seat(task: &Task) -> Place {
+    usize::from(u16::from_le_bytes([task.id().0[0], task.id().0[1]])) % task.committee.n()
 }
 
 impl Plot {
@@ -96,6 +115,7 @@ impl Tap for Squatter {
             plot.present.insert(*from, (*ticket, holdings.clone()));
             if let Some(plan) = plot.plan() {
                 plot.plans += 1;
+                plot.was_first = plot.task.as_ref().is_some_and(|(task, me)| first_seat(task) == *me);
                 self.tell(&plot, &Message::Plan(plan));
             }
         }

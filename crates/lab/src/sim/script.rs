@@ -46,10 +46,6 @@ impl<S: Send + Sync + 'static, O: Send + 'static> Program for Script<S, O> {
         if self.rescuing { source.t() + 1 } else { source.quorum() }
     }
 
-    fn takes_keyless_senders(&self) -> bool {
-        self.rescuing
-    }
-
     fn is_thrifty(&self) -> bool {
         self.thrifty
     }

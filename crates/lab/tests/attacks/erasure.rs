@@ -121,7 +121,7 @@ fn whoever_takes_a_seat_once_its_epoch_key_is_erased_has_no_say_in_a_product() {
 
 /// They could else give a job's home any total. A rescue may need a sender that has only lost its key.
 #[test]
-fn senders_without_their_epoch_keys_are_heard_only_where_the_program_takes_them() {
+fn senders_without_their_epoch_keys_are_heard_only_in_a_rescue() {
     for rescuing in [false, true] {
         let mut cast = Cast::with_senders(4, 4, &SEED);
         cast.keys[4..].iter_mut().for_each(|keys| *keys = taken(keys));

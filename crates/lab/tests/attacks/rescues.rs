@@ -2,7 +2,7 @@
 //! must then get past that sender.
 
 use ledgerline_committee::note::Purpose;
-use ledgerline_committee::{Offence, Place, rescue, rescue_through_kings};
+use ledgerline_committee::{EpochSecret, Keys, Offence, Place, rescue, rescue_through_kings};
 use ledgerline_lab::sim::{Cast, Script, Step, TIMEOUT};
 use ledgerline_sharing::{Field, Fp, Prg, Shares};
 
@@ -120,4 +120,19 @@ fn those_who_spoil_a_rescue_through_kings_cannot_spoil_one_by_dealing() {
     let liars = [roll[1], roll[4], roll[N]];
     liars.iter().for_each(|&liar| stage.nudge(liar, &[Purpose::Pieces, Purpose::Sums, Purpose::Shares], 0));
     assert_rescued(stage, &liars, &[]);
+}
+
+/// It has taken a released seat, and makes its shares up. With the liars' own, the true ones' fingerprint would be an equation in the data.
+#[test]
+fn a_sender_without_its_epoch_key_is_not_shown_how_far_off_it_is() {
+    let (mut cast, taken) = (cast(), usual_roll(&cast())[N]);
+    let keys = Keys { signing: cast.keys[taken].signing.clone(), epoch: EpochSecret::new(&SEED) };
+    cast.keys[taken] = keys.into();
+    let shares = cast.share(&table(), &mut Prg::new(&SEED));
+    let mut stage =
+        Stage::of(&cast, move |place| Script { rescuing: true, ..Script::new(shares[place].clone(), BY_DEALING) });
+    stage.nudge(taken, &[Purpose::Shares], 0);
+    assert!(stage.begin().senders(&cast.task).contains(&taken));
+    assert!(stage.wire.opened(Purpose::Differences).is_empty(), "the differences are opened");
+    assert_rescued(stage, &[taken], &[]);
 }

@@ -186,11 +186,6 @@ impl Program for Carry {
         fewest_senders(source, matches!(self.method, Method::Rescue(_)))
     }
 
-    /// Its shares may be needed, and the log takes no load from a committee that has been released.
-    fn takes_keyless_senders(&self) -> bool {
-        true
-    }
-
     /// Every sender of a rescue sends all that it has, and the seal shows whether the fewest have sufficed.
     fn is_thrifty(&self) -> bool {
         self.is_hopeful && matches!(self.method, Method::Rescue(_))

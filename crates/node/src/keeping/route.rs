@@ -60,8 +60,11 @@ impl Keeper {
         });
         let first = stretches.first()?.start;
         let (source, senders) = best_source(&sources, first)?;
-        let is_short = |batch| holders((source, senders), batch) < source.committee.quorum();
+        // Those who have lost their epoch keys can send only in a rescue.
+        let keyed = senders.without(source.resigned);
+        let is_short = |batch| holders((source, keyed), batch) < source.committee.quorum();
         let rescue = rescue || is_short(first);
+        let senders = if rescue { senders } else { keyed };
         // A rescue takes the others along, or a liar could make one batch after another short, and a convoy of each.
         let is_alike = |batch: u64| {
             failed.contains(batch) == failed.contains(first)

@@ -12,8 +12,8 @@ const FREE: u32 = 24;
 /// After those, the pause doubles with each so many.
 const DOUBLING: u32 = 4;
 const FIRST_PAUSE_MS: u64 = 1000;
-/// Makes the longest pause eight and a half minutes.
-const MOST_PASSES: u32 = FREE + 9 * DOUBLING;
+/// Makes the longest pause about a minute, which an honest leader may have to wait once all is well again.
+const MOST_PASSES: u32 = FREE + 6 * DOUBLING;
 /// One pass is forgiven for each of these beyond the pause, in which the leader begins none.
 const FORGIVENESS_MS: u64 = 60_000;
 
@@ -72,13 +72,13 @@ mod tests {
     }
 
     #[test]
-    fn a_partition_is_carried_at_once_and_a_part_that_is_begun_for_ever_is_begun_rarely() {
+    fn a_partition_is_carried_at_once_and_a_part_that_is_begun_for_ever_is_begun_once_a_minute() {
         let mut starts = Starts::default();
         assert!((0..1000).all(|batch| (0..4).all(|part| starts.admit(&errand(batch, 0), part, 0))));
         for (nonces, parts) in [(1, 1), (DAY, 1), (1, 2)] {
             let mut starts = Starts::default();
             let begun = (0..DAY).filter(|&at| starts.admit(&errand(0, at % nonces), (at % parts) as u32, at * 1000));
-            assert!((100..240 * parts).contains(&(begun.count() as u64)));
+            assert!((1000..1420 * parts).contains(&(begun.count() as u64)));
         }
     }
 
@@ -93,7 +93,7 @@ mod tests {
             if (0..5).filter(|&member| admits(member)).count() == 5 {
                 last = at;
             }
-            assert!(at - last <= (at / 5).min(512), "it has waited since {last} s, and it is {at} s");
+            assert!(at - last <= (at / 5).min(64), "it has waited since {last} s, and it is {at} s");
         }
     }
 }

@@ -38,7 +38,7 @@ impl Forger {
         notes.sort_by_key(|note| note.header().speaker);
         notes.dedup_by_key(|note| note.header().speaker);
         let evidence = match self.dice.below(8) {
-            0 => Evidence::TwoVersions([note.signed; 2]),
+            0 => Evidence::TwoVersions([note.signed, self.dice.recent(&self.notes)?.0.signed]),
             1 => Evidence::BadParcel { note, member, parcel },
             2 => Evidence::FalseComplaint {
                 rejection: self.protest(&note).rejection,
