@@ -12,4 +12,18 @@ No rule for choosing crews can meet the aim. Each of t liars can be faultless un
 has a liar until t have shown themselves, unless it is picked by luck. A job of one task then takes t+1 times as long, which is 5 at 13 seats and 8 at 22, even with no timeout at all. Running several crews at once
 multiplies the work instead. It would take steps that end without the whole crew, which is another protocol.
 
+Three more were built, and run on the first job of `attacks/laggards.rs`, with four of 13 wasting time. None met the aim, so none was kept.
+
+| Times the honest job | withholding | grudging | 0.9 of a timeout late | a fifth late | stalling seldom |
+| --- | --- | --- | --- | --- | --- |
+| as it is | 7.6 | 8.6 | 5.6 | 3.3 | 4.2 |
+| a first complaint after a quarter of a timeout | 8.7 | 6.2 | 5.7 | 3.3 | 5.0 |
+| a third of the marks make a laggard | 14.3 | 14.6 | 3.3 | 2.0 | 1.9 |
+| both | 5.2 | 9.1 | 3.5 | 2.1 | 3.9 |
+| half the timeout in a conductor's first t+1 attempts | 5.7 | 3.8 | 3.7 | 2.3 | 2.7 |
+| a quarter of it, five times the longest lag | 3.1 | 5.3 | 3.4 | 2.1 | 2.1 |
+| that, and a third of the marks | 3.6 | 6.5 | 3.2 | 2.1 | 2.6 |
+
+Shorter timeouts help most, and stand for the best that any estimate of the latency could do. They would have honest members struck on a busy machine. Fewer marks alone also brought the stallers back in later jobs.
+
 **Test.** `attacks/laggards.rs`, in `open_bugs`.

@@ -20,3 +20,9 @@ The tests of inquests keep their names, and tell the nearest lie that can still 
 That of two ends who keep a piece back expected no name, and now expects the receiver's.
 
 **Cost.** One more step in each proof after kings, and in each transfer through them. The senders of a transfer hear one more step. The wire has a new kind of evidence, and has lost two words and two purposes.
+The random trials took as long as before.
+
+**Planted.** Tests fail if a receiver does not check its accounts, if the pads' weight is fixed, and if a judge overlooks the view, the step or the speaker.
+
+**Second reader.** Held the judge's weights against the senders' for 1,500 random lists of products, tried degenerate outlines, and read for framing and leaks. Nothing was found.
+They checked the rewritten tests. A judge at first held all the weights at once, 100 MB on the word of a seed, and now draws them a block at a time.
