@@ -51,8 +51,8 @@ impl Snapshot {
     /// The snapshot as it travels, still without anybody's word for it.
     pub fn encode(&self) -> CertifiedSnapshot {
         let bytes = borsh::to_vec(self).expect("a vector accepts every write");
-        let bulletin = Bulletin::of(self).digest();
-        CertifiedSnapshot { height: self.tip.height, bytes, bulletin, endorsement: None, decreed: None }
+        let (bulletin, deeds) = (Bulletin::of(self).digest(), self.state.deeds_root());
+        CertifiedSnapshot { height: self.tip.height, bytes, bulletin, deeds, endorsement: None, decreed: None }
     }
 }
 
@@ -61,7 +61,7 @@ impl Snapshot {
 pub struct Checkpoint {
     /// The snapshot's block.
     pub height: u64,
-    /// The hash of its [`Bulletin`]'s hash and of its bytes' hash, so that either can be checked without the other.
+    /// The hash of its [`Bulletin`]'s hash and of [the rest's](CertifiedSnapshot::state), so that either can be checked without the other.
     pub snapshot: Digest,
 }
 
@@ -75,13 +75,13 @@ impl Statement for Checkpoint {
     const DOMAIN: &'static str = "checkpoint";
 }
 
-/// A checkpoint with the council's threshold signature, which needs no knowledge of who sat.
+/// A checkpoint with the council's threshold signatures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Endorsed {
     /// What is signed.
     pub checkpoint: Checkpoint,
-    /// On its digest.
-    pub endorsement: [u8; 48],
+    /// On its digest, under the lasting key and under that of the snapshot's term.
+    pub endorsement: [[u8; 48]; 2],
 }
 
 /// A snapshot's bytes, and the reason to believe them.
@@ -93,8 +93,10 @@ pub struct CertifiedSnapshot {
     pub bytes: Vec<u8>,
     /// The hash of its [`Bulletin`].
     pub bulletin: Digest,
-    /// The council's signature on its [`Checkpoint`]. There is none on the state that a decree starts from.
-    pub endorsement: Option<[u8; 48]>,
+    /// The hash of its committees' [deeds](crate::Deed).
+    pub deeds: Digest,
+    /// As in [`Endorsed`]. There is none on the state that a decree starts from.
+    pub endorsement: Option<[[u8; 48]; 2]>,
     /// Where the council's key is from, if not from the charter.
     pub decreed: Option<Decreed>,
 }
@@ -113,6 +115,9 @@ pub enum SnapshotError {
     /// No endorsement, or a bad one.
     #[error("the council has not endorsed this snapshot")]
     NotEndorsed,
+    /// Its term's key does not follow from the one that its reader knows.
+    #[error("this snapshot is signed by a council whose term had ended")]
+    PastCouncil,
     /// Too few signatures on its decree, a bad one, or a decree that makes no sense.
     #[error("a majority of the member groups has not decreed this council")]
     NotDecreed,
@@ -142,7 +147,7 @@ impl CertifiedSnapshot {
     }
 
     fn checkpoint_of(&self, pieces: &[Digest]) -> Checkpoint {
-        Checkpoint::new(self.height, self.bulletin, gather(pieces))
+        Checkpoint::new(self.height, self.bulletin, Self::join(self.deeds, gather(pieces)))
     }
 
     /// The era that it claims to be of.
@@ -150,9 +155,17 @@ impl CertifiedSnapshot {
         self.decreed.as_ref().map_or(Era::default(), |decreed| decreed.decree.restart.era)
     }
 
-    /// The hash of its bytes.
+    /// The hash of its deeds' hash and of its bytes'.
     pub fn state(&self) -> Digest {
+        Self::join(self.deeds, self.gathered())
+    }
+
+    pub(crate) fn gathered(&self) -> Digest {
         gather(&self.pieces())
+    }
+
+    pub(crate) fn join(deeds: Digest, bytes: Digest) -> Digest {
+        Digest::of("deeds and state", &(deeds, bytes))
     }
 
     /// The hashes of its pieces.
@@ -173,11 +186,14 @@ impl CertifiedSnapshot {
         known: &Snapshot,
         endorsed: impl Fn([u8; 96], &Digest, &[u8; 48]) -> bool,
     ) -> Result<Snapshot, SnapshotError> {
-        self.verify_pieces(network, known, &self.pieces(), endorsed)?;
-        let snapshot = borsh::from_slice(&self.bytes).map_err(|_| SnapshotError::Unreadable)?;
+        let pieces = self.pieces();
+        self.verify_pieces(network, known, &pieces, &endorsed)?;
+        let snapshot: Snapshot = borsh::from_slice(&self.bytes).map_err(|_| SnapshotError::Unreadable)?;
+        let (key, digest) = (snapshot.state.council().term_key(network), self.checkpoint_of(&pieces).digest(network));
         match (&self.endorsement, &self.decreed) {
             (None, Some(decreed)) => decreed.enact(network, snapshot),
-            _ => Ok(snapshot),
+            (Some([_, term]), _) if endorsed(key, &digest, term) => Ok(snapshot),
+            _ => Err(SnapshotError::NotEndorsed),
         }
     }
 
@@ -192,7 +208,7 @@ impl CertifiedSnapshot {
         let (checkpoint, key) = (self.checkpoint_of(pieces), self.key(network, known)?);
         let before = Checkpoint { height: self.height.saturating_sub(1), ..checkpoint };
         match (&self.endorsement, &self.decreed) {
-            (Some(endorsement), _) if endorsed(key, &checkpoint.digest(network), endorsement) => Ok(()),
+            (Some([lasting, _]), _) if endorsed(key, &checkpoint.digest(network), lasting) => Ok(()),
             (None, Some(decreed)) if decreed.decree.from == before => Ok(()),
             _ => Err(SnapshotError::NotEndorsed),
         }

@@ -8,7 +8,7 @@ use ledgerline_sharing::Digest;
 use super::State;
 use crate::job::Present;
 use crate::{
-    Abort, Accusation, Alarm, Attested, Batch, Beacon, Bequest, Cancellation, Chime, Contact, Council, Dated, Entry,
+    Abort, Accusation, Alarm, Answer, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Dated, Entry,
     Event, Filed, Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network,
     Node, Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resignation,
     Resolution, Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
@@ -47,7 +47,7 @@ impl State {
             }
             Entry::Batch(batch) => self.save(network, now, batch),
             Entry::Holding(claim) => self.claim(network, claim),
-            Entry::Bequest(bequest) => self.bequeath(network, bequest),
+            Entry::Bequest(bequest) => self.bequeath(network, beacon, now, bequest).map(|()| None),
             Entry::Resignation(resignation) => self.resign(network, resignation),
             Entry::Resharing(resharing) => self.reshare(network, now, resharing),
             Entry::Job(request) => self.ask(network, now, request),
@@ -56,7 +56,7 @@ impl State {
             Entry::Chime(chime) => self.strike(network, now, *chime),
             Entry::Alarm(alarm) => self.raise(network, now, alarm),
             Entry::Handover(handover) => self.hand_over(network, now, handover),
-            Entry::Council(motion) => self.hear(network, motion),
+            Entry::Council(motion) => self.hear(network, beacon, motion),
             Entry::Unseat(both) => Arc::make_mut(&mut self.council).suspect(network, &self.roster, both).map(|()| None),
             Entry::Opening(opening) => self.begin_opening(network, now, opening),
             Entry::Milestone(milestone) => self.reach(network, milestone),
@@ -100,15 +100,6 @@ impl State {
         council.into_iter().for_each(|council| self.install(council, now.time_ms));
     }
 
-    /// Goes on after a decree.
-    pub(crate) fn resume(&mut self, position: Position) {
-        self.position = position;
-        for partition in self.partitions.iter_mut().map(Arc::make_mut) {
-            let batches = partition.extent.batches;
-            partition.custodies_mut().for_each(|custody| custody.decreed_after = batches);
-        }
-    }
-
     /// Takes note of a block's digest, for those who will jump over it.
     pub fn pass(&mut self, height: u64, digest: Digest) {
         Arc::make_mut(&mut self.landmarks).pass(height, digest);
@@ -118,9 +109,9 @@ impl State {
         (self.council, self.changed_ms) = (Arc::new(council), now_ms);
     }
 
-    fn hear(&mut self, network: &Network, motion: &Signed<Motion>) -> Result<Filing, Rejection> {
+    fn hear(&mut self, network: &Network, beacon: &impl Beacon, motion: &Signed<Motion>) -> Result<Filing, Rejection> {
         self.roster.node(&motion.signer).ok_or(Rejection::NotAMember)?;
-        Arc::make_mut(&mut self.council).hear(network, motion).map(|()| None)
+        Arc::make_mut(&mut self.council).hear(network, beacon, motion).map(|()| None)
     }
 
     fn resolve(&mut self, network: &Network, resolved: &Resolved) -> Result<Filing, Rejection> {
@@ -247,11 +238,6 @@ impl State {
         self.partition_mut(partition)?.custody_mut(tenure)?.resign(&resignation.signer).map(|()| None)
     }
 
-    fn bequeath(&mut self, network: &Network, bequest: &Signed<Bequest>) -> Result<Filing, Rejection> {
-        bequest.verify(network)?;
-        self.partition_mut(bequest.statement.partition)?.bequeath(&bequest.signer, &bequest.statement).map(|()| None)
-    }
-
     fn reshare(&mut self, network: &Network, now: Moment, attested: &Attested<Resharing>) -> Result<Filing, Rejection> {
         let (resharing, at) = (attested.statement.clone(), self.next());
         let signers = self.partition_mut(resharing.partition)?.reshare(network, at, now, attested)?;
@@ -281,13 +267,18 @@ impl State {
             return Err(Rejection::NotRunning);
         } else if let Some(job) = self.jobs.tested_by(&outcome.job) {
             return Ok(self.conclude_test(network, now, job, outcome));
+        } else if let Answer::Published(_) = outcome.answer {
+            Arc::make_mut(&mut self.jobs).keep(outcome.version);
         }
         Ok(self.close(network, now, outcome.job, Event::Answered(outcome.clone())))
     }
 
     fn begin_opening(&mut self, network: &Network, now: Moment, it: &Attested<Opening>) -> Result<Filing, Rejection> {
-        self.check_at_home(network, &it.statement.job, it)?;
-        Arc::make_mut(&mut self.jobs).begin_opening(it.statement, now).map(|()| None)
+        let version = self.check_at_home(network, &it.statement.job, it)?;
+        let jobs = Arc::make_mut(&mut self.jobs);
+        jobs.begin_opening(it.statement, now)?;
+        jobs.keep(version);
+        Ok(None)
     }
 
     fn reach(&mut self, network: &Network, attested: &Attested<Milestone>) -> Result<Filing, Rejection> {

@@ -15,7 +15,11 @@ fn id(index: u32) -> PublicKey {
 }
 
 fn ready(sharing: u8, exposed: &[u32]) -> Speech {
-    Speech::Ready(Readiness { sharing: Digest([sharing; 32]), exposed: exposed.iter().copied().map(id).collect() })
+    Speech::Ready(Readiness {
+        sharing: Digest([sharing; 32]),
+        key: [sharing; 96],
+        exposed: exposed.iter().copied().map(id).collect(),
+    })
 }
 
 impl Log {
@@ -101,6 +105,21 @@ fn a_term_ends_only_when_every_nominee_holds_the_same_sharing() {
     log.state.end_block(&log.network, log.now, Some(LAST));
     assert_eq!(log.state.council().sitting().map(|term| (term.number, term.after)), Some((1, LAST)));
     assert!(!log.state.council().has_given_up(1));
+}
+
+#[test]
+fn a_liar_cannot_spoil_the_signature_on_the_next_terms_key() {
+    let mut log = Log::resharing(8);
+    log.all_say(0..4, ready(7, &[]));
+    let (before, network) = (log.state.council().clone(), log.network.clone());
+    let signed = |by, key| Speech::Succeeded(sign([by; 96], &Succession { term: 1, key: [key; 96] }.digest(&network)));
+    assert_eq!([signed(0, 8), signed(7, 7)].map(|it| log.say(0, it)), [Err(Rejection::BadSignature); 2]);
+    assert_eq!(log.say(5, signed(0, 7)), Err(Rejection::NotAMember));
+    log.say(0, signed(0, 7)).unwrap();
+    assert_eq!(log.say(1, signed(0, 8)), Err(Rejection::Repeated));
+    log.state.end_block(&network, log.now, Some(LAST));
+    assert_eq!(log.state.council().term_key(&network), [7; 96]);
+    assert!(log.state.council().follows(&network, &before, |key, digest, it| Plain.endorsed(key, digest, it)));
 }
 
 #[test]

@@ -46,6 +46,15 @@ impl Beacon for Plain {
     fn value(&self, round: u64, proof: &[u8]) -> Option<Digest> {
         (proof == round.to_le_bytes()).then(|| Digest::of("beacon", &round))
     }
+
+    fn endorsed(&self, key: [u8; 96], digest: &Digest, endorsement: &[u8; 48]) -> bool {
+        sign(key, digest) == *endorsement
+    }
+}
+
+/// Stands in for a threshold signature.
+pub fn sign(key: [u8; 96], digest: &Digest) -> [u8; 48] {
+    std::array::from_fn(|index| key[0] ^ digest.0[index % 32])
 }
 
 pub fn reveal(round: u64) -> Entry {
