@@ -69,7 +69,7 @@ new client only when it picks that member for its recall, which costs 2 s.
 ## Still open
 
 - A lying conductor with a hostile driver could have kept a task for ever, since an attempt on invalid uploads is a result,
-  and a result sends the others to the back of the line. Members now stop waiting for their turns. `network/hostile.rs` mounts this, and passes even without that rule: members defer to only two attempts of a conductor.
+  and a result sends the others to the back of the line. Members now stop waiting for their turns. `network/hostile.rs` mounts this, and fails without both that rule and the one by which members defer to only two attempts of a conductor.
 - A hostile driver with t lying members can offer an upload that only t+1 honest members hold. The attempt on it stalls
   before its conductor turns to other uploads, so each batch may cost a few timeouts.
 - Eight enrolled drivers can fill the pool for short uploads, and two the pool for long ones, with uploads that too few hold.

@@ -9,7 +9,10 @@
 - K68: the checkers now have wrong clocks, decrees with nodes away, two kinds of liar at once, committees of 22, links of 20 Mbit/s, a storm of 100 nodes, a bound on memory, and a handoff in every epoch.
   `docs/reliability.md` says which of those were seen to catch a bug. `power-cuts` drops unsynced writes, and catches a store that never syncs. `full-size` has a partition's 730,000 trips.
 - K74: the test of a restarted member retried until a baton came in time. It now restarts the member once, after the others have summed the round, and that member must be handed every chunk.
-  That is looser in one point: a baton that always came after the member's 3 s of patience would pass.
+  That would pass a baton that always came late, so `a_restarted_member_is_handed_every_chunk_before_it_sums_any` in `world.rs` does the same in virtual time, and allows it a second. It fails on a baton that is held back.
+- K75: the test of a conductor who keeps a batch with invalid uploads passed with every guard removed, since three times in four an honest member's turn came first. Its liar is now the member that comes first.
+  It fails without both the node's rule and the worker's limits on deferring, and passes with either.
+- K76: [calls are fuzzed, and bugs were planted under each fuzzer](K76-trials-miss-planted-bugs.md).
 
 **Open.**
 
@@ -17,8 +20,7 @@
 - K72: the forecast of the council's capture is held to 1.3 times its simulation again, which now runs ten times as long. Those of lost quorums and partitions are 1.29 and 3.11 times theirs, and are held
   to 1.35 and 3.2, in place of 2 and 4. The first bounds were 1.1 and 1.6: `races::open_bugs::the_harm_of_steady_churn_is_not_overstated`. The model has not been changed for it.
 - K73: without the sync of a seat's folder, all eight seeds of `blackout` fail. Without that of the epoch keys' folder none does, nor any of 32 of `release-blackout` without that of the records. Other syncs may cover both by now.
-- K75: several fixes have no test on processes.
-- K76: clients' calls are not fuzzed. Entries now are (`ledger/tests/rules/walk.rs`), and so are the council's links (`council/src/hostile.rs`).
+- K75: a handoff that carries on past halfway, the month of exclusions, a job's deadline and the attacks on seats are tested on the ledger's rules alone, and the three attacks on loads on a store alone.
 - K78: the container has [never been built](K78-packages.md).
 
 **Planted.** If a waiting offer keeps its parcel open, the member takes 731 MB, and `offers_that_wait_hold_no_more_than_they_have_sent` (K75) fails.
