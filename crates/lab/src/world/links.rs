@@ -96,9 +96,10 @@ pub fn address(machine: usize) -> SocketAddr {
     (Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + machine as u32), 7000).into()
 }
 
-fn machine_at(address: SocketAddr) -> usize {
-    let IpAddr::V4(ip) = address.ip() else { unreachable!("every simulated address is IPv4") };
-    (ip.to_bits() - FIRST_ADDRESS.to_bits()) as usize
+fn machine_at(address: SocketAddr) -> Option<usize> {
+    let IpAddr::V4(ip) = address.ip() else { return None };
+    let machine = ip.to_bits().checked_sub(FIRST_ADDRESS.to_bits())? as usize;
+    kernel::with(|kernel| machine < kernel.machines.len()).then_some(machine)
 }
 
 pub fn bind() -> Arrivals {
@@ -112,7 +113,8 @@ pub fn bind() -> Arrivals {
 
 /// Takes a round trip for TCP and one for TLS. It tries for as long as nothing comes back.
 pub async fn connect(key: PublicKey, to: SocketAddr) -> Result<Box<dyn Socket>, CallError> {
-    let (me, peer) = (kernel::with(|kernel| kernel.me()), machine_at(to));
+    let peer = machine_at(to).ok_or(CallError::Unreachable(ErrorKind::HostUnreachable))?;
+    let me = kernel::with(|kernel| kernel.me());
     let round_trip = kernel::with(|kernel| 2 * delay(kernel, me, peer));
     for _ in ["TCP", "TLS"] {
         kernel::sleep_until(now() + round_trip).await;
