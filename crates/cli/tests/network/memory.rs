@@ -1,0 +1,77 @@
+//! A job that a node has no room for is given up, and never ends the node.
+
+use ledgerline_cli::local::folders;
+use ledgerline_node::{Config, Limits};
+
+use crate::harness::{Cooperative, eventually};
+use crate::jobs::{Quantiles, loaded, logged};
+use crate::trips::totals;
+
+const GIVES_UP: &str = "the node cannot do this job, and takes no more part in it";
+/// Room for a count, and not for one chunk of many quantiles.
+const LITTLE: Option<f64> = Some(0.07);
+
+/// A liar whose first lie never comes.
+const HONEST: &str = "needle --every 18446744073709551615";
+
+fn restart_with(network: &Cooperative, index: usize, memory_gb: Option<f64>) {
+    let folder = folders(network.dir()).unwrap().swap_remove(index);
+    network.kill(&[index]);
+    folder
+        .configure(&Config { limits: Limits { memory_gb, ..Limits::default() }, ..folder.config().unwrap() })
+        .unwrap();
+    network.local("start", &index.to_string()).ok();
+}
+
+#[test]
+fn a_job_that_too_many_members_lack_the_memory_for_is_refused_with_the_reason_and_the_next_runs() {
+    let (network, rows) = loaded("--nodes 4", 3_000);
+    (0..2).for_each(|index| restart_with(&network, index, LITTLE));
+    network.run(&["query", &Quantiles(24).sql(), "--timeout", "600s"]).fails(3, "it takes more memory than they have");
+    assert_eq!(network.running().len(), 4);
+    assert_eq!(network.totals(), totals(&rows));
+}
+
+#[test]
+fn sums_that_are_all_on_disk_give_the_same_answer_though_a_member_must_have_them_again() {
+    let ((network, rows), question) = (loaded("--nodes 7 --council 7 --grace 10m", 2_000), Quantiles(4));
+    let members = network.members(0);
+    let start = |index| network.corrupt(index, &format!("{HONEST} --room 0"));
+    members.iter().copied().for_each(start);
+    let job = question.begin(&network);
+    eventually("a round is over", || !logged(&network, members.clone(), "a round is over").is_empty());
+    start(members[0]);
+    network.kill(&members[1..2]);
+    question.check(&network, &job, &rows);
+    assert!(members[2..].iter().all(|&index| !logged(&network, [index], "sums go to disk").is_empty()));
+    assert!(network.run(&["verdicts"]).ok().is_empty());
+}
+
+#[test]
+fn no_job_ends_a_node_twice() {
+    let ((network, rows), question) = (loaded("--nodes 7 --council 7 --grace 10m", 2_000), Quantiles(8));
+    let members = network.members(0);
+    restart_with(&network, members[0], LITTLE);
+    // The job needs it, and so is still open when it is back.
+    network.kill(&members[1..2]);
+    let job = question.begin(&network);
+    let said = |message| logged(&network, [members[0]], message).len();
+    eventually("it is short of memory", || said(GIVES_UP) == 1);
+    restart_with(&network, members[0], None);
+    let rounds = said("summing a round");
+    eventually("it stays out of the job", || said(GIVES_UP) == 2);
+    network.restart();
+    question.check(&network, &job, &rows);
+    assert_eq!(said("summing a round"), rounds);
+}
+
+#[test]
+fn a_job_whose_messages_no_link_carries_is_refused_with_the_reason_and_the_next_runs() {
+    let (network, rows) = loaded("--nodes 4", 500);
+    (0..4).for_each(|index| network.corrupt(index, &format!("{HONEST} --longest 100000")));
+    // The first fails in a chunk, and the second as its home opens a round.
+    for sql in ["SELECT sum(distance_m // duration_s) FROM trips", &Quantiles(8).sql()] {
+        network.run(&["query", sql, "--timeout", "600s"]).fails(3, "longer than their links carry");
+    }
+    assert_eq!(network.totals(), totals(&rows));
+}
