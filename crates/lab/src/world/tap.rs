@@ -17,6 +17,7 @@ use ledgerline_node::{Engine, Node, Tap};
 use ledgerline_sharing::Digest;
 
 use super::council::Council;
+use super::heckler::Models;
 use super::kernel;
 
 /// What the nodes have done.
@@ -30,6 +31,7 @@ pub struct Sightings {
     pub caught: BTreeMap<usize, BTreeSet<PublicKey>>,
     /// Of the re-sharings and Releases that honest nodes have posted.
     pub fewest_signers: Option<usize>,
+    pub calls: Models,
     /// Why nodes have stopped by themselves.
     pub failures: Vec<String>,
 }
@@ -84,6 +86,7 @@ impl Tap for Watcher {
 
     fn reply(self: Arc<Self>, request: Bytes, reply: BoxFuture<'static, Bytes>) -> BoxFuture<'static, Bytes> {
         lock(&self.sightings).messages += 1;
+        lock(&self.sightings).calls.note(&request);
         let reply = self.inner.clone().reply(request.clone(), reply);
         match borsh::from_slice(&request) {
             Ok(Request::Approve(Approve(handover))) if self.is_honest => Box::pin(self.check_records(handover, reply)),

@@ -19,6 +19,7 @@ use super::cargo::{Cargo, Carry};
 use super::dock::Dock;
 use super::jigsaw::Jigsaw;
 use super::lead::Plea;
+use super::starts::Starts;
 use super::{Keeper, READYING, custody_of};
 use crate::seat::{Bid, Saved};
 use crate::tasks::{Report, Running};
@@ -33,6 +34,8 @@ const EXPIRY_PERIOD_MS: u64 = 30_000;
 pub struct Serving {
     /// By the receivers' tenure, the leader's seat and the lane.
     sending: Mutex<HashMap<(u64, Place, u8), Arc<Lane>>>,
+    /// By the receivers' tenure, the leader's seat, and whether this member sends.
+    starts: Mutex<HashMap<(u64, Place, bool), Starts>>,
     /// By the leader's seat.
     desks: Vec<Desk>,
     /// Of the errands that it receives, by their batches. Leaders who call for the same ones have them fetched once.
@@ -90,7 +93,7 @@ struct Arrival {
 impl Serving {
     pub fn new(committee: &Committee) -> Self {
         let desks = committee.members.iter().map(|_| Desk::default()).collect();
-        Self { sending: Mutex::default(), desks, papers: Mutex::default() }
+        Self { sending: Mutex::default(), starts: Mutex::default(), desks, papers: Mutex::default() }
     }
 
     pub fn berth(&self, leader: Place, errand: &Errand) -> Option<&Berth> {
@@ -137,7 +140,7 @@ impl Desk {
 
 /// What an errand has brought, once its parts have these names.
 pub fn load(errand: &Errand, names: &[Digest]) -> Load {
-    Load { batches: errand.batches.clone(), transcripts: Digest::of("parts of an errand", &names) }
+    Load { from: errand.from, batches: errand.batches.clone(), transcripts: Digest::of("parts of an errand", &names) }
 }
 
 /// An errand's committees, receivers first, while the log can still take its result.
@@ -162,6 +165,8 @@ impl Keeper {
         let (receivers, senders) = committees(&errand, &current)?;
         let ((batches, cargo), part) = (self.cargo(&errand)?, part as usize);
         let seat = receivers.seat_of(&leader).filter(|_| part < cargo.parts())?;
+        let (key, now_ms) = ((errand.to, seat, sending), current.tip.moment.time_ms);
+        lock(&self.serving.starts).entry(key).or_default().admit(&errand, part as u32, now_ms).then_some(())?;
         if !sending && seat != self.seat.place {
             lock(&self.rivals).hear(leader, errand.previous, self.clock.now());
         }
@@ -426,6 +431,8 @@ impl Keeper {
             let is_taken =
                 |lane: &Lane| lane.try_lock().is_ok_and(|it| it.iter().any(|it| is_live(&it.errand, it.joined)));
             lock(&self.serving.sending).retain(|_, lane| Arc::strong_count(lane) > 1 || is_taken(lane));
+            let receives = |to| current.state.partitions().any(|it| it.receives(to));
+            lock(&self.serving.starts).retain(|key, _| receives(key.0));
             let berths = self.serving.desks.iter().flat_map(|desk| &desk.berths);
             for mut berth in berths.filter_map(|berth| berth.try_lock().ok()) {
                 berth.take_if(|it| !is_live(&it.errand, it.joined));
