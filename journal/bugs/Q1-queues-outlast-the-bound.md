@@ -15,6 +15,9 @@ That costs one byte of the state and ten more keys, and a pool in which only suc
 and by quantiles that took twelve rounds, so that a median of 7 s waited 79 s to begin. Its client had asked again by then. A weight cannot foresee rounds, logbooks or handoffs.
 Now up to two jobs of that lane that have run for longer than their charge, and for 5 s, no longer count against its places. The same seed then passed, with no demand over 111 s. That is one run, and its faults fall differently each time.
 
+That run's handoffs were slow too, but not for [H10](H10-rescue-carried-twice.md)'s waste: one load was carried twice in eight of them. A routine handoff goes at a quarter of its speed while a job runs, for half an epoch,
+and with a queue one always does. Two loads took 10 to 19 s before that moment, and three or four 8 to 10 s after it.
+
 **Cost.** Up to seven jobs run at once where five did, so a slow one may be slower. The state has when each job began.
 
 **Why the rest cannot be fixed.** P17 gives every job 180 s. Twenty jobs of 10 s are 200 s of work in any order, and one job can have more bytes than its links carry in 180 s. The main job must be admitted, and asking within the budget must not be refused (P17, P44).

@@ -55,9 +55,10 @@ fn a_second_signature_on_one_note_does_not_keep_its_parcel_from_a_member() {
     key.hash_prefix = [1; 32];
     dispute.stage.rewrite(dispute.liar, move |to, word| match word {
         Word::Note { mut note, parcel: Some(_) } if to == victim => {
-            let signed = raw_sign::<ed25519_dalek::Sha512>(&key, &Digest::of("note", note.header()).0, &(&key).into());
-            let first = std::mem::replace(&mut note.signed.signature, Signature(signed.to_bytes()));
-            assert!(note.is_genuine(&task) && note.signed.signature != first);
+            let digest = Digest::of("key of notes", &note.header().key);
+            let signed = raw_sign::<ed25519_dalek::Sha512>(&key, &digest.0, &(&key).into());
+            let first = std::mem::replace(&mut note.signed.warrant, Signature(signed.to_bytes()));
+            assert!(note.is_genuine(&task) && note.signed.warrant != first);
             Some(Word::Note { note, parcel: None })
         }
         word => Some(word),

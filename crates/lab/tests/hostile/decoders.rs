@@ -62,7 +62,7 @@ fn mutate(target: fn(&[u8]) -> bool, corpus: &[Bytes], rounds: usize) -> usize {
 fn the_corpus_has_every_kind_of_word_and_of_evidence() {
     let kinds = BTreeSet::from_iter(corpus().into_keys().map(|key| key.0));
     let count = |tag| kinds.iter().filter(|kind| kind[0] == tag).count();
-    assert_eq!((count(b's'), count(b'v')), (6, 5), "{kinds:?}");
+    assert_eq!((count(b's'), count(b'v')), (6, 8), "{kinds:?}");
 }
 
 #[test]
@@ -102,6 +102,13 @@ fn verdicts_from_a_made_up_committee_are_judged_in_bounded_memory() {
     assert_eq!(upheld.len(), 7, "forgeries reach the end of every kind of check: {upheld:?}");
 }
 
+#[test]
+fn no_verdict_that_a_liar_forges_with_its_own_keys_names_another() {
+    let upheld: BTreeSet<_> =
+        (0..10_000).filter_map(|seed| fuzz::framing(&coins("framing", seed).bytes::<128>())).collect();
+    assert_eq!(upheld.len(), 7, "forgeries reach the end of every kind of check: {upheld:?}");
+}
+
 /// No seat past 127 has a point to evaluate a polynomial at. The forger cannot deal to so many, so this is made by hand.
 #[test]
 fn a_verdict_about_a_committee_past_the_largest_is_dismissed() {
@@ -110,10 +117,18 @@ fn a_verdict_about_a_committee_past_the_largest_is_dismissed() {
         let roll = (0..n).map(|place| (place, Ticket([0; 16]))).collect();
         let plan = Plan { conductor: 0, serial: 0, roll, inputs: Vec::new() };
         let (attempt, view) = (plan.attempt(&task), Digest::default());
-        let header = Header { attempt, step: 0, speaker: 0, purpose: Purpose::Products, view, body: view };
+        let header = Header {
+            attempt,
+            step: 0,
+            speaker: 0,
+            key: task.committee.members[0].id,
+            purpose: Purpose::Products,
+            view,
+            body: view,
+        };
         let parcel = Bytes::from([&dealing::label(&header.context(), member).0[..], &[0; 65]].concat());
         let commitment = Commitment { len: 1, hashes: vec![dealing::hash(&parcel); n], check: vec![Ext::X; n / 3 + 1] };
-        let note = Note::new(header, borsh::to_vec(&commitment).unwrap().into(), &keys[0].signing);
+        let note = Note::new(header, borsh::to_vec(&commitment).unwrap().into(), &keys[0]);
         let evidence = Evidence::BadParcel { note, member, parcel };
         let verdict = Verdict { task: Task::clone(&task), plan, culprit: 0, evidence };
         assert_eq!(verdict.check().map(|named| named.1), offence);

@@ -251,6 +251,19 @@ fn a_draw_among_far_fewer_nodes_than_usual_is_shown_until_all_are_drawn_again() 
 mod open_bugs {
     use super::*;
 
+    /// K36. Seven groups bring most of the nodes, and fall silent. The other thirteen could fill a committee. No fix is possible.
+    #[test]
+    #[should_panic(expected = "groups with half of a committee have stopped the draws")]
+    fn draws_go_on_without_groups_that_have_raised_the_turnout() {
+        let mut log = Log::grouped(34, |index| if index < 13 { index } else { 13 + index % 7 });
+        let epoch = log.state.epoch();
+        log.epoch_of(0..34);
+        assert_eq!(log.state.epoch(), epoch + 1);
+        log.hand_all_over_with(&ALL);
+        log.epoch_of(0..13);
+        assert!(log.state.epoch() > epoch + 1, "groups with half of a committee have stopped the draws");
+    }
+
     /// K51.
     #[test]
     #[should_panic(expected = "half the nodes are silenced without an alarm")]
