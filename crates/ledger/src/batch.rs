@@ -171,7 +171,7 @@ impl Resharing {
 /// The batches that one errand has shared anew.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Load {
-    /// The senders' committee.
+    /// The senders' committee, or the last of them if heirs each sent a part.
     pub from: u64,
     /// Which batches.
     pub batches: Ranges,

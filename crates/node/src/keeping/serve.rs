@@ -166,7 +166,10 @@ impl Keeper {
         let ((batches, cargo), part) = (self.cargo(&errand)?, part as usize);
         let seat = receivers.seat_of(&leader).filter(|_| part < cargo.parts())?;
         let (key, now_ms) = ((errand.to, seat, sending), current.tip.moment.time_ms);
-        lock(&self.serving.starts).entry(key).or_default().admit(&errand, part as u32, now_ms).then_some(())?;
+        // A jigsaw's later ranges belong to its start. Their senders count them.
+        if self.senders_range(&errand)?.first == self.seat.range.first {
+            lock(&self.serving.starts).entry(key).or_default().admit(&errand, part as u32, now_ms).then_some(())?;
+        }
         if !sending && seat != self.seat.place {
             lock(&self.rivals).hear(leader, errand.previous, self.clock.now());
         }
