@@ -25,6 +25,7 @@ Members erase their shares after each term, also when they [leave](C10-leaver-ke
 
 **What is left.** A [dropped committee's deed](C1-C2-C3-K1-decree-drops-trips.md) counts by the lasting key alone (`open_bugs` in `rules/heirs.rs`). The council of the decree's start could forge one in any design, and earlier ones need not be able to.
 A deed would have to bear its term's signature and the successions back to that start. Its holder does not know beforehand where that will be, so it would keep them all, and the log would check a pairing for each.
+If the old log had run on for over a day, its state would no longer have them, and trips that are found again today would be lost. So that was not built.
 
 **Second reading of that proof.** The forgers lack the groups' keys, which the proof had passed over. But a signature of the groups on a state is only a later charter, and the councils since can forge from there.
 To stop that the groups would have to sign every five minutes, with keys that are meant to be offline, and no client could start without them (P17, P18). The word of nodes of many groups is no help, since a quorum's disks hold such nodes' keys,
