@@ -98,6 +98,9 @@ pub trait Program: Send + Sync + 'static {
     }
 
     /// The fewest holders of the inputs that an attempt needs. Only a rescue can do with fewer than 2t+1.
+    ///
+    /// A rescue also takes senders that have lost their epoch keys. So may whoever has taken a seat after its Release take part, and the
+    /// result must be of no use by then.
     fn fewest_holders(&self, source: &Committee) -> usize {
         source.quorum()
     }

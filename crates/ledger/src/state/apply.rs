@@ -9,9 +9,9 @@ use super::State;
 use crate::job::Present;
 use crate::{
     Abort, Accusation, Alarm, Answer, Attested, Batch, Beacon, Cancellation, Chime, Contact, Council, Dated, Entry,
-    Event, Filed, Handover, History, Holding, JobId, JobRequest, LastBlock, Milestone, Moment, Motion, Named, Network,
-    Node, Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection, Resharing, Resignation,
-    Resolution, Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
+    Event, Filed, Handover, Headway, History, Holding, Inability, JobId, JobRequest, LastBlock, Milestone, Moment,
+    Motion, Named, Network, Node, Opening, Outcome, Partition, PartitionId, Position, Reached, Record, Rejection,
+    Resharing, Resignation, Resolution, Resolved, Reveal, Role, Signed, Trail, Version, Volumes, Vouch,
 };
 
 /// What an entry that counted did.
@@ -46,9 +46,10 @@ impl State {
                     .inspect(|_| self.erase_withdrawn(network, now, &before))
             }
             Entry::Batch(batch) => self.save(network, now, batch),
-            Entry::Holding(claim) => self.claim(network, claim),
+            Entry::Holding(claim) => self.claim(network, now, claim),
             Entry::Bequest(bequest) => self.bequeath(network, beacon, now, bequest).map(|()| None),
             Entry::Resignation(resignation) => self.resign(network, resignation),
+            Entry::Headway(headway) => self.note_headway(network, now, headway),
             Entry::Resharing(resharing) => self.reshare(network, now, resharing),
             Entry::Job(request) => self.ask(network, now, request),
             Entry::Outcome(outcome) => self.answer(network, now, outcome),
@@ -61,6 +62,7 @@ impl State {
             Entry::Opening(opening) => self.begin_opening(network, now, opening),
             Entry::Milestone(milestone) => self.reach(network, milestone),
             Entry::Cancel(cancellation) => self.cancel(network, now, cancellation),
+            Entry::Inability(inability) => self.give_up(network, now, inability),
             Entry::Abort(job) => self.abort(network, now, *job),
             Entry::Resolution(resolved) => self.resolve(network, resolved),
             Entry::Exclusion(exclusion) => self.exclude(network, now, exclusion).map(|()| None),
@@ -225,11 +227,16 @@ impl State {
         Ok(Some((History::Partition(batch.partition), Event::Saved { batch: batch.clone(), signers })))
     }
 
-    fn claim(&mut self, network: &Network, claim: &Signed<Holding>) -> Result<Filing, Rejection> {
+    fn claim(&mut self, network: &Network, now: Moment, claim: &Signed<Holding>) -> Result<Filing, Rejection> {
         claim.verify(network)?;
         let at = self.next();
-        self.partition_mut(claim.statement.partition)?.claim(at, &claim.signer, &claim.statement)?;
+        self.partition_mut(claim.statement.partition)?.claim(at, now, &claim.signer, &claim.statement)?;
         Ok(None)
+    }
+
+    fn note_headway(&mut self, network: &Network, now: Moment, said: &Signed<Headway>) -> Result<Filing, Rejection> {
+        said.verify(network)?;
+        self.partition_mut(said.statement.partition)?.note_headway(&said.signer, said.statement, now).map(|()| None)
     }
 
     fn resign(&mut self, network: &Network, resignation: &Signed<Resignation>) -> Result<Filing, Rejection> {
@@ -240,8 +247,11 @@ impl State {
 
     fn reshare(&mut self, network: &Network, now: Moment, attested: &Attested<Resharing>) -> Result<Filing, Rejection> {
         let (resharing, at) = (attested.statement.clone(), self.next());
-        let signers = self.partition_mut(resharing.partition)?.reshare(network, at, now, attested)?;
-        Ok(Some((History::Custody(resharing.partition, resharing.tenure), Event::Reshared { resharing, signers })))
+        let (signers, taken) = self.partition_mut(resharing.partition)?.reshare(network, at, now, attested)?;
+        Ok(Some((
+            History::Custody(resharing.partition, resharing.tenure),
+            Event::Reshared { resharing, signers, taken },
+        )))
     }
 
     fn ask(&mut self, network: &Network, now: Moment, request: &Signed<JobRequest>) -> Result<Filing, Rejection> {
@@ -294,6 +304,17 @@ impl State {
         }
         let version = Arc::make_mut(&mut self.jobs).withdraw(&job, signed.signer)?;
         Ok(self.close(network, now, job, Event::Cancelled { job, version, opened: self.jobs.opened(&job) }))
+    }
+
+    fn give_up(&mut self, network: &Network, now: Moment, signed: &Signed<Inability>) -> Result<Filing, Rejection> {
+        let partition = self.partition(signed.statement.partition)?;
+        if signed.statement.tenure != partition.tenure {
+            return Err(Rejection::Outdated);
+        }
+        let seat = partition.committee.seat_of(&signed.signer).ok_or(Rejection::NotAMember)?;
+        let t = partition.committee.t();
+        signed.verify(network)?;
+        Arc::make_mut(&mut self.jobs).give_up(signed.statement, seat, t, now).map(|()| None)
     }
 
     fn abort(&mut self, network: &Network, now: Moment, job: JobId) -> Result<Filing, Rejection> {

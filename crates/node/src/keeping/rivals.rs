@@ -104,11 +104,12 @@ impl Rivals {
         (self.debts, self.defaulters) = Default::default();
     }
 
-    /// Whether to cut a convoy short that began at some moment, for a fellow who has called since. It is charged the `loss`.
-    pub fn give_way(&mut self, began: Instant, loss: Duration) -> bool {
+    /// Whether to cut a convoy short that began at some moment, for a fellow who has called since and `outranks` this member.
+    /// It is charged the `loss`.
+    pub fn give_way(&mut self, began: Instant, loss: Duration, outranks: impl Fn(&PublicKey) -> bool) -> bool {
         let counts = |leader| !self.bench.wastes_turns(&self.committee, leader) && !self.defaulters.contains(leader);
-        let callers =
-            Vec::from_iter(self.leaders.iter().filter(|(leader, rival)| rival.heard > began && counts(leader)));
+        let callers = self.leaders.iter().filter(|(leader, rival)| rival.heard > began && counts(leader));
+        let callers = Vec::from_iter(callers.filter(|(leader, _)| outranks(leader)));
         callers.iter().for_each(|(leader, _)| *self.debts.entry(**leader).or_default() += loss);
         !callers.is_empty()
     }
@@ -124,14 +125,17 @@ impl Rivals {
     }
 
     /// Whether to leave the successor of `previous` to others for a further `pause`, which is charged to them.
-    pub fn defer(&mut self, previous: Position, pause: Duration, now: Instant) -> bool {
+    ///
+    /// While `links_lag`, a leader that misses a probe is most likely behind its own errand's bytes.
+    pub fn defer(&mut self, previous: Position, pause: Duration, now: Instant, links_lag: bool) -> bool {
         let (Self { committee, bench, leaders, debts, defaulters, .. }, mut deferred) = (self, false);
         for (leader, rival) in leaders.iter_mut().filter(|(_, rival)| rival.previous >= previous) {
             if !rival.is_marked && (rival.idled >= COURTESY || rival.waited >= ABANDONED) {
                 bench.mark_conductor(*leader, COURTESY.as_secs_f32());
                 rival.is_marked = true;
             }
-            let is_live = !rival.has_given_up && now < rival.heard + COURTESY + pause && bench.is_expected(leader);
+            let is_there = links_lag || bench.is_expected(leader);
+            let is_live = is_there && !rival.has_given_up && now < rival.heard + COURTESY + pause;
             if is_live && !bench.wastes_turns(committee, leader) && !defaulters.contains(leader) {
                 *debts.entry(*leader).or_default() += pause;
                 (rival.waited, rival.idled, deferred) = (rival.waited + pause, rival.idled + pause, true);
@@ -163,7 +167,7 @@ mod tests {
                 rivals.hear(leader, Position(previous), now);
                 parts_arrive.then(|| rivals.credit(&leader, now));
             }
-            rivals.defer(Position(previous), SECOND, now)
+            rivals.defer(Position(previous), SECOND, now, false)
         };
         SECOND * (0..3600).take_while(|&second| defers(second)).count() as u32
     }
@@ -174,7 +178,7 @@ mod tests {
             let (mut rivals, began) = (rivals(), Instant::now());
             assert_eq!(wait(&mut rivals, 0, &[1, 2], parts_arrive), first);
             assert_eq!(wait(&mut rivals, 1, &[1, 2], parts_arrive), Duration::ZERO);
-            assert!(!rivals.give_way(began, SECOND));
+            assert!(!rivals.give_way(began, SECOND, |_| true));
         }
     }
 
@@ -184,12 +188,24 @@ mod tests {
             let (mut rivals, now) = (rivals(), Instant::now());
             let is_awaited = |&convoy: &u64| {
                 rivals.hear(PublicKey([1; 32]), Position(convoy), now);
-                let deferred = rivals.defer(Position(convoy), 10 * SECOND, now);
+                let deferred = rivals.defer(Position(convoy), 10 * SECOND, now, false);
                 rivals.settle(gained);
                 deferred
             };
             assert_eq!((0..100).take_while(is_awaited).count(), convoys);
         }
+    }
+
+    #[test]
+    fn a_liar_who_calls_whenever_a_member_begins_is_soon_given_way_to_no_more() {
+        let (mut rivals, began, liar) = (rivals(), Instant::now(), PublicKey([1; 32]));
+        let gives_way = |_: &u32| {
+            rivals.settle(0);
+            rivals.hear(liar, Position(0), began + SECOND);
+            rivals.dismiss(&liar);
+            rivals.give_way(began, 10 * SECOND, |_| true)
+        };
+        assert_eq!((0..100).take_while(gives_way).count(), 4);
     }
 
     #[test]
