@@ -39,6 +39,7 @@ In `rules/council.rs`, `a_liar_cannot_spoil_the_signature_on_the_next_terms_key`
 so that with f liars the term could not end. It now signs without waiting for a fresh block. That has no test.
 The bulletin in a decree's pedigree is checked by the lasting key alone, so a past council can spoil it, for readers whom it could mislead anyway.
 
-**Cost.** A resharing, its records and a repair are twice as large, and a rotation takes a block more. A snapshot takes two pairings to check, and a jump one more for each term. The state has 51 kB more,
+**Cost.** A resharing, its records and a repair are twice as large, and a rotation takes a block more. With all members on three busy cores, a rotation of 13 took about 4 s where it had taken 3.5.
+One of 31 ran out of time once or twice before it got through, and took 50 to 90 s where it had taken 13. A snapshot takes two pairings to check, and a jump one more for each term. The state has 51 kB more,
 and up to 3 MB if terms are cut short all day. A node checks the blocks before a term's end twice when later ones come with them. The formats of the state, snapshots, exported answers, motions, letters and the share's file change.
 If a follower's clock is over three hours slow, or the log's jumps ahead, one that has missed over 288 terms may have to wait until its state is a day old.

@@ -279,6 +279,7 @@ fn timely(time: u64, parent_time: u64, now: u64) -> Option<Duration> {
 #[cfg(test)]
 mod tests {
     use commonware_codec::{Decode, Encode};
+    use commonware_runtime::Supervisor;
     use futures::FutureExt;
 
     use super::*;
@@ -309,8 +310,8 @@ mod tests {
         assert!(timely(tomorrow - 1, tomorrow, now).unwrap() > Duration::from_secs(86_000));
     }
 
-    /// Whether a member whose node has been sent block 1 votes at once for entries in block 100.
-    fn votes_with_final_blocks_up_to(settled: u64) -> bool {
+    /// For how many of one leader's blocks in a row, from block 100 on, a member votes at once. Its node has been sent block 1.
+    fn votes_for(blocks: u64, entries: usize, settled: u64) -> usize {
         let ((_settler, settled), (_feed, sent)) = (watch::channel(settled), watch::channel(1));
         let mut rules = Rules {
             pool: Pool::new(1, 0).into(),
@@ -323,23 +324,40 @@ mod tests {
             heartbeat: Duration::ZERO,
             spacing: Duration::ZERO,
         };
-        let vote = async |context| {
-            let parent = Opening { height: 99, time_ms: own_ms() - 1, digest: Digest::default() }.stand_in();
-            let header =
-                Header { height: 100, round: 100, parent: parent.digest(), time_ms: parent.time_ms + 1, ..parent };
-            let blocks = [Link::new(0, header, vec!["entry".into()]), Link::new(0, parent, Vec::new())];
-            let leader = crate::keys::dealt(1)[0].outcome.players()[0].clone();
-            let (round, parent) = (term::round_of(100), (term::round_of(99).view(), blocks[1].digest()));
-            let ancestry = marshal::ancestry::from_iter(blocks.map(Link::digested));
-            rules.verify((context, types::Context { round, leader, parent }), ancestry).now_or_never()
+        let leader = crate::keys::dealt(1)[0].outcome.players()[0].clone();
+        let vote = async |context: Context| {
+            let is_voted_for = |&height: &u64| {
+                let parent =
+                    Opening { height: height - 1, time_ms: own_ms() - 1, digest: Digest::default() }.stand_in();
+                let time_ms = parent.time_ms + 1;
+                let header = Header { height, round: height, parent: parent.digest(), time_ms, ..parent };
+                let blocks = [Link::new(0, header, vec!["entry".into(); entries]), Link::new(0, parent, Vec::new())];
+                let (round, parent) = (term::round_of(height), (term::round_of(height - 1).view(), blocks[1].digest()));
+                let turn = (context.child("turn"), types::Context { round, leader: leader.clone(), parent });
+                rules.verify(turn, marshal::ancestry::from_iter(blocks.map(Link::digested))).now_or_never()
+                    == Some(true)
+            };
+            (100..100 + blocks).filter(is_voted_for).count()
         };
-        crate::runtime::run(tempfile::tempdir().unwrap().path(), vote).unwrap() == Some(true)
+        crate::runtime::run(tempfile::tempdir().unwrap().path(), vote).unwrap()
     }
 
     /// Only a later block can make those final, and every honest leader would propose entries.
     #[test]
     fn blocks_that_are_not_final_yet_are_no_backlog() {
-        assert_eq!([1, 25, 26].map(votes_with_final_blocks_up_to), [true, true, false]);
+        assert_eq!([1, 25, 26].map(|settled| votes_for(1, 1, settled)), [1, 1, 0]);
+    }
+
+    mod open_bugs {
+        use super::*;
+
+        /// R2. The members' own nodes keep up, and those without a seat may not.
+        #[test]
+        #[should_panic(expected = "signatures to check at once")]
+        fn one_leader_cannot_have_every_node_check_signatures_as_fast_as_the_members_can() {
+            let signatures = votes_for(50, MAX_BLOCK_ENTRIES, 1) * MAX_BLOCK_ENTRIES;
+            assert!(signatures < 100_000, "{signatures} signatures to check at once");
+        }
     }
 
     #[test]
