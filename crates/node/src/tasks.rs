@@ -87,10 +87,16 @@ impl Delivery {
 
 /// What a worker tells its owner. See [`Event`].
 pub(crate) enum Report<O> {
-    Done { name: Digest, conductor: Place, output: O },
+    Done {
+        name: Digest,
+        conductor: Place,
+        output: O,
+    },
     Lacking,
     Inconclusive,
     Excused,
+    /// An honest conductor's attempt has messages that no link carries, and so will the next one's.
+    TooLong,
 }
 
 /// When a member begins to conduct.
@@ -214,8 +220,9 @@ impl Tasks {
             ((task.id(), place), Arc::new(Route { task: task.clone(), inbox, room, lost: Mutex::default() }));
         let (tasks, running) =
             (self.clone(), Running { reports, again, news: Arc::default(), aftermath, roll: Arc::default() });
+        let is_rescue = program.fewest_holders(task.source()) < task.source().quorum();
         // Without the key, the committee has been released, and whoever asked for this is about to find out.
-        let Some(keys) = self.keys_for(&task, place) else { return running };
+        let Some(keys) = self.keys_for(&task, place, is_rescue) else { return running };
         let (timeout, is_bulky) = (TIMEOUT * program.leisure(), program.is_bulky());
         let host = Host {
             keys,
@@ -224,7 +231,7 @@ impl Tasks {
             floor: self.floor.clone(),
             conduct: self.conduct.clone(),
             timeout,
-            longest: ledgerline_net::Config::default().node.frame - WRAPPING,
+            longest: self.node.tap.longest(ledgerline_net::Config::default().node.frame - WRAPPING),
         };
         lock(&self.routes).insert(address, route.clone());
 
@@ -246,6 +253,7 @@ impl Tasks {
                 roll,
                 timeout,
                 is_bulky,
+                too_long: 0,
                 origin: clock.now(),
                 clock,
             };
@@ -258,14 +266,14 @@ impl Tasks {
         running
     }
 
-    /// A sender gets no parcels. So one that has lost its epoch key can do with any, until its committee is released.
-    fn keys_for(&self, task: &Task, place: Place) -> Option<Arc<Keys>> {
+    /// A sender gets no parcels. So one that has lost its epoch key can do with any in a rescue, until its committee is released.
+    fn keys_for(&self, task: &Task, place: Place, is_rescue: bool) -> Option<Arc<Keys>> {
         let (me, keyring) = (task.member(place)?, self.node.keys());
         keyring.behind(&me.epoch_key).or_else(|| {
             let current = self.node.replica().current();
             let is_seated = current.state.custodies_of(me.id).any(|it| it.1.committee == *task.source());
             let any = || Keys { signing: keyring.signing.clone(), epoch: EpochSecret::new(&Seed::fresh()) };
-            (is_seated && !task.computes(place)).then(|| any().into())
+            (is_rescue && is_seated && !task.computes(place)).then(|| any().into())
         })
     }
 
@@ -367,6 +375,8 @@ struct Driver<P: Program> {
     /// On a machine that is not busy.
     timeout: Duration,
     is_bulky: bool,
+    /// Of how many conductors an attempt was.
+    too_long: usize,
     clock: Clock,
     origin: Instant,
 }
@@ -459,7 +469,11 @@ impl<P: Program> Driver<P> {
                 Event::Send(to, envelope) => tasks.send(&self.task, &to, envelope),
                 Event::Replaced(attempt) => tasks.node.follower().endpoint().retract(&attempt.0),
                 Event::TooLong(length) => {
-                    tracing::error!(length, "an attempt is given up, since no link carries its messages")
+                    tracing::error!(length, "an attempt is given up, since no link carries its messages");
+                    self.too_long += 1;
+                    if self.too_long > self.task.committee.t() {
+                        _ = self.reporter.try_send(Report::TooLong);
+                    }
                 }
                 Event::Verdict(verdict) => tasks.court.accuse(verdict.into()),
                 Event::Done { name, conductor, output } => {

@@ -495,8 +495,8 @@ fn four_holders_that_were_passed_over_still_count_towards_a_rescue() {
     pass_over_and_lose(4);
 }
 
-/// The liar says that it holds each sharing, and signs for no top-up, so none is spent. The first is kept for nothing, the second
-/// is too large for the room that needs no sponsor, and the third for what node 0 has left.
+/// The liar says that it holds each sharing, and signs for no top-up, so none is spent. The first is kept for nothing, and the second
+/// in node 0's room. A third is too large for the room that needs no sponsor, and for what node 0 has left.
 #[test]
 fn a_large_batch_with_a_former_sharing_is_shared_anew_only_for_a_member_that_answers_for_it() {
     let (network, runtime) = (committee_of(4, "60s"), Runtime::new().unwrap());
@@ -570,25 +570,20 @@ fn a_leader_can_salvage_a_batch_from_its_own_sharings_alone() {
     assert_eq!(totals(&network), before, "the answer has changed");
 }
 
-mod open_bugs {
-    use super::*;
-
-    /// K28. Each gives the leader a new worker, which will deal for its next few plans.
-    #[test]
-    #[should_panic(expected = "a part is begun as often as its leader likes")]
-    fn a_leader_cannot_have_one_part_begun_again_and_again() {
-        let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
-        upload(&network, "a", 10, &["boston"]);
-        let (mut liar, _) = replace(&network, 3, &runtime);
-        let begin = async {
-            let errand = liar.errand(0, (0..1).into(), false).await.unwrap();
-            for _ in 0..200 {
-                while !liar.begin(&errand).await {
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                }
-            }
-        };
-        let has_ended = runtime.block_on(async { tokio::time::timeout(DEADLINE, begin).await.is_ok() });
-        assert!(!has_ended, "a part is begun as often as its leader likes");
-    }
+/// Each gives the leader a new worker, which will deal for its next few plans. Sixty would take it a quarter of an hour.
+#[test]
+fn a_leader_cannot_have_one_part_begun_again_and_again() {
+    let (network, runtime) = (committee_of(4, "1h"), Runtime::new().unwrap());
+    upload(&network, "a", 10, &["boston"]);
+    let (mut liar, _) = replace(&network, 3, &runtime);
+    runtime.block_on(in_time("the fellows answer", async {
+        let (errand, mut begun) = (liar.errand(0, (0..1).into(), false).await.unwrap(), 0);
+        while !liar.begin(&errand).await {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        for _ in 0..200 {
+            begun += u32::from(liar.begin(&errand).await);
+        }
+        assert!(begun < 60, "a part is begun as often as its leader likes: {begun} times");
+    }));
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_committee::message::{Envelope, Message, Word};
-use ledgerline_committee::note::{Header, Mailbox, Note, Protest, Purpose, Waybill};
+use ledgerline_committee::note::{Header, Mailbox, Note, Protest, Waybill};
 use ledgerline_committee::{Input, Keys, Moment, Place, Plan, Task, Ticket};
 use ledgerline_sharing::{Digest, Fp, Prg, dealing};
 
@@ -41,7 +41,7 @@ impl LyingTap {
 
     /// What `to` gets in place of one of the liar's own notes.
     fn own_note(&mut self, to: Place, note: Note, parcel: Option<Bytes>) -> Option<Word> {
-        let (at, key) = (moment(note.header()), &self.keys.signing);
+        let (at, key) = (moment(note.header()), &self.keys);
         let Some(mut coins) = self.liar.chance(at) else { return Some(Word::Note { note, parcel }) };
         let victim = self.liar.victim(at, self.me, self.task.committee.n());
         let slighted = slights(self.liar.attack, at.attempt, self.task.committee.n(), victim, to);
@@ -87,12 +87,6 @@ impl LyingTap {
 
     fn rewrite(&mut self, to: Place, word: Word) -> Option<Word> {
         match (self.liar.attack, word) {
-            (Attack::Deserter, Word::Shown(_)) => None,
-            (Attack::Deserter, Word::Note { note, .. })
-                if matches!(note.header().purpose, Purpose::Discrepancies | Purpose::Finding) =>
-            {
-                None
-            }
             (_, Word::Note { note, parcel }) if note.header().speaker == self.me => self.own_note(to, note, parcel),
             // These would hand over the version that the honest worker inside made, and give the game away.
             (
@@ -102,8 +96,7 @@ impl LyingTap {
             (Attack::Garbler, Word::Handover { note, waybill, .. }) if note.header().speaker == self.me => {
                 self.liar.confess(moment(note.header()));
                 let ciphertext = Bytes::copy_from_slice(&self.coins.bytes::<80>());
-                let waybill =
-                    Waybill::new(waybill.dealing, waybill.member, waybill.mailbox, &ciphertext, &self.keys.signing);
+                let waybill = Waybill::new(waybill.dealing, waybill.member, waybill.mailbox, &ciphertext, &self.keys);
                 Some(Word::Handover { note, waybill, ciphertext })
             }
             (_, word) => Some(word),

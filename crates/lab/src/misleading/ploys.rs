@@ -80,6 +80,8 @@ impl Misleader {
         self.partition = partition.id;
         let errand = self.errand(custody.tenure, batches, rescue).await?;
         let left_out = self.pick(&[Seats::default(), anybody])?;
+        self.sponsor =
+            Some(self.below(2 * custody.committee.n()) as u8).filter(|&it| it <= custody.committee.n() as u8);
         let load = match self.below(6) {
             0 => self.stutter(&errand, 0).await?.0,
             1 => self.scramble(&errand).await?,
@@ -98,7 +100,7 @@ impl Misleader {
         kept.truncate(3);
         kept.insert(0, (errand, attested.clone()));
         (self.below(3) > 0).then_some(())?;
-        self.submit(attested).await.ok()
+        self.submit(attested).await.ok().inspect(|()| tracing::info!("the log has taken a misleader's re-sharing"))
     }
 
     /// Calls for parts, results and their adoption in any order. Returns the load that its fellows have if they obey.

@@ -48,6 +48,54 @@ fn analysts_take_turns_in_a_lane() {
 }
 
 #[test]
+fn a_group_has_one_turn_however_many_analysts_it_vouches_for() {
+    let mut log = with_two_analysts();
+    let honest = [(); 3].map(|()| ask(&mut log, 0, HEAVY).unwrap());
+    let mut crowd = |analyst| {
+        log.apply(&Entry::Analyst(log.vouch(1, key("analyst", analyst).public(), Role::Analyst))).unwrap();
+        ask(&mut log, analyst, HEAVY).unwrap()
+    };
+    let crowd = Vec::from_iter((2..20).map(&mut crowd));
+    for next in [honest[0], crowd[0], honest[1], crowd[1], honest[2], crowd[2], crowd[3]] {
+        assert_eq!(running(&log), [next]);
+        log.apply(&Entry::Outcome(log.attest(FIRST, &[0, 1], outcome(&log, next)))).unwrap();
+    }
+}
+
+/// Q1. Neither a job's rounds nor its drivers' logbooks are known from its weight, and a handoff may hold it up.
+#[test]
+fn two_jobs_that_outlast_their_charges_do_not_hold_up_their_lane() {
+    let mut log = with_two_analysts();
+    let jobs = [0, 1, 0, 1, 0, 1].map(|analyst| ask(&mut log, analyst, 10).unwrap());
+    let after = |log: &mut Log, ms| {
+        log.now.time_ms += ms;
+        log.end_block_of(0);
+        running(log)
+    };
+    assert_eq!(after(&mut log, 4_999), jobs[..2]);
+    assert_eq!(after(&mut log, 1), jobs[..4]);
+    assert_eq!(after(&mut log, 60_000), jobs[..4], "there is no end to the jobs that run at once");
+    for job in &jobs[..2] {
+        cancel(&mut log, u32::from(*job == jobs[1]), *job).unwrap();
+    }
+    assert_eq!(running(&log), jobs[2..]);
+}
+
+#[test]
+fn a_job_keeps_its_place_for_as_long_as_it_is_charged() {
+    let mut log = with_two_analysts();
+    (0..400).for_each(|batch| _ = log.save(16 * batch..16 * (batch + 1), &[0, 1, 2]));
+    let charge_ms = 96 * log.state.extent().rows / 128;
+    assert!(charge_ms > 10_000);
+    let jobs = [(); 3].map(|()| ask(&mut log, 0, 96).unwrap());
+    for (ms, count) in [(charge_ms - 1, 2), (1, 3)] {
+        log.now.time_ms += ms;
+        log.end_block_of(0);
+        assert_eq!(running(&log), jobs[..count]);
+    }
+}
+
+#[test]
 fn an_analysts_cheaper_job_goes_first_but_not_for_ever() {
     let mut log = with_two_analysts();
     log.save(0..16, &[0, 1, 2]);
@@ -215,6 +263,54 @@ fn neither_a_revocation_nor_a_deadline_keeps_what_is_being_opened_out_of_the_log
     assert_eq!(open(&mut log, refused, 1), Err(Rejection::NotRunning));
     assert_eq!(abort_all(&mut log), [(refused, Abort::Revoked)]);
     assert!(matches!(&log.filed.last().unwrap().record.event, Event::Aborted { opened, .. } if *opened == [7]));
+}
+
+pub fn give_up(log: &mut Log, job: JobId, seat: u8) -> Result<(), Rejection> {
+    let word = Inability { job, partition: FIRST, tenure: log.first().tenure, hindrance: Hindrance::Memory };
+    log.apply(&Entry::Inability(Signed::new(&log.network, &log.member(FIRST, seat), word))).map(drop)
+}
+
+#[test]
+fn a_job_is_refused_once_more_than_t_members_of_a_committee_have_given_it_up_and_not_before() {
+    let mut log = with_two_analysts();
+    let [job, next, light] = [HEAVY, HEAVY, 1].map(|weight| ask(&mut log, 0, weight).unwrap());
+    assert_eq!([0, 0].map(|seat| give_up(&mut log, job, seat)), [Ok(()), Err(Rejection::Repeated)]);
+    assert_eq!([next, light].map(|job| give_up(&mut log, job, 1)), [Err(Rejection::NotRunning), Ok(())]);
+    let word = Inability { job, partition: FIRST, tenure: 0, hindrance: Hindrance::Bug };
+    let [stranger, member] = [key("node", 9), log.member(FIRST, 1)].map(|key| Signed::new(&log.network, &key, word));
+    let forged = Signed { signer: member.signer, ..stranger.clone() };
+    let early = Signed::new(&log.network, &log.member(FIRST, 1), Inability { tenure: 1, ..word });
+    assert_eq!(
+        [stranger, forged, early].map(|word| log.apply(&Entry::Inability(word)).unwrap_err()),
+        [Rejection::NotAMember, Rejection::BadSignature, Rejection::Outdated]
+    );
+    assert_eq!((abort_all(&mut log), running(&log)), (vec![], vec![job, light]));
+
+    give_up(&mut log, job, 3).unwrap();
+    assert_eq!(abort_all(&mut log), [(job, Abort::GivenUp(Hindrance::Memory))]);
+    assert_eq!(running(&log), [next, light]);
+}
+
+#[test]
+fn a_job_that_is_given_up_while_it_is_being_opened_waits_for_what_came_out_but_only_briefly_if_its_home_gave_it_up() {
+    let mut log = Log::founded(14, 0);
+    let jobs = [1, 1, 10].map(|weight| ask(&mut log, 0, weight).unwrap());
+    let [at_home, answered, refused] = jobs;
+    let homes = Vec::from_iter(log.state.jobs().under_way().map(|(.., home)| home));
+    assert!(homes[0] == FIRST && homes[1] != FIRST && homes[2] != FIRST);
+    for (job, &home) in jobs.into_iter().zip(&homes) {
+        log.apply(&Entry::Opening(log.attest(home, &[0, 1], Opening { job, round: 0 }))).unwrap();
+        (0..2).for_each(|seat| give_up(&mut log, job, seat).unwrap());
+    }
+    log.now.time_ms += 29_999;
+    assert_eq!(abort_all(&mut log), []);
+    log.now.time_ms += 1;
+    assert_eq!(abort_all(&mut log), [(at_home, Abort::GivenUp(Hindrance::Memory))]);
+    log.now.time_ms += HOUR_MS - 30_001;
+    assert_eq!(abort_all(&mut log), []);
+    log.apply(&Entry::Outcome(log.attest(homes[1], &[0, 1], outcome(&log, answered)))).unwrap();
+    log.now.time_ms += 1;
+    assert_eq!(abort_all(&mut log), [(refused, Abort::GivenUp(Hindrance::Memory))]);
 }
 
 mod open_bugs {

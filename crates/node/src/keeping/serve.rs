@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::mem::take;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use ledgerline_client::errands::{Adopt, Errand, Join};
@@ -10,7 +10,7 @@ use ledgerline_client::saving::Papers;
 use ledgerline_committee::{Committee, Place, PublicKey, Signature, Task};
 use ledgerline_ledger::{Load, Ranges, Resharing, Snapshot, Span, Statement};
 use ledgerline_sharing::{Digest, Shares};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
@@ -19,6 +19,7 @@ use super::cargo::{Cargo, Carry};
 use super::dock::Dock;
 use super::jigsaw::Jigsaw;
 use super::lead::Plea;
+use super::starts::Starts;
 use super::{Keeper, READYING, custody_of};
 use crate::seat::{Bid, Saved};
 use crate::tasks::{Report, Running};
@@ -33,9 +34,15 @@ const EXPIRY_PERIOD_MS: u64 = 30_000;
 pub struct Serving {
     /// By the receivers' tenure, the leader's seat and the lane.
     sending: Mutex<HashMap<(u64, Place, u8), Arc<Lane>>>,
+    /// By the receivers' tenure, the leader's seat, and whether this member sends.
+    starts: Mutex<HashMap<(u64, Place, bool), Starts>>,
     /// By the leader's seat.
     desks: Vec<Desk>,
+    /// Of the errands that it receives, by their batches. Leaders who call for the same ones have them fetched once.
+    papers: Mutex<Vec<(Ranges, Weak<Fetched>)>>,
 }
+
+type Fetched = OnceCell<Vec<Vec<Papers>>>;
 
 /// It stays locked while its batches are read, so a leader has one copy of them in memory however often it asks.
 type Lane = tokio::sync::Mutex<Option<Sending>>;
@@ -75,7 +82,7 @@ struct Arrival {
     batches: Vec<Saved>,
     cargo: Cargo,
     /// They come beside the parts. A member that joined only once it had them would on narrow links be left out.
-    papers: JoinSet<Option<Vec<Vec<Papers>>>>,
+    papers: JoinSet<Option<Arc<Fetched>>>,
     elements: Shares,
     /// Of the parts adopted.
     names: Vec<Digest>,
@@ -85,7 +92,8 @@ struct Arrival {
 
 impl Serving {
     pub fn new(committee: &Committee) -> Self {
-        Self { sending: Mutex::default(), desks: committee.members.iter().map(|_| Desk::default()).collect() }
+        let desks = committee.members.iter().map(|_| Desk::default()).collect();
+        Self { sending: Mutex::default(), starts: Mutex::default(), desks, papers: Mutex::default() }
     }
 
     pub fn berth(&self, leader: Place, errand: &Errand) -> Option<&Berth> {
@@ -95,6 +103,21 @@ impl Serving {
     /// Waits until nothing that this member has signed for a leader can still reach the log.
     pub async fn await_dock(&self, leader: Place) {
         _ = self.desks[leader].dock.subscribe().wait_for(|dock| !dock.is_pledged()).await;
+    }
+
+    fn papers(&self, batches: &Ranges) -> Arc<Fetched> {
+        let mut all = lock(&self.papers);
+        all.retain(|(_, papers)| papers.strong_count() > 0);
+        all.iter().find(|known| known.0 == *batches).and_then(|known| known.1.upgrade()).unwrap_or_else(|| {
+            let papers = Arc::default();
+            all.push((batches.clone(), Arc::downgrade(&papers)));
+            papers
+        })
+    }
+
+    /// Whether this member has its place in any errand as a receiver.
+    pub fn is_receiving(&self) -> bool {
+        self.desks.iter().flat_map(|desk| &desk.berths).any(|berth| berth.try_lock().map_or(true, |it| it.is_some()))
     }
 
     /// Whether a leader could repeat an errand, and still have its next one soon.
@@ -117,7 +140,7 @@ impl Desk {
 
 /// What an errand has brought, once its parts have these names.
 pub fn load(errand: &Errand, names: &[Digest]) -> Load {
-    Load { batches: errand.batches.clone(), transcripts: Digest::of("parts of an errand", &names) }
+    Load { from: errand.from, batches: errand.batches.clone(), transcripts: Digest::of("parts of an errand", &names) }
 }
 
 /// An errand's committees, receivers first, while the log can still take its result.
@@ -142,6 +165,8 @@ impl Keeper {
         let (receivers, senders) = committees(&errand, &current)?;
         let ((batches, cargo), part) = (self.cargo(&errand)?, part as usize);
         let seat = receivers.seat_of(&leader).filter(|_| part < cargo.parts())?;
+        let (key, now_ms) = ((errand.to, seat, sending), current.tip.moment.time_ms);
+        lock(&self.serving.starts).entry(key).or_default().admit(&errand, part as u32, now_ms).then_some(())?;
         if !sending && seat != self.seat.place {
             lock(&self.rivals).hear(leader, errand.previous, self.clock.now());
         }
@@ -257,9 +282,13 @@ impl Keeper {
     }
 
     /// Begins to fetch some batches' papers. `None` if it is soon plain that nobody has them.
-    async fn send_for_papers(&self, batches: Vec<Saved>) -> Option<JoinSet<Option<Vec<Vec<Papers>>>>> {
+    async fn send_for_papers(&self, batches: Vec<Saved>) -> Option<JoinSet<Option<Arc<Fetched>>>> {
         let (seat, mut fetching) = (self.seat.clone(), JoinSet::new());
-        fetching.spawn(async move { seat.fetch_all_papers(&batches).await });
+        let papers = self.serving.papers(&batches.iter().map(|saved| saved.number).collect());
+        fetching.spawn(async move {
+            papers.get_or_try_init(async || seat.fetch_all_papers(&batches).await.ok_or(())).await.ok()?;
+            Some(papers)
+        });
         if let Ok(fetched) = timeout(READYING / 2, fetching.join_next()).await {
             fetching.spawn(std::future::ready(Some(fetched?.ok()??)));
         }
@@ -298,7 +327,7 @@ impl Keeper {
         let papers = papers.join_next().await?.ok()??;
         let (keeper, batches, elements) = (self.clone(), take(batches), take(elements));
         let load = load(&errand, names);
-        blocking(move || keeper.stage(leader, load, batches, &papers, &elements)).await
+        blocking(move || keeper.stage(leader, load, batches, papers.get()?, &elements)).await
     }
 
     /// Writes a load to disk, in place of those that it pushes out of its leader's dock. This blocks.
@@ -347,12 +376,7 @@ impl Keeper {
         if !names.iter().all(|name| staged.contains(name) && !self.seat.index().borrow().has_load(name)) {
             return None;
         }
-        let is_sponsor = resharing.sponsor.map(usize::from) == Some(self.seat.place);
-        if !self.seat.index().borrow().has_room(resharing.sponsor, &batches)
-            || is_sponsor && !self.would_sponsor(leader, &batches)
-        {
-            return None;
-        }
+        self.has_room(resharing.sponsor, &batches).then_some(())?;
         let mut doubtful = resharing.passed_over.without(lock(&self.leading).idlers());
         if !doubtful.is_empty() {
             doubtful = doubtful.among(self.presence.of(&self.seat.committee).await);
@@ -367,11 +391,13 @@ impl Keeper {
         Some(node.keys().signing.sign(&resharing.digest(node.network())))
     }
 
-    /// A member spends its room only on what it lacks. While it leads, another's convoy in its name would overtake its own.
-    fn would_sponsor(&self, leader: Place, batches: &Ranges) -> bool {
-        let current = self.seat.node.replica().current();
-        custody_of(&self.seat, &current).is_some_and(|(_, own)| !own.holders_of_any(batches).contains(self.seat.place))
-            && (leader == self.seat.place || self.helm.try_lock().is_ok())
+    /// Whether a sponsor could keep the sharings that it would have replaced, of some batches.
+    pub(super) fn has_room(&self, sponsor: Option<u8>, batches: &Ranges) -> bool {
+        let index = self.seat.index();
+        // In this order, or a batch that has just been charged could still count as lacked.
+        let (index, current) = (index.borrow(), self.seat.node.replica().current());
+        custody_of(&self.seat, &current)
+            .is_some_and(|(_, own)| index.has_room(sponsor, &own.sponsored(sponsor, batches)))
     }
 
     /// Keeps the docks in step with the log, and has the seat discard the loads that have been abandoned.
@@ -405,6 +431,8 @@ impl Keeper {
             let is_taken =
                 |lane: &Lane| lane.try_lock().is_ok_and(|it| it.iter().any(|it| is_live(&it.errand, it.joined)));
             lock(&self.serving.sending).retain(|_, lane| Arc::strong_count(lane) > 1 || is_taken(lane));
+            let receives = |to| current.state.partitions().any(|it| it.receives(to));
+            lock(&self.serving.starts).retain(|key, _| receives(key.0));
             let berths = self.serving.desks.iter().flat_map(|desk| &desk.berths);
             for mut berth in berths.filter_map(|berth| berth.try_lock().ok()) {
                 berth.take_if(|it| !is_live(&it.errand, it.joined));
