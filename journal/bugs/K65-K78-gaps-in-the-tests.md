@@ -16,7 +16,7 @@
 - K72: the forecast counted a whole race, with the vacancies of a handoff that has carried on, for every departure. But a handoff that is started over has just one vacancy behind it, and those that carry on take in several departures.
   Lost quorums and partitions are now 1.10 and 1.48 times their simulation, where they were 1.29 and 3.11, so the first bounds of 1.1 and 1.6 hold again. The usual figures barely move.
 - K73: a simulated power cut missed two syncs, since later ones covered for them. A test in `keyring.rs` now sees which files are synced, and fails without that of the epoch keys' folder.
-  The simulator checks a member's records at the moment when it signs for a handover.
+  The simulator checks a member's records at the moment when it signs for a handover: without their sync, seven of `blackout`'s eight seeds fail.
 
 **Open.**
 
