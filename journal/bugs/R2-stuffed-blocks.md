@@ -1,6 +1,6 @@
 # R2. Stuffed blocks could leave starved nodes behind without bound
 
-**Status:** fixed
+**Status:** partly fixed
 
 **How it showed.** The lab's `stuffer` made blocks of forgeries faster than 14 nodes on two cores could check them, and uploads took over 180 s.
 
@@ -15,3 +15,6 @@
 **Second reading.** The first fix counted blocks that were not final, so 24 of those in a row would have stopped the log for good. Found by reading.
 
 The backlog at first counted blocks that were not final, and 24 of those in a row would have stopped the log for good. `blocks_that_are_not_final_yet_are_no_backlog`, in `council/src/chain.rs`, fails on that rule.
+
+**What is left.** With one stuffer on a council of four, and 14 nodes on three cores, nodes without a seat jumped to a snapshot 156 times, and a census took over 180 s. Nothing was lost.
+The log goes at the members' pace, and nothing bounds how often one leader's blocks are full: `open_bugs` in `council/src/chain.rs`.
