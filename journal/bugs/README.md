@@ -5,40 +5,36 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 
 ## Open
 
-- [D7, D11, D12. An odd trip among regular ones, a large upload's average pay, and the city of a city's tenth driver](D11-D12-what-editions-leave.md)
-- [H10. On very narrow links a rescue is carried more than once](H10-rescue-carried-twice.md)
-- [K46. A quorum of any past council can forge the log for ever](K46-old-councils-forge.md)
-- [K55, K57. More lies that go unnamed](K55-K57-lies-that-cost-nothing.md)
-- [K61. Smaller broken promises](K61-smaller-promises.md)
 - [K74. Stallers slow the first job by more than three times](K74-stallers-slow-a-first-job.md)
-- [M13. An inquest stops if its plan cannot do without the liars](M13-inquest-without-a-quorum.md)
 
 ## Partly fixed
 
-- [C1, C2, C3, K1. A decree dropped acknowledged trips, stranded a committee, and left two logs](C1-C2-C3-K1-decree-drops-trips.md)
-- [C4. One relay, with no key, could fork a node or a client for good](C4-relay-forks-a-follower.md)
-- [E2, W1. One job in the log stopped every node at every start](E2-W1-poison-job.md)
+- [D7, D11, D12. An odd trip among regular ones, a large upload's average pay, and the city of a city's tenth driver](D11-D12-what-editions-leave.md)
+- [D13. Trips that were lost and sent again counted as new](D13-lost-trips-count-as-new.md)
 - [H1. One standard question takes every node past 4 GB](H1-kept-sums.md)
 - [H8. One committee without its quorum stops every job until its partition has moved](H8-jobs-wait-for-a-rescue.md)
+- [H10. On very narrow links a rescue is carried more than once](H10-rescue-carried-twice.md)
 - [K2. The log stops when f+1 council disks are lost, and a member that was wiped with them could not pledge](K2-council-disks.md)
-- [K4. A re-sharing could leave only t+1 honest copies](K4-passed-over-holder.md)
 - [K17. A driver can invent trips](K17-invented-trips.md)
 - [K20, K24. Some jobs cannot outlast their handoffs](K20-K24-jobs-and-handoffs.md)
-- [K22, K23. A node's memory has no bound](K22-K23-memory.md)
-- [K26, K35, K37. Three ways in which a council did not mend itself](K26-K35-K37-councils-way-back.md)
-- [K28. A lying conductor can start failing attempts without end](K28-endless-attempts.md)
 - [K31, K32, K33, K40. Bulk loads and storms do not always settle](K31-K32-K33-K40-storms.md)
 - [K36. Draws and handoffs could be stopped within the rules](K36-obstruction.md)
+- [K46. A quorum of any past council could forge the log for ever](K46-old-councils-forge.md)
 - [K49, K52. Old shares outlast their tenure](K49-K52-old-shares.md)
 - [K54. Strangers at many addresses can shut clients out](K54-strangers-crowd-out.md)
+- [K55, K57. More lies that go unnamed](K55-K57-lies-that-cost-nothing.md)
 - [K56, K59. Exclusions narrow the first two promises](K56-K59-exclusions.md)
+- [K61. Smaller broken promises](K61-smaller-promises.md)
 - [K64. The test of floods failed once](K64-flood-test.md)
 - [K65 to K69, K71 to K76, K78. Tests that prove less than they seem to](K65-K78-gaps-in-the-tests.md)
-- [K76. The random trials miss planted bugs](K76-trials-miss-planted-bugs.md)
+- [K78. The packages had never been built](K78-packages.md)
 - [Q1. With every node up, a job can wait in a queue for longer than P17 allows](Q1-queues-outlast-the-bound.md)
+- [R2. Stuffed blocks could leave starved nodes behind without bound](R2-stuffed-blocks.md)
 
 ## Fixed
 
+- [C1, C2, C3, K1. A decree dropped acknowledged trips, stranded a committee, and left two logs](C1-C2-C3-K1-decree-drops-trips.md)
+- [C4. One relay, with no key, could fork a node or a client for good](C4-relay-forks-a-follower.md)
 - [C5, K47. Council members with old disks voted at once, and the log forked](C5-K47-old-council-disks.md)
 - [C6, H5. One group could make the state too large to fetch, and then could not be expelled](C6-H5-state-without-bound.md)
 - [C7, K48. A relay could fill a node's memory and disk with false certificates](C7-K48-false-certificates.md)
@@ -57,10 +53,13 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [C20. A council that was lost while its clocks were ahead could not be replaced until that date](C20-lost-in-the-future.md)
 - [C21. A node that pledged itself to a second decree forgot the first](C21-second-pledge.md)
 - [C22. After the clocks were put back, jobs that had ended took no room](C22-room-by-the-wrong-clock.md)
+- [C23. Two rival decrees from one block gave out the same positions](C23-rival-decrees-share-positions.md)
+- [C24. A decree could not be proclaimed once the state was longer than a frame](C24-decree-in-one-frame.md)
 - [D1. Answers could be subtracted down to one trip (with D2, D3, D5, D6, D7, D9, D10 and K41 to K45)](D1-editions.md)
 - [D4. The reviewers' brief said that a question published a count, and it published a trip](D4-brief-omits.md)
 - [D8, PB3. A question about sums was admitted on a version that lacked acknowledged trips](D8-PB3-admitted-late.md)
 - [E1. One request with a deeply nested question stopped every node that it named](E1-deep-question.md)
+- [E2, W1. One job in the log stopped every node at every start](E2-W1-poison-job.md)
 - [E3, E7. A stranger at a gateway uses its node's room, and keeps everybody's testimony waiting](E3-E7-strangers-at-gateways.md)
 - [E4, K10, K11. An honest driver's overlapping files count trips twice](E4-K10-K11-trips-count-twice.md)
 - [E5, L13. After a withdrawal and a loss, the page saved every trip several times](E5-L13-resent-trips-count-again.md)
@@ -79,6 +78,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [H9. One driver can keep all long uploads waiting](H9-room-for-long-uploads.md)
 - [J1. After a decree, a stranger could replay a job's old milestones or outcome](J1-replay-after-a-decree.md)
 - [K3, K51. The defaults lost data, or gave it away, at the size that we are built for](K3-K51-unsafe-defaults.md)
+- [K4. A re-sharing could leave only t+1 honest copies](K4-passed-over-holder.md)
 - [K5. Records could be lost, or never repaired](K5-records-never-repaired.md)
 - [K6. A committee that vanished whole raised no alarm](K6-vanished-committee.md)
 - [K9. A merge on a nearly full disk could fail a batch](K9-merge-takes-a-batchs-room.md)
@@ -86,8 +86,11 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K15, K50. A page believed any one committee, even one that had been released](K15-K50-page-believes-one-committee.md)
 - [K18. After a split, `status` gave each half an even share of the earlier rows](K18-even-shares-after-a-split.md)
 - [K21, K62. A backlog of jobs starves the log](K21-K62-backlog.md)
+- [K22, K23. A node's memory has no bound](K22-K23-memory.md)
 - [K25. A job that opens over 1 MB repeats its later rounds after each handoff](K25-long-milestones.md)
+- [K26, K35, K37. Three ways in which a council did not mend itself](K26-K35-K37-councils-way-back.md)
 - [K27. A damaged Parquet file prints a panic](K27-parquet-panic.md)
+- [K28. A lying conductor can start failing attempts without end](K28-endless-attempts.md)
 - [K29. Thin sharings in several slots stall a job](K29-thin-sharings.md)
 - [K30. Hostile drivers can stop others from saving](K30-hostile-drivers.md)
 - [K34. Threads grow towards 512 a node](K34-threads.md)
@@ -99,6 +102,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [K63. The test of sixteen uploads failed now and then](K63-offers-before-the-desk.md)
 - [K69. No test shows that a job draws on stock](K69-stock-is-drawn-on.md)
 - [K71. The trials ask less of a lie through kings than of a dealt one](K71-audit-of-kings.md)
+- [K76. The random trials miss planted bugs](K76-trials-miss-planted-bugs.md)
 - [K77. The equivocator's test waited on chance](K77-equivocator-shut-out.md)
 - [L1. One lying member rewrote saved trips (also M1)](L1-M1-repeated-part.md)
 - [L2. A liar kept a signed re-sharing back, and one lost disk then lost the batch (also M2)](L2-M2-resharing-kept-back.md)
@@ -116,6 +120,7 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [L15, K7. Old questions were lost with one committee, and `jobs` then listed nothing](L15-K7-lost-volumes.md)
 - [L16, K38. A node could not be restored from `identity.key`](L16-K38-restore-from-identity.md)
 - [L17. A petition to give up lost batches could be kept, and used in a later outage](L17-kept-back-petition.md)
+- [L18. With no node to spare and one named, a resigned seat was not repaired](L18-no-repair-beside-a-named-node.md)
 - [M3. Late parcels kept honest members without shares](M3-late-parcels.md)
 - [M5. One liar outside the crew stops every job, by convicting itself again and again](M5-follower-convicts-itself.md)
 - [M6. t liars steer the choice of inputs into a dead end](M6-dead-end-of-inputs.md)
@@ -124,13 +129,16 @@ those that are open, and [docs/performance.md](../../docs/performance.md#what-th
 - [M10. Six lies that honest members detect name nobody](M10-unnamed-lies.md)
 - [M11. Every member of a job's home learnt which absorbed levels were thin](M11-thin-levels.md)
 - [M12. The keys of a committee that was released long ago can get an honest node named](M12-old-keys-name-a-node.md)
+- [M13. An inquest stops if its plan cannot do without the liars](M13-inquest-without-a-quorum.md)
 - [PB4. A job gave its analyst an answer, and the log had it as cancelled](PB4-answered-and-cancelled.md)
 - [PB6, PB7. `result` said that an answered job did not exist](PB6-PB7-no-such-job.md)
 - [Q2. A decree dropped jobs that their analysts saw admitted](Q2-decree-drops-admitted-jobs.md)
 - [Q3. Two mute members of seven make a handoff outlast two epochs](Q3-mute-members-slow-a-handoff.md)
 - [Q4. An edition that was made just after a decree could not be named](Q4-edition-just-after-a-decree.md)
+- [Q5. The pages' soak could not end](Q5-pages-soak-cannot-end.md)
+- [Q6. One group's analysts could take nearly all the turns](Q6-one-group-takes-all-turns.md)
+- [Q7. A council that was lost just after the first draw left no pedigree](Q7-decree-before-the-first-checkpoint.md)
 - [R1. A driver's count of cities could not be compared](R1-distinct-cities.md)
-- [R2. Stuffed blocks could leave starved nodes behind without bound](R2-stuffed-blocks.md)
 - [R3. The lab's two-faced liar was sometimes named for a wrong transfer](R3-two-faced-liar.md)
 - [R4. A late call can cost a member its place in an attempt](R4-overtaken-call.md)
 - [S1. A power cut just after a split lost both halves](S1-power-cut-after-split.md)
