@@ -7,7 +7,7 @@
 - K65: 35 slow tests were ignored and in no make target. They are now `make check-slow`. Their first run found R2 again, and Q3.
 - K67: the ordeal has the default rules, and `make check-cases` gives up lost batches under them, amid kills.
 - K68: the checkers now have wrong clocks, decrees with nodes away, two kinds of liar at once, committees of 22, links of 20 Mbit/s, a storm of 100 nodes, a bound on memory, and a handoff in every epoch.
-  `docs/reliability.md` says which of those were seen to catch a bug. `power-cuts` drops unsynced writes, and catches a store that never syncs. `full-size` has a partition's 730,000 trips.
+  `docs/reliability.md` says which of those were seen to catch a bug. `power-cuts` drops unsynced writes, and catches a store that never syncs. `full-size` has a partition's 730,000 trips. Both passed.
 - K74: the test of a restarted member retried until a baton came in time. It now restarts the member once, after the others have summed the round, and that member must be handed every chunk.
   That would pass a baton that always came late, so `a_restarted_member_is_handed_every_chunk_before_it_sums_any` in `world.rs` does the same in virtual time, and allows it a second. It fails on a baton that is held back.
 - K75: the test of a conductor who keeps a batch with invalid uploads passed with every guard removed, since three times in four an honest member's turn came first. Its liar is now the member that comes first.
