@@ -1,7 +1,8 @@
 //! What a volunteer lets the node use.
 //!
 //! A node that simply stopped at a limit would take its shares with it. So it steps aside well before: it asks to be
-//! relieved of its seats, and spends what is left on handing them over.
+//! relieved of its seats, and spends what is left on handing them over. If it is traffic that ran short, it then rests
+//! until the month ends.
 
 use std::num::NonZero;
 use std::path::Path;
@@ -41,6 +42,8 @@ pub(crate) struct Consumption {
     pub month: Month,
     /// Whether its data has come near the limit since it started. Handing over empties the disk, which is no reason to return.
     outgrown: bool,
+    /// Whether it has left the network until the month ends.
+    pub is_resting: bool,
 }
 
 /// One month's traffic. It is kept on disk.
@@ -74,8 +77,11 @@ impl Limits {
 
     /// The limit for which the node should step aside, if any.
     pub(crate) fn pressing(&self, used: &Consumption) -> Option<&'static str> {
-        let traffic = is_near(self.monthly_gb, used.month.bytes).then_some("monthly_gb");
-        used.outgrown.then_some("disk_gb").or(traffic)
+        used.outgrown.then_some("disk_gb").or(self.is_short_of_traffic(used).then_some("monthly_gb"))
+    }
+
+    fn is_short_of_traffic(&self, used: &Consumption) -> bool {
+        is_near(self.monthly_gb, used.month.bytes)
     }
 }
 
@@ -90,7 +96,8 @@ impl Consumption {
     }
 }
 
-/// Keeps count, if anybody cares.
+/// Keeps count, if anybody cares. It ends when the node is to [rest], which is only once nobody needs it: anybody can make it
+/// use traffic, and so could otherwise switch a committee off.
 pub(crate) async fn meter(node: Arc<Node>) -> Result<(), NodeError> {
     let (limits, mut counted) = (node.config.limits, 0);
     while limits.disk_gb.or(limits.monthly_gb).is_some() || node.config.status.is_some() {
@@ -102,14 +109,29 @@ pub(crate) async fn meter(node: Arc<Node>) -> Result<(), NodeError> {
             size_of_tree(&folder.data())
         });
         let disk_bytes = disk_bytes.await;
-        let used = Consumption { disk_bytes, month, outgrown: before.outgrown || is_near(limits.disk_gb, disk_bytes) };
+        let outgrown = before.outgrown || is_near(limits.disk_gb, disk_bytes);
+        let mut used = Consumption { disk_bytes, month, outgrown, is_resting: false };
+        used.is_resting = limits.is_short_of_traffic(&used) && node.is_relieved(&node.replica().current().state);
         if let (None, Some(limit)) = (limits.pressing(&before), limits.pressing(&used)) {
             tracing::warn!(limit, "this node is near one of its limits, and asks to be relieved of its seats");
         }
         *lock(&node.used) = used;
+        if used.is_resting {
+            return Err(NodeError::Spent);
+        }
         tokio::time::sleep(PAUSE).await;
     }
     Ok(())
+}
+
+/// Closes the node's links and its port, and waits for the next month.
+pub(crate) async fn rest(node: &Node) {
+    node.follower.endpoint().close();
+    tracing::warn!("this node has handed everything over, and uses no more traffic until the month ends");
+    let spent = lock(&node.used).month;
+    while spent.plus(0, now_ms()) == spent {
+        tokio::time::sleep(PAUSE).await;
+    }
 }
 
 /// The bytes of the files under `path`. Those that vanish meanwhile count for nothing.

@@ -52,6 +52,9 @@ pub enum NodeError {
     /// It has to start again, and could not.
     #[error("the member groups have replaced the council, and the node must be started again")]
     Decreed,
+    /// Likewise.
+    #[error("it has rested until the end of a month whose traffic was spent, and must be started again")]
+    Spent,
     /// A bug.
     #[error("a part of the node panicked")]
     Panicked,
@@ -72,7 +75,7 @@ pub async fn found_drafted(folder: &Folder, draft: &Decree) -> Result<GroupKey, 
 }
 
 /// Runs the node of a folder, from whatever the folder's `data` holds, until something fails that it cannot do without.
-/// When it learns of a decree, this process runs its command line afresh.
+/// When it learns of a decree, or has rested until a month's end, this process runs its command line afresh.
 pub async fn run(folder: Folder) -> Result<Infallible, NodeError> {
     run_tapped(folder, Arc::new(Untapped)).await
 }
@@ -125,13 +128,20 @@ pub async fn run_tapped(folder: Folder, tap: Arc<dyn Tap>) -> Result<Infallible,
     tasks.spawn(status::serve(node.clone(), parts.jobs.clone()));
     tasks.spawn(limits::meter(node.clone()));
     tasks.spawn(reach::watch(node.clone(), vouch.clone()));
-    tasks.spawn(membership::attend(node, vouch));
+    tasks.spawn(membership::attend(node.clone(), vouch));
     while let Some(ended) = tasks.join_next().await {
         let ended = ended.map_err(|_| NodeError::Panicked)?;
-        if let Err(NodeError::Decreed) = ended {
+        if let Err(NodeError::Spent) = ended {
+            tasks.shutdown().await;
+            tokio::select! {
+                () = limits::rest(&node) => {}
+                Err(error) = status::serve(node.clone(), parts.jobs.clone()) => return Err(error),
+            }
+        }
+        if let Err(why @ (NodeError::Decreed | NodeError::Spent)) = ended {
             let error = lock.start_again();
             tracing::error!(%error, "cannot start again");
-            return Err(NodeError::Decreed);
+            return Err(why);
         }
         ended?;
     }

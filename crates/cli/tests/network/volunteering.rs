@@ -58,6 +58,35 @@ fn a_node_near_its_limit_hands_over_its_seat_and_its_page_says_why() {
 }
 
 #[test]
+fn a_node_that_is_short_of_traffic_hands_over_and_then_uses_no_more() {
+    let (network, _) = loaded("--nodes 5 --council 4 --grace 2s", 50);
+    let folder = folders(network.dir()).unwrap().swap_remove(4);
+    let usual = folder.config().unwrap();
+    let status = SocketAddr::new(usual.address.ip(), usual.address.port() + 3);
+    let restart_with = |monthly_gb| {
+        network.kill(&[4]);
+        let (limits, status) = (Limits { monthly_gb, ..Limits::default() }, Some(status));
+        folder.configure(&Config { status, gateway: None, council_ports: None, limits, ..usual.clone() }).unwrap();
+        drop(network.command().args(["node", "run"]).arg(folder.path()).stderr(Stdio::null()).spawn().unwrap());
+    };
+    let traffic = || {
+        let counts = |line: &&str| ["sent", "received"].iter().any(|it| line.starts_with(&format!("ledgerline_{it}")));
+        Vec::from_iter(get(status, "/metrics").lines().filter(counts).map(String::from))
+    };
+    restart_with(Some(1e-7));
+    eventually("it rests", || get(status, "/").contains("resting until the month ends"));
+    eventually("its port is closed", || TcpStream::connect(usual.address).is_err());
+    eventually("its page is back", || traffic().len() == 2);
+    network.load(&network.synthesize(50, 2)).ok();
+    let before = traffic();
+    network.load(&network.synthesize(50, 3)).ok();
+    assert_eq!(traffic(), before, "it has gone on using traffic");
+
+    restart_with(Some(1000.0));
+    eventually("it is back", || get(status, "/metrics").contains("\nledgerline_healthy 1\n"));
+}
+
+#[test]
 fn a_node_that_nobody_can_replace_takes_no_shares_beyond_its_limit() {
     let (network, _) = loaded("--nodes 4 --grace 10m", 50);
     let folder = folders(network.dir()).unwrap().swap_remove(0);

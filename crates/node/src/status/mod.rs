@@ -87,6 +87,7 @@ fn condition(node: &Node, Snapshot { tip, state }: &Snapshot) -> (&'static str, 
     let (id, roster) = (node.id(), state.roster());
     let is_free = node.is_relieved(state);
     match () {
+        () if lock(&node.used).is_resting => ("Near its limit on traffic, and resting until the month ends.", false),
         () if !is_fresh(*tip) => ("Cannot see the log's latest blocks. Run ledgerline node doctor.", false),
         () if *node.reachability.borrow() == Reachability::Unreachable => {
             ("Other nodes cannot reach it, so it gets no seats. Check its address, its firewall and its router.", false)
