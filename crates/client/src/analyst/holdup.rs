@@ -42,6 +42,11 @@ pub enum Holdup {
     )]
     Holders { partition: PartitionId, holding: usize, needed: usize },
     #[error(
+        "enough members of partition {partition} hold its shares, but only {abreast} of them keep up with the log, and \
+         {needed} must; the others are overloaded or catching up, or their disks are full"
+    )]
+    Behind { partition: PartitionId, abreast: usize, needed: usize },
+    #[error(
         "only {holding} members of partition {partition} that hold its trips are left, and it takes {needed} honest ones \
          to rescue them; ask again when more are back, or when the member groups have excluded them as lost"
     )]
@@ -80,9 +85,14 @@ impl Client {
             let is_hindered = !is_queued || !partition.in_doubt(current.state.roster()).is_empty();
             let rescue = job.and(Backlog::of(partition)).filter(|_| is_hindered).map(Holdup::Rescue);
             let given = Ranges::from(0..partition.extent.batches).without(partition.unshared());
-            let (holding, partition) = (partition.holders_of_all(&given).iter().filter(keeps_up).count(), partition.id);
-            let unheld = rescue.or((holding < needed).then_some(Holdup::Holders { partition, holding, needed }));
-            (answering < needed).then_some(Holdup::Quorum { partition, answering, needed }).or(unheld)
+            let (holders, partition) = (partition.holders_of_all(&given), partition.id);
+            let holding = holders.iter().filter(|&seat| healths[seat].is_some()).count();
+            let abreast = holders.iter().filter(keeps_up).count();
+            (answering < needed)
+                .then_some(Holdup::Quorum { partition, answering, needed })
+                .or(rescue)
+                .or((holding < needed).then_some(Holdup::Holders { partition, holding, needed }))
+                .or((abreast < needed).then_some(Holdup::Behind { partition, abreast, needed }))
         });
         let otherwise = match job.and_then(|job| jobs.get(&job)) {
             Some(job) if job.awaits_test() => Holdup::Test,
