@@ -66,6 +66,8 @@ struct Route {
     room: Vec<Arc<Semaphore>>,
     /// Those whose loss is the last that the worker has heard of them.
     lost: Mutex<HashSet<PublicKey>>,
+    /// Whether it has a sole conductor, as errands do.
+    is_errand: bool,
 }
 
 enum Delivery {
@@ -216,8 +218,8 @@ impl Tasks {
         let (again, orders) = watch::channel(Pace::InTurn);
         let (chronicle, aftermath) = watch::channel(None);
         let room = (0..task.places()).map(|_| Arc::new(Semaphore::new(INBOX))).collect();
-        let (address, route) =
-            ((task.id(), place), Arc::new(Route { task: task.clone(), inbox, room, lost: Mutex::default() }));
+        let (address, is_errand) = ((task.id(), place), program.sole_conductor().is_some());
+        let route = Arc::new(Route { task: task.clone(), inbox, room, lost: Mutex::default(), is_errand });
         let (tasks, running) =
             (self.clone(), Running { reports, again, news: Arc::default(), aftermath, roll: Arc::default() });
         let is_rescue = program.fewest_holders(task.source()) < task.source().quorum();
@@ -312,8 +314,18 @@ impl Tasks {
 
     /// Tells the workers to wait no longer for a node, unless they have had nothing from it since they were last told.
     pub fn lose(&self, node: PublicKey) {
+        self.lose_in(node, |_| true);
+    }
+
+    /// The same for a node that only seems to be gone. Errands keep to their timeouts: on a narrow line their own first
+    /// parcels make a dealer seem so, before anybody knows of the lag, and all would be dealt again for that.
+    pub fn suspect(&self, node: PublicKey) {
+        self.lose_in(node, |route| !route.is_errand);
+    }
+
+    fn lose_in(&self, node: PublicKey, is_told: impl Fn(&Route) -> bool) {
         self.bench().miss(node);
-        for route in lock(&self.routes).values() {
+        for route in lock(&self.routes).values().filter(|route| is_told(route)) {
             let place =
                 (0..route.task.places()).find(|&place| route.task.member(place).is_some_and(|it| it.id == node));
             let place = place.filter(|_| lock(&route.lost).insert(node));

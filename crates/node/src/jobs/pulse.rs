@@ -67,7 +67,7 @@ impl Pulse {
         for (&id, &ticks) in self.waiting.iter().filter(|&(id, &ticks)| self.is_overdue(id, ticks)) {
             // It is said again now and then, since a last message may have been on its way.
             if !self.is_overdue(&id, ticks - 1) || ticks.is_multiple_of(FELLOWS) {
-                self.tasks.lose(id);
+                self.tasks.suspect(id);
             }
         }
         self.due(tick).into_iter().for_each(|id| self.probe(id));
