@@ -56,6 +56,8 @@ pub struct Machine {
     pub life: u32,
     /// Its process is frozen, while its operating system goes on.
     pub is_paused: bool,
+    /// No file but a key's can be synced on its disk.
+    pub is_full: bool,
     /// Bytes that it has received, and not yet paid for in work.
     pub undigested: u32,
     /// How many others it shares its processor with.

@@ -105,7 +105,10 @@ pub fn lacks_room(file: RawFd) -> bool {
     let is_in = |path: &Path, folders: &[String]| folders.iter().any(|it| path.iter().any(|part| part == it.as_str()));
     let link = format!("/proc/self/fd/{file}");
     is_simulated()
-        && kernel::with(|it| !it.full.is_empty() && fs::read_link(&link).is_ok_and(|path| is_in(&path, &it.full)))
+        && kernel::with(|it| {
+            it.running.is_some_and(|machine| it.machines[machine].is_full)
+                || !it.full.is_empty() && fs::read_link(&link).is_ok_and(|path| is_in(&path, &it.full))
+        })
         && fs::metadata(&link).is_ok_and(|it| it.is_file() && it.len() > KEY_FILE)
 }
 
