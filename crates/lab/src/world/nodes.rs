@@ -45,6 +45,8 @@ pub struct Volunteer {
     pub id: PublicKey,
     pub key: SigningKey,
     pub lies: Option<Kind>,
+    /// Whether it has lied for the last time.
+    is_mended: bool,
     /// The tap on its present process, if it lies.
     pub rogue: Option<Arc<Rogue>>,
     path: PathBuf,
@@ -76,6 +78,7 @@ impl Nodes {
                 id,
                 key: folder.keys()?.signing.clone(),
                 lies,
+                is_mended: false,
                 rogue: None,
                 at_rest: Some(Image::of(&path)),
                 backup: Image::default(),
@@ -101,7 +104,7 @@ impl Nodes {
         let disk = self.loses_power.then(|| Disk::new(node.path.clone()));
         kernel::with(|kernel| kernel.machines[index].disk = disk);
 
-        node.rogue = node.lies.map(|kind| Rogue::new(accomplices, Orders::usual(kind)));
+        node.rogue = node.lies.filter(|_| !node.is_mended).map(|kind| Rogue::new(accomplices, Orders::usual(kind)));
         let inner: Arc<dyn Tap> = match node.rogue.clone() {
             Some(rogue) => rogue,
             None if self.slighters.contains(&node.id) => Slighter::new(self.slighters.clone(), true),
@@ -129,6 +132,13 @@ impl Nodes {
         });
         kernel::kill(index);
         lock(&self.sightings).caught.remove(&index);
+    }
+
+    /// Restarts a liar, honest from now on.
+    pub fn mend(&mut self, index: usize) {
+        self.kill(index);
+        self.all[index].is_mended = true;
+        self.start(index);
     }
 
     pub fn cut_power(&mut self, index: usize) {
