@@ -34,7 +34,7 @@ impl Bench {
         self.opinion().named.insert(node, number).is_none()
     }
 
-    /// Whether a member may not conduct: it is among the last t of its committee to be named. If more have been, the
+    /// Whether a member has no turn to conduct: it is among the last t of its committee to be named. If more have been, the
     /// committee can go on only if the earlier ones have been mended.
     pub fn is_barred(&self, committee: &Committee, node: &PublicKey) -> bool {
         let named = &self.opinion().named;

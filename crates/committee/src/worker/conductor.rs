@@ -124,7 +124,8 @@ impl<P: Program> Worker<P> {
         if let Some(sole) = self.program.sole_conductor() {
             return vec![sole];
         }
-        self.order().filter(|&seat| self.is_reliable(seat) && !self.conducts_badly(seat)).collect()
+        let has_turn = |&seat: &Place| self.is_reliable(seat) && !self.is_barred(seat) && !self.conducts_badly(seat);
+        self.order().filter(has_turn).collect()
     }
 
     /// Takes the turn that another has given up. A liar can give its own to everybody, so those ahead have a moment first.
@@ -145,7 +146,7 @@ impl<P: Program> Worker<P> {
     /// Moves the conducting on. Returns its next deadline.
     pub(super) fn conduct(&mut self, now: Duration) -> Option<Duration> {
         let overdue = self.pass_over_shirker(now);
-        let ahead = self.turns().into_iter().position(|seat| seat == self.me).unwrap_or(0) as u32;
+        let ahead = self.turns().into_iter().take_while(|&seat| seat != self.me).count() as u32;
         match &mut self.conducting.state {
             State::Stopped | State::Running => None,
             State::Waiting { pause, since } => {
@@ -221,7 +222,8 @@ impl<P: Program> Worker<P> {
         let next = closes.filter(|&closes| now < closes).map_or(call.again, |closes| closes.min(call.again));
         let overdue = quorate.is_some_and(|since| now >= since + timeout / 2);
         if closes.is_some_and(|closes| now >= closes) && self.send_plan(&unheard, overdue && recall) {
-            return None;
+            // If it has passed its turn, nothing else may wake it.
+            return self.conduct(now);
         }
         if recall {
             // Those who have answered are called too, since what they hold may have changed.

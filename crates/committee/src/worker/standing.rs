@@ -28,8 +28,12 @@ pub(super) struct Vigil {
 
 impl<P: Program> Worker<P> {
     /// Whoever starts a task with a sole conductor has decided to let that one conduct.
+    ///
+    /// A barred member is served only by those who want no result themselves. It may have been mended and be needed, and if it is
+    /// left out, nobody else will have the task done again.
     pub(super) fn may_conduct(&self, place: Place) -> bool {
-        self.task.computes(place) && self.program.sole_conductor().map_or(!self.is_barred(place), |sole| sole == place)
+        let is_served = || place == self.me || !self.is_barred(place) || self.conducting.is_stopped();
+        self.task.computes(place) && self.program.sole_conductor().map_or_else(is_served, |sole| sole == place)
     }
 
     pub(super) fn is_barred(&self, place: Place) -> bool {
@@ -42,7 +46,8 @@ impl<P: Program> Worker<P> {
 
     /// Whether a member's turns and attempts are not worth waiting for.
     pub(super) fn conducts_badly(&self, place: Place) -> bool {
-        place != self.me && (self.is_laggard(place) || self.consult(place, Bench::wastes_turns))
+        let is_barred = || self.program.sole_conductor().is_none() && self.is_barred(place);
+        place != self.me && (self.is_laggard(place) || is_barred() || self.consult(place, Bench::wastes_turns))
     }
 
     pub(super) fn is_reliable(&self, place: Place) -> bool {

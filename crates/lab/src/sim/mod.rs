@@ -294,8 +294,8 @@ impl<P: Program> Sim<P> {
                 (Event::Excused | Event::Replaced(_) | Event::TooLong(_), _) => {}
             }
         }
-        if node.next_tick.is_none_or(|scheduled| next_tick < scheduled) {
-            node.next_tick = Some(next_tick);
+        // As on a node, only the latest deadline counts. An earlier one would hide any that the worker forgets to ask for.
+        if node.next_tick.replace(next_tick) != Some(next_tick) {
             self.schedule(next_tick, place, Action::Tick);
         }
         sends.into_iter().for_each(|envelope| self.post(place, envelope));

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use ledgerline_committee::message::Message;
 use ledgerline_committee::note::{Note, Purpose};
+use ledgerline_committee::{Bench, Place};
 use ledgerline_lab::sim::{Cast, TIMEOUT};
 
 use crate::stage::{SEED, Stage, usual_roll};
@@ -52,4 +53,41 @@ fn a_turn_that_is_passed_to_everybody_is_not_taken_by_all() {
     assert!(stage.finishes_despite(&[]));
     let conductors = BTreeSet::from_iter(stage.wire.plans().iter().map(|plan| plan.conductor));
     assert!(conductors.len() <= 2, "{conductors:?} conducted");
+}
+
+/// A task in which every member, that one too, knows that `place` has been named.
+fn with_named(cast: &Cast, place: Place) -> Stage {
+    let mut stage = Stage::multiplying(cast);
+    for member in cast.members() {
+        let bench = Bench::default();
+        bench.name(cast.task.committee.members[place].id);
+        stage.sim.set_bench(member, bench);
+    }
+    stage
+}
+
+/// It may have been mended, and the next task may need it. Nobody else knows that it has no result.
+#[test]
+fn a_named_member_that_was_left_out_gets_a_result_of_its_own() {
+    let cast = Cast::new(4, &SEED);
+    for named in cast.members() {
+        let mut stage = with_named(&cast, named);
+        stage.sim.keep_away(named);
+        assert!(stage.finishes_despite(&[named]));
+        stage.sim.start_at(stage.sim.now(), named);
+        assert!(stage.sim.finish(&[named], TIMEOUT * 10), "it never got a result");
+    }
+}
+
+#[test]
+fn a_named_member_has_no_turn_and_no_answer_from_those_who_still_want_a_result() {
+    let cast = Cast::new(4, &SEED);
+    for named in cast.members() {
+        let mut stage = with_named(&cast, named);
+        cast.members().into_iter().for_each(|to| stage.send(named, to, Message::Call { serial: 100 }));
+        assert!(stage.sim.finish(&cast.members(), TIMEOUT), "somebody waited for it");
+        assert!(stage.wire.plans().iter().all(|plan| plan.conductor != named), "it took a turn");
+        let mut answers = stage.wire.sent().into_iter().filter(|it| it.to == named && it.from != named);
+        assert!(!answers.any(|it| matches!(it.message, Message::Present { .. })), "its call was answered");
+    }
 }

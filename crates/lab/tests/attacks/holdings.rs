@@ -146,6 +146,17 @@ fn a_member_that_lacks_the_thin_sharing_does_not_choose_it_for_ever() {
     assert!(stage.finishes_despite(&[liar]), "the member that was left out never got a result");
 }
 
+/// Nothing else wakes it, since the others are done.
+#[test]
+fn and_it_chooses_again_as_soon_as_its_pause_is_over() {
+    let (mut stage, _) = baited(&Cast::new(4, &SEED));
+    let members = stage.sim.cast.members();
+    let last = usual_roll(&stage.sim.cast)[3];
+    assert!(stage.sim.run_until(TIMEOUT * 100, |record| record.lacking.contains(&last)), "it never left itself out");
+    let pause = TIMEOUT * 2 * members.len() as u32;
+    assert!(stage.sim.finish(&[last], pause + TIMEOUT), "it slept through the end of its pause");
+}
+
 /// A liar's result may reach only t+1 honest members, and none of them can tell.
 #[test]
 fn a_liar_cannot_meet_every_wish_for_another_result() {
