@@ -89,8 +89,10 @@ async fn a_member_that_missed_a_split_in_dropped_blocks_still_counts_as_a_holder
     let half = in_time("it has split", client.replica().until(has_split)).await;
     let (estate, upper) = (format!("seats/partition-0-tenure-{}", half.forebear.unwrap().tenure), upper(half.tenure));
     let data = |seat: usize| all.iter().find(|it| it.id().unwrap() == half.committee.members[seat].id).unwrap().data();
-    let holders = Vec::from_iter(half.holders().iter().map(data));
-    let (divided, behind) = (&holders[0], &holders[1]);
+    let mut holders = Vec::from_iter(half.holders().iter().map(data));
+    // On a busy machine one may have missed the whole's deed.
+    holders.sort_by_key(|it| !it.join(&estate).join("deed").exists());
+    let (behind, divided) = (&holders[0], &holders[1]);
     fs::remove_dir_all(divided.join(&upper).join("deed")).unwrap();
     eventually("one has erased the whole", || !divided.join(&estate).exists());
     let is_handed_over = |now: &Arc<Snapshot>| now.state.partitions().next()?.is_released(half.tenure).then_some(());
