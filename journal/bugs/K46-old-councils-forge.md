@@ -1,6 +1,6 @@
 # K46. A quorum of any past council could forge the log for ever
 
-**Status:** fixed for a follower that has seen that council's term end, and has not been away for a day since. No fix protects one from the council of the last state that it has, or from a later one. Open for deeds.
+**Status:** fixed for a follower that has seen that council's term end, and has not been away for a day since. No fix protects one from the council of the last state that it has, or from a later one. The same holds for a log that seeks heirs.
 
 **How it showed.** By reading, and in a test. 2f+1 members of one term who kept their shares could sign any block or snapshot. A recent checkpoint was no defence: they could sign the next block.
 
@@ -23,9 +23,10 @@ It also takes in whoever has been away for a day, whom 288 councils could mislea
 
 Members erase their shares after each term, also when they [leave](C10-leaver-keeps-its-share.md), so it takes 2f+1 of one term who lie or whose disks are found.
 
-**What is left.** A [dropped committee's deed](C1-C2-C3-K1-decree-drops-trips.md) counts by the lasting key alone (`open_bugs` in `rules/heirs.rs`). The council of the decree's start could forge one in any design, and earlier ones need not be able to.
-A deed would have to bear its term's signature and the successions back to that start. Its holder does not know beforehand where that will be, so it would keep them all, and the log would check a pairing for each.
-If the old log had run on for over a day, its state would no longer have them, and trips that are found again today would be lost. So that was not built.
+**Deeds.** A [dropped committee's deed](C1-C2-C3-K1-decree-drops-trips.md) at first counted by the lasting key alone. Now it bears its term's signature, and its holder keeps the successions that its snapshot remembers. The new log takes those
+one an entry, from the term that the decree cut, and the deed only under a key that they lead to. So it is a follower whose last state is the decree's start, and has the same limit: a day after that block a true deed may lack the first successions, so the lasting key counts again.
+Refusing it then would lose trips that can be found, and the log cannot tell it from a forgery unless somebody keeps every succession. The tests are in `rules/heirs.rs`, with that rest in `open_bugs`. It costs a new entry, a pairing and a block for each dropped term,
+and about 80 kB in each seat's deed.
 
 **Second reading of that proof.** The forgers lack the groups' keys, which the proof had passed over. But a signature of the groups on a state is only a later charter, and the councils since can forge from there.
 To stop that the groups would have to sign every five minutes, with keys that are meant to be offline, and no client could start without them (P17, P18). The word of nodes of many groups is no help, since a quorum's disks hold such nodes' keys,

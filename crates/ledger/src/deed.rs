@@ -10,7 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{Committee, PublicKey, Signature};
 use ledgerline_sharing::Digest;
 
-use crate::{Accumulator, CertifiedSnapshot, Checkpoint, Decree, PartitionId, Position, Snapshot, Span, State, Tree};
+use crate::{
+    Accumulator, CertifiedSnapshot, Checkpoint, Decree, Network, PartitionId, Position, Snapshot, Span, State,
+    Succession, Tree,
+};
 
 /// What a committee was drawn as. No two have the same partition and tenure, even in blocks that a decree drops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,6 +48,39 @@ impl Deed {
     }
 }
 
+/// What seated a council, with the groups' signatures. A log that a rival decree began does not know its key.
+pub(crate) type Seated = (Decree, BTreeMap<PublicKey, Signature>);
+
+fn seated(certified: &CertifiedSnapshot) -> Option<Seated> {
+    certified.decreed.as_ref().map(|it| (it.decree.clone(), it.signatures.clone()))
+}
+
+/// One term's word for the next one's key. A chain of them leads from a decree's start to the term that endorsed a deed, so that
+/// no earlier council can forge one. Each is an entry of its own, since it takes a pairing.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Descent {
+    /// The signer's key.
+    pub by: [u8; 96],
+    /// What it signed.
+    pub succession: Succession,
+    pub(crate) signature: [u8; 48],
+    /// If the signer is the first term after one.
+    pub(crate) decree: Option<Seated>,
+}
+
+impl Descent {
+    /// All that a verified snapshot remembers, earliest first.
+    pub fn of(network: &Network, certified: &CertifiedSnapshot) -> Vec<Self> {
+        let Ok(Snapshot { state, .. }) = borsh::from_slice(&certified.bytes) else { return Vec::new() };
+        let (mut by, mut decree, mut all) = (state.council().key(network), seated(certified), Vec::new());
+        for (succession, signature) in state.council().successions() {
+            all.extend(signature.map(|signature| Self { by, succession, signature, decree: decree.take() }));
+            by = succession.key;
+        }
+        all
+    }
+}
+
 /// A page, and all that it takes to check a council's endorsement of it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Bequest {
@@ -56,17 +92,23 @@ pub struct Bequest {
     height: u64,
     bulletin: Digest,
     pieces: Digest,
-    /// Under the lasting key.
-    pub(crate) endorsement: [u8; 48],
-    /// What seated that council, with the groups' signatures. A log that a rival decree began does not know its key.
-    pub(crate) decree: Option<(Decree, BTreeMap<PublicKey, Signature>)>,
+    /// Under the lasting key, and under the next.
+    pub(crate) endorsement: [[u8; 48]; 2],
+    pub(crate) term_key: [u8; 96],
+    pub(crate) decree: Option<Seated>,
 }
 
 impl Bequest {
     /// The pages of one committee's deed, if a verified snapshot has that committee and an endorsement.
-    pub fn of(certified: &CertifiedSnapshot, partition: PartitionId, tenure: u64) -> Option<Vec<Self>> {
-        let [endorsement, _] = certified.endorsement?;
-        let all = borsh::from_slice::<Snapshot>(&certified.bytes).ok()?.state.deeds();
+    pub fn of(
+        network: &Network,
+        certified: &CertifiedSnapshot,
+        partition: PartitionId,
+        tenure: u64,
+    ) -> Option<Vec<Self>> {
+        let endorsement = certified.endorsement?;
+        let state = borsh::from_slice::<Snapshot>(&certified.bytes).ok()?.state;
+        let (all, term_key) = (state.deeds(), state.council().term_key(network));
         let (tree, pieces) = (tree_of(&all), certified.gathered());
         let is_wanted = |(_, it): &(u64, Deed)| (it.origin.partition, it.origin.tenure) == (partition, tenure);
         let prove = |(index, deed)| {
@@ -79,7 +121,8 @@ impl Bequest {
                 bulletin: certified.bulletin,
                 pieces,
                 endorsement,
-                decree: certified.decreed.as_ref().map(|it| (it.decree.clone(), it.signatures.clone())),
+                term_key,
+                decree: seated(certified),
             })
         };
         (0..).zip(all).filter(is_wanted).map(prove).collect::<Option<Vec<_>>>().filter(|pages| !pages.is_empty())

@@ -8,8 +8,8 @@ use ledgerline_committee::TwoBallots;
 use ledgerline_sharing::Digest;
 
 use crate::{
-    Abort, Accusation, Alarm, Approval, Attested, Batch, Bequest, Cancellation, Chime, Contact, Dated, Endorsed,
-    Exclusion, Handover, Headway, Holding, Inability, JobId, JobRequest, Milestone, Motion, Opening, Outcome,
+    Abort, Accusation, Alarm, Approval, Attested, Batch, Bequest, Cancellation, Chime, Contact, Dated, Descent,
+    Endorsed, Exclusion, Handover, Headway, Holding, Inability, JobId, JobRequest, Milestone, Motion, Opening, Outcome,
     PartitionId, Reached, Resharing, Resignation, Resolved, Reveal, Signed, Speech, Target, Vouch,
 };
 
@@ -78,7 +78,7 @@ impl Item {
         };
         let signatures = match entry {
             Entry::Node { .. } => 2 + Reached::SIGNERS,
-            Entry::Draw(_) | Entry::Bequest(_) | Entry::Verdict(Accusation::Proved(_)) => HEAVY,
+            Entry::Draw(_) | Entry::Bequest(_) | Entry::Descent(_) | Entry::Verdict(Accusation::Proved(_)) => HEAVY,
             Entry::Council(motion) if matches!(motion.statement.speech, Speech::Succeeded(_)) => HEAVY,
             Entry::Verdict(Accusation::Sworn { jurors, .. }) => jurors.len(),
             Entry::Batch(batch) => batch.signatures.len(),
@@ -158,6 +158,8 @@ pub enum Entry {
     Headway(Signed<Headway>),
     /// A member gives up a running job.
     Inability(Signed<Inability>),
+    /// A dropped committee shows how the council that endorsed its deed came by its key.
+    Descent(Box<Descent>),
 }
 
 impl From<TwoBallots> for Entry {

@@ -59,7 +59,7 @@ pub use council::{
     Rotation, Speech, Succession, Term,
 };
 pub use custody::{Custody, Resignation};
-pub use deed::{Bequest, Deed, Origin};
+pub use deed::{Bequest, Deed, Descent, Origin};
 pub use draw::{Beacon, Reveal, draw, partition_count, refill};
 pub use entry::{Entry, Item, Moment, Position, Rejection};
 pub use exclusion::{Excluded, Exclusion, Exclusions, Ground, Target, Withdrawal};

@@ -61,6 +61,11 @@ impl Council {
         self.successions.0.last().map_or(self.key(network), |link| link.succession.key)
     }
 
+    /// Those that it remembers, earliest first, each with the signature of the term before.
+    pub(crate) fn successions(&self) -> impl Iterator<Item = (Succession, Option<[u8; 48]>)> {
+        self.successions.0.iter().map(|link| (link.succession, link.signature))
+    }
+
     /// Whether its term's key is that of an earlier state, or has been signed for from there on. `endorsed` checks a threshold signature.
     pub fn follows(
         &self,

@@ -47,6 +47,7 @@ impl State {
             }
             Entry::Batch(batch) => self.save(network, now, batch),
             Entry::Holding(claim) => self.claim(network, now, claim),
+            Entry::Descent(descent) => self.descend(network, beacon, descent).map(|()| None),
             Entry::Bequest(bequest) => self.bequeath(network, beacon, now, bequest).map(|()| None),
             Entry::Resignation(resignation) => self.resign(network, resignation),
             Entry::Headway(headway) => self.note_headway(network, now, headway),

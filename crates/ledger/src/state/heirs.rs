@@ -11,8 +11,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_sharing::Digest;
 
 use super::State;
+use crate::deed::Seated;
 use crate::{
-    Beacon, Bequest, Custody, Deed, Moment, Network, Partition, PartitionId, Position, Rejection, Restart, Statement,
+    Beacon, Bequest, Council, Custody, Deed, Descent, Moment, Network, Partition, PartitionId, Position, Rejection,
+    Restart, Statement,
 };
 
 /// What the state keeps of a decree that did without some committees. It lasts while any from before it is left.
@@ -21,8 +23,12 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Search {
     restart: Restart,
-    /// The key of the council that it replaced.
+    /// The time of the last block that it kept.
+    cut_ms: u64,
+    /// The lasting key of the council that it replaced.
     key: [u8; 96],
+    /// The key of the term that it cut, and those that have been shown to [descend](Descent) from that.
+    terms: BTreeSet<[u8; 96]>,
     /// Each partition's last tenure that it kept.
     drawn: Vec<u64>,
     /// And how many of its batches. An heir's later ones are others, though a half may have no papers to show that.
@@ -32,19 +38,34 @@ pub(super) struct Search {
 }
 
 impl Search {
+    /// More terms than a day can have.
+    const MOST_TERMS: usize = 1 << 15;
+
     fn has_dropped(&self, partition: PartitionId, tenure: u64) -> bool {
         tenure < self.restart.resumed().0 && self.drawn.get(partition.0 as usize).is_none_or(|&kept| tenure > kept)
     }
 
-    /// The key of the council whose blocks it dropped: the one that it replaced, or that of a rival which it outranks.
-    fn key_of(&self, network: &Network, state: &State, bequest: &Bequest) -> Option<[u8; 96]> {
-        match &bequest.decree {
-            Some((rival, signatures)) if rival.restart.era > self.restart.ended => {
-                let is_signed = || rival.is_signed(network, state.roster().groups(), signatures);
-                (rival.restart.era < self.restart.era && is_signed()).then_some(rival.key)
-            }
-            _ => Some(self.key),
+    /// The key that a rival began with, if this decree outranks it.
+    fn rival_key(&self, network: &Network, state: &State, seated: &Option<Seated>) -> Option<[u8; 96]> {
+        let (rival, signatures) = seated.as_ref()?;
+        let is_rival = self.restart.ended < rival.restart.era && rival.restart.era < self.restart.era;
+        (is_rival && rival.is_signed(network, state.roster().groups(), signatures)).then_some(rival.key)
+    }
+
+    /// Whether a key is that of a term with blocks that it dropped.
+    fn trusts(&self, network: &Network, state: &State, key: [u8; 96], seated: &Option<Seated>) -> bool {
+        self.terms.contains(&key) || self.rival_key(network, state, seated) == Some(key)
+    }
+
+    /// The key that a page counts under, and its signature. A state remembers a day's successions, so a deed that may have been
+    /// made later than that cannot be asked for its descent.
+    fn signer(&self, network: &Network, state: &State, now: Moment, page: &Bequest) -> Option<([u8; 96], [u8; 48])> {
+        let [lasting, term] = page.endorsement;
+        if self.trusts(network, state, page.term_key, &page.decree) {
+            return Some((page.term_key, term));
         }
+        let is_long_ago = now.time_ms.saturating_sub(self.cut_ms) > Council::memory(network).as_millis() as u64;
+        is_long_ago.then(|| (self.rival_key(network, state, &page.decree).unwrap_or(self.key), lasting))
     }
 }
 
@@ -64,12 +85,14 @@ impl Partition {
 
 impl State {
     /// Goes on after a decree. Neither a position nor a tenure that it dropped is given out again.
-    pub(crate) fn resume(&mut self, network: &Network, restart: &Restart) {
+    pub(crate) fn resume(&mut self, network: &Network, restart: &Restart, now: Moment) {
         let mut searches = Vec::from_iter(self.searches().cloned());
         if !restart.unpledged.is_empty() {
             searches.push(Search {
                 restart: restart.clone(),
+                cut_ms: now.time_ms,
                 key: self.council.key(network),
+                terms: [self.council.term_key(network)].into(),
                 drawn: self.partitions().map(|it| it.succession.drawn).collect(),
                 batches: self.partitions().map(|it| it.extent.batches).collect(),
                 shown: BTreeSet::new(),
@@ -106,7 +129,24 @@ impl State {
         self.partition(partition).map_or_else(is_dropped, |it| it.is_released(tenure))
     }
 
-    /// The old council's key counts for this alone, and only while the log knows of too few holders.
+    pub(super) fn descend(&mut self, network: &Network, beacon: &impl Beacon, it: &Descent) -> Result<(), Rejection> {
+        let index = self.searches().position(|search| search.trusts(network, self, it.by, &it.decree));
+        let index = index.ok_or(Rejection::Outdated)?;
+        let terms = &self.searches[index].terms;
+        if terms.contains(&it.succession.key) {
+            return Err(Rejection::Repeated);
+        } else if terms.len() >= Search::MOST_TERMS {
+            return Err(Rejection::TooLarge);
+        } else if self.partitions().all(|partition| partition.in_doubt(&self.roster).is_empty()) {
+            return Err(Rejection::NotLost);
+        } else if !beacon.endorsed(it.by, &it.succession.digest(network), &it.signature) {
+            return Err(Rejection::BadSignature);
+        }
+        Arc::make_mut(&mut self.searches)[index].terms.insert(it.succession.key);
+        Ok(())
+    }
+
+    /// The old council's keys count for this alone, and only while the log knows of too few holders.
     pub(super) fn bequeath(
         &mut self,
         network: &Network,
@@ -127,9 +167,9 @@ impl State {
         } else if partition.in_doubt(&self.roster).is_empty() {
             return Err(Rejection::NotLost);
         }
-        let signed = bequest.checkpoint().zip(search.key_of(network, self, bequest));
+        let signed = bequest.checkpoint().zip(search.signer(network, self, now, bequest));
         signed
-            .filter(|(checkpoint, key)| beacon.endorsed(*key, &checkpoint.digest(network), &bequest.endorsement))
+            .filter(|(checkpoint, (key, signature))| beacon.endorsed(*key, &checkpoint.digest(network), signature))
             .ok_or(Rejection::BadSignature)?;
 
         let (id, kept) = (partition.id, search.restart.position);

@@ -7,6 +7,7 @@ use crate::fixture::*;
 use crate::snapshots::{MAJORITY, draft, endorsed, signed, tip, verify};
 
 const ALL: &[u8] = &[0, 1, 2, 3];
+const DAY_MS: u64 = 86_400_000;
 
 fn snapshot(state: &State) -> Snapshot {
     Snapshot { tip: tip(1), state: state.clone() }
@@ -28,7 +29,8 @@ fn restart(log: &mut Log, from: &State, second: u8) -> Decreed {
 /// The pages of a sitting committee's deed, as some council has endorsed them.
 fn deed(log: &Log, partition: PartitionId, key: u8, decreed: Option<&Decreed>) -> Vec<Entry> {
     let certified = endorsed(log, &snapshot(&log.state), [key; 96], decreed);
-    let pages = Bequest::of(&certified, partition, log.state.partition(partition).unwrap().tenure).unwrap();
+    let pages =
+        Bequest::of(&log.network, &certified, partition, log.state.partition(partition).unwrap().tenure).unwrap();
     pages.into_iter().map(|page| Entry::Bequest(page.into())).collect()
 }
 
@@ -180,6 +182,72 @@ fn two_rival_decrees_from_one_block_give_out_different_positions() {
     assert_eq!(ask(&mut log, Some(dropped), false), Err(Rejection::UnknownVersion(dropped)));
 }
 
+/// Has the same council go on in a second term, under the key of ones.
+fn rotate(log: &mut Log) {
+    log.tick(0);
+    log.tick(EPOCH_MS / 2);
+    log.answer_roll(0..4);
+    log.tick(1);
+    log.all_ready(&[0, 1, 2, 3]);
+    log.tick(1);
+    let succession = Succession { term: log.state.council().issued(), key: [1; 96] };
+    log.say(0, Speech::Succeeded(sign([0; 96], &succession.digest(&log.network)))).unwrap();
+    let last = LastBlock { height: 7, time_ms: log.now.time_ms, digest: Default::default() };
+    log.state.end_block(&log.network, log.now, Some(last));
+    assert_eq!(log.state.council().term_key(&log.network), [1; 96]);
+}
+
+/// The founders have kept the lasting key, which was also their term's.
+fn is_forgery_taken_after(ms: u64) -> bool {
+    let (mut log, founders) = with_a_batch();
+    rotate(&mut log);
+    let kept = log.state.clone();
+    log.epochs([0..6, 0..6]);
+    let mut forged = deed(&log, FIRST, 0, None);
+    log.state = founders;
+    log.epochs([0..6, 0..6]);
+    forged.extend(deed(&log, FIRST, 0, None));
+
+    restart(&mut log, &kept, 2);
+    own_up_to_empty_disks(&mut log);
+    log.now.time_ms += ms;
+    forged.iter().any(|page| log.apply(page).is_ok())
+}
+
+#[test]
+fn a_council_whose_term_had_ended_before_a_decrees_start_cannot_forge_a_deed() {
+    assert!(!is_forgery_taken_after(0));
+}
+
+#[test]
+fn a_later_terms_deed_counts_once_its_key_is_shown_to_descend_from_the_one_that_was_cut_or_else_after_a_day() {
+    let (mut log, kept) = with_a_batch();
+    rotate(&mut log);
+    log.epochs([0..6, 0..6]);
+    let mut certified = endorsed(&log, &snapshot(&log.state), [0; 96], None);
+    certified.endorsement.as_mut().unwrap()[1] = sign([1; 96], &certified.checkpoint().digest(&log.network));
+    let page = Bequest::of(&log.network, &certified, FIRST, log.first().tenure).unwrap().remove(0);
+    let (page, descent) = (Entry::Bequest(page.into()), Descent::of(&log.network, &certified).remove(0));
+    let show = |log: &mut Log, descent: &Descent| log.apply(&Entry::Descent(descent.clone().into())).map(drop);
+    restart(&mut log, &kept, 2);
+    assert_eq!(show(&mut log, &descent), Err(Rejection::NotLost));
+    own_up_to_empty_disks(&mut log);
+    let unshown = log.state.clone();
+
+    let (mut stranger, mut altered) = (descent.clone(), descent.clone());
+    (stranger.by, altered.succession.key) = ([9; 96], [9; 96]);
+    assert_eq!(
+        [stranger, altered].map(|it| show(&mut log, &it)),
+        [Rejection::Outdated, Rejection::BadSignature].map(Err)
+    );
+    assert_eq!(log.apply(&page), Err(Rejection::BadSignature));
+    assert_eq!([(); 2].map(|()| show(&mut log, &descent)), [Ok(()), Err(Rejection::Repeated)]);
+    log.apply(&page).unwrap();
+
+    (log.state, log.now.time_ms) = (unshown, log.now.time_ms + DAY_MS);
+    log.apply(&page).unwrap();
+}
+
 mod open_bugs {
     use super::*;
 
@@ -205,26 +273,10 @@ mod open_bugs {
         assert!(taken.is_err(), "a part of the load is a released heir's");
     }
 
-    /// K46. The founders have kept the lasting key.
+    /// K46. A true deed could by then be too late to show its descent.
     #[test]
     #[should_panic(expected = "a past council has named the heir")]
-    fn a_council_whose_term_had_ended_before_a_decrees_start_cannot_forge_a_deed() {
-        let (mut log, _) = with_a_batch();
-        log.tick(0);
-        log.tick(EPOCH_MS / 2);
-        log.answer_roll(0..4);
-        log.tick(1);
-        log.all_ready(&[0, 1, 2, 3]);
-        log.tick(1);
-        let last = LastBlock { height: 7, time_ms: log.now.time_ms, digest: Default::default() };
-        log.state.end_block(&log.network, log.now, Some(last));
-        assert_eq!(log.state.council().term_key(&log.network), [1; 96]);
-
-        let kept = log.state.clone();
-        log.epochs([0..6, 0..6]);
-        let forged = deed(&log, FIRST, 0, None);
-        restart(&mut log, &kept, 2);
-        own_up_to_empty_disks(&mut log);
-        assert!(log.apply(&forged[0]).is_err(), "a past council has named the heir");
+    fn a_council_whose_term_had_ended_before_a_decrees_start_cannot_forge_a_deed_a_day_later() {
+        assert!(!is_forgery_taken_after(DAY_MS), "a past council has named the heir");
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::{files, wire};
-use ledgerline_ledger::{Bequest, Entry, Origin, State};
+use ledgerline_ledger::{Bequest, Descent, Entry, Origin, State};
 use tokio::time::sleep;
 
 use super::{Seat, Tenure};
@@ -27,7 +27,8 @@ fn path(node: &Node, tenure: Tenure) -> PathBuf {
     Tenure::folders(node).join(tenure.folder_name()).join("deed")
 }
 
-fn read(node: &Node, tenure: Tenure) -> Option<Vec<Bequest>> {
+/// The entries that show it, in their order.
+fn read(node: &Node, tenure: Tenure) -> Option<Vec<Entry>> {
     files::read(&path(node, tenure)).ok()
 }
 
@@ -45,9 +46,12 @@ pub(super) async fn show(node: &Arc<Node>) -> Infallible {
     loop {
         let current = node.replica().until(|now| now.state.seeks_heirs().then(|| now.clone())).await;
         let own = node.clone();
-        let pages = move || Vec::from_iter(orphans(&own, &current.state).filter_map(|it| read(&own, it)).flatten());
-        for entry in blocking(pages).await.into_iter().map(|page| Entry::Bequest(page.into())) {
-            if node.replica().rehearse(&entry).is_ok() && node.submit(&entry).await.is_ok() {
+        let entries = move || Vec::from_iter(orphans(&own, &current.state).filter_map(|it| read(&own, it)).flatten());
+        for entry in blocking(entries).await {
+            if node.replica().rehearse(&entry).is_ok()
+                && node.submit(&entry).await.is_ok()
+                && matches!(entry, Entry::Bequest(_))
+            {
                 tracing::warn!("showed the deed of a committee that a decree has dropped");
             }
         }
@@ -73,8 +77,11 @@ impl Seat {
     fn write_deed(&self) -> Option<()> {
         let (node, tenure) = (&self.node, self.tenure);
         if read(node, tenure).is_none() {
-            let pages = Bequest::of(&*node.log.certified()?, tenure.partition, tenure.number)?;
-            files::replace_durably(&path(node, tenure), &wire::encode(&pages)).ok()?;
+            let certified = node.log.certified()?;
+            let pages = Bequest::of(node.network(), &certified, tenure.partition, tenure.number)?;
+            let descents = Descent::of(node.network(), &certified).into_iter().map(|it| Entry::Descent(it.into()));
+            let entries = Vec::from_iter(descents.chain(pages.into_iter().map(|page| Entry::Bequest(page.into()))));
+            files::replace_durably(&path(node, tenure), &wire::encode(&entries)).ok()?;
         }
         Some(())
     }
