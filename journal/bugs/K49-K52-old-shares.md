@@ -1,6 +1,6 @@
 # K49, K52. Old shares outlast their tenure
 
-**Status:** K49 is fixed, but for one case after a decree. K52 is fixed for memory, and no fix is possible for disks
+**Status:** K49 is fixed. K52 is fixed for memory, and no fix is possible for disks
 
 **How it shows.** A member that has not heard of its Release works on for a minute, and dealt products to whoever had a fellow's seat by then (K49). Frames, parcels and other copies of shares were freed
 without being wiped, and a node that vanishes never erases (K52).
@@ -10,8 +10,8 @@ without being wiped, and a node that vanishes never erases (K52).
 Notes were still signed with the key that names the node, so the taken seat could lie, as one liar too many. Notes and waybills are now signed with the epoch key, and the naming key only vouches for that.
 A rescue must still hear a sender that has lost its epoch key. So there a sender keeps to its first key, no fingerprints are compared if that is not its epoch key, and the log takes no load from a released committee.
 
-**What is left of K49.** A load that is put together from [several heirs](C1-C2-C3-K1-decree-drops-trips.md) names only the last, so the log takes it though an earlier one has been released. It should name them all.
-`open_bugs` in `rules/heirs.rs` shows it.
+A load that is put together from [several heirs](C1-C2-C3-K1-decree-drops-trips.md) at first named only the last, so the log took it though an earlier one had been released. It now names them all
+(`the_log_takes_no_load_that_is_put_together_…` in `rules/heirs.rs`, which was expected to fail).
 
 **What cannot be fixed.** Every node may lose power at once, and must come back unattended with its shares (P2). So all that it takes to read them is on the disks, and the key can lie nowhere else.
 A disk that has left runs no code, and t+1 such disks are the same bytes that a rescue must be able to read.

@@ -171,8 +171,8 @@ impl Resharing {
 /// The batches that one errand has shared anew.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Load {
-    /// The senders' committee, or the last of them if heirs each sent a part.
-    pub from: u64,
+    /// The senders' committee, or each of the heirs that it was put together from.
+    pub from: Vec<u64>,
     /// Which batches.
     pub batches: Ranges,
     /// The hash of the transcripts that made the sharing.

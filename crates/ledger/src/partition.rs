@@ -220,7 +220,8 @@ impl Partition {
             return Err(Rejection::Premature);
         } else if !self.receives(tenure) {
             return Err(Rejection::Outdated);
-        } else if attested.statement.loads.iter().any(|load| self.custody(load.from).is_none()) {
+        } else if attested.statement.loads.iter().flat_map(|load| &load.from).any(|&from| self.custody(from).is_none())
+        {
             // Its seats may have been taken since, and the signers may not have heard of its Release.
             return Err(Rejection::Outdated);
         }

@@ -241,7 +241,11 @@ impl Misleader {
 
 /// What an errand has brought, if its parts have these names.
 fn load(errand: &Errand, names: &[Digest]) -> Load {
-    Load { from: errand.from, batches: errand.batches.clone(), transcripts: Digest::of("parts of an errand", &names) }
+    Load {
+        from: vec![errand.from],
+        batches: errand.batches.clone(),
+        transcripts: Digest::of("parts of an errand", &names),
+    }
 }
 
 /// Runs a node in this process, and waits until its tap has been `started`. Drop the runtime before the network.

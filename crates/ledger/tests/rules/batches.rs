@@ -19,7 +19,7 @@ fn sponsored(log: &Log, batch: u64, seats: &[u8], passed_over: &[usize], sponsor
         tenure: 0,
         made_ms: log.now.time_ms,
         loads: vec![Load {
-            from: 0,
+            from: vec![0],
             batches: (batch..batch + 1).into(),
             transcripts: Digest::of("transcripts", &(batch, log.state.position())),
         }],
@@ -120,7 +120,7 @@ fn one_entry_takes_many_loads_if_they_are_apart_and_some_batch_gains_a_holder() 
     (0..4).for_each(|driver| _ = log.save(driver..driver + 1, &[0, 1, 2, 3][..3 + driver as usize / 3]));
     let convoy = |log: &Log, loads: &[&[u64]]| {
         let load = |batches: &&[u64]| Load {
-            from: 0,
+            from: vec![0],
             batches: batches.iter().copied().collect(),
             transcripts: Digest([7; 32]),
         };
@@ -272,7 +272,7 @@ fn a_sponsored_re_sharing_counts_only_for_what_its_sponsor_lacks_by_then() {
     let mut log = Log::founded(4, 0);
     (0..3).for_each(|driver| _ = log.save(driver..driver + 1, &[0, 1, 2]));
     log.apply(&holding(&log, 2, &[0, 1, 2])).unwrap();
-    let loads = vec![Load { from: 0, batches: (0..3).into(), transcripts: Digest::default() }];
+    let loads = vec![Load { from: vec![0], batches: (0..3).into(), transcripts: Digest::default() }];
     let (made_ms, passed_over) = (log.now.time_ms, Seats::default());
     let convoy = Resharing { partition: FIRST, tenure: 0, made_ms, loads, passed_over, sponsor: Some(3) };
     let convoy = Entry::Resharing(log.attest(FIRST, &[0, 1, 3], convoy));

@@ -180,30 +180,32 @@ fn two_rival_decrees_from_one_block_give_out_different_positions() {
     assert_eq!(ask(&mut log, Some(dropped), false), Err(Rejection::UnknownVersion(dropped)));
 }
 
+/// Its seats may have been taken since, as those of any released committee.
+#[test]
+fn the_log_takes_no_load_that_is_put_together_from_heirs_once_the_first_is_released() {
+    let (mut log, kept) = with_a_batch();
+    log.epochs([0..9, 0..9, 0..9]);
+    let halves = [FIRST, PartitionId(1)].map(|half| deed(&log, half, 0, None));
+    restart(&mut log, &kept, 1);
+    own_up_to_empty_disks(&mut log);
+    halves.iter().for_each(|half| _ = log.apply(&half[0]).unwrap());
+    let (tenure, heirs) = (log.first().tenure, Vec::from_iter(log.first().outgoing().map(|heir| heir.tenure)));
+    log.carry_in(FIRST, tenure, 0, &ALL[..3]);
+    log.wait(EPOCH_MS);
+    let loads = vec![Load { from: heirs.clone(), batches: (0..1).into(), transcripts: Default::default() }];
+    let (made_ms, passed_over) = (log.now.time_ms, Seats::default());
+    let resharing = Resharing { partition: FIRST, tenure, made_ms, loads, passed_over, sponsor: None };
+    let (entry, before) = (Entry::Resharing(log.signed(FIRST, tenure, ALL, resharing)), log.state.clone());
+    log.apply(&entry).unwrap();
+    for &released in &heirs {
+        log.state = before.clone();
+        log.apply(&log.handover_in(FIRST, tenure, Stride::Release(released), &ALL[..3])).unwrap();
+        assert_eq!(log.apply(&entry), Err(Rejection::Outdated), "a part of the load is a released heir's");
+    }
+}
+
 mod open_bugs {
     use super::*;
-
-    /// K49. A load names only the last of the heirs that it was put together from.
-    #[test]
-    #[should_panic(expected = "a part of the load is a released heir's")]
-    fn the_log_takes_no_load_that_is_put_together_from_heirs_once_the_first_is_released() {
-        let (mut log, kept) = with_a_batch();
-        log.epochs([0..9, 0..9, 0..9]);
-        let halves = [FIRST, PartitionId(1)].map(|half| deed(&log, half, 0, None));
-        restart(&mut log, &kept, 1);
-        own_up_to_empty_disks(&mut log);
-        halves.iter().for_each(|half| _ = log.apply(&half[0]).unwrap());
-        let (tenure, heirs) = (log.first().tenure, Vec::from_iter(log.first().outgoing().map(|heir| heir.tenure)));
-        log.carry_in(FIRST, tenure, 0, &ALL[..3]);
-        log.wait(EPOCH_MS);
-        log.apply(&log.handover_in(FIRST, tenure, Stride::Release(heirs[0]), &ALL[..3])).unwrap();
-
-        let loads = vec![Load { from: heirs[1], batches: (0..1).into(), transcripts: Default::default() }];
-        let (made_ms, passed_over) = (log.now.time_ms, Seats::default());
-        let resharing = Resharing { partition: FIRST, tenure, made_ms, loads, passed_over, sponsor: None };
-        let taken = log.apply(&Entry::Resharing(log.signed(FIRST, tenure, ALL, resharing)));
-        assert!(taken.is_err(), "a part of the load is a released heir's");
-    }
 
     /// K46. The founders have kept the lasting key.
     #[test]

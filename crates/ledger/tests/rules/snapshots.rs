@@ -162,7 +162,7 @@ fn nothing_that_a_committee_signed_before_a_decree_counts_after_it() {
     let mut log = Log::founded(6, 0);
     log.save(0..1, QUORUM);
     let entries = |log: &Log| {
-        let loads = vec![Load { from: 0, batches: (0..1).into(), transcripts: Digest::default() }];
+        let loads = vec![Load { from: vec![0], batches: (0..1).into(), transcripts: Digest::default() }];
         let resharing = Resharing {
             partition: FIRST,
             tenure: 0,

@@ -118,7 +118,7 @@ impl Walk {
             }
             16..26 => {
                 let load = Load {
-                    from: it.tenure,
+                    from: vec![it.tenure],
                     batches: (batch..it.extent.batches).into(),
                     transcripts: Digest(self.coins.bytes()),
                 };

@@ -19,6 +19,8 @@ pub struct Jigsaw {
     elements: Shares,
     /// Of the parts adopted.
     names: Vec<Digest>,
+    /// The tenure that each range is from.
+    heirs: Vec<u64>,
     /// The range that is on its way, or has just come.
     range: Span,
     /// Where the next must begin, once that has come.
@@ -30,12 +32,18 @@ impl Jigsaw {
     pub fn new(seat: &Seat, errand: &Errand, range: Span) -> Option<Self> {
         let batches = seat.index().borrow().load(&errand.batches).filter(|_| range.first == seat.range.first)?;
         let elements = Shares::zeros(Cargo::new(batches.iter().map(|it| seat.shape(it)).collect(), false)?.elements());
-        Some(Self { numbers: errand.batches.clone(), batches, elements, names: Vec::new(), range, next: None })
+        let (numbers, heirs) = (errand.batches.clone(), vec![errand.from]);
+        Some(Self { numbers, batches, elements, names: Vec::new(), heirs, range, next: None })
     }
 
     /// `None` unless an errand brings the next range of the same batches.
-    pub fn go_on(self, errand: &Errand, range: Span) -> Option<Self> {
+    pub fn go_on(mut self, errand: &Errand, range: Span) -> Option<Self> {
+        self.heirs.push(errand.from);
         (self.next == Some(range.first) && self.numbers == errand.batches).then_some(Self { range, next: None, ..self })
+    }
+
+    pub fn heirs(&self) -> Vec<u64> {
+        self.heirs.clone()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -138,9 +138,9 @@ impl Desk {
     }
 }
 
-/// What an errand has brought, once its parts have these names.
-pub fn load(errand: &Errand, names: &[Digest]) -> Load {
-    Load { from: errand.from, batches: errand.batches.clone(), transcripts: Digest::of("parts of an errand", &names) }
+/// What an errand has brought from some committees, once its parts have these names.
+pub fn load(errand: &Errand, from: Vec<u64>, names: &[Digest]) -> Load {
+    Load { from, batches: errand.batches.clone(), transcripts: Digest::of("parts of an errand", &names) }
 }
 
 /// An errand's committees, receivers first, while the log can still take its result.
@@ -329,7 +329,7 @@ impl Keeper {
         // The worker stays, for the sake of members that lag.
         let papers = papers.join_next().await?.ok()??;
         let (keeper, batches, elements) = (self.clone(), take(batches), take(elements));
-        let load = load(&errand, names);
+        let load = load(&errand, jigsaw.as_ref().map_or_else(|| vec![errand.from], Jigsaw::heirs), names);
         blocking(move || keeper.stage(leader, load, batches, papers.get()?, &elements)).await
     }
 

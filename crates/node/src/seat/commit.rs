@@ -43,7 +43,7 @@ mod tests {
 
     /// A re-sharing of one load, which the log takes at the position after `previous`.
     fn resharing(previous: u64, batches: Range<u64>) -> Resharing {
-        let loads = vec![Load { from: 0, batches: batches.into(), transcripts: Digest([previous as u8; 32]) }];
+        let loads = vec![Load { from: vec![0], batches: batches.into(), transcripts: Digest([previous as u8; 32]) }];
         Resharing {
             partition: PartitionId(0),
             tenure: 0,
