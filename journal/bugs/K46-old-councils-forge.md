@@ -27,6 +27,8 @@ Members erase their shares after each term, also when they [leave](C10-leaver-ke
 one an entry, from the term that the decree cut, and the deed only under a key that they lead to. So it is a follower whose last state is the decree's start, and has the same limit: a day after that block a true deed may lack the first successions, so the lasting key counts again.
 Refusing it then would lose trips that can be found, and the log cannot tell it from a forgery unless somebody keeps every succession. The tests are in `rules/heirs.rs`, with that rest in `open_bugs`. It costs a new entry, a pairing and a block for each dropped term,
 and about 80 kB in each seat's deed.
+The day is 288 terms, so short epochs shorten it, and a decree that comes a day late has none of it. The split tests in `network/heirs.rs` drop several terms. By hand, trips were also found through the terms of a rival decree's log.
+Its second reader found no way for an earlier term to get a key in, by reading.
 
 **Second reading of that proof.** The forgers lack the groups' keys, which the proof had passed over. But a signature of the groups on a state is only a later charter, and the councils since can forge from there.
 To stop that the groups would have to sign every five minutes, with keys that are meant to be offline, and no client could start without them (P17, P18). The word of nodes of many groups is no help, since a quorum's disks hold such nodes' keys,

@@ -130,6 +130,7 @@ impl State {
     }
 
     pub(super) fn descend(&mut self, network: &Network, beacon: &impl Beacon, it: &Descent) -> Result<(), Rejection> {
+        // No two searches have an era in common, and so none a key.
         let index = self.searches().position(|search| search.trusts(network, self, it.by, &it.decree));
         let index = index.ok_or(Rejection::Outdated)?;
         let terms = &self.searches[index].terms;
