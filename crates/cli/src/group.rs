@@ -8,6 +8,7 @@ use borsh::BorshDeserialize;
 use clap::{Args, Subcommand};
 use ledgerline_client::{Client, files, wire};
 use ledgerline_committee::{PublicKey, SigningKey};
+use ledgerline_council::GroupKey;
 use ledgerline_ledger::{
     Entry, JobId, Outage, PartitionId, Rejection, Resolution, Resolved, Role, Signed, Snapshot, Statement, Target,
     Vouch,
@@ -65,6 +66,12 @@ enum Act {
     Expel { group: PublicKey, petition: PathBuf },
     /// Sign for letting the next draw be made if so many nodes answer, likewise. First make sure that the rest are truly gone
     AcceptTurnout { nodes: u32, petition: PathBuf },
+    /// Sign for believing the deeds of a term that a decree dropped, likewise. First hear the key from holders whom you know
+    AcceptTerm {
+        /// As their nodes log it
+        term_key: GroupKey,
+        petition: PathBuf,
+    },
     /// Sign for letting each partition grow to so many rows, likewise. First see what `ledgerline plan` makes of that many trips
     RaiseBound { rows: u64, petition: PathBuf },
     /// Sign for adding cities for good, in the charter's spare places, likewise
@@ -120,6 +127,10 @@ impl Command {
                 Act::AcceptTurnout { nodes, petition } => {
                     let after = client.ready().await.state.turnout(home.network()).after;
                     sign(&client, &own, Resolution::AcceptTurnout { after, nodes }, &petition, output).await
+                }
+                Act::AcceptTerm { term_key, petition } => {
+                    let era = client.ready().await.state.era();
+                    sign(&client, &own, Resolution::AcceptTerm { era, key: term_key.0 }, &petition, output).await
                 }
                 Act::RaiseBound { rows, petition } => {
                     let bound = client.ready().await.state.roster().groups().partition_rows(home.network());

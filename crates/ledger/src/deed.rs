@@ -92,9 +92,9 @@ pub struct Bequest {
     height: u64,
     bulletin: Digest,
     pieces: Digest,
-    /// Under the lasting key, and under the next.
-    pub(crate) endorsement: [[u8; 48]; 2],
-    pub(crate) term_key: [u8; 96],
+    pub(crate) endorsement: [u8; 48],
+    /// The key of the term that made the endorsement.
+    pub term_key: [u8; 96],
     pub(crate) decree: Option<Seated>,
 }
 
@@ -106,7 +106,7 @@ impl Bequest {
         partition: PartitionId,
         tenure: u64,
     ) -> Option<Vec<Self>> {
-        let endorsement = certified.endorsement?;
+        let [_, endorsement] = certified.endorsement?;
         let state = borsh::from_slice::<Snapshot>(&certified.bytes).ok()?.state;
         let (all, term_key) = (state.deeds(), state.council().term_key(network));
         let (tree, pieces) = (tree_of(&all), certified.gathered());

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_committee::{PublicKey, Signature, SigningKey};
 
-use crate::{Network, Rejection, Statement};
+use crate::{Era, Network, Rejection, Statement};
 
 /// A decision of member groups.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -28,6 +28,13 @@ pub enum Resolution {
     },
     /// A majority lets each partition grow to so many rows.
     RaiseBound(u64),
+    /// A majority takes a key for that of a term whose blocks a decree dropped, so that the [deeds](crate::Deed) which it endorsed count.
+    AcceptTerm {
+        /// The log's. To a later decree that term may be a past one.
+        era: Era,
+        /// The term's own.
+        key: [u8; 96],
+    },
 }
 
 impl Resolution {
@@ -136,7 +143,9 @@ impl Groups {
             Resolution::Expel(_) => (self.majority(network).max(2), true),
             Resolution::Withdraw(key) => (1, signers().any(|group| !self.has_revoked(group, key))),
             Resolution::RaiseBound(rows) => (self.majority(network), rows > self.partition_rows(network)),
-            Resolution::AddCities(_) | Resolution::AcceptTurnout { .. } => (self.majority(network), true),
+            Resolution::AddCities(_) | Resolution::AcceptTurnout { .. } | Resolution::AcceptTerm { .. } => {
+                (self.majority(network), true)
+            }
         };
         if is_new { self.check_signers(network, resolved, needed) } else { Err(Rejection::Repeated) }
     }
@@ -171,7 +180,7 @@ impl Groups {
             }
             Resolution::Withdraw(key) => self.withdrawn.extend(resolved.signatures.keys().map(|&group| (group, key))),
             Resolution::RaiseBound(rows) => self.raised = Some(rows),
-            Resolution::AddCities(_) | Resolution::AcceptTurnout { .. } => {}
+            Resolution::AddCities(_) | Resolution::AcceptTurnout { .. } | Resolution::AcceptTerm { .. } => {}
         }
     }
 }

@@ -1,13 +1,15 @@
 //! The groups decree from a state that is long out of date, and do without its committee. Whoever has the trips by then keeps them.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::sync::Arc;
 
 use ledgerline_cli::local::folders;
-use ledgerline_client::Client;
 use ledgerline_client::errands::{Errand, Join};
 use ledgerline_client::wire::{self, Request};
-use ledgerline_ledger::{Position, Snapshot};
+use ledgerline_client::{Client, files};
+use ledgerline_council::GroupKey;
+use ledgerline_ledger::{Entry, Position, Snapshot};
 use ledgerline_net::Endpoint;
 use tokio::runtime::Runtime;
 
@@ -106,6 +108,43 @@ async fn a_member_that_missed_a_split_in_dropped_blocks_still_counts_as_a_holder
         names.map(|it| seats.join(it)).filter(|it| !spared.contains(it)).for_each(|it| fs::remove_dir_all(it).unwrap());
     }
     decree_from_long_ago(&network, put_back);
+    all_count(&network, &rows);
+}
+
+/// The deeds lose their successions, as those do that are made over a day after a decree's start.
+#[tokio::test(flavor = "multi_thread")]
+async fn trips_whose_deeds_cannot_show_their_descent_count_once_the_groups_accept_the_key_that_the_holders_log() {
+    let (network, client, rows, put_back) = found("--grace 4s --epoch 8s").await;
+    // No founder had come so far when its log was copied.
+    let issued = client.ready().await.state.council().issued();
+    let is_later = |now: &Arc<Snapshot>| {
+        let latest = now.state.partitions().next()?.custodies().last()?.tenure;
+        (now.state.council().term() > issued + 2).then_some(latest)
+    };
+    let drawn = in_time("terms have ended", client.replica().until(is_later)).await;
+    eventually("a later term's committee has it all", || tenures(&network).iter().all(|&it| it > drawn));
+    network.kill(&network.running());
+    let mut keys = BTreeSet::new();
+    for seats in FOUNDERS.map(|index| network.data(index).join("seats")) {
+        for path in names_in(&seats).into_iter().map(|it| seats.join(it).join("deed")) {
+            let Ok(mut entries) = files::read::<Vec<Entry>>(&path) else { continue };
+            entries.retain(|entry| matches!(entry, Entry::Bequest(_)));
+            let Entry::Bequest(page) = &entries[0] else { unreachable!() };
+            keys.insert(GroupKey(page.term_key).to_string());
+            files::replace(&path, &wire::encode(&entries)).unwrap();
+        }
+    }
+    decree_from_long_ago(&network, put_back);
+
+    let logs = || FOUNDERS.map(|index| fs::read_to_string(network.log(index)).unwrap()).concat();
+    eventually("the holders ask", || keys.iter().all(|key| logs().contains(&format!("group accept-term {key}"))));
+    assert!(!logs().contains("showed the deed"));
+    // The first key may be enough, and the others then come too late.
+    for (key, group) in keys.iter().flat_map(|key| (0..3).map(move |group| (key, group))) {
+        let [own, petition] = [format!("keys/group-{group}.key"), key.clone()].map(|it| network.dir().join(it));
+        let [own, petition] = [&own, &petition].map(|it| it.to_str().unwrap());
+        network.run(&["group", "--timeout", "180s", "--key", own, "accept-term", key, petition]);
+    }
     all_count(&network, &rows);
 }
 

@@ -188,7 +188,7 @@ impl Decreed {
         let (digest, now) = (self.decree.digest(network), snapshot.tip.moment);
         snapshot.tip.digest = digest;
         let after = LastBlock { height: snapshot.tip.height, time_ms: now.unix_ms(), digest };
-        snapshot.state.resume(network, restart, now);
+        snapshot.state.resume(network, restart);
         let term = Term { number, members: members.clone(), after, position: snapshot.state.position(), unfit: 0 };
         // The signatures stay out of the state, since two majorities for one decree must give the same.
         let mut council = Council {

@@ -126,6 +126,7 @@ impl State {
         match &resolved.resolution {
             Resolution::AddCities(names) => Arc::make_mut(&mut self.cities).add(network, at, names)?,
             Resolution::AcceptTurnout { after, nodes } => self.musters.quorum.lower(*after, *nodes)?,
+            Resolution::AcceptTerm { era, key } => self.accept_term(*era, *key)?,
             _ => Arc::make_mut(&mut self.roster).resolve(resolved),
         }
         Arc::make_mut(&mut self.jobs).stop(|job| (!self.roster.is_analyst(&job.analyst)).then_some(Abort::Revoked));

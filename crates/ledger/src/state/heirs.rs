@@ -13,7 +13,7 @@ use ledgerline_sharing::Digest;
 use super::State;
 use crate::deed::Seated;
 use crate::{
-    Beacon, Bequest, Council, Custody, Deed, Descent, Moment, Network, Partition, PartitionId, Position, Rejection,
+    Beacon, Bequest, Custody, Deed, Descent, Era, Moment, Network, Partition, PartitionId, Position, Rejection,
     Restart, Statement,
 };
 
@@ -23,11 +23,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Search {
     restart: Restart,
-    /// The time of the last block that it kept.
-    cut_ms: u64,
-    /// The lasting key of the council that it replaced.
-    key: [u8; 96],
-    /// The key of the term that it cut, and those that have been shown to [descend](Descent) from that.
+    /// The key of the term that it cut, and those that have since been shown to [descend](Descent), or that the groups have accepted.
     terms: BTreeSet<[u8; 96]>,
     /// Each partition's last tenure that it kept.
     drawn: Vec<u64>,
@@ -38,34 +34,17 @@ pub(super) struct Search {
 }
 
 impl Search {
-    /// More terms than a day can have.
+    /// Over a hundred days' terms. The groups can accept more.
     const MOST_TERMS: usize = 1 << 15;
 
     fn has_dropped(&self, partition: PartitionId, tenure: u64) -> bool {
         tenure < self.restart.resumed().0 && self.drawn.get(partition.0 as usize).is_none_or(|&kept| tenure > kept)
     }
 
-    /// The key that a rival began with, if this decree outranks it.
-    fn rival_key(&self, network: &Network, state: &State, seated: &Option<Seated>) -> Option<[u8; 96]> {
-        let (rival, signatures) = seated.as_ref()?;
+    /// Whether a rival that this decree outranks began with a key.
+    fn outranks(&self, network: &Network, state: &State, key: [u8; 96], (rival, signatures): &Seated) -> bool {
         let is_rival = self.restart.ended < rival.restart.era && rival.restart.era < self.restart.era;
-        (is_rival && rival.is_signed(network, state.roster().groups(), signatures)).then_some(rival.key)
-    }
-
-    /// Whether a key is that of a term with blocks that it dropped.
-    fn trusts(&self, network: &Network, state: &State, key: [u8; 96], seated: &Option<Seated>) -> bool {
-        self.terms.contains(&key) || self.rival_key(network, state, seated) == Some(key)
-    }
-
-    /// The key that a page counts under, and its signature. A state remembers a day's successions, so a deed that may have been
-    /// made later than that cannot be asked for its descent.
-    fn signer(&self, network: &Network, state: &State, now: Moment, page: &Bequest) -> Option<([u8; 96], [u8; 48])> {
-        let [lasting, term] = page.endorsement;
-        if self.trusts(network, state, page.term_key, &page.decree) {
-            return Some((page.term_key, term));
-        }
-        let is_long_ago = now.time_ms.saturating_sub(self.cut_ms) > Council::memory(network).as_millis() as u64;
-        is_long_ago.then(|| (self.rival_key(network, state, &page.decree).unwrap_or(self.key), lasting))
+        is_rival && rival.key == key && rival.is_signed(network, state.roster().groups(), signatures)
     }
 }
 
@@ -85,13 +64,11 @@ impl Partition {
 
 impl State {
     /// Goes on after a decree. Neither a position nor a tenure that it dropped is given out again.
-    pub(crate) fn resume(&mut self, network: &Network, restart: &Restart, now: Moment) {
+    pub(crate) fn resume(&mut self, network: &Network, restart: &Restart) {
         let mut searches = Vec::from_iter(self.searches().cloned());
         if !restart.unpledged.is_empty() {
             searches.push(Search {
                 restart: restart.clone(),
-                cut_ms: now.time_ms,
-                key: self.council.key(network),
                 terms: [self.council.term_key(network)].into(),
                 drawn: self.partitions().map(|it| it.succession.drawn).collect(),
                 batches: self.partitions().map(|it| it.extent.batches).collect(),
@@ -129,22 +106,36 @@ impl State {
         self.partition(partition).map_or_else(is_dropped, |it| it.is_released(tenure))
     }
 
+    /// Whether a key is that of a term with blocks that a decree dropped. The lasting key never counts, since every earlier term had it.
+    fn trusts(&self, network: &Network, key: [u8; 96], seated: &Option<Seated>) -> bool {
+        let is_rivals = |search: &Search| seated.as_ref().is_some_and(|it| search.outranks(network, self, key, it));
+        self.searches().any(|search| search.terms.contains(&key) || is_rivals(search))
+    }
+
+    fn trust(&mut self, key: [u8; 96]) -> Result<(), Rejection> {
+        let last = Arc::make_mut(&mut self.searches).last_mut().ok_or(Rejection::Outdated)?;
+        last.terms.insert(key).then_some(()).ok_or(Rejection::Repeated)
+    }
+
     pub(super) fn descend(&mut self, network: &Network, beacon: &impl Beacon, it: &Descent) -> Result<(), Rejection> {
-        // No two searches have an era in common, and so none a key.
-        let index = self.searches().position(|search| search.trusts(network, self, it.by, &it.decree));
-        let index = index.ok_or(Rejection::Outdated)?;
-        let terms = &self.searches[index].terms;
-        if terms.contains(&it.succession.key) {
+        if !self.trusts(network, it.by, &it.decree) {
+            return Err(Rejection::Outdated);
+        } else if self.trusts(network, it.succession.key, &None) {
             return Err(Rejection::Repeated);
-        } else if terms.len() >= Search::MOST_TERMS {
+        } else if self.searches().map(|search| search.terms.len()).sum::<usize>() >= Search::MOST_TERMS {
             return Err(Rejection::TooLarge);
         } else if self.partitions().all(|partition| partition.in_doubt(&self.roster).is_empty()) {
             return Err(Rejection::NotLost);
         } else if !beacon.endorsed(it.by, &it.succession.digest(network), &it.signature) {
             return Err(Rejection::BadSignature);
         }
-        Arc::make_mut(&mut self.searches)[index].terms.insert(it.succession.key);
-        Ok(())
+        self.trust(it.succession.key)
+    }
+
+    /// A state remembers a day's successions, so a deed from later in the dropped blocks cannot show its descent. It waits for this.
+    pub(super) fn accept_term(&mut self, era: Era, key: [u8; 96]) -> Result<(), Rejection> {
+        (era == self.era() && self.seeks_heirs()).then_some(()).ok_or(Rejection::Outdated)?;
+        self.trust(key)
     }
 
     /// The old council's keys count for this alone, and only while the log knows of too few holders.
@@ -168,9 +159,9 @@ impl State {
         } else if partition.in_doubt(&self.roster).is_empty() {
             return Err(Rejection::NotLost);
         }
-        let signed = bequest.checkpoint().zip(search.signer(network, self, now, bequest));
-        signed
-            .filter(|(checkpoint, (key, signature))| beacon.endorsed(*key, &checkpoint.digest(network), signature))
+        let checkpoint = bequest.checkpoint().filter(|_| self.trusts(network, bequest.term_key, &bequest.decree));
+        checkpoint
+            .filter(|checkpoint| beacon.endorsed(bequest.term_key, &checkpoint.digest(network), &bequest.endorsement))
             .ok_or(Rejection::BadSignature)?;
 
         let (id, kept) = (partition.id, search.restart.position);

@@ -4,6 +4,7 @@ use ledgerline_ledger::*;
 
 use crate::exclusions::{ask, driver, is_excluded, version, withdraw};
 use crate::fixture::*;
+use crate::resolutions::resolve;
 use crate::snapshots::{MAJORITY, draft, endorsed, signed, tip, verify};
 
 const ALL: &[u8] = &[0, 1, 2, 3];
@@ -220,7 +221,12 @@ fn a_council_whose_term_had_ended_before_a_decrees_start_cannot_forge_a_deed() {
 }
 
 #[test]
-fn a_later_terms_deed_counts_once_its_key_is_shown_to_descend_from_the_one_that_was_cut_or_else_after_a_day() {
+fn a_council_whose_term_had_ended_before_a_decrees_start_cannot_forge_a_deed_a_day_later() {
+    assert!(![DAY_MS, 1000 * DAY_MS].into_iter().any(is_forgery_taken_after), "a past council has named the heir");
+}
+
+#[test]
+fn a_later_terms_deed_counts_once_its_key_is_shown_to_descend_from_the_one_that_was_cut() {
     let (mut log, kept) = with_a_batch();
     rotate(&mut log);
     log.epochs([0..6, 0..6]);
@@ -232,7 +238,6 @@ fn a_later_terms_deed_counts_once_its_key_is_shown_to_descend_from_the_one_that_
     restart(&mut log, &kept, 2);
     assert_eq!(show(&mut log, &descent), Err(Rejection::NotLost));
     own_up_to_empty_disks(&mut log);
-    let unshown = log.state.clone();
 
     let (mut stranger, mut altered) = (descent.clone(), descent.clone());
     (stranger.by, altered.succession.key) = ([9; 96], [9; 96]);
@@ -243,9 +248,28 @@ fn a_later_terms_deed_counts_once_its_key_is_shown_to_descend_from_the_one_that_
     assert_eq!(log.apply(&page), Err(Rejection::BadSignature));
     assert_eq!([(); 2].map(|()| show(&mut log, &descent)), [Ok(()), Err(Rejection::Repeated)]);
     log.apply(&page).unwrap();
+}
 
-    (log.state, log.now.time_ms) = (unshown, log.now.time_ms + DAY_MS);
-    log.apply(&page).unwrap();
+#[test]
+fn a_deed_that_cannot_show_its_descent_counts_once_most_groups_accept_its_term_in_this_era() {
+    let (mut log, kept) = with_a_batch();
+    let accept =
+        |log: &mut Log, era, groups: &[u32]| resolve(log, Resolution::AcceptTerm { era, key: [1; 96] }, groups);
+    assert_eq!(accept(&mut log, Era(0), &[0, 1, 2]), Err(Rejection::Outdated));
+    rotate(&mut log);
+    log.epochs([0..6, 0..6]);
+    let (genuine, forged) = (deed(&log, FIRST, 1, None), deed(&log, FIRST, 9, None));
+    let first = restart(&mut log, &kept, 2).decree.restart.era;
+    let between = log.state.clone();
+    let second = restart(&mut log, &between, 3).decree.restart.era;
+    own_up_to_empty_disks(&mut log);
+
+    assert_eq!(accept(&mut log, first, &[0, 1, 2]), Err(Rejection::Outdated));
+    assert_eq!(accept(&mut log, second, &[0, 1]), Err(Rejection::TooFewSignatures { given: 2, needed: 3 }));
+    assert_eq!(log.apply(&genuine[0]), Err(Rejection::BadSignature));
+    assert_eq!([(); 2].map(|()| accept(&mut log, second, &[0, 1, 2])), [Ok(()), Err(Rejection::Repeated)]);
+    assert_eq!(log.apply(&forged[0]), Err(Rejection::BadSignature));
+    log.apply(&genuine[0]).unwrap();
 }
 
 /// Its seats may have been taken since, as those of any released committee.
@@ -275,10 +299,15 @@ fn the_log_takes_no_load_that_is_put_together_from_heirs_once_the_first_is_relea
 mod open_bugs {
     use super::*;
 
-    /// K46. A true deed could by then be too late to show its descent.
+    /// K46. The committee that did not pledge would obey this council still, so its word cannot be done without.
     #[test]
-    #[should_panic(expected = "a past council has named the heir")]
-    fn a_council_whose_term_had_ended_before_a_decrees_start_cannot_forge_a_deed_a_day_later() {
-        assert!(!is_forgery_taken_after(DAY_MS), "a past council has named the heir");
+    #[should_panic(expected = "the council that was cut has named the heir")]
+    fn the_council_that_a_decree_cut_cannot_forge_a_deed() {
+        let (mut log, kept) = with_a_batch();
+        log.epochs([0..6, 0..6]);
+        let of_a_made_up_draw = deed(&log, FIRST, 0, None);
+        restart(&mut log, &kept, 1);
+        own_up_to_empty_disks(&mut log);
+        assert!(log.apply(&of_a_made_up_draw[0]).is_err(), "the council that was cut has named the heir");
     }
 }

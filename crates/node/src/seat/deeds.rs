@@ -3,13 +3,15 @@
 //! Such a folder is an *orphan*, and may have the only shares of a partition that did not pledge. It stays while the log seeks
 //! heirs, and is opened again if the log takes its committee back.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_client::{files, wire};
-use ledgerline_ledger::{Bequest, Descent, Entry, Origin, State};
+use ledgerline_council::GroupKey;
+use ledgerline_ledger::{Bequest, Descent, Entry, Origin, Rejection, State};
 use tokio::time::sleep;
 
 use super::{Seat, Tenure};
@@ -43,16 +45,25 @@ pub(crate) fn has_orphans(node: &Node, state: &State) -> bool {
 
 /// Puts the orphans' deeds in the log, whenever it would take them.
 pub(super) async fn show(node: &Arc<Node>) -> Infallible {
+    let mut doubted = BTreeSet::new();
     loop {
         let current = node.replica().until(|now| now.state.seeks_heirs().then(|| now.clone())).await;
         let own = node.clone();
         let entries = move || Vec::from_iter(orphans(&own, &current.state).filter_map(|it| read(&own, it)).flatten());
         for entry in blocking(entries).await {
-            if node.replica().rehearse(&entry).is_ok()
-                && node.submit(&entry).await.is_ok()
-                && matches!(entry, Entry::Bequest(_))
-            {
+            let outcome = match node.replica().rehearse(&entry) {
+                Ok(()) => node.submit(&entry).await.map(drop),
+                refused => refused,
+            };
+            let Entry::Bequest(page) = entry else { continue };
+            if outcome.is_ok() {
                 tracing::warn!("showed the deed of a committee that a decree has dropped");
+            } else if outcome == Err(Rejection::BadSignature) && doubted.insert(page.term_key) {
+                tracing::warn!(
+                    "this node may have shares that the log needs, and cannot show how it came by them; \
+                     if batches stay short of holders, ask the groups for `group accept-term {}`",
+                    GroupKey(page.term_key)
+                );
             }
         }
         sleep(PAUSE).await;
