@@ -74,7 +74,8 @@ impl Node {
 
     /// Waits for a state from the last few seconds. What a node finds on its disk may be old, so it signs nothing before.
     pub async fn caught_up(&self) -> Arc<Snapshot> {
-        self.replica().until(|current| is_fresh(current.tip).then(|| current.clone())).await
+        let looks_fresh = |current: &Snapshot| is_fresh(current.tip) && self.tap.sees_fresh(&current.state);
+        self.replica().until(|current| looks_fresh(current).then(|| current.clone())).await
     }
 
     /// Record `index` of a recent volume, or of a partition on whose committee this node sits. It waits until the

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledgerline_client::wire::Message;
 use ledgerline_committee::{Conduct, Honest, Keys, Place, PublicKey, Task};
-use ledgerline_ledger::Entry;
+use ledgerline_ledger::{Entry, State};
 use ledgerline_net::BoxFuture;
 
 use crate::{Engine, Node};
@@ -42,6 +42,11 @@ pub trait Tap: Send + Sync {
     /// How many bytes of jobs' results stay in memory, given the usual.
     fn room(&self, bytes: u64) -> u64 {
         bytes
+    }
+
+    /// Whether the block that led to a state can look fresh.
+    fn sees_fresh(&self, _state: &State) -> bool {
+        true
     }
 
     /// Whether a message is sent.

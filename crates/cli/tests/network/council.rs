@@ -8,8 +8,10 @@ use std::time::Duration;
 use ledgerline_cli::local::folders;
 use ledgerline_client::Client;
 use ledgerline_committee::PublicKey;
+use ledgerline_lab::misleading::Hasty;
 use ledgerline_ledger::{Council, Rotation};
 use rustix::process::Signal;
+use tokio::runtime::Runtime;
 
 use crate::harness::{Cooperative, eventually, in_time};
 use crate::log::{ask, connect};
@@ -40,6 +42,26 @@ async fn renewed(network: &Cooperative, client: &Client, unwanted: &[usize]) {
 fn terms_on_disk(network: &Cooperative, index: usize) -> BTreeSet<u32> {
     let entries = fs::read_dir(network.data(index).join("council")).into_iter().flatten();
     entries.map(|entry| entry.unwrap().file_name().to_str().unwrap().parse().unwrap()).collect()
+}
+
+/// A closing term has no deadline, and needs the signatures of a quorum. Here two stand in for one such member and a liar.
+#[test]
+fn members_to_whom_no_block_looks_fresh_still_sign_for_the_next_terms_key() {
+    let runtime = Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let network = Cooperative::up("--nodes 4 --committee 4 --epoch 8s");
+    // The nodes in this one must stop before the network is taken down.
+    let hosting = Runtime::new().unwrap();
+    network.kill(&[0, 1]);
+    folders(network.dir()).unwrap().into_iter().take(2).for_each(|folder| Hasty::start(folder, &hosting));
+    runtime.block_on(async {
+        let client = connect(&network).await;
+        // The first may have been signed for already.
+        for _ in 0..2 {
+            let term = client.replica().current().state.council().term();
+            until(&client, "the term ends", |council| (council.term() > term).then_some(())).await;
+        }
+    });
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -12,10 +12,11 @@ use ledgerline_client::wire::{self, Call, Follow, Probe, Request, Secured, Summo
 use ledgerline_client::{Client, files, now_ms};
 use ledgerline_lab::misleading::{Delayer, Laggard};
 use ledgerline_ledger::{
-    CertifiedSnapshot, Councillor, Decree, Decreed, Draw, Entry, Era, Item, Pedigree, Position, Restart, Snapshot,
-    State, Statement,
+    CertifiedSnapshot, Councillor, Declaration, Decree, Decreed, Draw, Entry, Era, Item, JobRequest, PartitionId,
+    Pedigree, Position, Restart, Signed, Snapshot, State, Statement,
 };
 use ledgerline_net::Peer;
+use ledgerline_node::Folder;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -23,7 +24,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::handoffs::{await_no_handoff, names_in};
 use crate::harness::{Cooperative, eventually, in_time};
-use crate::log::connect;
+use crate::log::{connect, request};
 use crate::trips::{Row, UNGUARDED, totals};
 
 pub const FOUNDERS: [usize; 4] = [0, 1, 2, 3];
@@ -240,6 +241,49 @@ async fn a_decree_without_the_holders_says_so_and_they_leave_their_own_log_for_i
     let answer = answer(&network);
     let excluded = json!([{"reason": "decree", "partition": 0, "after": decreed.restart.position.0}]);
     assert_eq!((&answer["rows"], &answer["excluded"]), (&totals(&rows), &excluded));
+}
+
+/// One node has the decree. The others are a quorum of the old council, and so ask nobody.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_decree_whose_state_is_longer_than_a_frame_is_proclaimed() {
+    const HERALD: usize = 3;
+    let network = Cooperative::up("--nodes 4 --committee 4 --reviewers 2");
+    let (client, home, folders) = (connect(&network).await, network.home(), folders(network.dir()).unwrap());
+    let (analyst, text) = (home.key("analyst").unwrap(), "SELECT count(*) FROM trips".to_owned());
+    let held = JobRequest { declaration: Declaration::Review, ..request(&client, &analyst, 0).statement };
+    let mut from = Snapshot::clone(&client.replica().current());
+    client.replica().rehearse_on(&mut from, &Entry::Job(Signed::new(client.network(), &analyst, held))).unwrap();
+    // One question is stretched to the length of the thousands that it would take.
+    let (mut bytes, short) = (wire::encode(&from).to_vec(), wire::encode(&text));
+    let at = bytes.windows(short.len()).position(|it| *it == short[..]).unwrap();
+    bytes.splice(at..at + short.len(), wire::encode(&(text + &" ".repeat(65 << 20))));
+    let from = CertifiedSnapshot { bytes, ..from.encode() };
+
+    let state = &client.replica().current().state;
+    let position = borsh::from_slice::<Snapshot>(&from.bytes).unwrap().state.position();
+    let restart = Restart { era: Era(now_ms()), ended: state.era(), position, unpledged: [PartitionId(0)].into() };
+    let seat =
+        |it: &Folder| Councillor { id: it.id().unwrap(), address: it.config().unwrap().council_address().unwrap() };
+    let decree = Decree {
+        from: from.checkpoint(),
+        restart,
+        term: state.council().issued() + 1,
+        members: folders.iter().map(seat).collect(),
+        key: home.council_key().0,
+        acceptors: Vec::new(),
+        pedigree: Pedigree::default().digest(),
+    };
+    let (digest, obeys) = (decree.digest(client.network()), Secured { era: decree.restart.era, position: Position(0) });
+    let groups = (0..client.network().charter().groups.len()).map(|it| home.key(&format!("group-{it}")).unwrap());
+    let signatures = groups.map(|group| (group.public(), group.sign(&digest))).collect();
+    let decreed =
+        Decreed { decree, signatures, lineage: Vec::new(), pledges: [].into(), pedigree: Pedigree::default() };
+    network.kill(&[HERALD]);
+    fs::write(folders[HERALD].decree(), wire::encode(&CertifiedSnapshot::decreed(from, decreed))).unwrap();
+    start(&network, &[HERALD]);
+    for index in FOUNDERS {
+        await_secured(&network, &client, index, obeys).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -23,7 +23,7 @@ pub async fn connect(network: &Cooperative) -> Client {
     client
 }
 
-fn request(client: &Client, analyst: &SigningKey, nonce: u64) -> Signed<JobRequest> {
+pub fn request(client: &Client, analyst: &SigningKey, nonce: u64) -> Signed<JobRequest> {
     let question = Question::Sql("SELECT count(*) FROM trips".into());
     Signed::new(
         client.network(),

@@ -4,6 +4,7 @@
 //! and it reads the name of each result off their last step.
 
 mod delayer;
+mod hasty;
 mod impostor;
 mod laggard;
 mod ploys;
@@ -29,6 +30,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 pub use self::delayer::Delayer;
+pub use self::hasty::Hasty;
 pub use self::impostor::{Asked, Impostor};
 pub use self::laggard::Laggard;
 pub use self::slighter::Slighter;
