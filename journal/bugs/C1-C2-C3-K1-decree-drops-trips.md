@@ -50,7 +50,7 @@ wanted the withdrawn trips. Nobody has those, so it now wants the others, the wi
 
 It costs a hash more in each snapshot, a synced file for each seat, and a wait for the next checkpoint before Release, which has nearly always come. A withdrawal that is taken over does not wait for nine others.
 It trusts the old council's key, and that no dropped committee has since been captured, for as long as the log seeks heirs. After a decree that every committee has pledged itself to, it trusts neither.
-For a day that must be the key of the term that was cut, or [descend from it](K46-old-councils-forge.md). A partition that is neither salvaged nor given up keeps every dropped committee's shares on disk.
+That must be the key of the term that was cut, or [descend from it](K46-old-councils-forge.md). A partition that is neither salvaged nor given up keeps every dropped committee's shares on disk.
 
 Its second reader dropped a withdrawal, a split and several handoffs, wiped one heir's member, had another lie in the salvage, and killed three nodes amid it. The answer was exact. By reading, it found that after two decrees
 an empty half could pass for a later batch's, and spoil its seal. That is mended.

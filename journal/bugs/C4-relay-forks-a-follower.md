@@ -23,3 +23,7 @@ It takes a council with more than f faults to make two branches at all, and the 
 **Cost.** A snapshot has about 4 KB more, in a new format.
 
 **Second reading.** It found nothing to mend.
+
+**A second reader of the proof** found a gap, and closed it. A follower at height h also has all the choices before h, and might tell its branch by those, with the help of an accumulator. But the choices can be read one after another: whoever knows the first h-1 can play
+that follower, and so learns the next. Nor does it help to let the follower ask, since the answers come from what the network keeps. The keys of the terms do not tell branches apart within a term. Keeping a day's digests would show every branch to a follower that
+was away for less, and none to the rest. Refusing every jump that cannot be proved would strand honest followers (P17). The proof stands.

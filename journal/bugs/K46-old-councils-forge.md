@@ -1,6 +1,6 @@
 # K46. A quorum of any past council could forge the log for ever
 
-**Status:** fixed for a follower that has seen that council's term end, and has not been away for a day since. No fix protects one from the council of the last state that it has, or from a later one. The same holds for a log that seeks heirs.
+**Status:** fixed for a follower that has seen that council's term end, and has not been away for a day since. No fix protects one from the council of the last state that it has, or from a later one. For deeds it is fixed at any age, but for the council that a decree cut and later ones, where no fix is possible.
 
 **How it showed.** By reading, and in a test. 2f+1 members of one term who kept their shares could sign any block or snapshot. A recent checkpoint was no defence: they could sign the next block.
 
@@ -23,12 +23,20 @@ It also takes in whoever has been away for a day, whom 288 councils could mislea
 
 Members erase their shares after each term, also when they [leave](C10-leaver-keeps-its-share.md), so it takes 2f+1 of one term who lie or whose disks are found.
 
-**Deeds.** A [dropped committee's deed](C1-C2-C3-K1-decree-drops-trips.md) at first counted by the lasting key alone. Now it bears its term's signature, and its holder keeps the successions that its snapshot remembers. The new log takes those
-one an entry, from the term that the decree cut, and the deed only under a key that they lead to. So it is a follower whose last state is the decree's start, and has the same limit: a day after that block a true deed may lack the first successions, so the lasting key counts again.
-Refusing it then would lose trips that can be found, and the log cannot tell it from a forgery unless somebody keeps every succession. The tests are in `rules/heirs.rs`, with that rest in `open_bugs`. It costs a new entry, a pairing and a block for each dropped term,
-and about 80 kB in each seat's deed.
-The day is 288 terms, so short epochs shorten it, and a decree that comes a day late has none of it. The split tests in `network/heirs.rs` drop several terms. By hand, trips were also found through the terms of a rival decree's log.
-Its second reader found no way for an earlier term to get a key in, by reading.
+**Deeds.** A [dropped committee's deed](C1-C2-C3-K1-decree-drops-trips.md) at first counted by the lasting key, so any past council could name its accomplices as heirs, and erase or change a partition that had too few holders.
+Now a deed bears its term's signature, and its holder keeps the successions that its snapshot remembers. The new log takes those one an entry, from the term that the decree cut, and the deed only under a key that they lead to.
+
+A deed that was made over a day after that start lacks the first successions. A first fix therefore let the lasting key count again after a day, which a forger could wait for. That is gone. Such a deed now waits, with its shares, until a majority
+of the groups signs `accept-term` for the key that its holders log. That signature counts in its own era only, since to a later decree the term may be a past one. Keeping every succession instead would cost each node 16 MB a year, and each newcomer a download of them all.
+
+It costs a new entry and a new resolution, a pairing and a block for each dropped term, about 80 kB in each seat's deed, and in that rare case a second act of the groups. The day is 288 terms, so short epochs shorten it.
+In `rules/heirs.rs`, `a_council_whose_term_had_ended_…` and `…_a_day_later` were both expected to fail. See also the two tests after them, and `heirs::trips_whose_deeds_cannot_show_their_descent_…` on processes. Each fails with its rule taken out.
+
+**The council that was cut cannot be stopped** (`open_bugs` in `rules/heirs.rs`). A committee that did not pledge may stay out of reach for any time after the decree. Until it hears, its last state is of the term that was cut or a later one, and it must
+obey that council and hand over when told to (P17). So a quorum of that term draws its accomplices, and the committee gives them the partition, signs whatever the design has it sign, and erases its shares. The accomplices then have all that true heirs would have,
+and nobody else has the trips. The new log must take true heirs back (P2), so it takes these, and if it refused them the trips would be lost all the same.
+
+Signatures of the givers on a deed would stop that quorum only where the committee has obeyed the decree and lost its own quorum. Every handoff would have to gather them, and every heir to keep them back to the founding, since a decree may start anywhere. That was not built.
 
 **Second reading of that proof.** The forgers lack the groups' keys, which the proof had passed over. But a signature of the groups on a state is only a later charter, and the councils since can forge from there.
 To stop that the groups would have to sign every five minutes, with keys that are meant to be offline, and no client could start without them (P17, P18). The word of nodes of many groups is no help, since a quorum's disks hold such nodes' keys,
@@ -39,7 +47,7 @@ What cannot be fixed is in `open_bugs` there. With real members, `council/tests/
 In `rules/council.rs`, `a_liar_cannot_spoil_the_signature_on_the_next_terms_key`.
 
 **Second reading.** It found no way round the chain, and ran seven councillors with a liar, kills and old disks through six terms. A member with a fast clock would never have signed for the next key,
-so that with f liars the term could not end. It now signs without waiting for a fresh block. That has no test.
+so that with f liars the term could not end. It now signs without waiting for a fresh block (`council::members_to_whom_no_block_looks_fresh_…`).
 The bulletin in a decree's pedigree is checked by the lasting key alone, so a past council can spoil it, for readers whom it could mislead anyway.
 
 **Cost.** A resharing, its records and a repair are twice as large, and a rotation takes a block more. With all members on three busy cores, a rotation of 13 took about 4 s where it had taken 3.5.
