@@ -4,9 +4,11 @@ use ledgerline_ledger::*;
 
 use crate::exclusions::{ask, driver, is_excluded, version, withdraw};
 use crate::fixture::*;
+use crate::resolutions::resolve;
 use crate::snapshots::{MAJORITY, draft, endorsed, signed, tip, verify};
 
 const ALL: &[u8] = &[0, 1, 2, 3];
+const DAY_MS: u64 = 86_400_000;
 
 fn snapshot(state: &State) -> Snapshot {
     Snapshot { tip: tip(1), state: state.clone() }
@@ -28,7 +30,8 @@ fn restart(log: &mut Log, from: &State, second: u8) -> Decreed {
 /// The pages of a sitting committee's deed, as some council has endorsed them.
 fn deed(log: &Log, partition: PartitionId, key: u8, decreed: Option<&Decreed>) -> Vec<Entry> {
     let certified = endorsed(log, &snapshot(&log.state), [key; 96], decreed);
-    let pages = Bequest::of(&certified, partition, log.state.partition(partition).unwrap().tenure).unwrap();
+    let pages =
+        Bequest::of(&log.network, &certified, partition, log.state.partition(partition).unwrap().tenure).unwrap();
     pages.into_iter().map(|page| Entry::Bequest(page.into())).collect()
 }
 
@@ -180,51 +183,131 @@ fn two_rival_decrees_from_one_block_give_out_different_positions() {
     assert_eq!(ask(&mut log, Some(dropped), false), Err(Rejection::UnknownVersion(dropped)));
 }
 
+/// Has the same council go on in a second term, under the key of ones.
+fn rotate(log: &mut Log) {
+    log.tick(0);
+    log.tick(EPOCH_MS / 2);
+    log.answer_roll(0..4);
+    log.tick(1);
+    log.all_ready(&[0, 1, 2, 3]);
+    log.tick(1);
+    let succession = Succession { term: log.state.council().issued(), key: [1; 96] };
+    log.say(0, Speech::Succeeded(sign([0; 96], &succession.digest(&log.network)))).unwrap();
+    let last = LastBlock { height: 7, time_ms: log.now.time_ms, digest: Default::default() };
+    log.state.end_block(&log.network, log.now, Some(last));
+    assert_eq!(log.state.council().term_key(&log.network), [1; 96]);
+}
+
+/// The founders have kept the lasting key, which was also their term's.
+fn is_forgery_taken_after(ms: u64) -> bool {
+    let (mut log, founders) = with_a_batch();
+    rotate(&mut log);
+    let kept = log.state.clone();
+    log.epochs([0..6, 0..6]);
+    let mut forged = deed(&log, FIRST, 0, None);
+    log.state = founders;
+    log.epochs([0..6, 0..6]);
+    forged.extend(deed(&log, FIRST, 0, None));
+
+    restart(&mut log, &kept, 2);
+    own_up_to_empty_disks(&mut log);
+    log.now.time_ms += ms;
+    forged.iter().any(|page| log.apply(page).is_ok())
+}
+
+#[test]
+fn a_council_whose_term_had_ended_before_a_decrees_start_cannot_forge_a_deed() {
+    assert!(!is_forgery_taken_after(0));
+}
+
+#[test]
+fn a_council_whose_term_had_ended_before_a_decrees_start_cannot_forge_a_deed_a_day_later() {
+    assert!(![DAY_MS, 1000 * DAY_MS].into_iter().any(is_forgery_taken_after), "a past council has named the heir");
+}
+
+#[test]
+fn a_later_terms_deed_counts_once_its_key_is_shown_to_descend_from_the_one_that_was_cut() {
+    let (mut log, kept) = with_a_batch();
+    rotate(&mut log);
+    log.epochs([0..6, 0..6]);
+    let mut certified = endorsed(&log, &snapshot(&log.state), [0; 96], None);
+    certified.endorsement.as_mut().unwrap()[1] = sign([1; 96], &certified.checkpoint().digest(&log.network));
+    let page = Bequest::of(&log.network, &certified, FIRST, log.first().tenure).unwrap().remove(0);
+    let (page, descent) = (Entry::Bequest(page.into()), Descent::of(&log.network, &certified).remove(0));
+    let show = |log: &mut Log, descent: &Descent| log.apply(&Entry::Descent(descent.clone().into())).map(drop);
+    restart(&mut log, &kept, 2);
+    assert_eq!(show(&mut log, &descent), Err(Rejection::NotLost));
+    own_up_to_empty_disks(&mut log);
+
+    let (mut stranger, mut altered) = (descent.clone(), descent.clone());
+    (stranger.by, altered.succession.key) = ([9; 96], [9; 96]);
+    assert_eq!(
+        [stranger, altered].map(|it| show(&mut log, &it)),
+        [Rejection::Outdated, Rejection::BadSignature].map(Err)
+    );
+    assert_eq!(log.apply(&page), Err(Rejection::BadSignature));
+    assert_eq!([(); 2].map(|()| show(&mut log, &descent)), [Ok(()), Err(Rejection::Repeated)]);
+    log.apply(&page).unwrap();
+}
+
+#[test]
+fn a_deed_that_cannot_show_its_descent_counts_once_most_groups_accept_its_term_in_this_era() {
+    let (mut log, kept) = with_a_batch();
+    let accept =
+        |log: &mut Log, era, groups: &[u32]| resolve(log, Resolution::AcceptTerm { era, key: [1; 96] }, groups);
+    assert_eq!(accept(&mut log, Era(0), &[0, 1, 2]), Err(Rejection::Outdated));
+    rotate(&mut log);
+    log.epochs([0..6, 0..6]);
+    let (genuine, forged) = (deed(&log, FIRST, 1, None), deed(&log, FIRST, 9, None));
+    let first = restart(&mut log, &kept, 2).decree.restart.era;
+    let between = log.state.clone();
+    let second = restart(&mut log, &between, 3).decree.restart.era;
+    own_up_to_empty_disks(&mut log);
+
+    assert_eq!(accept(&mut log, first, &[0, 1, 2]), Err(Rejection::Outdated));
+    assert_eq!(accept(&mut log, second, &[0, 1]), Err(Rejection::TooFewSignatures { given: 2, needed: 3 }));
+    assert_eq!(log.apply(&genuine[0]), Err(Rejection::BadSignature));
+    assert_eq!([(); 2].map(|()| accept(&mut log, second, &[0, 1, 2])), [Ok(()), Err(Rejection::Repeated)]);
+    assert_eq!(log.apply(&forged[0]), Err(Rejection::BadSignature));
+    log.apply(&genuine[0]).unwrap();
+}
+
+/// Its seats may have been taken since, as those of any released committee.
+#[test]
+fn the_log_takes_no_load_that_is_put_together_from_heirs_once_the_first_is_released() {
+    let (mut log, kept) = with_a_batch();
+    log.epochs([0..9, 0..9, 0..9]);
+    let halves = [FIRST, PartitionId(1)].map(|half| deed(&log, half, 0, None));
+    restart(&mut log, &kept, 1);
+    own_up_to_empty_disks(&mut log);
+    halves.iter().for_each(|half| _ = log.apply(&half[0]).unwrap());
+    let (tenure, heirs) = (log.first().tenure, Vec::from_iter(log.first().outgoing().map(|heir| heir.tenure)));
+    log.carry_in(FIRST, tenure, 0, &ALL[..3]);
+    log.wait(EPOCH_MS);
+    let loads = vec![Load { from: heirs.clone(), batches: (0..1).into(), transcripts: Default::default() }];
+    let (made_ms, passed_over) = (log.now.time_ms, Seats::default());
+    let resharing = Resharing { partition: FIRST, tenure, made_ms, loads, passed_over, sponsor: None };
+    let (entry, before) = (Entry::Resharing(log.signed(FIRST, tenure, ALL, resharing)), log.state.clone());
+    log.apply(&entry).unwrap();
+    for &released in &heirs {
+        log.state = before.clone();
+        log.apply(&log.handover_in(FIRST, tenure, Stride::Release(released), &ALL[..3])).unwrap();
+        assert_eq!(log.apply(&entry), Err(Rejection::Outdated), "a part of the load is a released heir's");
+    }
+}
+
 mod open_bugs {
     use super::*;
 
-    /// K49. A load names only the last of the heirs that it was put together from.
+    /// K46. The committee that did not pledge would obey this council still, so its word cannot be done without.
     #[test]
-    #[should_panic(expected = "a part of the load is a released heir's")]
-    fn the_log_takes_no_load_that_is_put_together_from_heirs_once_the_first_is_released() {
+    #[should_panic(expected = "the council that was cut has named the heir")]
+    fn the_council_that_a_decree_cut_cannot_forge_a_deed() {
         let (mut log, kept) = with_a_batch();
-        log.epochs([0..9, 0..9, 0..9]);
-        let halves = [FIRST, PartitionId(1)].map(|half| deed(&log, half, 0, None));
+        log.epochs([0..6, 0..6]);
+        let of_a_made_up_draw = deed(&log, FIRST, 0, None);
         restart(&mut log, &kept, 1);
         own_up_to_empty_disks(&mut log);
-        halves.iter().for_each(|half| _ = log.apply(&half[0]).unwrap());
-        let (tenure, heirs) = (log.first().tenure, Vec::from_iter(log.first().outgoing().map(|heir| heir.tenure)));
-        log.carry_in(FIRST, tenure, 0, &ALL[..3]);
-        log.wait(EPOCH_MS);
-        log.apply(&log.handover_in(FIRST, tenure, Stride::Release(heirs[0]), &ALL[..3])).unwrap();
-
-        let loads = vec![Load { from: heirs[1], batches: (0..1).into(), transcripts: Default::default() }];
-        let (made_ms, passed_over) = (log.now.time_ms, Seats::default());
-        let resharing = Resharing { partition: FIRST, tenure, made_ms, loads, passed_over, sponsor: None };
-        let taken = log.apply(&Entry::Resharing(log.signed(FIRST, tenure, ALL, resharing)));
-        assert!(taken.is_err(), "a part of the load is a released heir's");
-    }
-
-    /// K46. The founders have kept the lasting key.
-    #[test]
-    #[should_panic(expected = "a past council has named the heir")]
-    fn a_council_whose_term_had_ended_before_a_decrees_start_cannot_forge_a_deed() {
-        let (mut log, _) = with_a_batch();
-        log.tick(0);
-        log.tick(EPOCH_MS / 2);
-        log.answer_roll(0..4);
-        log.tick(1);
-        log.all_ready(&[0, 1, 2, 3]);
-        log.tick(1);
-        let last = LastBlock { height: 7, time_ms: log.now.time_ms, digest: Default::default() };
-        log.state.end_block(&log.network, log.now, Some(last));
-        assert_eq!(log.state.council().term_key(&log.network), [1; 96]);
-
-        let kept = log.state.clone();
-        log.epochs([0..6, 0..6]);
-        let forged = deed(&log, FIRST, 0, None);
-        restart(&mut log, &kept, 2);
-        own_up_to_empty_disks(&mut log);
-        assert!(log.apply(&forged[0]).is_err(), "a past council has named the heir");
+        assert!(log.apply(&of_a_made_up_draw[0]).is_err(), "the council that was cut has named the heir");
     }
 }
