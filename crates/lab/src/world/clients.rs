@@ -162,11 +162,14 @@ impl Clients {
         });
     }
 
-    /// Has a driver ask what a contribution would be waiting for.
+    /// Has a driver ask what a contribution would be waiting for. Only saturated members may all be behind the log.
     pub fn ask_why(&self) {
+        let is_saturated = kernel::with(|kernel| kernel.machines[0].crowding > 0);
         let (record, phone) = (self.record.clone(), self.phones[0].clone());
         kernel::spawn(phone.machine, async move {
-            if let holdup @ Holdup::Holders { holding: 0, .. } = phone.parts().0.holdup(None).await {
+            let holdup = phone.parts().0.holdup(None).await;
+            let are_all_behind = matches!(holdup, Holdup::Behind { abreast: 0, .. });
+            if matches!(holdup, Holdup::Holders { holding: 0, .. }) || are_all_behind && !is_saturated {
                 lock(&record).blames.push(holdup.to_string());
             }
         });
