@@ -175,6 +175,16 @@ impl Clients {
         });
     }
 
+    pub fn demand_reason(&self) {
+        let (record, analyst) = (self.record.clone(), self.analyst.clone());
+        kernel::spawn(analyst.machine, async move {
+            let holdup = analyst.parts().0.holdup(None).await;
+            if matches!(holdup, Holdup::Working) && lock(&record).open().1 > 0 {
+                lock(&record).blames.push(holdup.to_string());
+            }
+        });
+    }
+
     fn driver(&self, number: usize) -> Driver {
         let network = self.analyst.parts().0.network();
         Driver::new(&self.secrets.derive(&number), |pseudonym| Enrolment::new(network, &self.enrolment, pseudonym))
