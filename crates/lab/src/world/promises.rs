@@ -38,9 +38,12 @@ pub enum Query {
     Totals,
     Medians,
     FilteredMedian,
+    /// Its home has far more to do than a partition of few trips has to hand over.
+    Quartiles,
 }
 
 impl Query {
+    /// Those that random scenarios ask.
     pub const ALL: [Self; 3] = [Self::Totals, Self::Medians, Self::FilteredMedian];
 
     pub fn sql(self) -> &'static str {
@@ -50,6 +53,18 @@ impl Query {
             Self::FilteredMedian => {
                 "SELECT median(hourly_pay) FROM trips WHERE platform = 'bolt' AND duration_s >= 300"
             }
+            Self::Quartiles => {
+                "SELECT hour(started_at), quantile_disc(hourly_pay, 0.25), quantile_disc(hourly_pay, 0.5), \
+                 quantile_disc(hourly_pay, 0.75) FROM trips GROUP BY 1"
+            }
+        }
+    }
+
+    fn key(self, trip: &Trip) -> Option<Value> {
+        match self {
+            Self::Totals | Self::FilteredMedian => None,
+            Self::Medians => Some(Value::Text(trip.city.clone())),
+            Self::Quartiles => trip.started_at.local().format("%H").to_string().parse().ok().map(Value::Integer),
         }
     }
 
@@ -58,15 +73,17 @@ impl Query {
         for &trip in
             trips.iter().filter(|it| self != Self::FilteredMedian || (it.platform == "bolt" && it.duration_s >= 300))
         {
-            cells.entry((self == Self::Medians).then(|| Value::Text(trip.city.clone()))).or_default().push(trip);
+            cells.entry(self.key(trip)).or_default().push(trip);
         }
         let row = |(key, cell): (Option<Value>, Vec<&Trip>)| {
             let sum = |column: fn(&Trip) -> u32| Value::Integer(cell.iter().map(|trip| i128::from(column(trip))).sum());
             let mut rates = Vec::from_iter(cell.iter().map(|trip| trip.hourly_pay()));
             rates.sort_unstable();
+            let quartile = |which: usize| Value::Integer(rates[(which * rates.len()).div_ceil(4) - 1].into());
             match self {
                 Self::Totals => vec![sum(|_| 1), sum(|trip| trip.distance_m), sum(|trip| trip.base_pay_cents)],
-                _ => key.into_iter().chain([Value::Integer(rates[(rates.len() - 1) / 2].into())]).collect(),
+                Self::Quartiles => key.into_iter().chain([1, 2, 3].map(quartile)).collect(),
+                _ => key.into_iter().chain([quartile(2)]).collect(),
             }
         };
         cells.into_iter().map(row).collect()
