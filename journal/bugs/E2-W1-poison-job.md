@@ -23,6 +23,7 @@
 - **Fix.** A node looks at its memory 40 times a second while it has jobs (`jobs/pressure.rs`). At 80% of its limit it writes down what it is running, and gives up the heaviest job. If it dies before
   it has room again, it gives up all of those at its next start. A member that gives a job up says so in the log, which refuses the job once t+1 of a sitting committee have: too few are then left, and one of them is honest.
 - **Test.** `network/memory.rs`, whose `no_job_ends_a_node_twice` replaces the expected failure, and three in `rules/schedule.rs` and `rules/holds.rs`.
+  With four nodes killed whenever they passed 250 MB, a wide question killed each five or six times in 100 s before. Now it killed one node once, and was refused after 7 s.
 - **Cost.** A new entry, `Inability`, and a new reason for refusal. `memory_gb` in `config.toml`. A light job that ran beside the culprit when t+1 nodes died is refused with it.
   One honest member that gives a job up counts among the t, so with t liars it has the job refused. Only Linux tells a node its memory.
   The heaviest job need not be the one that takes the memory, and is then refused 8 s before it.

@@ -14,6 +14,12 @@ const LITTLE: Option<f64> = Some(0.07);
 /// A liar whose first lie never comes.
 const HONEST: &str = "needle --every 18446744073709551615";
 
+fn megabytes(network: &Cooperative, index: usize) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", network.nodes()[index]["pid"])).unwrap();
+    let line = status.lines().find(|line| line.starts_with("RssAnon:")).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() / 1000
+}
+
 fn restart_with(network: &Cooperative, index: usize, memory_gb: Option<f64>) {
     let folder = folders(network.dir()).unwrap().swap_remove(index);
     network.kill(&[index]);
@@ -29,6 +35,8 @@ fn a_job_that_too_many_members_lack_the_memory_for_is_refused_with_the_reason_an
     (0..2).for_each(|index| restart_with(&network, index, LITTLE));
     network.run(&["query", &Quantiles(24).sql(), "--timeout", "600s"]).fails(3, "it takes more memory than they have");
     assert_eq!(network.running().len(), 4);
+    // On a busy machine its last attempts may take long to end.
+    eventually("they have their memory back", || (0..2).all(|index| megabytes(&network, index) < 40));
     assert_eq!(network.totals(), totals(&rows));
 }
 
