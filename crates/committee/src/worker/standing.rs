@@ -29,10 +29,10 @@ pub(super) struct Vigil {
 impl<P: Program> Worker<P> {
     /// Whoever starts a task with a sole conductor has decided to let that one conduct.
     ///
-    /// A barred member is served only by those who want no result themselves. It may have been mended and be needed, and if it is
-    /// left out, nobody else will have the task done again.
+    /// A barred member is served only by its like, and by those who want no result themselves. It may have been mended and be
+    /// needed, and if it is left out, nobody else will have the task done again.
     pub(super) fn may_conduct(&self, place: Place) -> bool {
-        let is_served = || place == self.me || !self.is_barred(place) || self.conducting.is_stopped();
+        let is_served = || !self.is_barred(place) || self.is_barred(self.me) || self.conducting.is_stopped();
         self.task.computes(place) && self.program.sole_conductor().map_or_else(is_served, |sole| sole == place)
     }
 

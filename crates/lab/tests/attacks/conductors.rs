@@ -55,12 +55,12 @@ fn a_turn_that_is_passed_to_everybody_is_not_taken_by_all() {
     assert!(conductors.len() <= 2, "{conductors:?} conducted");
 }
 
-/// A task in which every member, that one too, knows that `place` has been named.
-fn with_named(cast: &Cast, place: Place) -> Stage {
+/// A task in which every member, those too, knows that some have been named.
+fn with_named(cast: &Cast, named: &[Place]) -> Stage {
     let mut stage = Stage::multiplying(cast);
     for member in cast.members() {
         let bench = Bench::default();
-        bench.name(cast.task.committee.members[place].id);
+        named.iter().for_each(|&place| _ = bench.name(cast.task.committee.members[place].id));
         stage.sim.set_bench(member, bench);
     }
     stage
@@ -71,7 +71,7 @@ fn with_named(cast: &Cast, place: Place) -> Stage {
 fn a_named_member_that_was_left_out_gets_a_result_of_its_own() {
     let cast = Cast::new(4, &SEED);
     for named in cast.members() {
-        let mut stage = with_named(&cast, named);
+        let mut stage = with_named(&cast, &[named]);
         stage.sim.keep_away(named);
         assert!(stage.finishes_despite(&[named]));
         stage.sim.start_at(stage.sim.now(), named);
@@ -83,11 +83,22 @@ fn a_named_member_that_was_left_out_gets_a_result_of_its_own() {
 fn a_named_member_has_no_turn_and_no_answer_from_those_who_still_want_a_result() {
     let cast = Cast::new(4, &SEED);
     for named in cast.members() {
-        let mut stage = with_named(&cast, named);
+        let mut stage = with_named(&cast, &[named]);
         cast.members().into_iter().for_each(|to| stage.send(named, to, Message::Call { serial: 100 }));
         assert!(stage.sim.finish(&cast.members(), TIMEOUT), "somebody waited for it");
         assert!(stage.wire.plans().iter().all(|plan| plan.conductor != named), "it took a turn");
         let mut answers = stage.wire.sent().into_iter().filter(|it| it.to == named && it.from != named);
         assert!(!answers.any(|it| matches!(it.message, Message::Present { .. })), "its call was answered");
     }
+}
+
+#[test]
+fn two_named_members_that_were_left_out_answer_each_other_when_both_are_needed() {
+    let (named, gone) = ([0, 1], [2, 3]);
+    let mut stage = with_named(&Cast::new(7, &SEED), &named);
+    named.into_iter().for_each(|place| stage.sim.keep_away(place));
+    assert!(stage.finishes_despite(&named));
+    gone.into_iter().for_each(|place| stage.sim.crash_at(stage.sim.now(), place));
+    named.into_iter().for_each(|place| stage.sim.start_at(stage.sim.now(), place));
+    assert!(stage.finishes_despite(&gone), "they never got a result");
 }
