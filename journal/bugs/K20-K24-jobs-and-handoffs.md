@@ -17,8 +17,18 @@ It replaces an expected failure of that name, which looked only at the cut. The 
 
 **Cost.** A baton's plan has one more input, and the baton one driver's subtotals if the partition has a long driver. The longer wait changes nothing with epochs of eight minutes or more.
 
-**Still open.** No baton has what a chunk leaves for the next round, so after a handoff that is worked out again, for every round. The job is slow, and not stuck: every chunk that ends is in the next baton. Only a chunk that outlasts a whole tenure would never end, and a tenure under a long job lasts a handoff and up to a minute, or the epoch.
-No run has shown that, and the job's deadline would end it. The test is in that file's `open_bugs`.
+**Still open.** A baton carries only chunks that have ended, and nothing carries the home's work on a round. So a job is stuck if a round's transfers and conclusion, or one chunk, do not fit between two Seats.
+`world --scenario relay --trips 60 --kbit 300` shows it. Three quartiles by hour take 62 s without handoffs, 21 s a round. With epochs of 30 s the job had not ended after 600 s and 16 to 18 handoffs, in each of four seeds.
+With epochs of 5 and 15 s it ended, since handoffs that fill their epochs wait for jobs, and with 60 s it did too. With 200 trips, epochs of 60 s stopped it, and 90 s did not.
+Only its deadline, four hours or more, would end a stuck job; no run waited for that. With the usual epoch of four hours, a round that does not fit is about as long as that deadline.
+
+**Tried.** Every Seat waited for half the age of the oldest running job, with no limit. All five stuck runs then ended, in 106 to 120 s and in 201 s, with two or three handoffs. But that is done by skipping epochs, for as long as any analyst keeps
+a long job running, which is [K58](K58-handoffs-put-off.md) again. The fourth promise rests on rotation, and a job may be delayed or refused, so it was left out. Any limit on the wait only moves the line at which jobs stick, and letting the old
+committee finish its round after the Seat puts off its erasure instead. A fix that keeps both promises would have to hand a conclusion over in mid-attempt, or cut it into parts. That was not built.
+
+Nor does a baton have what a chunk leaves for the next round, so after a handoff that is worked out again. This only slows a job. It is some shares for every row, so carrying it would be a second handoff, and that was not built either.
+
+**Expected failures.** `a_job_outlasts_its_handoffs_though_no_round_of_it_fits_between_two` in `world.rs`, and for the repeated work, the one in `cover.rs`.
 
 **Second reader.** Tried plans that mix batons and pieces on paper, and had two long drivers closed by city through nine handoffs on processes. No liar was run then.
 Two long drivers have since been closed through handoffs with a liar that starts attempts without end, and with one that changes values and was named. Both answers were DuckDB's.

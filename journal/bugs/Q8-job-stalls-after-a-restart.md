@@ -13,10 +13,14 @@
 2. A conductor that chooses inputs which it lacks passes its turn, and pauses for 8 s. It asked for no tick, so if its fellows were done and silent it slept for the 64 s that stand for "nothing is due", and only then began the pause.
    A restarted member makes such a choice when its call overtakes its fellows' copies of the input that it has just had made. Twice 72 s is 144 s. The simulator of one task hid this, since it kept a worker's earlier deadlines too.
 
-**Fix.** Members who want no result themselves answer a named member's call. It still has no turn, and nobody defers to it. It can do nothing that a liar who has not been named could not.
+**Fix.** Members who want no result themselves, or are named too, answer a named member's call. It still has no turn, and nobody defers to it. It can do nothing that a liar who has not been named could not.
 A conductor that passes its turn asks for a tick at the end of its pause. The simulator of one task keeps only the latest deadline, as a node does.
 
 **Test.** `a_named_member_that_was_left_out_gets_a_result_of_its_own` in `attacks/conductors.rs`, and `and_it_chooses_again_as_soon_as_its_pause_is_over` in `attacks/holdings.rs`. Both fail without the fix.
 In `world --scenario stragglers`, one member restarts amid each job and another then stays away. A job never ended in 11 of 24 seeds, all among the 15 with a mended member. Now none takes 20 s.
+`liars-2` then passed with its own seed. It had passed before too, so that says little.
 
 **Cost.** A named liar can again have finished tasks done over, within the ration that every conductor has.
+
+**Second reader.** Looked for anything that a named conductor gains over an unnamed liar, and ran 18 seeds with liars that go on conducting after they are named. Found that two named members that both lacked
+a result did not answer each other. They now do, and `two_named_members_that_were_left_out_answer_each_other_when_both_are_needed` fails without that.
